@@ -1,0 +1,41 @@
+// Package apierror defines the errors that a server reports to its callers, each with a code of
+// the public protocol.
+package apierror
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Error is a refusal whose message is safe to show to the caller.
+type Error struct {
+	Code    pb.ErrorCode
+	Message string
+	// RetryAfter is the least time to wait before a retry, for a retryable Code.
+	RetryAfter time.Duration
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// New returns an Error with a formatted message.
+func New(code pb.ErrorCode, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// NewRetryable returns an Error with a retry hint.
+func NewRetryable(code pb.ErrorCode, retryAfter time.Duration, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...), RetryAfter: retryAfter}
+}
+
+// Encode returns the wire form of err. An error that wraps no Error is INTERNAL.
+func Encode(err error) *pb.Error {
+	encoded := &pb.Error{Code: pb.ErrorCode_ERROR_CODE_INTERNAL, Message: strings.ToValidUTF8(err.Error(), "\uFFFD")}
+	if known, ok := errors.AsType[*Error](err); ok {
+		encoded.Code, encoded.RetryAfterMs = known.Code, uint32(known.RetryAfter.Milliseconds())
+	}
+	return encoded
+}

@@ -1,0 +1,48 @@
+package federation
+
+import "github.com/rollcall/rollcall/internal/clock"
+
+// Lane is an ordered, reliable message stream inside a link. A lower Lane has priority, and its
+// messages never wait for a backlog of a higher one, in a queue, a socket buffer or a handler.
+type Lane uint8
+
+// The lanes of a link.
+const (
+	// LaneEvents carries events and renewals.
+	LaneEvents Lane = iota
+	// LaneMirror carries the newest mirror records and their acknowledgements.
+	LaneMirror
+	// LaneKeys carries key bundles, key requests and delivery reports.
+	LaneKeys
+	// LaneHistory carries history and gap filling.
+	LaneHistory
+	// LaneMirrorBacklog carries old mirror records, to refill a mirror or recover from one.
+	LaneMirrorBacklog
+	laneCount
+)
+
+// MaxMessageSize bounds the payload of one message on any lane.
+const MaxMessageSize = 16 << 20
+
+// Link is one authenticated session with a peer. A reconnection or a change of path makes a new
+// Link, and messages in flight on the old one may be lost. Links are comparable.
+type Link interface {
+	// GetPeerName returns the peer's name in the directory.
+	GetPeerName() string
+	// Send queues payload, which the caller must not change afterwards. It never blocks. It returns
+	// false if it dropped payload, because the link is closed or the lane's queue is full. A full
+	// LaneEvents or LaneMirror closes the link, so those lanes never have a gap.
+	Send(lane Lane, payload []byte) bool
+	// Close ends the link without blocking. It is dialled again while the peer is required.
+	Close(cause error)
+}
+
+// Handler receives the links of a Network. For one peer, HandleLinkUp precedes every message of the
+// link, and HandleLinkDown follows the last and precedes the HandleLinkUp of the next link.
+type Handler interface {
+	HandleLinkUp(link Link)
+	// HandleMessage takes ownership of payload. Each lane of each link has its own goroutine, so
+	// blocking applies backpressure to that lane only. An error closes the link.
+	HandleMessage(link Link, lane Lane, payload []byte, dating clock.Dating) error
+	HandleLinkDown(link Link)
+}

@@ -1,0 +1,32 @@
+package limits
+
+// Sizes in bytes.
+const (
+	MaxServerNameSize      = 200
+	MaxUserIDSize          = 255
+	MaxDeviceIDSize        = 64
+	MaxRoomNameSize        = 255
+	MaxReasonSize          = 512
+	MaxApplicationDataSize = 256
+	// MaxEventSize fits a removal of MaxCallSize memberships.
+	MaxEventSize = 192 << 10
+	// MaxClientFrameSize fits one key bundle for MaxCallSize recipients.
+	MaxClientFrameSize = 2 << 20
+	// MaxServerFrameSize fits a snapshot of MaxCallSize members of the greatest size.
+	MaxServerFrameSize = 32 << 20
+
+	// KeyCiphertextSize is a 32-byte media key and its AES-GCM tag.
+	KeyCiphertextSize = 48
+	// KeyRecordSize is a sender handle, a key index and a ciphertext.
+	KeyRecordSize = 4 + 8 + KeyCiphertextSize
+)
+
+// Counts.
+const (
+	// MaxCallSize is the protocol's bound on the memberships of one call.
+	MaxCallSize = 20_000
+	// MaxControlParentCount bounds the control heads that one event names.
+	MaxControlParentCount = 64
+	// MaxPowerLevelCount bounds the users and event types of one power levels event.
+	MaxPowerLevelCount = 500
+)

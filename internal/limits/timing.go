@@ -1,0 +1,53 @@
+// Package limits holds the protocol's timers and size bounds, with the arithmetic that links each
+// timer to a promise in docs/promises.md. Servers and SDKs must agree on all of them.
+package limits
+
+import "time"
+
+const (
+	// KeepAliveInterval is how often a device restarts its lease.
+	KeepAliveInterval = 4 * time.Second
+
+	// LeaseDelay is how long after its last keep-alive a device's leave is committed.
+	// P2: 20 s + 5 s for replication < 30 s. P6: 20 s > a keep-alive gap of 15 s.
+	LeaseDelay = 20 * time.Second
+
+	// RenewalInterval is the longest time between two renewals of a healthy server.
+	RenewalInterval = time.Second
+
+	// EntryTTL is how long after its origin's last renewal an entry expires.
+	// P2: a server can die just before a lease fires, and 20 s + 35 s < 60 s.
+	EntryTTL = 35 * time.Second
+
+	// KeyValidity is how long after a recipient's last confirmation a key may encrypt.
+	// P4: 15 s, less a margin for clock rate error.
+	KeyValidity = 14 * time.Second
+
+	// RosterFreshness is the greatest age of a renewal that admits an entry to a roster.
+	// P3: no membership is added more than 5 s after its leave.
+	RosterFreshness = 5 * time.Second
+
+	// KeyFreshness is the greatest age of a confirmation under which a member is sent a key. A
+	// device's view ages by KeepAliveInterval on top of RenewalInterval and the round trip.
+	KeyFreshness = 6 * time.Second
+
+	// RemovalBackdating is how long before its arrival a moderator's removal counts as confirmed.
+	// P4: a ban takes up to 5 s to arrive while the banned device's server keeps renewing.
+	RemovalBackdating = 5 * time.Second
+
+	// ResumeGrace is how long devices have to reach a server that restarted or stalled (P6).
+	ResumeGrace = 5 * time.Second
+
+	// RecoveryTimeout is how long a starting server waits for mirrors and peers that do not answer.
+	RecoveryTimeout = 2 * time.Second
+
+	// LinkTimeout is how long a federation link may be silent before it counts as dead.
+	LinkTimeout = 3 * time.Second
+
+	// RedialInterval is the longest time between two dials of a device or a server.
+	RedialInterval = time.Second
+
+	// RatchetInterval is the least time between two ratchet steps of a sender.
+	// P7: a joiner cannot decrypt frames sent more than 2 s before it joined.
+	RatchetInterval = time.Second
+)
