@@ -1,0 +1,168 @@
+package directory
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+const (
+	formatVersion = 1
+	fileHeader    = "# A signed Rollcall directory. Change it with `rollcall directory`.\n"
+)
+
+type fileContent struct {
+	Format    uint64       `toml:"format"`
+	Version   uint64       `toml:"version"`
+	Authority string       `toml:"authority"`
+	Signature string       `toml:"signature"`
+	Servers   []fileServer `toml:"server,omitempty"`
+}
+
+type fileServer struct {
+	Name        string   `toml:"name"`
+	Address     string   `toml:"address"`
+	CurrentKey  string   `toml:"current_key"`
+	RetiredKeys []string `toml:"retired_keys,omitempty"`
+	IsRevoked   bool     `toml:"revoked,omitempty"`
+}
+
+// FormatPublicKey returns key in standard base64.
+func FormatPublicKey(key ed25519.PublicKey) string { return base64.StdEncoding.EncodeToString(key) }
+
+// ParsePublicKey reverses FormatPublicKey, and ignores surrounding spaces.
+func ParsePublicKey(text string) (ed25519.PublicKey, error) {
+	key, err := base64.StdEncoding.DecodeString(strings.TrimSpace(text))
+	if err != nil || len(key) != ed25519.PublicKeySize {
+		return nil, fmt.Errorf("public key %.80q must be %d bytes in base64", text, ed25519.PublicKeySize)
+	}
+	return key, nil
+}
+
+// Parse decodes a file and checks that authority signed it.
+func Parse(content []byte, authority ed25519.PublicKey) (*Directory, error) {
+	directory, err := ParseSelfSigned(content)
+	if err != nil {
+		return nil, err
+	}
+	if !directory.authority.Equal(authority) {
+		return nil, fmt.Errorf("%w: signed by authority %s, expected %s", ErrBadSignature, FormatPublicKey(directory.authority), FormatPublicKey(authority))
+	}
+	return directory, nil
+}
+
+// ParseSelfSigned decodes a file and checks its signature under the authority that the file itself
+// names. That shows that the file is intact, not that it can be trusted: servers use Parse.
+func ParseSelfSigned(content []byte) (*Directory, error) {
+	file, err := decodeFile(content)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	authority, err := ParsePublicKey(file.Authority)
+	if err != nil {
+		return nil, fmt.Errorf("%w: authority: %w", ErrMalformed, err)
+	}
+	servers := make([]Server, len(file.Servers))
+	for index, entry := range file.Servers {
+		if servers[index], err = decodeServer(entry); err != nil {
+			return nil, fmt.Errorf("%w: server %.80q: %w", ErrMalformed, entry.Name, err)
+		}
+	}
+	directory, err := newUnsigned(file.Version, authority, servers)
+	if err != nil {
+		return nil, err
+	}
+	signature, err := base64.StdEncoding.DecodeString(strings.TrimSpace(file.Signature))
+	if err != nil || !ed25519.Verify(authority, directory.encodeStatement(), signature) {
+		return nil, fmt.Errorf("%w: the content of version %d does not match its signature, so it was changed after signing", ErrBadSignature, file.Version)
+	}
+	return directory.attachSignature(signature)
+}
+
+func decodeFile(content []byte) (*fileContent, error) {
+	if err := checkFileSize(content); err != nil {
+		return nil, err
+	}
+	if bytes.HasPrefix(content, []byte{0xff, 0xfe}) || bytes.HasPrefix(content, []byte{0xfe, 0xff}) {
+		return nil, errors.New("the file is encoded in UTF-16, expected UTF-8")
+	}
+	file := &fileContent{}
+	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff")))).DisallowUnknownFields().Decode(file)
+	if file.Format != formatVersion && (err == nil || file.Format != 0) {
+		return nil, fmt.Errorf("format is %d, this program reads format %d", file.Format, formatVersion)
+	}
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return nil, fmt.Errorf("line %d: unknown field %.80q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := syntax.Position()
+		return nil, fmt.Errorf("line %d: %w", line, err)
+	}
+	return file, err
+}
+
+func checkFileSize(content []byte) error {
+	if len(content) > MaxFileSize {
+		return fmt.Errorf("the file has %d bytes, limit is %d", len(content), MaxFileSize)
+	}
+	return nil
+}
+
+func decodeServer(entry fileServer) (Server, error) {
+	server := Server{Name: strings.TrimSpace(entry.Name), Address: strings.TrimSpace(entry.Address), IsRevoked: entry.IsRevoked}
+	for _, text := range entry.RetiredKeys {
+		key, err := ParsePublicKey(text)
+		if err != nil {
+			return Server{}, fmt.Errorf("retired_keys: %w", err)
+		}
+		server.RetiredKeys = append(server.RetiredKeys, key)
+	}
+	var err error
+	if server.CurrentKey, err = ParsePublicKey(entry.CurrentKey); err != nil {
+		return Server{}, fmt.Errorf("current_key: %w", err)
+	}
+	return server, nil
+}
+
+// encodeStatement returns the signed bytes, which do not depend on the layout of the file. No
+// field can contain a space or a line end, so the encoding is unambiguous.
+func (d *Directory) encodeStatement() []byte {
+	statement := fmt.Appendf(nil, "rollcall.v1 directory\n%d\n", d.version)
+	for _, server := range d.servers {
+		statement = fmt.Appendf(statement, "%s %s %t %s", server.Name, server.Address, server.IsRevoked, FormatPublicKey(server.CurrentKey))
+		for _, key := range server.RetiredKeys {
+			statement = fmt.Appendf(statement, " %s", FormatPublicKey(key))
+		}
+		statement = append(statement, '\n')
+	}
+	return statement
+}
+
+// attachSignature completes an unsigned directory.
+func (d *Directory) attachSignature(signature []byte) (*Directory, error) {
+	file := fileContent{
+		Format:    formatVersion,
+		Version:   d.version,
+		Authority: FormatPublicKey(d.authority),
+		Signature: base64.StdEncoding.EncodeToString(signature),
+	}
+	for _, server := range d.servers {
+		entry := fileServer{Name: server.Name, Address: server.Address, CurrentKey: FormatPublicKey(server.CurrentKey), IsRevoked: server.IsRevoked}
+		for _, key := range server.RetiredKeys {
+			entry.RetiredKeys = append(entry.RetiredKeys, FormatPublicKey(key))
+		}
+		file.Servers = append(file.Servers, entry)
+	}
+	body, err := toml.Marshal(file)
+	d.signature, d.encoded = signature, append([]byte(fileHeader), body...)
+	if err := errors.Join(err, checkFileSize(d.encoded)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return d, nil
+}

@@ -1,0 +1,85 @@
+package directory
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"sync/atomic"
+)
+
+// Holder holds a server's current Directory. It is safe for concurrent use.
+type Holder struct {
+	current atomic.Pointer[Directory]
+	persist func(content []byte) error
+	// installSemaphore serializes Install. It is not a mutex, because persist waits for I/O.
+	installSemaphore chan struct{}
+
+	mutex       sync.Mutex // guards subscribers
+	subscribers map[chan struct{}]struct{}
+}
+
+// NewHolder returns a Holder that trusts the authority of initial. Install passes each newer file
+// to persist, which may be nil, before it takes effect.
+func NewHolder(initial *Directory, persist func(content []byte) error) *Holder {
+	holder := &Holder{persist: persist, installSemaphore: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{}}
+	holder.current.Store(initial)
+	return holder
+}
+
+// Get returns the current directory without blocking.
+func (h *Holder) Get() *Directory { return h.current.Load() }
+
+// Install verifies a signed file and makes it current. Installing the current directory again does
+// nothing. An older version, or other content under the current version, gives ErrOutdated.
+func (h *Holder) Install(content []byte) error {
+	if bytes.Equal(content, h.Get().encoded) {
+		return nil
+	}
+	next, err := Parse(content, h.Get().authority)
+	if err != nil {
+		return err
+	}
+	h.installSemaphore <- struct{}{}
+	defer func() { <-h.installSemaphore }()
+	switch current := h.Get(); {
+	case bytes.Equal(next.signature, current.signature):
+		return nil
+	case next.version == current.version:
+		return fmt.Errorf("%w: version %d is already installed with other content", ErrOutdated, next.version)
+	case next.version < current.version:
+		return fmt.Errorf("%w: version %d is older than the installed version %d", ErrOutdated, next.version, current.version)
+	}
+	if h.persist != nil {
+		if err := h.persist(next.encoded); err != nil {
+			return fmt.Errorf("save directory version %d: %w", next.version, err)
+		}
+	}
+	h.current.Store(next)
+	h.notifySubscribers()
+	return nil
+}
+
+// Subscribe returns a channel that receives a value after Get has changed. Changes that the
+// subscriber has not read yet are merged into one.
+func (h *Holder) Subscribe() (changed <-chan struct{}, cancel func()) {
+	subscriber := make(chan struct{}, 1)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.subscribers[subscriber] = struct{}{}
+	return subscriber, func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		delete(h.subscribers, subscriber)
+	}
+}
+
+func (h *Holder) notifySubscribers() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for subscriber := range h.subscribers {
+		select {
+		case subscriber <- struct{}{}:
+		default:
+		}
+	}
+}
