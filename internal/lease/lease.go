@@ -1,0 +1,100 @@
+// Package lease tracks the deadlines at which a home server publishes the leaves of silent devices.
+// It is pure and not safe for concurrent use. Leases are never stored: after a start, each live
+// entry of the server's own gets an overdue lease, which its device has one grace period to extend.
+package lease
+
+import (
+	"container/heap"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// Lease is the deadline of one holder.
+type Lease[Holder any] struct {
+	holder   Holder
+	deadline clock.Time
+	// queuedDeadline orders the heap and is at most deadline. A keep-alive leaves it alone, so a
+	// lease moves in the heap once per lease delay instead of once per keep-alive.
+	queuedDeadline clock.Time
+	// heapIndex is -1 once the lease has fired or been removed.
+	heapIndex int
+}
+
+// Extend records a keep-alive that was written no earlier than writtenAt.
+func (l *Lease[Holder]) Extend(writtenAt clock.Time) {
+	l.deadline = max(l.deadline, writtenAt.Add(limits.LeaseDelay))
+}
+
+// Table holds the running leases. The zero Table is empty.
+type Table[Holder any] struct {
+	queue leaseHeap[Holder]
+	// graceUntil is the time before which no lease fires.
+	graceUntil clock.Time
+}
+
+// Add starts a lease as of a keep-alive written at writtenAt. Zero makes it overdue.
+func (t *Table[Holder]) Add(holder Holder, writtenAt clock.Time) *Lease[Holder] {
+	deadline := writtenAt.Add(limits.LeaseDelay)
+	added := &Lease[Holder]{holder: holder, deadline: deadline, queuedDeadline: deadline}
+	heap.Push(&t.queue, added)
+	return added
+}
+
+// Remove cancels a lease. It ignores one that has fired or been removed.
+func (t *Table[Holder]) Remove(removed *Lease[Holder]) {
+	if removed.heapIndex >= 0 {
+		heap.Remove(&t.queue, removed.heapIndex)
+	}
+}
+
+// GrantGrace keeps every lease from firing before until.
+func (t *Table[Holder]) GrantGrace(until clock.Time) { t.graceUntil = max(t.graceUntil, until) }
+
+// HasOverdue reports whether a lease is past its deadline. The server must not renew while one is,
+// or a grace period would extend a silent device's stay on other servers' rosters.
+func (t *Table[Holder]) HasOverdue(now clock.Time) bool {
+	for len(t.queue) > 0 && t.queue[0].queuedDeadline <= now {
+		first := t.queue[0]
+		if first.deadline <= now {
+			return true
+		}
+		first.queuedDeadline = first.deadline
+		heap.Fix(&t.queue, 0)
+	}
+	return false
+}
+
+// PopDue removes one lease that must fire, and returns its holder.
+func (t *Table[Holder]) PopDue(now clock.Time) (holder Holder, ok bool) {
+	if now < t.graceUntil || !t.HasOverdue(now) {
+		return holder, false
+	}
+	return heap.Pop(&t.queue).(*Lease[Holder]).holder, true
+}
+
+// Len returns the number of running leases.
+func (t *Table[Holder]) Len() int { return len(t.queue) }
+
+type leaseHeap[Holder any] []*Lease[Holder]
+
+func (h leaseHeap[Holder]) Len() int           { return len(h) }
+func (h leaseHeap[Holder]) Less(i, j int) bool { return h[i].queuedDeadline < h[j].queuedDeadline }
+
+func (h leaseHeap[Holder]) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *leaseHeap[Holder]) Push(value any) {
+	pushed := value.(*Lease[Holder])
+	pushed.heapIndex = len(*h)
+	*h = append(*h, pushed)
+}
+
+func (h *leaseHeap[Holder]) Pop() any {
+	last := len(*h) - 1
+	popped := (*h)[last]
+	(*h)[last], *h, popped.heapIndex = nil, (*h)[:last], -1
+	return popped
+}

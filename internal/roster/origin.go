@@ -1,0 +1,187 @@
+package roster
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Source is a server's stream of renewals, shared by all rosters. Advancing ConfirmedAt renews
+// every Origin that follows it, so a renewal costs nothing per room or per device.
+type Source struct {
+	Name        string
+	ConfirmedAt clock.Time
+}
+
+// Origin is one server's entries in one roster.
+type Origin struct {
+	Source *Source
+	// Handle names the origin to devices.
+	Handle uint32
+
+	roster  *Roster
+	entries map[event.MembershipID]*Entry
+	// hidden is the entries that are not shown. It is nil when empty.
+	hidden map[*Entry]struct{}
+	// While isFollowing, the confirmation is that of Source. Otherwise it is detachedAt.
+	isFollowing bool
+	detachedAt  clock.Time
+	// forwardedAt is the latest second-hand renewal.
+	forwardedAt clock.Time
+}
+
+// GetConfirmedAt returns the last first-hand renewal that covered the origin, which keys rely on.
+func (o *Origin) GetConfirmedAt() clock.Time {
+	if o.isFollowing {
+		return o.Source.ConfirmedAt
+	}
+	return o.detachedAt
+}
+
+// GetRenewedAt returns the last renewal, first-hand or second-hand, which expiry relies on.
+func (o *Origin) GetRenewedAt() clock.Time { return max(o.GetConfirmedAt(), o.forwardedAt) }
+
+// IsFollowing reports whether the renewals of Source apply.
+func (o *Origin) IsFollowing() bool { return o.isFollowing }
+
+// Find returns a live entry, or nil.
+func (o *Origin) Find(id event.MembershipID) *Entry { return o.entries[id] }
+
+// ListEntries yields the live entries in no particular order.
+func (o *Origin) ListEntries() iter.Seq[*Entry] { return maps.Values(o.entries) }
+
+// CountEntries returns the number of live entries.
+func (o *Origin) CountEntries() int { return len(o.entries) }
+
+// CountShown returns the number of shown entries.
+func (o *Origin) CountShown() int { return len(o.entries) - len(o.hidden) }
+
+// ApplyEntry applies a join or an update, and reports whether the event is now the entry's content.
+// isHistory marks an event from below a checkpoint, whose leave may be still to come.
+func (o *Origin) ApplyEntry(applied *event.Event, isHistory bool) bool {
+	content := applied.Body.GetCallEntry()
+	entry := o.entries[applied.MembershipID]
+	if entry == nil {
+		entry = &Entry{ID: applied.MembershipID, UserID: applied.Body.Sender, Origin: o, isWithheld: isHistory}
+		if o.entries == nil {
+			o.entries = make(map[event.MembershipID]*Entry)
+		}
+		o.entries[entry.ID] = entry
+		o.addHidden(entry)
+	} else if cmp.Or(cmp.Compare(content.Revision, entry.Content.Revision), applied.ID.Compare(entry.EventID)) <= 0 {
+		return false
+	}
+	entry.Content, entry.EventID = content, applied.ID
+	if entry.Handle != 0 {
+		entry.isUpdated = true
+		o.roster.touch(entry)
+	}
+	return true
+}
+
+// ApplyLeave removes an entry, if it is live.
+func (o *Origin) ApplyLeave(id event.MembershipID, reason pb.LeaveReason) {
+	if entry := o.entries[id]; entry != nil {
+		o.hide(entry, reason)
+		o.removeHidden(entry)
+		delete(o.entries, id)
+	}
+}
+
+// ApplyCheckpoint withholds every entry that the origin does not list as live.
+func (o *Origin) ApplyCheckpoint(liveIDs map[event.MembershipID]bool) {
+	for id, entry := range o.entries {
+		if entry.isWithheld = !liveIDs[id]; entry.isWithheld {
+			o.hide(entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
+		}
+	}
+}
+
+// EndCheckpoint reports that the history below the checkpoint is complete. From then on the events
+// alone decide, so a false checkpoint cannot split the roster for good.
+func (o *Origin) EndCheckpoint() {
+	for entry := range o.hidden {
+		entry.isWithheld = false
+	}
+}
+
+// Detach freezes the confirmation until the next Follow. The caller detaches before it applies a
+// new event of the origin, and when the origin's events may have a gap or its renewals stop.
+func (o *Origin) Detach() { o.detachedAt, o.isFollowing = o.GetConfirmedAt(), false }
+
+// Follow applies the latest renewal of Source, which must cover every live entry, and each later
+// one. It does nothing, and returns false, unless that renewal is fresh.
+func (o *Origin) Follow(now clock.Time) bool {
+	if now.Sub(o.Source.ConfirmedAt) > limits.RosterFreshness {
+		return false
+	}
+	o.isFollowing = true
+	o.admit(func(*Entry) bool { return true })
+	return true
+}
+
+// ApplyForwarded applies a second-hand renewal, which covers the memberships with these prefixes.
+func (o *Origin) ApplyForwarded(renewedAt clock.Time, prefixes map[uint64]bool, now clock.Time) {
+	if now.Sub(renewedAt) >= limits.EntryTTL {
+		return
+	}
+	o.forwardedAt = max(o.forwardedAt, renewedAt)
+	o.admit(func(entry *Entry) bool { return prefixes[entry.ID.GetPrefix()] })
+}
+
+// Expire hides the entries if the last renewal is older than their TTL.
+func (o *Origin) Expire(now clock.Time) {
+	if o.CountShown() == 0 || now.Sub(o.GetRenewedAt()) < limits.EntryTTL {
+		return
+	}
+	o.Detach()
+	for _, entry := range o.entries {
+		o.hide(entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
+	}
+}
+
+func (o *Origin) admit(isCovered func(*Entry) bool) {
+	for entry := range o.hidden {
+		if !entry.isWithheld && isCovered(entry) && o.roster.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+			o.removeHidden(entry)
+			o.setShown(entry, true, 1)
+		}
+	}
+}
+
+func (o *Origin) hide(entry *Entry, reason pb.LeaveReason) {
+	// A final reason replaces an expiry that has not been reported yet.
+	if entry.isShown || reason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED {
+		entry.hiddenReason = reason
+	}
+	if entry.isShown {
+		entry.hiddenConfirmedAt = o.GetConfirmedAt()
+		o.addHidden(entry)
+		o.setShown(entry, false, -1)
+	}
+}
+
+func (o *Origin) setShown(entry *Entry, isShown bool, countChange int) {
+	entry.isShown = isShown
+	o.roster.shownCount += countChange
+	o.roster.digest ^= entry.ID.GetPrefix()
+	o.roster.touch(entry)
+}
+
+func (o *Origin) addHidden(entry *Entry) {
+	if o.hidden == nil {
+		o.hidden = make(map[*Entry]struct{})
+	}
+	o.hidden[entry] = struct{}{}
+}
+
+func (o *Origin) removeHidden(entry *Entry) {
+	if delete(o.hidden, entry); len(o.hidden) == 0 {
+		o.hidden = nil
+	}
+}

@@ -1,0 +1,137 @@
+// Package roster derives a call's roster from call entries, renewals and the time. It is pure and
+// not safe for concurrent use.
+//
+// An entry is live from its join to its leave. A live entry is shown once a renewal of its origin
+// admits it, and hidden again when the origin expires or the room's state excludes it. Only a later
+// renewal shows it again, so a backlog of events takes effect as a whole, and a join that is
+// followed by its leave is never seen. The caller keeps a leave final: it does not pass on an entry
+// whose leave it has stored.
+package roster
+
+import (
+	"iter"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Entry is a live membership. Callers do not change it.
+type Entry struct {
+	ID     event.MembershipID
+	UserID string
+	// Content is from the event with the highest revision. It is replaced, never changed.
+	Content *pb.CallEntry
+	EventID event.ID
+	Origin  *Origin
+	// Handle is non-zero from the Change that added the entry to the Change that removed it.
+	Handle uint32
+
+	isShown bool
+	// isWithheld is set while a checkpoint says that the entry has left, but its leave is unfetched.
+	isWithheld bool
+	// isTouched is set while the entry is in Roster.touched, and isUpdated if Content changed since.
+	isTouched, isUpdated bool
+	hiddenReason         pb.LeaveReason
+	// hiddenConfirmedAt is the last first-hand renewal that covered a hidden entry.
+	hiddenConfirmedAt clock.Time
+}
+
+// IsShown reports whether the entry is in the roster.
+func (e *Entry) IsShown() bool { return e.isShown }
+
+// ExclusionRule returns why the room's resolved state excludes an entry, or UNSPECIFIED.
+type ExclusionRule func(*Entry) pb.LeaveReason
+
+// Roster is the call of one room.
+type Roster struct {
+	getExclusion ExclusionRule
+	origins      []*Origin
+	touched      []*Entry
+	lastHandle   uint32
+	shownCount   int
+	digest       uint64
+}
+
+// New returns an empty roster.
+func New(getExclusion ExclusionRule) *Roster { return &Roster{getExclusion: getExclusion} }
+
+// AddOrigin returns the part of the roster that one more server writes.
+func (r *Roster) AddOrigin(source *Source) *Origin {
+	origin := &Origin{Source: source, Handle: uint32(len(r.origins) + 1), roster: r}
+	r.origins = append(r.origins, origin)
+	return origin
+}
+
+// Len returns the number of shown entries.
+func (r *Roster) Len() int { return r.shownCount }
+
+// GetDigest returns the XOR of the shown entries' ID prefixes.
+func (r *Roster) GetDigest() uint64 { return r.digest }
+
+// ListEntries yields every live entry, shown or not, in no particular order.
+func (r *Roster) ListEntries() iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for _, origin := range r.origins {
+			for _, entry := range origin.entries {
+				if !yield(entry) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// HideExcluded applies the exclusion rule to the shown entries, after the room's state changed.
+func (r *Roster) HideExcluded() {
+	for entry := range r.ListEntries() {
+		if reason := r.getExclusion(entry); entry.isShown && reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+			entry.Origin.hide(entry, reason)
+		}
+	}
+}
+
+// Change is the net effect on one entry since the previous TakeChanges.
+type Change struct {
+	Entry  *Entry
+	Handle uint32
+	// IsUpdate distinguishes new content from a new member.
+	IsUpdate bool
+	// LeaveReason is set for a removal, and ConfirmedAt is then the last renewal that covered it.
+	LeaveReason pb.LeaveReason
+	ConfirmedAt clock.Time
+}
+
+// IsRemoval reports whether the entry left the roster.
+func (c Change) IsRemoval() bool { return c.LeaveReason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED }
+
+// TakeChanges returns the changes since the previous call, and assigns and revokes handles.
+func (r *Roster) TakeChanges() []Change {
+	var changes []Change
+	for _, entry := range r.touched {
+		switch {
+		case entry.isShown && entry.Handle == 0:
+			r.lastHandle++
+			entry.Handle = r.lastHandle
+			changes = append(changes, Change{Entry: entry, Handle: entry.Handle})
+		case entry.isShown && entry.isUpdated:
+			changes = append(changes, Change{Entry: entry, Handle: entry.Handle, IsUpdate: true})
+		case !entry.isShown && entry.Handle != 0:
+			changes = append(changes, Change{Entry: entry, Handle: entry.Handle, LeaveReason: entry.hiddenReason, ConfirmedAt: entry.hiddenConfirmedAt})
+			entry.Handle = 0
+		}
+		entry.isTouched, entry.isUpdated = false, false
+	}
+	r.touched = nil
+	return changes
+}
+
+// HasChanges reports whether TakeChanges may return anything.
+func (r *Roster) HasChanges() bool { return len(r.touched) > 0 }
+
+func (r *Roster) touch(entry *Entry) {
+	if !entry.isTouched {
+		entry.isTouched = true
+		r.touched = append(r.touched, entry)
+	}
+}
