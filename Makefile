@@ -1,0 +1,58 @@
+# Everything here needs only Go and make, except check-deploy (promtool) and test-race (a C compiler).
+
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+BUILD   := CGO_ENABLED=0 go build -trimpath
+LDFLAGS := -X main.version=$(VERSION)
+
+# Each tool has its version in its path, so a new version is installed without any clean-up.
+TOOLS              := $(CURDIR)/.tools
+BUF                := $(TOOLS)/v1.75.0/buf
+GOLANGCI_LINT      := $(TOOLS)/v2.15.0/golangci-lint
+PROTOC_GEN_GO      := $(TOOLS)/v1.36.12/protoc-gen-go
+PROTOC_GEN_CONNECT := $(TOOLS)/v1.21.1/protoc-gen-connect-go
+
+.PHONY: build test test-race lint generate check-generated check-deploy dist clean
+
+build:
+	$(BUILD) -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
+
+test:
+	CGO_ENABLED=0 go test ./...
+
+test-race:
+	go test -race -short ./...
+
+lint: $(GOLANGCI_LINT)
+	go vet ./...
+	$(GOLANGCI_LINT) run --allow-parallel-runners
+
+generate: $(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT)
+	PATH="$(dir $(PROTOC_GEN_GO)):$(dir $(PROTOC_GEN_CONNECT)):$$PATH" $(BUF) generate
+
+check-generated: generate
+	go mod tidy -diff
+	@changes="$$(git status --porcelain -- proto)"; \
+	test -z "$$changes" || { echo "proto/ differs from the commit after make generate:"; echo "$$changes"; exit 1; }
+
+check-deploy:
+	promtool check rules deploy/prometheus/alerts.yml
+	promtool test rules deploy/prometheus/alerts_test.yml
+
+dist:
+	rm -rf dist
+	for architecture in amd64 arm64; do \
+		GOOS=linux GOARCH=$$architecture $(BUILD) -ldflags '-s -w $(LDFLAGS)' \
+			-o dist/rollcall-linux-$$architecture ./cmd/rollcall || exit 1; \
+	done
+	cp -R LICENSE deploy/rollcall.service deploy/prometheus/alerts.yml deploy/grafana/dashboard.json dist/
+	cd dist && { sha256sum rollcall-* 2>/dev/null || shasum -a 256 rollcall-*; } > SHA256SUMS
+
+clean:
+	rm -rf bin dist .tools
+
+$(BUF): PACKAGE := github.com/bufbuild/buf/cmd/buf
+$(GOLANGCI_LINT): PACKAGE := github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+$(PROTOC_GEN_GO): PACKAGE := google.golang.org/protobuf/cmd/protoc-gen-go
+$(PROTOC_GEN_CONNECT): PACKAGE := connectrpc.com/connect/cmd/protoc-gen-connect-go
+$(TOOLS)/%:
+	GOBIN=$(@D) CGO_ENABLED=0 go install $(PACKAGE)@$(notdir $(@D))
