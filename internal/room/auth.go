@@ -1,0 +1,125 @@
+package room
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// selectAuthKeys returns the state keys that authorise an event, indexed like authEvents.
+func selectAuthKeys(checked *action, sender, key keyIndex) [len(authEvents{})]keyIndex {
+	keys := [len(authEvents{})]keyIndex{authPowerLevels: powerLevelsKey, authSender: sender}
+	if checked.kind == kindMember {
+		keys[authTarget] = key
+		if checked.membership == membershipJoin || checked.membership == membershipInvite {
+			keys[authJoinRules] = joinRulesKey
+		}
+	}
+	return keys
+}
+
+// authorizeAt checks a new event against state, the resolution of parents, and returns its auth
+// events. It sets checked.followsCreate.
+func (g *Graph) authorizeAt(checked *action, parents []nodeIndex, state stateSet) (authEvents, error) {
+	checked.followsCreate = slices.Max(parents) == noNode
+	var auth authEvents
+	for role, key := range selectAuthKeys(checked, g.findKey(checked.sender), g.findKey(checked.keyName)) {
+		auth[role] = g.lookup(state, key)
+	}
+	return auth, g.checkRules(checked, auth)
+}
+
+// checkRules applies the auth rules of Matrix room version 12.
+func (g *Graph) checkRules(checked *action, auth authEvents) error {
+	rules := authState{
+		powerLevels:      g.getPowerLevels(auth[authPowerLevels]),
+		joinRule:         getContent[pb.JoinRule](g, auth[authJoinRules]),
+		senderMembership: g.nodes[auth[authSender]].getMembership(),
+		targetMembership: g.nodes[auth[authTarget]].getMembership(),
+	}
+	return rules.checkAction(checked)
+}
+
+// authState is the content of an event's auth events.
+type authState struct {
+	powerLevels
+	joinRule                           pb.JoinRule
+	senderMembership, targetMembership pb.RoomMembership
+}
+
+func (s *authState) checkAction(checked *action) error {
+	sender := checked.sender
+	switch {
+	case checked.membership == membershipJoin:
+		return s.checkJoin(checked)
+	case checked.membership == membershipLeave && checked.keyName == sender:
+		if s.senderMembership != membershipInvite && s.senderMembership != membershipJoin {
+			return forbid("%s cannot leave a room without being joined or invited", sender)
+		}
+		return nil
+	case s.senderMembership != membershipJoin:
+		return forbid("%s is not joined to the room", sender)
+	}
+
+	switch checked.kind {
+	case kindMember:
+		return s.checkModeration(sender, checked.keyName, checked.membership)
+	case kindCallRemoval:
+		err := s.checkLevel(sender, "remove devices from the call", s.getKickLevel())
+		if target := checked.content.(*callRemoval).userID; err == nil && target != "" && target != sender {
+			return s.checkRank(sender, target)
+		}
+		return err
+	default:
+		err := s.checkLevel(sender, "send "+checked.keyName, s.getEventLevel(checked.keyName))
+		if err == nil && checked.kind == kindPowerLevels {
+			return s.checkReplacement(sender, checked.content.(*pb.PowerLevels))
+		}
+		return err
+	}
+}
+
+func (s *authState) checkJoin(checked *action) error {
+	switch {
+	case checked.sender != checked.keyName:
+		return forbid("%s cannot join on behalf of %s", checked.sender, checked.keyName)
+	case checked.followsCreate && checked.sender == s.creator:
+		return nil
+	case s.senderMembership == membershipBan:
+		return forbid("%s is banned from the room", checked.sender)
+	case s.joinRule == pb.JoinRule_JOIN_RULE_PUBLIC, s.senderMembership == membershipInvite, s.senderMembership == membershipJoin:
+		return nil
+	default:
+		return forbid("the room is invite-only and %s is not invited", checked.sender)
+	}
+}
+
+// checkModeration checks an invite, a kick, a ban or an unban by a joined sender.
+func (s *authState) checkModeration(sender, target string, membership pb.RoomMembership) error {
+	switch membership {
+	case membershipInvite:
+		switch s.targetMembership {
+		case membershipJoin:
+			return forbid("%s is already joined to the room", target)
+		case membershipBan:
+			return forbid("%s is banned from the room", target)
+		default:
+			return s.checkLevel(sender, "invite", s.getInviteLevel())
+		}
+	case membershipLeave:
+		if s.targetMembership == membershipBan {
+			return cmp.Or(s.checkLevel(sender, "unban", max(s.getBanLevel(), s.getKickLevel())), s.checkRank(sender, target))
+		}
+		return cmp.Or(s.checkLevel(sender, "kick", s.getKickLevel()), s.checkRank(sender, target))
+	case membershipBan:
+		return cmp.Or(s.checkLevel(sender, "ban", s.getBanLevel()), s.checkRank(sender, target))
+	default:
+		return forbid("membership %d is unknown", membership)
+	}
+}
+
+func forbid(format string, arguments ...any) error {
+	return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, format, arguments...)
+}

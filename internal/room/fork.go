@@ -1,0 +1,172 @@
+package room
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// maxBatchSize is the number of states that one bit mask can tell apart.
+const maxBatchSize = 64
+
+// fork finds the events that the resolution of several states replays. It walks auth events in
+// descending index order, so that it can stop at the history that the states share.
+type fork struct {
+	graph  *Graph
+	states []stateSet
+	// conflicted is sorted and not empty. It may omit joins that resolveStates represents by another.
+	conflicted []nodeIndex
+}
+
+func newFork(graph *Graph, states []stateSet, conflicted []nodeIndex) *fork {
+	slices.Sort(conflicted)
+	return &fork{graph: graph, states: states, conflicted: conflicted}
+}
+
+func (f *fork) isConflicted(index nodeIndex) bool {
+	_, isPresent := slices.BinarySearch(f.conflicted, index)
+	return isPresent
+}
+
+func (f *fork) isUnconflicted(index nodeIndex) bool {
+	return f.graph.sets.contains(f.states[0], index) && !f.isConflicted(index)
+}
+
+// listFullConflictedSet returns, sorted, the conflicted events, the conflicted state subgraph and
+// the auth difference.
+func (f *fork) listFullConflictedSet() []nodeIndex {
+	events := slices.Clone(f.conflicted)
+	// Both other parts are reached only through an auth event that is not itself conflicted.
+	var boundary []nodeIndex
+	for _, index := range f.conflicted {
+		for _, auth := range f.graph.nodes[index].auth {
+			if auth != noNode && !slices.Contains(boundary[max(0, len(boundary)-len(authEvents{})):], auth) && !f.isConflicted(auth) {
+				boundary = append(boundary, auth)
+			}
+		}
+	}
+	events = append(events, f.listSubgraph(boundary)...)
+	if slices.ContainsFunc(boundary, func(index nodeIndex) bool { return !f.isUnconflicted(index) }) {
+		// An event is in the auth difference if any state disagrees with the first about it.
+		for others := range slices.Chunk(f.states[1:], maxBatchSize-1) {
+			events = append(events, f.graph.listAuthDifference(append([]stateSet{f.states[0]}, others...))...)
+		}
+	}
+	slices.Sort(events)
+	return slices.Compact(events)
+}
+
+// listSubgraph returns the other events on auth paths from boundary to a conflicted event.
+func (f *fork) listSubgraph(boundary []nodeIndex) []nodeIndex {
+	isVisited := map[nodeIndex]bool{}
+	var reached []nodeIndex
+	visit := func(index nodeIndex) {
+		if index > f.conflicted[0] && !isVisited[index] && !f.isConflicted(index) {
+			isVisited[index] = true
+			reached = append(reached, index)
+		}
+	}
+	for _, index := range boundary {
+		visit(index)
+	}
+	for i := 0; i < len(reached); i++ {
+		for _, auth := range f.graph.nodes[reached[i]].auth {
+			visit(auth)
+		}
+	}
+
+	slices.Sort(reached)
+	var subgraph []nodeIndex
+	for _, index := range reached {
+		if slices.ContainsFunc(f.graph.nodes[index].auth[:], func(auth nodeIndex) bool {
+			_, isInSubgraph := slices.BinarySearch(subgraph, auth)
+			return isInSubgraph || f.isConflicted(auth)
+		}) {
+			subgraph = append(subgraph, index)
+		}
+	}
+	return subgraph
+}
+
+// listAuthDifference returns the events of no state that are in the auth chains of some, but not
+// all, of at most maxBatchSize states. It may also return conflicted events.
+func (g *Graph) listAuthDifference(states []stateSet) []nodeIndex {
+	// masks has a bit for each state whose auth chain is known to hold the event.
+	masks := map[nodeIndex]uint64{}
+	fullMask := uint64(math.MaxUint64) >> (maxBatchSize - len(states))
+	queue := newPriorityQueue(func(a, b nodeIndex) int { return cmp.Compare(b, a) })
+	partialCount := 0 // The queued events whose mask is not full.
+	mark := func(index nodeIndex, mask uint64) {
+		if index == noNode {
+			return
+		}
+		previous, isQueued := masks[index]
+		if !isQueued {
+			queue.push(index)
+			partialCount++
+		}
+		if masks[index] = previous | mask; previous != fullMask && previous|mask == fullMask {
+			partialCount--
+		}
+	}
+
+	filter := g.createJoinFilter(states)
+	isConflicted := map[nodeIndex]bool{}
+	g.sets.release(g.sets.merge(states, func(index nodeIndex) {
+		if filter.matches(&g.nodes[index]) {
+			return
+		}
+		var mask uint64
+		for i, state := range states {
+			if g.sets.contains(state, index) {
+				mask |= 1 << i
+			}
+		}
+		isConflicted[index] = true
+		mark(index, mask)
+	}))
+	isUnconflicted := func(index nodeIndex) bool { return g.sets.contains(states[0], index) && !isConflicted[index] }
+	// The chain of the shared power levels holds their predecessors, which would otherwise be
+	// candidates far below the fork.
+	if powerLevels := g.lookup(states[0], powerLevelsKey); isUnconflicted(powerLevels) {
+		mark(powerLevels, fullMask)
+	}
+
+	var candidates []nodeIndex
+	for partialCount > 0 {
+		index := queue.pop()
+		mask := masks[index]
+		if mask != fullMask {
+			partialCount--
+			if isUnconflicted(index) {
+				mask = fullMask
+			} else if !isConflicted[index] {
+				candidates = append(candidates, index)
+			}
+		}
+		for _, auth := range g.nodes[index].auth {
+			mark(auth, mask)
+		}
+	}
+	return g.deleteAuthAncestors(candidates, isUnconflicted)
+}
+
+// deleteAuthAncestors deletes from candidates, which are in descending order, the events in the auth
+// chain of any event for which isRoot holds. It reads only events newer than the last candidate.
+func (g *Graph) deleteAuthAncestors(candidates []nodeIndex, isRoot func(nodeIndex) bool) []nodeIndex {
+	if len(candidates) == 0 {
+		return nil
+	}
+	floor := candidates[len(candidates)-1]
+	isAncestor := make([]bool, len(g.nodes)-int(floor))
+	for index := nodeIndex(len(g.nodes) - 1); index > floor; index-- {
+		if isAncestor[index-floor] || isRoot(index) {
+			for _, auth := range g.nodes[index].auth {
+				if auth >= floor {
+					isAncestor[auth-floor] = true
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc(candidates, func(index nodeIndex) bool { return isAncestor[index-floor] })
+}

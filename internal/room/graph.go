@@ -1,0 +1,216 @@
+// Package room holds one room's control graph. It applies the auth rules of Matrix room version 12
+// and state resolution v2.1 to Rollcall's control events.
+//
+// Every answer of a Graph is a pure function of the set of events added to it. An event is
+// authorised against the resolved state of its control parents, from which its auth events are
+// also computed. The room's state is the resolution of the states at all heads.
+//
+// A Graph does no I/O, retains no part of an event's encoding, and is not safe for concurrent use.
+package room
+
+import (
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+var (
+	// ErrForeignEvent marks an event that is not a control event of the graph's room.
+	ErrForeignEvent = errors.New("not a control event of this room")
+	// ErrMissingParent marks an event that was added before one of its control parents.
+	ErrMissingParent = errors.New("missing control parent")
+)
+
+// Result is the effect of one added event.
+type Result struct {
+	// Rejection is the auth rule that the event breaks at its parents, or nil. An accepted event
+	// can still lose in state resolution.
+	Rejection error
+	// Changes has one element for each key of the resolved state that changed.
+	Changes []Change
+}
+
+// Change is one changed key of the resolved state.
+type Change struct {
+	// Type is one of the Type constants.
+	Type string
+	// UserID is the target of TypeMember and TypeCallRemoval.
+	UserID string
+	// Previous and Current are set for TypeMember. They are equal when only the event changed.
+	Previous, Current pb.RoomMembership
+}
+
+// Graph is the control graph of one room and its resolved state.
+type Graph struct {
+	roomID string
+	seed   maphash.Seed
+
+	// nodes is in insertion order, which is topological. nodes[0] is the create event.
+	nodes     []node
+	nodesByID indexTable
+	// contents holds the variable-size contents that nodes refer to.
+	contents []any
+
+	keys       []stateKey
+	keysByName indexTable
+
+	// heads lists the accepted events that have no accepted descendant, in no particular order.
+	heads []nodeIndex
+	// rejectedParents holds the parents of each rejected event until it has an accepted descendant.
+	rejectedParents map[nodeIndex][]nodeIndex
+
+	sets setArena
+	// current is the resolution of heads. It owns its mutable blocks. The fields below, and
+	// stateKey.current, are derived from it.
+	current       stateSet
+	joinedCounts  map[string]int
+	removalCounts map[removalTarget]int
+}
+
+// NewGraph returns the empty graph of roomID. The first event to add is the create event.
+func NewGraph(roomID string) *Graph {
+	graph := &Graph{roomID: roomID, seed: maphash.MakeSeed(), joinedCounts: map[string]int{}}
+	for _, name := range [...]string{noKey: TypeCreate, powerLevelsKey: TypePowerLevels, joinRulesKey: TypeJoinRules} {
+		graph.internKey(name)
+	}
+	return graph
+}
+
+// Has reports whether the event was added, as accepted or as rejected.
+func (g *Graph) Has(id event.ID) bool {
+	_, isPresent := g.findNode(id)
+	return isPresent
+}
+
+// FindMissingParents returns the control parents of child that were not added yet.
+func (g *Graph) FindMissingParents(child *event.Event) []event.ID {
+	var missing []event.ID
+	for _, parent := range child.Body.ControlParents {
+		if id := event.ID(parent); !g.Has(id) && !slices.Contains(missing, id) {
+			missing = append(missing, id)
+		}
+	}
+	return missing
+}
+
+// Add inserts a control event whose parents are present. An event that breaks an auth rule is kept
+// as rejected, so that its children still attach. Adding an event twice has no effect. After an
+// error the graph is unchanged.
+func (g *Graph) Add(added *event.Event) (Result, error) {
+	if added.RoomID != g.roomID || added.Stream.Class != event.ClassControl {
+		return Result{}, fmt.Errorf("%w: event %s, room %s", ErrForeignEvent, added.ID, g.roomID)
+	}
+	if g.Has(added.ID) {
+		return Result{}, nil
+	}
+	parents := make([]nodeIndex, 0, limits.MaxControlParentCount)
+	for _, id := range added.Body.ControlParents {
+		parent, isPresent := g.findNode(event.ID(id))
+		if !isPresent {
+			return Result{}, fmt.Errorf("%w: %s of event %s", ErrMissingParent, event.ID(id), added.ID)
+		}
+		parents = append(parents, parent)
+	}
+	return g.insert(added.ID, added.Body.CreatedAtMs, describeBody(added.Body), parents), nil
+}
+
+// insert is Add below the wire format.
+func (g *Graph) insert(id event.ID, createdAtMs int64, added action, parents []nodeIndex) Result {
+	inserted := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership)}
+	if added.kind == kindCreate {
+		inserted.sender = g.internKey(added.sender)
+		g.heads = append(g.heads, g.appendNode(inserted))
+		return Result{Changes: []Change{{Type: TypeCreate}}}
+	}
+
+	state := g.resolveEvents(parents)
+	auth, rejection := g.authorizeAt(&added, parents, state)
+	if rejection != nil {
+		if g.rejectedParents == nil {
+			g.rejectedParents = map[nodeIndex][]nodeIndex{}
+		}
+		index := g.appendNode(node{id: id, kind: kindRejected, state: g.sets.freeze(state)})
+		g.rejectedParents[index] = slices.Clone(parents)
+		return Result{Rejection: rejection}
+	}
+
+	inserted.sender, inserted.key = g.internKey(added.sender), g.internKey(added.keyName)
+	inserted.auth, inserted.followsCreate = auth, added.followsCreate
+	if added.content != nil {
+		g.contents = append(g.contents, added.content)
+		inserted.content = uint32(len(g.contents))
+	}
+	if replaced := g.lookup(state, inserted.key); replaced != noNode {
+		state = g.sets.toggle(state, replaced)
+	}
+	inserted.state = g.sets.freeze(g.sets.toggle(state, nodeIndex(len(g.nodes))))
+	index := g.appendNode(inserted)
+	g.linkNode(index)
+	g.replaceHeads(parents, index)
+	return Result{Changes: g.replaceCurrent(g.resolveEvents(g.heads))}
+}
+
+// linkNode makes an accepted event the latest of its key, and maintains node.isIsolatedJoin.
+func (g *Graph) linkNode(index nodeIndex) {
+	linked := &g.nodes[index]
+	key := &g.keys[linked.key]
+	linked.previousOfKey, key.latest = key.latest, index
+	linked.isIsolatedJoin = linked.getMembership() == membershipJoin && linked.previousOfKey == noNode && !linked.followsCreate
+	g.nodes[linked.previousOfKey].isIsolatedJoin = false
+	g.nodes[linked.auth[authSender]].isIsolatedJoin = false
+}
+
+// replaceHeads makes head a head instead of its parents, looking through rejected parents.
+func (g *Graph) replaceHeads(parents []nodeIndex, head nodeIndex) {
+	pending := append(make([]nodeIndex, 0, limits.MaxControlParentCount), parents...)
+	for i := 0; i < len(pending); i++ {
+		parent := pending[i]
+		g.nodes[parent].hasAcceptedDescendant = true
+		if g.nodes[parent].kind == kindRejected {
+			pending = append(pending, g.rejectedParents[parent]...)
+			delete(g.rejectedParents, parent)
+		}
+	}
+	g.heads = slices.DeleteFunc(g.heads, func(index nodeIndex) bool { return g.nodes[index].hasAcceptedDescendant })
+	g.heads = append(g.heads, head)
+}
+
+// lookup returns the event of state that has key. It skips only events newer than the result.
+func (g *Graph) lookup(state stateSet, key keyIndex) nodeIndex {
+	index := g.keys[key].latest
+	for index != noNode && !g.sets.contains(state, index) {
+		index = g.nodes[index].previousOfKey
+	}
+	return index
+}
+
+func (g *Graph) findNode(id event.ID) (nodeIndex, bool) {
+	index, isPresent := g.nodesByID.find(maphash.Comparable(g.seed, id), func(i uint32) bool { return g.nodes[i].id == id })
+	return nodeIndex(index), isPresent
+}
+
+func (g *Graph) appendNode(appended node) nodeIndex {
+	g.nodes = append(g.nodes, appended)
+	g.nodesByID.extend(len(g.nodes), func(i uint32) uint64 { return maphash.Comparable(g.seed, g.nodes[i].id) })
+	return nodeIndex(len(g.nodes) - 1)
+}
+
+// findKey returns noKey, which has no events, for an unknown name.
+func (g *Graph) findKey(name string) keyIndex {
+	index, _ := g.keysByName.find(maphash.String(g.seed, name), func(i uint32) bool { return g.keys[i].name == name })
+	return keyIndex(index)
+}
+
+func (g *Graph) internKey(name string) keyIndex {
+	if key := g.findKey(name); key != noKey {
+		return key
+	}
+	g.keys = append(g.keys, stateKey{name: name})
+	g.keysByName.extend(len(g.keys), func(i uint32) uint64 { return maphash.String(g.seed, g.keys[i].name) })
+	return keyIndex(len(g.keys) - 1)
+}

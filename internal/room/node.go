@@ -1,0 +1,173 @@
+package room
+
+import (
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The event types, as named in Change.Type and in the `events` map of the power levels.
+const (
+	TypeCreate      = "m.room.create"
+	TypePowerLevels = "m.room.power_levels"
+	TypeJoinRules   = "m.room.join_rules"
+	TypeMember      = "m.room.member"
+	TypeName        = "m.room.name"
+	TypeCallRemoval = "m.rtc.removal"
+)
+
+const (
+	membershipNone   = pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED
+	membershipInvite = pb.RoomMembership_ROOM_MEMBERSHIP_INVITE
+	membershipJoin   = pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	membershipLeave  = pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE
+	membershipBan    = pb.RoomMembership_ROOM_MEMBERSHIP_BAN
+)
+
+// nodeIndex is an index into Graph.nodes. An event's index is greater than those of its ancestors.
+// Indexes depend on the order of arrival, so they never break a tie between concurrent events.
+type nodeIndex uint32
+
+// noNode is the index of the create event. That event is implicit in every state and is never an
+// auth event, so its index also means "no event", with no membership and no content.
+const noNode nodeIndex = 0
+
+// keyIndex is an index into Graph.keys.
+type keyIndex uint32
+
+const (
+	noKey keyIndex = iota
+	powerLevelsKey
+	joinRulesKey
+)
+
+// stateKey is a Matrix pair of event type and state key.
+type stateKey struct {
+	// name is the user ID for a member, formatRemovalKey for a removal, and otherwise the type.
+	name string
+	// latest is the accepted event with the greatest index, and starts the list node.previousOfKey.
+	latest nodeIndex
+	// current is the event in the resolved state.
+	current nodeIndex
+}
+
+// eventKind selects an auth rule and the type of the content.
+type eventKind uint8
+
+const (
+	kindCreate      eventKind = iota // no content
+	kindPowerLevels                  // *pb.PowerLevels
+	kindJoinRules                    // pb.JoinRule
+	kindMember                       // the reason as a string, or no content
+	kindCallRemoval                  // *callRemoval
+	kindGeneric                      // a string: the room name
+	kindRejected                     // only node.id and node.state are set
+)
+
+// authEvents holds an event's auth events by role. An unused role is noNode.
+type authEvents [4]nodeIndex
+
+const (
+	authPowerLevels = iota
+	authJoinRules
+	authSender
+	authTarget
+)
+
+// node is what the graph retains of an event: 80 bytes with no pointer.
+type node struct {
+	id          event.ID
+	createdAtMs int64
+	// auth holds accepted events only.
+	auth authEvents
+	// state is the frozen state after the event.
+	state stateSet
+	// sender is the sender's member key.
+	sender, key   keyIndex
+	previousOfKey nodeIndex
+	// content is one more than an index into Graph.contents, or 0.
+	content    uint32
+	kind       eventKind
+	membership uint8
+	// followsCreate means that the only parent is the create event.
+	followsCreate         bool
+	hasAcceptedDescendant bool
+	// isIsolatedJoin marks a join that is the only event of its key and no event's auth event. It
+	// cannot influence another event in a resolution.
+	isIsolatedJoin bool
+}
+
+func (n *node) getMembership() pb.RoomMembership { return pb.RoomMembership(n.membership) }
+
+// isPowerEvent reports whether the event can take a permission away from another user.
+func (n *node) isPowerEvent() bool {
+	if n.kind == kindMember {
+		return n.sender != n.key && (n.getMembership() == membershipLeave || n.getMembership() == membershipBan)
+	}
+	return n.kind == kindPowerLevels || n.kind == kindJoinRules || n.kind == kindCallRemoval
+}
+
+type callRemoval struct {
+	userID   string
+	prefixes []uint64
+}
+
+// formatRemovalKey is unambiguous because a user ID has no space.
+func formatRemovalKey(sender, userID string) string {
+	return TypeCallRemoval + " " + sender + " " + userID
+}
+
+// action is the part of an event that the auth rules read.
+type action struct {
+	kind    eventKind
+	sender  string
+	keyName string
+	// membership is set for kindMember, whose target is keyName.
+	membership    pb.RoomMembership
+	content       any
+	followsCreate bool
+}
+
+// describeBody returns the action of a control event. It shares only strings with body.
+func describeBody(body *pb.Event) action {
+	described := action{sender: body.Sender}
+	switch content := body.Content.(type) {
+	case *pb.Event_PowerLevels:
+		described.kind, described.keyName, described.content = kindPowerLevels, TypePowerLevels, clonePowerLevels(content.PowerLevels)
+	case *pb.Event_JoinRules:
+		described.kind, described.keyName, described.content = kindJoinRules, TypeJoinRules, content.JoinRules.GetJoinRule()
+	case *pb.Event_Name:
+		described.kind, described.keyName, described.content = kindGeneric, TypeName, content.Name.GetName()
+	case *pb.Event_Member:
+		described.kind, described.keyName, described.membership = kindMember, content.Member.GetUserId(), content.Member.GetMembership()
+		if reason := content.Member.GetReason(); reason != "" {
+			described.content = reason
+		}
+	case *pb.Event_CallRemoval:
+		removal := &callRemoval{userID: content.CallRemoval.GetUserId(), prefixes: slices.Clone(content.CallRemoval.GetMembershipPrefixes())}
+		described.kind, described.keyName, described.content = kindCallRemoval, formatRemovalKey(body.Sender, removal.userID), removal
+	}
+	return described
+}
+
+// describeNode returns the action of an accepted event.
+func (g *Graph) describeNode(index nodeIndex) action {
+	described := &g.nodes[index]
+	return action{
+		kind:          described.kind,
+		sender:        g.keys[described.sender].name,
+		keyName:       g.keys[described.key].name,
+		membership:    described.getMembership(),
+		content:       getContent[any](g, index),
+		followsCreate: described.followsCreate,
+	}
+}
+
+// getContent returns the content of an event, or the zero value when it has none.
+func getContent[Content any](g *Graph, index nodeIndex) (content Content) {
+	if index != noNode && g.nodes[index].content != 0 {
+		content = g.contents[g.nodes[index].content-1].(Content)
+	}
+	return content
+}

@@ -1,0 +1,148 @@
+package room
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+)
+
+// rankedEvent is an event with the primary key of one of the two orderings.
+type rankedEvent struct {
+	index nodeIndex
+	rank  int64
+}
+
+// compareRanked orders by rank, then timestamp, then event ID.
+func (g *Graph) compareRanked(a, b rankedEvent) int {
+	first, second := &g.nodes[a.index], &g.nodes[b.index]
+	if order := cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(first.createdAtMs, second.createdAtMs)); order != 0 {
+		return order
+	}
+	return first.id.Compare(second.id)
+}
+
+// orderByPower splits sorted events. The power events and their auth ancestors are returned in the
+// reverse topological power ordering: auth events first, and otherwise the most powerful sender.
+func (g *Graph) orderByPower(events []nodeIndex) (powerEvents, otherEvents []nodeIndex) {
+	type vertex struct {
+		// dependents holds the positions of the selected events that this event authorises.
+		dependents   []int
+		pendingCount int
+		rankedEvent
+	}
+	vertices := make([]vertex, len(events))
+	ready := newPriorityQueue(func(a, b *vertex) int { return g.compareRanked(a.rankedEvent, b.rankedEvent) })
+	for position, index := range slices.Backward(events) {
+		selected, source := &vertices[position], &g.nodes[index]
+		if !source.isPowerEvent() && len(selected.dependents) == 0 {
+			otherEvents = append(otherEvents, index)
+			continue
+		}
+		selected.index = index
+		selected.rank = -g.getPowerLevels(source.auth[authPowerLevels]).getUserLevel(g.keys[source.sender].name)
+		for _, auth := range source.auth {
+			if authPosition, isPresent := slices.BinarySearch(events, auth); isPresent {
+				vertices[authPosition].dependents = append(vertices[authPosition].dependents, position)
+				selected.pendingCount++
+			}
+		}
+		if selected.pendingCount == 0 {
+			ready.push(selected)
+		}
+	}
+	for ready.Len() > 0 {
+		next := ready.pop()
+		powerEvents = append(powerEvents, next.index)
+		for _, position := range next.dependents {
+			if vertices[position].pendingCount--; vertices[position].pendingCount == 0 {
+				ready.push(&vertices[position])
+			}
+		}
+	}
+	return powerEvents, otherEvents
+}
+
+// mainline is the chain of power levels that ends in the resolved one. Indexes ascend along it, so
+// they serve as positions.
+type mainline struct {
+	graph *Graph
+	// cursor is the newest mainline event that is not in closest yet.
+	cursor nodeIndex
+	// closest caches findClosest.
+	closest map[nodeIndex]nodeIndex
+}
+
+// findClosest returns the newest mainline event in the chain of the power levels at index.
+func (m *mainline) findClosest(index nodeIndex) nodeIndex {
+	var path []nodeIndex
+	for ; index != noNode; index = m.graph.nodes[index].auth[authPowerLevels] {
+		for ; m.cursor >= index; m.cursor = m.graph.nodes[m.cursor].auth[authPowerLevels] {
+			m.closest[m.cursor] = m.cursor
+		}
+		if found, isCached := m.closest[index]; isCached {
+			index = found
+			break
+		}
+		path = append(path, index)
+	}
+	for _, visited := range path {
+		m.closest[visited] = index
+	}
+	return index
+}
+
+// orderByMainline sorts events in place into the mainline ordering of powerLevels.
+func (g *Graph) orderByMainline(events []nodeIndex, powerLevels nodeIndex) []nodeIndex {
+	line := mainline{graph: g, cursor: powerLevels, closest: map[nodeIndex]nodeIndex{}}
+	ranked := make([]rankedEvent, len(events))
+	for i, index := range events {
+		ranked[i].index = index
+		if powerLevels != noNode {
+			ranked[i].rank = int64(line.findClosest(g.nodes[index].auth[authPowerLevels]))
+		}
+	}
+	slices.SortFunc(ranked, g.compareRanked)
+	for i := range ranked {
+		events[i] = ranked[i].index
+	}
+	return events
+}
+
+// priorityQueue pops the least element first.
+type priorityQueue[Element any] struct {
+	elements []Element
+	compare  func(a, b Element) int
+}
+
+func newPriorityQueue[Element any](compare func(a, b Element) int) *priorityQueue[Element] {
+	return &priorityQueue[Element]{compare: compare}
+}
+
+func (q *priorityQueue[Element]) push(element Element) {
+	q.elements = append(q.elements, element)
+	heap.Fix(q, len(q.elements)-1)
+}
+
+func (q *priorityQueue[Element]) pop() Element {
+	least := q.elements[0]
+	heap.Pop(q)
+	return least
+}
+
+// The methods of heap.Interface. The typed push and pop move the elements, to avoid boxing them.
+
+func (q *priorityQueue[Element]) Len() int { return len(q.elements) }
+func (q *priorityQueue[Element]) Less(i, j int) bool {
+	return q.compare(q.elements[i], q.elements[j]) < 0
+}
+func (q *priorityQueue[Element]) Swap(i, j int) {
+	q.elements[i], q.elements[j] = q.elements[j], q.elements[i]
+}
+func (q *priorityQueue[Element]) Push(element any) {
+	q.elements = append(q.elements, element.(Element))
+}
+
+func (q *priorityQueue[Element]) Pop() any {
+	q.elements = q.elements[:len(q.elements)-1]
+	return nil
+}

@@ -1,0 +1,165 @@
+package room
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// defaultModeratorLevel is the default of state_default, kick and ban.
+	defaultModeratorLevel = 50
+	// maxLevel is the greatest magnitude of a level, as in Matrix's canonical JSON.
+	maxLevel = 1<<53 - 1
+	// creatorLevel is above every level that an event can state.
+	creatorLevel = math.MaxInt64
+)
+
+// powerLevels reads a power levels event with its defaults.
+type powerLevels struct {
+	creator string
+	// content is nil when the state has no such event.
+	content *pb.PowerLevels
+}
+
+func (g *Graph) getPowerLevels(index nodeIndex) powerLevels {
+	return powerLevels{creator: g.GetCreator(), content: getContent[*pb.PowerLevels](g, index)}
+}
+
+// clonePowerLevels returns a deep copy without unknown fields.
+func clonePowerLevels(content *pb.PowerLevels) *pb.PowerLevels {
+	cloned := &pb.PowerLevels{}
+	proto.Merge(cloned, content)
+	cloned.ProtoReflect().SetUnknown(nil)
+	return cloned
+}
+
+func (p powerLevels) getUserLevel(userID string) int64 {
+	if userID == p.creator {
+		return creatorLevel
+	}
+	if level, isSet := p.content.GetUsers()[userID]; isSet {
+		return level
+	}
+	return p.content.GetUsersDefault()
+}
+
+func (p powerLevels) getEventLevel(eventType string) int64 {
+	if level, isSet := p.content.GetEvents()[eventType]; isSet {
+		return level
+	}
+	if p.content == nil || p.content.StateDefault == nil {
+		return defaultModeratorLevel
+	}
+	return *p.content.StateDefault
+}
+
+func (p powerLevels) getInviteLevel() int64 { return p.content.GetInvite() }
+
+func (p powerLevels) getKickLevel() int64 {
+	if p.content == nil || p.content.Kick == nil {
+		return defaultModeratorLevel
+	}
+	return *p.content.Kick
+}
+
+func (p powerLevels) getBanLevel() int64 {
+	if p.content == nil || p.content.Ban == nil {
+		return defaultModeratorLevel
+	}
+	return *p.content.Ban
+}
+
+func (p powerLevels) checkLevel(sender, operation string, required int64) error {
+	if level := p.getUserLevel(sender); level < required {
+		return forbid("%s has power level %d and needs %d to %s", sender, level, required, operation)
+	}
+	return nil
+}
+
+func (p powerLevels) checkRank(sender, target string) error {
+	if target == p.creator {
+		return forbid("%s created the room, so no power level is higher than theirs", target)
+	}
+	if senderLevel, targetLevel := p.getUserLevel(sender), p.getUserLevel(target); senderLevel <= targetLevel {
+		return forbid("%s has power level %d, which is not above the level %d of %s", sender, senderLevel, targetLevel, target)
+	}
+	return nil
+}
+
+// checkReplacement checks the changes that sender makes by replacing p with next.
+func (p powerLevels) checkReplacement(sender string, next *pb.PowerLevels) error {
+	if _, isListed := next.Users[p.creator]; isListed {
+		return forbid("power levels must not list the room's creator %s", p.creator)
+	}
+	senderLevel := p.getUserLevel(sender)
+	if p.content == nil {
+		senderLevel = creatorLevel // The first power levels event may state any level.
+	}
+	if err := cmp.Or(
+		checkChangedLevels(senderLevel, listNamedLevels(p.content), listNamedLevels(next)),
+		checkChangedLevels(senderLevel, p.content.GetEvents(), next.Events),
+		checkChangedLevels(senderLevel, p.content.GetUsers(), next.Users),
+	); err != nil {
+		return err
+	}
+	for _, userID := range listChangedNames(p.content.GetUsers(), next.Users) {
+		if _, wasListed := p.content.GetUsers()[userID]; wasListed && userID != sender {
+			if err := p.checkRank(sender, userID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkChangedLevels refuses to add, change or remove a level above senderLevel.
+func checkChangedLevels(senderLevel int64, previous, next map[string]int64) error {
+	for _, name := range listChangedNames(previous, next) {
+		if level := next[name]; level < -maxLevel || level > maxLevel {
+			return forbid("power level %d of %.255q is outside %d to %d", level, name, int64(-maxLevel), int64(maxLevel))
+		}
+		for _, levels := range [...]map[string]int64{previous, next} {
+			if level, isSet := levels[name]; isSet && level > senderLevel {
+				return forbid("the sender's power level %d is too low to change %.255q from or to %d", senderLevel, name, level)
+			}
+		}
+	}
+	return nil
+}
+
+// listChangedNames returns, sorted, the names that were added, changed or removed.
+func listChangedNames(previous, next map[string]int64) []string {
+	changed := map[string]int64{}
+	maps.Copy(changed, previous)
+	for name, level := range next {
+		if previousLevel, wasSet := previous[name]; wasSet && previousLevel == level {
+			delete(changed, name)
+		} else {
+			changed[name] = level
+		}
+	}
+	return slices.Sorted(maps.Keys(changed))
+}
+
+// listNamedLevels returns the scalar fields of content that are set.
+func listNamedLevels(content *pb.PowerLevels) map[string]int64 {
+	levels := map[string]int64{}
+	if content == nil {
+		return levels
+	}
+	for name, level := range map[string]*int64{
+		"users_default": content.UsersDefault, "state_default": content.StateDefault,
+		"invite": content.Invite, "kick": content.Kick, "ban": content.Ban,
+	} {
+		if level != nil {
+			levels[name] = *level
+		}
+	}
+	return levels
+}

@@ -1,0 +1,139 @@
+package room
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// removalTarget is one membership named by a CallRemoval. An empty userID matches every user.
+type removalTarget struct {
+	userID string
+	prefix uint64
+}
+
+// GetCreator returns the sender of the create event, or "" for an empty graph.
+func (g *Graph) GetCreator() string {
+	if len(g.nodes) == 0 {
+		return ""
+	}
+	return g.keys[g.nodes[0].sender].name
+}
+
+// GetName returns the room's name, or "".
+func (g *Graph) GetName() string { return getContent[string](g, g.findCurrent(TypeName)) }
+
+// GetJoinRule returns the join rule. A room without a join rules event is invite-only.
+func (g *Graph) GetJoinRule() pb.JoinRule {
+	return cmp.Or(getContent[pb.JoinRule](g, g.keys[joinRulesKey].current), pb.JoinRule_JOIN_RULE_INVITE)
+}
+
+// GetPowerLevels returns a copy of the power levels, which is empty when the room has none.
+func (g *Graph) GetPowerLevels() *pb.PowerLevels {
+	return clonePowerLevels(getContent[*pb.PowerLevels](g, g.keys[powerLevelsKey].current))
+}
+
+// GetMembership returns the membership of userID, or UNSPECIFIED.
+func (g *Graph) GetMembership(userID string) pb.RoomMembership {
+	if index := g.findCurrent(userID); index != noNode {
+		return g.nodes[index].getMembership()
+	}
+	return membershipNone
+}
+
+// ListMembers returns every user who has a membership of any value, sorted by user ID.
+func (g *Graph) ListMembers() []*pb.RoomMember {
+	var members []*pb.RoomMember
+	for _, key := range g.keys {
+		if key.current != noNode && g.nodes[key.current].kind == kindMember {
+			members = append(members, &pb.RoomMember{
+				UserId: key.name, Membership: g.nodes[key.current].getMembership(), Reason: getContent[string](g, key.current),
+			})
+		}
+	}
+	slices.SortFunc(members, func(a, b *pb.RoomMember) int { return strings.Compare(a.UserId, b.UserId) })
+	return members
+}
+
+// HasServer reports whether a user of the server is joined.
+func (g *Graph) HasServer(name string) bool { return g.joinedCounts[name] > 0 }
+
+// ListServers returns the servers that have a joined user, sorted.
+func (g *Graph) ListServers() []string { return slices.Sorted(maps.Keys(g.joinedCounts)) }
+
+// GetRemovalReason returns why a CallRemoval of the resolved state ends the membership id of
+// userID, or UNSPECIFIED when none covers it.
+func (g *Graph) GetRemovalReason(userID string, id event.MembershipID) pb.LeaveReason {
+	switch prefix := id.GetPrefix(); {
+	case g.removalCounts[removalTarget{"", prefix}] > 0:
+		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
+	case g.removalCounts[removalTarget{userID, prefix}] > 0:
+		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
+	default:
+		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+	}
+}
+
+// GetRemovedPrefixes returns a copy of the prefixes of the CallRemoval that the next one by sender
+// for userID would replace.
+func (g *Graph) GetRemovedPrefixes(sender, userID string) []uint64 {
+	if removal := getContent[*callRemoval](g, g.findCurrent(formatRemovalKey(sender, userID))); removal != nil {
+		return slices.Clone(removal.prefixes)
+	}
+	return nil
+}
+
+func (g *Graph) findCurrent(keyName string) nodeIndex { return g.keys[g.findKey(keyName)].current }
+
+// replaceCurrent takes ownership of state as the resolved state, and returns the changes.
+func (g *Graph) replaceCurrent(state stateSet) []Change {
+	var changes []Change
+	g.sets.visitDifference(g.current, state, 0, func(index nodeIndex) {
+		keyIndex := g.nodes[index].key
+		key := &g.keys[keyIndex]
+		previous, current := key.current, g.lookup(state, keyIndex)
+		if previous == current {
+			return // The other event of this key was visited first.
+		}
+		key.current = current
+		g.countEvent(previous, -1)
+		g.countEvent(current, +1)
+		change := Change{Type: key.name, Previous: g.nodes[previous].getMembership(), Current: g.nodes[current].getMembership()}
+		switch g.nodes[index].kind {
+		case kindMember:
+			change.Type, change.UserID = TypeMember, key.name
+		case kindCallRemoval:
+			change.Type, change.UserID = TypeCallRemoval, getContent[*callRemoval](g, index).userID
+		}
+		changes = append(changes, change)
+	})
+	g.sets.release(g.current)
+	g.current = state
+	return changes
+}
+
+// countEvent updates the derived counts for an event that enters (+1) or leaves (-1) the state.
+func (g *Graph) countEvent(index nodeIndex, delta int) {
+	switch counted := &g.nodes[index]; {
+	case counted.getMembership() == membershipJoin:
+		addCount(g.joinedCounts, event.GetServerName(g.keys[counted.key].name), delta)
+	case counted.kind == kindCallRemoval:
+		if g.removalCounts == nil {
+			g.removalCounts = map[removalTarget]int{}
+		}
+		removal := getContent[*callRemoval](g, index)
+		for _, prefix := range removal.prefixes {
+			addCount(g.removalCounts, removalTarget{removal.userID, prefix}, delta)
+		}
+	}
+}
+
+func addCount[Key comparable](counts map[Key]int, key Key, delta int) {
+	if counts[key] += delta; counts[key] == 0 {
+		delete(counts, key)
+	}
+}
