@@ -2,13 +2,26 @@ package media
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
 	"time"
 )
 
-// Serve answers on listener, which may be a TLS listener, until ctx ends.
+// Listen returns a listener on address and its media URL. Without a certificate it speaks plain HTTP.
+func Listen(address string, certificate *tls.Certificate) (listener net.Listener, mediaURL string, err error) {
+	if listener, err = net.Listen("tcp", address); err != nil {
+		return nil, "", err
+	}
+	location := listener.Addr().String() + Path
+	if certificate == nil {
+		return listener, "ws://" + location, nil
+	}
+	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*certificate}}), "wss://" + location, nil
+}
+
+// Serve answers on listener until ctx ends.
 func (f *Forwarder) Serve(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+Path, f)
