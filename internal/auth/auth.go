@@ -1,0 +1,150 @@
+// Package auth turns bearer tokens into identities. A user's token is a JWT that this server issued
+// or that its OIDC provider did; the admin token is a separate secret. A token is checked once for
+// each connection or API call, so its expiry ends nothing that is running. Suspended users and
+// revoked devices are not known here.
+package auth
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/config"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// MaxTokenSize is the size in bytes of the largest token.
+	MaxTokenSize = 16 << 10
+
+	// ExpiryLeeway is how long after its "exp" a token is still accepted. It is short because it
+	// extends every token; a fast server clock only makes clients refresh earlier.
+	ExpiryLeeway = time.Minute
+	// NotBeforeLeeway is how long before its "nbf" a token is already accepted. It is long because
+	// a slow server clock would otherwise refuse every fresh token.
+	NotBeforeLeeway = 15 * time.Minute
+)
+
+// Identity is an authenticated user of this server.
+type Identity struct {
+	UserID string
+}
+
+type identityKey struct{}
+
+// WithIdentity returns a context that carries identity.
+func WithIdentity(ctx context.Context, identity Identity) context.Context {
+	return context.WithValue(ctx, identityKey{}, identity)
+}
+
+// GetIdentity returns the caller of a RoomService handler, and the zero Identity elsewhere.
+func GetIdentity(ctx context.Context) Identity {
+	identity, _ := ctx.Value(identityKey{}).(Identity)
+	return identity
+}
+
+// Options configures an Authenticator. ServerName and Secrets are required.
+type Options struct {
+	ServerName string
+	Secrets    *config.Secrets
+	OIDC       config.OIDC
+	Clock      clock.Clock
+	Logger     *slog.Logger
+}
+
+// Authenticator verifies tokens. It is safe for concurrent use, and its errors are *apierror.Error.
+type Authenticator struct {
+	serverName string
+	clock      clock.Clock
+	secrets    atomic.Pointer[config.Secrets]
+	// provider is nil without OIDC.
+	provider *provider
+}
+
+// New returns an Authenticator. It starts no goroutine, and does not contact the OIDC provider
+// before the first token that needs it.
+func New(options Options) *Authenticator {
+	if options.Clock == nil {
+		options.Clock = clock.System{}
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	a := &Authenticator{serverName: options.ServerName, clock: options.Clock}
+	if options.OIDC.Issuer != "" {
+		a.provider = newProvider(options.OIDC, options.Clock, options.Logger)
+	}
+	a.SetSecrets(options.Secrets)
+	return a
+}
+
+// SetSecrets replaces the token key and the admin token.
+func (a *Authenticator) SetSecrets(secrets *config.Secrets) { a.secrets.Store(secrets) }
+
+// AuthenticateAdmin accepts the admin token only, in constant time.
+func (a *Authenticator) AuthenticateAdmin(token string) error {
+	actual, expected := sha256.Sum256([]byte(token)), sha256.Sum256([]byte(a.secrets.Load().AdminToken))
+	if subtle.ConstantTimeCompare(actual[:], expected[:]) != 1 || token == "" {
+		return refuseToken("this call needs the server's admin token")
+	}
+	return nil
+}
+
+// AuthenticateUser verifies a user's token. It waits only when it needs the OIDC provider's keys.
+func (a *Authenticator) AuthenticateUser(ctx context.Context, token string) (Identity, error) {
+	if token == "" {
+		return Identity{}, refuseToken("the token is missing")
+	}
+	if len(token) > MaxTokenSize {
+		return Identity{}, apierror.New(pb.ErrorCode_ERROR_CODE_TOO_LARGE, "the token is larger than %d bytes", MaxTokenSize)
+	}
+	parsed, err := jwt.ParseSigned(token, acceptedAlgorithms)
+	if err != nil {
+		return Identity{}, refuseToken("the token is not a JWT with a supported signature algorithm")
+	}
+	// The algorithm selects the keys, so a provider's public key is never used as an HMAC key.
+	if jose.SignatureAlgorithm(parsed.Headers[0].Algorithm) == localAlgorithm {
+		return a.verifyLocalToken(parsed)
+	}
+	if a.provider == nil {
+		return Identity{}, refuseToken("%s did not issue the token, and has no OIDC provider", a.serverName)
+	}
+	return a.verifyProviderToken(ctx, parsed)
+}
+
+var acceptedAlgorithms = []jose.SignatureAlgorithm{
+	localAlgorithm, jose.EdDSA,
+	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512,
+}
+
+// checkClaims checks the registered claims of a token whose signature is valid.
+func (a *Authenticator) checkClaims(claims jwt.Claims, issuer, audience string) error {
+	now := a.clock.WallTime()
+	switch {
+	case claims.Issuer != issuer:
+		return refuseToken("the token's issuer is %.200q, expected %q", claims.Issuer, issuer)
+	case !claims.Audience.Contains(audience):
+		return refuseToken("the token's audience does not include %q", audience)
+	case claims.Expiry == nil:
+		return refuseToken(`the token has no "exp" claim`)
+	case now.Add(-ExpiryLeeway).After(claims.Expiry.Time()):
+		return apierror.New(pb.ErrorCode_ERROR_CODE_TOKEN_EXPIRED, "the token expired at %s, and the server's time is %s", formatTime(claims.Expiry.Time()), formatTime(now))
+	case claims.NotBefore != nil && now.Add(NotBeforeLeeway).Before(claims.NotBefore.Time()):
+		return refuseToken("the token is not valid before %s, and the server's time is %s", formatTime(claims.NotBefore.Time()), formatTime(now))
+	}
+	return nil
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
+
+func refuseToken(format string, arguments ...any) error {
+	return apierror.New(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, format, arguments...)
+}

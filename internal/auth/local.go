@@ -1,0 +1,44 @@
+package auth
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+
+	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/event"
+)
+
+// localAlgorithm signs this server's own tokens. Only their issuer verifies them, so a MAC is enough.
+const localAlgorithm = jose.HS256
+
+// IssueToken returns a token for userID that is valid until expiresAt, on the server that userID
+// names and that has secrets.
+func IssueToken(secrets *config.Secrets, userID string, expiresAt time.Time) (string, error) {
+	if err := event.ValidateUserID(userID); err != nil {
+		return "", err
+	}
+	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: localAlgorithm, Key: secrets.TokenKey}, (&jose.SignerOptions{}).WithType("JWT"))
+	if err != nil {
+		return "", fmt.Errorf("issue token: %w", err)
+	}
+	serverName := event.GetServerName(userID)
+	claims := jwt.Claims{Issuer: serverName, Audience: jwt.Audience{serverName}, Subject: userID, Expiry: jwt.NewNumericDate(expiresAt)}
+	return jwt.Signed(signer).Claims(claims).Serialize()
+}
+
+func (a *Authenticator) verifyLocalToken(token *jwt.JSONWebToken) (Identity, error) {
+	var claims jwt.Claims
+	if err := token.Claims(a.secrets.Load().TokenKey, &claims); err != nil {
+		return Identity{}, refuseToken("the token was not signed by %s", a.serverName)
+	}
+	if err := a.checkClaims(claims, a.serverName, a.serverName); err != nil {
+		return Identity{}, err
+	}
+	if event.ValidateUserID(claims.Subject) != nil || event.GetServerName(claims.Subject) != a.serverName {
+		return Identity{}, refuseToken("the token's subject %.80q is not a user ID of %s", claims.Subject, a.serverName)
+	}
+	return Identity{UserID: claims.Subject}, nil
+}

@@ -1,0 +1,173 @@
+package auth
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/config"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// minFetchInterval bounds the requests that tokens with unknown keys cause at the provider.
+	minFetchInterval = time.Second
+	// maxKeyAge is the age at which the keys are fetched again, so that a withdrawn key stops working.
+	maxKeyAge = 5 * time.Minute
+	// maxRefreshWait is how long a token that verifies under an old key waits for that fetch. It is
+	// far below limits.ResumeGrace, so a provider that hangs costs no device its membership.
+	maxRefreshWait  = 500 * time.Millisecond
+	fetchTimeout    = 5 * time.Second
+	maxDocumentSize = 1 << 20
+)
+
+// provider caches the signing keys of the OIDC provider. While it is down, the last keys stay in use.
+type provider struct {
+	settings config.OIDC
+	clock    clock.Clock
+	logger   *slog.Logger
+	client   *http.Client
+
+	// fetches runs one fetch at a time, and only a fetch stores to cache.
+	fetches singleflight.Group
+	cache   atomic.Pointer[keyCache]
+}
+
+// keyCache is immutable.
+type keyCache struct {
+	// keys and fetchedAt are from the last fetch that succeeded.
+	keys      []jose.JSONWebKey
+	fetchedAt clock.Time
+	// attemptedAt and hasFailed are from the last fetch.
+	attemptedAt clock.Time
+	hasFailed   bool
+}
+
+func newProvider(settings config.OIDC, clock clock.Clock, logger *slog.Logger) *provider {
+	p := &provider{settings: settings, clock: clock, logger: logger, client: &http.Client{
+		CheckRedirect: func(request *http.Request, previous []*http.Request) error {
+			if len(previous) > 5 {
+				return errors.New("more than 5 redirects")
+			}
+			return config.CheckSecureURL(request.URL.String())
+		},
+	}}
+	p.cache.Store(&keyCache{})
+	return p
+}
+
+// findKey returns nil if verify accepts one of the provider's keys.
+func (p *provider) findKey(ctx context.Context, verify func(jose.JSONWebKey) bool) error {
+	cache := p.cache.Load()
+	if slices.ContainsFunc(cache.keys, verify) {
+		if p.clock.Now().Sub(cache.fetchedAt) < maxKeyAge {
+			return nil
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, maxRefreshWait)
+		defer cancel()
+	}
+
+	isCurrent := false
+	select {
+	case result := <-p.fetches.DoChan("", func() (any, error) { return p.refreshKeys(cache), nil }):
+		cache = result.Val.(*keyCache)
+		isCurrent = !cache.hasFailed
+	case <-ctx.Done():
+	}
+	switch {
+	case slices.ContainsFunc(cache.keys, verify):
+		return nil
+	case isCurrent:
+		return refuseToken("no key of the OIDC provider verifies the token")
+	default:
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minFetchInterval, "the server cannot fetch the keys of its OIDC provider")
+	}
+}
+
+// refreshKeys returns a cache that is newer than previous. It waits out minFetchInterval instead of
+// skipping the fetch, so that the first token under a new key is never refused.
+func (p *provider) refreshKeys(previous *keyCache) *keyCache {
+	if cache := p.cache.Load(); cache != previous {
+		return cache
+	}
+	// The fetch serves every waiting caller, so no caller's context ends it.
+	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
+	defer cancel()
+	_ = p.clock.Sleep(ctx, previous.attemptedAt.Add(minFetchInterval).Sub(p.clock.Now())) // fetchKeys reports an ended ctx.
+	keys, err := p.fetchKeys(ctx)
+
+	next := *previous
+	next.attemptedAt, next.hasFailed = p.clock.Now(), err != nil
+	if err == nil {
+		next.keys, next.fetchedAt = keys, next.attemptedAt
+	} else if !previous.hasFailed {
+		p.logger.Warn("cannot fetch the keys of the OIDC provider", "issuer", p.settings.Issuer, "error", err)
+	}
+	p.cache.Store(&next)
+	return &next
+}
+
+func (p *provider) fetchKeys(ctx context.Context) ([]jose.JSONWebKey, error) {
+	var discovery struct {
+		Issuer  string `json:"issuer"`
+		KeysURL string `json:"jwks_uri"`
+	}
+	if err := p.fetchDocument(ctx, strings.TrimSuffix(p.settings.Issuer, "/")+"/.well-known/openid-configuration", &discovery); err != nil {
+		return nil, fmt.Errorf("discovery: %w", err)
+	}
+	if discovery.Issuer != p.settings.Issuer {
+		return nil, fmt.Errorf("discovery: the provider's issuer is %.200q, and oidc.issuer must equal it", discovery.Issuer)
+	}
+	var keySet struct {
+		Keys []json.RawMessage `json:"keys"`
+	}
+	if err := p.fetchDocument(ctx, discovery.KeysURL, &keySet); err != nil {
+		return nil, fmt.Errorf("jwks_uri: %w", err)
+	}
+	var keys []jose.JSONWebKey
+	for _, encoded := range keySet.Keys {
+		// RFC 7517, section 5: a key of an unknown type does not invalidate the set.
+		var key jose.JSONWebKey
+		if key.UnmarshalJSON(encoded) == nil && key.IsPublic() && (key.Use == "" || key.Use == "sig") {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}
+
+func (p *provider) fetchDocument(ctx context.Context, url string, target any) error {
+	if err := config.CheckSecureURL(url); err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	request.Close = true // Fetches are minutes apart, so an idle connection would only hold goroutines.
+	response, err := p.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: status %d", url, response.StatusCode)
+	}
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxDocumentSize)).Decode(target); err != nil {
+		return fmt.Errorf("GET %s: expected at most %d bytes of JSON: %w", url, maxDocumentSize, err)
+	}
+	return nil
+}
