@@ -1,0 +1,185 @@
+package store
+
+import (
+	"archive/tar"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// checkpointDirectory, inside the store's directory, holds the checkpoints of running backups.
+	checkpointDirectory = "checkpoints"
+	// checksumEntry ends an archive with the SHA-256 of the names, sizes and contents before it. Tar
+	// alone does not notice a cut between two entries, nor Pebble a damaged end of its log.
+	checksumEntry = "ROLLCALL-BACKUP-SHA256"
+	// stagingSuffix names the directory that Restore fills before it renames it.
+	stagingSuffix = ".restoring"
+)
+
+// Backup writes a consistent copy of the store to output as a tar archive, while writes continue.
+// The copy has every batch that was applied before the call. A slow output does not delay Close.
+func (s *Store) Backup(output io.Writer) error {
+	fileSystem := s.options.FS
+	checkpoint := fileSystem.PathJoin(s.options.Directory, checkpointDirectory, rand.Text())
+	defer func() { _ = fileSystem.RemoveAll(checkpoint) }() // otherwise the next Open removes it
+	if err := s.createCheckpoint(checkpoint); err != nil {
+		return fmt.Errorf("create a checkpoint: %w", err)
+	}
+	names, err := fileSystem.List(checkpoint)
+	if err != nil {
+		return fmt.Errorf("list the checkpoint: %w", err)
+	}
+	slices.Sort(names)
+	archive, checksum := tar.NewWriter(output), sha256.New()
+	for _, name := range names {
+		if err := archiveFile(archive, checksum, fileSystem, fileSystem.PathJoin(checkpoint, name)); err != nil {
+			return fmt.Errorf("archive %s: %w", name, err)
+		}
+	}
+	if err := archive.WriteHeader(&tar.Header{Name: checksumEntry, Mode: 0o600, Size: sha256.Size}); err != nil {
+		return err
+	}
+	if _, err := archive.Write(checksum.Sum(nil)); err != nil {
+		return err
+	}
+	return archive.Close()
+}
+
+func (s *Store) createCheckpoint(directory string) error {
+	if err := s.beginOperation(); err != nil {
+		return err
+	}
+	defer s.operations.Done()
+	err := s.db.Checkpoint(directory, pebble.WithFlushedWAL())
+	return errors.Join(s.GetError(), err)
+}
+
+// removeCheckpoints deletes what a crash during a backup left behind.
+func (s *Store) removeCheckpoints() error {
+	return s.options.FS.RemoveAll(s.options.FS.PathJoin(s.options.Directory, checkpointDirectory))
+}
+
+func archiveFile(archive *tar.Writer, checksum hash.Hash, fileSystem vfs.FS, path string) error {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	header := &tar.Header{Name: fileSystem.PathBase(path), Mode: 0o600, Size: info.Size(), ModTime: info.ModTime()}
+	if err := archive.WriteHeader(header); err != nil {
+		return err
+	}
+	hashHeader(checksum, header)
+	_, err = io.CopyN(io.MultiWriter(archive, checksum), file, header.Size)
+	return err
+}
+
+func hashHeader(checksum hash.Hash, header *tar.Header) {
+	fmt.Fprintf(checksum, "%q %d\n", header.Name, header.Size)
+}
+
+// Restore unpacks an archive of Backup into options.Directory, which must be missing or empty. It
+// verifies the archive first, and leaves no partial database when it fails or crashes.
+func Restore(options Options, input io.Reader) error {
+	options = options.withDefaults()
+	fileSystem, target := options.FS, filepath.Clean(options.Directory)
+	names, err := fileSystem.List(target)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("list %s: %w", target, err)
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("cannot restore into %s: the directory is not empty", target)
+	}
+	options.Directory = target + stagingSuffix
+	if err := stageArchive(options, input); err != nil {
+		_ = fileSystem.RemoveAll(options.Directory) // otherwise the next Restore removes it
+		return fmt.Errorf("restore the backup: %w", err)
+	}
+	if err := fileSystem.Remove(target); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := fileSystem.Rename(options.Directory, target); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, fileSystem.PathDir(target))
+}
+
+// stageArchive unpacks input into options.Directory and checks that this build can open it.
+func stageArchive(options Options, input io.Reader) error {
+	if err := options.FS.RemoveAll(options.Directory); err != nil {
+		return err
+	}
+	if err := options.FS.MkdirAll(options.Directory, 0o700); err != nil {
+		return err
+	}
+	if err := unpackArchive(options.FS, options.Directory, tar.NewReader(input)); err != nil {
+		return err
+	}
+	if err := syncDirectory(options.FS, options.Directory); err != nil {
+		return err
+	}
+	staged, err := Open(options)
+	if err != nil {
+		return err
+	}
+	return staged.Close()
+}
+
+func unpackArchive(fileSystem vfs.FS, directory string, archive *tar.Reader) error {
+	checksum := sha256.New()
+	for {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return fmt.Errorf("the archive is truncated or is not a backup: it has no %s entry", checksumEntry)
+		}
+		if err != nil {
+			return fmt.Errorf("read the archive: %w", err)
+		}
+		if header.Name == checksumEntry {
+			expected, err := io.ReadAll(io.LimitReader(archive, sha256.Size))
+			if err != nil || !slices.Equal(expected, checksum.Sum(nil)) {
+				return errors.New("the archive is damaged: its checksum does not match")
+			}
+			return nil
+		}
+		if header.Typeflag != tar.TypeReg || !filepath.IsLocal(header.Name) || header.Name == "." || strings.ContainsAny(header.Name, `/\`) {
+			return fmt.Errorf("archive entry %.80q is not a regular file with a plain name", header.Name)
+		}
+		hashHeader(checksum, header)
+		if err := writeFile(fileSystem, fileSystem.PathJoin(directory, header.Name), io.TeeReader(archive, checksum)); err != nil {
+			return fmt.Errorf("unpack %.80q: %w", header.Name, err)
+		}
+	}
+}
+
+func writeFile(fileSystem vfs.FS, path string, content io.Reader) error {
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// FormatVersion is the newest layout of keys and values that this build understands.
+const FormatVersion = 1
+
+// ErrNewerFormat means that a newer build wrote the store.
+var ErrNewerFormat = errors.New("the store was written by a newer version of rollcall")
+
+// Keys with the prefix 'v' describe the store itself.
+const (
+	formatVersionKey = "v/format"
+	needsRestoreKey  = "v/needs-restore"
+)
+
+// checkFormat refuses a newer format. A database without a version is new, or crashed before its
+// first sync, so it is marked as needing a restore.
+func (s *Store) checkFormat() error {
+	value, isPresent, err := s.readMetadata(formatVersionKey)
+	if err != nil {
+		return err
+	}
+	if !isPresent {
+		return s.writeFormat(true)
+	}
+	version, err := strconv.Atoi(string(value))
+	if err != nil {
+		return fmt.Errorf("format version %.40q is not a number", value)
+	}
+	if version > FormatVersion {
+		return fmt.Errorf("%w: its format version is %d, and this build reads up to %d", ErrNewerFormat, version, FormatVersion)
+	}
+	return nil
+}
+
+func (s *Store) writeFormat(needsRestore bool) error {
+	b := s.NewBatch()
+	_ = b.batch.Set([]byte(formatVersionKey), []byte(strconv.Itoa(FormatVersion)), nil)
+	if needsRestore {
+		_ = b.batch.Set([]byte(needsRestoreKey), nil, nil)
+	}
+	return s.applyAndSync(b)
+}
+
+// NeedsRestore reports whether the database replaces a lost one and FinishRestore has not run.
+func (s *Store) NeedsRestore() (bool, error) {
+	_, isPresent, err := s.readMetadata(needsRestoreKey)
+	return isPresent, err
+}
+
+// FinishRestore durably clears NeedsRestore, behind every batch applied so far.
+func (s *Store) FinishRestore() error {
+	b := s.NewBatch()
+	_ = b.batch.Delete([]byte(needsRestoreKey), nil)
+	return s.applyAndSync(b)
+}
+
+func (s *Store) applyAndSync(batch *Batch) error {
+	if err := s.Apply(batch); err != nil {
+		return err
+	}
+	return s.Sync()
+}
+
+func (s *Store) readMetadata(key string) (value []byte, isPresent bool, err error) {
+	value, closer, err := s.db.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, fmt.Errorf("read %s: %w", key, err)
+	}
+	defer closer.Close()
+	return bytes.Clone(value), true, nil
+}

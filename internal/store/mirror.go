@@ -1,0 +1,128 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rollcall/rollcall/internal/event"
+)
+
+// A mirrored log belongs to one server, its owner, and has one segment for each of the owner's
+// incarnations. The store holds the server's own log and those of the peers that it mirrors:
+//
+//	'm' len(owner) owner                     present if the copy is complete
+//	'm' len(owner) owner incarnation         the segment's record count and size
+//	'n' len(owner) owner incarnation index   a sealed record
+const (
+	logSummaryPrefix = 'm'
+	logRecordPrefix  = 'n'
+)
+
+// OwnLog is the owner under which a server keeps its own log.
+const OwnLog = ""
+
+// LogSegment summarises the records 0 to RecordCount-1 of one incarnation.
+type LogSegment struct {
+	Incarnation event.Incarnation
+	RecordCount uint64
+	// Size is the bytes of the records and their keys.
+	Size uint64
+}
+
+// LogSummary is what the store holds of one log.
+type LogSummary struct {
+	Segments   []LogSegment
+	IsComplete bool
+}
+
+func encodeLogKey(prefix byte, owner string, suffix []byte) []byte {
+	key := make([]byte, 0, 2+len(owner)+len(suffix)+8)
+	return append(append(append(key, prefix, byte(len(owner))), owner...), suffix...)
+}
+
+func encodeLogRecordKey(owner string, incarnation event.Incarnation, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(encodeLogKey(logRecordPrefix, owner, incarnation[:]), index)
+}
+
+// AppendLogRecords writes records at the end of segment, and advances segment.
+func (b *Batch) AppendLogRecords(owner string, segment *LogSegment, records ...[]byte) {
+	for _, record := range records {
+		key := encodeLogRecordKey(owner, segment.Incarnation, segment.RecordCount)
+		_ = b.batch.Set(key, record, nil)
+		segment.RecordCount++
+		segment.Size += uint64(len(key) + len(record))
+	}
+	summary := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, segment.RecordCount), segment.Size)
+	_ = b.batch.Set(encodeLogKey(logSummaryPrefix, owner, segment.Incarnation[:]), summary, nil)
+}
+
+// SetLogComplete sets LogSummary.IsComplete.
+func (b *Batch) SetLogComplete(owner string, isComplete bool) {
+	key := encodeLogKey(logSummaryPrefix, owner, nil)
+	if isComplete {
+		_ = b.batch.Set(key, nil, nil)
+	} else {
+		_ = b.batch.Delete(key, nil)
+	}
+}
+
+// DeleteLog deletes everything that the store holds of owner's log.
+func (b *Batch) DeleteLog(owner string) {
+	afterEverySuffix := bytes.Repeat([]byte{0xff}, len(event.Incarnation{})+8+1)
+	for _, prefix := range []byte{logSummaryPrefix, logRecordPrefix} {
+		_ = b.batch.DeleteRange(encodeLogKey(prefix, owner, nil), encodeLogKey(prefix, owner, afterEverySuffix), nil)
+	}
+}
+
+// ListLogs returns the summary of every log, by owner.
+func (s *Store) ListLogs() (map[string]LogSummary, error) {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{logSummaryPrefix}, UpperBound: []byte{logSummaryPrefix + 1}})
+	if err != nil {
+		return nil, fmt.Errorf("list mirrored logs: %w", err)
+	}
+	summaries := map[string]LogSummary{}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		key, value := iterator.Key(), iterator.Value()
+		ownerEnd := 2 + int(key[1])
+		owner, incarnation := string(key[2:ownerEnd]), key[ownerEnd:]
+		summary := summaries[owner]
+		if len(incarnation) == 0 {
+			summary.IsComplete = true
+		} else {
+			summary.Segments = append(summary.Segments, LogSegment{
+				Incarnation: event.Incarnation(incarnation),
+				RecordCount: binary.BigEndian.Uint64(value),
+				Size:        binary.BigEndian.Uint64(value[8:]),
+			})
+		}
+		summaries[owner] = summary
+	}
+	return summaries, iterator.Close()
+}
+
+// ReadLogRecords returns the records of one segment from firstIndex up to but excluding endIndex,
+// and their size. It stops before a record that would take the size past maxSize.
+func (s *Store) ReadLogRecords(owner string, incarnation event.Incarnation, firstIndex, endIndex uint64, maxSize int) (records [][]byte, size int, err error) {
+	if firstIndex >= endIndex {
+		return nil, 0, nil
+	}
+	iterator, err := s.db.NewIter(&pebble.IterOptions{
+		LowerBound: encodeLogRecordKey(owner, incarnation, firstIndex),
+		UpperBound: encodeLogRecordKey(owner, incarnation, endIndex),
+	})
+	if err != nil {
+		return nil, 0, fmt.Errorf("read mirrored records: %w", err)
+	}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		record, readError := iterator.ValueAndErr()
+		if err = readError; err != nil || size+len(record) > maxSize {
+			break
+		}
+		records, size = append(records, bytes.Clone(record)), size+len(record)
+	}
+	return records, size, errors.Join(err, iterator.Close())
+}

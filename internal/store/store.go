@@ -1,0 +1,213 @@
+// Package store is a server's durable state, in one Pebble database.
+//
+// Apply makes a batch visible and Sync makes it durable. After a crash the store holds a prefix of
+// the applied batches that includes every synced one. The first failed disk operation fails the
+// store for good: the disk is left as if the process had crashed at that instant, every Apply and
+// Sync returns the error, and the caller closes the store and opens it again.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// cacheSize bounds the block cache and the memtables together, because Pebble reserves
+	// memtables from the cache.
+	cacheSize = 32 << 20
+	// memTableSize also bounds each write-ahead log, and so the replay after a crash.
+	memTableSize     = 8 << 20
+	maxMemTableCount = 4
+	// maxOpenFileCount leaves the process's descriptors to device connections.
+	maxOpenFileCount = 256
+	bloomBitsPerKey  = 10
+)
+
+// ErrClosed is the result of an operation that begins after Close.
+var ErrClosed = errors.New("the store is closed")
+
+// Options locate a store.
+type Options struct {
+	Directory string
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+	// Logger defaults to one that discards.
+	Logger *slog.Logger
+}
+
+func (o Options) withDefaults() Options {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	return o
+}
+
+// Store is an open database. Its methods are safe for concurrent use, but reads must end before
+// Close begins.
+type Store struct {
+	db      *pebble.DB
+	options Options
+	failure *failure
+
+	// mutex guards isClosed, and orders operations.Add before the operations.Wait of Close.
+	mutex      sync.Mutex
+	isClosed   bool
+	operations sync.WaitGroup
+}
+
+// Create makes the first database of a server, which needs no restore from mirrors. It refuses a
+// directory that already has a database.
+func Create(options Options) error {
+	s, err := openDatabase(options.withDefaults(), true)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.writeFormat(false), s.Close())
+}
+
+// Open opens the database in options.Directory. If there is none, it makes one for which
+// NeedsRestore is true.
+func Open(options Options) (*Store, error) {
+	s, err := openDatabase(options.withDefaults(), false)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(s.checkFormat(), s.removeCheckpoints()); err != nil {
+		_ = s.Close() // err is the cause
+		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
+	}
+	return s, nil
+}
+
+func openDatabase(options Options, mustBeNew bool) (*Store, error) {
+	s := &Store{options: options, failure: newFailure(options.Logger)}
+	// Pebble would make the directory readable by other users.
+	if err := options.FS.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create the store directory: %w", err)
+	}
+	pebbleOptions := &pebble.Options{
+		FS:                          failStopFS{FS: options.FS, failure: s.failure},
+		Logger:                      pebbleLogger{options.Logger},
+		ErrorIfExists:               mustBeNew,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   cacheSize,
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: maxMemTableCount,
+		MaxOpenFiles:                maxOpenFileCount,
+		// No compaction succeeds on a failed store, so a writer that waited for one would never return.
+		L0StopWritesThreshold: 1 << 30,
+		EventListener: &pebble.EventListener{
+			BackgroundError: s.failure.record,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.failure.record(info.Details) },
+		},
+	}
+	for level := range pebbleOptions.Levels {
+		pebbleOptions.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	}
+	db, err := pebble.Open(options.Directory, pebbleOptions)
+	if cause := s.GetError(); cause != nil {
+		if err == nil {
+			_ = db.Close() // cause says more than any error of a failed database
+		}
+		err = cause
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
+	}
+	s.db = db
+	return s, nil
+}
+
+// Batch collects writes that apply atomically. It is not safe for concurrent use. Writes to it
+// cannot fail: Pebble returns errors only for indexed batches.
+type Batch struct {
+	batch *pebble.Batch
+}
+
+// NewBatch returns an empty batch.
+func (s *Store) NewBatch() *Batch { return &Batch{batch: s.db.NewBatch()} }
+
+// Apply makes batch visible to reads, but not durable, and consumes it.
+func (s *Store) Apply(batch *Batch) error {
+	defer batch.batch.Close()
+	return s.runWrite(func() error { return s.db.Apply(batch.batch, pebble.NoSync) })
+}
+
+// Sync makes every batch that was applied before the call durable. Concurrent calls share an fsync.
+func (s *Store) Sync() error {
+	return s.runWrite(func() error { return s.db.LogData(nil, pebble.Sync) })
+}
+
+// runWrite runs write on an open store that has not failed. Pebble sees no disk error (see
+// failStopFS), so only the check afterwards says whether write reached the disk.
+func (s *Store) runWrite(write func() error) error {
+	if err := s.beginOperation(); err != nil {
+		return err
+	}
+	defer s.operations.Done()
+	if err := write(); err != nil {
+		s.failure.record(err)
+	}
+	return s.GetError()
+}
+
+// beginOperation delays Close until the caller calls s.operations.Done.
+func (s *Store) beginOperation() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.GetError(); err != nil {
+		return err
+	}
+	if s.isClosed {
+		return ErrClosed
+	}
+	s.operations.Add(1)
+	return nil
+}
+
+// Failed is closed when the store fails. The caller must then close the store promptly, because
+// Pebble retries its background work until then.
+func (s *Store) Failed() <-chan struct{} { return s.failure.done }
+
+// GetError returns why the store failed, or nil.
+func (s *Store) GetError() error { return s.failure.getError() }
+
+// Close waits for running writes and releases the database. It returns the store's failure, if
+// any. Later calls return nil.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	wasClosed := s.isClosed
+	s.isClosed = true
+	s.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	s.operations.Wait()
+	err := s.db.Close()
+	return errors.Join(s.GetError(), err)
+}
+
+// pebbleLogger passes Pebble's log to slog.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return. Disk errors never reach it, so it means a broken invariant.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf(format, arguments...))
+}
