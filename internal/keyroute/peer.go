@@ -1,0 +1,175 @@
+package keyroute
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// targetPayloadSize is the size at which coalescing starts another payload.
+	targetPayloadSize = 64 << 10
+	// maxOutboxSize bounds what waits for one peer between two flushes.
+	maxOutboxSize = 16 << 20
+	// maxPeerMessageSize fits a bundle for every member of the largest call.
+	maxPeerMessageSize = limits.MaxCallSize*(8+limits.KeyCiphertextSize) + 1024
+)
+
+// peer is one server as a source and a destination of key traffic.
+type peer struct {
+	router *Router
+	name   string
+	// index numbers the router's peers from 0.
+	index   int
+	isLocal bool
+	// heldSize is the memory of the messages from this peer that are held.
+	heldSize atomic.Int64
+
+	// mutex guards outbox and outboxSize. The peer is in the flush queue while outbox is not empty.
+	mutex      sync.Mutex
+	outbox     [][]byte
+	outboxSize int
+}
+
+// send appends message to the outbox. It does not retain message.
+func (p *peer) send(message *pb.KeyRouteMessage) {
+	size := proto.Size(message)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.outboxSize+size > maxOutboxSize {
+		p.router.metrics.countDrop(dropOutboxFull)
+		return
+	}
+	last := len(p.outbox) - 1
+	if last < 0 {
+		p.router.flushes.push(p)
+		p.outbox, last = append(p.outbox, make([]byte, 0, protowire.SizeBytes(size))), 0
+	} else if len(p.outbox[last])+protowire.SizeBytes(size) > targetPayloadSize {
+		p.outbox, last = append(p.outbox, make([]byte, 0, targetPayloadSize)), last+1
+	}
+	// Only an invalid string can fail, and room IDs are valid.
+	p.outbox[last], _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(p.outbox[last], uint64(size)), message)
+	p.outboxSize += size
+}
+
+func (p *peer) flush(clock.Time) {
+	p.mutex.Lock()
+	payloads := p.outbox
+	p.outbox, p.outboxSize = nil, 0
+	p.mutex.Unlock()
+	for _, payload := range payloads {
+		if !p.router.options.SendToPeer(p.name, payload) {
+			p.router.metrics.countDrop(dropPeerUnavailable)
+		}
+	}
+}
+
+// HandlePeerMessage routes a payload of peerName's key lane. An error means that the peer broke the
+// protocol; the messages before the bad one have been routed.
+func (r *Router) HandlePeerMessage(peerName string, payload []byte) error {
+	source := r.getPeer(peerName)
+	if source.isLocal {
+		return errors.New("a key message cannot come from this server itself")
+	}
+	var message pb.KeyRouteMessage
+	for len(payload) > 0 {
+		encoded, size := protowire.ConsumeBytes(payload)
+		if size < 0 {
+			return fmt.Errorf("key message from %s: %w", peerName, protowire.ParseError(size))
+		}
+		payload = payload[size:]
+		err := decodePeerMessage(encoded, &message)
+		if err == nil {
+			err = r.receive(source, &message)
+		}
+		if err != nil {
+			return fmt.Errorf("key message from %s: %w", peerName, err)
+		}
+	}
+	return nil
+}
+
+func decodePeerMessage(encoded []byte, message *pb.KeyRouteMessage) error {
+	if len(encoded) > maxPeerMessageSize {
+		return fmt.Errorf("it has %d bytes, and the limit is %d", len(encoded), maxPeerMessageSize)
+	}
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, message); err != nil {
+		return err
+	}
+	if size := len(message.GetMembershipId()); size != len(event.MembershipID{}) {
+		return fmt.Errorf("membership_id has %d bytes, expected %d", size, len(event.MembershipID{}))
+	}
+	switch message.GetKind() {
+	case pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE:
+		return validateBundleSize(len(message.GetTargets()), len(message.GetCiphertexts()))
+	case pb.KeyRouteKind_KEY_ROUTE_KIND_REQUEST, pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT:
+		return validateTargetCount(len(message.GetTargets()))
+	default:
+		return fmt.Errorf("kind %d is unknown", message.GetKind())
+	}
+}
+
+func (r *Router) receive(source *peer, message *pb.KeyRouteMessage) error {
+	call := r.findCall(message.GetRoomId())
+	switch {
+	case call == nil:
+		r.metrics.countDrop(dropUnknownCall)
+		isBundle := message.GetKind() == pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE
+		if isBundle && message.GetReportId() != 0 && event.ValidateRoomID(message.GetRoomId()) == nil {
+			// No recipient is attached, so all of them count as done.
+			source.send(newReportMessage(message.GetRoomId(), message.GetMembershipId(), message.GetReportId()))
+		}
+		return nil
+	case message.GetKind() == pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT:
+		call.receiveReport(source, message)
+		return nil
+	default:
+		return call.receiveFromMember(source, message, true)
+	}
+}
+
+func (c *Call) receiveReport(source *peer, report *pb.KeyRouteMessage) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if endpoint := c.table.endpoints[event.MembershipID(report.GetMembershipId())]; endpoint != nil {
+		endpoint.queueReport(source, report.GetReportId(), c.table.getFlushDelay())
+	}
+}
+
+// receiveFromMember delivers a bundle or request that source sent for one of its members. canHold
+// says whether it may wait for the roster.
+func (c *Call) receiveFromMember(source *peer, message *pb.KeyRouteMessage, canHold bool) error {
+	authorID := event.MembershipID(message.GetMembershipId())
+	isBundle := message.GetKind() == pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE
+	now := c.router.options.Clock.Now()
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	author := c.table.byID[authorID]
+	switch {
+	case c.table.isClosed:
+		c.router.metrics.countDrop(dropUnknownCall)
+	case author != nil && author.home != source:
+		c.router.metrics.countDrop(dropWrongOrigin)
+		return fmt.Errorf("membership %s is at home on %s", authorID, author.home.name)
+	case author == nil || isBundle && !author.IsSender:
+		if canHold {
+			c.hold(authorID.GetPrefix(), source, message)
+		} else {
+			c.router.metrics.countDrop(dropAuthorAbsent)
+		}
+	case !author.limiter.allow(now, len(message.GetTargets()), remoteBurst):
+		c.router.metrics.countDrop(dropRateLimited)
+	default:
+		c.deliver(author, message, now, canHold)
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package keyroute
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// pendingReport counts the acknowledgements of one bundle on one destination server.
+type pendingReport struct {
+	call     *Call
+	reportID uint32
+	senderID event.MembershipID
+	// home is the sender's server.
+	home *peer
+	// endpoint is the sender's, if it is local.
+	endpoint *Endpoint
+	delay    time.Duration
+	// remainingCount is the queued keys less the finished ones. It is at most zero until start has
+	// added the queued keys, so it falls to zero only once.
+	remainingCount atomic.Int32
+	isSent         atomic.Bool
+}
+
+// unacknowledgedKey is a key that the device covers by acknowledging keyCount.
+type unacknowledgedKey struct {
+	keyCount uint64
+	report   *pendingReport
+}
+
+// expectedReports is how many reports a server owes an endpoint, and that server's origin handle.
+type expectedReports struct {
+	origin uint32
+	count  int
+}
+
+// newPendingReport needs call.mutex.
+func newPendingReport(call *Call, sender *member, reportID uint32) *pendingReport {
+	return &pendingReport{
+		call: call, home: sender.home, senderID: sender.MembershipID, endpoint: sender.endpoint,
+		reportID: reportID, delay: call.table.getFlushDelay(),
+	}
+}
+
+// start begins the timeout, after all queuedCount keys are queued.
+func (p *pendingReport) start(queuedCount int) {
+	if p.remainingCount.Add(int32(queuedCount)) == 0 {
+		p.send()
+	} else {
+		p.call.router.reportTimeouts.push(p)
+	}
+}
+
+func (p *pendingReport) expire() {
+	if p.send() {
+		p.call.router.metrics.reportTimeouts.Inc()
+	}
+}
+
+// send sends the report unless it has been sent, and reports whether it did. The caller must hold no
+// Endpoint.mutex.
+func (p *pendingReport) send() bool {
+	if p.isSent.Swap(true) {
+		return false
+	}
+	if p.home.isLocal {
+		p.endpoint.queueReport(p.home, p.reportID, p.delay)
+	} else {
+		p.home.send(newReportMessage(p.call.roomID, p.senderID[:], p.reportID))
+	}
+	return true
+}
+
+func newReportMessage(roomID string, senderID []byte, reportID uint32) *pb.KeyRouteMessage {
+	return &pb.KeyRouteMessage{Kind: pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT, RoomId: roomID, MembershipId: senderID, ReportId: reportID}
+}
+
+// awaitAcknowledgement needs e.mutex.
+func (e *Endpoint) awaitAcknowledgement(keyCount uint64, report *pendingReport) {
+	if len(e.unacknowledged) == cap(e.unacknowledged) {
+		// Dropping the keys that timed out before the list grows bounds it for a device that never
+		// acknowledges. Leaving it half empty keeps the scans linear in total.
+		e.unacknowledged = slices.DeleteFunc(e.unacknowledged, func(key unacknowledgedKey) bool { return key.report.isSent.Load() })
+		e.unacknowledged = slices.Grow(e.unacknowledged, len(e.unacknowledged))
+	}
+	e.unacknowledged = append(e.unacknowledged, unacknowledgedKey{keyCount, report})
+}
+
+// Acknowledge records that the device has installed the first keyCount keys of its connection.
+func (e *Endpoint) Acknowledge(keyCount uint64) {
+	var completed []*pendingReport
+	e.mutex.Lock()
+	coveredCount := 0
+	for _, key := range e.unacknowledged {
+		if key.keyCount > keyCount {
+			break
+		}
+		coveredCount++
+		if key.report.remainingCount.Add(-1) == 0 {
+			completed = append(completed, key.report)
+		}
+	}
+	e.unacknowledged = slices.Delete(e.unacknowledged, 0, coveredCount)
+	e.mutex.Unlock()
+	for _, report := range completed {
+		report.send()
+	}
+}
+
+// abandonAcknowledgements counts the keys of a detached endpoint as done.
+func (e *Endpoint) abandonAcknowledgements() { e.Acknowledge(math.MaxUint64) }
+
+func (e *Endpoint) expectReport(destination *peer, origin uint32) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.expectedReports == nil {
+		e.expectedReports = map[*peer]expectedReports{}
+	}
+	e.expectedReports[destination] = expectedReports{origin: origin, count: e.expectedReports[destination].count + 1}
+}
+
+func (e *Endpoint) queueReport(destination *peer, reportID uint32, delay time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	expected := e.expectedReports[destination]
+	if expected.count == 0 {
+		e.call.router.metrics.countDrop(dropUnexpectedReport)
+		return
+	}
+	expected.count--
+	e.expectedReports[destination] = expected
+	if e.reports == nil {
+		e.reports = map[uint32][]uint32{}
+	}
+	e.reports[reportID] = append(e.reports[reportID], expected.origin)
+	e.scheduleFlush(delay)
+}

@@ -1,0 +1,137 @@
+// Package keyroute carries media keys, key requests and delivery reports between the devices of a
+// call. It treats ciphertexts as bytes and keeps them only in memory.
+//
+// The sender's home server splits a bundle by destination server, and each destination queues one
+// key record on each recipient's connection. A device speaks only for its own membership, and a
+// peer only for its own members. Delivery is best effort: whatever is dropped is counted, is never
+// reported as delivered, and is repaired by the devices' resends and key requests.
+//
+// Locks are taken in the order Call.mutex, Endpoint.mutex, then any other. No method blocks.
+package keyroute
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rollcall/rollcall/internal/clock"
+)
+
+const (
+	// AcknowledgementTimeout is how long a delivery report waits for a recipient.
+	AcknowledgementTimeout = 600 * time.Millisecond
+
+	// coalescingInterval is the least time between two flushes. An idle router sends at once.
+	coalescingInterval = 2 * time.Millisecond
+
+	// A device write costs about 15 µs of system time, so a delay in proportion to the call's size
+	// keeps the write rate of a call constant. A join crosses up to three such delays.
+	maxUnbatchedCallSize = 32
+	flushDelayPerMember  = 12500 * time.Nanosecond
+	maxFlushDelay        = 50 * time.Millisecond
+
+	// A rotation is on no join's path, so its keys wait longer.
+	rotationDelayFactor = 4
+	maxRotationDelay    = 100 * time.Millisecond
+)
+
+// GetFlushDelay returns how long a message to a device may wait for others in a call of
+// memberCount members: 0 up to 32 members, 25 ms at 2,000, and at most 50 ms.
+func GetFlushDelay(memberCount int) time.Duration {
+	if memberCount <= maxUnbatchedCallSize {
+		return 0
+	}
+	return min(time.Duration(memberCount)*flushDelayPerMember, maxFlushDelay)
+}
+
+// Connection is the part of gateway.Connection that the router uses.
+type Connection interface {
+	Send(encoded []byte, maxDelay time.Duration)
+	SendKeys(records []byte, needsAcknowledgement bool, maxDelay time.Duration) (keyCount uint64)
+}
+
+// Options configure a Router.
+type Options struct {
+	ServerName string
+	Clock      clock.Clock
+	// SendToPeer queues payload on the peer's key lane without blocking, and reports whether it did.
+	// Only Run calls it, with no lock held.
+	SendToPeer func(peer string, payload []byte) bool
+	Registerer prometheus.Registerer
+}
+
+// Router routes the keys of every call of one server. It is safe for concurrent use.
+type Router struct {
+	options Options
+	metrics *metrics
+	// splitters holds *splitter.
+	splitters sync.Pool
+	// bundleCount numbers the delivered bundles from 1.
+	bundleCount atomic.Uint64
+
+	// mutex guards calls and peers.
+	mutex sync.RWMutex
+	calls map[string]*Call
+	peers map[string]*peer
+
+	flushes        *flushQueue
+	reportTimeouts *delayQueue[*pendingReport]
+	holdTimeouts   *delayQueue[*heldMessage]
+}
+
+// New returns a Router, which needs Run to send anything but keys to local devices.
+func New(options Options) *Router {
+	return &Router{
+		options:        options,
+		metrics:        newMetrics(options.Registerer),
+		splitters:      sync.Pool{New: func() any { return new(splitter) }},
+		calls:          map[string]*Call{},
+		peers:          map[string]*peer{},
+		flushes:        newFlushQueue(),
+		reportTimeouts: newDelayQueue[*pendingReport](options.Clock, AcknowledgementTimeout),
+		holdTimeouts:   newDelayQueue[*heldMessage](options.Clock, holdTimeout),
+	}
+}
+
+// Run flushes batches and fires timeouts until ctx ends.
+func (r *Router) Run(ctx context.Context) {
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() { r.reportTimeouts.run(ctx, (*pendingReport).expire) })
+	goroutines.Go(func() { r.holdTimeouts.run(ctx, (*heldMessage).expire) })
+	r.flushes.run(ctx, r.options.Clock)
+	goroutines.Wait()
+}
+
+// OpenCall starts routing for roomID, replacing any open Call of that room.
+func (r *Router) OpenCall(roomID string) *Call {
+	call := newCall(r, roomID)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.calls[roomID] = call
+	return call
+}
+
+func (r *Router) findCall(roomID string) *Call {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.calls[roomID]
+}
+
+// getPeer returns the state for a server of the directory. This server has one too.
+func (r *Router) getPeer(name string) *peer {
+	r.mutex.RLock()
+	found := r.peers[name]
+	r.mutex.RUnlock()
+	if found != nil {
+		return found
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.peers[name] == nil {
+		r.peers[name] = &peer{router: r, name: name, index: len(r.peers), isLocal: name == r.options.ServerName}
+	}
+	return r.peers[name]
+}
