@@ -1,0 +1,234 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// fetchChunkSize is large enough for a restore to be bound by the disk instead of the round trip.
+const fetchChunkSize = 4 << 20
+
+// heldLog is this server's copy of a peer's log. It describes what is applied, not what is synced.
+type heldLog struct {
+	segments map[event.Incarnation]store.LogSegment
+	size     uint64
+	// isComplete is the stored mark that the owner once filled this copy.
+	isComplete bool
+	// isConfirmed is set if the owner did so in this incarnation, which no rollback can have undone.
+	isConfirmed bool
+}
+
+func newHeldLog(summary store.LogSummary) *heldLog {
+	held := &heldLog{segments: map[event.Incarnation]store.LogSegment{}, isComplete: summary.IsComplete}
+	for _, segment := range summary.Segments {
+		held.segments[segment.Incarnation] = segment
+		held.size += segment.Size
+	}
+	return held
+}
+
+// holderState is the mirror's side of a link to an owner.
+type holderState struct {
+	// writeMutex serialises the changes that the link's two lanes make to the held log. An honest
+	// owner uses one lane at a time, so nobody waits for it. It is taken before Mirror.mutex.
+	writeMutex sync.Mutex
+
+	appliedCount, acknowledgedCount uint64
+	refusal                         string
+	isRefusalSent                   bool
+	// announced is the is_complete of the latest inventory, or nil before the first.
+	announced *bool
+}
+
+func (m *Mirror) handlePush(s *session, push *pb.MirrorPush) error {
+	s.holder.writeMutex.Lock()
+	defer s.holder.writeMutex.Unlock()
+	batch := m.options.Store.NewBatch()
+	m.mutex.Lock()
+	held := m.held[s.name]
+	if held == nil {
+		held = newHeldLog(store.LogSummary{})
+	}
+	extended, err := extendSegments(batch, s.name, held, push.GetRuns())
+	size, segmentCount := held.size, len(held.segments)
+	for incarnation, segment := range extended {
+		previous, isPresent := held.segments[incarnation]
+		size += segment.Size - previous.Size
+		if !isPresent {
+			segmentCount++
+		}
+	}
+	switch {
+	case s.holder.refusal != "":
+		err = nil // pushes that were in flight behind the refused one do not continue their segments
+	case err == nil && size > m.options.Quota:
+		s.holder.refusal = fmt.Sprintf("the log would take %d bytes, and the quota is %d", size, m.options.Quota)
+	case err == nil && segmentCount > maxSegmentCount:
+		s.holder.refusal = fmt.Sprintf("the log would have %d segments, and the limit is %d", segmentCount, maxSegmentCount)
+	}
+	isRefused := s.holder.refusal != ""
+	if push.GetIsComplete() && !held.isConfirmed {
+		batch.SetLogComplete(s.name, true)
+	}
+	m.mutex.Unlock()
+	defer m.syncSignal.raise()
+	if err != nil || isRefused {
+		return err
+	}
+
+	if err := m.options.Store.Apply(batch); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.held[s.name], held.size = held, size
+	for incarnation, segment := range extended {
+		held.segments[incarnation] = segment
+	}
+	if push.GetIsComplete() {
+		held.isComplete, held.isConfirmed = true, true
+	}
+	s.holder.appliedCount++
+	return nil
+}
+
+// extendSegments writes runs to batch, and returns the segments of held as they will be.
+func extendSegments(batch *store.Batch, owner string, held *heldLog, runs []*pb.MirrorRun) (map[event.Incarnation]store.LogSegment, error) {
+	extended := map[event.Incarnation]store.LogSegment{}
+	for _, run := range runs {
+		incarnation, err := decodeIncarnation(run.GetIncarnation())
+		if err != nil {
+			return nil, err
+		}
+		segment := held.segments[incarnation]
+		_, isRepeated := extended[incarnation]
+		switch {
+		case isRepeated || len(run.GetRecords()) == 0:
+			return nil, fmt.Errorf("the run of segment %x is repeated or empty", incarnation)
+		case run.GetFirstIndex() != segment.RecordCount:
+			return nil, fmt.Errorf("the run of segment %x begins at %d, expected %d", incarnation, run.GetFirstIndex(), segment.RecordCount)
+		case segment.RecordCount == 0 && len(run.GetRecords()[0]) > maxHeaderSize:
+			return nil, fmt.Errorf("the header of segment %x has %d bytes, and the limit is %d", incarnation, len(run.GetRecords()[0]), maxHeaderSize)
+		}
+		segment.Incarnation = incarnation
+		batch.AppendLogRecords(owner, &segment, run.GetRecords()...)
+		extended[incarnation] = segment
+	}
+	return extended, nil
+}
+
+func (m *Mirror) handleRelease(s *session) error {
+	s.holder.writeMutex.Lock()
+	defer s.holder.writeMutex.Unlock()
+	m.mutex.Lock()
+	_, isHeld := m.held[s.name]
+	delete(m.held, s.name)
+	m.mutex.Unlock()
+	if !isHeld {
+		return nil
+	}
+	m.options.Logger.Info("deleting the mirrored log of a peer that has other mirrors", "peer", s.name)
+	batch := m.options.Store.NewBatch()
+	batch.DeleteLog(s.name)
+	return m.options.Store.Apply(batch)
+}
+
+func (m *Mirror) handleFetch(s *session, fetch *pb.MirrorFetch) error {
+	ranges := make([]recordRange, len(fetch.GetRanges()))
+	for index, requested := range fetch.GetRanges() {
+		incarnation, err := decodeIncarnation(requested.GetIncarnation())
+		if err != nil {
+			return err
+		}
+		ranges[index] = recordRange{incarnation, requested.GetFirstIndex(), requested.GetEndIndex()}
+	}
+	runs, _, err := m.readChunk(s.name, ranges, fetchChunkSize)
+	if err != nil {
+		return err
+	}
+	s.send(federation.LaneMirrorBacklog, &pb.MirrorMessage{Body: &pb.MirrorMessage_FetchResult{FetchResult: &pb.MirrorFetchResult{Runs: runs}}})
+	return nil
+}
+
+// statement is a message that is true once everything applied before it was composed is synced.
+type statement struct {
+	session *session
+	message *pb.MirrorMessage
+}
+
+// runSyncs sends inventories and acknowledgements, all those that are due behind one fsync.
+func (m *Mirror) runSyncs(ctx context.Context) error {
+	for {
+		if err := m.syncSignal.wait(ctx); err != nil {
+			return err
+		}
+		statements, needsSync := m.composeStatements()
+		if needsSync {
+			if err := m.options.Store.Sync(); err != nil {
+				return err
+			}
+		}
+		for _, next := range statements {
+			if err := m.addHeaders(next.session.name, next.message.GetInventory()); err != nil {
+				next.session.link.Close(err)
+			} else {
+				next.session.send(federation.LaneMirror, next.message)
+			}
+		}
+	}
+}
+
+func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, s := range m.sessions {
+		state, held := &s.holder, m.held[s.name]
+		isComplete := held != nil && held.isComplete && (held.isConfirmed || m.isRecovered())
+		if state.announced == nil || *state.announced != isComplete && state.appliedCount == 0 {
+			state.announced = &isComplete
+			inventory := &pb.MirrorInventory{IsComplete: isComplete}
+			if held != nil {
+				needsSync = true
+				for incarnation, segment := range held.segments {
+					inventory.Segments = append(inventory.Segments, &pb.MirrorSegment{Incarnation: incarnation[:], RecordCount: segment.RecordCount})
+				}
+			}
+			statements = append(statements, statement{s, &pb.MirrorMessage{Body: &pb.MirrorMessage_Inventory{Inventory: inventory}}})
+		}
+		if state.appliedCount > state.acknowledgedCount || state.refusal != "" && !state.isRefusalSent {
+			state.acknowledgedCount, state.isRefusalSent, needsSync = state.appliedCount, state.refusal != "", true
+			acknowledgement := &pb.MirrorAcknowledgement{PushCount: state.appliedCount, Refusal: state.refusal}
+			statements = append(statements, statement{s, &pb.MirrorMessage{Body: &pb.MirrorMessage_Acknowledgement{Acknowledgement: acknowledgement}}})
+		}
+	}
+	return statements, needsSync
+}
+
+func (m *Mirror) addHeaders(owner string, inventory *pb.MirrorInventory) (err error) {
+	for _, segment := range inventory.GetSegments() {
+		if segment.SealedHeader, err = m.readHeader(owner, event.Incarnation(segment.GetIncarnation())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// distrustHeldLogs clears the completeness of the copies that their owners have not confirmed since
+// the start. A disk that lacks records of its own log was rolled back, and lacks theirs too.
+func (m *Mirror) distrustHeldLogs(batch *store.Batch) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for owner, held := range m.held {
+		if held.isComplete && !held.isConfirmed {
+			held.isComplete = false
+			batch.SetLogComplete(owner, false)
+			m.syncSignal.raise()
+		}
+	}
+}

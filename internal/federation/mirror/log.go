@@ -1,0 +1,134 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// recordCounts is how many records of each segment a copy of the log has.
+type recordCounts map[event.Incarnation]uint64
+
+type ownSegment struct {
+	header segmentHeader
+	stored store.LogSegment
+}
+
+// ownLog describes this server's log in the store.
+type ownLog struct {
+	// earlier has the segments of earlier incarnations, in replay order. Only recovery changes it,
+	// and then increments earlierVersion.
+	earlier        []*ownSegment
+	earlierVersion int
+	// current is empty until the first Append.
+	current store.LogSegment
+	sealer  sealer
+	// durableCount is how many records of current are synced, and so may be sent.
+	durableCount uint64
+}
+
+func (m *Mirror) loadOwnLog(summary store.LogSummary) error {
+	m.log.current.Incarnation, m.log.sealer = m.options.Incarnation, m.newSealer(m.options.Incarnation)
+	for _, stored := range summary.Segments {
+		if stored.Incarnation == m.options.Incarnation {
+			return fmt.Errorf("incarnation %x has been used before", stored.Incarnation)
+		}
+		record, err := m.readHeader(store.OwnLog, stored.Incarnation)
+		if err != nil {
+			return err
+		}
+		header, err := m.openHeader(stored.Incarnation, record)
+		if err != nil {
+			return fmt.Errorf("the database does not belong to this server name and key file: %w", err)
+		}
+		m.log.insertEarlier(&ownSegment{header: header, stored: stored})
+	}
+	return nil
+}
+
+func (m *Mirror) readHeader(owner string, incarnation event.Incarnation) ([]byte, error) {
+	records, _, err := m.options.Store.ReadLogRecords(owner, incarnation, 0, 1, maxHeaderSize)
+	if len(records) == 0 {
+		return nil, errors.Join(fmt.Errorf("segment %x has no header", incarnation), err)
+	}
+	return records[0], err
+}
+
+func (l *ownLog) searchEarlier(header segmentHeader) (index int, isPresent bool) {
+	return slices.BinarySearchFunc(l.earlier, header, func(segment *ownSegment, header segmentHeader) int { return segment.header.compare(header) })
+}
+
+// insertEarlier adds segment, or replaces the one that has its header.
+func (l *ownLog) insertEarlier(segment *ownSegment) {
+	if index, isPresent := l.searchEarlier(segment.header); isPresent {
+		l.earlier[index] = segment
+	} else {
+		l.earlier = slices.Insert(l.earlier, index, segment)
+	}
+	l.earlierVersion++
+}
+
+// getEarlier returns what the store has of the segment with header, which may be nothing.
+func (l *ownLog) getEarlier(header segmentHeader) store.LogSegment {
+	if index, isPresent := l.searchEarlier(header); isPresent {
+		return l.earlier[index].stored
+	}
+	return store.LogSegment{Incarnation: header.incarnation}
+}
+
+// listMissing returns the sendable records that a copy with counts lacks, in replay order.
+func (l *ownLog) listMissing(counts recordCounts, includesEarlier bool) []recordRange {
+	var missing []recordRange
+	add := func(incarnation event.Incarnation, recordCount uint64) {
+		if counts[incarnation] < recordCount {
+			missing = append(missing, recordRange{incarnation, counts[incarnation], recordCount})
+		}
+	}
+	if includesEarlier {
+		for _, segment := range l.earlier {
+			add(segment.stored.Incarnation, segment.stored.RecordCount)
+		}
+	}
+	add(l.current.Incarnation, l.durableCount)
+	return missing
+}
+
+func (l *ownLog) countMissing(counts recordCounts) uint64 {
+	return countRecords(l.listMissing(counts, true))
+}
+
+// Append adds payload to the log as part of batch, and returns its index, which starts at 1. Calls
+// must be serial, and batches applied in the order of the calls. The first call places this
+// incarnation after every one known by then, so it should follow WaitRecovered. A payload larger
+// than MaxPayloadSize is never mirrored, and neither is any after it.
+func (m *Mirror) Append(batch *store.Batch, payload []byte) (index uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	log := &m.log
+	if log.current.RecordCount == 0 {
+		header := &pb.MirrorSegmentHeader{Depth: 1, StartedAtUnixUs: m.options.Clock.WallTime().UnixMicro()}
+		if len(log.earlier) > 0 {
+			predecessor := log.earlier[len(log.earlier)-1].header
+			header.Predecessor, header.Depth = predecessor.incarnation[:], predecessor.depth+1
+		}
+		encoded, _ := proto.Marshal(header) // only an invalid string can fail, and header has none
+		batch.AppendLogRecords(store.OwnLog, &log.current, log.sealer.seal(0, encoded))
+	}
+	index = log.current.RecordCount
+	batch.AppendLogRecords(store.OwnLog, &log.current, log.sealer.seal(index, payload))
+	return index
+}
+
+// MarkDurable says that the records up to index are synced, so that they may be sent.
+func (m *Mirror) MarkDurable(index uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.log.durableCount = max(m.log.durableCount, min(index+1, m.log.current.RecordCount))
+	m.pushSignal.raise()
+}

@@ -1,0 +1,307 @@
+// Package mirror copies a server's log to two peers, holds the logs of the peers that chose it, and
+// recovers what the server's own disk lacks.
+//
+// The log has one record for each commit and one segment for each incarnation. Records are sealed
+// under a key of their incarnation with their index as the nonce, so a mirror can withhold the end
+// of a segment but cannot read, forge or reorder records. A record is sent only after the local
+// fsync and acknowledged only after the mirror's. docs/storage.md states the recovery rules.
+//
+// The package has three roles: push.go sends the log, holder.go stores other servers' logs, and
+// recovery.go fetches the log back. Run owns every goroutine. Mirror.mutex is taken after the
+// caller's locks and is never held during a callback or a disk operation.
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// MirrorCount is how many peers hold each log, in a federation that has that many.
+	MirrorCount = 2
+	// MaxPayloadSize leaves room in one link message for a record's framing.
+	MaxPayloadSize = federation.MaxMessageSize - 1<<20
+	// AcknowledgementTimeout is how long NotifyMirrored waits for a mirror that is connected.
+	AcknowledgementTimeout = 2 * time.Second
+	// DefaultQuota is the default of Options.Quota.
+	DefaultQuota = 64 << 30
+
+	// tickInterval is the resolution of timeouts and of following the directory.
+	tickInterval  = 250 * time.Millisecond
+	minSecretSize = 32
+)
+
+// ErrNoMirror means that a lost database cannot be restored, because there is no other server.
+var ErrNoMirror = errors.New("the database is missing, and the directory lists no other server that could hold a mirror of it: " +
+	"restore a backup, or create an empty database with `rollcall init`")
+
+// Options configure a Mirror.
+type Options struct {
+	ServerName string
+	// Secret seals the log. It has at least 32 bytes and never changes.
+	Secret []byte
+	// Incarnation must be new for every Mirror, because it selects the key.
+	Incarnation event.Incarnation
+	Store       *store.Store
+	Directory   *directory.Holder
+	// Require keeps a link to peer up until release is called.
+	Require func(peer string) (release func())
+	// Replay applies a recovered payload to the store, idempotently and without Append. It is called
+	// from one goroutine, in log order, and also after recovery when a mirror answers late. Empty
+	// payloads are skipped. An error ends Run.
+	Replay func(payload []byte) error
+	// Quota bounds the bytes that one peer can store here. It defaults to DefaultQuota.
+	Quota      uint64
+	Clock      clock.Clock
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Mirror is a federation.Handler for LaneMirror and LaneMirrorBacklog. It needs to see every link.
+type Mirror struct {
+	options Options
+	metrics *metrics
+	// needsRestore is the store's mark at the start.
+	needsRestore bool
+	// recovered is closed when recovery has ended, and stopped when Run has, after setting runError.
+	recovered, stopped chan struct{}
+	runError           error
+	// Each signal wakes the goroutine of one role.
+	pushSignal, notifySignal, syncSignal, recoverySignal signal
+
+	// mutex guards the fields below, and the mutable fields of what they point to.
+	mutex sync.Mutex
+	log   ownLog
+	// chosen names this server's mirrors under the directory chosenFrom.
+	chosen     []string
+	chosenFrom *directory.Directory
+	// sessions has the links that are up, by peer name.
+	sessions map[string]*session
+	// held has the logs that this server mirrors, by owner.
+	held map[string]*heldLog
+	// acknowledged is what each peer last said that it has of the log. It outlives the link.
+	acknowledged map[string]recordCounts
+	// mirroredCount is how many records of the current segment a mirror has acknowledged.
+	mirroredCount uint64
+	waiters       []waiter
+	// fetchFailureCounts demotes peers that list records and do not serve them.
+	fetchFailureCounts map[string]int
+}
+
+// session is the state of one link, in each of the three roles.
+type session struct {
+	link   federation.Link
+	name   string
+	push   pushState
+	holder holderState
+	source sourceState
+}
+
+// New loads the logs from options.Store.
+func New(options Options) (*Mirror, error) {
+	if len(options.Secret) < minSecretSize {
+		return nil, fmt.Errorf("the storage secret has %d bytes, expected at least %d", len(options.Secret), minSecretSize)
+	}
+	if options.Quota == 0 {
+		options.Quota = DefaultQuota
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	m := &Mirror{
+		options:   options,
+		recovered: make(chan struct{}), stopped: make(chan struct{}),
+		pushSignal: newSignal(), notifySignal: newSignal(), syncSignal: newSignal(), recoverySignal: newSignal(),
+		acknowledged: map[string]recordCounts{},
+		sessions:     map[string]*session{}, held: map[string]*heldLog{}, fetchFailureCounts: map[string]int{},
+	}
+	if err := m.load(); err != nil {
+		return nil, fmt.Errorf("load the mirrored logs: %w", err)
+	}
+	m.followDirectory()
+	m.metrics = newMetrics(options.Registerer, m)
+	return m, nil
+}
+
+func (m *Mirror) load() (err error) {
+	if m.needsRestore, err = m.options.Store.NeedsRestore(); err != nil {
+		return err
+	}
+	summaries, err := m.options.Store.ListLogs()
+	if err != nil {
+		return err
+	}
+	for owner, summary := range summaries {
+		if owner != store.OwnLog {
+			m.held[owner] = newHeldLog(summary)
+		}
+	}
+	return m.loadOwnLog(summaries[store.OwnLog])
+}
+
+// Run mirrors and recovers until ctx ends, and then returns nil. It returns an error if the store or
+// Replay fails, or ErrNoMirror.
+func (m *Mirror) Run(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runNotifications, m.runSyncs, m.runRecovery} {
+		group.Go(func() error { return role(groupContext) })
+	}
+	err := group.Wait()
+	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		err = nil
+	}
+	m.runError = err
+	close(m.stopped)
+	return err
+}
+
+// runTicks keeps the needed links up, and wakes the roles that have timeouts.
+func (m *Mirror) runTicks(ctx context.Context) error {
+	releases := map[string]func(){}
+	defer func() {
+		for _, release := range releases {
+			release()
+		}
+	}()
+	for {
+		m.mutex.Lock()
+		m.followDirectory()
+		needed := m.listNeededPeers()
+		if len(m.waiters) > 0 {
+			m.notifySignal.raise()
+		}
+		m.mutex.Unlock()
+		for _, name := range needed {
+			if releases[name] == nil {
+				releases[name] = m.options.Require(name)
+			}
+		}
+		for name, release := range releases {
+			if !slices.Contains(needed, name) {
+				release()
+				delete(releases, name)
+			}
+		}
+		m.recoverySignal.raise()
+		if err := m.options.Clock.Sleep(ctx, tickInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// followDirectory needs m.mutex.
+func (m *Mirror) followDirectory() {
+	current := m.options.Directory.Get()
+	if current == m.chosenFrom {
+		return
+	}
+	m.chosen, m.chosenFrom = ChooseMirrors(current, m.options.ServerName), current
+	m.pushSignal.raise()
+}
+
+// listNeededPeers returns this server's mirrors and the owners of the logs that it holds. A former
+// mirror dials the owner, so an owner that lost its disk hears of every copy. It needs m.mutex.
+func (m *Mirror) listNeededPeers() []string {
+	needed := slices.Clone(m.chosen)
+	for owner := range m.held {
+		if server, isListed := m.chosenFrom.GetServer(owner); isListed && !server.IsRevoked {
+			needed = append(needed, owner)
+		}
+	}
+	return needed
+}
+
+// ChooseMirrors returns the mirrors of serverName: the unrevoked servers that follow it in the
+// cyclic order of names. Every server thus holds equally many logs, and a change of the directory
+// moves only its neighbours' logs.
+func ChooseMirrors(current *directory.Directory, serverName string) []string {
+	var others []string
+	for _, server := range current.ListServers() {
+		if !server.IsRevoked && server.Name != serverName {
+			others = append(others, server.Name)
+		}
+	}
+	slices.Sort(others)
+	next, _ := slices.BinarySearch(others, serverName)
+	return slices.Concat(others[next:], others[:next])[:min(MirrorCount, len(others))]
+}
+
+// WaitRecovered returns once the records that the disk lacked are replayed and durable. It returns
+// an error if ctx or Run ends first.
+func (m *Mirror) WaitRecovered(ctx context.Context) error {
+	select {
+	case <-m.recovered:
+	case <-m.stopped:
+	case <-ctx.Done():
+	}
+	switch {
+	case m.isRecovered():
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case m.runError != nil:
+		return m.runError
+	default:
+		return errors.New("the mirror stopped before recovery ended")
+	}
+}
+
+func (m *Mirror) isRecovered() bool {
+	select {
+	case <-m.recovered:
+		return true
+	default:
+		return false
+	}
+}
+
+// ListMirrors returns the state of this server's mirrors.
+func (m *Mirror) ListMirrors() []*pb.MirrorStatus {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	statuses := make([]*pb.MirrorStatus, len(m.chosen))
+	for index, name := range m.chosen {
+		statuses[index] = &pb.MirrorStatus{
+			ServerName:     name,
+			IsConnected:    m.isReachable(name),
+			LagRecordCount: m.log.countMissing(m.acknowledged[name]),
+		}
+	}
+	return statuses
+}
+
+// signal is a level-triggered wake-up for one goroutine.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s signal) wait(ctx context.Context) error {
+	select {
+	case <-s:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

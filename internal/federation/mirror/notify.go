@@ -1,0 +1,57 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/clock"
+)
+
+// waiter is one call of NotifyMirrored.
+type waiter struct {
+	index    uint64
+	deadline clock.Time
+	notify   func(isMirrored bool)
+}
+
+// NotifyMirrored calls notify with true once one mirror has synced the record at index and the
+// whole log before it. It calls notify with false as soon as no mirror is reachable, or after
+// AcknowledgementTimeout. It never blocks. notify runs on a goroutine of Run, with no lock held, and
+// must not block for long; once Run has ended it is no longer called.
+func (m *Mirror) NotifyMirrored(index uint64, notify func(isMirrored bool)) {
+	deadline := m.options.Clock.Now().Add(AcknowledgementTimeout)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.waiters = append(m.waiters, waiter{index: index, deadline: deadline, notify: notify})
+	if index < m.mirroredCount || !slices.ContainsFunc(m.chosen, m.isReachable) {
+		m.notifySignal.raise()
+	}
+}
+
+func (m *Mirror) runNotifications(ctx context.Context) error {
+	var finished []waiter
+	for {
+		if err := m.notifySignal.wait(ctx); err != nil {
+			return err
+		}
+		now := m.options.Clock.Now()
+		m.mutex.Lock()
+		mirroredCount, canWait := m.mirroredCount, slices.ContainsFunc(m.chosen, m.isReachable)
+		m.waiters = slices.DeleteFunc(m.waiters, func(next waiter) bool {
+			isFinished := next.index < mirroredCount || !canWait || now >= next.deadline
+			if isFinished {
+				finished = append(finished, next)
+			}
+			return isFinished
+		})
+		m.mutex.Unlock()
+		for _, next := range finished {
+			isMirrored := next.index < mirroredCount
+			if !isMirrored {
+				m.metrics.unmirroredAcknowledgements.Inc()
+			}
+			next.notify(isMirrored)
+		}
+		finished = slices.Delete(finished, 0, len(finished))
+	}
+}

@@ -1,0 +1,199 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	pushChunkSize = 256 << 10
+	// pushWindowSize and maxUnacknowledgedPushCount bound what is in flight to one mirror.
+	pushWindowSize             = 2 << 20
+	maxUnacknowledgedPushCount = 1024
+	// maxLiveLag is the most records that a reconnected mirror may lack and skip the backlog lane.
+	maxLiveLag = 1024
+)
+
+// pushState is the owner's side of a link to a mirror. The mirror is sent the log in replay order,
+// on the backlog lane until it has been sent everything, and from then on on the live lane.
+type pushState struct {
+	// sent is what the peer has once every push arrives. It is nil until the peer's inventory.
+	sent recordCounts
+	// sentVersion is the ownLog.earlierVersion of the latest push that completed the copy, or -1.
+	sentVersion int
+	isLive      bool
+	// inFlight has the unacknowledged pushes, oldest first. They all took the same lane.
+	inFlight          []sentPush
+	inFlightSize      int
+	inFlightLane      federation.Lane
+	acknowledgedCount uint64
+	// isCurrent is set once the peer has acknowledged a complete copy.
+	isCurrent bool
+	// isStopped is set when the peer refuses pushes, or a record cannot be sent.
+	isStopped bool
+}
+
+type sentPush struct {
+	ranges     []recordRange
+	size       int
+	isComplete bool
+}
+
+// runPushes sends new records to the mirrors. Records that become durable during one pass share the
+// next push.
+func (m *Mirror) runPushes(ctx context.Context) error {
+	for {
+		if err := m.pushSignal.wait(ctx); err != nil {
+			return err
+		}
+		m.mutex.Lock()
+		var targets []*session
+		for _, name := range m.chosen {
+			if m.isReachable(name) {
+				targets = append(targets, m.sessions[name])
+			}
+		}
+		m.mutex.Unlock()
+		for _, target := range targets {
+			if err := m.pushChunk(target); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// isReachable reports whether name is linked and accepts pushes. It needs m.mutex.
+func (m *Mirror) isReachable(name string) bool {
+	s := m.sessions[name]
+	return s != nil && !s.push.isStopped
+}
+
+// pushChunk sends s at most one push, so that a refill delays the other mirror by one chunk at most.
+func (m *Mirror) pushChunk(s *session) error {
+	state := &s.push
+	m.mutex.Lock()
+	// Before recovery has ended, the local log may be only a part of the whole.
+	if !m.isRecovered() || state.sent == nil || state.inFlightSize >= pushWindowSize || len(state.inFlight) >= maxUnacknowledgedPushCount {
+		m.mutex.Unlock()
+		return nil
+	}
+	version := m.log.earlierVersion
+	missing := m.log.listMissing(state.sent, state.sentVersion != version)
+	missingCount := countRecords(missing)
+	lane := federation.LaneMirrorBacklog
+	if state.isLive || state.sentVersion < 0 && len(state.inFlight) == 0 && missingCount <= maxLiveLag {
+		lane = federation.LaneMirror
+	}
+	// Lanes can overtake each other, so a change of lane waits for the acknowledgements.
+	mustWait := len(state.inFlight) > 0 && lane != state.inFlightLane
+	isUpToDate := missingCount == 0 && state.sentVersion == version
+	m.mutex.Unlock()
+	if mustWait || isUpToDate {
+		return nil
+	}
+
+	runs, size, err := m.readChunk(store.OwnLog, missing, pushChunkSize)
+	if err != nil {
+		return err
+	}
+	pushed := sentPush{size: size}
+	for index, run := range runs {
+		pushed.ranges = append(pushed.ranges, recordRange{missing[index].incarnation, run.GetFirstIndex(), run.GetFirstIndex() + uint64(len(run.GetRecords()))})
+	}
+	pushed.isComplete = countRecords(pushed.ranges) == missingCount
+
+	m.mutex.Lock()
+	if len(runs) == 0 && missingCount > 0 {
+		m.stopPushes(s, fmt.Sprintf("record %d of segment %x is missing or larger than %d bytes", missing[0].firstIndex, missing[0].incarnation, maxRecordSize))
+		m.mutex.Unlock()
+		return nil
+	}
+	for _, next := range pushed.ranges {
+		state.sent[next.incarnation] = next.endIndex
+	}
+	state.inFlight, state.inFlightSize, state.inFlightLane = append(state.inFlight, pushed), state.inFlightSize+size, lane
+	if pushed.isComplete {
+		state.sentVersion, state.isLive = version, true
+	} else {
+		m.pushSignal.raise()
+	}
+	m.mutex.Unlock()
+	s.send(lane, &pb.MirrorMessage{Body: &pb.MirrorMessage_Push{Push: &pb.MirrorPush{Runs: runs, IsComplete: pushed.isComplete}}})
+	return nil
+}
+
+// startPushes sets the position of s from its first inventory. It needs m.mutex.
+func (m *Mirror) startPushes(s *session, counts recordCounts) {
+	s.push.sent, s.push.sentVersion = counts, -1
+	m.acknowledged[s.name] = maps.Clone(counts)
+	m.pushSignal.raise()
+}
+
+// stopPushes needs m.mutex.
+func (m *Mirror) stopPushes(s *session, reason string) {
+	if !s.push.isStopped {
+		s.push.isStopped = true
+		m.options.Logger.Error("mirroring to a peer stopped until its link reconnects", "peer", s.name, "reason", reason)
+		m.notifySignal.raise()
+	}
+}
+
+func (m *Mirror) handleAcknowledgement(s *session, acknowledgement *pb.MirrorAcknowledgement) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := &s.push
+	newCount := acknowledgement.GetPushCount() - state.acknowledgedCount
+	if acknowledgement.GetPushCount() < state.acknowledgedCount || newCount > uint64(len(state.inFlight)) {
+		return fmt.Errorf("push_count is %d, expected %d to %d", acknowledgement.GetPushCount(), state.acknowledgedCount, state.acknowledgedCount+uint64(len(state.inFlight)))
+	}
+	for _, pushed := range state.inFlight[:newCount] {
+		state.inFlightSize -= pushed.size
+		state.isCurrent = state.isCurrent || pushed.isComplete
+		for _, next := range pushed.ranges {
+			m.acknowledged[s.name][next.incarnation] = next.endIndex
+		}
+	}
+	state.inFlight, state.acknowledgedCount = slices.Delete(state.inFlight, 0, int(newCount)), acknowledgement.GetPushCount()
+	if state.isCurrent {
+		m.mirroredCount = max(m.mirroredCount, min(m.acknowledged[s.name][m.options.Incarnation], m.log.durableCount))
+		m.notifySignal.raise()
+	}
+	if refusal := acknowledgement.GetRefusal(); refusal != "" {
+		m.stopPushes(s, fmt.Sprintf("the mirror refused: %.200q", refusal))
+	}
+	m.pushSignal.raise()
+	return nil
+}
+
+// releaseFormerMirrors tells the peers that hold a copy and are no longer chosen to delete it, once
+// this server and every chosen mirror have all that they hold. It needs m.mutex.
+func (m *Mirror) releaseFormerMirrors() {
+	if !m.isRecovered() || len(m.chosen) == 0 {
+		return
+	}
+	for _, name := range m.chosen {
+		if s := m.sessions[name]; s == nil || !s.push.isCurrent || s.push.sentVersion != m.log.earlierVersion || m.isEarlierInFlight(s) {
+			return
+		}
+	}
+	for _, s := range m.sessions {
+		if len(s.push.sent) > 0 && len(s.push.inFlight) == 0 && !slices.Contains(m.chosen, s.name) && m.isDrained(s) {
+			s.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_Release{Release: &pb.MirrorRelease{}}})
+			s.push = pushState{acknowledgedCount: s.push.acknowledgedCount}
+			m.startPushes(s, recordCounts{})
+			s.source.segments = nil
+		}
+	}
+}
+
+func (m *Mirror) isEarlierInFlight(s *session) bool {
+	return slices.ContainsFunc(s.push.inFlight, func(pushed sentPush) bool {
+		return len(pushed.ranges) > 0 && pushed.ranges[0].incarnation != m.options.Incarnation
+	})
+}

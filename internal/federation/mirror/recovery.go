@@ -1,0 +1,289 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// fetchTimeout is how long a peer that listed missing records may take to serve a chunk before
+// another peer is asked, and before a server with an old disk stops waiting for it.
+const fetchTimeout = 10 * time.Second
+
+// sourceState is the owner's side of a link to a peer that may hold records which the owner lacks.
+type sourceState struct {
+	// hasAnswered is set by an inventory that this server can read.
+	hasAnswered bool
+	isComplete  bool
+	// segments has the authentic earlier segments of the inventory, in replay order, less a prefix
+	// that is known to be in the store.
+	segments []listedSegment
+	// fetchedAt is when the unanswered fetch was sent, or zero.
+	fetchedAt clock.Time
+	// result answers that fetch, and waits for the recovery goroutine.
+	result *pb.MirrorFetchResult
+	// isFaulty is set when the peer served nothing or a forgery. It is not asked again on this link.
+	isFaulty bool
+}
+
+type listedSegment struct {
+	header      segmentHeader
+	recordCount uint64
+}
+
+func (m *Mirror) handleInventory(s *session, inventory *pb.MirrorInventory) error {
+	counts := recordCounts{}
+	var segments []listedSegment
+	var headerError error
+	for _, segment := range inventory.GetSegments() {
+		incarnation, err := decodeIncarnation(segment.GetIncarnation())
+		if err != nil {
+			return err
+		}
+		counts[incarnation] = segment.GetRecordCount()
+		if header, err := m.openHeader(incarnation, segment.GetSealedHeader()); err != nil {
+			headerError = err
+		} else {
+			segments = append(segments, listedSegment{header, segment.GetRecordCount()})
+		}
+	}
+	if headerError != nil {
+		m.options.Logger.Error("a mirror holds segments that this server cannot read; was the key file replaced?", "peer", s.name, "error", headerError)
+	}
+	isReadable := headerError == nil || len(segments) > 0
+	segments = slices.DeleteFunc(segments, func(segment listedSegment) bool { return segment.header.incarnation == m.options.Incarnation })
+	slices.SortFunc(segments, func(a, b listedSegment) int { return a.header.compare(b.header) })
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if claimed := counts[m.options.Incarnation]; claimed > m.log.durableCount {
+		return fmt.Errorf("it lists %d records of the current segment, which has %d", claimed, m.log.durableCount)
+	}
+	if s.push.sent == nil {
+		m.startPushes(s, counts)
+		// Only a restore needs the answer to be readable: any other start goes on without the records.
+		s.source.hasAnswered, s.source.segments = isReadable || !m.needsRestore, segments
+	}
+	s.source.isComplete = inventory.GetIsComplete()
+	m.recoverySignal.raise()
+	return nil
+}
+
+func (m *Mirror) handleFetchResult(s *session, result *pb.MirrorFetchResult) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if s.source.fetchedAt == 0 || s.source.result != nil {
+		return errors.New("no fetch is outstanding")
+	}
+	s.source.result = result
+	m.recoverySignal.raise()
+	return nil
+}
+
+// isDrained reports whether the store has every record that s listed. It needs m.mutex.
+func (m *Mirror) isDrained(s *session) bool {
+	source := &s.source
+	for len(source.segments) > 0 && m.log.getEarlier(source.segments[0].header).RecordCount >= source.segments[0].recordCount {
+		source.segments = source.segments[1:]
+	}
+	return source.hasAnswered && len(source.segments) == 0
+}
+
+// recovery is the state of the one goroutine that fetches and replays. It runs for as long as the
+// server does, because a mirror may answer late.
+type recovery struct {
+	*Mirror
+	// isPastTimeout is set RecoveryTimeout after the start.
+	isPastTimeout bool
+	// progressedAt is when fetching could begin, or last brought a new record.
+	progressedAt  clock.Time
+	replayedCount uint64
+}
+
+func (m *Mirror) runRecovery(ctx context.Context) error {
+	r := &recovery{Mirror: m}
+	timedOut := make(chan error, 1)
+	sleepContext, cancel := context.WithCancel(ctx)
+	go func() {
+		defer close(timedOut)
+		timedOut <- m.options.Clock.Sleep(sleepContext, limits.RecoveryTimeout)
+	}()
+	defer func() {
+		cancel()
+		<-timedOut
+	}()
+	for timeout := timedOut; ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case err := <-timeout:
+			if err != nil {
+				return err
+			}
+			r.isPastTimeout, timeout = true, nil
+			if m.needsRestore && !m.isRecovered() {
+				m.options.Logger.Warn("the database is missing, so the server stays unready until its mirrors have served it", "mirrors", m.ListMirrors())
+			}
+		case <-m.recoverySignal:
+		}
+		if err := r.advance(); err != nil {
+			return err
+		}
+	}
+}
+
+// advance replays the results that have arrived, fetches more, and ends recovery when it can.
+func (r *recovery) advance() error {
+	for {
+		source, result := r.takeResult()
+		if source == nil {
+			break
+		}
+		if err := r.replayResult(source, result); err != nil {
+			return err
+		}
+	}
+	r.mutex.Lock()
+	hasMirror := len(r.chosen) > 0
+	r.fetchMissing(nil)
+	canFinish := !r.isRecovered() && r.canFinish()
+	r.releaseFormerMirrors()
+	r.mutex.Unlock()
+	if r.needsRestore && !hasMirror && !r.isRecovered() {
+		return ErrNoMirror
+	}
+	if canFinish {
+		return r.finish()
+	}
+	return nil
+}
+
+func (r *recovery) takeResult() (*session, *pb.MirrorFetchResult) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.sessions {
+		if result := s.source.result; result != nil {
+			s.source.result, s.source.fetchedAt = nil, 0
+			return s, result
+		}
+	}
+	return nil, nil
+}
+
+// haveMirrorsAnswered needs r.mutex.
+func (r *recovery) haveMirrorsAnswered() bool {
+	return !slices.ContainsFunc(r.chosen, func(name string) bool { return r.sessions[name] == nil || !r.sessions[name].source.hasAnswered })
+}
+
+// fetchMissing asks one peer for the earliest missing records, unless a recent fetch is outstanding.
+// pending has the record counts that are about to be replayed. It needs r.mutex.
+func (r *recovery) fetchMissing(pending recordCounts) {
+	// The replay order is known only from all inventories together.
+	if !r.isPastTimeout && !r.haveMirrorsAnswered() {
+		return
+	}
+	now := r.options.Clock.Now()
+	if r.progressedAt == 0 {
+		r.progressedAt = now
+	}
+	var best *fetchPlan
+	for _, s := range r.sessions {
+		if s.source.fetchedAt != 0 && now.Sub(s.source.fetchedAt) < fetchTimeout {
+			return
+		}
+		if plan := r.planFetch(s, pending); plan != nil && (best == nil || plan.compare(best) < 0) {
+			best = plan
+		}
+	}
+	if best != nil {
+		best.session.source.fetchedAt = now
+		best.session.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_Fetch{Fetch: &pb.MirrorFetch{Ranges: best.ranges}}})
+	}
+}
+
+// fetchPlan is what one peer could be asked for.
+type fetchPlan struct {
+	session      *session
+	failureCount int
+	first        segmentHeader
+	ranges       []*pb.MirrorRange
+}
+
+// compare prefers peers that have not failed, then earlier segments, then more of that segment.
+func (p *fetchPlan) compare(other *fetchPlan) int {
+	return cmp.Or(cmp.Compare(p.failureCount, other.failureCount), p.first.compare(other.first),
+		cmp.Compare(other.ranges[0].GetEndIndex(), p.ranges[0].GetEndIndex()), cmp.Compare(p.session.name, other.session.name))
+}
+
+// planFetch returns nil if s cannot be asked or has nothing new. It needs r.mutex.
+func (r *recovery) planFetch(s *session, pending recordCounts) *fetchPlan {
+	if s.source.isFaulty || s.source.fetchedAt != 0 || r.isDrained(s) {
+		return nil
+	}
+	var plan *fetchPlan
+	for _, segment := range s.source.segments[:min(len(s.source.segments), maxChunkRunCount)] {
+		firstIndex := max(r.log.getEarlier(segment.header).RecordCount, pending[segment.header.incarnation])
+		if firstIndex >= segment.recordCount {
+			continue
+		}
+		if plan == nil {
+			plan = &fetchPlan{session: s, failureCount: r.fetchFailureCounts[s.name], first: segment.header}
+		}
+		plan.ranges = append(plan.ranges, &pb.MirrorRange{Incarnation: segment.header.incarnation[:], FirstIndex: firstIndex, EndIndex: segment.recordCount})
+	}
+	return plan
+}
+
+// canFinish applies the recovery rules of docs/storage.md. It needs r.mutex.
+func (r *recovery) canFinish() bool {
+	haveAllAnswered := r.haveMirrorsAnswered()
+	if !haveAllAnswered && !r.isPastTimeout {
+		return false
+	}
+	if r.options.Clock.Now().Sub(r.progressedAt) < fetchTimeout {
+		for _, s := range r.sessions {
+			if s.source.hasAnswered && !s.source.isFaulty && !r.isDrained(s) {
+				return false
+			}
+		}
+	}
+	if !r.needsRestore {
+		return true
+	}
+	areAllDrained := true
+	for _, name := range r.chosen {
+		s := r.sessions[name]
+		if s == nil || !r.isDrained(s) {
+			areAllDrained = false
+		} else if s.source.isComplete {
+			return true
+		}
+	}
+	// No mirror vouches for its copy, so take all that they have. The timeout lets former mirrors dial.
+	return areAllDrained && r.isPastTimeout
+}
+
+func (r *recovery) finish() (err error) {
+	switch {
+	case r.needsRestore:
+		err = r.options.Store.FinishRestore()
+	case r.replayedCount > 0:
+		err = r.options.Store.Sync()
+	}
+	if err != nil {
+		return err
+	}
+	r.options.Logger.Info("recovery from mirrors ended", "record_count", r.replayedCount, "is_restore", r.needsRestore)
+	close(r.recovered)
+	r.pushSignal.raise()
+	r.syncSignal.raise()
+	return nil
+}
