@@ -1,0 +1,143 @@
+package room
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func TestAddRefusesUnattachableEvents(t *testing.T) {
+	f := newFixture(t)
+	unknown := event.ID{1}
+	orphan := f.buildEvent(join(outsider), unknown, f.GetHeads()[0], unknown)
+	if missing := f.FindMissingParents(orphan); !slices.Equal(missing, []event.ID{unknown}) {
+		t.Errorf("missing parents are %v, expected %v", missing, unknown)
+	}
+	if _, err := f.Add(orphan); !errors.Is(err, ErrMissingParent) || f.Has(orphan.ID) {
+		t.Errorf("Add(orphan) = %v, expected ErrMissingParent and no insertion", err)
+	}
+	if _, err := NewGraph("!other:a").Add(f.events[0]); !errors.Is(err, ErrForeignEvent) {
+		t.Errorf("Add(another room's event) = %v, expected ErrForeignEvent", err)
+	}
+	if result := f.addEvent(f.events[1]); len(result.Changes) != 0 || len(f.heads) != 1 {
+		t.Errorf("a duplicate gave changes %v and %d heads", result.Changes, len(f.heads))
+	}
+}
+
+func TestQueries(t *testing.T) {
+	f := newFixture(t)
+	f.send(setName(creator, "Council"))
+	banned := ban(moderator, member)
+	banned.GetMember().Reason = "spam"
+	result := f.addEvent(f.buildEvent(banned, f.GetHeads()...))
+	if expected := []Change{{TypeMember, member, membershipJoin, membershipBan}}; !slices.Equal(result.Changes, expected) {
+		t.Errorf("changes are %v, expected %v", result.Changes, expected)
+	}
+	if members := f.ListMembers(); len(members) != 3 || members[1].UserId != member || members[1].Reason != "spam" {
+		t.Errorf("members are %v", members)
+	}
+	if !slices.Equal(f.ListServers(), []string{"a", "b"}) || f.HasServer("c") || !f.HasServer("a") {
+		t.Errorf("servers are %v, expected a and b", f.ListServers())
+	}
+	f.GetPowerLevels().Users[moderator] = 0
+	if f.GetName() != "Council" || f.GetJoinRule() != public || f.GetPowerLevels().Users[moderator] != 50 {
+		t.Errorf("name %q, join rule %v, power levels %v", f.GetName(), f.GetJoinRule(), f.GetPowerLevels())
+	}
+}
+
+func TestCallRemovalFollowsResolvedState(t *testing.T) {
+	f := newFixture(t)
+	first, second := event.MembershipID{1}, event.MembershipID{2}
+	expectReason := func(userID string, id event.MembershipID, expected pb.LeaveReason) {
+		t.Helper()
+		if actual := f.GetRemovalReason(userID, id); actual != expected {
+			t.Fatalf("removal reason of %s is %v, expected %v", userID, actual, expected)
+		}
+	}
+	f.send(removeDevices(creator, "", second.GetPrefix()))
+	base := f.GetHeads()
+	f.send(removeDevices(moderator, member, first.GetPrefix()))
+	expectReason(member, first, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL)
+	expectReason(creator, first, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
+	expectReason(member, second, pb.LeaveReason_LEAVE_REASON_CALL_ENDED)
+	if prefixes := f.GetRemovedPrefixes(moderator, member); !slices.Equal(prefixes, []uint64{first.GetPrefix()}) {
+		t.Fatalf("prefixes are %v", prefixes)
+	}
+	f.sendAt(setUserLevels(creator, nil), base...) // A concurrent demotion revokes the removal.
+	expectReason(member, first, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
+}
+
+func TestBackdatedJoinLosesToBan(t *testing.T) {
+	for _, createdAtMs := range []int64{math.MinInt64, 0, math.MaxInt64} {
+		f := newFixture(t)
+		base := f.GetHeads()
+		f.send(ban(moderator, outsider))
+		f.sendAt(setTimestamp(join(outsider), createdAtMs), base...)
+		f.expectMembership(outsider, membershipBan)
+		f.send(setName(creator, "merged"))
+		f.expectMembership(outsider, membershipBan)
+	}
+}
+
+func TestPreparedEventSupersedesSkewedPredecessor(t *testing.T) {
+	for _, inviteTimestamp := range []int64{3_600_000, math.MaxInt64} {
+		f := newFixture(t)
+		f.send(setTimestamp(invite(member, outsider), inviteTimestamp))
+		joined := f.send(setTimestamp(join(outsider), 1000))
+		f.send(setTimestamp(leave(outsider), 999))
+		f.sendAt(setName(moderator, "fork"), joined)
+		f.expectMembership(outsider, membershipLeave)
+	}
+}
+
+func TestRejectedChainIsNoHeadAndAcceptsChildren(t *testing.T) {
+	f := newFixture(t)
+	base := f.GetHeads()
+	parent := base[0]
+	for range 10_000 {
+		rejected := f.buildEvent(setName(outsider, "x"), parent)
+		expectError(t, f.addEvent(rejected).Rejection, "not joined")
+		parent = rejected.ID
+	}
+	if !slices.Equal(f.GetHeads(), base) {
+		t.Fatalf("heads are %v, expected %v", f.GetHeads(), base)
+	}
+	if child := f.sendAt(join(outsider), parent); !slices.Equal(f.GetHeads(), []event.ID{child}) || len(f.rejectedParents) != 0 {
+		t.Fatalf("heads are %v, expected %v", f.GetHeads(), child)
+	}
+}
+
+func TestDeepAuthChainResolves(t *testing.T) {
+	f := newFixture(t)
+	base := f.GetHeads()
+	for range 10_000 {
+		f.send(leave(member))
+		f.send(join(member))
+	}
+	f.sendAt(ban(moderator, member), base...)
+	f.expectMembership(member, membershipBan)
+}
+
+func TestHonestEventIsValidAtAnyHeadCount(t *testing.T) {
+	for _, headCount := range []int{limits.MaxControlParentCount, limits.MaxControlParentCount + 1, 500} {
+		f := newFixture(t)
+		base := f.events[3].ID // Before the moderator's join, so the flood's states lack it.
+		banned := f.send(ban(moderator, member))
+		for i := range headCount - 1 {
+			f.sendAt(join(fmt.Sprintf("@flood%d:d", i)), base)
+		}
+		f.sendAt(join(outsider), banned) // The honest events are now below a head of the flooding server.
+		if len(f.heads) != headCount || len(f.GetHeads()) != limits.MaxControlParentCount || len(f.ListMembers()) != headCount+3 {
+			t.Fatalf("%d heads gave %d parents and %d members", len(f.heads), len(f.GetHeads()), len(f.ListMembers()))
+		}
+		f.send(ban(moderator, "@flood7:d"))
+		f.expectMembership("@flood7:d", membershipBan)
+		f.expectMembership(member, membershipBan)
+	}
+}
