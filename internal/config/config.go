@@ -6,13 +6,18 @@ package config
 import (
 	"crypto/ed25519"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/rollcall/rollcall/internal/atomicfile"
+	"github.com/rollcall/rollcall/internal/textfile"
 )
 
 // Config is the content of the configuration file. The comment tags are that file's comments.
@@ -84,8 +89,22 @@ func (l Log) NewLogger(output io.Writer) *slog.Logger {
 
 // Debug holds the settings for profiling and fault injection.
 type Debug struct {
-	PprofAddress    string   `toml:"pprof_address" comment:"A loopback host:port that serves /debug/pprof/."`
-	WallClockOffset Duration `toml:"wall_clock_offset" comment:"Added to the calendar time, such as '-5m'."`
+	PprofAddress        string   `toml:"pprof_address" comment:"A loopback host:port that serves /debug/pprof/."`
+	WallClockOffset     Duration `toml:"wall_clock_offset" comment:"Added to the calendar time, such as '-5m'."`
+	WallClockOffsetFile string   `toml:"wall_clock_offset_file" comment:"A file with a further offset, which can change while the server runs."`
+}
+
+// ReadWallClockOffset returns the sum of both offsets. A missing or empty file counts as zero.
+func (d Debug) ReadWallClockOffset() (time.Duration, error) {
+	var offset Duration
+	text, err := textfile.Read(d.WallClockOffsetFile)
+	if err == nil && strings.TrimSpace(string(text)) != "" {
+		err = offset.UnmarshalText(text)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("debug.wall_clock_offset_file: %w", err)
+	}
+	return time.Duration(d.WallClockOffset + offset), nil
 }
 
 // NewDefault returns the value of every setting that the file omits.
@@ -94,7 +113,7 @@ func NewDefault() Config {
 		DataDirectory: "data",
 		KeyFile:       "rollcall.key",
 		Devices:       Devices{ListenAddress: ":8443"},
-		Federation:    Federation{ListenAddress: ":8448", DirectoryFile: "directory.json"},
+		Federation:    Federation{ListenAddress: ":8448", DirectoryFile: "directory.toml"},
 		OIDC:          OIDC{UserClaim: "sub"},
 		Limits: Limits{
 			MaxCallSize:           12_000,
@@ -132,7 +151,7 @@ func Write(path string, c Config) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(path, content, 0o644)
+	return atomicfile.Replace(path, content, 0o644)
 }
 
 // Duration is a time.Duration that is written as text, such as "1m30s".

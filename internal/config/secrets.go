@@ -18,6 +18,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/rollcall/rollcall/internal/atomicfile"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/textfile"
 )
@@ -83,7 +84,7 @@ func CreateKeyFile(path string, secrets *Secrets) error {
 	if err != nil {
 		return err
 	}
-	return createFile(path, content, 0o600)
+	return atomicfile.Create(path, content, 0o600)
 }
 
 // AddSigningKey appends a random signing key to the key file and returns its public key.
@@ -97,7 +98,7 @@ func AddSigningKey(path string) (ed25519.PublicKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := replaceFile(path, content, 0o600); err != nil {
+	if err := atomicfile.Replace(path, content, 0o600); err != nil {
 		return nil, err
 	}
 	return secrets.GetPublicKey(), nil

@@ -1,45 +1,181 @@
 // Package gateway is a server's HTTPS listener: the device WebSocket, the Connect services, health
 // checks, metrics and pages. Whatever it passes on is authenticated, decoded and within the size
 // and rate limits. It knows nothing of rooms or leases.
+//
+// An idle WebSocket costs one goroutine, blocked in a read, and holds no frame buffer. A writer
+// goroutine exists only while a frame is being written, so a device that stops reading blocks only
+// that goroutine.
 package gateway
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/config"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
-// Options configures a Gateway.
+// Options configures a Gateway. Config, Backend, Rooms, Admin and Authenticator are required.
 type Options struct {
+	// Config supplies the server name, the TLS files and the limits.
 	Config        config.Config
 	Backend       Backend
 	Rooms         rollcallv1connect.RoomServiceHandler
 	Admin         rollcallv1connect.AdminServiceHandler
 	Authenticator *auth.Authenticator
-	CheckReady    func() error
-	Gatherer      prometheus.Gatherer
-	Pages         http.Handler
-	Clock         clock.Clock
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
+	CheckReady func() error
+	// Gatherer answers /metrics.
+	Gatherer prometheus.Gatherer
+	// Pages answers every path that the gateway does not know.
+	Pages      http.Handler
+	Clock      clock.Clock
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Gateway serves one listener.
-type Gateway struct{}
+type Gateway struct {
+	options  Options
+	metrics  *metrics
+	accounts *accountTable
+	// certificate is nil for plain HTTP.
+	certificate *certificateReloader
 
-// New returns a Gateway.
-func New(options Options) (*Gateway, error) { return &Gateway{}, nil }
+	// tasks counts the HTTP handlers, connection readers and periodic loops that Serve waits for.
+	tasks sync.WaitGroup
+	// mutex guards the fields below.
+	mutex       sync.Mutex
+	isStopping  bool
+	connections map[*connection]struct{}
+}
 
-// Serve serves listener until ctx ends.
+var errStopping = apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the server is shutting down")
+
+// New returns a Gateway, or an error if the configured certificate cannot be loaded.
+func New(options Options) (*Gateway, error) {
+	if options.Clock == nil {
+		options.Clock = clock.System{}
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	g := &Gateway{
+		options:     options,
+		metrics:     newMetrics(options.Registerer),
+		accounts:    newAccountTable(options.Config.Limits),
+		connections: map[*connection]struct{}{},
+	}
+	if options.Config.Devices.HasTLS() {
+		var err error
+		if g.certificate, err = newCertificateReloader(options); err != nil {
+			return nil, err
+		}
+	}
+	return g, nil
+}
+
+// Serve serves listener, adding TLS if it is configured, until ctx ends or the listener fails. It
+// then closes the listener and tells every device to reconnect. When it returns, every session is
+// closed and no handler is running. It may be called once.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
-	return errors.ErrUnsupported
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	server := &http.Server{
+		Handler:           g.trackRequests(g.newRouter(ctx)),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: helloTimeout,
+		ReadTimeout:       idleTimeout,
+		WriteTimeout:      idleTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderSize,
+		// Anyone can cause these messages, for example with a failed TLS handshake.
+		ErrorLog: slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelDebug),
+	}
+	serve := server.Serve
+	if g.certificate != nil {
+		server.TLSConfig = g.certificate.newTLSConfig()
+		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
+		g.tasks.Go(func() { g.certificate.run(ctx) })
+	}
+	g.tasks.Go(func() {
+		for g.options.Clock.Sleep(ctx, idleTimeout) == nil {
+			g.accounts.removeIdle(g.options.Clock.Now())
+		}
+	})
+
+	// The listener closes before the connections do, so that no device redials this server.
+	stopAccepting := context.AfterFunc(ctx, func() { _ = listener.Close() })
+	err := serve(listener)
+	if stopAccepting() {
+		err = fmt.Errorf("device listener: %w", err)
+	} else {
+		err = nil
+	}
+	cancel()
+
+	g.closeConnections()
+	shutdownCtx, cancelShutdown := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancelShutdown()
+	if server.Shutdown(shutdownCtx) != nil {
+		_ = server.Close() // Its only errors are those of the listener, which is closed already.
+	}
+	g.tasks.Wait()
+	return err
+}
+
+// trackRequests makes Serve wait for next, which http.Server.Close does not.
+func (g *Gateway) trackRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !g.startTask(nil) {
+			g.writeError(writer, request, errStopping)
+			return
+		}
+		defer g.finishTask(nil)
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// startTask counts a task, which reads c if that is not nil. It reports false after shutdown began.
+func (g *Gateway) startTask(c *connection) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isStopping {
+		return false
+	}
+	g.tasks.Add(1)
+	if c != nil {
+		g.connections[c] = struct{}{}
+		g.metrics.connections.Inc()
+	}
+	return true
+}
+
+func (g *Gateway) finishTask(c *connection) {
+	if c != nil {
+		g.mutex.Lock()
+		delete(g.connections, c)
+		g.mutex.Unlock()
+		g.metrics.connections.Dec()
+	}
+	g.tasks.Done()
+}
+
+func (g *Gateway) closeConnections() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isStopping = true
+	for c := range g.connections {
+		c.beginClose(reasonShutdown, errStopping)
+	}
 }

@@ -1,8 +1,0 @@
-//go:build !unix
-
-package config
-
-import "os"
-
-// copyOwner does nothing: a new file inherits its directory's access rules here.
-func copyOwner(string, *os.File) error { return nil }

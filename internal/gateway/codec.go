@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/gobwas/ws"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The subprotocols of the device WebSocket.
+const (
+	binarySubprotocol = "rollcall.v1.proto"
+	jsonSubprotocol   = "rollcall.v1.json"
+)
+
+// Field numbers of ClientFrame and ServerFrame.
+const (
+	stampField           protowire.Number = 1
+	messagesField        protowire.Number = 2
+	keysField            protowire.Number = 3
+	acknowledgeKeysField protowire.Number = 4
+)
+
+// maxNestingDepth bounds the decoders' recursion. The schema nests three messages deep.
+const maxNestingDepth = 16
+
+// codec is the encoding of one subprotocol.
+type codec interface {
+	// getOpCode returns the type of the WebSocket messages that carry frames.
+	getOpCode() ws.OpCode
+	// decodeFrame keeps no reference to encoded. Its errors are for the device.
+	decodeFrame(encoded []byte) (*pb.ClientFrame, error)
+	// writeFrame writes frame as one WebSocket message, and returns its size.
+	writeFrame(output *bufio.Writer, frame outboundFrame) (int, error)
+}
+
+var codecs = map[string]codec{binarySubprotocol: binaryCodec{}, jsonSubprotocol: jsonCodec{}}
+
+var errTooManyMessages = newTooLargeError("the frame has more than %d messages", maxFrameMessageCount)
+
+// outboundFrame is a ServerFrame whose messages are already encoded.
+type outboundFrame struct {
+	sentAt, notBefore    int64
+	messages             [][]byte
+	keys                 []byte
+	needsAcknowledgement bool
+}
+
+// appendPrefix appends the binary form of all but the keys' bytes and the messages, which must
+// follow in that order. Protobuf allows fields in any order.
+func (f outboundFrame) appendPrefix(output []byte) []byte {
+	const sentAtField, notBeforeField = 1, 2
+	var buffer [32]byte
+	stamp := appendVarintField(buffer[:0], sentAtField, uint64(f.sentAt))
+	stamp = appendVarintField(stamp, notBeforeField, uint64(f.notBefore))
+	output = protowire.AppendBytes(protowire.AppendTag(output, stampField, protowire.BytesType), stamp)
+	if f.needsAcknowledgement {
+		output = appendVarintField(output, acknowledgeKeysField, 1)
+	}
+	if len(f.keys) > 0 {
+		output = protowire.AppendVarint(protowire.AppendTag(output, keysField, protowire.BytesType), uint64(len(f.keys)))
+	}
+	return output
+}
+
+func appendVarintField(output []byte, field protowire.Number, value uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(output, field, protowire.VarintType), value)
+}
+
+func checkFrameSize(size int) error {
+	if size > limits.MaxServerFrameSize {
+		return fmt.Errorf("a server frame of %d bytes exceeds the limit of %d", size, limits.MaxServerFrameSize)
+	}
+	return nil
+}
+
+// encodeMessage returns the argument of Connection.Send for one of the gateway's own messages.
+func encodeMessage(message *pb.ServerMessage) []byte {
+	encoded, err := proto.Marshal(&pb.ServerFrame{Messages: []*pb.ServerMessage{message}})
+	if err != nil {
+		panic("gateway: a validated string is not UTF-8: " + err.Error())
+	}
+	return encoded
+}
+
+type binaryCodec struct{}
+
+func (binaryCodec) getOpCode() ws.OpCode { return ws.OpBinary }
+
+func (binaryCodec) decodeFrame(encoded []byte) (*pb.ClientFrame, error) {
+	for rest, count := encoded, 0; len(rest) > 0; {
+		field, wireType, size := protowire.ConsumeTag(rest)
+		if size > 0 && wireType != protowire.StartGroupType {
+			rest = rest[size:]
+			size = protowire.ConsumeFieldValue(field, wireType, rest)
+		} else {
+			size = -1
+		}
+		if size < 0 {
+			return nil, newInvalidError("the frame is not a ClientFrame: invalid protobuf wire format")
+		}
+		if rest = rest[size:]; field == messagesField {
+			if count++; count > maxFrameMessageCount {
+				return nil, errTooManyMessages
+			}
+		}
+	}
+	frame := new(pb.ClientFrame)
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxNestingDepth}).Unmarshal(encoded, frame); err != nil {
+		return nil, newInvalidError("the frame is not a ClientFrame: %.200s", err.Error())
+	}
+	return frame, nil
+}
+
+// writeFrame passes a message that is larger than output's buffer to the socket without a copy.
+func (binaryCodec) writeFrame(output *bufio.Writer, frame outboundFrame) (int, error) {
+	var buffer [48]byte
+	prefix := frame.appendPrefix(buffer[:0])
+	size := len(prefix) + len(frame.keys)
+	for _, message := range frame.messages {
+		size += len(message)
+	}
+	if err := checkFrameSize(size); err != nil {
+		return 0, err
+	}
+	writeHeader(output, ws.OpBinary, size)
+	_, _ = output.Write(append(output.AvailableBuffer(), prefix...)) // The copy keeps buffer on the stack.
+	_, _ = output.Write(frame.keys)
+	for _, message := range frame.messages {
+		_, _ = output.Write(message)
+	}
+	return size, nil
+}
+
+type jsonCodec struct{}
+
+func (jsonCodec) getOpCode() ws.OpCode { return ws.OpText }
+
+func (jsonCodec) decodeFrame(encoded []byte) (*pb.ClientFrame, error) {
+	// A message is two objects, so this bounds what decoding allocates, with room for braces in strings.
+	if bytes.Count(encoded, []byte("{")) > 4*maxFrameMessageCount {
+		return nil, errTooManyMessages
+	}
+	frame := new(pb.ClientFrame)
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxNestingDepth}).Unmarshal(encoded, frame); err != nil {
+		return nil, newInvalidError("the frame is not a ClientFrame in JSON: %.200s", err.Error())
+	}
+	if len(frame.GetMessages()) > maxFrameMessageCount {
+		return nil, errTooManyMessages
+	}
+	return frame, nil
+}
+
+func (jsonCodec) writeFrame(output *bufio.Writer, frame outboundFrame) (int, error) {
+	parts := append([][]byte{frame.appendPrefix(nil), frame.keys}, frame.messages...)
+	var decoded pb.ServerFrame
+	if err := proto.Unmarshal(slices.Concat(parts...), &decoded); err != nil {
+		return 0, fmt.Errorf("transcode a server frame: %w", err)
+	}
+	encoded, err := protojson.Marshal(&decoded)
+	if err != nil {
+		return 0, fmt.Errorf("transcode a server frame: %w", err)
+	}
+	if err := checkFrameSize(len(encoded)); err != nil {
+		return 0, err
+	}
+	writeMessage(output, ws.OpText, encoded)
+	return len(encoded), nil
+}

@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// connection is one device's WebSocket. It implements Connection.
+//
+// Every close takes one path. beginClose queues the close frame; the reader stops passing messages
+// on, closes the session, and discards input until the device closes its side or closeTimeout ends.
+// Closing a socket that has unread input would reset it, and the device could lose the Error.
+type connection struct {
+	outbox
+	gateway *Gateway
+	socket  net.Conn
+	codec   codec
+
+	// echoMutex guards echo, which the reader and the writer share.
+	echoMutex sync.Mutex
+	echo      clock.Echo
+
+	// closing is nil until the first beginClose.
+	closing atomic.Pointer[closing]
+}
+
+type closing struct {
+	reason closeReason
+	// timer closes the socket, which ends a blocked read or write.
+	timer *time.Timer
+}
+
+// acceptWebSocket returns after the upgrade, which frees the request, the buffers of net/http and
+// the stack that the TLS handshake grew.
+func (g *Gateway) acceptWebSocket(ctx context.Context, writer http.ResponseWriter, request *http.Request) {
+	subprotocol := selectSubprotocol(request)
+	if subprotocol == "" || request.ProtoMajor != 1 {
+		g.writeError(writer, request, errNoSubprotocol)
+		return
+	}
+	// A device writes no frame before it has read the response, so this precedes every frame.
+	openedAt := g.options.Clock.Now()
+	// The origin is not checked: the credential is the token in Hello, which no browser adds by itself.
+	upgrader := ws.HTTPUpgrader{Timeout: helloTimeout, Protocol: func(name string) bool { return name == subprotocol }}
+	socket, buffers, _, err := upgrader.Upgrade(request, writer)
+	if err != nil {
+		if socket != nil {
+			closeSocket(socket) // Upgrade has written the HTTP error.
+		}
+		return
+	}
+
+	c := &connection{gateway: g, socket: socket, codec: codecs[subprotocol], echo: clock.NewEcho(openedAt)}
+	c.initialize(c.writeBatch)
+	if !g.startTask(c) {
+		closeSocket(socket)
+		return
+	}
+	if buffers.Reader.Buffered() > 0 {
+		c.beginClose(reasonRefused, newInvalidError("WebSocket protocol error: data was sent before the handshake ended"))
+	}
+	go c.run(ctx)
+}
+
+var errNoSubprotocol = newInvalidError("expected an HTTP/1.1 WebSocket handshake with the subprotocol %q or %q", binarySubprotocol, jsonSubprotocol)
+
+// selectSubprotocol returns the first offered subprotocol that has a codec, or "".
+func selectSubprotocol(request *http.Request) string {
+	for name := range strings.SplitSeq(strings.Join(request.Header.Values("Sec-WebSocket-Protocol"), ","), ",") {
+		if name = strings.TrimSpace(name); codecs[name] != nil {
+			return name
+		}
+	}
+	return ""
+}
+
+// run is the reader goroutine.
+func (c *connection) run(ctx context.Context) {
+	defer c.gateway.finishTask(c)
+	r := &reader{connection: c, webSocket: webSocketReader{input: bufio.NewReaderSize(c.socket, readBufferSize)}}
+	err := r.serve(ctx)
+
+	_, isRefusal := errors.AsType[*apierror.Error](err)
+	switch {
+	case isRefusal:
+		c.beginClose(reasonRefused, err)
+	case errors.Is(err, errDeviceClosed):
+		c.beginClose(reasonDevice, nil)
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		c.beginClose(reasonTimeout, apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no complete frame arrived within %v", r.getTimeout()))
+	default:
+		c.beginClose(reasonNetwork, nil)
+	}
+	r.closeSession()
+
+	_ = c.socket.SetReadDeadline(time.Time{})
+	_, _ = io.Copy(io.Discard, r.webSocket.input)
+	closeSocket(c.socket)
+	c.discard()
+	closing := c.closing.Load()
+	closing.timer.Stop()
+	c.gateway.metrics.closes.WithLabelValues(string(closing.reason)).Inc()
+	c.gateway.options.Logger.Debug("device connection closed", "user_id", r.userID, "reason", closing.reason, "error", err)
+}
+
+// Close implements Connection.
+func (c *connection) Close(cause error) { c.beginClose(reasonBackend, cause) }
+
+// beginClose starts to close the connection, unless that has begun. A nil cause sends no Error.
+func (c *connection) beginClose(reason closeReason, cause error) {
+	timer := time.AfterFunc(closeTimeout, func() { closeSocket(c.socket) })
+	if !c.closing.CompareAndSwap(nil, &closing{reason, timer}) {
+		timer.Stop()
+		return
+	}
+	var encoded []byte
+	if reason == reasonRefused {
+		encoded = encodeError(0, c.gateway.recordRefusal(cause))
+	} else if cause != nil {
+		encoded = encodeError(0, apierror.Encode(cause))
+	}
+	c.sendLast(encoded)
+}
+
+// encodeError encodes refusal as the Reply to requestID, or as an Error if that is zero.
+func encodeError(requestID uint32, refusal *pb.Error) []byte {
+	if requestID == 0 {
+		return encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Error{Error: refusal}})
+	}
+	reply := &pb.Reply{RequestId: requestID, Result: &pb.Reply_Error{Error: refusal}}
+	return encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: reply}})
+}

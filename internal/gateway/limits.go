@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/rollcall/rollcall/internal/auth"
+)
+
+const (
+	// helloTimeout bounds each step before authentication: the TLS handshake, the HTTP header and Hello.
+	helloTimeout = 10 * time.Second
+	// idleTimeout bounds the wait for a frame. It exceeds limits.LeaseDelay, so it ends no live lease.
+	idleTimeout = time.Minute
+	// closeTimeout is how long a closing connection has to take its last frames.
+	closeTimeout = time.Second
+
+	maxHeaderSize       = 2 * auth.MaxTokenSize
+	maxHelloFrameSize   = 2 * auth.MaxTokenSize
+	maxRoomRequestSize  = 64 << 10
+	maxAdminRequestSize = 8 << 20
+	// maxFrameMessageCount bounds what decoding allocates: an empty message takes 2 bytes in a frame
+	// and about 80 in memory.
+	maxFrameMessageCount = 4096
+
+	// maxQueueSize bounds an outbound queue apart from its largest message, which may be a snapshot.
+	// It holds three key rotations of a call of limits.MaxCallSize senders.
+	maxQueueSize = 4 << 20
+	// targetFrameSize is the size past which queued messages go into a further frame.
+	targetFrameSize = 1 << 20
+
+	// A connection's input spends a budget that refills in real time: 2,000 messages or 4 MB a
+	// second. A sender in a call of 2,000 needs about 100 messages and 15 KB.
+	messageCost = 500 * time.Microsecond
+	byteCost    = 250 * time.Nanosecond
+	inputBurst  = 5 * time.Second
+)

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/config"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// budget is a token bucket whose tokens are time. The zero budget is full.
+type budget struct {
+	// fullAt is when everything that was spent will have been refilled.
+	fullAt clock.Time
+}
+
+// spend returns the budget less cost, and by how much that overdraws a bucket of the size burst.
+func (b budget) spend(now clock.Time, cost, burst time.Duration) (rest budget, overdraft time.Duration) {
+	rest = budget{fullAt: max(b.fullAt, now).Add(cost)}
+	return rest, max(rest.fullAt.Sub(now)-burst, 0)
+}
+
+// accountTable enforces the limits of each account. It is safe for concurrent use.
+type accountTable struct {
+	limits config.Limits
+
+	mutex sync.Mutex
+	// accounts may omit an account that has no connection and a full budget.
+	accounts map[string]account
+}
+
+type account struct {
+	connectionCount int
+	requests        budget
+}
+
+func newAccountTable(limits config.Limits) *accountTable {
+	return &accountTable{limits: limits, accounts: map[string]account{}}
+}
+
+// admitRequest counts one request of userID, or refuses it without counting.
+func (t *accountTable) admitRequest(userID string, now clock.Time) error {
+	cost := (time.Second / time.Duration(t.limits.RequestsPerSecond)).Truncate(time.Microsecond)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	account := t.accounts[userID]
+	var overdraft time.Duration
+	if account.requests, overdraft = account.requests.spend(now, cost, cost*time.Duration(t.limits.RequestBurst)); overdraft > 0 {
+		// The hint travels in whole milliseconds, so it is rounded up.
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, overdraft+time.Millisecond-1,
+			"%s is over its limit of %d requests a second", userID, t.limits.RequestsPerSecond)
+	}
+	t.accounts[userID] = account
+	return nil
+}
+
+func (t *accountTable) addConnection(userID string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	account := t.accounts[userID]
+	if account.connectionCount >= t.limits.MaxConnectionsPerUser {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "%s has reached its limit of %d connections", userID, t.limits.MaxConnectionsPerUser)
+	}
+	account.connectionCount++
+	t.accounts[userID] = account
+	return nil
+}
+
+func (t *accountTable) removeConnection(userID string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	account := t.accounts[userID]
+	account.connectionCount--
+	t.accounts[userID] = account
+}
+
+func (t *accountTable) removeIdle(now clock.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.accounts, func(_ string, a account) bool { return a.connectionCount == 0 && a.requests.fullAt <= now })
+}

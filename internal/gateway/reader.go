@@ -1,0 +1,218 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+var frameBufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// errClosing ends the reader of a connection that something else began to close.
+var errClosing = errors.New("the connection is closing")
+
+// reader is the state of a connection that only its reader goroutine touches.
+type reader struct {
+	*connection
+	webSocket webSocketReader
+	// frame holds the fragments read so far, and is nil between frames.
+	frame *bytes.Buffer
+	input budget
+
+	// userID is set while the connection counts against its account, and session once Hello succeeded.
+	userID     string
+	session    Session
+	hasResumed bool
+}
+
+// serve processes input until it must stop, and returns the cause.
+func (r *reader) serve(ctx context.Context) error {
+	if err := r.extendDeadline(); err != nil {
+		return err
+	}
+	for r.closing.Load() == nil {
+		header, err := r.webSocket.readHeader(r.frame != nil)
+		if err != nil {
+			return err
+		}
+		messageCount := 0
+		if header.OpCode.IsControl() {
+			err = r.handleControl(header)
+		} else {
+			messageCount, err = r.handleFragment(ctx, header)
+		}
+		if err != nil {
+			return err
+		}
+		if err := r.throttle(ctx, time.Duration(max(messageCount, 1))*messageCost+time.Duration(header.Length)*byteCost); err != nil {
+			return err
+		}
+	}
+	return errClosing
+}
+
+func (r *reader) getTimeout() time.Duration {
+	if r.session == nil {
+		return helloTimeout
+	}
+	return idleTimeout
+}
+
+func (r *reader) extendDeadline() error {
+	return r.socket.SetReadDeadline(time.Now().Add(r.getTimeout()))
+}
+
+// throttle charges for input after it was processed, so the first frame after a pause never waits,
+// and a flood backs up into the device's own socket.
+func (r *reader) throttle(ctx context.Context, cost time.Duration) error {
+	var overdraft time.Duration
+	if r.input, overdraft = r.input.spend(r.gateway.options.Clock.Now(), cost, inputBurst); overdraft == 0 {
+		return nil
+	}
+	r.gateway.metrics.throttledSeconds.Add(overdraft.Seconds())
+	if r.gateway.options.Clock.Sleep(ctx, overdraft) != nil {
+		return errStopping
+	}
+	return nil
+}
+
+func (r *reader) handleControl(header ws.Header) error {
+	var payload bytes.Buffer
+	if err := r.webSocket.readPayload(header, &payload); err != nil {
+		return err
+	}
+	if header.OpCode == ws.OpClose {
+		return errDeviceClosed
+	}
+	if header.OpCode == ws.OpPing {
+		r.sendPong(append([]byte{}, payload.Bytes()...))
+	}
+	return nil
+}
+
+// handleFragment reads one fragment, and processes the frame if that completes it.
+func (r *reader) handleFragment(ctx context.Context, header ws.Header) (messageCount int, err error) {
+	if r.frame == nil {
+		if header.OpCode != r.codec.getOpCode() {
+			return 0, newInvalidError("%s uses binary WebSocket messages, and %s uses text messages", binarySubprotocol, jsonSubprotocol)
+		}
+		r.frame = frameBufferPool.Get().(*bytes.Buffer)
+	}
+	if size := int64(r.frame.Len()); r.session == nil && header.Length > maxHelloFrameSize-size {
+		return 0, newTooLargeError("the first frame is larger than %d bytes", maxHelloFrameSize)
+	} else if header.Length > limits.MaxClientFrameSize-size {
+		return 0, newTooLargeError("the frame is larger than %d bytes", limits.MaxClientFrameSize)
+	}
+	if err := r.webSocket.readPayload(header, r.frame); err != nil || !header.Fin {
+		return 0, err
+	}
+
+	r.gateway.metrics.framesReceived.Inc()
+	r.gateway.metrics.bytesReceived.Add(float64(r.frame.Len()))
+	frame, err := r.codec.decodeFrame(r.frame.Bytes())
+	r.frame.Reset()
+	frameBufferPool.Put(r.frame)
+	r.frame = nil
+	if err != nil {
+		return 0, err
+	}
+	if err := r.handleFrame(ctx, frame); err != nil {
+		return 0, err
+	}
+	return len(frame.GetMessages()), r.extendDeadline()
+}
+
+func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
+	now := r.gateway.options.Clock.Now()
+	r.echoMutex.Lock()
+	writtenAt := r.echo.ObserveStamp(frame.GetStamp(), now).WrittenAt
+	r.echoMutex.Unlock()
+
+	messages := frame.GetMessages()
+	if r.session == nil {
+		if len(messages) == 0 || messages[0].GetHello() == nil {
+			return apierror.New(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the first message must be Hello")
+		}
+		if err := r.openSession(ctx, messages[0].GetHello()); err != nil {
+			return err
+		}
+		messages = messages[1:]
+	}
+	for _, message := range messages {
+		if r.closing.Load() != nil {
+			return errClosing
+		}
+		requestID := message.GetRequestId() // The session takes ownership of message.
+		if err := r.handleMessage(message, writtenAt, now); err != nil {
+			r.Send(encodeError(requestID, r.gateway.recordRefusal(err)), 0)
+		}
+	}
+	return nil
+}
+
+func (r *reader) openSession(ctx context.Context, hello *pb.Hello) error {
+	options := &r.gateway.options
+	identity, err := options.Authenticator.AuthenticateUser(ctx, hello.GetToken())
+	if err != nil {
+		return err
+	}
+	if err := event.ValidateDeviceID(hello.GetDeviceId()); err != nil {
+		return newInvalidError("%v", err)
+	}
+	if err := r.gateway.accounts.addConnection(identity.UserID); err != nil {
+		return err
+	}
+	r.userID = identity.UserID
+
+	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName}
+	r.Send(encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: welcome}}), 0)
+	session, err := options.Backend.OpenSession(identity.UserID, hello.GetDeviceId(), r.connection)
+	if err != nil {
+		r.beginClose(reasonRefused, err)
+		return err
+	}
+	r.session = session
+	return nil
+}
+
+func (r *reader) closeSession() {
+	if r.session != nil {
+		r.session.Close()
+	}
+	if r.userID != "" {
+		r.gateway.accounts.removeConnection(r.userID)
+	}
+}
+
+func (r *reader) handleMessage(message *pb.ClientMessage, writtenAt, now clock.Time) error {
+	// Whatever keeps or ends a membership is exempt from the account's rate, so that one device
+	// cannot cost another its lease.
+	isRateLimited := false
+	switch body := message.GetBody().(type) {
+	case nil:
+		return newInvalidError("the message has no body that this server knows")
+	case *pb.ClientMessage_Hello:
+		return newInvalidError("Hello is allowed only as the first message")
+	case *pb.ClientMessage_Join:
+		isRateLimited = !body.Join.GetIsResume() || r.hasResumed
+		r.hasResumed = r.hasResumed || body.Join.GetIsResume()
+	case *pb.ClientMessage_Update, *pb.ClientMessage_IdentityRequest:
+		isRateLimited = true
+	}
+	if isRateLimited {
+		if err := r.gateway.accounts.admitRequest(r.userID, now); err != nil {
+			return err
+		}
+	}
+	return r.session.HandleMessage(message, writtenAt)
+}

@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/rs/cors"
+
+	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
+)
+
+// newRouter returns the handler of every path. WebSockets outlive their request, and end with ctx.
+func (g *Gateway) newRouter(ctx context.Context) http.Handler {
+	router := http.NewServeMux()
+	router.HandleFunc("/v1/device", func(writer http.ResponseWriter, request *http.Request) {
+		g.acceptWebSocket(ctx, writer, request)
+	})
+
+	// Any origin may call the API, because the credential is a token and never a cookie.
+	crossOrigin := cors.New(cors.Options{
+		AllowedMethods: []string{http.MethodPost},
+		AllowedHeaders: []string{"Authorization", "Content-Type", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Grpc-Timeout", "X-Grpc-Web", "X-User-Agent"},
+		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
+		MaxAge:         int(2 * time.Hour / time.Second),
+	})
+	path, rooms := rollcallv1connect.NewRoomServiceHandler(g.options.Rooms, g.newServiceOptions(maxRoomRequestSize))
+	router.Handle(path, crossOrigin.Handler(g.requireUser(limitBody(rooms, maxRoomRequestSize))))
+	path, admin := rollcallv1connect.NewAdminServiceHandler(g.options.Admin, g.newServiceOptions(maxAdminRequestSize))
+	router.Handle(path, crossOrigin.Handler(g.requireAdmin(limitBody(admin, maxAdminRequestSize))))
+
+	router.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	router.HandleFunc("GET /readyz", g.serveReadiness)
+	if g.options.Gatherer != nil {
+		router.Handle("GET /metrics", g.requireAdmin(promhttp.HandlerFor(g.options.Gatherer, promhttp.HandlerOpts{})))
+	}
+	if g.options.Pages != nil {
+		router.Handle("/", g.options.Pages)
+	}
+	return router
+}
+
+func (g *Gateway) newServiceOptions(maxRequestSize int) connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxRequestSize),
+		connect.WithCompressMinBytes(4<<10),
+		connect.WithInterceptors(errorInterceptor{g}),
+	)
+}
+
+// limitBody stops Connect from reading an oversized request to its end just to report its size.
+func limitBody(next http.Handler, maxRequestSize int64) http.Handler {
+	const envelopeHeaderSize = 5
+	return http.MaxBytesHandler(next, maxRequestSize+envelopeHeaderSize)
+}
+
+func (g *Gateway) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	if g.options.CheckReady != nil {
+		if err := g.options.CheckReady(); err != nil {
+			http.Error(writer, "not ready: "+err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+	}
+	fmt.Fprintln(writer, "ready")
+}
+
+// requireUser authenticates and rate-limits a request before its body is read.
+func (g *Gateway) requireUser(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		identity, err := g.options.Authenticator.AuthenticateUser(request.Context(), getBearerToken(request))
+		if err == nil {
+			err = g.accounts.admitRequest(identity.UserID, g.options.Clock.Now())
+		}
+		if err != nil {
+			g.writeError(writer, request, err)
+			return
+		}
+		next.ServeHTTP(writer, request.WithContext(auth.WithIdentity(request.Context(), identity)))
+	})
+}
+
+// requireAdmin authenticates a request before its body is read, and lets its response stream for
+// any length of time.
+func (g *Gateway) requireAdmin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := g.options.Authenticator.AuthenticateAdmin(getBearerToken(request)); err != nil {
+			g.writeError(writer, request, err)
+			return
+		}
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{}) // A failure shows in the first write.
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func getBearerToken(request *http.Request) string {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}
+
+// writeError refuses a request in the RPC protocol that it uses, or else in Connect's JSON.
+func (g *Gateway) writeError(writer http.ResponseWriter, request *http.Request, err error) {
+	refusal := g.recordRefusal(err)
+	converted := newConnectError(refusal)
+	if converted.Code() == connect.CodeUnauthenticated {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	if milliseconds := int(refusal.GetRetryAfterMs()); milliseconds > 0 {
+		writer.Header().Set("Retry-After", strconv.Itoa((milliseconds+999)/1000))
+	}
+	_ = connect.NewErrorWriter().Write(writer, request, converted) // Nobody is left to tell.
+}

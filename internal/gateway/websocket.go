@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net"
+
+	"github.com/gobwas/ws"
+)
+
+// errDeviceClosed reports the device's close frame.
+var errDeviceClosed = errors.New("the device closed the WebSocket")
+
+// readBufferSize holds a keep-alive or an acknowledgement. Longer reads bypass the buffer.
+const readBufferSize = 128
+
+// webSocketReader reads the server's side of RFC 6455. The protocol calls a WebSocket message a
+// frame, so a WebSocket frame is a fragment here.
+type webSocketReader struct {
+	input        *bufio.Reader
+	headerBuffer [ws.MaxHeaderSize]byte
+	// payload is a field so that reading through it allocates nothing.
+	payload io.LimitedReader
+}
+
+// readHeader waits for the header of the next fragment or control frame, and validates it.
+func (r *webSocketReader) readHeader(isFragmented bool) (ws.Header, error) {
+	header, err := ws.ReadHeaderBuffer(r.input, r.headerBuffer[:])
+	if errors.Is(err, ws.ErrHeaderLengthMSB) {
+		return header, newInvalidError("WebSocket protocol error: %v", err)
+	}
+	if err != nil {
+		return header, err
+	}
+	state := ws.StateServerSide
+	if isFragmented {
+		state = state.Set(ws.StateFragmented)
+	}
+	if err := ws.CheckHeader(header, state); err != nil {
+		return header, newInvalidError("WebSocket protocol error: %v", err)
+	}
+	return header, nil
+}
+
+// readPayload appends the unmasked payload to output, which grows as bytes arrive and not by the
+// length that the header claims.
+func (r *webSocketReader) readPayload(header ws.Header, output *bytes.Buffer) error {
+	start := output.Len()
+	r.payload = io.LimitedReader{R: r.input, N: header.Length}
+	if _, err := output.ReadFrom(&r.payload); err != nil {
+		return err
+	}
+	if r.payload.N > 0 {
+		return io.ErrUnexpectedEOF
+	}
+	ws.Cipher(output.Bytes()[start:], header.Mask, 0)
+	return nil
+}
+
+// writeHeader starts an unfragmented WebSocket message. As for every write to a bufio.Writer, Flush
+// reports the error.
+func writeHeader(output *bufio.Writer, opCode ws.OpCode, size int) {
+	scratch := output.AvailableBuffer()
+	if cap(scratch) < ws.MaxHeaderSize {
+		scratch = make([]byte, ws.MaxHeaderSize)
+	}
+	_ = ws.WriteHeaderBuffer(output, ws.Header{Fin: true, OpCode: opCode, Length: int64(size)}, scratch)
+}
+
+func writeMessage(output *bufio.Writer, opCode ws.OpCode, payload []byte) {
+	writeHeader(output, opCode, len(payload))
+	_, _ = output.Write(payload)
+}
+
+// closeSocket closes conn without blocking, which a TLS connection's Close does not promise.
+func closeSocket(conn net.Conn) {
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		conn = wrapper.NetConn()
+	}
+	_ = conn.Close() // It fails only if the socket is closed already.
+}
