@@ -1,0 +1,61 @@
+package federation
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/directory"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// spreadDirectory exchanges directories with servers that have no link with this one; links do so by
+// themselves. After a change it probes each of them once, one per tick. Otherwise it probes a random
+// one every directoryProbeInterval, which reaches servers that were down. The caller holds n.mutex.
+func (n *Network) spreadDirectory(current *directory.Directory, now clock.Time) {
+	isPeriodicProbeDue := now.Sub(n.lastDirectoryProbeAt) >= directoryProbeInterval
+	var candidates []*peer
+	for _, p := range n.peers {
+		isUnlinked := p.directoryErr == nil && p.getOpenSession() == nil && !p.isNeeded(now)
+		if isUnlinked && (isPeriodicProbeDue || p.isOwedDirectory && p.directoryVersion < current.GetVersion()) {
+			candidates = append(candidates, p)
+		}
+	}
+	if isPeriodicProbeDue {
+		n.lastDirectoryProbeAt = now
+	}
+	if len(candidates) == 0 {
+		return
+	}
+	p, ctx := candidates[rand.IntN(len(candidates))], n.ctx
+	p.isOwedDirectory = false
+	n.goroutines.Go(func() {
+		if err := n.probeServer(ctx, p.name); err != nil {
+			n.options.Logger.Debug("directory probe failed", "peer", p.name, "error", err)
+		}
+	})
+}
+
+// probeServer runs a handshake with the server name, after which both have the newer directory.
+func (n *Network) probeServer(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, errHandshakeTimeout)
+	defer cancel()
+	socket, err := n.dialSocket(ctx, name)
+	if err != nil {
+		return explainFailure(ctx, err)
+	}
+	defer guardSocket(ctx, socket).Close()
+	c, err := n.requestService(socket, &pb.LinkHello{PeerName: name, Purpose: pb.LinkPurpose_LINK_PURPOSE_PROBE})
+	if err != nil {
+		return explainFailure(ctx, err)
+	}
+	n.recordDirectoryVersion(c)
+	return nil
+}
+
+// recordDirectoryVersion notes the version that the peer of the authenticated connection c has.
+func (n *Network) recordDirectoryVersion(c *connection) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.ensurePeer(c.peerHello.ServerName).directoryVersion = c.peerDirectoryVersion
+}

@@ -1,0 +1,255 @@
+package federation
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+var (
+	errDuplicate        = errors.New("the pair already has a link")
+	errHandshakeTimeout = errors.New("timeout: no answer, so the server is paused or traffic is dropped")
+)
+
+// getAddress returns the address at which this server dials the unrevoked server name.
+func (n *Network) getAddress(name string) (string, error) {
+	server, err := n.options.Directory.Get().GetActiveServer(name)
+	if err != nil {
+		return "", err
+	}
+	if address, ok := n.options.AddressOverrides[name]; ok {
+		return address, nil
+	}
+	return server.Address, nil
+}
+
+func (n *Network) dialSocket(ctx context.Context, name string) (net.Conn, error) {
+	address, err := n.getAddress(name)
+	if err != nil {
+		return nil, err
+	}
+	return n.options.Dial(ctx, "tcp", address)
+}
+
+// explainFailure replaces the error of an operation that failed because ctx closed its socket.
+func explainFailure(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// completeHello fills the fields that both ends send.
+func (n *Network) completeHello(c *connection, hello *pb.LinkHello, current *directory.Directory) *pb.LinkHello {
+	hello.ServerName, hello.Incarnation, hello.DirectoryVersion = n.options.ServerName, n.incarnation, current.GetVersion()
+	n.mutex.Lock()
+	if p := n.peers[hello.PeerName]; p != nil {
+		hello.LinkNumber, hello.IsLinkOpen = p.lastLinkNumber, p.getOpenSession() != nil
+	}
+	n.mutex.Unlock()
+	hello.Stamp = c.echo.CreateStamp(n.options.Clock.Now())
+	return hello
+}
+
+func (n *Network) readHello(c *connection, maxSize int64) error {
+	c.peerHello = &pb.LinkHello{}
+	if err := c.readMessage(c.peerHello, maxSize); err != nil {
+		return fmt.Errorf("read hello: %w", err)
+	}
+	if err := event.ValidateServerName(c.peerHello.ServerName); err != nil {
+		return fmt.Errorf("%w: %w", errProtocol, err)
+	}
+	c.echo.ObserveStamp(c.peerHello.Stamp, n.options.Clock.Now())
+	c.peerDirectoryVersion = c.peerHello.DirectoryVersion
+	return nil
+}
+
+// isOwedDirectory reports whether the peer's directory is older than current, which lists its key.
+// The key may be retired or revoked: this is how its owner finds out.
+func (c *connection) isOwedDirectory(current *directory.Directory) bool {
+	key, _ := current.LookupKey(c.peerHello.ServerName, event.ComputeKeyID(c.peerKey))
+	return c.peerDirectoryVersion < current.GetVersion() && key.Equal(c.peerKey)
+}
+
+func createDirectoryMessage(current *directory.Directory) *pb.LinkDirectory {
+	return &pb.LinkDirectory{Version: current.GetVersion(), Content: current.Encode()}
+}
+
+// installDirectory installs a directory from a peer, unless a newer one has arrived meanwhile.
+func (n *Network) installDirectory(content []byte) error {
+	if err := n.options.Directory.Install(content); err != nil && !errors.Is(err, directory.ErrOutdated) {
+		return fmt.Errorf("install the peer's directory: %w", err)
+	}
+	return nil
+}
+
+// greetAcceptor runs the dialer's half of the exchange of hellos and directories, and authenticates
+// the server hello.PeerName.
+func (n *Network) greetAcceptor(c *connection, hello *pb.LinkHello) error {
+	announced := n.options.Directory.Get()
+	c.relayName = hello.RelayName
+	if err := c.writeMessage(n.completeHello(c, hello, announced)); err != nil {
+		return err
+	}
+	if err := n.readHello(c, maxControlSize); err != nil {
+		return err
+	}
+	answer := c.peerHello
+	if answer.ServerName != hello.PeerName {
+		return fmt.Errorf("the address belongs to server %q, expected %q", answer.ServerName, hello.PeerName)
+	}
+	if len(answer.Directory) > 0 {
+		if err := n.installDirectory(answer.Directory); err != nil {
+			return err
+		}
+		answer.Directory = nil
+	}
+	if answer.Refusal != "" {
+		return fmt.Errorf("server %q refused: %.500q", answer.ServerName, answer.Refusal)
+	}
+	if c.isOwedDirectory(announced) {
+		if err := c.writeMessage(createDirectoryMessage(announced)); err != nil {
+			return err
+		}
+		c.peerDirectoryVersion = announced.GetVersion()
+	}
+	return c.authenticate(n.options.Directory.Get(), n.options.ServerName)
+}
+
+// greetDialer runs the acceptor's half of that exchange, and authenticates the dialer.
+func (n *Network) greetDialer(ctx context.Context, c *connection) error {
+	if err := n.readHello(c, maxSmallMessageSize); err != nil {
+		return err
+	}
+	hello, current := c.peerHello, n.options.Directory.Get()
+	c.relayName = hello.RelayName
+	isDialerNewer := hello.DirectoryVersion > current.GetVersion()
+	answer := &pb.LinkHello{PeerName: hello.ServerName}
+	var refusal error
+	switch {
+	case hello.PeerName != n.options.ServerName || hello.ServerName == n.options.ServerName:
+		refusal = fmt.Errorf("server %q dialled %.80q and reached %q", hello.ServerName, hello.PeerName, n.options.ServerName)
+	case hello.RelayName != "" && event.ValidateServerName(hello.RelayName) != nil:
+		refusal = fmt.Errorf("%w: relay_name %.80q is not a server name", errProtocol, hello.RelayName)
+	case !isDialerNewer:
+		refusal = c.authenticate(current, n.options.ServerName)
+	}
+	if refusal != nil {
+		answer.Refusal = formatReason(refusal)
+	}
+	if c.isOwedDirectory(current) {
+		answer.Directory, c.peerDirectoryVersion = current.Encode(), current.GetVersion()
+	}
+	if err := c.writeMessage(n.completeHello(c, answer, current)); err != nil || refusal != nil {
+		return errors.Join(refusal, err)
+	}
+	if !isDialerNewer {
+		return nil
+	}
+	if err := n.readDialerDirectory(ctx, c); err != nil {
+		return err
+	}
+	return c.authenticate(n.options.Directory.Get(), n.options.ServerName)
+}
+
+func (n *Network) readDialerDirectory(ctx context.Context, c *connection) error {
+	if c.authenticate(n.options.Directory.Get(), n.options.ServerName) != nil {
+		select {
+		case n.directoryReadSemaphore <- struct{}{}:
+			defer func() { <-n.directoryReadSemaphore }()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	newer := &pb.LinkDirectory{}
+	if err := c.readMessage(newer, maxControlSize); err != nil {
+		return fmt.Errorf("read directory version %d: %w", c.peerDirectoryVersion, err)
+	}
+	return n.installDirectory(newer.Content)
+}
+
+func (c *connection) readVerdict() (*pb.LinkVerdict, error) {
+	verdict := &pb.LinkVerdict{}
+	switch err := c.readMessage(verdict, maxSmallMessageSize); {
+	case err != nil:
+		return nil, fmt.Errorf("read verdict: %w", err)
+	case verdict.IsDuplicate:
+		return nil, errDuplicate
+	case verdict.Refusal != "":
+		return nil, fmt.Errorf("server %q refused: %.500q", c.peerHello.ServerName, verdict.Refusal)
+	}
+	return verdict, nil
+}
+
+// requestService runs a whole handshake for a probe or a relay on socket.
+func (n *Network) requestService(socket net.Conn, hello *pb.LinkHello) (*connection, error) {
+	c, err := n.startTLS(socket, tls.Client)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.greetAcceptor(c, hello); err != nil {
+		return nil, err
+	}
+	_, err = c.readVerdict()
+	return c, err
+}
+
+// inboundHandshake is an entry of Network.handshakes.
+type inboundHandshake struct{ cancel context.CancelFunc }
+
+// admitHandshake returns the context of an inbound handshake. Cancelling the oldest one at the limit
+// means that connections that stay silent cannot keep peers out.
+func (n *Network) admitHandshake(ctx context.Context) (_ context.Context, finish func()) {
+	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, errHandshakeTimeout)
+	entry := &inboundHandshake{cancel}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if len(n.handshakes) == maxHandshakeCount {
+		n.handshakes[0].cancel()
+		n.handshakes = slices.Delete(n.handshakes, 0, 1)
+	}
+	n.handshakes = append(n.handshakes, entry)
+	return ctx, func() {
+		cancel()
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.handshakes = slices.DeleteFunc(n.handshakes, func(other *inboundHandshake) bool { return other == entry })
+	}
+}
+
+// serveSocket handles one accepted socket until a session or a relay owns it.
+func (n *Network) serveSocket(ctx context.Context, socket net.Conn) error {
+	guard := guardSocket(ctx, socket)
+	defer guard.Close()
+	c, err := n.startTLS(socket, tls.Server)
+	if err != nil {
+		return err
+	}
+	if err := n.greetDialer(ctx, c); err != nil {
+		return err
+	}
+	switch c.peerHello.Purpose {
+	case pb.LinkPurpose_LINK_PURPOSE_LINK:
+		return n.settleCandidate(c, guard)
+	case pb.LinkPurpose_LINK_PURPOSE_PROBE:
+		n.recordDirectoryVersion(c)
+		return c.writeMessage(&pb.LinkVerdict{})
+	case pb.LinkPurpose_LINK_PURPOSE_RELAY:
+		return n.serveRelay(ctx, c, guard)
+	default:
+		return c.refuseRequest(fmt.Errorf("%w: unknown purpose %d", errProtocol, c.peerHello.Purpose))
+	}
+}
+
+// refuseRequest sends cause as the verdict, and returns it.
+func (c *connection) refuseRequest(cause error) error {
+	_ = c.writeMessage(&pb.LinkVerdict{Refusal: formatReason(cause), IsDuplicate: errors.Is(cause, errDuplicate)}) // The socket closes next.
+	return cause
+}

@@ -1,0 +1,226 @@
+// Package federation keeps authenticated links between servers.
+//
+// A Network has at most one Link with each peer, and keeps it up while either side requires it:
+// directly if that works, and otherwise through a third server that cannot read it. A Link carries
+// prioritized lanes of dated messages. The Network also spreads the newest directory. It knows
+// nothing about rooms. docs/federation.md describes the protocol.
+package federation
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/directory"
+)
+
+// Options configures a Network.
+type Options struct {
+	ServerName string
+	// GetSigningKeys returns the keys of this server. It is called again whenever the directory names
+	// a current key that is not loaded, so it should reread the key file.
+	GetSigningKeys func() []ed25519.PrivateKey
+	Directory      *directory.Holder
+	Handler        Handler
+	// AddressOverrides replaces the directory's address of a peer.
+	AddressOverrides map[string]string
+
+	// Clock and Dial default to those of the operating system.
+	Clock clock.Clock
+	Dial  func(ctx context.Context, network, address string) (net.Conn, error)
+	// Logger and Registerer may be nil.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Network is the set of links of one server. It is safe for concurrent use.
+type Network struct {
+	options Options
+	// incarnation tells peers that this server restarted.
+	incarnation            uint64
+	identity               atomic.Pointer[identity]
+	directoryReadSemaphore chan struct{}
+	counters               networkCounters
+	// goroutines holds everything that Run waits for.
+	goroutines sync.WaitGroup
+
+	// mutex guards the fields below and every peer. It is never held across I/O or a Handler call.
+	mutex sync.Mutex
+	// ctx is nil unless Run is running. No goroutine starts while it is nil.
+	ctx   context.Context
+	peers map[string]*peer
+	// knownDirectory is the directory whose servers all have an entry in peers.
+	knownDirectory *directory.Directory
+	handshakes     []*inboundHandshake // oldest first
+	relays         map[*relay]struct{}
+	lastLinkNumber uint64
+	// relayTargets are the peers that the latest queries named, sorted.
+	relayTargets         []string
+	lastDirectoryProbeAt clock.Time
+}
+
+// New returns a Network that does nothing until Run.
+func New(options Options) *Network {
+	if options.Clock == nil {
+		options.Clock = clock.System{}
+	}
+	if options.Dial == nil {
+		options.Dial = (&net.Dialer{}).DialContext
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	incarnation := rand.Uint64()
+	return &Network{
+		options:                options,
+		incarnation:            incarnation,
+		directoryReadSemaphore: make(chan struct{}, maxDirectoryReadCount),
+		peers:                  map[string]*peer{},
+		relays:                 map[*relay]struct{}{},
+		lastLinkNumber:         incarnation >> 1, // A number from an earlier run then matches none of this one.
+	}
+}
+
+// Run serves listener and keeps links until ctx ends, and then returns nil. It closes listener, and
+// returns after the last HandleLinkDown. It may be called once.
+func (n *Network) Run(ctx context.Context, listener net.Listener) error {
+	defer listener.Close()
+	if registerer := n.options.Registerer; registerer != nil {
+		if err := registerer.Register(collector{n}); err != nil {
+			return fmt.Errorf("register federation metrics: %w", err)
+		}
+		defer registerer.Unregister(collector{n})
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	n.mutex.Lock()
+	n.ctx = ctx
+	n.mutex.Unlock()
+
+	var acceptErr error
+	n.goroutines.Go(func() {
+		defer cancel()
+		acceptErr = n.acceptSockets(ctx, listener)
+	})
+	n.runTimers(ctx)
+
+	listener.Close()
+	n.mutex.Lock()
+	n.ctx = nil
+	for _, p := range n.peers {
+		if p.session != nil {
+			p.session.Close(errStopping)
+		}
+	}
+	n.mutex.Unlock()
+	n.goroutines.Wait()
+	return acceptErr
+}
+
+// Require keeps a link with the server name up until release is called. Calls are counted. It never
+// blocks, and never calls the Handler itself.
+func (n *Network) Require(name string) (release func()) {
+	if name == n.options.ServerName {
+		return func() {}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	p := n.ensurePeer(name)
+	if p.requireCount++; p.requireCount == 1 {
+		n.startDials(p, n.options.Clock.Now())
+	}
+	return sync.OnceFunc(func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		p.requireCount--
+	})
+}
+
+func (n *Network) acceptSockets(ctx context.Context, listener net.Listener) error {
+	for ctx.Err() == nil {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			handshakeCtx, finish := n.admitHandshake(ctx)
+			n.goroutines.Go(func() {
+				defer finish()
+				if err := n.serveSocket(handshakeCtx, socket); err != nil && !errors.Is(err, errDuplicate) {
+					n.counters.failedHandshakeCount.Add(1)
+					n.options.Logger.Debug("inbound federation handshake failed", "address", socket.RemoteAddr(), "error", explainFailure(handshakeCtx, err))
+				}
+			})
+		case ctx.Err() != nil:
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept federation connection: %w", err)
+		default: // For example, the process is out of file descriptors.
+			n.options.Logger.Warn("cannot accept federation connection", "error", err)
+			_ = n.options.Clock.Sleep(ctx, tickInterval)
+		}
+	}
+	return nil
+}
+
+// runTimers drives the timers of all peers from one goroutine, so an idle link has none of its own.
+func (n *Network) runTimers(ctx context.Context) {
+	previous := n.options.Clock.Now()
+	for {
+		n.mutex.Lock()
+		now := n.options.Clock.Now()
+		hasStalled := now.Sub(previous) > tickInterval+stallThreshold
+		current := n.refreshPeers()
+		for _, p := range n.peers {
+			n.checkSession(p, current, now, hasStalled)
+		}
+		n.searchRelays(now)
+		for _, p := range n.peers {
+			n.answerRelayQueries(p, now)
+			n.startDials(p, now)
+		}
+		n.spreadDirectory(current, now)
+		n.mutex.Unlock()
+
+		previous = now
+		if n.options.Clock.Sleep(ctx, tickInterval) != nil {
+			return
+		}
+	}
+}
+
+// refreshPeers applies a new directory to n.peers and n.relays, and returns the current one.
+func (n *Network) refreshPeers() *directory.Directory {
+	current := n.options.Directory.Get()
+	if current == n.knownDirectory {
+		return current
+	}
+	isChange := n.knownDirectory != nil
+	n.knownDirectory = current
+	for _, server := range current.ListServers() {
+		if server.Name != n.options.ServerName {
+			n.ensurePeer(server.Name)
+		}
+	}
+	for _, p := range n.peers {
+		_, p.directoryErr = current.GetActiveServer(p.name)
+		if p.isOwedDirectory = isChange; isChange {
+			p.direct.lastStartedAt = 0 // The change may have removed the cause of a failure.
+		}
+	}
+	for r := range n.relays {
+		if n.peers[r.source].directoryErr != nil || n.peers[r.target].directoryErr != nil {
+			r.cancel()
+		}
+	}
+	if isChange {
+		n.options.Logger.Info("directory changed", "version", current.GetVersion())
+	}
+	return current
+}

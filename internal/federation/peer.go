@@ -1,0 +1,255 @@
+package federation
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/directory"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+var errDialSuperseded = errors.New("another connection succeeded")
+
+// peer is what a Network knows about one other server. Network.mutex guards all but name and counters.
+type peer struct {
+	name     string
+	counters peerCounters
+	// directoryErr is set while the server is revoked or not listed.
+	directoryErr error
+
+	// requireCount asks for a link on any path.
+	requireCount int
+	// interestUntil asks for a direct link, because it could be half of a relayed path.
+	interestUntil clock.Time
+
+	// session is the latest session, which may be closed. lastLinkNumber is its number, and
+	// incarnation is that of the peer.
+	session        *session
+	lastLinkNumber uint64
+	incarnation    uint64
+	// checkedDirectory is the directory under which session was last authenticated.
+	checkedDirectory *directory.Directory
+	// retiredKeySince is set while session runs under a key that is no longer current.
+	retiredKeySince clock.Time
+	lastError       string
+
+	direct, relayed dialSchedule
+	search          relaySearch
+	// lastQueryAt is when this peer was last sent a relay query. queriedTargets are those of its own
+	// latest query, received at queriedAt, that have not been offered yet.
+	lastQueryAt, queriedAt clock.Time
+	queriedTargets         []*peer
+	// relayCount counts the connections that this server forwards for the peer.
+	relayCount int
+
+	// directoryVersion is the newest version that the peer is known to have.
+	directoryVersion uint64
+	// isOwedDirectory is set from a change of the directory until the peer is probed.
+	isOwedDirectory bool
+}
+
+// dialSchedule holds the overlapping dials of one peer on one kind of path.
+type dialSchedule struct {
+	lastStartedAt clock.Time
+	// pending are the dials that have not finished TLS. They have sent no hello, so cancelling them
+	// cannot close a connection that the peer has adopted.
+	pending map[*dial]struct{}
+}
+
+type dial struct {
+	cancel context.CancelCauseFunc
+	// timer cancels the dial after overlappingDialTimeout. It is nil for one pending dial, which
+	// lets a very slow path succeed.
+	timer *time.Timer
+}
+
+func (s *dialSchedule) hasLongDial() bool {
+	for d := range s.pending {
+		if d.timer == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *dialSchedule) cancelDials() {
+	for d := range s.pending {
+		d.cancel(errDialSuperseded)
+	}
+}
+
+// ensurePeer returns the entry of name. The caller holds n.mutex, as for every method in this file
+// that does not take it.
+func (n *Network) ensurePeer(name string) *peer {
+	p := n.peers[name]
+	if p == nil {
+		p = &peer{name: name}
+		_, p.directoryErr = n.options.Directory.Get().GetActiveServer(name)
+		n.peers[name] = p
+	}
+	return p
+}
+
+func (p *peer) getOpenSession() *session {
+	if p.session == nil || p.session.isClosed.Load() {
+		return nil
+	}
+	return p.session
+}
+
+func (p *peer) isNeeded(now clock.Time) bool { return p.requireCount > 0 || now < p.interestUntil }
+
+// recordConnection notes that c now carries the link.
+func (p *peer) recordConnection(c *connection) {
+	p.checkedDirectory, p.lastQueryAt = nil, 0
+	p.relayed.cancelDials()
+	if c.relayName == "" {
+		p.direct.cancelDials()
+		p.lastError = ""
+	}
+}
+
+// checkSession closes the session of p if a timer or the directory ends it.
+func (n *Network) checkSession(p *peer, current *directory.Directory, now clock.Time, hasStalled bool) {
+	s := p.getOpenSession()
+	if s == nil {
+		return
+	}
+	if p.checkedDirectory != current {
+		p.checkedDirectory = current
+		switch err := s.getState(now).newest.authenticate(current, n.options.ServerName); {
+		case err == nil:
+			p.retiredKeySince = 0
+		case !errors.Is(err, directory.ErrKeyNotCurrent):
+			s.Close(err)
+		case p.retiredKeySince == 0:
+			p.retiredKeySince = now
+		}
+	}
+	if p.retiredKeySince != 0 && now.Sub(p.retiredKeySince) >= retiredKeyTimeout {
+		s.Close(fmt.Errorf("%w: the link did not move to the keys of directory version %d", directory.ErrKeyNotCurrent, current.GetVersion()))
+	}
+	if err := s.checkTimers(now, p.isNeeded(now), hasStalled); err != nil {
+		s.Close(err)
+	}
+}
+
+// handleSessionClose records why s closed, and redials at once. It takes n.mutex.
+func (n *Network) handleSessionClose(s *session) {
+	p, cause := s.peer, s.closeCause // The cause is constant once Close has returned.
+	p.counters.closeCounts[classifyClose(cause)].Add(1)
+	n.options.Logger.Info("federation link is down", "peer", p.name, "cause", formatReason(cause))
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if p.session == s {
+		p.lastError = formatReason(cause)
+		n.startDials(p, n.options.Clock.Now())
+	}
+}
+
+// startDials starts the dials of p that are due: at most one direct and one relayed per dialInterval.
+func (n *Network) startDials(p *peer, now clock.Time) {
+	if n.ctx == nil || p.directoryErr != nil {
+		return
+	}
+	s, relayName := p.getOpenSession(), ""
+	if s != nil {
+		relayName = s.getState(now).newest.relayName
+	}
+	hasRetiredKey := s != nil && p.retiredKeySince != 0
+	if now.Sub(p.direct.lastStartedAt) >= dialInterval && (hasRetiredKey || p.isNeeded(now) && (s == nil || relayName != "")) {
+		n.startDial(p, &p.direct, "", now)
+	}
+	if now.Sub(p.relayed.lastStartedAt) < dialInterval {
+		return
+	}
+	if s == nil && p.requireCount > 0 {
+		relayName = p.search.selectRelay(now)
+	} else if !hasRetiredKey {
+		return
+	}
+	if relayName != "" {
+		n.startDial(p, &p.relayed, relayName, now)
+	}
+}
+
+func (n *Network) startDial(p *peer, schedule *dialSchedule, relayName string, now clock.Time) {
+	deadlineCtx, cancelDeadline := context.WithTimeoutCause(n.ctx, handshakeTimeout, errHandshakeTimeout)
+	ctx, cancel := context.WithCancelCause(deadlineCtx)
+	d := &dial{cancel: cancel}
+	if schedule.hasLongDial() {
+		d.timer = time.AfterFunc(overlappingDialTimeout, func() { cancel(errHandshakeTimeout) })
+	}
+	if schedule.pending == nil {
+		schedule.pending = map[*dial]struct{}{}
+	}
+	schedule.pending[d], schedule.lastStartedAt = struct{}{}, now
+	p.counters.dialCounts[classifyPath(relayName)].Add(1)
+
+	endPending := func() {
+		if d.timer != nil {
+			d.timer.Stop()
+		}
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		delete(schedule.pending, d)
+	}
+	n.goroutines.Go(func() {
+		defer cancelDeadline()
+		err := explainFailure(ctx, n.dialLink(ctx, p.name, relayName, endPending))
+		endPending()
+		if err != nil && !errors.Is(err, errDuplicate) && !errors.Is(err, errDialSuperseded) {
+			n.recordDialFailure(p, relayName, err)
+		}
+	})
+}
+
+// dialLink offers the server name a connection for the link, through relayName unless that is empty.
+// It calls endPending before the hello, and runs without n.mutex.
+func (n *Network) dialLink(ctx context.Context, name, relayName string, endPending func()) error {
+	firstHop := name
+	if relayName != "" {
+		firstHop = relayName
+	}
+	socket, err := n.dialSocket(ctx, firstHop)
+	if err != nil {
+		return err
+	}
+	guard := guardSocket(ctx, socket)
+	defer guard.Close()
+	if relayName != "" {
+		socket, err = n.requestService(socket, &pb.LinkHello{PeerName: relayName, Purpose: pb.LinkPurpose_LINK_PURPOSE_RELAY, RelayTarget: name})
+		if err != nil {
+			return err
+		}
+	}
+	c, err := n.startTLS(socket, tls.Client)
+	if err != nil {
+		return err
+	}
+	endPending()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err := n.greetAcceptor(c, &pb.LinkHello{PeerName: name, Purpose: pb.LinkPurpose_LINK_PURPOSE_LINK, RelayName: relayName}); err != nil {
+		return err
+	}
+	return n.settleCandidate(c, guard)
+}
+
+// recordDialFailure keeps err for ListPeers, unless a direct link is up. It takes n.mutex.
+func (n *Network) recordDialFailure(p *peer, relayName string, err error) {
+	n.options.Logger.Debug("federation dial failed", "peer", p.name, "relay", relayName, "error", err)
+	if relayName != "" {
+		err = fmt.Errorf("through relay %q: %w", relayName, err)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if s := p.getOpenSession(); s == nil || relayName == "" && s.getState(0).newest.relayName != "" {
+		p.lastError = formatReason(err)
+	}
+}

@@ -1,0 +1,157 @@
+package federation
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/directory"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The search for a relay costs messages on links, not dials. A server that lacks a path asks its
+// direct links who reaches the target, and if nobody does, it links to every server and asks them.
+// A server that is asked dials the target on its ordinary schedule, however many ask. So in any
+// failure each server dials each other one at most once a second, and a relay is dialled only once
+// it has offered. Every function here runs under Network.mutex, or takes it where it says so.
+
+// relaySearch holds the relays that have offered to reach one peer.
+type relaySearch struct {
+	// startsAt is when queries start, or zero while the peer needs no relay.
+	startsAt clock.Time
+	offers   map[string]relayOffer
+}
+
+type relayOffer struct {
+	expiresAt, lastTriedAt clock.Time
+	// roundTrip is the sum of both halves of the path.
+	roundTrip time.Duration
+}
+
+// findRelay returns the valid offer that was tried longest ago, and of those the fastest. A relay
+// that offers and then fails therefore delays the next one by a single dial.
+func (s *relaySearch) findRelay(now clock.Time) (bestName string) {
+	var best relayOffer
+	for name, offer := range s.offers {
+		isBetter := cmp.Or(cmp.Compare(offer.lastTriedAt, best.lastTriedAt), cmp.Compare(offer.roundTrip, best.roundTrip)) < 0
+		if now < offer.expiresAt && (bestName == "" || isBetter) {
+			bestName, best = name, offer
+		}
+	}
+	return bestName
+}
+
+// selectRelay is findRelay for a dial that starts now.
+func (s *relaySearch) selectRelay(now clock.Time) string {
+	name := s.findRelay(now)
+	if offer, ok := s.offers[name]; ok {
+		offer.lastTriedAt = now
+		s.offers[name] = offer
+	}
+	return name
+}
+
+// updateSearch reports whether a relay to p is needed, and whether the servers that already have a
+// link have failed to provide one.
+func (p *peer) updateSearch(now clock.Time) (isSearching, isExhausted bool) {
+	s := p.getOpenSession()
+	switch {
+	case p.requireCount == 0 || p.directoryErr != nil || s != nil && s.getState(now).silence < suspectSilence:
+		p.search.startsAt = 0
+		return false, false
+	case p.search.startsAt != 0:
+	case s != nil:
+		p.search.startsAt = now
+	default:
+		p.search.startsAt = now.Add(relayQueryInterval) // The direct dial goes first.
+	}
+	duration := now.Sub(p.search.startsAt)
+	return duration >= 0, duration >= relayQueryInterval && p.search.findRelay(now) == "" || duration >= 3*relayQueryInterval
+}
+
+// searchRelays sends the queries that are due.
+func (n *Network) searchRelays(now clock.Time) {
+	var targets []string
+	needsAllServers := false
+	for _, p := range n.peers {
+		if isSearching, isExhausted := p.updateSearch(now); isSearching {
+			targets = append(targets, p.name)
+			needsAllServers = needsAllServers || isExhausted
+		}
+	}
+	slices.Sort(targets)
+	hasChanged := !slices.Equal(targets, n.relayTargets)
+	if n.relayTargets = targets; len(targets) == 0 {
+		return
+	}
+	query := &pb.LinkControl{RelayQueries: targets}
+	for _, p := range n.peers {
+		if needsAllServers {
+			p.interestUntil = now.Add(relayQueryLifetime)
+		}
+		if s := p.getOpenSession(); s != nil && (hasChanged || now.Sub(p.lastQueryAt) >= relayQueryInterval) && s.getState(now).newest.relayName == "" {
+			p.lastQueryAt = now
+			s.sendControl(query)
+		}
+	}
+}
+
+// handleRelayControl records the queries and offers that sender sent. It takes n.mutex.
+func (n *Network) handleRelayControl(sender *peer, control *pb.LinkControl) error {
+	if count := len(control.RelayQueries) + len(control.RelayOffers); count > directory.MaxServerCount {
+		return fmt.Errorf("%w: %d relay queries and offers, limit is %d", errProtocol, count, directory.MaxServerCount)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	now := n.options.Clock.Now()
+	if len(control.RelayQueries) > 0 {
+		sender.queriedAt, sender.queriedTargets = now, sender.queriedTargets[:0]
+	}
+	for _, name := range control.RelayQueries {
+		if target := n.peers[name]; target != nil && target != sender {
+			sender.queriedTargets = append(sender.queriedTargets, target)
+			target.interestUntil = now.Add(relayQueryLifetime)
+			n.startDials(target, now)
+		}
+	}
+	for _, received := range control.RelayOffers {
+		target := n.peers[received.ServerName]
+		if target == nil || target == sender || target.search.startsAt == 0 {
+			continue
+		}
+		if target.search.offers == nil {
+			target.search.offers = map[string]relayOffer{}
+		}
+		offer := target.search.offers[sender.name]
+		offer.expiresAt = now.Add(relayQueryLifetime)
+		offer.roundTrip = sender.session.getState(now).roundTrip + time.Duration(received.RoundTripUs)*time.Microsecond
+		target.search.offers[sender.name] = offer
+	}
+	return nil
+}
+
+// answerRelayQueries offers source each target of its query once the link with that target works.
+func (n *Network) answerRelayQueries(source *peer, now clock.Time) {
+	s := source.getOpenSession()
+	if s == nil || now.Sub(source.queriedAt) > relayQueryLifetime || n.checkRelayCapacity(source) != nil {
+		return
+	}
+	var offers []*pb.LinkRelayOffer
+	source.queriedTargets = slices.DeleteFunc(source.queriedTargets, func(target *peer) bool {
+		targetSession := target.getOpenSession()
+		if targetSession == nil {
+			return false
+		}
+		state := targetSession.getState(now)
+		if state.newest.relayName != "" || state.silence > healthySilence {
+			return false
+		}
+		offers = append(offers, &pb.LinkRelayOffer{ServerName: target.name, RoundTripUs: uint32(state.roundTrip.Microseconds())})
+		return true
+	})
+	if len(offers) > 0 {
+		s.sendControl(&pb.LinkControl{RelayOffers: offers})
+	}
+}

@@ -1,0 +1,160 @@
+package federation
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+)
+
+const (
+	// initialWindowSize drains in about half a second at 1 Mbit/s.
+	initialWindowSize = 64 << 10
+	minWindowSize     = 8 << 10
+	// maxWindowGain bounds the growth per round trip, because the burst allowance of a rate limiter
+	// looks like a fast path.
+	maxWindowGain = 4
+	// laneReserve is what each lane may have in flight whatever the others do. A small message
+	// therefore never waits for the window, and no lane starves.
+	laneReserve = 4 << 10
+	// probeSpacing is the number of bytes after which a write asks for an acknowledgement. It is
+	// below laneReserve, so a lane that is blocked always awaits one.
+	probeSpacing = 2 << 10
+	// probeInterval keeps the measured round trip of a quiet link current.
+	probeInterval = 4 * time.Second
+
+	// The window aims at a queueing delay of one round trip, within these bounds.
+	minTargetDelay = 300 * time.Millisecond
+	maxTargetDelay = time.Second
+
+	// A path that slows down under a large window holds events behind all of it. Past these bounds,
+	// a new connection is faster than waiting.
+	congestedFlightSize = 4 * initialWindowSize
+	congestedDelay      = 3 * time.Second
+	// acknowledgementTimeout bounds the probes that a peer leaves unanswered.
+	acknowledgementTimeout = time.Minute
+)
+
+var errCongested = errors.New("link is congested")
+
+// laneSizes is a number of bytes for each lane.
+type laneSizes [laneCount]int64
+
+func (s *laneSizes) computeTotal() (total int64) {
+	for _, size := range s {
+		total += size
+	}
+	return total
+}
+
+type probe struct {
+	sentAt clock.Time
+	sent   laneSizes
+	// ackedTotal is the number of bytes that were acknowledged at sentAt.
+	ackedTotal int64
+	// isBaseline means that this link had too little in flight to have delayed the probe.
+	isBaseline bool
+}
+
+// sendWindow bounds the bytes that the lanes below LaneEvents have between the two applications,
+// and with them the time that an event spends behind those lanes in sockets and middleboxes. Its
+// size is the measured delivery rate times the round trip plus a target delay. It is pure.
+type sendWindow struct {
+	size         int64
+	sent, acked  laneSizes
+	unprobedSize int64
+
+	// probes await an acknowledgement. The first has the number ackedProbeCount+1.
+	probes                 []probe
+	ackedProbeCount        int64
+	lastProbeAt, lastAckAt clock.Time
+
+	// baseTransit is the one-way delay of an empty path plus the offset between the two clocks.
+	// One-way delay keeps a backlog in the other direction from shrinking this window.
+	baseTransit   time.Duration
+	baseRoundTrip time.Duration
+	roundTrip     time.Duration
+}
+
+// beginBatch returns how many bytes the next write should carry. A quarter of the window keeps
+// acknowledgements arriving while the rest is in flight.
+func (w *sendWindow) beginBatch(now clock.Time) int64 {
+	if len(w.probes) == 0 && now.Sub(w.lastAckAt) > w.getTargetDelay() {
+		w.size = initialWindowSize // The path may have changed since it was measured.
+	}
+	return min(max(w.size/4, laneReserve), maxBatchSize)
+}
+
+// getAllowance returns how many more bytes lane may send now, which may be negative.
+func (w *sendWindow) getAllowance(lane Lane) int64 {
+	if lane == LaneEvents {
+		return math.MaxInt64
+	}
+	return max(w.size-w.getFlightSize(), laneReserve-(w.sent[lane]-w.acked[lane]))
+}
+
+func (w *sendWindow) recordSent(lane Lane, size int64) {
+	w.sent[lane] += size
+	w.unprobedSize += size
+}
+
+// endBatch returns the number of the probe that must end the write, or 0 if none is due.
+func (w *sendWindow) endBatch(now clock.Time) int64 {
+	if w.unprobedSize < probeSpacing && now.Sub(w.lastProbeAt) < probeInterval {
+		return 0
+	}
+	flightSize := w.getFlightSize()
+	// A window at its minimum means that the path is very slow or has become longer. Either way the
+	// delay that remains is not one that a smaller window would remove.
+	isAtMinimum := w.size == minWindowSize && flightSize <= minWindowSize+int64(laneCount)*laneReserve
+	w.probes = append(w.probes, probe{
+		sentAt: now, sent: w.sent, ackedTotal: w.acked.computeTotal(), isBaseline: flightSize <= laneReserve || isAtMinimum,
+	})
+	w.unprobedSize, w.lastProbeAt = 0, now
+	return w.ackedProbeCount + int64(len(w.probes))
+}
+
+// observeAck resizes the window. receivedAt is the arrival of probe number on the peer's clock.
+func (w *sendWindow) observeAck(number int64, receivedAt, now clock.Time) error {
+	index := number - w.ackedProbeCount - 1
+	if index < 0 || index >= int64(len(w.probes)) {
+		return fmt.Errorf("%w: acknowledgement of probe %d, which is not outstanding", errProtocol, number)
+	}
+	acked := w.probes[index]
+	transit, roundTrip := receivedAt.Sub(acked.sentAt), max(now.Sub(acked.sentAt), time.Microsecond)
+	if acked.isBaseline || w.ackedProbeCount == 0 {
+		w.baseTransit, w.baseRoundTrip = transit, roundTrip
+	}
+	w.baseTransit, w.baseRoundTrip = min(w.baseTransit, transit), min(w.baseRoundTrip, roundTrip)
+	w.probes, w.ackedProbeCount, w.acked, w.lastAckAt, w.roundTrip = w.probes[index+1:], number, acked.sent, now, roundTrip
+
+	queueDelay, targetDelay := min(transit-w.baseTransit, roundTrip), w.getTargetDelay()
+	gain := min(float64(roundTrip-queueDelay+targetDelay)/float64(roundTrip), maxWindowGain)
+	floor := int64(minWindowSize)
+	if queueDelay < targetDelay/2 {
+		floor = initialWindowSize // A low rate without delay shows low demand, not low capacity.
+	}
+	w.size = max(int64(gain*float64(w.acked.computeTotal()-acked.ackedTotal)), floor)
+	return nil
+}
+
+// checkProgress returns errCongested if the link should be replaced. Time before since is ignored.
+func (w *sendWindow) checkProgress(since, now clock.Time) error {
+	if len(w.probes) == 0 {
+		return nil
+	}
+	delay := now.Sub(max(w.probes[0].sentAt, since)) - w.baseRoundTrip
+	windowedSize := w.getFlightSize() - (w.sent[LaneEvents] - w.acked[LaneEvents])
+	if delay > acknowledgementTimeout || delay > congestedDelay && windowedSize > congestedFlightSize {
+		return fmt.Errorf("%w: %d bytes are in flight, the oldest for %v", errCongested, w.getFlightSize(), delay.Round(time.Millisecond))
+	}
+	return nil
+}
+
+func (w *sendWindow) getFlightSize() int64 { return w.sent.computeTotal() - w.acked.computeTotal() }
+
+func (w *sendWindow) getTargetDelay() time.Duration {
+	return min(max(w.baseRoundTrip, minTargetDelay), maxTargetDelay)
+}
