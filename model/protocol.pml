@@ -1,0 +1,237 @@
+/*
+ * Leases, renewals and valid_until for one membership:
+ *
+ *   device --keep-alive--> home server --events, renewals--> peer --deltas--> sender
+ *
+ * Compile with one of -DP2, -DP4 and -DNO_GHOST. Each -DWITHOUT_* switches one rule off.
+ *
+ * A tick is 2.5 s. Every instant is stored as its age and saturates, so the state space is finite
+ * and the search covers runs of any length, with any number of faults.
+ */
+
+#define LEASE_DELAY        8  /* 20 s */
+#define ENTRY_TTL          14 /* 35 s */
+#define KEY_VALIDITY       6  /* 14 s, rounded up */
+#define ROSTER_FRESHNESS   2  /* 5 s */
+#define REMOVAL_BACKDATING 2  /* 5 s */
+#define RESUME_GRACE       2  /* 5 s */
+#define REPLICATION_DELAY  2  /* 5 s: the longest delay between connected servers */
+
+#define CONNECTED_LIMIT    12 /* P2: 30 s */
+#define EXPIRY_LIMIT       24 /* P2: 60 s */
+#define LOCKOUT_LIMIT      6  /* P4: 15 s */
+#define GHOST_LIMIT        2  /* P3: 5 s */
+
+#define NONE 255
+#define advance(age, limit) age = (age < limit -> age + 1 : age)
+
+#ifdef WITHOUT_ECHO_DATING
+#define date(age) 0
+#else
+#define date(age) age
+#endif
+
+/* The observer's variables. The protocol never reads them. */
+byte silence_age;          /* since the device's last keep-alive; P2 only */
+byte departure_age = NONE; /* since the leave or the ban was recorded */
+bool was_connected = true; /* no fault so far; P2 only */
+
+/* The home server. Only log_length survives a crash. */
+mtype = { UP, STALLED, CRASHED, RECOVERING };
+mtype home = UP;
+#define JOINED 1
+#define LEFT   2
+byte log_length = JOINED;  /* the durable log: the join, then the leave */
+byte lease_age;            /* LEASE_DELAY means overdue */
+byte grace;                /* the ticks for which an overdue lease does not fire */
+byte keep_alive_age = NONE; /* the keep-alive in flight */
+
+/* The link. It delivers in order, so a renewal is behind the events sent before it. */
+byte sent_length;
+byte renewal_age = NONE;   /* the renewal in flight */
+byte renewal_mark;         /* sent_length when it was written */
+
+/* The peer. */
+byte received_length;
+byte confirmed_age = ENTRY_TTL;
+bool is_listed;
+
+/* The sender, a device of the peer. */
+byte delta_age = NONE;     /* the confirmed_at that the delta in flight carries */
+bool delta_is_listed;
+byte key_age = KEY_VALIDITY; /* confirmed_at of the generations that the membership holds */
+bool is_ban_in_flight;
+bool is_banned;
+
+#define is_running   (home == UP || home == RECOVERING)
+#define is_overdue   (log_length == JOINED && lease_age == LEASE_DELAY)
+#define is_ban_due   (is_ban_in_flight && departure_age == REPLICATION_DELAY)
+#define is_leave_due (was_connected && departure_age == REPLICATION_DELAY && received_length < LEFT)
+
+#ifdef WITHOUT_LEASE
+#define is_lease_due false
+#else
+#define is_lease_due (is_running && is_overdue && grace == 0)
+#endif
+
+#ifdef WITHOUT_OVERDUE_HOLD
+#define may_renew (home == UP)
+#else
+#define may_renew (home == UP && !is_overdue)
+#endif
+
+#ifdef WITHOUT_RENEWAL_ORDER
+#define is_log_sent true
+#else
+#define is_log_sent (sent_length == log_length)
+#endif
+
+#ifdef WITHOUT_FRESHNESS
+#define is_renewal_fresh true
+#else
+#define is_renewal_fresh (date(renewal_age) <= ROSTER_FRESHNESS)
+#endif
+
+#ifdef WITHOUT_FREEZE
+#define is_frozen false
+#else
+#define is_frozen (!delta_is_listed || is_banned)
+#endif
+
+#ifdef WITHOUT_VALID_UNTIL
+#define may_encrypt (key_age < KEY_VALIDITY || is_listed)
+#else
+#define may_encrypt (key_age < KEY_VALIDITY)
+#endif
+
+inline record_departure() {
+  departure_age = (departure_age == NONE -> 0 : departure_age)
+}
+
+inline commit_leave() {
+  log_length = LEFT;
+  lease_age = 0;
+  grace = 0;
+  keep_alive_age = NONE;
+  record_departure()
+}
+
+/* Loses what is in flight. The next connection resends from the peer's mark. */
+inline cut_link() {
+  was_connected = false;
+  sent_length = received_length;
+  renewal_age = NONE;
+  renewal_mark = 0
+}
+
+inline receive_renewal() {
+  confirmed_age = (date(renewal_age) < confirmed_age -> date(renewal_age) : confirmed_age);
+  if
+  :: !is_listed && received_length == JOINED && is_renewal_fresh ->
+     is_listed = true;
+#ifdef NO_GHOST
+     assert(departure_age == NONE || departure_age <= GHOST_LIMIT)
+#endif
+  :: else
+  fi;
+  renewal_age = NONE;
+  renewal_mark = 0
+}
+
+/* The worst case for P4: the sender never rotates, and gives a listed member its key at once. */
+inline receive_delta() {
+  if
+  :: !is_frozen && date(delta_age) < key_age -> key_age = date(delta_age)
+  :: else
+  fi;
+  delta_age = NONE;
+  delta_is_listed = false
+}
+
+inline advance_time() {
+  advance(departure_age, LOCKOUT_LIMIT);
+  advance(keep_alive_age, LEASE_DELAY);
+  advance(renewal_age, ENTRY_TTL);
+  advance(confirmed_age, ENTRY_TTL);
+  advance(delta_age, KEY_VALIDITY);
+  advance(key_age, KEY_VALIDITY);
+  if
+  :: log_length == JOINED -> advance(lease_age, LEASE_DELAY)
+  :: else
+  fi;
+  grace = (grace > 0 -> grace - 1 : 0);
+#ifndef WITHOUT_EXPIRY
+  is_listed = is_listed && confirmed_age < ENTRY_TTL;
+#endif
+#ifdef P2
+  advance(silence_age, EXPIRY_LIMIT);
+#endif
+}
+
+active proctype protocol() {
+#ifndef P2
+  was_connected = false;
+#endif
+  do
+  /* Time passes unless an action is due. Any other message can be delayed without bound. */
+  :: d_step { !is_lease_due && !is_ban_due && !is_leave_due -> advance_time() }
+
+  /* The device. It can fall silent at any time. */
+  :: d_step { log_length == JOINED && keep_alive_age == NONE -> keep_alive_age = 0; silence_age = 0 }
+  :: d_step { keep_alive_age != NONE -> keep_alive_age = NONE }
+  :: d_step { is_running && log_length == JOINED -> commit_leave() } /* a hang-up */
+
+  /* The home server. A keep-alive during recovery is a resume. */
+  :: d_step { is_running && keep_alive_age != NONE ->
+       lease_age = (date(keep_alive_age) < lease_age -> date(keep_alive_age) : lease_age);
+       keep_alive_age = NONE }
+  :: d_step { is_lease_due -> commit_leave() }
+  :: d_step { home == RECOVERING && !is_overdue -> home = UP; grace = 0 }
+  :: d_step { is_running && sent_length < log_length -> sent_length++ }
+  :: d_step { may_renew && is_log_sent && renewal_age == NONE ->
+       renewal_age = 0; renewal_mark = sent_length }
+
+  /* Faults. */
+  :: d_step { cut_link() }
+  :: d_step { home == UP -> home = STALLED; grace = 0; was_connected = false }
+  :: d_step { home == STALLED -> home = UP; grace = RESUME_GRACE }
+  :: d_step { home != CRASHED -> home = CRASHED; grace = 0; was_connected = false;
+       lease_age = (log_length == JOINED -> LEASE_DELAY : 0) }
+  :: d_step { home == CRASHED -> home = RECOVERING; grace = RESUME_GRACE; cut_link();
+#ifdef WITHOUT_RECOVERY_HOLD
+       lease_age = 0
+#endif
+     }
+
+  /* The peer. */
+  :: d_step { received_length < (renewal_age == NONE -> sent_length : renewal_mark) ->
+       received_length++; is_listed = is_listed && received_length < LEFT }
+  :: d_step { renewal_age != NONE && received_length >= renewal_mark -> receive_renewal() }
+
+#ifdef P4
+  /* The sender. */
+  :: d_step { delta_age == NONE ->
+       delta_age = (confirmed_age < KEY_VALIDITY -> confirmed_age : KEY_VALIDITY);
+       delta_is_listed = is_listed }
+  :: d_step { delta_age != NONE -> receive_delta() }
+  :: d_step { delta_age != NONE -> delta_age = NONE; delta_is_listed = false }
+
+  /* A ban by a third server that is connected to the sender. The home server may never learn of it. */
+  :: d_step { departure_age == NONE -> record_departure(); is_ban_in_flight = true }
+  :: d_step { is_ban_in_flight -> is_ban_in_flight = false; is_banned = true;
+#ifndef WITHOUT_BACKDATING
+       key_age = (key_age < REMOVAL_BACKDATING -> REMOVAL_BACKDATING : key_age)
+#endif
+     }
+
+  /* A frame under a generation that the membership holds. */
+  :: d_step { may_encrypt -> assert(departure_age == NONE || departure_age < LOCKOUT_LIMIT) }
+#endif
+
+#ifdef P2
+  /* A read of the peer's roster. */
+  :: d_step { is_listed && was_connected -> assert(silence_age < CONNECTED_LIMIT) }
+  :: d_step { is_listed && !was_connected -> assert(silence_age < EXPIRY_LIMIT) }
+#endif
+  od
+}
