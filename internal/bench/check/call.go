@@ -1,0 +1,219 @@
+package check
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// CallOptions configures the checker of one call.
+type CallOptions struct {
+	// Name identifies the call in examples.
+	Name     string
+	Timeline *Timeline
+	// CreatorServer creates the room and issues the bans.
+	CreatorServer int
+	// MeasureFrom is where the figures start. Promises are checked from time 0.
+	MeasureFrom time.Duration
+}
+
+// Call checks one call.
+type Call struct {
+	options    CallOptions
+	timeline   *Timeline
+	violations violationLog
+
+	// These are written under mutex and read without it. A published slice's elements never change.
+	membershipsByID sync.Map // MembershipID to *membership
+	memberships     atomic.Pointer[[]*membership]
+	// members holds every current membership, and ended ones until the next compaction.
+	members atomic.Pointer[[]*membership]
+
+	// mutex guards the rest, and the fields of membership and Device that say so.
+	mutex sync.Mutex
+	// compactionSize is the length of members at which ended memberships are removed.
+	compactionSize int
+	devices        []*Device
+	users          map[string]*user
+	servers        []*roomServer
+	receipts       []receipt
+	heals          []heal
+	// report collects the figures and checks that are not counted per device.
+	report Report
+}
+
+// user is an account that has tried to join the call or has been banned.
+type user struct {
+	// memberships holds the latest membership of each of its devices.
+	memberships []*membership
+	// server is set while the user is known to be in the room.
+	server                            *roomServer
+	banRequestedAt, banAcknowledgedAt time.Duration
+}
+
+// receipt is an acknowledged event.
+type receipt struct {
+	at         time.Duration
+	server     int
+	eventID    string
+	isMirrored bool
+	subject    *membership // nil for a control event
+}
+
+// NewCall returns the checker of a call whose room exists, or is about to be created.
+func NewCall(options CallOptions) *Call {
+	c := &Call{options: options, timeline: options.Timeline, users: map[string]*user{}}
+	c.report.Checks = map[Promise]int64{}
+	c.memberships.Store(new([]*membership))
+	c.members.Store(new([]*membership))
+	creator := c.getServer(options.CreatorServer)
+	creator.userCount, creator.enteredAt = 1, always
+	c.heals = listHeals(c.timeline)
+	return c
+}
+
+// RecordReceipt records an acknowledged event for which there is no other method, such as the
+// room's creation.
+func (c *Call) RecordReceipt(now time.Duration, server int, acknowledgement *pb.Receipt) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addReceipt(now, server, acknowledgement, nil)
+}
+
+// RecordBanRequest must precede the request.
+func (c *Call) RecordBanRequest(now time.Duration, userID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	banned := c.getUser(userID)
+	banned.banRequestedAt = min(banned.banRequestedAt, now)
+	for _, m := range banned.memberships {
+		m.dismiss(now, "ban requested")
+	}
+	if server := banned.server; server != nil {
+		if server.userCount == 1 {
+			c.checkAllViews(now)
+			server.hasExited = true
+		}
+		server.userCount--
+		banned.server = nil
+	}
+}
+
+// RecordBanReceipt records the acknowledgement of a ban by the creator's server.
+func (c *Call) RecordBanReceipt(now time.Duration, userID string, acknowledgement *pb.Receipt) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addReceipt(now, c.options.CreatorServer, acknowledgement, nil)
+	banned := c.getUser(userID)
+	banned.banAcknowledgedAt = min(banned.banAcknowledgedAt, now)
+	for _, m := range banned.memberships {
+		if m.leftAt.load() >= banned.banRequestedAt {
+			m.banAcknowledgedAt.storeMin(now)
+		}
+	}
+}
+
+// ListServers lists the servers that are in the room. Finish needs the FinalState of each.
+func (c *Call) ListServers() []int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.listRoomServers()
+}
+
+func (c *Call) listRoomServers() []int {
+	var numbers []int
+	for _, server := range c.servers {
+		if server.isInRoom() {
+			numbers = append(numbers, server.number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+func (c *Call) addReceipt(now time.Duration, server int, acknowledgement *pb.Receipt, subject *membership) {
+	if eventID := acknowledgement.GetEventId(); len(eventID) > 0 {
+		c.receipts = append(c.receipts, receipt{now, server, string(eventID), acknowledgement.GetIsMirrored(), subject})
+	}
+}
+
+func (c *Call) getUser(userID string) *user {
+	if c.users[userID] == nil {
+		c.users[userID] = &user{banRequestedAt: never, banAcknowledgedAt: never}
+	}
+	return c.users[userID]
+}
+
+// findMembership returns nil for an ID that no device has used.
+func (c *Call) findMembership(id MembershipID) *membership {
+	value, _ := c.membershipsByID.Load(id)
+	m, _ := value.(*membership)
+	return m
+}
+
+func (c *Call) listMemberships() []*membership { return *c.memberships.Load() }
+func (c *Call) listMembers() []*membership     { return *c.members.Load() }
+
+// addMembership publishes m, and dismisses the previous membership of its device.
+func (c *Call) addMembership(m *membership) {
+	now, owner := m.requestedAt, c.getUser(m.device.userID)
+	owner.memberships = slices.DeleteFunc(owner.memberships, func(previous *membership) bool {
+		isReplaced := previous.device.deviceID == m.device.deviceID
+		if isReplaced {
+			previous.dismiss(now, "the device requested another join")
+		}
+		return isReplaced
+	})
+	owner.memberships = append(owner.memberships, m)
+	if owner.banRequestedAt != never {
+		m.dismiss(now, "the user was banned before the join")
+		m.banAcknowledgedAt.store(max(owner.banAcknowledgedAt, now))
+	}
+
+	members := c.listMembers()
+	if len(members) >= c.compactionSize {
+		members = slices.DeleteFunc(slices.Clone(members), func(other *membership) bool {
+			return other.endedAt.load() < now
+		})
+		c.compactionSize = len(members) + len(members)/4 + 8
+	}
+	c.members.Store(new(append(members, m)))
+	c.memberships.Store(new(append(c.listMemberships(), m)))
+	c.membershipsByID.Store(m.id, m)
+}
+
+// admitUser notes that m's user, and so its home server, is in the room.
+func (c *Call) admitUser(m *membership, now time.Duration) {
+	owner := c.getUser(m.device.userID)
+	if owner.server != nil || owner.banRequestedAt != never {
+		return
+	}
+	owner.server = c.getServer(m.home)
+	if !owner.server.isInRoom() {
+		owner.server.enteredAt, owner.server.hasExited = now, false
+	}
+	owner.server.userCount++
+}
+
+// recordLeave dates m's leave by a sighting on the given server or on one of its devices.
+func (c *Call) recordLeave(now time.Duration, m *membership, server int, reason pb.LeaveReason) {
+	isUnrequestedModeration := isModeration(reason) && m.dismissedAt == never
+	if isModeration(reason) && server != m.home && !isUnrequestedModeration {
+		return // The home server may not have heard of the ban.
+	}
+	if m.leftAt.load() == never {
+		if isUnrequestedModeration || m.isProtected(c.timeline, now) {
+			c.violations.add(RuleWrongfulLeave, now, m,
+				"%v was removed with %v, as seen on server %d, although nobody asked for that and its last keep-alive was sent at %v",
+				m, reason, server, seconds(m.keepAliveSentAt.load()))
+		}
+		m.leaveReason = reason
+	}
+	m.leftAt.storeMin(now)
+	m.endedAt.storeMin(now)
+}
+
+func (c *Call) isMeasured(at time.Duration) bool { return at >= c.options.MeasureFrom && at < never }

@@ -1,0 +1,150 @@
+package check
+
+import (
+	"bytes"
+	"slices"
+	"time"
+)
+
+// FinalState is what GetRoster and ListEvents returned on one server at the end of the run.
+type FinalState struct {
+	Members  []MembershipID
+	Heads    [][]byte
+	EventIDs [][]byte
+}
+
+// Finish checks every state that is still open, compares the final states, which are keyed by
+// server, and returns the report. Call it once, before the devices are closed.
+func (c *Call) Finish(now time.Duration, states map[int]FinalState) *Report {
+	c.mutex.Lock()
+	devices := slices.Clone(c.devices)
+	c.mutex.Unlock()
+	for _, d := range devices {
+		d.changeAttachment(now, func() {
+			d.checkRejoin(now)
+			d.countUnrequestedJoin(never)
+		})
+		c.releaseMembership(d.current.Load(), now, never)
+	}
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.checkAllViews(now)
+	for _, server := range c.servers {
+		c.closeStreamGap(server, now)
+	}
+	servers := c.checkFinalStates(now, states)
+	c.checkReceipts(now, servers, states)
+	for _, m := range c.listMemberships() {
+		c.measureMembership(m, now)
+	}
+	c.measureHeals(now)
+
+	report := &Report{}
+	report.Merge(&c.report)
+	for _, promise := range Promises {
+		report.Violations[promise] += 0
+		report.Checks[promise] += 0
+	}
+	for _, d := range devices {
+		d.counters.export(report)
+	}
+	c.exportViolations(report)
+	return report
+}
+
+func (d *deviceCounters) export(report *Report) {
+	report.Checks[P3] += d.rosterChecks.Load()
+	report.Checks[P4] += d.lockoutChecks.Load()
+	report.Checks[P5] += d.decryptabilityChecks.Load()
+	report.Checks[P7] += d.secrecyChecks.Load()
+	report.KeyDeliveryCount += d.keyDeliveries.Load()
+	report.CappedMissingKeyCount += d.cappedMissingKeys.Load()
+	report.Frames.add(d.frames.load())
+	report.SettledFrames.add(d.settledFrames.load())
+}
+
+// checkFinalStates compares rosters and heads, and returns the room's servers that have a state.
+func (c *Call) checkFinalStates(now time.Duration, states map[int]FinalState) []int {
+	var servers []int
+	for _, server := range c.listRoomServers() {
+		c.report.Checks[P3]++
+		state, isFound := states[server]
+		if !isFound {
+			c.violations.add(RuleRosterUnavailable, now, nil, "server %d returned no final state", server)
+			continue
+		}
+		servers = append(servers, server)
+		first := states[servers[0]]
+		if id, isFound := findDifference(first.Members, state.Members); isFound {
+			c.violations.add(RuleFinalRostersDiffer, now, c.findMembership(id),
+				"the final rosters of servers %d and %d have %d and %d members, and only one has %x",
+				servers[0], server, len(first.Members), len(state.Members), id[:4])
+		}
+		if !slices.EqualFunc(first.Heads, state.Heads, bytes.Equal) {
+			c.violations.add(RuleFinalHeadsDiffer, now, nil,
+				"servers %d and %d end with different heads (%d and %d of them)",
+				servers[0], server, len(first.Heads), len(state.Heads))
+		}
+	}
+	return servers
+}
+
+// findDifference returns an ID that occurs more often in one list than in the other.
+func findDifference(a, b []MembershipID) (MembershipID, bool) {
+	balance := make(map[MembershipID]int, len(a))
+	for _, id := range a {
+		balance[id]++
+	}
+	for _, id := range b {
+		balance[id]--
+	}
+	for _, id := range slices.Concat(a, b) {
+		if balance[id] != 0 {
+			return id, true
+		}
+	}
+	return MembershipID{}, false
+}
+
+// checkReceipts checks that every acknowledged event is in the history of each of the servers.
+func (c *Call) checkReceipts(now time.Duration, servers []int, states map[int]FinalState) {
+	holders := make(map[string]*bitset, len(c.receipts))
+	receipts := slices.DeleteFunc(slices.Clone(c.receipts), func(r receipt) bool {
+		isRepeated := holders[r.eventID] != nil
+		holders[r.eventID] = new(bitset)
+		return isRepeated
+	})
+	for _, server := range servers {
+		for _, eventID := range states[server].EventIDs {
+			if found := holders[string(eventID)]; found != nil {
+				found.add(server)
+			}
+		}
+	}
+	for _, r := range receipts {
+		found := *holders[r.eventID]
+		if len(found) == 0 && c.isLossExcused(r) {
+			c.report.ExcusedLostEventCount++
+			continue
+		}
+		for _, server := range servers {
+			rule := RuleEventMissing
+			if server == r.server {
+				rule = RuleEventNotDurable
+			}
+			c.report.Checks[rule.getPromise()]++
+			if !found.contains(server) {
+				c.violations.add(rule, now, r.subject,
+					"server %d lacks event %.4x, which server %d acknowledged at %v (is_mirrored %t)",
+					server, r.eventID, r.server, seconds(r.at), r.isMirrored)
+			}
+		}
+	}
+}
+
+// isLossExcused reports whether faults may have destroyed every copy of the event.
+func (c *Call) isLossExcused(r receipt) bool {
+	_, hasLostDisk := c.timeline.findDiskLoss(r.server, r.at)
+	return hasLostDisk && (!r.isMirrored || c.timeline.hasConcurrentDiskLoss(r.server, r.at))
+}

@@ -1,0 +1,198 @@
+package check
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Frame identifies a frame that was sent.
+type Frame struct {
+	Sender   MembershipID
+	KeyIndex uint64
+	SentAt   time.Duration
+}
+
+// Outcome is the result of a decryption.
+type Outcome int
+
+// The outcomes.
+const (
+	Decrypted Outcome = iota
+	Undecryptable
+	// WrongPlaintext is a decryption that succeeded with another plaintext or another sender.
+	WrongPlaintext
+)
+
+type frameCounters struct{ sent, withheld, decrypted, undecryptable atomic.Int64 }
+
+func (f *frameCounters) load() FrameCounts {
+	return FrameCounts{f.sent.Load(), f.withheld.Load(), f.decrypted.Load(), f.undecryptable.Load()}
+}
+
+// countFrame increments a count of all frames and, if P5 applied, its counterpart.
+func (c *Call) countFrame(at time.Duration, all, settled *atomic.Int64, isSettled bool) {
+	if c.isMeasured(at) {
+		all.Add(1)
+		if isSettled {
+			settled.Add(1)
+		}
+	}
+}
+
+// isOwed reports whether P5 entitles the receiver to a settled sender's frames.
+func (c *Call) isOwed(sender, receiver *membership, at time.Duration) bool {
+	return receiver != sender && receiver.isSettled(c.timeline, at) &&
+		c.timeline.getPath(sender.home, receiver.home).settled.contains(at)
+}
+
+func (c *Call) isCapped(sender, receiver *membership, at time.Duration) bool {
+	return c.timeline.getPath(sender.home, receiver.home).capped.contains(at)
+}
+
+// RecordFrameSent records a frame, and checks that every settled receiver holds its key. now is
+// read before the encrypt call.
+func (d *Device) RecordFrameSent(now time.Duration, keyIndex uint64) Frame {
+	c, sender := d.call, d.current.Load()
+	keys := lockKeys(sender)
+	if keys == nil {
+		return Frame{KeyIndex: keyIndex, SentAt: now}
+	}
+	defer keys.mutex.Unlock()
+	number, rank := splitKeyIndex(keyIndex)
+	used := c.touchGeneration(sender, keys, number, now)
+	if now > keys.switchedAt {
+		if used != keys.current || rank != keys.currentRank {
+			c.switchKey(now, sender, keys, keyIndex)
+		}
+		used.stoppedAt = never
+	}
+	used.addUse(rank, now)
+
+	var owedCount int64
+	if sender.isSettled(c.timeline, now) {
+		for _, receiver := range c.listMembers() {
+			if !c.isOwed(sender, receiver, now) {
+				continue
+			}
+			owedCount++
+			switch {
+			case used.holders.get(receiver.index).received.derives(rank):
+			case c.isCapped(sender, receiver, now):
+				d.counters.cappedMissingKeys.Add(1)
+			default:
+				c.violations.add(RuleKeyMissing, now, receiver,
+					"%v lacks step %d of generation %d, under which %v sent a frame", receiver, rank-1, number, sender)
+			}
+		}
+	}
+	d.counters.decryptabilityChecks.Add(owedCount)
+	c.countFrame(now, &d.counters.frames.sent, &d.counters.settledFrames.sent, owedCount > 0)
+	return Frame{Sender: sender.id, KeyIndex: keyIndex, SentAt: now}
+}
+
+func (g *generation) addUse(rank stepRank, now time.Duration) {
+	for index, use := range slices.Backward(g.uses) {
+		if use.rank == rank {
+			g.uses[index] = stepUse{rank, min(use.first, now), max(use.last, now)}
+			return
+		}
+	}
+	g.uses = append(g.uses, stepUse{rank, now, now})
+}
+
+// RecordFrameWithheld records that the SDK refused to encrypt a frame.
+func (d *Device) RecordFrameWithheld(now time.Duration) {
+	c, sender := d.call, d.current.Load()
+	keys := lockKeys(sender)
+	if keys == nil {
+		return
+	}
+	if keys.current != nil && now >= keys.switchedAt {
+		keys.current.stoppedAt = min(keys.current.stoppedAt, now)
+	}
+	keys.mutex.Unlock()
+
+	var owed, owedAcrossCap *membership
+	if sender.isSettled(c.timeline, now) {
+		for _, receiver := range c.listMembers() {
+			if !c.isOwed(sender, receiver, now) {
+				continue
+			}
+			if !c.isCapped(sender, receiver, now) {
+				owed = receiver
+				break
+			}
+			owedAcrossCap = receiver
+		}
+	}
+	switch {
+	case owed != nil:
+		d.counters.decryptabilityChecks.Add(1)
+		c.violations.add(RuleFrameWithheld, now, sender, "%v withheld a frame that it owed to %v", sender, owed)
+	case owedAcrossCap != nil:
+		d.counters.cappedMissingKeys.Add(1)
+	}
+	c.countFrame(now, &d.counters.frames.withheld, &d.counters.settledFrames.withheld, owed != nil)
+}
+
+// RecordDecryption records the device's attempt to decrypt a frame that was handed to it.
+func (d *Device) RecordDecryption(now time.Duration, frame Frame, outcome Outcome) {
+	c, receiver := d.call, d.current.Load()
+	sender := c.findMembership(frame.Sender)
+	if receiver == nil || sender == nil {
+		return
+	}
+	c.checkSecrecy(receiver, sender, frame, outcome)
+	isOwed := sender.isSettled(c.timeline, frame.SentAt) && c.isOwed(sender, receiver, frame.SentAt) &&
+		sender.isSettled(c.timeline, now) && c.isOwed(sender, receiver, now)
+	if isOwed {
+		d.counters.decryptabilityChecks.Add(1)
+	}
+	all, settled := &d.counters.frames, &d.counters.settledFrames
+	if outcome == Decrypted {
+		c.countFrame(frame.SentAt, &all.decrypted, &settled.decrypted, isOwed)
+		return
+	}
+	if isOwed && outcome == Undecryptable {
+		if c.isCapped(sender, receiver, frame.SentAt) {
+			d.counters.cappedMissingKeys.Add(1)
+			isOwed = false
+		} else {
+			c.violations.add(RuleFrameUndecryptable, now, receiver,
+				"%v could not decrypt the frame that %v sent at %v under key index %#x",
+				receiver, sender, seconds(frame.SentAt), frame.KeyIndex)
+		}
+	}
+	c.countFrame(frame.SentAt, &all.undecryptable, &settled.undecryptable, isOwed)
+}
+
+// RecordProbe records an attempt, with the keys of the holder, that is not counted as a frame: a
+// departed membership's on a later frame, or a joiner's on an earlier one.
+func (c *Call) RecordProbe(holderID MembershipID, frame Frame, outcome Outcome) {
+	if m, sender := c.findMembership(holderID), c.findMembership(frame.Sender); m != nil && sender != nil {
+		c.checkSecrecy(m, sender, frame, outcome)
+	}
+}
+
+// checkSecrecy applies the rules that no allowance excuses to the result of a real decryption.
+func (c *Call) checkSecrecy(m, sender *membership, frame Frame, outcome Outcome) {
+	if outcome == WrongPlaintext {
+		c.violations.add(RuleWrongPlaintext, frame.SentAt, m,
+			"%v decrypted a frame of %v under key index %#x to the wrong plaintext", m, sender, frame.KeyIndex)
+	}
+	var rule Rule
+	switch bannedAt := m.banAcknowledgedAt.load(); {
+	case frame.SentAt > m.leftAt.load()+lockoutLimit,
+		frame.SentAt > bannedAt+lockoutLimit && c.hasHeardBan(sender, bannedAt, frame.SentAt):
+		m.device.counters.lockoutChecks.Add(1)
+		rule = RuleDepartedDecrypted
+	case frame.SentAt < m.requestedAt-backwardSecrecyLimit:
+		m.device.counters.secrecyChecks.Add(1)
+		rule = RuleEarlierDecrypted
+	}
+	if rule != "" && outcome == Decrypted {
+		c.violations.add(rule, frame.SentAt, m,
+			"%v decrypted the frame that %v sent at %v, outside its stay", m, sender, seconds(frame.SentAt))
+	}
+}

@@ -1,0 +1,160 @@
+package check
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// MembershipID is a membership_id.
+type MembershipID [32]byte
+
+// membership is the history of one stay. It is kept until Finish, so it holds nothing per pair
+// once keys and join are released. A time that has not come yet is never.
+type membership struct {
+	// The fields that each frame reads for every receiver come first, in one cache line.
+	index       int // in order of the join requests
+	home        int
+	device      *Device
+	requestedAt time.Duration
+	// endedAt is when it stopped being a current member: the earliest of dismissedAt, leftAt and
+	// the device's stop.
+	endedAt atomicTime
+
+	id       MembershipID
+	isSender bool
+	keys     atomic.Pointer[senderKeys]   // nil once it can send no more
+	join     atomic.Pointer[joinProgress] // nil once the join is measured
+
+	// These are written under Call.mutex.
+	leftAt             atomicTime // when the leave was recorded
+	joinAcknowledgedAt atomicTime
+	banAcknowledgedAt  atomicTime
+	keepAliveSentAt    atomicTime
+	// lockedOutAt is the latest time at which a sender stopped using a key that it holds.
+	lockedOutAt atomicTime
+
+	// Call.mutex guards the rest.
+	isJoinMirrored      bool
+	leaveAcknowledgedAt time.Duration
+	leaveReason         pb.LeaveReason
+	// dismissedAt is when its end was first asked for: by a hang-up, a ban, the device's next join
+	// or a refusal. A leave after that is not wrongful.
+	dismissedAt    time.Duration
+	dismissalCause string
+	// keepAliveDeliveredAt leaves out the keep-alives that a fault kept from the home server.
+	keepAliveDeliveredAt time.Duration
+	// lapseEndedAt is when keep-alives last resumed after a gap that may cost the membership.
+	lapseEndedAt time.Duration
+	// views is indexed like Call.servers, and may be shorter.
+	views []serverView
+	// checkedUntil is the end of the interval over which views have been checked.
+	checkedUntil time.Duration
+	// divergedAt is since when the room's servers have not been unanimous about it.
+	divergedAt time.Duration
+}
+
+// serverView is a membership's state on one server's roster.
+type serverView struct {
+	firstAddedAt, changedAt time.Duration
+	removalReason           pb.LeaveReason
+	isPresent               bool
+	// isDropped is set once the server has removed it because of its leave.
+	isDropped bool
+	// isReported is set once the current state has counted as a violation.
+	isReported bool
+}
+
+func newMembership(device *Device, index int, id MembershipID, isSender bool, now time.Duration) *membership {
+	m := &membership{
+		index: index, home: device.home, device: device, requestedAt: now, id: id, isSender: isSender,
+		leaveAcknowledgedAt: never, dismissedAt: never, keepAliveDeliveredAt: now, lapseEndedAt: always,
+		checkedUntil: now, divergedAt: never,
+	}
+	for _, unset := range []*atomicTime{&m.endedAt, &m.leftAt, &m.joinAcknowledgedAt, &m.banAcknowledgedAt} {
+		unset.store(never)
+	}
+	m.keepAliveSentAt.store(now)
+	m.lockedOutAt.store(always)
+	m.keys.Store(&senderKeys{switchedAt: always})
+	return m
+}
+
+func (m *membership) String() string {
+	return fmt.Sprintf("%x (%q %q, server %d)", m.id[:4], m.device.userID, m.device.deviceID, m.home)
+}
+
+func (m *membership) getView(slot int) *serverView {
+	for slot >= len(m.views) {
+		m.views = append(m.views, serverView{firstAddedAt: never, changedAt: always})
+	}
+	return &m.views[slot]
+}
+
+func (m *membership) dismiss(now time.Duration, cause string) {
+	if now < m.dismissedAt {
+		m.dismissedAt, m.dismissalCause = now, cause
+		m.endedAt.storeMin(now)
+	}
+}
+
+// isSettled reports whether it is a current member that joined and attached over 10 s before at.
+func (m *membership) isSettled(timeline *Timeline, at time.Duration) bool {
+	return at < m.endedAt.load() && at > m.requestedAt+decryptabilityLimit &&
+		at > m.device.attachedAt.load()+catchUpAllowance && at < m.device.detachedAt.load() &&
+		timeline.servers[m.home].reachableSettled.contains(at)
+}
+
+// findLapse returns when, without a further keep-alive, P6 stops protecting the membership. The
+// home server's downtime restarts the gap, if the device can reach the server 5 s after its return.
+func (m *membership) findLapse(timeline *Timeline, now time.Duration) time.Duration {
+	home := &timeline.servers[m.home]
+	gapStart := m.keepAliveDeliveredAt
+	if loss, isFound := timeline.findDiskLoss(m.home, gapStart); isFound {
+		if !m.isJoinMirrored || timeline.hasConcurrentDiskLoss(m.home, gapStart) {
+			return min(loss.start, gapStart+keepAliveGapLimit)
+		}
+	}
+	for _, downtime := range home.down {
+		if downtime.end <= gapStart {
+			continue
+		}
+		if downtime.start >= gapStart+keepAliveGapLimit {
+			break
+		}
+		deadline := min(downtime.end+resumeLimit, now)
+		isIsolated := !home.reachable.contains(deadline) && !home.down.contains(deadline)
+		if isIsolated || !m.device.isOnline(deadline, deadline) {
+			return downtime.start
+		}
+		gapStart = downtime.end
+	}
+	return gapStart + keepAliveGapLimit
+}
+
+// getProtectedInterval returns the latest interval in which P6 entitles it to stay on the rosters.
+// After a lapse, the home server has the catch-up allowance to say whether the membership survived.
+func (m *membership) getProtectedInterval(timeline *Timeline, now time.Duration) interval {
+	start, _ := timeline.getPath(m.home, m.home).settled.findFirst(m.lapseEndedAt+catchUpAllowance, never)
+	return interval{start, min(m.dismissedAt, m.leftAt.load(), m.findLapse(timeline, now))}
+}
+
+func (m *membership) isProtected(timeline *Timeline, now time.Duration) bool {
+	protected := m.getProtectedInterval(timeline, now)
+	return protected.start <= now && now < protected.end
+}
+
+// isLeave reports whether a removal from a roster is final.
+func isLeave(reason pb.LeaveReason) bool {
+	return reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && reason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
+}
+
+// isModeration reports whether a server can remove a member for this reason before the member's
+// home server has heard of it.
+func isModeration(reason pb.LeaveReason) bool {
+	return reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM ||
+		reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL ||
+		reason == pb.LeaveReason_LEAVE_REASON_CALL_ENDED
+}

@@ -1,0 +1,256 @@
+package check
+
+import (
+	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// roomServer is a server that is, was or may soon be in the room. Call.mutex guards it.
+type roomServer struct {
+	number int
+	slot   int // in Call.servers
+	// userCount counts its users that have an acknowledged join and are not banned.
+	userCount int
+	enteredAt time.Duration
+	// hasExited is set from the ban of its last user until it enters again.
+	hasExited bool
+	// streamBrokeAt is never while its roster is observed.
+	streamBrokeAt time.Duration
+}
+
+func (s *roomServer) isInRoom() bool    { return s.userCount > 0 }
+func (s *roomServer) isCheckable() bool { return s.isInRoom() && s.streamBrokeAt == never }
+
+func (c *Call) getServer(number int) *roomServer {
+	for _, server := range c.servers {
+		if server.number == number {
+			return server
+		}
+	}
+	server := &roomServer{number: number, slot: len(c.servers), enteredAt: never, streamBrokeAt: never}
+	c.servers = append(c.servers, server)
+	return server
+}
+
+// RecordServerChange records one RosterChange of the server's WatchRosters stream. Every stream
+// counts as open, with an empty roster, at time 0.
+func (c *Call) RecordServerChange(now time.Duration, number int, id MembershipID, reason pb.LeaveReason) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	server, m := c.getServer(number), c.findServerMember(now, number, id)
+	if m == nil {
+		return
+	}
+	c.checkViews(m, now)
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+		c.addToServer(now, server, m)
+	} else {
+		c.removeFromServer(now, server, m, reason)
+	}
+}
+
+// RecordServerStreamBreak records that the server's roster is unknown until its next snapshot.
+func (c *Call) RecordServerStreamBreak(now time.Duration, number int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if server := c.getServer(number); server.streamBrokeAt == never {
+		c.checkAllViews(now)
+		server.streamBrokeAt = now
+	}
+}
+
+// RecordServerSnapshot records the call's part of a stream's first response. After a break, every
+// call that uses the server needs it, even if its part is empty.
+func (c *Call) RecordServerSnapshot(now time.Duration, number int, members []MembershipID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	server := c.getServer(number)
+	c.checkAllViews(now)
+	c.closeStreamGap(server, now)
+
+	var listed bitset
+	for _, id := range members {
+		if m := c.findServerMember(now, number, id); m != nil {
+			listed.add(m.index)
+			c.addToServer(now, server, m)
+		}
+	}
+	for _, m := range c.listMemberships() {
+		if !listed.contains(m.index) && m.getView(server.slot).isPresent {
+			c.removeFromServer(now, server, m, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
+		}
+	}
+}
+
+func (c *Call) findServerMember(now time.Duration, server int, id MembershipID) *membership {
+	m := c.findMembership(id)
+	if m == nil {
+		c.violations.add(RuleUnknownMember, now, nil, "server %d lists %x, which no device requested", server, id[:4])
+	}
+	return m
+}
+
+func (c *Call) addToServer(now time.Duration, server *roomServer, m *membership) {
+	view := m.getView(server.slot)
+	if view.isPresent {
+		return
+	}
+	c.report.Checks[P3]++
+	leftAt := m.leftAt.load()
+	switch {
+	case view.isDropped:
+		c.violations.add(RuleMemberReturned, now, m, "server %d added %v again after its leave", server.number, m)
+	case now > leftAt+ghostLimit && c.timeline.getPath(m.home, server.number).connected.contains(now):
+		c.violations.add(RuleGhost, now, m,
+			"server %d added %v, whose leave was recorded at %v", server.number, m, seconds(leftAt))
+	}
+	view.isPresent, view.isReported = true, false
+	view.firstAddedAt, view.changedAt = min(view.firstAddedAt, now), now
+}
+
+// removeFromServer takes LEAVE_REASON_UNSPECIFIED for absence from a snapshot.
+func (c *Call) removeFromServer(now time.Duration, server *roomServer, m *membership, reason pb.LeaveReason) {
+	view := m.getView(server.slot)
+	if view.isPresent {
+		view.isPresent, view.isReported, view.changedAt = false, false, now
+	}
+	view.removalReason = reason
+	isHome := server.number == m.home
+	if server.hasExited && !isHome {
+		return // A server that leaves the room drops the whole roster.
+	}
+	switch {
+	case isLeave(reason):
+		view.isDropped = true
+		c.recordLeave(now, m, server.number, reason)
+	case reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED:
+		// A snapshot gives no reason. For a membership that cannot resume, the reason is its leave.
+		if isHome && m.endedAt.load() <= now {
+			m.leftAt.storeMin(now)
+		}
+	case c.timeline.getPath(m.home, server.number).settled.contains(now) && m.isProtected(c.timeline, now):
+		view.isReported = true
+		c.violations.add(RuleWrongfulExpiry, now, m,
+			"server %d expired %v, although it is connected to the home server", server.number, m)
+	}
+}
+
+// closeStreamGap checks that a server whose stream broke served its roster again in time. A server
+// that reaches no other server of the room may be unable to recover, and may stay unready.
+func (c *Call) closeStreamGap(server *roomServer, now time.Duration) {
+	brokeAt := server.streamBrokeAt
+	server.streamBrokeAt = never
+	if brokeAt == never || !server.isInRoom() {
+		return
+	}
+	c.report.Checks[P3]++
+	c.measureRecovery(server, interval{brokeAt, now})
+	for _, other := range c.servers {
+		if other == server || !other.isInRoom() {
+			continue
+		}
+		start := max(brokeAt, server.enteredAt, other.enteredAt) + agreementLimit
+		if at, isFound := c.timeline.getPath(server.number, other.number).settled.findFirst(start, now); isFound {
+			c.violations.add(RuleRosterUnavailable, at, nil,
+				"server %d served no roster from %v to %v", server.number, seconds(brokeAt), seconds(now))
+			return
+		}
+	}
+}
+
+func (c *Call) checkAllViews(now time.Duration) {
+	for _, m := range c.listMemberships() {
+		c.checkViews(m, now)
+	}
+}
+
+// checkViews checks m's state on every server since the last check. It must run before that state,
+// or the set of checkable servers, changes.
+func (c *Call) checkViews(m *membership, now time.Duration) {
+	held := interval{m.checkedUntil, now}
+	if held.start >= held.end {
+		return
+	}
+	m.checkedUntil = now
+	hasPresence, hasAbsence := false, false
+	for _, server := range c.servers {
+		if !server.isCheckable() {
+			continue
+		}
+		view := m.getView(server.slot)
+		hasPresence, hasAbsence = hasPresence || view.isPresent, hasAbsence || !view.isPresent
+		if view.isReported {
+			continue
+		}
+		if found := c.findServerViolation(m, server, held); found.rule != "" {
+			view.isReported = true
+			c.violations.add(found.rule, found.at, m, "server %d %s", server.number, found.describe(m))
+		}
+	}
+	if !hasPresence || !hasAbsence {
+		m.divergedAt = never
+		return
+	}
+	m.divergedAt = min(m.divergedAt, held.start)
+	c.checkDisagreements(m, held)
+}
+
+func (c *Call) findServerViolation(m *membership, server *roomServer, held interval) finding {
+	view := m.getView(server.slot)
+	held.start = max(held.start, server.enteredAt+replicationLimit)
+	if !view.isPresent {
+		held.start = max(held.start, m.joinAcknowledgedAt.load()+replicationLimit)
+		found := c.findOverdueAbsence(m, server.number, held)
+		if found.rule != "" && view.removalReason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED {
+			found.rule = RuleJoinNotReplicated
+		}
+		return found
+	}
+	settled := c.timeline.getPath(m.home, server.number).settled
+	if at, isFound := settled.findFirst(max(held.start, m.leaveAcknowledgedAt+replicationLimit), held.end); isFound {
+		return finding{RuleLeaveNotReplicated, at, m.leaveAcknowledgedAt}
+	}
+	return c.findOverduePresence(m, server.number, held)
+}
+
+// checkDisagreements compares the servers that had m during held with those that lacked it. This
+// covers members whose home server is connected to neither.
+func (c *Call) checkDisagreements(m *membership, held interval) {
+	isOld := held.end > m.divergedAt+agreementLimit
+	if !isOld && !c.hasHeal(interval{m.divergedAt, held.end}) {
+		return
+	}
+	for _, holder := range c.servers {
+		if !holder.isCheckable() || !m.getView(holder.slot).isPresent {
+			continue
+		}
+		for _, other := range c.servers {
+			if other.isCheckable() && !m.getView(other.slot).isPresent {
+				c.measureConvergence(holder, other, interval{m.divergedAt, held.end})
+				c.checkDisagreement(m, holder, other, held)
+			}
+		}
+	}
+}
+
+func (c *Call) checkDisagreement(m *membership, holder, other *roomServer, held interval) {
+	presence, absence := &m.views[holder.slot], &m.views[other.slot]
+	if presence.isReported || absence.isReported {
+		return
+	}
+	since := max(presence.changedAt, absence.changedAt, holder.enteredAt, other.enteredAt)
+	settled := c.timeline.getPath(holder.number, other.number).settled
+	at, isFound := settled.findFirst(max(held.start, since+agreementLimit), held.end)
+	if !isFound {
+		return
+	}
+	// The server with the older state is the one that missed a change.
+	if presence.changedAt < absence.changedAt {
+		presence.isReported = true
+	} else {
+		absence.isReported = true
+	}
+	c.violations.add(RuleRostersDisagree, at, m,
+		"since %v, server %d has %v and server %d does not", seconds(since), holder.number, m, other.number)
+}

@@ -1,0 +1,229 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// FaultKind is the `kind` of a scenario's fault.
+type FaultKind string
+
+// The fault kinds.
+const (
+	Partition FaultKind = "partition"
+	Isolate   FaultKind = "isolate"
+	Kill      FaultKind = "kill"
+	Pause     FaultKind = "pause"
+	Wipe      FaultKind = "wipe"
+	Rollback  FaultKind = "rollback"
+	ClockSkew FaultKind = "clock_skew"
+	SlowLink  FaultKind = "slow_link"
+)
+
+// Fault is one planned fault. It must not take effect before Start.
+type Fault struct {
+	Kind       FaultKind
+	Start, End time.Duration
+	Servers    []int
+	// From is the other side of a Partition. Empty means all other servers.
+	From []int
+	// IsOneWay makes a Partition drop only what Servers send.
+	IsOneWay bool
+	// RoundTrip and MbitPerSecond describe a SlowLink. Zero leaves either unchanged.
+	RoundTrip     time.Duration
+	MbitPerSecond float64
+}
+
+func (f Fault) losesDisk() bool   { return f.Kind == Wipe || f.Kind == Rollback }
+func (f Fault) stopsServer() bool { return f.Kind == Kill || f.Kind == Pause || f.losesDisk() }
+
+// TimelineOptions describes the federation and its faults.
+type TimelineOptions struct {
+	ServerCount int
+	// RoundTrip is that of a link without a fault.
+	RoundTrip time.Duration
+	Faults    []Fault
+	// KeyMbitPerSecond is the bandwidth that keys need on a link. A cap at or above it excuses
+	// nothing. Zero means that every cap is below it.
+	KeyMbitPerSecond float64
+}
+
+// Timeline says when each server was up and each pair was connected. It is immutable.
+type Timeline struct {
+	faults  []Fault
+	servers []serverTimeline
+	// paths has ServerCount² elements. A server's path to itself exists while it is up.
+	paths []pathTimeline
+}
+
+type serverTimeline struct {
+	down intervalSet
+	// reachable is when the server is up and its devices are not cut off. reachableSettled leaves
+	// out the catch-up allowances.
+	reachable, reachableSettled intervalSet
+	diskLosses                  []interval
+}
+
+type pathTimeline struct {
+	// settled is connected without the catch-up allowances.
+	connected, settled intervalSet
+	// capped is when the path has too little bandwidth for keys, and the allowance after that.
+	capped intervalSet
+	// expired is when nothing that the source sent in the last 60 s can have reached the target,
+	// over any chain of servers.
+	expired intervalSet
+}
+
+// NewTimeline derives the timeline from the faults.
+func NewTimeline(options TimelineOptions) (*Timeline, error) {
+	if err := validateTimelineOptions(options); err != nil {
+		return nil, err
+	}
+	count := options.ServerCount
+	timeline := &Timeline{
+		faults:  slices.Clone(options.Faults),
+		servers: make([]serverTimeline, count),
+		paths:   make([]pathTimeline, count*count),
+	}
+	boundaries := []time.Duration{always, never}
+	for _, fault := range options.Faults {
+		boundaries = append(boundaries, fault.Start, fault.End)
+		if fault.losesDisk() {
+			for _, server := range fault.Servers {
+				losses := &timeline.servers[server].diskLosses
+				*losses = append(*losses, interval{fault.Start, fault.End})
+			}
+		}
+	}
+	slices.Sort(boundaries)
+	boundaries = slices.Compact(boundaries)
+
+	builder := newTimelineBuilder(timeline)
+	for i, start := range boundaries[:len(boundaries)-1] {
+		builder.addEpoch(interval{start, boundaries[i+1]}, newTopology(options, start))
+	}
+	return timeline, nil
+}
+
+func validateTimelineOptions(options TimelineOptions) error {
+	if options.ServerCount < 1 {
+		return fmt.Errorf("ServerCount is %d, expected at least 1", options.ServerCount)
+	}
+	kinds := []FaultKind{Partition, Isolate, Kill, Pause, Wipe, Rollback, ClockSkew, SlowLink}
+	for index, fault := range options.Faults {
+		if !slices.Contains(kinds, fault.Kind) {
+			return fmt.Errorf("fault %d: unknown kind %q", index, fault.Kind)
+		}
+		if fault.End < fault.Start {
+			return fmt.Errorf("fault %d: End %v is before Start %v", index, fault.End, fault.Start)
+		}
+		for _, server := range slices.Concat(fault.Servers, fault.From) {
+			if server < 0 || server >= options.ServerCount {
+				return fmt.Errorf("fault %d: server %d is outside 0 to %d", index, server, options.ServerCount-1)
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Timeline) getPath(source, target int) *pathTimeline {
+	return &t.paths[source*len(t.servers)+target]
+}
+
+// findDiskLoss returns the server's first wipe or rollback that ends after since.
+func (t *Timeline) findDiskLoss(server int, since time.Duration) (interval, bool) {
+	first := interval{never, never}
+	for _, loss := range t.servers[server].diskLosses {
+		if loss.end > since && loss.start < first.start {
+			first = loss
+		}
+	}
+	return first, first.start != never
+}
+
+// hasConcurrentDiskLoss reports whether, after since, the server and another one lost their disks
+// too close together for either to restore its copies.
+func (t *Timeline) hasConcurrentDiskLoss(server int, since time.Duration) bool {
+	for _, loss := range t.servers[server].diskLosses {
+		for other := range t.servers {
+			otherLoss, isFound := t.findDiskLoss(other, loss.start-catchUpAllowance)
+			if isFound && other != server && loss.end > since && otherLoss.start < loss.end+catchUpAllowance {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// timelineBuilder extends a Timeline by one epoch, an interval of constant topology, at a time.
+type timelineBuilder struct {
+	timeline *Timeline
+	// routes and routedSince are each path's route in the previous epoch, and its last change.
+	routes      []route
+	routedSince []time.Duration
+	// heardAt is, for each path, the latest time at which the source sent something that can have
+	// reached the target.
+	heardAt []time.Duration
+}
+
+func newTimelineBuilder(timeline *Timeline) *timelineBuilder {
+	count := len(timeline.paths)
+	return &timelineBuilder{
+		timeline:    timeline,
+		routes:      make([]route, count),
+		routedSince: make([]time.Duration, count),
+		heardAt:     slices.Repeat([]time.Duration{always}, count),
+	}
+}
+
+func (b *timelineBuilder) addEpoch(epoch interval, network *topology) {
+	count := len(b.timeline.servers)
+	for index := range b.timeline.servers {
+		server := &b.timeline.servers[index]
+		switch {
+		case network.isDown[index]:
+			server.down.add(epoch.start, epoch.end)
+		case !network.isIsolated[index]:
+			server.reachable.add(epoch.start, epoch.end)
+			since := server.reachable[len(server.reachable)-1].start
+			server.reachableSettled.add(max(epoch.start, since+catchUpAllowance), epoch.end)
+		}
+	}
+	for index := range b.timeline.paths {
+		path, current := &b.timeline.paths[index], network.findRoute(index/count, index%count)
+		if current.differsFrom(b.routes[index]) {
+			b.routedSince[index] = epoch.start
+		}
+		b.routes[index] = current
+		if current.exists() {
+			path.connected.add(epoch.start, epoch.end)
+			path.settled.add(max(epoch.start, b.routedSince[index]+catchUpAllowance), epoch.end)
+		}
+		if current.isCapped {
+			path.capped.add(epoch.start, epoch.end+catchUpAllowance)
+		}
+	}
+	b.addExpiries(epoch, network.computeReachability())
+}
+
+func (b *timelineBuilder) addExpiries(epoch interval, reaches [][]bool) {
+	count := len(reaches)
+	for index := range b.timeline.paths {
+		source, target := index/count, index%count
+		if reaches[source][target] {
+			b.heardAt[index] = epoch.end
+			continue
+		}
+		for forwarder := range count {
+			if reaches[forwarder][target] {
+				b.heardAt[index] = max(b.heardAt[index], b.heardAt[source*count+forwarder])
+			}
+		}
+		if reaches[target][target] {
+			upSince := b.routedSince[target*count+target]
+			start := max(epoch.start, b.heardAt[index]+expiryLimit, upSince+catchUpAllowance)
+			b.timeline.paths[index].expired.add(start, epoch.end)
+		}
+	}
+}
