@@ -45,6 +45,12 @@ type closing struct {
 	timer *time.Timer
 }
 
+func (g *Gateway) newConnection(socket net.Conn, codec codec, openedAt clock.Time) *connection {
+	c := &connection{gateway: g, socket: socket, codec: codec, echo: clock.NewEcho(openedAt)}
+	c.initialize(c.writeBatch)
+	return c
+}
+
 // acceptWebSocket returns after the upgrade, which frees the request, the buffers of net/http and
 // the stack that the TLS handshake grew.
 func (g *Gateway) acceptWebSocket(ctx context.Context, writer http.ResponseWriter, request *http.Request) {
@@ -65,8 +71,7 @@ func (g *Gateway) acceptWebSocket(ctx context.Context, writer http.ResponseWrite
 		return
 	}
 
-	c := &connection{gateway: g, socket: socket, codec: codecs[subprotocol], echo: clock.NewEcho(openedAt)}
-	c.initialize(c.writeBatch)
+	c := g.newConnection(socket, codecs[subprotocol], openedAt)
 	if !g.startTask(c) {
 		closeSocket(socket)
 		return
