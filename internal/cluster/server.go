@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/atomicfile"
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/certificate"
@@ -139,6 +140,15 @@ func (s *Server) FormatUserID(localpart string) string { return "@" + localpart 
 // IssueToken returns a token for the user localpart. It also works for a remote server.
 func (s *Server) IssueToken(localpart string) (string, error) {
 	return auth.IssueToken(s.Secrets, s.FormatUserID(localpart), time.Now().Add(tokenLifetime))
+}
+
+// NewDevice returns an SDK client for a device of the user localpart.
+func (s *Server) NewDevice(localpart, deviceID string) (*client.Client, error) {
+	token, err := s.IssueToken(localpart)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(client.Options{ServerURL: s.URL, Token: client.NewStaticToken(token), DeviceID: deviceID, TLSConfig: s.federation.NewTLSConfig()})
 }
 
 // NewRoomClient returns a RoomService client that sends token.

@@ -1,0 +1,125 @@
+# Alert rules for Rollcall. They expect the job name "rollcall" and a scrape every 15 s.
+# P1 to P7 are the promises in docs/promises.md; docs/monitoring.md says what to do about each alert.
+groups:
+  - name: rollcall
+    rules:
+      - alert: RollcallServerDown
+        expr: up{job="rollcall"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Prometheus cannot scrape the server.
+
+      - alert: RollcallNotReady
+        expr: rollcall_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The server accepts no joins. rollcall status says why.
+
+      - alert: RollcallStorageFailed
+        expr: rollcall_storage_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The disk is full or failing, so nothing is acknowledged.
+
+      - alert: RollcallNoMirror
+        expr: max without (peer) (rollcall_mirror_connected) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No mirror is connected, so new events may exist on one disk only (P1).
+
+      - alert: RollcallMirrorBehind
+        expr: rollcall_mirror_lag_records > 1000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A mirror is more than 1,000 records behind (P1).
+
+      - alert: RollcallSlowDisk
+        expr: histogram_quantile(0.99, rate(rollcall_commit_duration_seconds_bucket[5m])) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: One commit in a hundred waits over 0.5 s for the disk (P1).
+
+      - alert: RollcallReplicationSlow
+        expr: rollcall_replication_lag_seconds > 2.5 and rollcall_federation_link_up == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Events of a peer take over half of the promised 5 s to arrive (P1).
+
+      - alert: RollcallPeerUnreachable
+        expr: rollcall_federation_link_required == 1 and rollcall_federation_link_up == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A peer that shares a room or a mirror has no link. rollcall doctor says why.
+
+      - alert: RollcallPeerRelayed
+        expr: rollcall_federation_link_relayed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The direct path to a peer is broken, and a third server relays the link.
+
+      - alert: RollcallRenewalsStale
+        expr: rollcall_renewal_age_seconds > 6 and rollcall_federation_link_up == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A linked peer does not renew, so its members get no keys (P5) and will expire (P2).
+
+      - alert: RollcallRostersDisagree
+        expr: increase(rollcall_roster_disagreements_total[1m]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: A peer with the same events keeps reporting another roster (P3).
+
+      - alert: RollcallManyLeasesFired
+        expr: increase(rollcall_leases_fired_total[5m]) > 20 + 0.2 * max_over_time(rollcall_devices[5m])
+        labels: {severity: warning}
+        annotations:
+          summary: Over a fifth of the devices went silent within 5 minutes (P2, P6).
+
+      - alert: RollcallManyKeyRequests
+        expr: rate(rollcall_key_requests_total[5m]) > 1 + 0.05 * rate(rollcall_key_deliveries_total[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Devices keep asking for keys that they should have received (P5).
+
+      - alert: RollcallPeerQueueFull
+        expr: sum without (lane, reason) (increase(rollcall_federation_dropped_messages_total{reason="queue_full"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The link to a peer is too slow, and messages were dropped.
+
+      - alert: RollcallJoinsShed
+        expr: increase(rollcall_joins_shed_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The server is overloaded and tells new devices to retry.
+
+      - alert: RollcallPeerOverQuota
+        expr: increase(rollcall_events_refused_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A peer sends more events than its quota allows.
+
+      - alert: RollcallOpenFilesHigh
+        expr: process_open_fds{job="rollcall"} > 0.8 * process_max_fds
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The server uses over 80% of its limit on open files.
+
+      - alert: RollcallCertificateExpiring
+        expr: rollcall_gateway_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of the device listener expires within 14 days.

@@ -1,0 +1,49 @@
+package atomicfile
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/iotest"
+)
+
+func TestOnlyReplaceChangesExistingFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	expectFile := func(expected string, mode fs.FileMode) {
+		t.Helper()
+		content, readErr := os.ReadFile(path)
+		info, statErr := os.Stat(path)
+		if err := errors.Join(readErr, statErr); err != nil {
+			t.Fatal(err)
+		}
+		if string(content) != expected || info.Mode() != mode {
+			t.Errorf("file has %q and mode %v, expected %q and %v", content, info.Mode(), expected, mode)
+		}
+	}
+	if err := Create(path, []byte("first"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := Create(path, []byte("second"), 0o644); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("second Create: error = %v, expected fs.ErrExist", err)
+	}
+	expectFile("first", 0o600)
+	if err := Replace(path, []byte("third"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	expectFile("third", 0o644)
+}
+
+func TestFailedReaderLeavesNoFile(t *testing.T) {
+	directory := t.TempDir()
+	content := io.MultiReader(strings.NewReader("partial"), iotest.ErrReader(io.ErrUnexpectedEOF))
+	if err := CreateFrom(filepath.Join(directory, "file"), content, 0o600); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("error = %v, expected the reader's", err)
+	}
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 0 {
+		t.Errorf("the directory holds %v, error = %v", entries, err)
+	}
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+type tokenCommand struct {
+	configFlag
+	User     string        `arg:"" optional:"" help:"A user of this server: alice or @alice:server."`
+	Lifetime time.Duration `default:"24h" help:"How long the user's token is valid."`
+	Admin    bool          `help:"Print the admin token instead."`
+}
+
+// Validate implements kong's hook.
+func (c *tokenCommand) Validate() error {
+	if c.Admin == (c.User != "") {
+		return errors.New("expected either a user or --admin")
+	}
+	if c.Lifetime <= 0 {
+		return fmt.Errorf("--lifetime must be positive, not %s", c.Lifetime)
+	}
+	return nil
+}
+
+func (c *tokenCommand) Run(console *Console) error {
+	if c.Admin {
+		_, secrets, err := c.loadServerFiles()
+		if err == nil {
+			console.printLine("%s", secrets.AdminToken)
+		}
+		return err
+	}
+	token, err := c.issueToken(c.User, c.Lifetime)
+	if err == nil {
+		console.printLine("%s", token)
+	}
+	return err
+}
+
+type userCommand struct {
+	Suspend   userSuspendCommand   `cmd:"" help:"End a user's memberships and refuse the user's tokens."`
+	Reinstate userReinstateCommand `cmd:"" help:"Lift a suspension."`
+}
+
+type deviceCommand struct {
+	Revoke    deviceRevokeCommand    `cmd:"" help:"End a device's memberships and refuse its joins."`
+	Reinstate deviceReinstateCommand `cmd:"" help:"Lift a revocation."`
+}
+
+type accessArguments struct {
+	adminFlags
+	User string `arg:"" help:"A user ID of this server, @user:server."`
+}
+
+func (a accessArguments) setAccess(ctx context.Context, console *Console, deviceID string, isDenied bool) error {
+	admin, err := a.newAdminClient()
+	if err != nil {
+		return err
+	}
+	return console.checkReceipt(admin.SetAccess(ctx, &pb.SetAccessRequest{UserId: a.User, DeviceId: deviceID, IsDenied: isDenied}))
+}
+
+type deviceArguments struct {
+	accessArguments
+	Device string `arg:"" help:"The device ID, as 'rollcall roster' shows it."`
+}
+
+// Validate implements kong's hook. In the API, an empty device ID means the user as a whole.
+func (a *deviceArguments) Validate() error {
+	if a.Device == "" {
+		return errors.New("expected a user ID and a device ID")
+	}
+	return nil
+}
+
+type userSuspendCommand struct{ accessArguments }
+
+func (c *userSuspendCommand) Run(ctx context.Context, console *Console) error {
+	return c.setAccess(ctx, console, "", true)
+}
+
+type userReinstateCommand struct{ accessArguments }
+
+func (c *userReinstateCommand) Run(ctx context.Context, console *Console) error {
+	return c.setAccess(ctx, console, "", false)
+}
+
+type deviceRevokeCommand struct{ deviceArguments }
+
+func (c *deviceRevokeCommand) Run(ctx context.Context, console *Console) error {
+	return c.setAccess(ctx, console, c.Device, true)
+}
+
+type deviceReinstateCommand struct{ deviceArguments }
+
+func (c *deviceReinstateCommand) Run(ctx context.Context, console *Console) error {
+	return c.setAccess(ctx, console, c.Device, false)
+}

@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/terminal"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// attendanceRow is one membership. Times are on its home server's wall clock. JoinedAt is zero if
+// the history lacks the join, and LeftAt if it has no leave.
+type attendanceRow struct {
+	UserID          string    `json:"user_id"`
+	DeviceID        string    `json:"device_id"`
+	Server          string    `json:"server"`
+	JoinedAt        time.Time `json:"joined_at,omitzero"`
+	LeftAt          time.Time `json:"left_at,omitzero"`
+	DurationSeconds *float64  `json:"duration_s,omitempty"`
+	LeaveReason     string    `json:"leave_reason,omitempty"`
+	MembershipID    string    `json:"membership_id"`
+}
+
+// attendanceRecord derives attendance from a room's events, in any order. It reads only signed
+// bytes, so the server that lists the events cannot alter another server's rows.
+type attendanceRecord struct {
+	roomID    string
+	lookupKey event.KeyLookup
+	// predecessors maps each event to the one before it in its stream, or to the zero ID.
+	predecessors map[event.ID]event.ID
+	rows         map[event.MembershipID]attendanceRow
+}
+
+func newAttendanceRecord(roomID string, lookupKey event.KeyLookup) *attendanceRecord {
+	return &attendanceRecord{
+		roomID:       roomID,
+		lookupKey:    lookupKey,
+		predecessors: map[event.ID]event.ID{},
+		rows:         map[event.MembershipID]attendanceRow{},
+	}
+}
+
+func (r *attendanceRecord) addEvent(signed *pb.SignedEvent) error {
+	verified, err := event.Verify(signed, r.lookupKey)
+	if err != nil {
+		return err
+	}
+	if verified.RoomID != r.roomID {
+		return fmt.Errorf("event %s belongs to room %s, not to %s", verified.ID, verified.RoomID, r.roomID)
+	}
+	var predecessor event.ID
+	copy(predecessor[:], verified.Body.PreviousEvent)
+	r.predecessors[verified.ID] = predecessor
+	if verified.Stream.Class != event.ClassCall {
+		return nil
+	}
+
+	row := r.rows[verified.MembershipID]
+	row.UserID, row.Server, row.MembershipID = verified.Body.Sender, verified.Stream.Origin, verified.MembershipID.String()
+	createdAt := time.UnixMilli(verified.Body.CreatedAtMs).UTC()
+	if entry := verified.Body.GetCallEntry(); entry != nil {
+		row.DeviceID = entry.DeviceId
+		if entry.Revision == 0 && (row.JoinedAt.IsZero() || createdAt.Before(row.JoinedAt)) {
+			row.JoinedAt = createdAt
+		}
+	} else if leave := verified.Body.GetCallLeave(); row.LeftAt.IsZero() || createdAt.Before(row.LeftAt) {
+		// A server that was restored from an old disk may sign a second leave.
+		row.DeviceID, row.LeftAt, row.LeaveReason = leave.DeviceId, createdAt, terminal.FormatEnum(leave.Reason)
+	}
+	if !row.JoinedAt.IsZero() && !row.LeftAt.IsZero() {
+		row.DurationSeconds = new(row.LeftAt.Sub(row.JoinedAt).Seconds())
+	}
+	r.rows[verified.MembershipID] = row
+	return nil
+}
+
+func (r *attendanceRecord) getEventCount() int { return len(r.predecessors) }
+
+// countMissingPredecessors counts the gaps in the streams. A missing end of a stream leaves no gap.
+func (r *attendanceRecord) countMissingPredecessors() int {
+	count := 0
+	for _, predecessor := range r.predecessors {
+		if _, isListed := r.predecessors[predecessor]; !isListed && predecessor != (event.ID{}) {
+			count++
+		}
+	}
+	return count
+}
+
+// listRows returns the rows in the order of their joins, and never nil.
+func (r *attendanceRecord) listRows() []attendanceRow {
+	rows := slices.AppendSeq([]attendanceRow{}, maps.Values(r.rows))
+	slices.SortFunc(rows, func(a, b attendanceRow) int {
+		return cmp.Or(a.JoinedAt.Compare(b.JoinedAt), cmp.Compare(a.MembershipID, b.MembershipID))
+	})
+	return rows
+}
+
+func writeJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+func writeAttendanceCSV(output io.Writer, rows []attendanceRow) error {
+	records := [][]string{{"user_id", "device_id", "server", "joined_at", "left_at", "duration_s", "leave_reason", "membership_id"}}
+	for _, row := range rows {
+		var duration string
+		if row.DurationSeconds != nil {
+			duration = strconv.FormatFloat(*row.DurationSeconds, 'f', 3, 64)
+		}
+		records = append(records, []string{
+			escapeFormula(row.UserID), escapeFormula(row.DeviceID), escapeFormula(row.Server),
+			formatTime(row.JoinedAt), formatTime(row.LeftAt), duration, row.LeaveReason, row.MembershipID,
+		})
+	}
+	return csv.NewWriter(output).WriteAll(records)
+}
+
+// escapeFormula keeps a spreadsheet from evaluating text, by putting an apostrophe before a leading
+// formula character. It does the same after each semicolon, where some locales start a new cell.
+func escapeFormula(text string) string {
+	parts := strings.Split(text, ";")
+	for index, part := range parts {
+		if strings.IndexAny(part, "=+-@'\"\t\r\n＝＋－＠") == 0 {
+			parts[index] = "'" + part
+		}
+	}
+	return strings.Join(parts, ";")
+}
+
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.Format("2006-01-02T15:04:05.000Z07:00")
+}

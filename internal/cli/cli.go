@@ -1,0 +1,138 @@
+// Package cli implements the subcommands of rollcall. Results go to standard output, and progress,
+// warnings and errors to standard error. The exit code is 0 for success, 1 for a failure and 2 for
+// an invalid command line. Text from users and servers is escaped before it is printed.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/terminal"
+)
+
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// commandTimeout bounds every command that lacks the tag "unbounded".
+const commandTimeout = time.Minute
+
+type commands struct {
+	Demo    demoCommand    `cmd:"" unbounded:"" group:"Try it" help:"Play a narrated call on three local servers."`
+	Cluster clusterCommand `cmd:"" unbounded:"" group:"Try it" help:"Run a local federation until Ctrl-C."`
+	Join    joinCommand    `cmd:"" unbounded:"" group:"Try it" help:"Join a call. Each typed line is an encrypted frame."`
+	Media   mediaCommand   `cmd:"" unbounded:"" group:"Try it" help:"Run an untrusted frame forwarder."`
+
+	Room    roomCommand    `cmd:"" group:"Rooms" help:"Create, enter and moderate rooms."`
+	Roster  rosterCommand  `cmd:"" group:"Rooms" help:"List the members of a call."`
+	History historyCommand `cmd:"" unbounded:"" group:"Rooms" help:"Export a call's attendance from its signed events."`
+
+	Init      initCommand      `cmd:"" group:"Set up a server" help:"Create the files of a new server."`
+	Config    configCommand    `cmd:"" group:"Set up a server" help:"Check the configuration."`
+	Serve     serveCommand     `cmd:"" unbounded:"" group:"Set up a server" help:"Run the server."`
+	Token     tokenCommand     `cmd:"" group:"Set up a server" help:"Print a user's token or the admin token."`
+	Key       keyCommand       `cmd:"" group:"Set up a server" help:"Show or rotate the server's signing key."`
+	Directory directoryCommand `cmd:"" group:"Set up a server" help:"Edit, sign and publish the list of servers."`
+
+	Status  statusCommand  `cmd:"" group:"Operate a server" help:"Show peers, mirrors and calls."`
+	Doctor  doctorCommand  `cmd:"" group:"Operate a server" help:"Explain why a peer is unreachable."`
+	User    userCommand    `cmd:"" group:"Operate a server" help:"Suspend or reinstate a user."`
+	Device  deviceCommand  `cmd:"" group:"Operate a server" help:"Revoke or reinstate a device."`
+	Backup  backupCommand  `cmd:"" unbounded:"" group:"Operate a server" help:"Save the database of a running server."`
+	Restore restoreCommand `cmd:"" group:"Operate a server" help:"Recreate the database of a stopped server from a backup."`
+
+	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+// Console is what a command needs from its process.
+type Console struct {
+	Stdin          io.Reader
+	Stdout, Stderr io.Writer
+	// Version is the release. Empty means the version in the build information.
+	Version string
+}
+
+// Run runs the command in arguments until it ends or ctx does, and returns the exit code.
+func Run(ctx context.Context, arguments []string, console *Console) int {
+	hasPrintedHelp := false
+	parser := kong.Must(&commands{},
+		kong.Name("rollcall"),
+		kong.Description("Federated call membership with end-to-end encrypted media keys."),
+		kong.Writers(console.Stdout, console.Stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Exit(func(int) { hasPrintedHelp = true }),
+		kong.Bind(console),
+	)
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	selected, err := parser.Parse(arguments)
+	if hasPrintedHelp {
+		return 0
+	}
+	if err != nil {
+		console.printError(fmt.Errorf("%w; add --help for usage", err))
+		return exitUsage
+	}
+	if !selected.Selected().Tag.Has("unbounded") {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, commandTimeout)
+		defer cancel()
+	}
+	selected.BindTo(ctx, (*context.Context)(nil))
+	if err := selected.Run(); err != nil {
+		console.printError(err)
+		return exitFailure
+	}
+	return 0
+}
+
+func (c *Console) printError(err error) {
+	for line := range strings.SplitSeq(err.Error(), "\n") {
+		c.printNotice("rollcall: %s", line)
+	}
+}
+
+// printLine writes one escaped line to standard output.
+func (c *Console) printLine(format string, arguments ...any) {
+	fmt.Fprintln(c.Stdout, terminal.Escape(fmt.Sprintf(format, arguments...)))
+}
+
+// printNotice writes one escaped line to standard error.
+func (c *Console) printNotice(format string, arguments ...any) {
+	fmt.Fprintln(c.Stderr, terminal.Escape(fmt.Sprintf(format, arguments...)))
+}
+
+// printMessage writes message as the JSON that the API returns.
+func (c *Console) printMessage(message proto.Message) error {
+	encoded, err := protojson.MarshalOptions{Multiline: true, EmitDefaultValues: true}.Marshal(message)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(c.Stdout, "%s\n", encoded)
+	return err
+}
+
+func (c *Console) getVersion() string {
+	if build, ok := debug.ReadBuildInfo(); ok && c.Version == "" {
+		return build.Main.Version
+	}
+	return c.Version
+}
+
+type versionCommand struct{}
+
+func (versionCommand) Run(console *Console) error {
+	console.printLine("rollcall %s (%s, %s/%s)", console.getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return nil
+}

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/demo"
+	"github.com/rollcall/rollcall/internal/terminal"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
+)
+
+type demoCommand struct{}
+
+func (demoCommand) Run(ctx context.Context, console *Console) error {
+	err := demo.Run(ctx, console.Stdout)
+	if ctx.Err() != nil {
+		return errors.New("interrupted; the servers are stopped and their files are removed")
+	}
+	return err
+}
+
+const maxClusterServerCount = 200
+
+type clusterCommand struct {
+	Servers   int  `default:"3" help:"How many server processes to start."`
+	PlainHTTP bool `name:"plain-http" help:"Use plain HTTP on loopback, so that a browser needs no certificate."`
+	JSON      bool `help:"Print one line of JSON instead of instructions."`
+}
+
+// Validate implements kong's hook.
+func (c *clusterCommand) Validate() error {
+	if c.Servers < 1 || c.Servers > maxClusterServerCount {
+		return fmt.Errorf("--servers must be 1 to %d, not %d", maxClusterServerCount, c.Servers)
+	}
+	return nil
+}
+
+// clusterDescription is the output of --json.
+type clusterDescription struct {
+	Executable    string              `json:"executable"`
+	RootDirectory string              `json:"root_directory"`
+	CAFile        string              `json:"ca_file"`
+	MediaURL      string              `json:"media_url"`
+	RoomID        string              `json:"room_id"`
+	Servers       []serverDescription `json:"servers"`
+}
+
+type serverDescription struct {
+	Name              string `json:"name"`
+	URL               string `json:"url"`
+	PID               int    `json:"pid"`
+	ConfigFile        string `json:"config_file"`
+	LogFile           string `json:"log_file"`
+	UserID            string `json:"user_id"`
+	Token             string `json:"token"`
+	AdminToken        string `json:"admin_token"`
+	CallPageURL       string `json:"call_page_url"`
+	FederationViewURL string `json:"federation_view_url"`
+}
+
+func (c *clusterCommand) Run(ctx context.Context, console *Console) (err error) {
+	deployment, err := demo.Deploy(ctx, make([]cluster.ServerOptions, c.Servers), c.PlainHTTP)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, deployment.Close()) }()
+	description, err := describeCluster(deployment)
+	if err != nil {
+		return err
+	}
+	if !c.JSON {
+		c.printInstructions(console, description)
+	} else if err := json.NewEncoder(console.Stdout).Encode(description); err != nil {
+		return err
+	}
+
+	// The rest of the federation keeps running without a server, which is worth trying by hand.
+	var watchers sync.WaitGroup
+	for _, server := range deployment.Federation.Servers {
+		watchers.Go(func() {
+			if state, _ := server.Wait(ctx); ctx.Err() == nil {
+				console.printNotice("%s has exited (%s). To start it again: %s", server.Name, state, terminal.FormatCommand(server.Command...))
+			}
+		})
+	}
+	<-ctx.Done()
+	watchers.Wait()
+	return nil
+}
+
+func describeCluster(deployment *demo.Deployment) (clusterDescription, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return clusterDescription{}, err
+	}
+	description := clusterDescription{
+		Executable:    executable,
+		RootDirectory: deployment.RootDirectory,
+		CAFile:        deployment.Federation.CAFile,
+		MediaURL:      deployment.MediaURL,
+		RoomID:        deployment.RoomID,
+	}
+	users := []string{demo.Moderator, "bob", "carol", "dave", "erin", "frank"}
+	for index, server := range deployment.Federation.Servers {
+		user := users[index%len(users)]
+		token, err := server.IssueToken(user)
+		if err != nil {
+			return description, err
+		}
+		description.Servers = append(description.Servers, serverDescription{
+			Name:       server.Name,
+			URL:        server.URL,
+			PID:        server.GetPID(),
+			ConfigFile: server.ConfigFile,
+			LogFile:    server.LogPath,
+			UserID:     server.FormatUserID(user),
+			Token:      token,
+			AdminToken: server.Secrets.AdminToken,
+			CallPageURL: fmt.Sprintf("%s/#room=%s&token=%s&media=%s",
+				server.URL, url.QueryEscape(deployment.RoomID), url.QueryEscape(token), url.QueryEscape(deployment.MediaURL)),
+			FederationViewURL: server.URL + "/federation.html#token=" + url.QueryEscape(server.Secrets.AdminToken),
+		})
+	}
+	return description, nil
+}
+
+func (c *clusterCommand) printInstructions(console *Console, description clusterDescription) {
+	printCommand := func(label string, parts ...[]string) {
+		console.printLine("  %s:", label)
+		console.printLine("    %s", terminal.FormatCommand(slices.Concat(parts...)...))
+	}
+	var joinTrust, curlTrust []string
+	if !c.PlainHTTP {
+		joinTrust, curlTrust = []string{"--ca-file", description.CAFile}, []string{"--cacert", description.CAFile}
+	}
+	for _, server := range description.Servers {
+		console.printLine("%s  %s  PID %d  log %s", server.Name, server.URL, server.PID, server.LogFile)
+		printCommand("Join the call as "+server.UserID+", in another terminal",
+			[]string{description.Executable, "join", description.RoomID, "--config", server.ConfigFile, "--as", server.UserID, "--media", description.MediaURL}, joinTrust)
+		printCommand("Then read the roster",
+			[]string{"curl", server.URL + rollcallv1connect.RoomServiceGetRosterProcedure}, curlTrust,
+			[]string{"-H", "Authorization: Bearer " + server.Token, "-H", "Content-Type: application/json", "-d", fmt.Sprintf(`{"roomId":%q}`, description.RoomID)})
+		console.printLine("  Call page:")
+		console.printLine("    %s", server.CallPageURL)
+		console.printLine("  Federation view:")
+		console.printLine("    %s", server.FederationViewURL)
+		console.printLine("")
+	}
+	console.printLine("%s moderates the room.", description.Servers[0].UserID)
+	if !c.PlainHTTP {
+		console.printLine("For the pages, make your browser trust %s, or start again with --plain-http.", description.CAFile)
+	}
+	console.printLine("Ctrl-C stops the servers and removes %s.", description.RootDirectory)
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/gateway"
+)
+
+// certificateWarningPeriod is how long before its expiry a certificate gets a warning.
+const certificateWarningPeriod = 14 * 24 * time.Hour
+
+type configCommand struct {
+	Check configCheckCommand `cmd:"" help:"Check the configuration and every file that it names."`
+}
+
+type configCheckCommand struct {
+	configFlag
+	Print bool `help:"Also print the settings in effect, with defaults and environment overrides."`
+}
+
+func (c *configCheckCommand) Run(console *Console) error {
+	loaded, secrets, err := c.loadServerFiles()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(checkDirectoryEntry(loaded, secrets), checkCertificate(console, loaded.Devices)); err != nil {
+		return err
+	}
+	if entries, err := os.ReadDir(loaded.DataDirectory); err != nil || len(entries) == 0 {
+		console.printNotice("Warning: %s has no readable database. The server stays unready until it has recovered one from its mirrors.", loaded.DataDirectory)
+	}
+	if !c.Print {
+		console.printLine("The configuration of %s is valid.", loaded.ServerName)
+		return nil
+	}
+	encoded, err := loaded.Encode()
+	if err != nil {
+		return err
+	}
+	_, err = console.Stdout.Write(encoded)
+	return err
+}
+
+func checkDirectoryEntry(loaded config.Config, secrets *config.Secrets) error {
+	path := loaded.Federation.DirectoryFile
+	listing, err := readDirectory(path, loaded.Federation.DirectoryAuthority)
+	if err != nil {
+		return err
+	}
+	if _, err = listing.GetActiveServer(loaded.ServerName); err == nil {
+		_, err = listing.SelectSigningKey(loaded.ServerName, secrets.SigningKeys)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func checkCertificate(console *Console, devices config.Devices) error {
+	if !devices.HasTLS() {
+		return nil
+	}
+	loaded, err := gateway.LoadCertificate(devices)
+	if err != nil {
+		return err
+	}
+	expiry := loaded.Leaf.NotAfter.Format(time.DateOnly)
+	switch remaining := time.Until(loaded.Leaf.NotAfter); {
+	case remaining < 0:
+		return fmt.Errorf("%s: the certificate expired on %s", devices.CertificateFile, expiry)
+	case remaining < certificateWarningPeriod:
+		console.printNotice("Warning: %s expires on %s.", devices.CertificateFile, expiry)
+	}
+	return nil
+}

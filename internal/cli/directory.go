@@ -1,0 +1,231 @@
+package cli
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+
+	"github.com/rollcall/rollcall/internal/atomicfile"
+	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/terminal"
+	"github.com/rollcall/rollcall/internal/textfile"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+type directoryCommand struct {
+	Create     directoryCreateCommand     `cmd:"" help:"Create an authority key and an empty directory."`
+	Add        directoryAddCommand        `cmd:"" help:"Add a server."`
+	SetAddress directorySetAddressCommand `cmd:"" help:"Change a server's federation address."`
+	RotateKey  directoryRotateKeyCommand  `cmd:"" help:"Make a new key current for a server, after 'rollcall key rotate' there."`
+	Revoke     directoryRevokeCommand     `cmd:"" help:"Exclude a server for good."`
+	Show       directoryShowCommand       `cmd:"" help:"Check the signature of a directory file and list its servers."`
+	Publish    directoryPublishCommand    `cmd:"" help:"Install a directory file on one server, which spreads it to the others."`
+}
+
+type directoryFileFlag struct {
+	File string `short:"f" default:"directory.toml" help:"The directory file."`
+}
+
+type authorityFlags struct {
+	directoryFileFlag
+	AuthorityKey string `default:"authority.key" help:"The file with the private key that signs the directory."`
+}
+
+// directoryEdit returns the successor of current.
+type directoryEdit func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error)
+
+func (f authorityFlags) editDirectory(console *Console, edit directoryEdit) error {
+	authority, err := readAuthorityKey(f.AuthorityKey)
+	if err != nil {
+		return err
+	}
+	current, err := readDirectory(f.File, authority.Public().(ed25519.PublicKey))
+	if err != nil {
+		return err
+	}
+	next, err := edit(current, authority)
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Replace(f.File, next.Encode(), 0o644); err != nil {
+		return err
+	}
+	console.printLine("Wrote version %d to %s. It takes effect with `rollcall directory publish`.", next.GetVersion(), f.File)
+	return nil
+}
+
+// readDirectory verifies the file under authority or, if that is nil, under the one that it names.
+func readDirectory(path string, authority []byte) (parsed *directory.Directory, err error) {
+	content, err := textfile.Read(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the directory: %w", err)
+	}
+	if authority == nil {
+		parsed, err = directory.ParseSelfSigned(content)
+	} else {
+		parsed, err = directory.Parse(content, authority)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, nil
+}
+
+func readAuthorityKey(path string) (ed25519.PrivateKey, error) {
+	content, err := config.ReadSecretFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the authority key: %w", err)
+	}
+	block, _ := pem.Decode(content)
+	if block == nil {
+		return nil, fmt.Errorf("%s: expected an Ed25519 private key in PEM", path)
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	key, ok := parsed.(ed25519.PrivateKey)
+	if !ok {
+		return nil, fmt.Errorf("%s: expected an Ed25519 private key, not %T", path, parsed)
+	}
+	return key, nil
+}
+
+// createAuthority writes a new authority key and version 1 of its directory. It replaces no file.
+func createAuthority(keyPath, directoryPath string, servers ...directory.Server) (*directory.Directory, error) {
+	if err := checkAbsent(keyPath, directoryPath); err != nil {
+		return nil, err
+	}
+	_, authority, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	created, err := directory.Create(authority, servers...)
+	if err != nil {
+		return nil, err
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(authority)
+	if err != nil {
+		return nil, err
+	}
+	if err := atomicfile.Create(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600); err != nil {
+		return nil, err
+	}
+	return created, atomicfile.Create(directoryPath, created.Encode(), 0o644)
+}
+
+// publicKeyArgument is an Ed25519 public key in base64.
+type publicKeyArgument struct{ key ed25519.PublicKey }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (a *publicKeyArgument) UnmarshalText(text []byte) (err error) {
+	a.key, err = directory.ParsePublicKey(string(text))
+	return err
+}
+
+type directoryCreateCommand struct{ authorityFlags }
+
+func (c *directoryCreateCommand) Run(console *Console) error {
+	created, err := createAuthority(c.AuthorityKey, c.File)
+	if err != nil {
+		return err
+	}
+	console.printNotice("Created %s and %s. Keep the key off the servers: its holder decides who is in the federation.", c.AuthorityKey, c.File)
+	console.printNotice("Each operator passes this public key to `rollcall init --authority`:")
+	console.printLine("%s", directory.FormatPublicKey(created.GetAuthority()))
+	return nil
+}
+
+type directoryEntryArguments struct {
+	authorityFlags
+	Name string `arg:"" help:"The server's name."`
+}
+
+type directoryAddCommand struct {
+	directoryEntryArguments
+	Address string            `arg:"" help:"The host:port at which other servers reach its federation listener."`
+	Key     publicKeyArgument `arg:"" help:"Its public key, from 'rollcall init' or 'rollcall key show'."`
+}
+
+func (c *directoryAddCommand) Run(console *Console) error {
+	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
+		return current.AddServer(authority, directory.Server{Name: c.Name, Address: c.Address, CurrentKey: c.Key.key})
+	})
+}
+
+type directorySetAddressCommand struct {
+	directoryEntryArguments
+	Address string `arg:"" help:"The new host:port."`
+}
+
+func (c *directorySetAddressCommand) Run(console *Console) error {
+	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
+		return current.ChangeAddress(authority, c.Name, c.Address)
+	})
+}
+
+type directoryRotateKeyCommand struct {
+	directoryEntryArguments
+	Key publicKeyArgument `arg:"" help:"The public key that 'rollcall key rotate' printed."`
+}
+
+func (c *directoryRotateKeyCommand) Run(console *Console) error {
+	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
+		return current.RotateKey(authority, c.Name, c.Key.key)
+	})
+}
+
+type directoryRevokeCommand struct{ directoryEntryArguments }
+
+func (c *directoryRevokeCommand) Run(console *Console) error {
+	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
+		return current.RevokeServer(authority, c.Name)
+	})
+}
+
+type directoryShowCommand struct{ directoryFileFlag }
+
+func (c *directoryShowCommand) Run(console *Console) error {
+	shown, err := readDirectory(c.File, nil)
+	if err != nil {
+		return err
+	}
+	table := terminal.NewTable(console.Stdout)
+	table.AddRow("version", shown.GetVersion())
+	table.AddRow("authority", directory.FormatPublicKey(shown.GetAuthority()))
+	table.AddRow()
+	table.AddRow("SERVER", "ADDRESS", "CURRENT KEY", "RETIRED KEYS", "STATE")
+	for _, server := range shown.ListServers() {
+		state := "active"
+		if server.IsRevoked {
+			state = "revoked"
+		}
+		table.AddRow(server.Name, server.Address, directory.FormatPublicKey(server.CurrentKey), len(server.RetiredKeys), state)
+	}
+	return table.Flush()
+}
+
+type directoryPublishCommand struct {
+	directoryFileFlag
+	adminFlags
+}
+
+func (c *directoryPublishCommand) Run(ctx context.Context, console *Console) error {
+	published, err := readDirectory(c.File, nil)
+	if err != nil {
+		return err
+	}
+	admin, err := c.newAdminClient()
+	if err != nil {
+		return err
+	}
+	response, err := admin.PublishDirectory(ctx, &pb.PublishDirectoryRequest{Directory: published.Encode()})
+	if err != nil {
+		return err
+	}
+	console.printLine("The server runs directory version %d, and passes it on to its peers.", response.Version)
+	return nil
+}

@@ -1,0 +1,197 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/gateway"
+	"github.com/rollcall/rollcall/internal/textfile"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
+)
+
+type (
+	roomClient  = rollcallv1connect.RoomServiceClient
+	adminClient = rollcallv1connect.AdminServiceClient
+)
+
+// localTokenLifetime lets `join --as` reconnect for a whole day.
+const localTokenLifetime = 24 * time.Hour
+
+// configFlag names the configuration file of a server on this machine.
+type configFlag struct {
+	Config string `short:"c" default:"rollcall.toml" env:"ROLLCALL_CONFIG" placeholder:"FILE" help:"The server's configuration file (default: rollcall.toml)."`
+}
+
+func (f configFlag) loadServerFiles() (config.Config, *config.Secrets, error) {
+	loaded, err := config.Load(f.Config)
+	if err != nil {
+		return loaded, nil, err
+	}
+	secrets, err := config.LoadSecrets(loaded.KeyFile)
+	return loaded, secrets, err
+}
+
+// serverFlags selects a server by URL, or else the local one by its configuration.
+type serverFlags struct {
+	configFlag
+	Server string `env:"ROLLCALL_URL" placeholder:"URL" help:"The server's URL. Without it, the address comes from --config."`
+	CAFile string `env:"ROLLCALL_CA_FILE" placeholder:"FILE" help:"PEM certificates to trust in addition to the system's."`
+}
+
+// resolveEndpoint returns the options with which a client reaches the server and sends token.
+func (f serverFlags) resolveEndpoint(token string) (options client.Options, err error) {
+	options.Token = client.NewStaticToken(strings.TrimSpace(token))
+	if f.Server != "" {
+		if err := config.CheckSecureURL(f.Server); err != nil {
+			return options, fmt.Errorf("--server: %w", err)
+		}
+		options.ServerURL = strings.TrimRight(f.Server, "/")
+		options.TLSConfig, err = f.loadTLSConfig()
+		return options, err
+	}
+
+	loaded, err := config.Load(f.Config)
+	if err != nil {
+		return options, suggestServerFlags(err)
+	}
+	host, port, err := net.SplitHostPort(loaded.Devices.ListenAddress)
+	if err != nil {
+		return options, err
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	options.ServerURL = "http://" + net.JoinHostPort(host, port)
+	if loaded.Devices.HasTLS() {
+		options.ServerURL = "https://" + net.JoinHostPort(host, port)
+		options.TLSConfig, err = pinCertificate(loaded.Devices)
+	}
+	return options, err
+}
+
+func suggestServerFlags(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w\nname a local server with --config, or a remote one with --server and its token", err)
+	}
+	return err
+}
+
+func (f serverFlags) loadTLSConfig() (*tls.Config, error) {
+	if f.CAFile == "" {
+		return &tls.Config{}, nil
+	}
+	content, err := textfile.Read(f.CAFile)
+	if err != nil {
+		return nil, fmt.Errorf("--ca-file: %w", err)
+	}
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		return nil, fmt.Errorf("load the system's certificates: %w", err)
+	}
+	if !roots.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("--ca-file: %s has no PEM certificate", f.CAFile)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
+
+// pinCertificate trusts only the listener's own certificate, under a name that it lists, because
+// the listening address is rarely one of those names.
+func pinCertificate(devices config.Devices) (*tls.Config, error) {
+	loaded, err := gateway.LoadCertificate(devices)
+	if err != nil {
+		return nil, err
+	}
+	leaf, pinned := loaded.Leaf, &tls.Config{RootCAs: x509.NewCertPool()}
+	pinned.RootCAs.AddCert(leaf)
+	if len(leaf.DNSNames) > 0 {
+		pinned.ServerName = strings.Replace(leaf.DNSNames[0], "*", "any", 1)
+	} else if len(leaf.IPAddresses) > 0 {
+		pinned.ServerName = leaf.IPAddresses[0].String()
+	}
+	return pinned, nil
+}
+
+// userFlags selects a server and a user of it.
+type userFlags struct {
+	serverFlags
+	Token string `env:"ROLLCALL_TOKEN" help:"The user's token."`
+	As    string `placeholder:"USER" help:"Act as this user, with a token from the key file of --config. Overrides --token."`
+}
+
+func (f userFlags) resolveUserEndpoint() (client.Options, error) {
+	if f.As == "" {
+		if f.Token == "" {
+			return client.Options{}, errors.New("name a user with --token, or with --as on the server's machine")
+		}
+		return f.resolveEndpoint(f.Token)
+	}
+	token, err := f.issueToken(f.As, localTokenLifetime)
+	if err != nil {
+		return client.Options{}, suggestServerFlags(err)
+	}
+	return f.resolveEndpoint(token)
+}
+
+func (f userFlags) newRoomClient() (roomClient, error) {
+	services, err := newServices(f.resolveUserEndpoint())
+	if err != nil {
+		return nil, err
+	}
+	return services.Rooms, nil
+}
+
+// issueToken accepts a user ID, or its part before the colon with or without the "@".
+func (f configFlag) issueToken(user string, lifetime time.Duration) (string, error) {
+	loaded, secrets, err := f.loadServerFiles()
+	if err != nil {
+		return "", err
+	}
+	localpart, serverName, _ := strings.Cut(strings.TrimPrefix(user, "@"), ":")
+	if serverName = cmp.Or(serverName, loaded.ServerName); serverName != loaded.ServerName {
+		return "", fmt.Errorf("user %q belongs to server %q, but %s configures server %q", user, serverName, f.Config, loaded.ServerName)
+	}
+	return auth.IssueToken(secrets, "@"+localpart+":"+serverName, time.Now().Add(lifetime))
+}
+
+// adminFlags selects a server and its admin token.
+type adminFlags struct {
+	serverFlags
+	AdminToken string `env:"ROLLCALL_ADMIN_TOKEN" placeholder:"TOKEN" help:"The admin token. Without --server, it comes from the key file of --config."`
+}
+
+func (f adminFlags) newAdminClient() (adminClient, error) {
+	token := f.AdminToken
+	if token == "" {
+		// The key file's token never goes to a URL that may belong to another operator.
+		if f.Server != "" {
+			return nil, errors.New("--server needs --admin-token or ROLLCALL_ADMIN_TOKEN; `rollcall token --admin` prints it")
+		}
+		_, secrets, err := f.loadServerFiles()
+		if err != nil {
+			return nil, suggestServerFlags(err)
+		}
+		token = secrets.AdminToken
+	}
+	services, err := newServices(f.resolveEndpoint(token))
+	if err != nil {
+		return nil, err
+	}
+	return services.Admin, nil
+}
+
+func newServices(options client.Options, err error) (*client.Services, error) {
+	if err != nil {
+		return nil, err
+	}
+	return client.NewServices(options)
+}

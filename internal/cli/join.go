@@ -1,0 +1,246 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/media"
+	"github.com/rollcall/rollcall/internal/terminal"
+)
+
+const (
+	// maxLineSize leaves room in a media message for the sender ID and SFrame's header and tag.
+	maxLineSize = media.MaxMessageSize - 1024
+	// keyTimeout is how long a frame waits for its key, which takes another path than the frame.
+	keyTimeout       = time.Second
+	keyRetryInterval = 10 * time.Millisecond
+	hangUpTimeout    = 5 * time.Second
+)
+
+type joinCommand struct {
+	userFlags
+	roomArgument
+	Media       string `required:"" env:"ROLLCALL_MEDIA_URL" placeholder:"URL" help:"The forwarder, as 'rollcall media' prints it."`
+	Device      string `placeholder:"ID" help:"The device ID (default: a random one)."`
+	Name        string `help:"A display name."`
+	Listen      bool   `help:"Only receive frames, until Ctrl-C."`
+	IdentityKey string `placeholder:"FILE" help:"The device's persistent identity key, created if it is missing."`
+}
+
+func (c *joinCommand) Run(ctx context.Context, console *Console) error {
+	device, err := c.newDevice()
+	if err != nil {
+		return err
+	}
+	tlsConfig, err := c.loadTLSConfig()
+	if err != nil {
+		return err
+	}
+	dialContext, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	connection, err := media.Dial(dialContext, c.Media, c.Room, &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	call, err := device.StartJoin(c.Room, client.JoinOptions{IsSender: !c.Listen, ApplicationData: []byte(c.Name)})
+	if err != nil {
+		return err
+	}
+	defer call.Close()
+	return (&terminalParticipant{console: console, call: call, connection: connection, isSender: !c.Listen}).run(ctx)
+}
+
+func (c *joinCommand) newDevice() (*client.Client, error) {
+	options, err := c.resolveUserEndpoint()
+	if err != nil {
+		return nil, err
+	}
+	options.DeviceID = cmp.Or(c.Device, "terminal-"+strings.ToLower(rand.Text()[:6]))
+	if c.IdentityKey != "" {
+		if options.IdentityKey, err = client.LoadOrCreateIdentityKey(c.IdentityKey); err != nil {
+			return nil, err
+		}
+	}
+	return client.New(options)
+}
+
+// terminalParticipant connects a call to a console. Only the goroutine of run prints.
+type terminalParticipant struct {
+	console    *Console
+	call       *client.Call
+	connection *media.Connection
+	isSender   bool
+}
+
+// errInputEnded is the cause of a hang-up that the user asked for.
+var errInputEnded = errors.New("input ended")
+
+func (p *terminalParticipant) run(parent context.Context) error {
+	ctx, stop := context.WithCancelCause(parent)
+	defer stop(nil)
+	output := make(chan string)
+	emit := func(format string, arguments ...any) {
+		select {
+		case output <- fmt.Sprintf(format, arguments...):
+		case <-ctx.Done():
+		}
+	}
+	go func() { stop(p.reportStates(ctx, emit)) }()
+	// Ending the context of a WebSocket read would discard frames that are still being sent, so
+	// the frame reader ends when the caller closes the connection.
+	go func() { stop(p.receiveFrames(context.WithoutCancel(ctx), emit)) }()
+	go p.reportRosterChanges(ctx, emit)
+	if p.isSender {
+		go func() { stop(p.sendLines(ctx, emit)) }()
+	}
+	for ctx.Err() == nil {
+		select {
+		case line := <-output:
+			p.console.printLine("%s", line)
+		case <-ctx.Done():
+		}
+	}
+
+	cause := context.Cause(ctx)
+	if parent.Err() != nil || errors.Is(cause, errInputEnded) {
+		cause = nil
+	}
+	return errors.Join(cause, p.hangUp(parent))
+}
+
+func (p *terminalParticipant) hangUp(ctx context.Context) error {
+	if p.call.GetState().Phase == client.Ended {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), hangUpTimeout)
+	defer cancel()
+	if _, err := p.call.Leave(ctx); err != nil {
+		return fmt.Errorf("hang up: %w", err)
+	}
+	p.console.printLine("* hung up")
+	return nil
+}
+
+type emitFunc func(format string, arguments ...any)
+
+// reportStates returns the cause once the call has ended.
+func (p *terminalParticipant) reportStates(ctx context.Context, emit emitFunc) error {
+	var previous string
+	for state := range p.call.WatchState(ctx) {
+		if state.Phase == client.Ended {
+			return state.Err
+		}
+		description := strings.ToLower(state.Phase.String())
+		if state.IsMuted && state.Phase != client.Joining {
+			description += ", and muted for safety until the server confirms the roster"
+		}
+		if state.Err != nil {
+			description += fmt.Sprintf(" (%v)", state.Err)
+		}
+		if description != previous {
+			emit("* %s", description)
+		}
+		previous = description
+	}
+	return cmp.Or(ctx.Err(), p.call.GetState().Err)
+}
+
+func (p *terminalParticipant) reportRosterChanges(ctx context.Context, emit emitFunc) {
+	for change := range p.call.WatchRoster(ctx) {
+		switch change.Kind {
+		case client.MemberAdded:
+			emit("+ %s", describeMember(change.Member))
+		case client.MemberRemoved:
+			emit("- %s: %s", describeMember(change.Member), terminal.FormatEnum(change.Reason))
+		}
+	}
+}
+
+func describeMember(member client.Member) string {
+	description := fmt.Sprintf("%s (%s)", member.UserID, member.DeviceID)
+	if len(member.ApplicationData) > 0 {
+		description += fmt.Sprintf(" %q", member.ApplicationData)
+	}
+	return description
+}
+
+func (p *terminalParticipant) receiveFrames(ctx context.Context, emit emitFunc) error {
+	for {
+		sender, data, err := p.connection.Receive(ctx)
+		if err != nil {
+			return fmt.Errorf("receive from the media forwarder: %w", err)
+		}
+		// The lookup is repeated, because a sender may join or leave while its frame waits for a key.
+		name := fmt.Sprintf("%.8x", sender[:])
+		var text []byte
+		err = retryUntilKeyArrives(func() (err error) {
+			if member, ok := p.call.GetMember(sender); ok {
+				name = member.UserID
+			}
+			text, err = p.call.Decrypt(client.Frame{Sender: sender, Data: data})
+			return err
+		})
+		if err != nil {
+			emit("? a frame from %s did not decrypt: %v", name, err)
+		} else {
+			emit("<%s> %s", name, text)
+		}
+	}
+}
+
+// sendLines may outlive the command, because a read of standard input cannot be interrupted.
+func (p *terminalParticipant) sendLines(ctx context.Context, emit emitFunc) error {
+	if _, err := p.call.WaitJoined(ctx); err != nil {
+		return err
+	}
+	emit("* type a line to send it; /roster lists the members, /code prints the safety code, /leave hangs up")
+	lines := bufio.NewScanner(p.console.Stdin)
+	lines.Buffer(nil, maxLineSize)
+	for lines.Scan() {
+		switch line := lines.Text(); strings.TrimSpace(line) {
+		case "":
+		case "/leave":
+			return errInputEnded
+		case "/code":
+			emit("* safety code %s", p.call.GetSafetyCode())
+		case "/roster":
+			for _, member := range p.call.GetRoster() {
+				emit("= %s", describeMember(member))
+			}
+		default:
+			if err := p.sendFrame(ctx, line); err != nil {
+				emit("* not sent: %v", err)
+			}
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return fmt.Errorf("read a line of at most %d bytes: %w", maxLineSize, err)
+	}
+	return errInputEnded
+}
+
+func (p *terminalParticipant) sendFrame(ctx context.Context, line string) error {
+	frame, err := p.call.Encrypt([]byte(line))
+	if err != nil {
+		return err
+	}
+	return p.connection.Send(ctx, frame.Sender, frame.Data)
+}
+
+func retryUntilKeyArrives(decrypt func() error) error {
+	for deadline := time.Now().Add(keyTimeout); ; time.Sleep(keyRetryInterval) {
+		err := decrypt()
+		if !errors.Is(err, client.ErrMissingKey) && !errors.Is(err, client.ErrUnknownSender) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}

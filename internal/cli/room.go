@@ -1,0 +1,195 @@
+package cli
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/rollcall/rollcall/internal/terminal"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+type roomCommand struct {
+	userFlags
+
+	Create roomCreateCommand `cmd:"" help:"Create a room and print its ID."`
+	Show   roomShowCommand   `cmd:"" help:"Show a room's settings and users."`
+	Join   roomJoinCommand   `cmd:"" help:"Enter a room without joining its call."`
+	Leave  roomLeaveCommand  `cmd:"" help:"Leave a room, and so its call."`
+	Invite roomInviteCommand `cmd:"" help:"Invite a user."`
+	Kick   roomKickCommand   `cmd:"" help:"Remove a user from the room. The user can return if the room is public."`
+	Ban    roomBanCommand    `cmd:"" help:"Remove a user from the room until an unban."`
+	Unban  roomUnbanCommand  `cmd:"" help:"Lift a ban."`
+	Name   roomNameCommand   `cmd:"" help:"Rename a room."`
+	Power  roomPowerCommand  `cmd:"" help:"Set a user's power level. Level 50 can moderate."`
+	Lock   roomLockCommand   `cmd:"" help:"Admit only invited users."`
+	Unlock roomUnlockCommand `cmd:"" help:"Admit every user who knows the room ID."`
+	Remove roomRemoveCommand `cmd:"" help:"Remove a user or one device from the call, but not from the room."`
+	End    roomEndCommand    `cmd:"" help:"End the call for everyone."`
+}
+
+// AfterApply gives the subcommands their client, which is created only for a command that runs.
+func (c *roomCommand) AfterApply(parsed *kong.Context) error {
+	return parsed.BindToProvider(c.newRoomClient)
+}
+
+type roomArgument struct {
+	Room string `arg:"" help:"The room ID. Put it in single quotes, because it starts with an exclamation mark."`
+}
+
+type roomUserArguments struct {
+	roomArgument
+	User string `arg:"" help:"The user ID, @user:server."`
+}
+
+type reasonFlag struct {
+	Reason string `help:"Text that the room's members can read."`
+}
+
+// receiptResponse is the response to a call that changes state.
+type receiptResponse interface{ GetReceipt() *pb.Receipt }
+
+// checkReceipt returns err, and warns about a change that only one disk holds.
+func (c *Console) checkReceipt(response receiptResponse, err error) error {
+	if err == nil && !response.GetReceipt().GetIsMirrored() {
+		c.printNotice("Saved on this server's disk only: no mirror was reachable.")
+	}
+	return err
+}
+
+type roomCreateCommand struct {
+	Name   string `arg:"" optional:"" help:"The room's name."`
+	Public bool   `help:"Admit every user who knows the room ID, instead of invited users only."`
+}
+
+func (c *roomCreateCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	request := &pb.CreateRoomRequest{Name: c.Name, JoinRule: pb.JoinRule_JOIN_RULE_INVITE}
+	if c.Public {
+		request.JoinRule = pb.JoinRule_JOIN_RULE_PUBLIC
+	}
+	response, err := rooms.CreateRoom(ctx, request)
+	if err == nil {
+		console.printLine("%s", response.RoomId)
+	}
+	return console.checkReceipt(response, err)
+}
+
+type roomShowCommand struct {
+	roomArgument
+	JSON bool `help:"Print the API's response."`
+}
+
+func (c *roomShowCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	room, err := rooms.GetRoom(ctx, &pb.GetRoomRequest{RoomId: c.Room})
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return console.printMessage(room)
+	}
+	table := terminal.NewTable(console.Stdout)
+	table.AddRow("name", room.Name)
+	table.AddRow("creator", room.Creator)
+	table.AddRow("join rule", terminal.FormatEnum(room.JoinRule))
+	table.AddRow("servers", strings.Join(room.Servers, ", "))
+	levels := room.PowerLevels.GetUsers()
+	for _, userID := range slices.Sorted(maps.Keys(levels)) {
+		table.AddRow("power level", userID, levels[userID])
+	}
+	table.AddRow()
+	table.AddRow("USER", "MEMBERSHIP", "REASON")
+	for _, member := range room.Members {
+		table.AddRow(member.UserId, terminal.FormatEnum(member.Membership), member.Reason)
+	}
+	return table.Flush()
+}
+
+type roomJoinCommand struct{ roomArgument }
+
+func (c *roomJoinCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.JoinRoom(ctx, &pb.JoinRoomRequest{RoomId: c.Room}))
+}
+
+type roomLeaveCommand struct{ roomArgument }
+
+func (c *roomLeaveCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.LeaveRoom(ctx, &pb.LeaveRoomRequest{RoomId: c.Room}))
+}
+
+type roomInviteCommand struct{ roomUserArguments }
+
+func (c *roomInviteCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.InviteUser(ctx, &pb.InviteUserRequest{RoomId: c.Room, UserId: c.User}))
+}
+
+type roomKickCommand struct {
+	roomUserArguments
+	reasonFlag
+}
+
+func (c *roomKickCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.KickUser(ctx, &pb.KickUserRequest{RoomId: c.Room, UserId: c.User, Reason: c.Reason}))
+}
+
+type roomBanCommand struct {
+	roomUserArguments
+	reasonFlag
+}
+
+func (c *roomBanCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: c.Room, UserId: c.User, Reason: c.Reason}))
+}
+
+type roomUnbanCommand struct{ roomUserArguments }
+
+func (c *roomUnbanCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.UnbanUser(ctx, &pb.UnbanUserRequest{RoomId: c.Room, UserId: c.User}))
+}
+
+type roomNameCommand struct {
+	roomArgument
+	Name string `arg:"" help:"The new name."`
+}
+
+func (c *roomNameCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.SetRoomName(ctx, &pb.SetRoomNameRequest{RoomId: c.Room, Name: c.Name}))
+}
+
+type roomPowerCommand struct {
+	roomUserArguments
+	Level int64 `arg:"" help:"The new level."`
+}
+
+func (c *roomPowerCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.SetPowerLevel(ctx, &pb.SetPowerLevelRequest{RoomId: c.Room, UserId: c.User, Level: c.Level}))
+}
+
+type roomLockCommand struct{ roomArgument }
+
+func (c *roomLockCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.SetJoinRule(ctx, &pb.SetJoinRuleRequest{RoomId: c.Room, JoinRule: pb.JoinRule_JOIN_RULE_INVITE}))
+}
+
+type roomUnlockCommand struct{ roomArgument }
+
+func (c *roomUnlockCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.SetJoinRule(ctx, &pb.SetJoinRuleRequest{RoomId: c.Room, JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC}))
+}
+
+type roomRemoveCommand struct {
+	roomUserArguments
+	Device string `placeholder:"ID" help:"Remove only this device of the user."`
+}
+
+func (c *roomRemoveCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.RemoveFromCall(ctx, &pb.RemoveFromCallRequest{RoomId: c.Room, UserId: c.User, DeviceId: c.Device}))
+}
+
+type roomEndCommand struct{ roomArgument }
+
+func (c *roomEndCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.EndCall(ctx, &pb.EndCallRequest{RoomId: c.Room}))
+}
