@@ -38,7 +38,7 @@ func validateBody(body *pb.Event) error {
 			return err
 		}
 	}
-	return cmp.Or(checkSize("incarnation", body.Incarnation, len(Incarnation{})), validateParents(body), validateContent(body))
+	return cmp.Or(checkSize("incarnation", body.Incarnation, len(Incarnation{})), validateParents(body), ValidateContent(body))
 }
 
 func validateParents(body *pb.Event) error {
@@ -59,7 +59,8 @@ func validateParents(body *pb.Event) error {
 	return ValidateRoomID(body.RoomId)
 }
 
-func validateContent(body *pb.Event) error {
+// ValidateContent checks the content of body alone.
+func ValidateContent(body *pb.Event) error {
 	switch content := body.Content.(type) {
 	case *pb.Event_Create:
 		if content.Create.RoomVersion != RoomVersion {

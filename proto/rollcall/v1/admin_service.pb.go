@@ -237,7 +237,7 @@ type PeerStatus struct {
 	// The third server of a relayed path.
 	RelayName   string  `protobuf:"bytes,3,opt,name=relay_name,json=relayName,proto3" json:"relay_name,omitempty"`
 	RoundTripMs float64 `protobuf:"fixed64,4,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
-	// Absent if the peer has never renewed.
+	// Absent if the servers share no room. Before the first renewal, the time since the start.
 	RenewalAgeMs    *float64 `protobuf:"fixed64,5,opt,name=renewal_age_ms,json=renewalAgeMs,proto3,oneof" json:"renewal_age_ms,omitempty"`
 	SharedRoomCount uint32   `protobuf:"varint,6,opt,name=shared_room_count,json=sharedRoomCount,proto3" json:"shared_room_count,omitempty"`
 	LastError       string   `protobuf:"bytes,7,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
@@ -568,7 +568,9 @@ func (x *CallStatus) GetDigests() []*RosterDigest {
 }
 
 type WatchRostersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for every room. A room need not be known to the server yet.
+	RoomIds       []string `protobuf:"bytes,1,rep,name=room_ids,json=roomIds,proto3" json:"room_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +603,13 @@ func (x *WatchRostersRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use WatchRostersRequest.ProtoReflect.Descriptor instead.
 func (*WatchRostersRequest) Descriptor() ([]byte, []int) {
 	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WatchRostersRequest) GetRoomIds() []string {
+	if x != nil {
+		return x.RoomIds
+	}
+	return nil
 }
 
 type WatchRostersResponse struct {
@@ -1262,8 +1271,9 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12,\n" +
 	"\x12local_member_count\x18\x04 \x01(\rR\x10localMemberCount\x12\x18\n" +
 	"\aservers\x18\x05 \x03(\tR\aservers\x123\n" +
-	"\adigests\x18\x06 \x03(\v2\x19.rollcall.v1.RosterDigestR\adigests\"\x15\n" +
-	"\x13WatchRostersRequest\"K\n" +
+	"\adigests\x18\x06 \x03(\v2\x19.rollcall.v1.RosterDigestR\adigests\"0\n" +
+	"\x13WatchRostersRequest\x12\x19\n" +
+	"\broom_ids\x18\x01 \x03(\tR\aroomIds\"K\n" +
 	"\x14WatchRostersResponse\x123\n" +
 	"\achanges\x18\x01 \x03(\v2\x19.rollcall.v1.RosterChangeR\achanges\"\x89\x01\n" +
 	"\fRosterChange\x12\x17\n" +

@@ -1,0 +1,221 @@
+package engine
+
+import (
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// maxPendingSize bounds the bytes of one origin's control events that wait for a parent.
+const maxPendingSize = 32 << 20
+
+// eventSource is how an event reached this server.
+type eventSource uint8
+
+const (
+	fromLocal eventSource = iota
+	fromMirror
+	fromPeer
+	// fromCheckpoint is a live entry that a peer sent ahead of its history.
+	fromCheckpoint
+)
+
+// signEvent completes body as this server's next event in r, which is nil for a create event.
+func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
+	body.Origin, body.Incarnation, body.Sequence = e.self.Name, e.self.incarnation[:], 1
+	body.CreatedAtMs = e.options.Clock.WallTime().UnixMilli()
+	if r != nil {
+		own := event.Stream{Origin: e.self.Name, Incarnation: e.self.incarnation, Class: event.GetClass(body)}
+		body.RoomId = r.id
+		body.Sequence = r.own.streams.GetMark(own).Complete + 1
+		body.PreviousEvent = r.own.streams.FindPredecessor(own)
+		if err := setControlParents(r, body); err != nil {
+			return nil, err
+		}
+	}
+	signed, err := event.Sign(body, e.options.GetSigningKey())
+	if err != nil {
+		return nil, newInvalidArgumentError(err)
+	}
+	return signed, nil
+}
+
+// setControlParents also authorises a control event.
+func setControlParents(r *room, body *pb.Event) error {
+	if event.GetClass(body) == event.ClassControl {
+		if err := event.ValidateContent(body); err != nil {
+			return newInvalidArgumentError(err)
+		}
+		return r.control.Prepare(body)
+	}
+	for _, head := range r.control.GetHeads() {
+		body.ControlParents = append(body.ControlParents, head[:])
+	}
+	return nil
+}
+
+// commitEvent authorises, signs and applies an event of a local user, and queues it for the peers.
+func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
+	signed, err := e.signEvent(r, body)
+	if err != nil {
+		return nil, err
+	}
+	e.applyEvent(r, signed, fromLocal)
+	r.outgoing = append(r.outgoing, signed)
+	return signed, nil
+}
+
+// applyEvent stores a verified event and updates the room. It is the only way in for events, from
+// every source. It ignores an event that would leave a gap in its stream or exceed its origin's
+// quota, and reports whether the event was new.
+func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) bool {
+	writer := e.ensureOrigin(r, applied.Stream.Origin)
+	sequence, mark := applied.Body.Sequence, writer.streams.GetMark(applied.Stream)
+	if sequence > mark.Applied+1 {
+		return false
+	}
+	if writer != r.own && !e.isWithinQuota(writer, applied) {
+		e.options.Metrics.refusedEvents.WithLabelValues(writer.peer.Name).Inc()
+		return false
+	}
+	position := writer.streams.Ensure(applied.Stream)
+	isNew := sequence > position.Highest || !e.isStored(r, applied)
+	isHistory := source != fromCheckpoint && position.Complete < sequence && sequence <= position.Applied
+	if isNew && !isHistory {
+		// A renewal that preceded the event says nothing about it.
+		e.detachOrigin(writer)
+	}
+	if isNew {
+		e.applyContent(writer, applied, isHistory)
+		e.storeEvent(r, applied, source)
+	}
+	position.Record(applied, isNew)
+	if isNew || position.Complete != mark.Complete {
+		e.getWrites().PutPosition(r.hash, position)
+		e.awaitRenewal(writer)
+	}
+	if mark.Complete < mark.Applied && writer.streams.IsComplete() {
+		writer.entries.EndCheckpoint()
+	}
+	if isNew && source != fromLocal {
+		e.scheduleComparison(writer)
+	}
+	if e.batch.recordSize >= maxLogRecordSize {
+		e.applyWrites()
+	}
+	return isNew
+}
+
+// isWithinQuota bounds the memory that one origin can fill. A control event that another one waits
+// for is always taken, so a quota never blocks an honest server's events.
+func (e *Engine) isWithinQuota(writer *origin, candidate *event.Event) bool {
+	control := writer.room.control
+	switch {
+	case control.pending[candidate.ID] != nil && len(control.FindMissingParents(candidate)) == 0:
+		return true
+	case len(writer.streams) >= stream.MaxStreamsPerOrigin && writer.streams.Find(candidate.Stream) == nil:
+		return false
+	case candidate.Stream.Class == event.ClassControl:
+		return writer.peer.pendingSize < maxPendingSize || len(control.FindMissingParents(candidate)) == 0
+	default:
+		// Twice the call size, because entries from history are live until their leaves are fetched.
+		return candidate.Body.GetCallLeave() != nil || writer.entries.CountEntries() < 2*limits.MaxCallSize
+	}
+}
+
+func (e *Engine) isStored(r *room, candidate *event.Event) bool {
+	isStored, err := e.getStore().HasEvent(r.hash, candidate)
+	e.checkStore(err)
+	return isStored
+}
+
+// storeEvent logs an event. Mirrors get what no origin could send again: this server's own events,
+// and the control events that those depend on.
+func (e *Engine) storeEvent(r *room, stored *event.Event, source eventSource) {
+	e.getWrites().PutEvent(r.hash, stored)
+	if stored.Body.GetCreate() != nil {
+		e.getWrites().SetRoomActive(r.id, true)
+	}
+	if source != fromMirror && (stored.Stream.Origin == e.self.Name || stored.Stream.Class == event.ClassControl) {
+		record := e.getLogRecord(len(stored.Signed.Body))
+		record.Events = append(record.Events, stored.Signed)
+	}
+	e.batch.eventCount++
+	e.options.Metrics.storedEvents.Inc()
+	e.markDirty(r)
+}
+
+func (e *Engine) applyContent(writer *origin, applied *event.Event, isHistory bool) {
+	r := writer.room
+	switch content := applied.Body.Content.(type) {
+	case *pb.Event_CallEntry:
+		// The tombstone makes a leave final in every order of arrival.
+		if (writer.entries.Find(applied.MembershipID) != nil || e.findLeave(r, applied.MembershipID) == nil) && e.applyEntry(writer, applied, isHistory) {
+			e.getWrites().PutLiveEntry(r.hash, applied)
+		}
+	case *pb.Event_CallLeave:
+		writer.entries.ApplyLeave(applied.MembershipID, content.CallLeave.Reason)
+		e.getWrites().PutLeave(r.hash, applied)
+		if ended := e.memberships[applied.MembershipID]; ended != nil {
+			e.removeMembership(ended, content.CallLeave.Reason)
+		}
+	default:
+		e.applyStateChanges(r, r.control.add(pendingEvent{Event: applied, chargedPeer: writer.peer}))
+	}
+}
+
+// applyEntry also gives each entry of this server a lease, however the entry got here.
+func (e *Engine) applyEntry(writer *origin, applied *event.Event, isHistory bool) bool {
+	isCurrent := writer.entries.ApplyEntry(applied, isHistory)
+	if writer == writer.room.own && e.memberships[applied.MembershipID] == nil {
+		e.addMembership(writer.room, writer.entries.Find(applied.MembershipID))
+	}
+	return isCurrent
+}
+
+// applyStateChanges updates the participants and the roster from the resolved state.
+func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
+	wasParticipant, mayExclude, mayAdmitAny := r.own.isParticipant, false, false
+	for _, change := range changes {
+		if change.Type == roomgraph.TypeCallRemoval {
+			mayExclude, mayAdmitAny = true, true
+		}
+		isJoined, wasJoined := change.Current == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, change.Previous == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+		if isJoined == wasJoined {
+			continue
+		}
+		home := e.ensureOrigin(r, event.GetServerName(change.UserID))
+		e.setParticipant(home, r.control.HasServer(home.peer.Name))
+		if home == r.own {
+			e.getWrites().SetRoomJoined(change.UserID, r.hash, isJoined)
+		}
+		mayExclude = mayExclude || wasJoined
+		e.admitEligible(home)
+	}
+	if mayExclude {
+		r.roster.HideExcluded()
+		r.mayExcludeOwn = true
+	}
+	if mayAdmitAny || wasParticipant != r.own.isParticipant {
+		for _, o := range r.origins {
+			e.admitEligible(o)
+		}
+	}
+}
+
+// admitEligible shows the entries that the present renewal covers and only the room's state hid.
+func (e *Engine) admitEligible(o *origin) {
+	if o.entries.IsFollowing() {
+		o.entries.Follow(e.now)
+	}
+}
+
+func newInvalidArgumentError(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", cause)
+}

@@ -1,0 +1,195 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// maxLogRecordSize starts another mirror record, so that each fits in one link message.
+	maxLogRecordSize = 1 << 20
+	// maxBatchEventCount makes peers wait, and sheds joins, when the disk cannot keep up.
+	maxBatchEventCount = 20_000
+	// maxCommitDelay sheds joins before the backlog could delay leaves and renewals for long.
+	maxCommitDelay = 2 * time.Second
+)
+
+// batch is one group commit. Its writes are synced first, and then its effects run in order.
+type batch struct {
+	number uint64
+	// writes and record are not yet applied to the store, and are applied together.
+	writes     *store.Batch
+	record     *pb.LogRecord
+	recordSize int
+	needsSync  bool
+	eventCount int
+	// effects run on the committer, without the engine's mutex, and must not block.
+	effects []func()
+	// receipts are called when the batch is mirrored.
+	receipts []func(isMirrored bool)
+	released chan struct{}
+}
+
+func newBatch(number uint64) *batch { return &batch{number: number, released: make(chan struct{})} }
+
+// getWrites returns the store batch to write to.
+func (e *Engine) getWrites() *store.Batch {
+	if e.batch.writes == nil {
+		e.batch.writes = e.options.Store.NewBatch()
+	}
+	return e.batch.writes
+}
+
+// getLogRecord returns the mirror record, to which the caller adds about size bytes.
+func (e *Engine) getLogRecord(size int) *pb.LogRecord {
+	if e.batch.record == nil {
+		e.batch.record = &pb.LogRecord{}
+	}
+	e.batch.recordSize += size
+	return e.batch.record
+}
+
+// getStore returns the store for a read, with every write so far visible.
+func (e *Engine) getStore() *store.Store {
+	e.applyWrites()
+	return e.options.Store
+}
+
+func (e *Engine) applyWrites() {
+	open := e.batch
+	if open.writes == nil || e.err != nil {
+		return
+	}
+	if open.record != nil {
+		e.mirrorIndex = e.options.Mirror.Append(open.writes, encodeMessage(open.record))
+	}
+	e.checkStore(e.options.Store.Apply(open.writes))
+	open.writes, open.record, open.recordSize, open.needsSync = nil, nil, 0, true
+}
+
+// addEffect runs effect once everything that the engine has done so far is durable.
+func (e *Engine) addEffect(effect func()) { e.batch.effects = append(e.batch.effects, effect) }
+
+// addReceipt calls acknowledge once everything that the engine has done so far is mirrored.
+func (e *Engine) addReceipt(eventID []byte, acknowledge func(*pb.Receipt)) {
+	e.batch.receipts = append(e.batch.receipts, func(isMirrored bool) {
+		acknowledge(&pb.Receipt{EventId: eventID, IsMirrored: isMirrored})
+	})
+}
+
+// checkLoad refuses new work while the disk is behind. Leaves and keep-alives do not call it.
+func (e *Engine) checkLoad() error {
+	if e.batch.eventCount < maxBatchEventCount && (e.commitStartedAt == 0 || e.now.Sub(e.commitStartedAt) < maxCommitDelay) {
+		return nil
+	}
+	e.options.Metrics.shedJoins.Inc()
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second, "server %s is overloaded: its disk is behind", e.self.Name)
+}
+
+func (e *Engine) wakeCommitter() {
+	select {
+	case e.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (e *Engine) runCommitter(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-e.stopped:
+			return e.err
+		case <-e.wakeup:
+			e.commit()
+		}
+	}
+}
+
+// commit seals the open batch, syncs it and releases it. Input that arrives meanwhile forms the
+// next batch, so batches grow with the load and an idle server adds no delay.
+func (e *Engine) commit() {
+	var sealed *batch
+	var mirrorIndex uint64
+	err := e.stage(func() error {
+		e.seal()
+		sealed, mirrorIndex, e.batch = e.batch, e.mirrorIndex, newBatch(e.batch.number+1)
+		if sealed.needsSync {
+			e.commitStartedAt = e.now
+		}
+		return e.err
+	})
+	if err != nil {
+		return
+	}
+	if sealed.needsSync {
+		syncErr := e.options.Store.Sync()
+		err = e.stage(func() error {
+			e.options.Metrics.commitDuration.Observe(e.now.Sub(e.commitStartedAt).Seconds())
+			e.commitStartedAt = 0
+			e.checkStore(syncErr)
+			return e.err
+		})
+		if err != nil {
+			return
+		}
+		e.options.Mirror.MarkDurable(mirrorIndex)
+	}
+	for _, effect := range sealed.effects {
+		effect()
+	}
+	e.releasedNumber.Store(sealed.number)
+	close(sealed.released)
+	if len(sealed.receipts) > 0 {
+		e.options.Mirror.NotifyMirrored(mirrorIndex, func(isMirrored bool) {
+			for _, acknowledge := range sealed.receipts {
+				acknowledge(isMirrored)
+			}
+		})
+	}
+}
+
+// seal turns the state that the batch changed into messages. The order is the protocol: due leaves,
+// then this server's own renewal, then what devices and peers are told, and renewals to peers last.
+func (e *Engine) seal() {
+	if e.readiness.hasCaughtUp {
+		e.fireLeases()
+		e.endExcludedMemberships()
+	}
+	isRenewing := e.readiness.hasCaughtUp && !e.leases.HasOverdue(e.now)
+	if isRenewing {
+		e.creditRenewal(e.self, e.now)
+		e.checkReady()
+	}
+	for _, dirty := range e.dirtyRooms {
+		dirty.isDirty, dirty.batchNumber = false, e.batch.number
+		if e.readiness.isReady {
+			e.publishRoster(dirty)
+		}
+		if e.readiness.isRecovered {
+			e.replicateRoom(dirty)
+		}
+	}
+	clear(e.dirtyRooms)
+	e.dirtyRooms = e.dirtyRooms[:0]
+	if isRenewing {
+		e.sendRenewals()
+	}
+	e.flushPeers()
+	e.applyWrites()
+}
+
+// encodeMessage encodes a message whose strings are valid UTF-8, which cannot fail.
+func encodeMessage(message proto.Message) []byte {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		panic("engine: encode " + string(proto.MessageName(message)) + ": " + err.Error())
+	}
+	return encoded
+}

@@ -1,0 +1,223 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// commitRequest runs change under the mutex of a ready server, and waits for the receipt of the
+// event that it returns, which may be nil.
+func (e *Engine) commitRequest(ctx context.Context, change func() (*event.Event, error)) (*pb.Receipt, error) {
+	outcomes := make(chan outcome, 1)
+	err := e.update(func() error {
+		if err := e.requireReady(); err != nil {
+			return err
+		}
+		e.finishRequest(outcomes)(change())
+		return nil
+	})
+	return e.waitForOutcome(ctx, outcomes, err)
+}
+
+// outcome is the result of a request that changes something.
+type outcome struct {
+	receipt *pb.Receipt
+	err     error
+}
+
+// finishRequest returns the function that, under the mutex, sends a request's one outcome.
+func (e *Engine) finishRequest(outcomes chan<- outcome) func(*event.Event, error) {
+	return func(committed *event.Event, err error) {
+		if err != nil {
+			outcomes <- outcome{err: err}
+			return
+		}
+		var eventID []byte
+		if committed != nil {
+			eventID = committed.ID[:]
+		}
+		e.addReceipt(eventID, func(receipt *pb.Receipt) { outcomes <- outcome{receipt: receipt} })
+	}
+}
+
+func (e *Engine) waitForOutcome(ctx context.Context, outcomes <-chan outcome, startErr error) (*pb.Receipt, error) {
+	if startErr != nil {
+		return nil, startErr
+	}
+	result, err := receive(ctx, e, outcomes)
+	return result.receipt, cmp.Or(err, result.err)
+}
+
+// findMemberRoom returns a room that userID has joined. Anyone else gets the same error whether or
+// not the room exists.
+func (e *Engine) findMemberRoom(roomID, userID string) (*room, error) {
+	if err := cmp.Or(newInvalidArgumentError(event.ValidateRoomID(roomID)), e.requireReady(), e.checkAccess(userID, "")); err != nil {
+		return nil, err
+	}
+	r := e.findRoom(roomID)
+	if r == nil || r.control.GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not in room %s", userID, roomID)
+	}
+	return r, nil
+}
+
+// commitControl commits the control event that build returns, as the member userID.
+func (e *Engine) commitControl(ctx context.Context, roomID, userID string, build func(*room) (*pb.Event, error)) (*pb.Receipt, error) {
+	return e.commitRequest(ctx, func() (*event.Event, error) {
+		r, err := e.findMemberRoom(roomID, userID)
+		if err != nil {
+			return nil, err
+		}
+		body, err := build(r)
+		if err != nil {
+			return nil, err
+		}
+		body.Sender = userID
+		return e.commitEvent(r, body)
+	})
+}
+
+// CreateRoom creates a room whose only member is userID.
+func (e *Engine) CreateRoom(ctx context.Context, userID, name string, joinRule pb.JoinRule) (roomID string, receipt *pb.Receipt, err error) {
+	joinRules := &pb.JoinRules{JoinRule: cmp.Or(joinRule, pb.JoinRule_JOIN_RULE_INVITE)}
+	settings := []*pb.Event{
+		newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""),
+		{Sender: userID, Content: &pb.Event_PowerLevels{PowerLevels: &pb.PowerLevels{}}},
+		{Sender: userID, Content: &pb.Event_JoinRules{JoinRules: joinRules}},
+	}
+	if name != "" {
+		settings = append(settings, &pb.Event{Sender: userID, Content: &pb.Event_Name{Name: &pb.RoomName{Name: name}}})
+	}
+	// Checked first, so that a bad setting leaves no partial room.
+	for _, body := range settings {
+		if err := event.ValidateContent(body); err != nil {
+			return "", nil, newInvalidArgumentError(err)
+		}
+	}
+	receipt, err = e.commitRequest(ctx, func() (*event.Event, error) {
+		if err := cmp.Or(e.checkAccess(userID, ""), e.checkLoad(), e.checkRoomCount(userID)); err != nil {
+			return nil, err
+		}
+		content := &pb.RoomCreate{RoomVersion: event.RoomVersion, Nonce: make([]byte, 16)}
+		rand.Read(content.Nonce)
+		create, err := e.signEvent(nil, &pb.Event{Sender: userID, Content: &pb.Event_Create{Create: content}})
+		if err != nil {
+			return nil, err
+		}
+		roomID = create.RoomID
+		r := e.ensureRoom(roomID)
+		e.applyEvent(r, create, fromLocal)
+		for _, body := range settings {
+			if _, err := e.commitEvent(r, body); err != nil {
+				return nil, err
+			}
+		}
+		return create, nil
+	})
+	return roomID, receipt, err
+}
+
+// JoinRoom makes userID a member, after entering the room if this server is not in it.
+func (e *Engine) JoinRoom(ctx context.Context, roomID, userID string) (*pb.Receipt, error) {
+	outcomes := make(chan outcome, 1)
+	err := e.update(func() error {
+		if err := cmp.Or(newInvalidArgumentError(event.ValidateRoomID(roomID)), e.requireReady(), e.checkAccess(userID, ""), e.checkLoad()); err != nil {
+			return err
+		}
+		e.withResidentRoom(roomID, userID, func(r *room, err error) {
+			if err != nil {
+				e.finishRequest(outcomes)(nil, err)
+				return
+			}
+			e.finishRequest(outcomes)(e.joinRoom(r, userID))
+		})
+		return nil
+	})
+	return e.waitForOutcome(ctx, outcomes, err)
+}
+
+// MemberAction is a change of a user's relation to a room.
+type MemberAction struct {
+	result pb.RoomMembership
+	// A kick and an unban are the same event, so each checks that it is not taken for the other.
+	needsBan, refusesBan bool
+}
+
+// The member actions.
+var (
+	ActionInvite = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_INVITE}
+	ActionLeave  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, refusesBan: true}
+	ActionBan    = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_BAN}
+	ActionUnban  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, needsBan: true}
+)
+
+// ChangeMember applies action to targetID on behalf of userID.
+func (e *Engine) ChangeMember(ctx context.Context, roomID, userID, targetID string, action MemberAction, reason string) (*pb.Receipt, error) {
+	return e.commitControl(ctx, roomID, userID, func(r *room) (*pb.Event, error) {
+		switch isBanned := r.control.GetMembership(targetID) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
+		case action.needsBan && !isBanned:
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %.80q is not banned", targetID)
+		case action.refusesBan && isBanned:
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %s is banned already", targetID)
+		}
+		return newMemberEvent(userID, targetID, action.result, reason), nil
+	})
+}
+
+// SetRoomName renames a room.
+func (e *Engine) SetRoomName(ctx context.Context, roomID, userID, name string) (*pb.Receipt, error) {
+	return e.commitControl(ctx, roomID, userID, func(*room) (*pb.Event, error) {
+		return &pb.Event{Content: &pb.Event_Name{Name: &pb.RoomName{Name: name}}}, nil
+	})
+}
+
+// SetJoinRule locks or unlocks a room.
+func (e *Engine) SetJoinRule(ctx context.Context, roomID, userID string, joinRule pb.JoinRule) (*pb.Receipt, error) {
+	return e.commitControl(ctx, roomID, userID, func(*room) (*pb.Event, error) {
+		return &pb.Event{Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: joinRule}}}, nil
+	})
+}
+
+// SetPowerLevel changes the level of targetID.
+func (e *Engine) SetPowerLevel(ctx context.Context, roomID, userID, targetID string, level int64) (*pb.Receipt, error) {
+	return e.commitControl(ctx, roomID, userID, func(r *room) (*pb.Event, error) {
+		levels := &pb.PowerLevels{Users: make(map[string]int64)}
+		proto.Merge(levels, r.control.GetPowerLevels())
+		if levels.Users[targetID] = level; level == levels.GetUsersDefault() {
+			delete(levels.Users, targetID)
+		}
+		return &pb.Event{Content: &pb.Event_PowerLevels{PowerLevels: levels}}, newInvalidArgumentError(event.ValidateUserID(targetID))
+	})
+}
+
+// RemoveFromCall ends the memberships of one device of targetID, of all its devices if deviceID is
+// empty, or of everyone if targetID is empty.
+func (e *Engine) RemoveFromCall(ctx context.Context, roomID, userID, targetID, deviceID string) (*pb.Receipt, error) {
+	return e.commitControl(ctx, roomID, userID, func(r *room) (*pb.Event, error) {
+		// The event replaces this moderator's previous one, so it repeats what still awaits its leave.
+		previous := slices.Sorted(slices.Values(r.control.GetRemovedPrefixes(userID, targetID)))
+		removal := &pb.CallRemoval{UserId: targetID}
+		matchCount := 0
+		for entry := range r.roster.ListEntries() {
+			isMatch := (targetID == "" || entry.UserID == targetID) && (deviceID == "" || entry.Content.DeviceId == deviceID)
+			if isMatch {
+				matchCount++
+			}
+			if _, isRepeated := slices.BinarySearch(previous, entry.ID.GetPrefix()); isMatch || isRepeated {
+				removal.MembershipPrefixes = append(removal.MembershipPrefixes, entry.ID.GetPrefix())
+			}
+		}
+		if matchCount == 0 && targetID != "" {
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the call has no such device of user %.80q", targetID)
+		}
+		return &pb.Event{Content: &pb.Event_CallRemoval{CallRemoval: removal}}, nil
+	})
+}

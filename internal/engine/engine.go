@@ -1,0 +1,297 @@
+// Package engine is the state machine of one run of a server: its rooms, rosters, leases and the
+// replication of them.
+//
+// One mutex guards all state. A device message, a peer message, a request or a tick changes that
+// state at once, and adds its writes and its effects to the open batch. One goroutine seals the
+// batch, waits for its fsync, and only then releases the effects in order (batch.go). So nothing is
+// acknowledged, shown or sent before it is durable, and a renewal follows the events that it covers.
+// Signature checks and key routing run outside the mutex.
+//
+// When the store fails, memory is ahead of the disk. The engine then releases nothing more and Run
+// returns; the server starts a new Engine, exactly as after a crash.
+package engine
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/keyroute"
+	"github.com/rollcall/rollcall/internal/lease"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// tickInterval is the resolution of every timer of the engine.
+	tickInterval = 100 * time.Millisecond
+	// retryDelay is the hint in retryable errors.
+	retryDelay = 500 * time.Millisecond
+)
+
+// Mirror copies the log to other servers.
+type Mirror interface {
+	// Append adds a record to batch and returns its index.
+	Append(batch *store.Batch, payload []byte) uint64
+	// MarkDurable reports that the records up to index are on this server's disk.
+	MarkDurable(index uint64)
+	// NotifyMirrored calls notify once a mirror has the records up to index, or none is reachable.
+	NotifyMirrored(index uint64, notify func(isMirrored bool))
+}
+
+// Limits are the operator's bounds on use.
+type Limits struct {
+	MaxCallSize       int
+	MaxDeviceCount    int
+	MaxDevicesPerUser int
+	MaxRoomsPerUser   int
+}
+
+// Options are the dependencies of an Engine.
+type Options struct {
+	ServerName  string
+	Incarnation event.Incarnation
+	// StartedAt is when devices could first reach the server. Their grace period counts from it.
+	StartedAt     clock.Time
+	GetSigningKey func() ed25519.PrivateKey
+	Directory     *directory.Holder
+	Store         *store.Store
+	Mirror        Mirror
+	Router        *keyroute.Router
+	// RequireLink keeps a link to peer up until release is called. It must not block.
+	RequireLink func(peer string) (release func())
+	Limits      Limits
+	Clock       clock.Clock
+	Logger      *slog.Logger
+	Metrics     *Metrics
+}
+
+// Engine is one run of a server. Its exported methods are safe for concurrent use.
+type Engine struct {
+	options Options
+	// wakeup tells the committer that the open batch has work.
+	wakeup chan struct{}
+	// stopped is closed when err is set.
+	stopped chan struct{}
+	// releasedNumber is the number of the last batch whose effects have run.
+	releasedNumber atomic.Uint64
+
+	// mu guards the fields below and everything reachable from them.
+	mu  sync.Mutex
+	err error
+	// now is read once each time mu is taken.
+	now   clock.Time
+	batch *batch
+	// commitStartedAt is when the batch that is being committed was sealed, or zero.
+	commitStartedAt clock.Time
+	// mirrorIndex is the index of the last mirror record.
+	mirrorIndex uint64
+	readiness   readiness
+
+	rooms map[string]*room
+	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
+	dirtyRooms []*room
+	timedRooms map[*room]struct{}
+	// searches are the rooms that are being announced, by the hash in the announcement.
+	searches map[store.RoomHash]*room
+
+	// peers includes self, whose renewals need no link.
+	peers map[string]*peer
+	self  *peer
+	// busyPeers have messages in the open batch.
+	busyPeers []*peer
+
+	sessions      map[*session]struct{}
+	sessionCount  uint64
+	memberships   map[event.MembershipID]*membership
+	membershipsOf map[string][]*membership
+	leases        lease.Table[*membership]
+	// parkedJoins are resumes of memberships that recovery may still bring back.
+	parkedJoins map[event.MembershipID]*joinRequest
+	accessRules map[accessKey]*pb.AccessRule
+
+	watchers   map[*watcher]struct{}
+	queries    map[uint64]*rosterQuery
+	queryCount uint64
+
+	nextRenewalAt, nextForwardingAt, nextUnloadAt clock.Time
+}
+
+// NewIncarnation draws the identifier of one run.
+func NewIncarnation() (incarnation event.Incarnation) {
+	rand.Read(incarnation[:])
+	return incarnation
+}
+
+// New loads the active rooms and gives each local entry an overdue lease. It fails if the store
+// cannot be read. The Engine is not ready before MarkRecovered.
+func New(options Options) (*Engine, error) {
+	e := &Engine{
+		options:       options,
+		wakeup:        make(chan struct{}, 1),
+		stopped:       make(chan struct{}),
+		now:           options.Clock.Now(),
+		batch:         newBatch(1),
+		readiness:     readiness{changed: make(chan struct{})},
+		rooms:         make(map[string]*room),
+		timedRooms:    make(map[*room]struct{}),
+		searches:      make(map[store.RoomHash]*room),
+		peers:         make(map[string]*peer),
+		sessions:      make(map[*session]struct{}),
+		memberships:   make(map[event.MembershipID]*membership),
+		membershipsOf: make(map[string][]*membership),
+		parkedJoins:   make(map[event.MembershipID]*joinRequest),
+		accessRules:   make(map[accessKey]*pb.AccessRule),
+		watchers:      make(map[*watcher]struct{}),
+		queries:       make(map[uint64]*rosterQuery),
+	}
+	e.self = e.ensurePeer(options.ServerName)
+	e.self.incarnation = options.Incarnation
+	if err := e.loadAccessRules(); err != nil {
+		return nil, fmt.Errorf("load access rules: %w", err)
+	}
+	if err := e.loadActiveRooms(); err != nil {
+		return nil, fmt.Errorf("load rooms: %w", err)
+	}
+	e.now = options.Clock.Now()
+	e.leases.GrantGrace(max(options.StartedAt.Add(limits.ResumeGrace), e.now.Add(limits.RecoveryTimeout)))
+	return e, nil
+}
+
+// Run commits batches and runs the timers until ctx ends or the store fails, which is the only
+// error. It then closes every session and fails every waiting request.
+func (e *Engine) Run(ctx context.Context) error {
+	tickContext, stopTicks := context.WithCancel(ctx)
+	var ticker sync.WaitGroup
+	ticker.Go(func() {
+		for e.options.Clock.Sleep(tickContext, tickInterval) == nil {
+			_ = e.update(e.runTimers) // The committer reports a failure.
+		}
+	})
+	err := e.runCommitter(ctx)
+	stopTicks()
+	ticker.Wait()
+
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.stop(apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", e.self.Name))
+	for closed := range e.sessions {
+		closed.connection.Close(e.err)
+	}
+	return err
+}
+
+// lock takes mu and reads the clock. It returns an error, without mu, once the engine has stopped.
+func (e *Engine) lock() error {
+	e.mu.Lock()
+	if err := e.err; err != nil {
+		e.mu.Unlock()
+		return err
+	}
+	previous := e.now
+	e.now = e.options.Clock.Now()
+	e.detectStall(e.now.Sub(previous))
+	return nil
+}
+
+// update runs change under mu, and has the batch committed.
+func (e *Engine) update(change func() error) error {
+	defer e.wakeCommitter()
+	return e.stage(change)
+}
+
+// stage is update for a caller that has more changes to make before it wakes the committer.
+func (e *Engine) stage(change func() error) error {
+	if err := e.lock(); err != nil {
+		return err
+	}
+	defer e.mu.Unlock()
+	return change()
+}
+
+// await runs change under mu, and returns once all that it saw or wrote is durable.
+func (e *Engine) await(ctx context.Context, change func() error) error {
+	var released chan struct{}
+	err := e.update(func() error {
+		released = e.batch.released
+		return change()
+	})
+	if err != nil {
+		return err
+	}
+	_, err = receive(ctx, e, released)
+	return err
+}
+
+// receive reads from channel, unless ctx ends or the engine stops first.
+func receive[Value any](ctx context.Context, e *Engine, channel <-chan Value) (value Value, err error) {
+	select {
+	case value = <-channel:
+		return value, nil
+	case <-e.stopped:
+		return value, e.err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+// NewStorageError returns what callers are told while the store is failing.
+func NewStorageError(cause error) error {
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, time.Second, "the server's storage has failed: %v", cause)
+}
+
+// Fail stops the engine because the store failed outside it.
+func (e *Engine) Fail(cause error) {
+	_ = e.stage(func() error { e.checkStore(cause); return nil }) // It may have stopped already.
+}
+
+// checkStore stops the engine if err, from the store, is not nil. The caller may carry on with a
+// zero result, since nothing that it does afterwards is written or released.
+func (e *Engine) checkStore(err error) {
+	if err != nil {
+		e.stop(NewStorageError(err))
+	}
+}
+
+func (e *Engine) stop(cause error) {
+	if e.err == nil {
+		e.err = cause
+		close(e.stopped)
+	}
+}
+
+// runTimers does the work that only the passing of time causes. Leases and renewals are in seal.
+func (e *Engine) runTimers() error {
+	e.expireOrigins()
+	for timed := range e.timedRooms {
+		if !e.runRoomTimers(timed) {
+			delete(e.timedRooms, timed)
+		}
+	}
+	if e.now >= e.nextForwardingAt {
+		e.nextForwardingAt = e.now.Add(comparisonInterval)
+		e.scheduleForwarding()
+	}
+	if e.now >= e.nextUnloadAt {
+		e.nextUnloadAt = e.now.Add(idleTimeout / 4)
+		e.unloadIdleRooms()
+	}
+	e.checkCatchUp()
+	return nil
+}
+
+// runRoomTimers reports whether the room still has a timer.
+func (e *Engine) runRoomTimers(r *room) bool {
+	isEntering, isComparing, isProbing, isFetching := e.advanceEntry(r), e.advanceComparison(r), e.advanceProbe(r), e.advanceFetch(r)
+	return isEntering || isComparing || isProbing || isFetching
+}

@@ -1,0 +1,232 @@
+package engine
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// While devices keep resuming after a start, each one extends the grace period by
+	// resumeGraceExtension, up to maxResumeGrace, so a slow reconnection storm evicts nobody.
+	resumeGraceExtension = 500 * time.Millisecond
+	maxResumeGrace       = 3 * limits.ResumeGrace
+)
+
+// joinRequest is a Join that has not been answered. It is void unless it is its session's join.
+type joinRequest struct {
+	session   *session
+	requestID uint32
+	message   *pb.Join
+	id        event.MembershipID
+}
+
+func (j *joinRequest) isVoid() bool { return j.session.join != j }
+
+func (j *joinRequest) newEntry() *pb.CallEntry {
+	return &pb.CallEntry{
+		DeviceId:          j.session.deviceID,
+		PublicKey:         j.message.PublicKey,
+		IdentityKey:       j.message.IdentityKey,
+		IdentitySignature: j.message.IdentitySignature,
+		IsSender:          j.message.IsSender,
+		ApplicationData:   j.message.ApplicationData,
+		LeaseDelayMs:      uint32(limits.LeaseDelay.Milliseconds()),
+		TtlMs:             uint32(limits.EntryTTL.Milliseconds()),
+	}
+}
+
+func (s *session) handleJoin(requestID uint32, message *pb.Join, writtenAt clock.Time) error {
+	request := &joinRequest{session: s, requestID: requestID, message: message}
+	if err := cmp.Or(event.ValidateRoomID(message.RoomId), event.ValidateCallEntry(request.newEntry())); err != nil {
+		return newInvalidArgumentError(err)
+	}
+	request.id = event.ComputeMembershipID(message.RoomId, s.userID, s.deviceID, message.PublicKey)
+	e := s.engine
+	return e.update(func() error {
+		if s.membership != nil && s.membership.room.id != message.RoomId {
+			return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.id)
+		}
+		e.cancelJoin(s)
+		e.unbindSession(s)
+		s.join = request
+		s.recordKeepAlive(writtenAt)
+		e.startJoin(request)
+		return nil
+	})
+}
+
+// startJoin resumes, parks, refuses or creates the membership.
+func (e *Engine) startJoin(request *joinRequest) {
+	s, message := request.session, request.message
+	if existing := e.memberships[request.id]; existing != nil {
+		e.bindSession(existing, request)
+		return
+	}
+	if err := e.requireReady(); err != nil {
+		if message.IsResume {
+			e.parkedJoins[request.id] = request
+		} else {
+			e.failJoin(request, err)
+		}
+		return
+	}
+	if e.reportEnded(e.findRoom(message.RoomId), request) {
+		return
+	}
+	if err := cmp.Or(e.checkAccess(s.userID, s.deviceID), e.checkLoad()); err != nil {
+		e.failJoin(request, err)
+		return
+	}
+	e.withResidentRoom(message.RoomId, s.userID, func(r *room, err error) {
+		if request.isVoid() {
+			return
+		}
+		if err == nil {
+			err = e.createMembership(r, request)
+		}
+		if err != nil {
+			e.failJoin(request, err)
+		}
+	})
+}
+
+// reportEnded answers a join whose membership is over, and reports whether it is. The room may be nil.
+func (e *Engine) reportEnded(r *room, request *joinRequest) bool {
+	// A resume of an unknown membership means that its join was lost with a disk.
+	reason := pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
+	if tombstone := e.findLeave(r, request.id); tombstone != nil {
+		reason = tombstone.Reason
+	} else if !request.message.IsResume {
+		return false
+	}
+	e.cancelJoin(request.session)
+	request.session.sendMembershipEnded(request.message.PublicKey, reason)
+	return true
+}
+
+// createMembership commits, in one batch, the user's join of the room, the leave of the device's
+// previous membership and the new entry, whose lease starts with it.
+func (e *Engine) createMembership(r *room, request *joinRequest) error {
+	s := request.session
+	// A retry on another connection may have created or ended it while this one waited for the room.
+	if existing := e.memberships[request.id]; existing != nil {
+		e.bindSession(existing, request)
+		return nil
+	}
+	if e.reportEnded(r, request) {
+		return nil
+	}
+	if e.now.Sub(s.keepAliveAt) > limits.RosterFreshness {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the join and the device's keep-alives are more than %v old", limits.RosterFreshness)
+	}
+	previous := e.findDeviceMembership(r, s.userID, s.deviceID)
+	if err := e.checkAccess(s.userID, s.deviceID); err != nil {
+		return err
+	}
+	if previous == nil {
+		if err := e.checkCapacity(r, s.userID); err != nil {
+			return err
+		}
+	}
+	if request.message.IsRejoin && r.control.GetMembership(s.userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", s.userID, r.id)
+	}
+	if _, err := e.joinRoom(r, s.userID); err != nil {
+		return err
+	}
+	entry := &pb.Event{Sender: s.userID, Content: &pb.Event_CallEntry{CallEntry: request.newEntry()}}
+	if previous != nil {
+		e.endMembership(previous, pb.LeaveReason_LEAVE_REASON_REPLACED)
+	}
+	if _, err := e.commitEvent(r, entry); err != nil {
+		return err
+	}
+	e.bindSession(e.memberships[request.id], request)
+	return nil
+}
+
+func (e *Engine) checkCapacity(r *room, userID string) error {
+	switch bounds := e.options.Limits; {
+	case len(e.membershipsOf[userID]) >= bounds.MaxDevicesPerUser:
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "user %s has %d devices in calls, which is max_devices_per_user", userID, bounds.MaxDevicesPerUser)
+	case r.roster.Len()-r.own.entries.CountShown()+r.own.entries.CountEntries() >= bounds.MaxCallSize:
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the call has %d members, which is max_call_size", bounds.MaxCallSize)
+	case len(e.memberships) >= bounds.MaxDeviceCount:
+		e.options.Metrics.shedJoins.Inc()
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 5*time.Second, "server %s has %d devices in calls, which is max_device_count", e.self.Name, bounds.MaxDeviceCount)
+	}
+	return nil
+}
+
+// joinRoom makes a local user a member of the room. It returns nil if the user already is one.
+func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
+	if r.control.GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		return nil, nil
+	}
+	if err := e.checkRoomCount(userID); err != nil {
+		return nil, err
+	}
+	return e.commitEvent(r, newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+}
+
+func (e *Engine) checkRoomCount(userID string) error {
+	roomCount, err := e.getStore().CountJoinedRooms(userID)
+	if e.checkStore(err); roomCount >= e.options.Limits.MaxRoomsPerUser {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "user %s is in %d rooms, which is max_rooms_per_user", userID, roomCount)
+	}
+	return nil
+}
+
+// bindSession moves a membership to the request's connection. The next seal at which the entry is
+// shown sends the snapshot.
+func (e *Engine) bindSession(m *membership, request *joinRequest) {
+	s := request.session
+	if previous := m.session; previous != nil && previous != s {
+		err := apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the membership has moved to a newer connection")
+		if previous.number > s.number {
+			e.failJoin(request, err)
+			return
+		}
+		e.cancelJoin(previous)
+		e.unbindSession(previous)
+		e.addEffect(func() { previous.connection.Close(err) })
+	}
+	m.session, s.membership = s, m
+	m.lease.Extend(s.keepAliveAt)
+	if !e.readiness.isReady {
+		e.leases.GrantGrace(min(e.now.Add(resumeGraceExtension), e.options.StartedAt.Add(maxResumeGrace)))
+	}
+	m.room.awaitingSnapshot = append(m.room.awaitingSnapshot, request)
+	e.markDirty(m.room)
+}
+
+func (e *Engine) failJoin(request *joinRequest, cause error) {
+	e.cancelJoin(request.session)
+	reply := &pb.Reply{RequestId: request.requestID, Result: &pb.Reply_Error{Error: apierror.Encode(cause)}}
+	request.session.send(&pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: reply}})
+}
+
+func (e *Engine) cancelJoin(s *session) {
+	if s.join != nil && e.parkedJoins[s.join.id] == s.join {
+		delete(e.parkedJoins, s.join.id)
+	}
+	s.join = nil
+}
+
+// resumeParkedJoins answers the resumes whose memberships recovery did not bring back.
+func (e *Engine) resumeParkedJoins() {
+	for id, request := range e.parkedJoins {
+		delete(e.parkedJoins, id)
+		e.startJoin(request)
+	}
+}
+
+func newMemberEvent(sender, userID string, membership pb.RoomMembership, reason string) *pb.Event {
+	return &pb.Event{Sender: sender, Content: &pb.Event_Member{Member: &pb.RoomMember{UserId: userID, Membership: membership, Reason: reason}}}
+}

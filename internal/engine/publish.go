@@ -1,0 +1,184 @@
+package engine
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rollcall/rollcall/internal/keyroute"
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// publishedMember is an entry as devices have been told of it.
+type publishedMember struct {
+	entry *roster.Entry
+	// snapshotField is a RosterSnapshot of this one member. Concatenated, they are the snapshot.
+	snapshotField []byte
+}
+
+// publication is what one seal tells the devices of one room. It is immutable once it is an effect.
+type publication struct {
+	// delta goes to the earlier subscribers, snapshot to the joiners and confirmations to the
+	// devices whose keep-alives waited for the seal. Each is encoded once.
+	delta, snapshot, confirmations []byte
+	joiners                        []*joinRequest
+	confirmed                      []*session
+	addedMembers                   []keyroute.Member
+	removedHandles                 []uint32
+}
+
+// publishRoster queues a room's roster changes for its devices, the key router and the watchers.
+func (e *Engine) publishRoster(r *room) {
+	out := &publication{}
+	changes := r.roster.TakeChanges()
+	e.notifyWatchers(r, changes)
+	if delta := r.buildDelta(changes, out); len(r.subscribers) > 0 && len(delta.Removals)+len(delta.Members)+len(delta.Confirmations) > 0 {
+		out.delta = encodeServerMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: delta}})
+	}
+	for _, waiting := range r.awaitingConfirmations {
+		if waiting.isAwaitingConfirmations = false; waiting.isSubscribed && waiting.membership.room == r {
+			out.confirmed = append(out.confirmed, waiting)
+		}
+	}
+	if r.awaitingConfirmations = nil; len(out.confirmed) > 0 {
+		out.confirmations = r.encodeConfirmations()
+	}
+	subscribers := r.subscribers
+	e.subscribeJoiners(r, out)
+	if len(changes) == 0 && out.delta == nil && out.snapshot == nil && out.confirmations == nil {
+		return
+	}
+
+	call, delay := r.call, keyroute.GetFlushDelay(r.roster.Len())
+	e.addEffect(func() {
+		// Under the router's lock, no key precedes its sender's entry and no answer finds a handle missing.
+		call.Update(func(table *keyroute.Table) {
+			for _, handle := range out.removedHandles {
+				table.RemoveMember(handle)
+			}
+			for _, member := range out.addedMembers {
+				table.AddMember(member)
+			}
+			for _, joiner := range out.joiners {
+				joiner.session.endpoint.Store(table.Attach(joiner.id, joiner.session.connection))
+				joiner.session.connection.Send(out.snapshot, 0)
+			}
+			if out.delta != nil {
+				for _, subscriber := range subscribers {
+					subscriber.Send(out.delta, delay)
+				}
+			}
+		})
+		for _, confirmed := range out.confirmed {
+			confirmed.connection.Send(out.confirmations, delay)
+		}
+	})
+}
+
+// buildDelta records the changes as published, and returns them for devices.
+func (r *room) buildDelta(changes []roster.Change, out *publication) *pb.RosterDelta {
+	delta := &pb.RosterDelta{}
+	for _, change := range changes {
+		entry := change.Entry
+		if change.IsRemoval() {
+			delete(r.published, change.Handle)
+			delta.Removals = append(delta.Removals, &pb.Removal{Handle: change.Handle, Reason: change.LeaveReason, ConfirmedAtUs: int64(change.ConfirmedAt)})
+			out.removedHandles = append(out.removedHandles, change.Handle)
+			continue
+		}
+		member := &pb.Member{
+			Handle:          change.Handle,
+			Origin:          entry.Origin.Handle,
+			UserId:          entry.UserID,
+			DeviceId:        entry.Content.DeviceId,
+			PublicKey:       entry.Content.PublicKey,
+			IsSender:        entry.Content.IsSender,
+			ApplicationData: entry.Content.ApplicationData,
+		}
+		if r.published == nil {
+			r.published = make(map[uint32]publishedMember)
+		}
+		r.published[change.Handle] = publishedMember{entry: entry, snapshotField: encodeMessage(&pb.RosterSnapshot{Members: []*pb.Member{member}})}
+		delta.Members = append(delta.Members, member)
+		out.addedMembers = append(out.addedMembers, keyroute.Member{
+			Handle: change.Handle, Origin: entry.Origin.Handle, OriginName: entry.Origin.Source.Name, MembershipID: entry.ID, IsSender: member.IsSender,
+		})
+		// Senders need a fresh confirmation before they encrypt a key for the new member.
+		r.origins[entry.Origin.Handle-1].needsConfirmation = true
+	}
+	for _, o := range r.origins {
+		if o.needsConfirmation && o.entries.CountShown() > 0 {
+			delta.Confirmations = append(delta.Confirmations, o.newConfirmation())
+		}
+		o.needsConfirmation = false
+	}
+	return delta
+}
+
+// subscribeJoiners answers the joins whose entries are shown. The others wait for the next renewal.
+func (e *Engine) subscribeJoiners(r *room, out *publication) {
+	r.awaitingSnapshot = slices.DeleteFunc(r.awaitingSnapshot, func(request *joinRequest) bool {
+		if !request.isVoid() && request.session.membership.entry.IsShown() {
+			out.joiners = append(out.joiners, request)
+			return true
+		}
+		return request.isVoid()
+	})
+	if len(r.awaitingSnapshot) == 0 {
+		r.awaitingSnapshot = nil
+	}
+	if len(out.joiners) == 0 {
+		return
+	}
+	out.snapshot = r.encodeSnapshot()
+	for _, request := range out.joiners {
+		s := request.session
+		s.join, s.isSubscribed = nil, true
+		// Appending leaves alone the elements that earlier effects hold.
+		r.subscribers = append(r.subscribers, s.connection)
+		s.acknowledge(request.requestID, s.membership.entry.EventID)
+	}
+}
+
+func (o *origin) newConfirmation() *pb.Confirmation {
+	return &pb.Confirmation{Origin: o.entries.Handle, ConfirmedAtUs: int64(o.entries.GetConfirmedAt()), LinkEpoch: o.publishedEpoch}
+}
+
+func (r *room) listConfirmations() []*pb.Confirmation {
+	confirmations := make([]*pb.Confirmation, 0, len(r.origins))
+	for _, o := range r.origins {
+		if o.entries.CountShown() > 0 {
+			confirmations = append(confirmations, o.newConfirmation())
+		}
+	}
+	return confirmations
+}
+
+// encodeConfirmations returns the answer to a keep-alive.
+func (r *room) encodeConfirmations() []byte {
+	return encodeServerMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{Confirmations: r.listConfirmations()}}})
+}
+
+// The field numbers that wrap a RosterSnapshot into a ServerFrame.
+const (
+	serverFrameMessagesField   protowire.Number = 2
+	serverMessageSnapshotField protowire.Number = 3
+)
+
+// encodeSnapshot copies the members' cached encodings, so a joiner costs no encoding per member.
+func (r *room) encodeSnapshot() []byte {
+	confirmations := encodeMessage(&pb.RosterSnapshot{Confirmations: r.listConfirmations()})
+	snapshotSize := len(confirmations)
+	for _, member := range r.published {
+		snapshotSize += len(member.snapshotField)
+	}
+	messageSize := protowire.SizeTag(serverMessageSnapshotField) + protowire.SizeBytes(snapshotSize)
+	frame := make([]byte, 0, protowire.SizeTag(serverFrameMessagesField)+protowire.SizeBytes(messageSize))
+	frame = protowire.AppendVarint(protowire.AppendTag(frame, serverFrameMessagesField, protowire.BytesType), uint64(messageSize))
+	frame = protowire.AppendVarint(protowire.AppendTag(frame, serverMessageSnapshotField, protowire.BytesType), uint64(snapshotSize))
+	for _, member := range r.published {
+		frame = append(frame, member.snapshotField...)
+	}
+	return append(frame, confirmations...)
+}

@@ -1,0 +1,157 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	maxEventPageCount = 1000
+	maxEventPageSize  = 1 << 20
+)
+
+// readRoom runs read under the mutex for a member of the room, and returns once what it saw is durable.
+func (e *Engine) readRoom(ctx context.Context, roomID, userID string, read func(*room)) error {
+	return e.await(ctx, func() error {
+		r, err := e.findMemberRoom(roomID, userID)
+		if err == nil {
+			read(r)
+		}
+		return err
+	})
+}
+
+// GetRoom returns a room's resolved state.
+func (e *Engine) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRoomResponse, error) {
+	var response *pb.GetRoomResponse
+	err := e.readRoom(ctx, roomID, userID, func(r *room) {
+		response = &pb.GetRoomResponse{
+			Name:        r.control.GetName(),
+			Creator:     r.control.GetCreator(),
+			JoinRule:    r.control.GetJoinRule(),
+			PowerLevels: r.control.GetPowerLevels(),
+			Members:     r.control.ListMembers(),
+			Servers:     r.control.ListServers(),
+			Entries: e.listEntries(r, func(entry *roster.Entry) bool {
+				return r.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+			}),
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	sortEntries(response.Entries)
+	return response, nil
+}
+
+// GetRoster returns a room's roster and heads.
+func (e *Engine) GetRoster(ctx context.Context, roomID, userID string) (*pb.GetRosterResponse, error) {
+	response := &pb.GetRosterResponse{}
+	err := e.readRoom(ctx, roomID, userID, func(r *room) {
+		response.Entries = e.listEntries(r, (*roster.Entry).IsShown)
+		for _, writer := range r.origins {
+			for _, position := range writer.streams {
+				if position.Complete > 0 {
+					response.Heads = append(response.Heads, bytes.Clone(position.Tip[:]))
+				}
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	sortEntries(response.Entries)
+	slices.SortFunc(response.Heads, bytes.Compare)
+	return response, nil
+}
+
+func (e *Engine) listEntries(r *room, isListed func(*roster.Entry) bool) (entries []*pb.RosterEntry) {
+	wallTime := e.options.Clock.WallTime()
+	for _, o := range r.origins {
+		var expiresAt *timestamppb.Timestamp
+		if renewedAt := o.entries.GetRenewedAt(); renewedAt != 0 {
+			expiresAt = timestamppb.New(wallTime.Add(limits.EntryTTL - e.now.Sub(renewedAt)).Truncate(time.Millisecond))
+		}
+		for entry := range o.entries.ListEntries() {
+			if isListed(entry) {
+				content := entry.Content
+				entries = append(entries, &pb.RosterEntry{
+					MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: content.DeviceId, PublicKey: content.PublicKey,
+					IdentityKey: content.IdentityKey, IsSender: content.IsSender, ApplicationData: content.ApplicationData, ExpiresAt: expiresAt,
+				})
+			}
+		}
+	}
+	return entries
+}
+
+func sortEntries(entries []*pb.RosterEntry) {
+	slices.SortFunc(entries, func(a, b *pb.RosterEntry) int { return bytes.Compare(a.MembershipId, b.MembershipId) })
+}
+
+// ListEvents returns a page of a room's history.
+func (e *Engine) ListEvents(ctx context.Context, userID string, request *pb.ListEventsRequest) (*pb.ListEventsResponse, error) {
+	response := &pb.ListEventsResponse{}
+	var events []*event.Event
+	err := e.readRoom(ctx, request.RoomId, userID, func(r *room) {
+		var err error
+		pageSize := min(cmp.Or(request.PageSize, maxEventPageCount), maxEventPageCount)
+		events, response.NextPageToken, err = e.getStore().ListEvents(r.hash, request.PageToken, int(pageSize), maxEventPageSize)
+		e.checkStore(err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, listed := range events {
+		item := &pb.HistoryEvent{EventId: listed.ID[:], SignedEvent: listed.Signed, Event: listed.Body}
+		if listed.Stream.Class == event.ClassCall {
+			item.MembershipId = listed.MembershipID[:]
+		}
+		response.Events = append(response.Events, item)
+	}
+	return response, nil
+}
+
+// Status is the engine's part of the server's status.
+type Status struct {
+	// Unready is nil when the server is ready.
+	Unready                                 error
+	DeviceCount, CallCount, LoadedRoomCount int
+	Peers                                   map[string]PeerStatus
+}
+
+// PeerStatus is the engine's view of one peer.
+type PeerStatus struct {
+	SharedRoomCount int
+	// RenewalAge counts from the start of this server until the peer's first renewal.
+	RenewalAge time.Duration
+}
+
+// GetStatus returns the present Status.
+func (e *Engine) GetStatus() Status {
+	status := Status{Peers: make(map[string]PeerStatus)}
+	status.Unready = e.stage(func() error {
+		status.DeviceCount, status.LoadedRoomCount = len(e.memberships), len(e.rooms)
+		for _, r := range e.rooms {
+			status.CallCount += min(r.roster.Len(), 1)
+		}
+		for name, p := range e.peers {
+			if p != e.self {
+				age := e.now.Sub(cmp.Or(p.ConfirmedAt, e.options.StartedAt))
+				status.Peers[name] = PeerStatus{SharedRoomCount: p.sharedRoomCount, RenewalAge: age}
+			}
+		}
+		return e.requireReady()
+	})
+	return status
+}

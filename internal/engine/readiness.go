@@ -1,0 +1,166 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// stallThreshold is the gap between two ticks from which the process counts as having been paused.
+const stallThreshold = time.Second
+
+// readiness is the progress of recovery. A start sets the flags in order. A long stall clears only
+// isReady, because the server still knows all its own events.
+type readiness struct {
+	// isRecovered: the mirrors have been replayed, so the server can add to its log and state its marks.
+	isRecovered bool
+	// hasCaughtUp: the peers have been heard or have timed out, so leases fire and renewals start.
+	hasCaughtUp bool
+	// isReady: the server has renewed since, so it shows rosters and accepts joins.
+	isReady bool
+	// catchUpDeadline is when to stop waiting for peers, or zero when the server waits for none.
+	catchUpDeadline clock.Time
+	// changed is closed and replaced when isReady is set.
+	changed chan struct{}
+}
+
+// Replay applies one record of this server's log from a mirror. It is idempotent.
+func (e *Engine) Replay(payload []byte) error {
+	record := &pb.LogRecord{}
+	if err := proto.Unmarshal(payload, record); err != nil {
+		return fmt.Errorf("decode log record: %w", err)
+	}
+	// The record was sealed under this server's secret, so its signatures need no second check.
+	events := make([]*event.Event, len(record.Events))
+	for index, signed := range record.Events {
+		var err error
+		if events[index], err = event.Decode(signed); err != nil {
+			return fmt.Errorf("decode log record: %w", err)
+		}
+	}
+	return e.update(func() error {
+		for _, replayed := range events {
+			e.applyEvent(e.ensureRoom(replayed.RoomID), replayed, fromMirror)
+		}
+		for _, rule := range record.AccessRules {
+			e.applyAccessRule(rule)
+		}
+		e.applyWrites()
+		return e.err
+	})
+}
+
+// MarkRecovered reports that the mirrors have been replayed, and starts the catch-up from peers.
+func (e *Engine) MarkRecovered() {
+	_ = e.update(func() error { // A stopped engine has nothing to recover.
+		e.readiness.isRecovered = true
+		// An empty record places this run in the log, and gives every receipt an index to wait for.
+		e.getWrites()
+		e.getLogRecord(0)
+		e.readiness.catchUpDeadline = e.now.Add(limits.RecoveryTimeout)
+		e.markAllDirty()
+		for _, p := range e.peers {
+			e.requestDeferredRooms(p)
+		}
+		e.checkCatchUp()
+		return nil
+	})
+}
+
+// detectStall handles a gap in which the process did not run. Keep-alives from the gap are dated as
+// old, so devices get time to send new ones.
+func (e *Engine) detectStall(gap time.Duration) {
+	if gap < stallThreshold {
+		return
+	}
+	e.options.Logger.Warn("the process was stalled", "duration", gap)
+	e.leases.GrantGrace(e.now.Add(limits.ResumeGrace))
+	if gap >= limits.LinkTimeout && e.readiness.isRecovered {
+		e.readiness.isReady = false
+		e.readiness.catchUpDeadline = e.now.Add(limits.RecoveryTimeout)
+		e.expireOrigins()
+	}
+}
+
+// checkCatchUp ends the wait for peers once each has renewed every shared room, or at the deadline.
+func (e *Engine) checkCatchUp() {
+	if deadline := e.readiness.catchUpDeadline; deadline == 0 || (e.now < deadline && e.isAwaitingPeer()) {
+		return
+	}
+	e.readiness.catchUpDeadline = 0
+	if !e.readiness.hasCaughtUp {
+		e.readiness.hasCaughtUp = true
+		e.markAllDirty()
+	}
+}
+
+func (e *Engine) isAwaitingPeer() bool {
+	for _, p := range e.peers {
+		for shared := range p.origins {
+			if p != e.self && shared.isParticipant && shared.room.own.isParticipant && !shared.entries.IsFollowing() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkReady runs after each renewal of this server.
+func (e *Engine) checkReady() {
+	if e.readiness.isReady || e.readiness.catchUpDeadline != 0 {
+		return
+	}
+	e.readiness.isReady = true
+	close(e.readiness.changed)
+	e.readiness.changed = make(chan struct{})
+	e.options.Logger.Info("ready", "devices", len(e.memberships), "rooms", len(e.rooms))
+	e.markAllDirty()
+	e.resumeParkedJoins()
+}
+
+// CheckReady returns nil if the server shows rosters and accepts joins, and otherwise the cause.
+func (e *Engine) CheckReady() error { return e.stage(e.requireReady) }
+
+func (e *Engine) requireReady() error {
+	var awaited string
+	switch {
+	case e.readiness.isReady:
+		return nil
+	case !e.readiness.isRecovered:
+		awaited = "its mirrors"
+	case e.readiness.catchUpDeadline != 0:
+		awaited = "its peers"
+	default:
+		awaited = "its devices to resume"
+	}
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "server %s is not ready: it is waiting for %s", e.self.Name, awaited)
+}
+
+// updateWhenReady waits until the server is ready, and then runs change under the mutex.
+func (e *Engine) updateWhenReady(ctx context.Context, change func()) error {
+	for {
+		var changed chan struct{}
+		err := e.update(func() error {
+			if e.readiness.isReady {
+				change()
+			} else {
+				changed = e.readiness.changed
+			}
+			return nil
+		})
+		if err != nil || changed == nil {
+			return err
+		}
+		if _, err := receive(ctx, e, changed); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,275 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// eventChunkSize is how many events are verified on one goroutine, or applied under one hold of the
+// mutex, so that a large batch neither takes long nor delays keep-alives.
+const eventChunkSize = 64
+
+// HandleMessage implements federation.Handler for the events and history lanes. An error closes the
+// link, which affects only that peer.
+func (e *Engine) HandleMessage(link federation.Link, lane federation.Lane, payload []byte, dating clock.Dating) error {
+	frame := &pb.ReplicationFrame{}
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, frame); err != nil {
+		return fmt.Errorf("decode replication frame: %w", err)
+	}
+	in := &inbound{engine: e, lane: lane, dating: dating, verifiedRenewals: make(map[string]bool)}
+	var backlog chan struct{}
+	err := e.stage(func() error {
+		if in.peer = e.ensurePeer(link.GetPeerName()); e.batch.eventCount >= maxBatchEventCount {
+			backlog = e.batch.released
+		}
+		return nil
+	})
+	if err == nil && backlog != nil {
+		_, err = receive(context.Background(), e, backlog)
+	}
+	if err != nil {
+		return err
+	}
+	defer e.wakeCommitter()
+	for _, message := range frame.Messages {
+		if err := in.handleMessage(message); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inbound is the handling of one frame. It verifies each message without the engine's mutex.
+type inbound struct {
+	engine *Engine
+	peer   *peer
+	lane   federation.Lane
+	dating clock.Dating
+	// verifiedRenewals is keyed by encoding, since many rooms of a frame forward the same renewal.
+	verifiedRenewals map[string]bool
+}
+
+func (in *inbound) handleMessage(message *pb.ReplicationMessage) error {
+	e, p := in.engine, in.peer
+	if (in.lane == federation.LaneHistory) != (message.GetHistoryPage() != nil) {
+		return errors.New("history pages, and nothing else, belong on the history lane")
+	}
+	if err := in.waitForQuota(1); err != nil {
+		return err
+	}
+	switch body := message.Body.(type) {
+	case *pb.ReplicationMessage_Renewal:
+		return e.stage(func() error {
+			e.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(e.now.Sub(in.dating.ConvertTime(clock.Time(body.Renewal.AsOfUs))).Seconds())
+			return e.handleRenewal(p, body.Renewal, in.dating)
+		})
+	case *pb.ReplicationMessage_Announcement:
+		return in.handleRoomHash(body.Announcement, func(hash store.RoomHash) { e.handleAnnouncement(p, hash) })
+	case *pb.ReplicationMessage_Offer:
+		return in.handleRoomHash(body.Offer.RoomHash, func(hash store.RoomHash) { e.handleOffer(p, hash, body.Offer.IsResident) })
+	case *pb.ReplicationMessage_RosterReport:
+		return e.stage(func() error { e.handleRosterReport(p, body.RosterReport); return nil })
+	case nil:
+		// A message of a later protocol revision.
+		return nil
+	}
+	if err := event.ValidateRoomID(message.RoomId); err != nil {
+		return err
+	}
+	return in.handleRoomMessage(message)
+}
+
+func (in *inbound) handleRoomMessage(message *pb.ReplicationMessage) error {
+	e, roomID := in.engine, message.RoomId
+	switch body := message.Body.(type) {
+	case *pb.ReplicationMessage_Events:
+		return in.handleEvents(roomID, body.Events)
+	case *pb.ReplicationMessage_HistoryPage:
+		return in.handleEvents(roomID, body.HistoryPage)
+	case *pb.ReplicationMessage_Summary:
+		return in.handleSummary(roomID, body.Summary)
+	case *pb.ReplicationMessage_Refusal:
+		return in.withOrigin(roomID, func(o *origin) { e.handleRefusal(o, body.Refusal) })
+	case *pb.ReplicationMessage_HistoryRequest:
+		cursors, err := in.decodeMarks(body.HistoryRequest.Cursors)
+		if err != nil {
+			return err
+		}
+		return in.withOrigin(roomID, func(o *origin) { e.serveHistory(o, cursors) })
+	case *pb.ReplicationMessage_RosterQuery:
+		return in.withOrigin(roomID, func(o *origin) { e.handleRosterQuery(o, body.RosterQuery) })
+	}
+	return nil
+}
+
+// withOrigin calls handle, under the mutex, with the peer's part in a room. It ignores an unknown room.
+func (in *inbound) withOrigin(roomID string, handle func(*origin)) error {
+	return in.engine.stage(func() error {
+		if r := in.engine.findRoom(roomID); r != nil {
+			handle(in.engine.ensureOrigin(r, in.peer.Name))
+		}
+		return nil
+	})
+}
+
+func (in *inbound) handleRoomHash(hash []byte, handle func(store.RoomHash)) error {
+	if len(hash) != len(store.RoomHash{}) {
+		return fmt.Errorf("room hash has %d bytes, expected %d", len(hash), len(store.RoomHash{}))
+	}
+	return in.engine.stage(func() error { handle(store.RoomHash(hash)); return nil })
+}
+
+// waitForQuota delays a peer that floods this server. That ages only the peer's own renewals.
+func (in *inbound) waitForQuota(cost int) error {
+	now := time.Now()
+	delay := in.peer.limiter.ReserveN(now, min(cost, peerWorkBurst)).DelayFrom(now)
+	if delay == 0 {
+		return nil
+	}
+	in.engine.wakeCommitter()
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-in.engine.stopped:
+		return in.engine.err
+	}
+}
+
+func (in *inbound) decodeMarks(encoded []*pb.StreamMark) (map[string][]stream.Mark, error) {
+	if len(encoded) > maxMarkCount {
+		return nil, fmt.Errorf("message has %d marks, limit is %d", len(encoded), maxMarkCount)
+	}
+	in.peer.chargeWork(len(encoded) / marksPerWorkUnit)
+	return stream.DecodeMarks(encoded)
+}
+
+// marksPerWorkUnit is how many marks cost as much as verifying one event.
+const marksPerWorkUnit = 32
+
+func (in *inbound) handleSummary(roomID string, summary *pb.RoomSummary) error {
+	marks, err := in.decodeMarks(summary.Marks)
+	if err != nil {
+		return err
+	}
+	if summary.EnteringUserId != "" && (event.ValidateUserID(summary.EnteringUserId) != nil || event.GetServerName(summary.EnteringUserId) != in.peer.Name) {
+		return fmt.Errorf("entering_user_id %.80q is not a user of server %s", summary.EnteringUserId, in.peer.Name)
+	}
+	// A forwarder does not check what an origin gave it first-hand, so a bad signature is not its fault.
+	summary.ForwardedRenewals = slices.DeleteFunc(summary.ForwardedRenewals, func(forwarded *pb.ForwardedRenewal) bool {
+		key := string(encodeMessage(forwarded.SignedRenewal))
+		if _, isChecked := in.verifiedRenewals[key]; !isChecked && in.waitForQuota(1) == nil {
+			in.verifiedRenewals[key] = roster.VerifyRenewal(forwarded.SignedRenewal, in.engine.options.Directory.Get().LookupKey)
+		}
+		return !in.verifiedRenewals[key]
+	})
+	return in.engine.stage(func() error {
+		in.engine.handleSummary(in.peer, roomID, summary, marks, in.dating)
+		return nil
+	})
+}
+
+func (in *inbound) handleEvents(roomID string, batch *pb.EventBatch) error {
+	e := in.engine
+	events, err := in.verifyEvents(roomID, batch.Events)
+	if err != nil {
+		return err
+	}
+	if len(batch.Checkpoint) > 0 {
+		return in.handleCheckpoint(roomID, events, batch.Checkpoint)
+	}
+	// Streams come in any order, but a room begins with its create event.
+	if index := slices.IndexFunc(events, func(candidate *event.Event) bool { return candidate.Body.GetCreate() != nil }); index >= 0 {
+		create := events[index]
+		events = slices.Insert(slices.Delete(events, index, index+1), 0, create)
+		// Only a room that this server is entering, or once wrote to, is worth its disk.
+		if slices.ContainsFunc(events, func(candidate *event.Event) bool { return candidate.Stream.Origin == e.options.ServerName }) {
+			if err := e.stage(func() error { e.ensureRoom(roomID); return nil }); err != nil {
+				return err
+			}
+		}
+	}
+	if err := in.applyEvents(roomID, events, fromPeer); err != nil {
+		return err
+	}
+	if in.lane == federation.LaneHistory {
+		return in.withOrigin(roomID, func(o *origin) { e.finishFetch(o, events) })
+	}
+	return nil
+}
+
+func (in *inbound) handleCheckpoint(roomID string, events []*event.Event, encodedMarks []*pb.StreamMark) error {
+	marksByOrigin, err := in.decodeMarks(encodedMarks)
+	if err != nil {
+		return err
+	}
+	marks := marksByOrigin[in.peer.Name]
+	if len(marks) != len(encodedMarks) || in.lane != federation.LaneEvents || slices.ContainsFunc(marks, func(mark stream.Mark) bool { return mark.Stream.Class != event.ClassCall }) {
+		return fmt.Errorf("a checkpoint may cover only the call streams of server %s, on the events lane", in.peer.Name)
+	}
+	liveIDs := make(map[event.MembershipID]bool, len(events))
+	for _, live := range events {
+		if live.Stream.Origin != in.peer.Name || live.Body.GetCallEntry() == nil {
+			return fmt.Errorf("checkpoint event %s is not a call entry of server %s", live.ID, in.peer.Name)
+		}
+		liveIDs[live.MembershipID] = true
+	}
+	if err := in.withOrigin(roomID, func(o *origin) { in.engine.applyCheckpoint(o, marks, liveIDs) }); err != nil {
+		return err
+	}
+	return in.applyEvents(roomID, events, fromCheckpoint)
+}
+
+func (in *inbound) applyEvents(roomID string, events []*event.Event, source eventSource) error {
+	for chunk := range slices.Chunk(events, eventChunkSize) {
+		if err := in.withOrigin(roomID, func(o *origin) { in.engine.applyPeerEvents(o, chunk, source, in.lane) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *inbound) verifyEvents(roomID string, signed []*pb.SignedEvent) ([]*event.Event, error) {
+	if len(signed) > peerWorkBurst {
+		return nil, fmt.Errorf("message has %d events, limit is %d", len(signed), peerWorkBurst)
+	}
+	if err := in.waitForQuota(len(signed)); err != nil {
+		return nil, err
+	}
+	events := make([]*event.Event, len(signed))
+	lookupKey := in.engine.options.Directory.Get().LookupKey
+	verifyChunk := func(start int) (err error) {
+		for index := start; index < min(start+eventChunkSize, len(signed)); index++ {
+			if events[index], err = event.Verify(signed[index], lookupKey); err != nil {
+				return err
+			}
+			if events[index].RoomID != roomID {
+				return fmt.Errorf("event %s belongs to room %s, not %s", events[index].ID, events[index].RoomID, roomID)
+			}
+		}
+		return nil
+	}
+	if len(signed) <= eventChunkSize {
+		return events, verifyChunk(0)
+	}
+	var group errgroup.Group
+	group.SetLimit(max(runtime.GOMAXPROCS(0)-1, 1))
+	for start := 0; start < len(signed); start += eventChunkSize {
+		group.Go(func() error { return verifyChunk(start) })
+	}
+	return events, group.Wait()
+}

@@ -1,0 +1,225 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// outageThreshold is the age of a server's last renewal from which it counts as unreachable: the
+	// renewal interval, a round trip of up to 1 s, and some slack.
+	outageThreshold = 2500 * time.Millisecond
+	// confirmationPushGap is the jump of a confirmation that is pushed to devices. After a smaller
+	// one, the next keep-alive reply comes before the device's view is stale.
+	confirmationPushGap = limits.KeyFreshness - limits.KeepAliveInterval
+)
+
+// sendRenewals puts a renewal behind each peer's messages of the batch, and once a second sends a
+// signed one to every peer.
+func (e *Engine) sendRenewals() {
+	renewal := &pb.Renewal{AsOfUs: int64(e.now), Incarnation: e.self.incarnation[:]}
+	recipients := e.busyPeers
+	if e.now >= e.nextRenewalAt {
+		e.nextRenewalAt = e.now.Add(limits.RenewalInterval - tickInterval)
+		renewal.SignedRenewal = roster.SignRenewal(e.self.Name, e.self.incarnation, e.now.Sub(e.options.StartedAt), e.options.GetSigningKey())
+		recipients = nil
+		for _, p := range e.peers {
+			if p.link != nil && len(p.origins) > 0 {
+				recipients = append(recipients, p)
+			}
+			if p.sharedRoomCount > 0 && e.isUnreachable(p) {
+				renewal.UnreachableOrigins = append(renewal.UnreachableOrigins, p.Name)
+			}
+		}
+	}
+	if len(recipients) > 0 {
+		frame := encodeFrame(&pb.ReplicationMessage{Body: &pb.ReplicationMessage_Renewal{Renewal: renewal}})
+		for _, p := range recipients {
+			e.sendEncodedToPeer(p, frame)
+		}
+	}
+}
+
+func (e *Engine) isUnreachable(p *peer) bool {
+	return p != e.self && e.now.Sub(max(p.ConfirmedAt, e.options.StartedAt)) > outageThreshold
+}
+
+func (e *Engine) handleRenewal(p *peer, renewal *pb.Renewal, dating clock.Dating) error {
+	if len(renewal.Incarnation) != len(p.incarnation) {
+		return fmt.Errorf("renewal: incarnation has %d bytes, expected %d", len(renewal.Incarnation), len(p.incarnation))
+	}
+	if count := len(renewal.UnreachableOrigins); count > directory.MaxServerCount {
+		return fmt.Errorf("renewal: %d unreachable origins, limit is %d", count, directory.MaxServerCount)
+	}
+	p.incarnation = event.Incarnation(renewal.Incarnation)
+	confirmedAt := dating.ConvertTime(clock.Time(renewal.AsOfUs))
+	if signed := renewal.SignedRenewal; signed.GetOrigin() == p.Name && proto.Size(signed) <= maxSignedRenewalSize {
+		p.ledger.RecordFirstHand(signed, confirmedAt)
+		p.unreachableOrigins = nil
+		for _, name := range renewal.UnreachableOrigins {
+			if p.unreachableOrigins == nil {
+				p.unreachableOrigins = make(map[string]bool)
+			}
+			p.unreachableOrigins[name] = true
+		}
+	}
+	e.creditRenewal(p, confirmedAt)
+	return nil
+}
+
+// maxSignedRenewalSize keeps a peer from padding what this server forwards for it.
+const maxSignedRenewalSize = 512
+
+// creditRenewal renews, in constant time, every room that follows the peer. It visits only the rooms
+// that changed or lost their cover since the previous renewal.
+func (e *Engine) creditRenewal(p *peer, confirmedAt clock.Time) {
+	p.ConfirmedAt = max(p.ConfirmedAt, confirmedAt)
+	if len(p.awaitingRenewal) == 0 || e.now.Sub(confirmedAt) > limits.RosterFreshness {
+		return
+	}
+	// A new map, because ranging over one that was once large stays slow.
+	awaiting := p.awaitingRenewal
+	p.awaitingRenewal = make(map[*origin]struct{})
+	for o := range awaiting {
+		previous := o.entries.GetConfirmedAt()
+		if !e.isCovered(o) || !o.entries.Follow(e.now) {
+			continue
+		}
+		delete(p.detached, o)
+		if p.ConfirmedAt.Sub(previous) > confirmationPushGap || o.publishedEpoch != p.linkEpoch {
+			o.needsConfirmation, o.publishedEpoch = true, p.linkEpoch
+		}
+		if o.needsConfirmation || o.room.roster.HasChanges() {
+			e.markDirty(o.room)
+		}
+	}
+}
+
+// isCovered reports whether the renewals of an origin speak for exactly the events that we hold.
+func (e *Engine) isCovered(o *origin) bool {
+	return o == o.room.own || (o.hasStated && o.streams.IsCoveredBy(o.stated, o.peer.incarnation))
+}
+
+// awaitRenewal has the peer's next renewal check whether it covers the origin.
+func (e *Engine) awaitRenewal(o *origin) { o.peer.awaitingRenewal[o] = struct{}{} }
+
+// detachOrigin stops the peer's renewals from applying, which starts the TTL of its entries.
+func (e *Engine) detachOrigin(o *origin) {
+	o.entries.Detach()
+	if o != o.room.own {
+		o.peer.detached[o] = struct{}{}
+	}
+}
+
+// expireOrigins detaches the rooms of servers whose renewals have stopped, and hides the entries
+// whose TTL has ended. Local entries never expire: their leases end them.
+func (e *Engine) expireOrigins() {
+	for _, p := range e.peers {
+		if e.now.Sub(p.ConfirmedAt) > outageThreshold && p.detachedAsOf != p.ConfirmedAt {
+			p.detachedAsOf = p.ConfirmedAt
+			for o := range p.origins {
+				e.detachOrigin(o)
+				e.awaitRenewal(o)
+			}
+		}
+		for o := range p.detached {
+			if o.entries.Expire(e.now); o.entries.CountShown() == 0 {
+				delete(p.detached, o)
+				e.markDirty(o.room)
+			}
+		}
+	}
+}
+
+// forwardedRenewal is a second-hand renewal, which holds once the origin's events reach marks.
+type forwardedRenewal struct {
+	renewedAt clock.Time
+	prefixes  map[uint64]bool
+	marks     []stream.Mark
+}
+
+// scheduleForwarding sends a summary to each peer that lacks the renewals of a server whose entries
+// this server shows. That ends by itself when the entries of a dead server expire.
+func (e *Engine) scheduleForwarding() {
+	for _, recipient := range e.peers {
+		for name := range recipient.unreachableOrigins {
+			unreachable := e.peers[name]
+			if unreachable == nil || unreachable == e.self {
+				continue
+			}
+			smaller, other := recipient, unreachable
+			if len(other.origins) < len(smaller.origins) {
+				smaller, other = other, smaller
+			}
+			for candidate := range smaller.origins {
+				r := candidate.room
+				if counterpart := r.findOrigin(other.Name); counterpart != nil && r.findOrigin(name).entries.CountShown() > 0 {
+					r.findOrigin(recipient.Name).needsSummary = true
+					e.markDirty(r)
+				}
+			}
+		}
+	}
+}
+
+// listForwardedRenewals returns the renewals that the recipient lacks in a room.
+func (e *Engine) listForwardedRenewals(recipient *origin) (renewals []*pb.ForwardedRenewal) {
+	if len(recipient.peer.unreachableOrigins) == 0 {
+		return nil
+	}
+	for _, o := range recipient.room.listRemoteOrigins() {
+		if !recipient.peer.unreachableOrigins[o.peer.Name] || o.peer.ledger.Latest == nil || o.entries.CountShown() == 0 {
+			continue
+		}
+		renewal := &pb.ForwardedRenewal{SignedRenewal: o.peer.ledger.Latest, ConfirmedAtUs: int64(o.entries.GetRenewedAt())}
+		for entry := range o.entries.ListEntries() {
+			if entry.IsShown() {
+				renewal.MembershipPrefixes = append(renewal.MembershipPrefixes, entry.ID.GetPrefix())
+			}
+		}
+		renewals = append(renewals, renewal)
+	}
+	return renewals
+}
+
+// handleForwardedRenewal takes a renewal whose signature has been verified.
+func (e *Engine) handleForwardedRenewal(r *room, renewal *pb.ForwardedRenewal, marks map[string][]stream.Mark, dating clock.Dating) {
+	name := renewal.SignedRenewal.Origin
+	if p := e.peers[name]; p == nil || !e.isUnreachable(p) || !e.isActiveServer(name) || len(renewal.MembershipPrefixes) > limits.MaxCallSize {
+		return
+	}
+	o := e.ensureOrigin(r, name)
+	o.forwarded = &forwardedRenewal{
+		renewedAt: o.peer.ledger.CreditForwarded(renewal.SignedRenewal, dating.ConvertTime(clock.Time(renewal.ConfirmedAtUs))),
+		prefixes:  make(map[uint64]bool, len(renewal.MembershipPrefixes)),
+		marks:     marks[name],
+	}
+	for _, prefix := range renewal.MembershipPrefixes {
+		o.forwarded.prefixes[prefix] = true
+	}
+	e.applyForwardedRenewal(o)
+}
+
+func (e *Engine) applyForwardedRenewal(o *origin) {
+	forwarded := o.forwarded
+	if forwarded == nil || !o.streams.HasApplied(forwarded.marks) {
+		return
+	}
+	o.forwarded = nil
+	if e.isUnreachable(o.peer) {
+		e.detachOrigin(o)
+		e.awaitRenewal(o)
+		o.entries.ApplyForwarded(forwarded.renewedAt, forwarded.prefixes, e.now)
+		e.markDirty(o.room)
+	}
+}

@@ -1,0 +1,229 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// maxAnswerSize bounds the events in an answer. The peer fetches the rest on the history lane.
+	maxAnswerSize = 2 << 20
+	// checkpointThreshold is how many call events a peer may lack, beyond twice the live entries,
+	// before it gets a checkpoint instead.
+	checkpointThreshold = 64
+	// maxPushCount splits a push, so that each part fits in a link message.
+	maxPushCount = 64
+)
+
+// replicateRoom tells each linked peer what the batch changed in a room: new events first, then
+// answers and summaries, whose marks include those events.
+func (e *Engine) replicateRoom(r *room) {
+	var pushes [][]byte
+	for chunk := range slices.Chunk(r.outgoing, maxPushCount) {
+		pushes = append(pushes, encodeFrame(newEventsMessage(r, &pb.EventBatch{Events: listSigned(chunk)})))
+	}
+	r.outgoing = nil
+	var marks []*pb.StreamMark
+	for _, remote := range r.listRemoteOrigins() {
+		if remote.peer.link == nil {
+			continue
+		}
+		mayRead, enteringUserID := e.mayRead(remote), r.entry.getUserFor(remote)
+		if !remote.isPushing && (mayRead || enteringUserID != "") {
+			remote.isPushing, remote.needsSummary = true, true
+			remote.needsAnswer = remote.needsAnswer || remote.request == nil || len(remote.offers) > 0
+		}
+		// A server whose last user was just removed still gets the event that did it.
+		if remote.isPushing {
+			for _, push := range pushes {
+				e.sendEncodedToPeer(remote.peer, push)
+			}
+		}
+		isAnswer := mayRead && remote.request != nil
+		if isAnswer {
+			e.sendControlEvents(remote, remote.request.marks)
+			e.sendOwnEntries(remote, remote.request.marks[e.self.Name])
+			remote.request = nil
+		}
+		switch {
+		case remote.isPushing && !mayRead && enteringUserID == "":
+			remote.isPushing = false
+			e.sendRefusal(remote.peer, r.id, newNotResidentError(remote.peer.Name))
+		case remote.isPushing && (isAnswer || remote.needsSummary || remote.needsAnswer):
+			if marks == nil {
+				marks = r.encodeMarks()
+			}
+			e.sendSummary(remote, &pb.RoomSummary{Marks: marks, IsAnswer: isAnswer, NeedsAnswer: remote.needsAnswer, EnteringUserId: enteringUserID})
+		}
+		remote.needsSummary, remote.needsAnswer = false, false
+	}
+}
+
+// mayRead reports whether a server is sent the room's events.
+func (e *Engine) mayRead(o *origin) bool { return o.isParticipant || e.now < o.guestUntil }
+
+func newNotResidentError(serverName string) error {
+	return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "server %s is not in the room", serverName)
+}
+
+func (e *Engine) sendRefusal(p *peer, roomID string, cause error) {
+	e.sendToPeer(p, &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_Refusal{Refusal: apierror.Encode(cause)}})
+}
+
+func newEventsMessage(r *room, batch *pb.EventBatch) *pb.ReplicationMessage {
+	return &pb.ReplicationMessage{RoomId: r.id, Body: &pb.ReplicationMessage_Events{Events: batch}}
+}
+
+func listSigned(events []*event.Event) []*pb.SignedEvent {
+	signed := make([]*pb.SignedEvent, len(events))
+	for index, listed := range events {
+		signed[index] = listed.Signed
+	}
+	return signed
+}
+
+// sendControlEvents sends the control events, of any origin, that the peer's marks lack.
+func (e *Engine) sendControlEvents(recipient *origin, marks map[string][]stream.Mark) {
+	r := recipient.room
+	// If the answer is cut short, it still has the create event and the recipient's own events, which
+	// a server that lost its disk needs to accept the room.
+	getRank := func(o *origin) int {
+		return slices.Index([]string{recipient.peer.Name, event.GetServerName(r.id)}, o.peer.Name)
+	}
+	var cursors []stream.Mark
+	for _, writer := range slices.SortedFunc(slices.Values(r.origins), func(a, b *origin) int { return cmp.Compare(getRank(b), getRank(a)) }) {
+		for _, position := range writer.streams {
+			if mark := stream.FindMark(marks[writer.peer.Name], position.Stream); position.Stream.Class == event.ClassControl && mark.Complete < position.Complete {
+				cursors = append(cursors, mark)
+			}
+		}
+	}
+	if events := e.readEvents(recipient, cursors, maxAnswerSize); len(events) > 0 {
+		e.sendToPeer(recipient.peer, newEventsMessage(r, &pb.EventBatch{Events: events}))
+	}
+}
+
+// sendOwnEntries brings the peer up to date with this server's call entries, at a cost set by the
+// live members and not by history. Only the origin may send a checkpoint: anyone else could use one
+// to hide a leave.
+func (e *Engine) sendOwnEntries(recipient *origin, marks []stream.Mark) {
+	r := recipient.room
+	var cursors []stream.Mark
+	var missingCount uint64
+	batch := &pb.EventBatch{}
+	for _, position := range r.own.streams {
+		if position.Stream.Class != event.ClassCall {
+			continue
+		}
+		batch.Checkpoint = append(batch.Checkpoint, position.GetMark().Encode())
+		if applied := stream.FindMark(marks, position.Stream).Applied; applied < position.Complete {
+			cursors = append(cursors, stream.Mark{Stream: position.Stream, Complete: applied})
+			missingCount += position.Complete - applied
+		}
+	}
+	switch {
+	case missingCount == 0:
+		return
+	case missingCount <= uint64(2*r.own.entries.CountEntries()+checkpointThreshold):
+		batch.Events, batch.Checkpoint = e.readEvents(recipient, cursors, maxAnswerSize), nil
+	default:
+		for entry := range r.own.entries.ListEntries() {
+			live, err := e.getStore().ReadLiveEntry(r.hash, entry.ID)
+			if e.checkStore(err); err != nil {
+				return
+			}
+			batch.Events = append(batch.Events, live.Signed)
+		}
+		recipient.peer.chargeWork(len(batch.Events))
+	}
+	e.sendToPeer(recipient.peer, newEventsMessage(r, batch))
+}
+
+// readEvents returns about sizeLimit bytes of the events after each cursor, charged to the reader.
+func (e *Engine) readEvents(reader *origin, cursors []stream.Mark, sizeLimit int) (events []*pb.SignedEvent) {
+	for _, cursor := range cursors {
+		if sizeLimit <= 0 {
+			break
+		}
+		if reader.room.getMark(cursor.Stream).Complete <= cursor.Complete {
+			continue
+		}
+		read, size, err := e.getStore().ReadStream(reader.room.hash, cursor.Stream, cursor.Complete, sizeLimit)
+		e.checkStore(err)
+		events, sizeLimit = append(events, read...), sizeLimit-size
+	}
+	reader.peer.chargeWork(len(events))
+	return events
+}
+
+// applyPeerEvents applies verified events that sender pushed, answered with or served.
+func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source eventSource, lane federation.Lane) {
+	r := sender.room
+	for _, received := range events {
+		if !r.isCreated() && received.Body.GetCreate() == nil {
+			continue
+		}
+		isSendersOwn := received.Stream.Origin == sender.peer.Name
+		isEntrant := isSendersOwn && !sender.isParticipant && e.mayRead(sender)
+		// Before the mirrors are replayed, a push only raises the mark, and is fetched afterwards.
+		if e.readiness.isRecovered && e.applyEvent(r, received, source) && isEntrant && received.Stream.Class == event.ClassControl {
+			// Passing an entrant's join on introduces it to those who are entering at the same time.
+			r.outgoing = append(r.outgoing, received)
+		}
+		if isSendersOwn && lane == federation.LaneEvents && sender.hasStated {
+			e.raiseStatedMark(sender, received)
+		}
+	}
+	if r.control.pending != nil {
+		e.scheduleProbe(sender)
+	}
+	for _, o := range r.listRemoteOrigins() {
+		e.applyForwardedRenewal(o)
+	}
+	e.checkEntry(r)
+}
+
+// raiseStatedMark records that the sender's renewals now speak for a pushed event. If the event was
+// not applied, they stop counting until the gap is filled.
+func (e *Engine) raiseStatedMark(sender *origin, pushed *event.Event) {
+	sequence := pushed.Body.Sequence
+	index := slices.IndexFunc(sender.stated, func(mark stream.Mark) bool { return mark.Stream == pushed.Stream })
+	if index < 0 {
+		if len(sender.stated) >= stream.MaxStreamsPerOrigin {
+			e.handleRefusal(sender, nil)
+			return
+		}
+		index, sender.stated = len(sender.stated), append(sender.stated, stream.Mark{Stream: pushed.Stream})
+	}
+	mark := &sender.stated[index]
+	mark.Complete, mark.Applied = max(mark.Complete, sequence), max(mark.Applied, sequence)
+	if sender.streams.GetMark(pushed.Stream).Applied < sequence {
+		e.detachOrigin(sender)
+		e.addOffer(sender, historyOffer{stream: pushed.Stream, target: sequence}, fetchDelay)
+	}
+	e.awaitRenewal(sender)
+}
+
+// applyCheckpoint skips the sender's call streams to marks. The history below them is fetched later.
+func (e *Engine) applyCheckpoint(sender *origin, marks []stream.Mark, liveIDs map[event.MembershipID]bool) {
+	if !sender.room.isCreated() || len(sender.streams)+len(marks) > 2*stream.MaxStreamsPerOrigin {
+		return
+	}
+	e.detachOrigin(sender)
+	for _, mark := range marks {
+		position := sender.streams.Ensure(mark.Stream)
+		position.Applied = max(position.Applied, mark.Complete)
+	}
+	// Without a gap, the events have overtaken the checkpoint and are exact.
+	if !sender.streams.IsComplete() {
+		sender.entries.ApplyCheckpoint(liveIDs)
+	}
+	e.awaitRenewal(sender)
+	e.markDirty(sender.room)
+}

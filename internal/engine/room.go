@@ -1,0 +1,273 @@
+package engine
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/gateway"
+	"github.com/rollcall/rollcall/internal/keyroute"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// idleTimeout is how long a room with an empty call stays in memory after its last use.
+const idleTimeout = time.Minute
+
+// room is a loaded room. It holds live state only; history stays in the store.
+type room struct {
+	id      string
+	hash    store.RoomHash
+	control *controlGraph
+	roster  *roster.Roster
+	call    *keyroute.Call
+	// origins has each server that wrote to the room or asked about it. own is the first.
+	origins []*origin
+	own     *origin
+
+	// subscribers have had a snapshot. The slice is replaced, never changed, because effects hold it.
+	subscribers []gateway.Connection
+	// awaitingSnapshot and awaitingConfirmations are answered at a seal.
+	awaitingSnapshot      []*joinRequest
+	awaitingConfirmations []*session
+	// published is the roster as of the last delta, by handle.
+	published map[uint32]publishedMember
+	// outgoing is the events to push at the next seal.
+	outgoing []*event.Event
+
+	// entry is set while this server is entering the room.
+	entry *roomEntry
+	fetch historyFetch
+	// compareAt and probeAt are timers of summary.go, and zero when unset.
+	compareAt, probeAt clock.Time
+
+	isDirty bool
+	// mayExcludeOwn is set when the resolved state may exclude a local membership.
+	mayExcludeOwn bool
+	// batchNumber is the last batch that was sealed with the room dirty.
+	batchNumber uint64
+	usedAt      clock.Time
+}
+
+// origin is one server's part in one room: what it wrote, and the state of the exchange with it.
+type origin struct {
+	room    *room
+	peer    *peer
+	streams stream.Set
+	entries *roster.Origin
+	// isParticipant is set while the server has a joined user in the resolved state.
+	isParticipant bool
+	// needsConfirmation has the next delta carry the origin's confirmation.
+	needsConfirmation bool
+	// publishedEpoch is the link epoch of the last renewal that the origin followed.
+	publishedEpoch uint32
+	// forwarded is a second-hand renewal that waits for the events that it covers.
+	forwarded *forwardedRenewal
+	exchange
+}
+
+// exchange is what this server and a peer have told each other about a room on the present link.
+type exchange struct {
+	// isPushing is set from our first summary to our refusal: we push every new event of ours.
+	isPushing bool
+	// hasStated is the same for the peer, and stated is its marks in its own streams.
+	hasStated bool
+	stated    []stream.Mark
+	// request is the peer's summary that we have yet to answer.
+	request *summaryRequest
+	// guestUntil lets a server that is entering read the room before its join arrives.
+	guestUntil clock.Time
+	// needsSummary and needsAnswer have the next seal send a summary, which asks for an answer.
+	needsSummary, needsAnswer bool
+	// isProbeDue is set when the peer sent an event with a missing parent.
+	isProbeDue bool
+	// offers is the events that the peer has and we lack, to be fetched from offersDueAt on.
+	offers      []historyOffer
+	offersDueAt clock.Time
+}
+
+// findRoom returns a room, which it loads if needed, or nil if the store has none of its events.
+func (e *Engine) findRoom(roomID string) *room {
+	found := e.rooms[roomID]
+	if found == nil {
+		stored, err := e.getStore().ReadRoom(store.HashRoomID(roomID))
+		if e.checkStore(err); len(stored.Positions) == 0 {
+			return nil
+		}
+		found = e.addRoom(roomID, stored, replayControlGraph(roomID, stored.ControlEvents))
+		e.getWrites().SetRoomActive(roomID, true)
+	}
+	found.usedAt = e.now
+	return found
+}
+
+// ensureRoom is findRoom, but adds an empty room for an unknown ID.
+func (e *Engine) ensureRoom(roomID string) *room {
+	if found := e.findRoom(roomID); found != nil {
+		return found
+	}
+	return e.addRoom(roomID, store.Room{}, newControlGraph(roomID))
+}
+
+// loadActiveRooms reads and resolves the rooms in parallel, since a restart mutes devices if it is slow.
+func (e *Engine) loadActiveRooms() error {
+	roomIDs, err := e.options.Store.ListActiveRooms()
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, roomID := range roomIDs {
+		group.Go(func() error {
+			stored, err := e.options.Store.ReadRoom(store.HashRoomID(roomID))
+			control := replayControlGraph(roomID, stored.ControlEvents)
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			e.addRoom(roomID, stored, control)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph) *room {
+	r := &room{id: roomID, hash: store.HashRoomID(roomID), control: control, call: e.options.Router.OpenCall(roomID), usedAt: e.now, mayExcludeOwn: true}
+	r.roster = roster.New(r.getExclusion)
+	r.own = e.ensureOrigin(r, e.self.Name)
+	e.rooms[roomID] = r
+	for _, position := range stored.Positions {
+		writer := e.ensureOrigin(r, position.Stream.Origin)
+		position.Stream.Origin = writer.peer.Name // Shares the string.
+		writer.streams = append(writer.streams, position)
+	}
+	for _, serverName := range control.ListServers() {
+		e.setParticipant(e.ensureOrigin(r, serverName), true)
+	}
+	for _, entry := range stored.LiveEntries {
+		e.applyEntry(e.ensureOrigin(r, entry.Stream.Origin), entry, false)
+	}
+	e.awaitRenewal(r.own)
+	e.markDirty(r)
+	return r
+}
+
+// getExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because
+// its peers no longer tell it of leaves.
+func (r *room) getExclusion(entry *roster.Entry) pb.LeaveReason {
+	if !r.own.isParticipant || r.control.GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
+	}
+	return r.control.GetRemovalReason(entry.UserID, entry.ID)
+}
+
+// isCreated reports whether the server has the room's create event.
+func (r *room) isCreated() bool { return r.control.GetCreator() != "" }
+
+// isResident reports whether the server's copy of the control graph is current: peers keep it so,
+// or the room has no other server that could have changed it.
+func (r *room) isResident() bool {
+	return r.own.isParticipant || (r.isCreated() && len(r.control.ListServers()) == 0)
+}
+
+func (r *room) findOrigin(serverName string) *origin {
+	for _, candidate := range r.origins {
+		if candidate.peer.Name == serverName {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// listRemoteOrigins returns every origin but own.
+func (r *room) listRemoteOrigins() []*origin { return r.origins[1:] }
+
+// getMark returns this server's mark in any stream of the room.
+func (r *room) getMark(named event.Stream) stream.Mark {
+	if writer := r.findOrigin(named.Origin); writer != nil {
+		return writer.streams.GetMark(named)
+	}
+	return stream.Mark{Stream: named}
+}
+
+func (e *Engine) ensureOrigin(r *room, serverName string) *origin {
+	found := r.findOrigin(serverName)
+	if found == nil {
+		p := e.ensurePeer(serverName)
+		found = &origin{room: r, peer: p, entries: r.roster.AddOrigin(&p.Source)}
+		r.origins = append(r.origins, found)
+		p.origins[found] = struct{}{}
+	}
+	return found
+}
+
+func (e *Engine) setParticipant(o *origin, isParticipant bool) {
+	if o.isParticipant == isParticipant {
+		return
+	}
+	if o.isParticipant = isParticipant; isParticipant {
+		o.guestUntil = 0
+		o.peer.sharedRoomCount++
+		e.retainLink(o.peer)
+	} else {
+		o.peer.sharedRoomCount--
+		e.releaseLink(o.peer)
+	}
+}
+
+func (e *Engine) markDirty(r *room) {
+	if !r.isDirty {
+		r.isDirty = true
+		e.dirtyRooms = append(e.dirtyRooms, r)
+	}
+}
+
+func (e *Engine) markAllDirty() {
+	for _, r := range e.rooms {
+		e.markDirty(r)
+	}
+}
+
+func (e *Engine) markTimed(r *room) { e.timedRooms[r] = struct{}{} }
+
+func (e *Engine) unloadIdleRooms() {
+	for _, r := range e.rooms {
+		if e.isIdle(r) {
+			e.unloadRoom(r)
+		}
+	}
+}
+
+// isIdle reports whether nothing depends on the room being in memory. A room stays while a
+// participant is unreachable, because only loaded rooms are compared when a link comes up.
+func (e *Engine) isIdle(r *room) bool {
+	_, isTimed := e.timedRooms[r]
+	if !e.readiness.isReady || r.isDirty || isTimed || r.roster.Len() > 0 || r.own.entries.CountEntries() > 0 || e.now.Sub(r.usedAt) < idleTimeout {
+		return false
+	}
+	for _, remote := range r.listRemoteOrigins() {
+		if remote.isParticipant && (!remote.isPushing || e.now.Sub(remote.peer.linkedAt) < idleTimeout) && e.isActiveServer(remote.peer.Name) {
+			return false
+		}
+	}
+	return true
+}
+
+func (e *Engine) unloadRoom(r *room) {
+	for _, o := range r.origins {
+		e.setParticipant(o, false)
+		delete(o.peer.origins, o)
+		delete(o.peer.awaitingRenewal, o)
+		delete(o.peer.detached, o)
+	}
+	e.releasePending(r.control)
+	delete(e.rooms, r.id)
+	if r.isCreated() {
+		e.getWrites().SetRoomActive(r.id, false)
+	}
+	r.call.Close()
+}

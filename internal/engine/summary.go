@@ -1,0 +1,179 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// comparisonInterval is how long after a third server's event a room is compared with its other
+	// servers. With fetchDelay and two round trips it stays well inside the 10 s of P3.
+	comparisonInterval = 2 * time.Second
+	// probeDelay is how long a missing parent may take to arrive from its own origin.
+	probeDelay = 100 * time.Millisecond
+	// maxMarkCount bounds the marks of one message.
+	maxMarkCount = 1 << 16
+	// maxDeferredRoomCount bounds peer.deferredRooms.
+	maxDeferredRoomCount = 100_000
+)
+
+// summaryRequest is a summary that needs an answer.
+type summaryRequest struct {
+	marks map[string][]stream.Mark
+}
+
+func (r *room) encodeMarks() (marks []*pb.StreamMark) {
+	for _, writer := range r.origins {
+		for _, position := range writer.streams {
+			marks = append(marks, position.GetMark().Encode())
+		}
+	}
+	// Own marks come first, and they alone are binding, so a cut loses nothing but gap filling.
+	return marks[:min(len(marks), maxMarkCount)]
+}
+
+func (e *Engine) sendSummary(recipient *origin, summary *pb.RoomSummary) {
+	summary.RosterDigest, summary.ForwardedRenewals = recipient.room.roster.GetDigest(), e.listForwardedRenewals(recipient)
+	e.sendToPeer(recipient.peer, newSummaryMessage(recipient.room.id, summary))
+}
+
+func newSummaryMessage(roomID string, summary *pb.RoomSummary) *pb.ReplicationMessage {
+	return &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_Summary{Summary: summary}}
+}
+
+func (e *Engine) handleSummary(p *peer, roomID string, summary *pb.RoomSummary, marks map[string][]stream.Mark, dating clock.Dating) {
+	r := e.findRoom(roomID)
+	if r == nil || !r.isCreated() {
+		e.handleUnknownRoom(p, roomID, summary, marks)
+		return
+	}
+	sender := e.ensureOrigin(r, p.Name)
+	// A copy, because pushes raise it while the request still needs the original.
+	sender.hasStated, sender.stated = true, slices.Clone(marks[p.Name])
+	if !e.isCovered(sender) {
+		e.detachOrigin(sender)
+	}
+	if !sender.entries.IsFollowing() {
+		e.awaitRenewal(sender)
+	}
+	if summary.NeedsAnswer {
+		e.handleRequest(sender, summary.EnteringUserId, marks)
+	}
+	isLevel := e.collectOffers(sender, marks, summary.IsAnswer)
+	if isLevel && !summary.IsAnswer && !summary.NeedsAnswer && sender.entries.IsFollowing() && summary.RosterDigest != r.roster.GetDigest() {
+		e.options.Metrics.rosterDisagreements.Inc()
+	}
+	for _, renewal := range summary.ForwardedRenewals {
+		e.handleForwardedRenewal(r, renewal, marks, dating)
+	}
+	e.observeEntrySummary(sender, marks, summary.IsAnswer)
+}
+
+// handleRequest queues the answer. The request of a server that is not in the room is kept, since
+// its join may be waiting for a parent.
+func (e *Engine) handleRequest(sender *origin, enteringUserID string, marks map[string][]stream.Mark) {
+	sender.request = &summaryRequest{marks: marks}
+	e.markDirty(sender.room)
+	switch {
+	case sender.isParticipant:
+	case enteringUserID != "":
+		e.admitGuest(sender, enteringUserID)
+	case !e.mayRead(sender) && e.hasRemovedUser(sender):
+		// The server may have been unreachable when its last user was removed.
+		e.sendControlEvents(sender, marks)
+	}
+}
+
+func (e *Engine) hasRemovedUser(o *origin) bool {
+	members := o.room.control.ListMembers()
+	o.peer.chargeWork(len(members) / marksPerWorkUnit)
+	return len(o.streams) > 0 && slices.ContainsFunc(members, func(member *pb.RoomMember) bool {
+		return member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE && event.GetServerName(member.UserId) == o.peer.Name
+	})
+}
+
+// handleUnknownRoom asks for a room in which the peer has events of this server, which must have
+// lost them with its disk. It keeps no state, so a peer cannot fill memory with invented rooms.
+func (e *Engine) handleUnknownRoom(p *peer, roomID string, summary *pb.RoomSummary, marks map[string][]stream.Mark) {
+	switch {
+	case summary.EnteringUserId != "" && summary.NeedsAnswer:
+		e.sendRefusal(p, roomID, newNotResidentError(e.self.Name))
+	case summary.IsAnswer || len(marks[e.self.Name]) == 0:
+	case e.readiness.isRecovered:
+		e.sendToPeer(p, newSummaryMessage(roomID, &pb.RoomSummary{NeedsAnswer: true}))
+	case len(p.deferredRooms) < maxDeferredRoomCount:
+		p.deferredRooms = append(p.deferredRooms, roomID)
+	}
+}
+
+// requestDeferredRooms asks for the rooms that the mirrors did not bring back.
+func (e *Engine) requestDeferredRooms(p *peer) {
+	for _, roomID := range p.deferredRooms {
+		if e.findRoom(roomID) == nil {
+			e.sendToPeer(p, newSummaryMessage(roomID, &pb.RoomSummary{NeedsAnswer: true}))
+		}
+	}
+	p.deferredRooms = nil
+}
+
+// handleRefusal records that the sender no longer pushes the room.
+func (e *Engine) handleRefusal(sender *origin, refusal *pb.Error) {
+	sender.hasStated, sender.stated = false, nil
+	e.detachOrigin(sender)
+	e.observeEntryRefusal(sender, refusal)
+}
+
+// scheduleComparison follows a new event that this server did not just write. Its origin may have
+// died before it reached the others, or have signed another event under the same number.
+func (e *Engine) scheduleComparison(writer *origin) {
+	r := writer.room
+	switch {
+	case writer == r.own:
+		// Peers do not count this server's renewals until it has stated the events that it had lost.
+		r.compareAt = e.now
+	case r.compareAt == 0 && len(r.origins) > 2:
+		r.compareAt = e.now.Add(comparisonInterval)
+	default:
+		return
+	}
+	e.markTimed(r)
+}
+
+func (e *Engine) advanceComparison(r *room) bool {
+	if r.compareAt != 0 && e.now >= r.compareAt {
+		r.compareAt = 0
+		for _, remote := range r.listRemoteOrigins() {
+			remote.needsSummary = true
+		}
+		e.markDirty(r)
+	}
+	return r.compareAt != 0
+}
+
+// scheduleProbe asks sender for the parents of its events, unless they arrive by themselves first.
+func (e *Engine) scheduleProbe(sender *origin) {
+	sender.isProbeDue = true
+	if r := sender.room; r.probeAt == 0 {
+		r.probeAt = e.now.Add(probeDelay)
+		e.markTimed(r)
+	}
+}
+
+func (e *Engine) advanceProbe(r *room) bool {
+	if r.probeAt != 0 && e.now >= r.probeAt {
+		r.probeAt = 0
+		for _, remote := range r.listRemoteOrigins() {
+			if remote.isProbeDue && r.control.pending != nil {
+				remote.needsAnswer = true
+				e.markDirty(r)
+			}
+			remote.isProbeDue = false
+		}
+	}
+	return r.probeAt != 0
+}

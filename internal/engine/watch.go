@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"context"
+	"sync"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// maxWatchBacklog bounds the changes queued for one watcher, beyond its first response.
+const maxWatchBacklog = 500_000
+
+// watcher is the queue between the committer and one WatchRosters call.
+type watcher struct {
+	// roomIDs is empty to watch every room.
+	roomIDs map[string]bool
+	// available has a value when the fields below have changed.
+	available chan struct{}
+
+	mu            sync.Mutex
+	changes       []*pb.RosterChange
+	hasOverflowed bool
+}
+
+func (w *watcher) isWatching(r *room) bool { return len(w.roomIDs) == 0 || w.roomIDs[r.id] }
+
+func (w *watcher) enqueue(changes []*pb.RosterChange) {
+	w.mu.Lock()
+	if w.hasOverflowed = w.hasOverflowed || len(w.changes) > maxWatchBacklog; !w.hasOverflowed {
+		w.changes = append(w.changes, changes...)
+	}
+	w.mu.Unlock()
+	select {
+	case w.available <- struct{}{}:
+	default:
+	}
+}
+
+// WatchRosters passes send every member of the rooms' rosters, and then each change, until ctx ends.
+// Without roomIDs it watches every room.
+func (e *Engine) WatchRosters(ctx context.Context, roomIDs []string, send func([]*pb.RosterChange) error) error {
+	w := &watcher{roomIDs: make(map[string]bool, len(roomIDs)), available: make(chan struct{}, 1)}
+	for _, roomID := range roomIDs {
+		w.roomIDs[roomID] = true
+	}
+	var members []*pb.RosterChange
+	var released chan struct{}
+	err := e.updateWhenReady(ctx, func() {
+		for _, r := range e.rooms {
+			if !w.isWatching(r) {
+				continue
+			}
+			for _, member := range r.published {
+				members = append(members, &pb.RosterChange{RoomId: r.id, MembershipId: member.entry.ID[:]})
+			}
+		}
+		e.watchers[w], released = struct{}{}, e.batch.released
+	})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		_ = e.stage(func() error { delete(e.watchers, w); return nil }) // A stopped engine notifies nobody.
+	}()
+	if _, err := receive(ctx, e, released); err != nil {
+		return err
+	}
+	for changes := members; ; {
+		if err := send(changes); err != nil {
+			return err
+		}
+		if _, err := receive(ctx, e, w.available); err != nil {
+			return err
+		}
+		w.mu.Lock()
+		hasOverflowed := w.hasOverflowed
+		changes, w.changes = w.changes, nil
+		w.mu.Unlock()
+		if hasOverflowed {
+			return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the reader fell more than %d roster changes behind", maxWatchBacklog)
+		}
+	}
+}
+
+func (e *Engine) notifyWatchers(r *room, changes []roster.Change) {
+	if len(e.watchers) == 0 || len(changes) == 0 {
+		return
+	}
+	var encoded []*pb.RosterChange
+	for _, change := range changes {
+		if !change.IsUpdate {
+			encoded = append(encoded, &pb.RosterChange{RoomId: r.id, MembershipId: change.Entry.ID[:], LeaveReason: change.LeaveReason})
+		}
+	}
+	if len(encoded) == 0 {
+		return
+	}
+	for w := range e.watchers {
+		if w.isWatching(r) {
+			e.addEffect(func() { w.enqueue(encoded) })
+		}
+	}
+}

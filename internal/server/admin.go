@@ -1,0 +1,123 @@
+package server
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/directory"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	defaultCallCount = 100
+	maxCallCount     = 1000
+	backupChunkSize  = 256 << 10
+)
+
+// adminService implements AdminService.
+type adminService struct{ *server }
+
+func (s adminService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	return s.getStatus(), nil
+}
+
+// getStatus answers in every state, since it is how an operator learns what is wrong.
+func (s *server) getStatus() *pb.GetStatusResponse {
+	response := &pb.GetStatusResponse{ServerName: s.Config.ServerName, Version: s.Version, DirectoryVersion: s.Directory.Get().GetVersion()}
+	current, err := s.peekRun()
+	if err == nil {
+		status := current.engine.GetStatus()
+		err = status.Unready
+		response.DeviceCount, response.CallCount, response.LoadedRoomCount = uint32(status.DeviceCount), uint32(status.CallCount), uint32(status.LoadedRoomCount)
+		response.Peers, response.Mirrors = current.network.ListPeers(), current.mirror.ListMirrors()
+		for _, peer := range response.Peers {
+			known := status.Peers[peer.ServerName]
+			if peer.SharedRoomCount = uint32(known.SharedRoomCount); known.SharedRoomCount > 0 {
+				peer.RenewalAgeMs = proto.Float64(float64(known.RenewalAge) / float64(time.Millisecond))
+			}
+		}
+	}
+	if response.IsReady = err == nil; err != nil {
+		response.UnreadyReason = apierror.Encode(err).Message
+	}
+	return response
+}
+
+func (s adminService) ListCalls(ctx context.Context, request *pb.ListCallsRequest) (*pb.ListCallsResponse, error) {
+	current, err := s.getRun()
+	if err != nil {
+		return nil, err
+	}
+	calls, err := current.engine.ListCalls(ctx, int(min(cmp.Or(request.Limit, defaultCallCount), maxCallCount)), request.Compare)
+	return &pb.ListCallsResponse{Calls: calls}, err
+}
+
+func (s adminService) WatchRosters(ctx context.Context, request *pb.WatchRostersRequest, stream *connect.ServerStream[pb.WatchRostersResponse]) error {
+	current, err := s.getRun()
+	if err != nil {
+		return err
+	}
+	return current.engine.WatchRosters(ctx, request.RoomIds, func(changes []*pb.RosterChange) error {
+		return stream.Send(&pb.WatchRostersResponse{Changes: changes})
+	})
+}
+
+func (s adminService) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (*pb.SetAccessResponse, error) {
+	current, err := s.getRun()
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := current.engine.SetAccess(ctx, request)
+	return &pb.SetAccessResponse{Receipt: receipt}, err
+}
+
+func (s adminService) GetDirectory(context.Context, *pb.GetDirectoryRequest) (*pb.GetDirectoryResponse, error) {
+	return &pb.GetDirectoryResponse{Directory: s.Directory.Get().Encode()}, nil
+}
+
+func (s adminService) PublishDirectory(_ context.Context, request *pb.PublishDirectoryRequest) (*pb.PublishDirectoryResponse, error) {
+	err := s.Directory.Install(request.Directory)
+	if errors.Is(err, directory.ErrMalformed) || errors.Is(err, directory.ErrBadSignature) || errors.Is(err, directory.ErrOutdated) {
+		err = apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
+	}
+	return &pb.PublishDirectoryResponse{Version: s.Directory.Get().GetVersion()}, err
+}
+
+func (s adminService) DiagnosePeer(ctx context.Context, request *pb.DiagnosePeerRequest) (*pb.DiagnosePeerResponse, error) {
+	current, err := s.getRun()
+	if err != nil {
+		return nil, err
+	}
+	return &pb.DiagnosePeerResponse{Steps: current.network.Diagnose(ctx, request.ServerName)}, nil
+}
+
+func (s adminService) CreateBackup(_ context.Context, _ *pb.CreateBackupRequest, stream *connect.ServerStream[pb.CreateBackupResponse]) error {
+	current, err := s.getRun()
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)
+	if err := current.store.Backup(output); err != nil {
+		return err
+	}
+	return output.Flush()
+}
+
+// backupWriter sends each write as one response.
+type backupWriter struct {
+	stream *connect.ServerStream[pb.CreateBackupResponse]
+}
+
+func (w backupWriter) Write(chunk []byte) (int, error) {
+	if err := w.stream.Send(&pb.CreateBackupResponse{Chunk: chunk}); err != nil {
+		return 0, err
+	}
+	return len(chunk), nil
+}

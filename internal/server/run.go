@@ -1,0 +1,191 @@
+package server
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/engine"
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/federation/mirror"
+	"github.com/rollcall/rollcall/internal/keyroute"
+	"github.com/rollcall/rollcall/internal/store"
+)
+
+// run is one incarnation of the server. It implements federation.Handler by lane.
+type run struct {
+	store    *store.Store
+	engine   *engine.Engine
+	mirror   *mirror.Mirror
+	router   *keyroute.Router
+	network  *federation.Network
+	registry *prometheus.Registry
+	// links maps a peer's name to its federation.Link, for the router.
+	links sync.Map
+}
+
+// startError is a failure to start a run.
+type startError struct {
+	error
+	// isPermanent is set when another attempt cannot help.
+	isPermanent bool
+}
+
+func (e startError) Unwrap() error { return e.error }
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// listSigningKeys reads the key file again, since a directory can name a new key before the
+// periodic reload has seen it.
+func (s *server) listSigningKeys() []ed25519.PrivateKey {
+	if reloaded, err := config.LoadSecrets(s.Config.KeyFile); err == nil {
+		return reloaded.SigningKeys
+	}
+	return s.secrets.Load().SigningKeys
+}
+
+// getSigningKey returns the key for events. Until the current one is loaded it keeps the previous
+// one, which still verifies, so that a rotation never stops a due leave.
+func (s *server) getSigningKey() ed25519.PrivateKey {
+	if key, err := s.Directory.Get().SelectSigningKey(s.Config.ServerName, s.secrets.Load().SigningKeys); err == nil {
+		s.signingKey.Store(&key)
+	}
+	return *s.signingKey.Load()
+}
+
+// executeRun opens the store and serves from it until ctx ends or the store fails.
+func (s *server) executeRun(ctx context.Context) error {
+	startedAt := s.Clock.Now()
+	opened, err := store.Open(store.Options{Directory: s.Config.DataDirectory, FS: s.FS, Logger: s.Logger})
+	if err != nil {
+		return startError{error: err, isPermanent: errors.Is(err, store.ErrNewerFormat)}
+	}
+	defer opened.Close() // Its error repeats the failure that ended the run.
+	r, err := s.newRun(opened, startedAt)
+	if err != nil {
+		return startError{error: err}
+	}
+	listener, err := s.Listen(s.Config.Federation.ListenAddress)
+	if err != nil {
+		return startError{error: fmt.Errorf("listen for peers: %w", err)}
+	}
+	defer listener.Close()
+	s.setRun(r, nil)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.engine.Run(ctx) })
+	group.Go(func() error { return r.network.Run(ctx, listener) })
+	group.Go(func() error { r.router.Run(ctx); return nil })
+	group.Go(func() error {
+		err := r.mirror.Run(ctx)
+		if errors.Is(err, mirror.ErrNoMirror) {
+			return startError{error: err, isPermanent: true}
+		}
+		return err
+	})
+	group.Go(func() error {
+		if r.mirror.WaitRecovered(ctx) == nil {
+			r.engine.MarkRecovered()
+		}
+		select {
+		case <-opened.Failed():
+			r.engine.Fail(opened.GetError())
+		case <-ctx.Done():
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (s *server) newRun(opened *store.Store, startedAt clock.Time) (r *run, err error) {
+	r = &run{store: opened, registry: prometheus.NewRegistry()}
+	incarnation := engine.NewIncarnation()
+	r.network = federation.New(federation.Options{
+		ServerName:       s.Config.ServerName,
+		GetSigningKeys:   s.listSigningKeys,
+		Directory:        s.Directory,
+		Clock:            s.Clock,
+		Dial:             s.Dial,
+		AddressOverrides: s.Config.Federation.AddressOverrides,
+		Handler:          r,
+		Logger:           s.Logger,
+		Registerer:       r.registry,
+	})
+	r.router = keyroute.New(keyroute.Options{ServerName: s.Config.ServerName, Clock: s.Clock, SendToPeer: r.sendKeys, Registerer: r.registry})
+	r.mirror, err = mirror.New(mirror.Options{
+		ServerName:  s.Config.ServerName,
+		Secret:      s.Secrets.StorageSecret,
+		Incarnation: incarnation,
+		Store:       opened,
+		Directory:   s.Directory,
+		Require:     r.network.Require,
+		Replay:      func(payload []byte) error { return r.engine.Replay(payload) },
+		Clock:       s.Clock,
+		Logger:      s.Logger,
+		Registerer:  r.registry,
+	})
+	if err != nil {
+		return nil, err
+	}
+	bounds := s.Config.Limits
+	r.engine, err = engine.New(engine.Options{
+		ServerName:    s.Config.ServerName,
+		Incarnation:   incarnation,
+		StartedAt:     startedAt,
+		GetSigningKey: s.getSigningKey,
+		Directory:     s.Directory,
+		Store:         opened,
+		Mirror:        r.mirror,
+		Router:        r.router,
+		RequireLink:   r.network.Require,
+		Limits: engine.Limits{
+			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,
+			MaxDevicesPerUser: bounds.MaxDevicesPerUser, MaxRoomsPerUser: bounds.MaxRoomsPerUser,
+		},
+		Clock:   s.Clock,
+		Logger:  s.Logger,
+		Metrics: engine.NewMetrics(r.registry),
+	})
+	return r, err
+}
+
+// HandleLinkUp implements federation.Handler.
+func (r *run) HandleLinkUp(link federation.Link) {
+	r.links.Store(link.GetPeerName(), link)
+	r.mirror.HandleLinkUp(link)
+	r.engine.HandleLinkUp(link)
+}
+
+// HandleLinkDown implements federation.Handler.
+func (r *run) HandleLinkDown(link federation.Link) {
+	r.links.Delete(link.GetPeerName())
+	r.mirror.HandleLinkDown(link)
+	r.engine.HandleLinkDown(link)
+}
+
+// HandleMessage implements federation.Handler.
+func (r *run) HandleMessage(link federation.Link, lane federation.Lane, payload []byte, dating clock.Dating) error {
+	switch lane {
+	case federation.LaneKeys:
+		return r.router.HandlePeerMessage(link.GetPeerName(), payload)
+	case federation.LaneMirror, federation.LaneMirrorBacklog:
+		return r.mirror.HandleMessage(link, lane, payload, dating)
+	default:
+		return r.engine.HandleMessage(link, lane, payload, dating)
+	}
+}
+
+func (r *run) sendKeys(peerName string, payload []byte) bool {
+	link, isUp := r.links.Load(peerName)
+	return isUp && link.(federation.Link).Send(federation.LaneKeys, payload)
+}

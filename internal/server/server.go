@@ -1,0 +1,211 @@
+// Package server composes one Rollcall server from its store, engine, federation links and gateway.
+//
+// The device listener lives as long as the process. Everything behind it is a run: one incarnation,
+// with its own store handle, engine, mirror and links. A storage failure ends the run, callers get
+// STORAGE_FAILED, and a new run recovers exactly as after a crash once the disk works again.
+package server
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/atomicfile"
+	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/engine"
+	"github.com/rollcall/rollcall/internal/gateway"
+	"github.com/rollcall/rollcall/internal/textfile"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// reopenInterval is the wait between two attempts to open a failing store.
+const reopenInterval = time.Second
+
+// Options configure a server. Those after Logger default to the operating system's.
+type Options struct {
+	Config  config.Config
+	Secrets *config.Secrets
+	Version string
+	Logger  *slog.Logger
+
+	Clock clock.Clock
+	// FS holds the store.
+	FS     vfs.FS
+	Listen func(address string) (net.Listener, error)
+	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	// Directory replaces the configured directory file.
+	Directory *directory.Holder
+}
+
+// server is the part that outlives runs.
+type server struct {
+	Options
+	secrets    atomic.Pointer[config.Secrets]
+	signingKey atomic.Pointer[ed25519.PrivateKey]
+
+	mu sync.Mutex
+	// current is nil between runs, when failure says why. Both are nil while the first run loads.
+	current *run
+	failure error
+	// loaded is closed once current or failure has been set.
+	loaded   chan struct{}
+	onceLoad sync.Once
+}
+
+// Run serves until ctx ends, and then returns nil. It returns an error if the server cannot start.
+func Run(ctx context.Context, options Options) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	s := &server{Options: options, loaded: make(chan struct{})}
+	s.secrets.Store(options.Secrets)
+	if err := s.applyDefaults(); err != nil {
+		return err
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s})
+	authenticator := auth.New(auth.Options{ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, Clock: s.Clock, Logger: s.Logger})
+	front, err := gateway.New(gateway.Options{
+		Config:        s.Config,
+		Backend:       s,
+		Rooms:         roomService{s},
+		Admin:         adminService{s},
+		Authenticator: authenticator,
+		CheckReady:    s.checkReady,
+		Gatherer:      prometheus.Gatherers{registry, prometheus.GathererFunc(s.gatherRunMetrics)},
+		Clock:         s.Clock,
+		Logger:        s.Logger,
+		Registerer:    registry,
+	})
+	if err != nil {
+		return err
+	}
+	// The listener opens before the store does, so that devices' handshakes overlap with the loading.
+	listener, err := s.Listen(s.Config.Devices.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for devices: %w", err)
+	}
+	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
+	group.Go(func() error { return front.Serve(groupContext, listener) })
+	group.Go(func() error { return s.supervise(groupContext) })
+	group.Go(func() error { return s.serveProfiles(groupContext) })
+	if s.Config.KeyFile != "" {
+		group.Go(func() error {
+			config.WatchSecrets(groupContext, s.Clock, s.Logger, s.Config.KeyFile, s.Secrets, func(secrets *config.Secrets) {
+				s.secrets.Store(secrets)
+				authenticator.SetSecrets(secrets)
+			})
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (s *server) applyDefaults() error {
+	if s.Logger == nil {
+		s.Logger = slog.New(slog.DiscardHandler)
+	}
+	if s.Clock == nil {
+		s.Clock = newSystemClock(s.Config.Debug)
+	}
+	if s.Listen == nil {
+		// Links and devices have their own liveness checks, so TCP keep-alives would only add packets.
+		s.Listen = func(address string) (net.Listener, error) {
+			return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+		}
+	}
+	if s.Dial == nil {
+		s.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	if s.Directory == nil {
+		path := s.Config.Federation.DirectoryFile
+		content, err := textfile.Read(path)
+		if err != nil {
+			return fmt.Errorf("read the directory: %w", err)
+		}
+		initial, err := directory.Parse(content, []byte(s.Config.Federation.DirectoryAuthority))
+		if err != nil {
+			return fmt.Errorf("directory %s: %w", path, err)
+		}
+		s.Directory = directory.NewHolder(initial, func(content []byte) error { return atomicfile.Replace(path, content, 0o644) })
+	}
+	key, err := s.Directory.Get().SelectSigningKey(s.Config.ServerName, s.Secrets.SigningKeys)
+	s.signingKey.Store(&key)
+	return err
+}
+
+// supervise starts one run after another. A first run that cannot start is a mistake of the
+// operator's, unless its disk is full.
+func (s *server) supervise(ctx context.Context) error {
+	defer s.setRun(nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", s.Config.ServerName))
+	for isFirst := true; ; isFirst = false {
+		err := s.executeRun(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if startErr, ok := errors.AsType[startError](err); ok && (isFirst && !isDiskFull(err) || startErr.isPermanent) {
+			return err
+		}
+		s.Logger.Error("the storage failed; nothing is acknowledged until it works again", "error", err)
+		if _, isReportable := errors.AsType[*apierror.Error](err); !isReportable {
+			err = engine.NewStorageError(err)
+		}
+		s.setRun(nil, err)
+		if s.Clock.Sleep(ctx, reopenInterval) != nil {
+			return nil //nolint:nilerr // The end of ctx is a normal shutdown.
+		}
+	}
+}
+
+func (s *server) setRun(current *run, failure error) {
+	s.mu.Lock()
+	s.current, s.failure = current, failure
+	s.mu.Unlock()
+	s.onceLoad.Do(func() { close(s.loaded) })
+}
+
+// peekRun returns the present run, or why there is none.
+func (s *server) peekRun() (*run, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.current == nil && s.failure == nil {
+		return nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, reopenInterval, "server %s is not ready: it is loading its store", s.Config.ServerName)
+	}
+	return s.current, s.failure
+}
+
+// getRun is peekRun after the first load, which is quicker to wait for than to reconnect after.
+func (s *server) getRun() (*run, error) {
+	<-s.loaded
+	return s.peekRun()
+}
+
+func (s *server) checkReady() error {
+	current, err := s.peekRun()
+	if err != nil {
+		return err
+	}
+	return current.engine.CheckReady()
+}
+
+// OpenSession implements gateway.Backend.
+func (s *server) OpenSession(userID, deviceID string, connection gateway.Connection) (gateway.Session, error) {
+	current, err := s.getRun()
+	if err != nil {
+		return nil, err
+	}
+	return current.engine.OpenSession(userID, deviceID, connection)
+}

@@ -1,0 +1,164 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The first byte of each key of the event log and of the rows derived from it. A stream is its
+// class, its origin, a zero byte and its incarnation.
+const (
+	prefixEvent    = 'e' // room hash, stream, sequence, half of the event ID: SignedEvent
+	prefixPosition = 's' // room hash, stream: storedPosition
+	prefixLive     = 'l' // room hash, membership ID: SignedEvent of the live entry
+	prefixLeave    = 't' // room hash, membership ID: reason, event ID
+	prefixActive   = 'a' // room ID: nothing
+	prefixJoined   = 'u' // local user ID, zero byte, room hash: nothing
+	prefixAccess   = 'x' // user ID, zero byte, device ID: AccessRule
+)
+
+// eventKeySuffixSize is the size of the sequence number and the ID part that end an event's key.
+const eventKeySuffixSize = 8 + len(event.ID{})/2
+
+// RoomHash names a room in keys, and in announcements to servers that must not learn its ID.
+type RoomHash [16]byte
+
+// HashRoomID returns the RoomHash of roomID.
+func HashRoomID(roomID string) RoomHash {
+	sum := sha256.Sum256([]byte(roomID))
+	return RoomHash(sum[:])
+}
+
+func encodeRoomKey(prefix byte, room RoomHash) []byte {
+	return append(append(make([]byte, 0, 128), prefix), room[:]...)
+}
+
+func encodeStreamKey(prefix byte, room RoomHash, stream event.Stream) []byte {
+	key := append(append(encodeRoomKey(prefix, room), byte(stream.Class)), stream.Origin...)
+	return append(append(key, 0), stream.Incarnation[:]...)
+}
+
+func encodeEventKey(room RoomHash, stored *event.Event) []byte {
+	key := binary.BigEndian.AppendUint64(encodeStreamKey(prefixEvent, room, stored.Stream), stored.Body.Sequence)
+	return append(key, stored.ID[:len(stored.ID)/2]...)
+}
+
+// PutEvent adds an event to the log.
+func (b *Batch) PutEvent(room RoomHash, stored *event.Event) {
+	b.putMessage(encodeEventKey(room, stored), stored.Signed)
+}
+
+// HasEvent reports whether the log has an event.
+func (s *Store) HasEvent(room RoomHash, candidate *event.Event) (bool, error) {
+	value, err := s.getRow(encodeEventKey(room, candidate))
+	return value != nil, err
+}
+
+// ReadStream returns the events of a stream after a sequence number, and their size. It stops at
+// the first change of sequence number after sizeLimit bytes.
+func (s *Store) ReadStream(room RoomHash, stream event.Stream, after uint64, sizeLimit int) (events []*pb.SignedEvent, size int, err error) {
+	prefix := encodeStreamKey(prefixEvent, room, stream)
+	var lastSequence uint64
+	err = s.scanRows(prefix, binary.BigEndian.AppendUint64(bytes.Clone(prefix), after+1), func(key, value []byte) (bool, error) {
+		sequence := binary.BigEndian.Uint64(key[len(key)-eventKeySuffixSize:])
+		// The second bound keeps an origin with many events under one number from growing the result.
+		if (size >= sizeLimit && sequence != lastSequence) || size >= sizeLimit+maxForkSize {
+			return false, nil
+		}
+		signed := &pb.SignedEvent{}
+		events, size, lastSequence = append(events, signed), size+len(value), sequence
+		return true, proto.Unmarshal(value, signed)
+	})
+	return events, size, err
+}
+
+// maxForkSize bounds the bytes that ReadStream returns beyond its limit.
+const maxForkSize = 4 << 20
+
+// ListEvents returns a page of a room's events in key order, and the token of the next page or nil.
+// A page ends after countLimit events or sizeLimit bytes.
+func (s *Store) ListEvents(room RoomHash, pageToken []byte, countLimit, sizeLimit int) (events []*event.Event, nextToken []byte, err error) {
+	prefix := encodeRoomKey(prefixEvent, room)
+	size := 0
+	err = s.scanRows(prefix, append(bytes.Clone(prefix), pageToken...), func(key, value []byte) (bool, error) {
+		if len(events) == countLimit || size >= sizeLimit {
+			nextToken = bytes.Clone(key[len(prefix):])
+			return false, nil
+		}
+		decoded, err := decodeEvent(value)
+		events, size = append(events, decoded), size+len(value)
+		return true, err
+	})
+	return events, nextToken, err
+}
+
+func (s *Store) readEvents(prefix []byte) (events []*event.Event, err error) {
+	err = s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
+		decoded, err := decodeEvent(value)
+		events = append(events, decoded)
+		return true, err
+	})
+	return events, err
+}
+
+func decodeEvent(value []byte) (*event.Event, error) {
+	signed := &pb.SignedEvent{}
+	if err := proto.Unmarshal(value, signed); err != nil {
+		return nil, err
+	}
+	return event.Decode(signed)
+}
+
+// putRow, deleteRow and putMessage cannot fail: Pebble returns errors only from indexed batches,
+// and every stored message was validated when it was decoded or built.
+func (b *Batch) putRow(key, value []byte) { _ = b.batch.Set(key, value, nil) }
+
+func (b *Batch) deleteRow(key []byte) { _ = b.batch.Delete(key, nil) }
+
+func (b *Batch) putMessage(key []byte, message proto.Message) {
+	value, _ := proto.Marshal(message)
+	b.putRow(key, value)
+}
+
+// getRow returns a copy of a value, or nil if the key is absent.
+func (s *Store) getRow(key []byte) ([]byte, error) {
+	value, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read key %x: %w", key, err)
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+// scanRows visits, from the key start on, the rows whose keys have prefix, until visit returns false.
+func (s *Store) scanRows(prefix, start []byte, visit func(key, value []byte) (bool, error)) error {
+	// Every prefix starts with a letter, so it has a byte below 0xff to increment.
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return fmt.Errorf("scan prefix %x: %w", prefix, err)
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		if hasMore, err := visit(iterator.Key(), iterator.Value()); err != nil {
+			return errors.Join(fmt.Errorf("decode key %x: %w", iterator.Key(), err), iterator.Close())
+		} else if !hasMore {
+			break
+		}
+	}
+	return iterator.Close()
+}

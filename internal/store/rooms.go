@@ -1,0 +1,143 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Room is what a server loads to hold a room in memory. Its size does not depend on call history.
+type Room struct {
+	// Positions is empty for an unknown room.
+	Positions     []*stream.Position
+	ControlEvents []*event.Event
+	LiveEntries   []*event.Event
+}
+
+// storedPosition is the value of a position row, in big-endian order.
+type storedPosition struct {
+	Complete, Highest uint64
+	TipCreatedAtMs    int64
+	Tip               event.ID
+	Digest            stream.Digest
+}
+
+// PutPosition stores a room's progress in one stream.
+func (b *Batch) PutPosition(room RoomHash, position *stream.Position) {
+	value := binary.BigEndian.AppendUint64(make([]byte, 0, 96), position.Complete)
+	value = binary.BigEndian.AppendUint64(value, position.Highest)
+	value = binary.BigEndian.AppendUint64(value, uint64(position.TipCreatedAtMs))
+	b.putRow(encodeStreamKey(prefixPosition, room, position.Stream), append(append(value, position.Tip[:]...), position.Digest[:]...))
+}
+
+func decodePosition(streamKey, value []byte) (*stream.Position, error) {
+	var stored storedPosition
+	if _, err := binary.Decode(value, binary.BigEndian, &stored); err != nil {
+		return nil, err
+	}
+	originEnd := len(streamKey) - len(event.Incarnation{}) - 1
+	if originEnd < 1 {
+		return nil, fmt.Errorf("stream key has only %d bytes", len(streamKey))
+	}
+	return &stream.Position{
+		Stream:   event.Stream{Class: event.Class(streamKey[0]), Origin: string(streamKey[1:originEnd]), Incarnation: event.Incarnation(streamKey[originEnd+1:])},
+		Complete: stored.Complete, Applied: stored.Complete, Highest: stored.Highest,
+		Tip: stored.Tip, TipCreatedAtMs: stored.TipCreatedAtMs, Digest: stored.Digest,
+	}, nil
+}
+
+// HasRoom reports whether the log has any event of a room.
+func (s *Store) HasRoom(room RoomHash) (isKnown bool, err error) {
+	prefix := encodeRoomKey(prefixPosition, room)
+	err = s.scanRows(prefix, prefix, func(_, _ []byte) (bool, error) {
+		isKnown = true
+		return false, nil
+	})
+	return isKnown, err
+}
+
+// ReadRoom returns a room's positions, control events and live entries.
+func (s *Store) ReadRoom(room RoomHash) (stored Room, err error) {
+	prefix := encodeRoomKey(prefixPosition, room)
+	err = s.scanRows(prefix, prefix, func(key, value []byte) (bool, error) {
+		position, err := decodePosition(key[len(prefix):], value)
+		stored.Positions = append(stored.Positions, position)
+		return true, err
+	})
+	if err != nil || len(stored.Positions) == 0 {
+		return Room{}, err
+	}
+	if stored.ControlEvents, err = s.readEvents(append(encodeRoomKey(prefixEvent, room), byte(event.ClassControl))); err != nil {
+		return Room{}, err
+	}
+	stored.LiveEntries, err = s.readEvents(encodeRoomKey(prefixLive, room))
+	return stored, err
+}
+
+func encodeMembershipKey(prefix byte, room RoomHash, id event.MembershipID) []byte {
+	return append(encodeRoomKey(prefix, room), id[:]...)
+}
+
+// PutLiveEntry makes a join or an update the content of its membership.
+func (b *Batch) PutLiveEntry(room RoomHash, entry *event.Event) {
+	b.putMessage(encodeMembershipKey(prefixLive, room, entry.MembershipID), entry.Signed)
+}
+
+// ReadLiveEntry returns the event that PutLiveEntry stored for a live membership.
+func (s *Store) ReadLiveEntry(room RoomHash, id event.MembershipID) (*event.Event, error) {
+	value, err := s.getRow(encodeMembershipKey(prefixLive, room, id))
+	if err != nil {
+		return nil, err
+	}
+	return decodeEvent(value)
+}
+
+// Leave is the tombstone that keeps a membership from returning.
+type Leave struct {
+	Reason  pb.LeaveReason
+	EventID event.ID
+}
+
+// PutLeave replaces a membership's live entry with a tombstone.
+func (b *Batch) PutLeave(room RoomHash, leave *event.Event) {
+	b.deleteRow(encodeMembershipKey(prefixLive, room, leave.MembershipID))
+	b.putRow(encodeMembershipKey(prefixLeave, room, leave.MembershipID), append([]byte{byte(leave.Body.GetCallLeave().Reason)}, leave.ID[:]...))
+}
+
+// FindLeave returns a membership's tombstone, or nil.
+func (s *Store) FindLeave(room RoomHash, id event.MembershipID) (*Leave, error) {
+	value, err := s.getRow(encodeMembershipKey(prefixLeave, room, id))
+	if value == nil {
+		return nil, err
+	}
+	if len(value) != 1+len(event.ID{}) {
+		return nil, fmt.Errorf("tombstone of membership %s has %d bytes", id, len(value))
+	}
+	return &Leave{Reason: pb.LeaveReason(value[0]), EventID: event.ID(value[1:])}, err
+}
+
+// SetRoomActive records whether a room is loaded at the next start.
+func (b *Batch) SetRoomActive(roomID string, isActive bool) {
+	b.setFlag(append([]byte{prefixActive}, roomID...), isActive)
+}
+
+// ListActiveRooms returns the IDs of the rooms to load at a start.
+func (s *Store) ListActiveRooms() (roomIDs []string, err error) {
+	prefix := []byte{prefixActive}
+	err = s.scanRows(prefix, prefix, func(key, _ []byte) (bool, error) {
+		roomIDs = append(roomIDs, string(key[1:]))
+		return true, nil
+	})
+	return roomIDs, err
+}
+
+func (b *Batch) setFlag(key []byte, isSet bool) {
+	if isSet {
+		b.putRow(key, nil)
+	} else {
+		b.deleteRow(key)
+	}
+}
