@@ -124,7 +124,7 @@ func stageArchive(options Options, input io.Reader) error {
 	if err := options.FS.RemoveAll(options.Directory); err != nil {
 		return err
 	}
-	if err := options.FS.MkdirAll(options.Directory, 0o700); err != nil {
+	if err := makeDirectory(options.FS, options.Directory); err != nil {
 		return err
 	}
 	if err := unpackArchive(options.FS, options.Directory, tar.NewReader(input)); err != nil {
@@ -174,12 +174,4 @@ func writeFile(fileSystem vfs.FS, path string, content io.Reader) error {
 	}
 	_, err = io.Copy(file, content)
 	return errors.Join(err, file.Sync(), file.Close())
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -90,8 +90,7 @@ func Open(options Options) (*Store, error) {
 
 func openDatabase(options Options, mustBeNew bool) (*Store, error) {
 	s := &Store{options: options, failure: newFailure(options.Logger)}
-	// Pebble would make the directory readable by other users.
-	if err := options.FS.MkdirAll(options.Directory, 0o700); err != nil {
+	if err := makeDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create the store directory: %w", err)
 	}
 	pebbleOptions := &pebble.Options{
@@ -110,6 +109,7 @@ func openDatabase(options Options, mustBeNew bool) (*Store, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.failure.record(info.Details) },
 		},
 	}
+	pebbleOptions.Experimental.CompactionScheduler = &compactionScheduler{failure: s.failure}
 	for level := range pebbleOptions.Levels {
 		pebbleOptions.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	}
@@ -174,8 +174,7 @@ func (s *Store) beginOperation() error {
 	return nil
 }
 
-// Failed is closed when the store fails. The caller must then close the store promptly, because
-// Pebble retries its background work until then.
+// Failed is closed when the store fails. Reads may return errors from then on.
 func (s *Store) Failed() <-chan struct{} { return s.failure.done }
 
 // GetError returns why the store failed, or nil.

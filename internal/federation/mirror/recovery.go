@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
-	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -26,7 +24,8 @@ type sourceState struct {
 	// segments has the authentic earlier segments of the inventory, in replay order, less a prefix
 	// that is known to be in the store.
 	segments []listedSegment
-	// fetchedAt is when the unanswered fetch was sent, or zero.
+	// requested is the latest fetch. fetchedAt is when it was sent, or zero once it is answered.
+	requested []missingRange
 	fetchedAt clock.Time
 	// result answers that fetch, and waits for the recovery goroutine.
 	result *pb.MirrorFetchResult
@@ -181,65 +180,6 @@ func (r *recovery) takeResult() (*session, *pb.MirrorFetchResult) {
 // haveMirrorsAnswered needs r.mutex.
 func (r *recovery) haveMirrorsAnswered() bool {
 	return !slices.ContainsFunc(r.chosen, func(name string) bool { return r.sessions[name] == nil || !r.sessions[name].source.hasAnswered })
-}
-
-// fetchMissing asks one peer for the earliest missing records, unless a recent fetch is outstanding.
-// pending has the record counts that are about to be replayed. It needs r.mutex.
-func (r *recovery) fetchMissing(pending recordCounts) {
-	// The replay order is known only from all inventories together.
-	if !r.isPastTimeout && !r.haveMirrorsAnswered() {
-		return
-	}
-	now := r.options.Clock.Now()
-	if r.progressedAt == 0 {
-		r.progressedAt = now
-	}
-	var best *fetchPlan
-	for _, s := range r.sessions {
-		if s.source.fetchedAt != 0 && now.Sub(s.source.fetchedAt) < fetchTimeout {
-			return
-		}
-		if plan := r.planFetch(s, pending); plan != nil && (best == nil || plan.compare(best) < 0) {
-			best = plan
-		}
-	}
-	if best != nil {
-		best.session.source.fetchedAt = now
-		best.session.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_Fetch{Fetch: &pb.MirrorFetch{Ranges: best.ranges}}})
-	}
-}
-
-// fetchPlan is what one peer could be asked for.
-type fetchPlan struct {
-	session      *session
-	failureCount int
-	first        segmentHeader
-	ranges       []*pb.MirrorRange
-}
-
-// compare prefers peers that have not failed, then earlier segments, then more of that segment.
-func (p *fetchPlan) compare(other *fetchPlan) int {
-	return cmp.Or(cmp.Compare(p.failureCount, other.failureCount), p.first.compare(other.first),
-		cmp.Compare(other.ranges[0].GetEndIndex(), p.ranges[0].GetEndIndex()), cmp.Compare(p.session.name, other.session.name))
-}
-
-// planFetch returns nil if s cannot be asked or has nothing new. It needs r.mutex.
-func (r *recovery) planFetch(s *session, pending recordCounts) *fetchPlan {
-	if s.source.isFaulty || s.source.fetchedAt != 0 || r.isDrained(s) {
-		return nil
-	}
-	var plan *fetchPlan
-	for _, segment := range s.source.segments[:min(len(s.source.segments), maxChunkRunCount)] {
-		firstIndex := max(r.log.getEarlier(segment.header).RecordCount, pending[segment.header.incarnation])
-		if firstIndex >= segment.recordCount {
-			continue
-		}
-		if plan == nil {
-			plan = &fetchPlan{session: s, failureCount: r.fetchFailureCounts[s.name], first: segment.header}
-		}
-		plan.ranges = append(plan.ranges, &pb.MirrorRange{Incarnation: segment.header.incarnation[:], FirstIndex: firstIndex, EndIndex: segment.recordCount})
-	}
-	return plan
 }
 
 // canFinish applies the recovery rules of docs/storage.md. It needs r.mutex.

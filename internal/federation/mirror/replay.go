@@ -1,9 +1,8 @@
 package mirror
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -47,29 +46,24 @@ func (r *recovery) replayResult(s *session, result *pb.MirrorFetchResult) error 
 
 // verifyResult returns the records of result that the store lacks. An error blames the peer.
 func (r *recovery) verifyResult(s *session, result *pb.MirrorFetchResult) ([]verifiedRun, error) {
-	if len(result.GetRuns()) == 0 {
-		return nil, errors.New("it served none of the records that it listed")
+	// Only this goroutine changes requested, and the earlier segments.
+	runs, requested := result.GetRuns(), s.source.requested
+	if len(runs) == 0 || len(runs) > len(requested) {
+		return nil, fmt.Errorf("it served %d runs, expected 1 to %d", len(runs), len(requested))
 	}
 	var verified []verifiedRun
-	// Only this goroutine changes the listed segments once they are set, and the earlier ones.
-	listed := s.source.segments
-	for _, run := range result.GetRuns() {
-		incarnation, err := decodeIncarnation(run.GetIncarnation())
-		if err != nil {
-			return nil, err
+	for index, run := range runs {
+		expected := requested[index]
+		header, incarnation := expected.header, expected.header.incarnation
+		recordCount, expectedCount := uint64(len(run.GetRecords())), expected.endIndex-expected.firstIndex
+		isShort := recordCount == 0 || recordCount < expectedCount && index < len(runs)-1
+		if !bytes.Equal(run.GetIncarnation(), incarnation[:]) || run.GetFirstIndex() != expected.firstIndex || isShort {
+			return nil, fmt.Errorf("run %d is not records %d to %d of segment %x", index, expected.firstIndex, expected.endIndex-1, incarnation)
 		}
-		index := slices.IndexFunc(listed, func(segment listedSegment) bool { return segment.header.incarnation == incarnation })
-		if index < 0 {
-			continue // another peer has served the rest of this segment
-		}
-		header := listed[index].header
-		listed = listed[index+1:]
+		// Another peer may have served some of them while this one was slow.
 		stored := r.log.getEarlier(header)
-		if run.GetFirstIndex() > stored.RecordCount {
-			return nil, fmt.Errorf("the run of segment %x begins at %d, expected at most %d", incarnation, run.GetFirstIndex(), stored.RecordCount)
-		}
 		knownCount := stored.RecordCount - run.GetFirstIndex()
-		if knownCount >= uint64(len(run.GetRecords())) {
+		if knownCount >= recordCount {
 			continue
 		}
 		next := verifiedRun{segment: ownSegment{header: header, stored: stored}, records: run.GetRecords()[knownCount:]}
@@ -82,12 +76,6 @@ func (r *recovery) verifyResult(s *session, result *pb.MirrorFetchResult) ([]ver
 			next.payloads = append(next.payloads, payload)
 		}
 		verified = append(verified, next)
-	}
-	if len(verified) == 0 {
-		// An honest peer gets here only by being slow. Others are asked first from now on.
-		r.mutex.Lock()
-		r.fetchFailureCounts[s.name]++
-		r.mutex.Unlock()
 	}
 	return verified, nil
 }

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"archive/tar"
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const backupRecordSize = 1 << 10
+
+func createTestBackup(t testing.TB) []byte {
+	s, archive := openTestStore(t, vfs.NewMem()), new(bytes.Buffer)
+	requireNoError(t, appendTestRecord(s, &LogSegment{}, backupRecordSize))
+	requireNoError(t, s.Backup(archive))
+	return archive.Bytes()
+}
+
+func TestBackupDuringWritesRestoresEveryEarlierRecord(t *testing.T) {
+	options := Options{Directory: t.TempDir()}
+	requireNoError(t, Create(options))
+	s, err := Open(options)
+	requireNoError(t, err)
+	defer s.Close()
+	var segment LogSegment
+	for range 1000 {
+		requireNoError(t, appendTestRecord(s, &segment, backupRecordSize))
+	}
+	writeError := make(chan error)
+	go func() {
+		var err error
+		for err == nil && segment.RecordCount < 5000 {
+			err = appendTestRecord(s, &segment, backupRecordSize)
+		}
+		writeError <- err
+	}()
+	var archive bytes.Buffer
+	requireNoError(t, s.Backup(&archive))
+	requireNoError(t, <-writeError)
+
+	if err := Restore(options, bytes.NewReader(archive.Bytes())); err == nil || !strings.Contains(err.Error(), "not empty") {
+		t.Errorf("Restore into a database returned %v", err)
+	}
+	target := Options{Directory: t.TempDir()}
+	requireNoError(t, Restore(target, &archive))
+	restored, err := Open(target)
+	requireNoError(t, err)
+	defer restored.Close()
+	requireNeedsRestore(t, restored, false)
+	if count := verifyTestRecords(t, restored, backupRecordSize).RecordCount; count < 1000 {
+		t.Errorf("the backup has %d records, expected at least 1000", count)
+	}
+}
+
+func TestRestoreIsDurable(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	requireNoError(t, Restore(Options{Directory: testDirectory, FS: fileSystem}, bytes.NewReader(createTestBackup(t))))
+	s := openTestStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+	if count := verifyTestRecords(t, s, backupRecordSize).RecordCount; count != 1 {
+		t.Errorf("%d records survived, expected 1", count)
+	}
+}
+
+func TestRestoreRefusesBadArchive(t *testing.T) {
+	valid := createTestBackup(t)
+	damaged := bytes.Clone(valid)
+	damaged[bytes.Index(valid, makeTestRecord(0, backupRecordSize))] ^= 1
+	var escaping bytes.Buffer
+	requireNoError(t, tar.NewWriter(&escaping).WriteHeader(&tar.Header{Name: "../outside"}))
+	for expected, archive := range map[string][]byte{
+		"truncated":        valid[:bytes.Index(valid, []byte(checksumEntry))],
+		"checksum":         damaged,
+		"plain name":       escaping.Bytes(),
+		"read the archive": []byte("not an archive"),
+	} {
+		fileSystem := vfs.NewMem()
+		err := Restore(Options{Directory: testDirectory, FS: fileSystem}, bytes.NewReader(archive))
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Restore returned %v, expected an error with %q", err, expected)
+		}
+		if names, _ := fileSystem.List("/data"); len(names) > 0 {
+			t.Errorf("%s: Restore left %v", expected, names)
+		}
+	}
+}
+
+func FuzzRestore(f *testing.F) {
+	f.Add(createTestBackup(f))
+	f.Fuzz(func(t *testing.T, archive []byte) {
+		fileSystem := vfs.NewMem()
+		if Restore(Options{Directory: testDirectory, FS: fileSystem}, bytes.NewReader(archive)) == nil {
+			verifyTestRecords(t, openTestStore(t, fileSystem), backupRecordSize)
+		} else if names, _ := fileSystem.List("/data"); len(names) > 0 {
+			t.Errorf("a failed Restore left %v", names)
+		}
+	})
+}
