@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,6 +29,9 @@ type readiness struct {
 	isReady bool
 	// catchUpDeadline is when to stop waiting for peers, or zero when the server waits for none.
 	catchUpDeadline clock.Time
+	// hasLostRooms is set when peers name rooms that neither the disk nor a mirror has. Nothing then
+	// tells how much is still to come, so the catch-up takes its full time.
+	hasLostRooms bool
 	// changed is closed and replaced when isReady is set.
 	changed chan struct{}
 }
@@ -103,9 +107,13 @@ func (e *Engine) checkCatchUp() {
 }
 
 func (e *Engine) isAwaitingPeer() bool {
-	for _, p := range e.peers {
-		for shared := range p.origins {
-			if p != e.self && shared.isParticipant && shared.room.own.isParticipant && !shared.entries.IsFollowing() {
+	if e.readiness.hasLostRooms && !e.readiness.hasCaughtUp {
+		return true
+	}
+	offersOwnEvents := func(offer historyOffer) bool { return offer.stream.Origin == e.self.Name }
+	for _, r := range e.rooms {
+		for _, remote := range r.listRemoteOrigins() {
+			if remote.isParticipant && r.own.isParticipant && (!remote.entries.IsFollowing() || slices.ContainsFunc(remote.offers, offersOwnEvents)) {
 				return true
 			}
 		}

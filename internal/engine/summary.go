@@ -105,7 +105,7 @@ func (e *Engine) handleUnknownRoom(p *peer, roomID string, summary *pb.RoomSumma
 		e.sendRefusal(p, roomID, newNotResidentError(e.self.Name))
 	case summary.IsAnswer || len(marks[e.self.Name]) == 0:
 	case e.readiness.isRecovered:
-		e.sendToPeer(p, newSummaryMessage(roomID, &pb.RoomSummary{NeedsAnswer: true}))
+		e.requestLostRoom(p, roomID)
 	case len(p.deferredRooms) < maxDeferredRoomCount:
 		p.deferredRooms = append(p.deferredRooms, roomID)
 	}
@@ -115,10 +115,15 @@ func (e *Engine) handleUnknownRoom(p *peer, roomID string, summary *pb.RoomSumma
 func (e *Engine) requestDeferredRooms(p *peer) {
 	for _, roomID := range p.deferredRooms {
 		if e.findRoom(roomID) == nil {
-			e.sendToPeer(p, newSummaryMessage(roomID, &pb.RoomSummary{NeedsAnswer: true}))
+			e.requestLostRoom(p, roomID)
 		}
 	}
 	p.deferredRooms = nil
+}
+
+func (e *Engine) requestLostRoom(p *peer, roomID string) {
+	e.readiness.hasLostRooms = true
+	e.sendToPeer(p, newSummaryMessage(roomID, &pb.RoomSummary{NeedsAnswer: true}))
 }
 
 // handleRefusal records that the sender no longer pushes the room.

@@ -1,0 +1,77 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+func TestTableAgreesWithAListOfDeadlines(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var table Table[int]
+		now, graceUntil := clock.Epoch, clock.Time(0)
+		leases, deadlines := []*Lease[int]{}, map[int]clock.Time{}
+		drawAge := func(t *rapid.T) time.Duration {
+			return time.Duration(rapid.IntRange(0, 25).Draw(t, "seconds")) * time.Second
+		}
+		drawHolder := func(t *rapid.T) int {
+			if len(leases) == 0 {
+				t.Skip("no lease")
+			}
+			return rapid.IntRange(0, len(leases)-1).Draw(t, "holder")
+		}
+		listOverdue := func() []int {
+			return slices.DeleteFunc(slices.Sorted(maps.Keys(deadlines)), func(holder int) bool { return deadlines[holder] > now })
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				writtenAt := now.Add(-drawAge(t))
+				deadlines[len(leases)] = writtenAt.Add(limits.LeaseDelay)
+				leases = append(leases, table.Add(len(leases), writtenAt))
+			},
+			"extend": func(t *rapid.T) {
+				holder, writtenAt := drawHolder(t), now.Add(-drawAge(t))
+				leases[holder].Extend(writtenAt)
+				if deadline, isRunning := deadlines[holder]; isRunning {
+					deadlines[holder] = max(deadline, writtenAt.Add(limits.LeaseDelay))
+				}
+			},
+			"remove": func(t *rapid.T) {
+				holder := drawHolder(t)
+				table.Remove(leases[holder])
+				delete(deadlines, holder)
+			},
+			"stall": func(*rapid.T) {
+				graceUntil = now.Add(limits.ResumeGrace)
+				table.GrantGrace(graceUntil)
+			},
+			"advance": func(t *rapid.T) { now = now.Add(drawAge(t)) },
+			"fire": func(t *rapid.T) {
+				var fired, expected []int
+				for holder, ok := table.PopDue(now); ok; holder, ok = table.PopDue(now) {
+					fired = append(fired, holder)
+				}
+				if now >= graceUntil {
+					expected = listOverdue()
+				}
+				if slices.Sort(fired); !slices.Equal(fired, expected) {
+					t.Fatalf("fired %v, expected %v", fired, expected)
+				}
+				for _, holder := range fired {
+					delete(deadlines, holder)
+				}
+			},
+			"": func(t *rapid.T) {
+				if table.HasOverdue(now) != (len(listOverdue()) > 0) || table.Len() != len(deadlines) {
+					t.Fatalf("HasOverdue is %t with %d leases, expected overdue %v of %d", table.HasOverdue(now), table.Len(), listOverdue(), len(deadlines))
+				}
+			},
+		})
+	})
+}
