@@ -100,13 +100,22 @@ func BenchmarkPartition(b *testing.B) {
 	}
 }
 
+// BenchmarkHeadFlood times 2,048 events that all have the same parent.
 func BenchmarkHeadFlood(b *testing.B) {
-	f := newFixture(b)
-	base := f.GetHeads()
-	for i := range 32 * limits.MaxControlParentCount {
-		f.sendAt(join(formatUserID(i)), base...)
+	for _, membership := range []pb.RoomMembership{membershipJoin, membershipInvite} {
+		b.Run(membership.String(), func(b *testing.B) {
+			f := newFixture(b)
+			base := f.GetHeads()
+			for i := range 32 * limits.MaxControlParentCount {
+				body := join(formatUserID(i))
+				if membership == membershipInvite {
+					body = invite(member, formatUserID(i))
+				}
+				f.sendAt(body, base...)
+			}
+			measureTail(b, f, 0)
+		})
 	}
-	measureTail(b, f, 0)
 }
 
 // BenchmarkMemory reports the live heap of graphs whose decoded events have been collected.

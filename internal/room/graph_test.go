@@ -141,3 +141,16 @@ func TestHonestEventIsValidAtAnyHeadCount(t *testing.T) {
 		f.expectMembership(member, membershipBan)
 	}
 }
+
+// State resolution v2.1 replays power events first, so a fork that predates a valid event exposes
+// it to later restrictions. docs/rooms.md lists this limit.
+func TestOldForkReplaysJoinsUnderLaterJoinRule(t *testing.T) {
+	f := newFixture(t)
+	base := f.GetHeads()
+	f.send(join("@early:e"))
+	f.send(setTimestamp(setJoinRule(creator, inviteOnly), 1))
+	f.sendAt(join(outsider), base...)
+	f.expectMembership(member, membershipJoin)
+	f.expectMembership(outsider, membershipNone)
+	f.expectMembership("@early:e", membershipNone)
+}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -13,10 +14,14 @@ import (
 // 2^62 increments before an overflow.
 const maxForeignTimestamp = math.MaxInt64 / 2
 
+// maxParentAttemptCount bounds the resolutions that one search for parents may run.
+const maxParentAttemptCount = 128
+
 // GetHeads returns the heads of the graph, sorted. Of more than limits.MaxControlParentCount heads
 // it returns that many, so the parents of a control event should come from Prepare.
 func (g *Graph) GetHeads() []event.ID {
-	return g.listIDs(g.selectHeads([]nodeIndex{g.keys[powerLevelsKey].current, g.keys[joinRulesKey].current}))
+	heads := g.rankHeads([]nodeIndex{g.keys[powerLevelsKey].current, g.keys[joinRulesKey].current})
+	return g.listIDs(heads[:min(len(heads), limits.MaxControlParentCount)])
 }
 
 // Authorize checks the sender and the content of a control event against the resolved state. A
@@ -28,9 +33,12 @@ func (g *Graph) Authorize(body *pb.Event) error {
 }
 
 // Prepare authorises a local control event and completes it for signing. It sets ControlParents so
-// that every server accepts the event, however many heads there are. It also raises CreatedAtMs
-// above that of the replaced event, because state resolution orders the two by their timestamps
-// whenever a fork still holds the older one.
+// that every server accepts the event. It also raises CreatedAtMs above that of the replaced event,
+// because state resolution orders the two by their timestamps whenever a fork still holds the older
+// one.
+//
+// The error is that of Authorize, or UNAVAILABLE when the permission arises only from merging more
+// heads than one event can name.
 func (g *Graph) Prepare(body *pb.Event) error {
 	prepared := describeBody(body)
 	auth, err := g.authorizeCurrent(&prepared)
@@ -68,42 +76,47 @@ func (g *Graph) authorizeCurrent(checked *action) (authEvents, error) {
 	}
 }
 
-// selectParents returns parents at which an event is valid, given that it is valid at all heads
-// because of the events in required.
-func (g *Graph) selectParents(prepared *action, required []nodeIndex) ([]nodeIndex, error) {
-	if len(g.heads) <= limits.MaxControlParentCount {
-		return g.heads, nil
-	}
-	// A subset of the heads can resolve against the event. The required events alone, as parents,
-	// exclude every event that is not their ancestor.
-	var err error
-	for _, parents := range [...][]nodeIndex{g.selectHeads(required), slices.Compact(slices.Sorted(slices.Values(required)))} {
-		state := g.resolveEvents(parents)
-		_, err = g.authorizeAt(prepared, parents, state)
-		g.sets.release(state)
-		if err == nil {
-			return parents, nil
+// selectParents returns heads at which an event is valid, given that it is valid at all of them. A
+// subset can resolve against the event, so excess heads are removed in runs of halving length, and a
+// removal stands only if the event is still valid.
+func (g *Graph) selectParents(prepared *action, preferred []nodeIndex) ([]nodeIndex, error) {
+	parents, attemptCount := g.rankHeads(preferred), 0
+	countExcess := func() int { return len(parents) - limits.MaxControlParentCount }
+	for runLength := countExcess(); runLength > 0; runLength /= 2 {
+		for end := len(parents); end > 0 && countExcess() > 0 && attemptCount < maxParentAttemptCount; attemptCount++ {
+			start := max(0, end-min(runLength, countExcess()))
+			remaining := slices.Concat(parents[:start], parents[end:])
+			state := g.resolveEvents(remaining)
+			if _, err := g.authorizeAt(prepared, remaining, state); err == nil {
+				parents = remaining
+			}
+			g.sets.release(state)
+			end = start
 		}
 	}
-	return nil, err
+	if countExcess() > 0 {
+		return nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, limits.RedialInterval,
+			"room %s has %d heads, and no %d of them were found to authorise the event", g.roomID, len(g.heads), limits.MaxControlParentCount)
+	}
+	return parents, nil
 }
 
-// selectHeads returns as many heads as an event may name: for each event in required one whose
-// state holds it, and then those with the least IDs.
-func (g *Graph) selectHeads(required []nodeIndex) []nodeIndex {
+// rankHeads returns all heads. If one event cannot name them all, it orders them: first, for each
+// preferred event, a head whose state holds it, and then the others in an order set by their IDs.
+func (g *Graph) rankHeads(preferred []nodeIndex) []nodeIndex {
 	if len(g.heads) <= limits.MaxControlParentCount {
 		return g.heads
 	}
 	heads := slices.SortedFunc(slices.Values(g.heads), func(a, b nodeIndex) int { return g.nodes[a].id.Compare(g.nodes[b].id) })
-	selectedCount := 0
-	for _, index := range required {
+	rankedCount := 0
+	for _, index := range preferred {
 		holder := slices.IndexFunc(heads, func(head nodeIndex) bool { return g.sets.contains(g.nodes[head].state, index) })
-		if holder >= selectedCount {
-			heads[selectedCount], heads[holder] = heads[holder], heads[selectedCount]
-			selectedCount++
+		if holder >= rankedCount {
+			heads[rankedCount], heads[holder] = heads[holder], heads[rankedCount]
+			rankedCount++
 		}
 	}
-	return heads[:limits.MaxControlParentCount]
+	return heads
 }
 
 func (g *Graph) listIDs(indexes []nodeIndex) []event.ID {

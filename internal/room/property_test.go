@@ -23,15 +23,19 @@ type generator struct {
 	window, maxParentCount int
 }
 
-func drawGenerator(t *rapid.T) *generator {
-	g := &generator{
+func newGenerator(t failer, seed uint64, window, maxParentCount int) *generator {
+	return &generator{
 		fixture:        newFixture(t),
-		random:         rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
+		random:         rand.New(rand.NewPCG(seed, 0)),
 		users:          []string{creator, moderator, member, outsider, "@e:a", "@f:b"},
-		window:         rapid.SampledFrom([]int{3, 5, 8, 20, 1000}).Draw(t, "window"),
-		maxParentCount: rapid.IntRange(1, 4).Draw(t, "maxParentCount"),
+		window:         window,
+		maxParentCount: maxParentCount,
 	}
-	return g
+}
+
+func drawGenerator(t *rapid.T) *generator {
+	return newGenerator(t, rapid.Uint64().Draw(t, "seed"),
+		rapid.SampledFrom([]int{3, 5, 8, 20, 1000}).Draw(t, "window"), rapid.IntRange(1, 4).Draw(t, "maxParentCount"))
 }
 
 func pick[Element any](random *rand.Rand, elements ...Element) Element {
@@ -112,10 +116,7 @@ func TestGraphAgreesWithReference(t *testing.T) {
 // A wide graph has more heads than one batch of the auth difference, and more events than one leaf.
 func TestWideGraphAgreesWithReference(t *testing.T) {
 	for seed := range uint64(6) {
-		g := &generator{
-			fixture: newFixture(t), random: rand.New(rand.NewPCG(seed, 0)),
-			users: []string{creator, moderator, member, outsider}, window: 4, maxParentCount: 2,
-		}
+		g := newGenerator(t, seed, 4, 2)
 		for len(g.heads) <= 2*maxBatchSize || len(g.events) < 300 {
 			if len(g.events) == 40 {
 				g.window = math.MaxInt
@@ -169,18 +170,29 @@ func TestDeliveryOrderDoesNotMatter(t *testing.T) {
 	})
 }
 
+// checkAuthorizedEvents adds eventCount random events and then sends some as an honest server.
+func (g *generator) checkAuthorizedEvents(eventCount int) {
+	for range eventCount {
+		g.addEvent(g.generateEvent())
+	}
+	for range 10 {
+		if body := g.generateBody(); g.Authorize(body) == nil {
+			g.send(body)
+		}
+	}
+}
+
 func TestAuthorizedEventIsAccepted(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		g := drawGenerator(t)
-		for range rapid.SampledFrom([]int{10, 40, 160}).Draw(t, "eventCount") {
-			g.addEvent(g.generateEvent())
-		}
-		for range 10 {
-			if body := g.generateBody(); g.Authorize(body) == nil {
-				g.send(body)
-			}
-		}
+		drawGenerator(t).checkAuthorizedEvents(rapid.SampledFrom([]int{10, 40, 160}).Draw(t, "eventCount"))
 	})
+}
+
+// In these graphs, the first 64 ranked heads do not authorise an event that all heads do.
+func TestPrepareSearchesForParents(t *testing.T) {
+	for _, seed := range []uint64{0xf80, 0x865ffcf5d9a} {
+		newGenerator(t, seed, 1000, 1).checkAuthorizedEvents(160)
+	}
 }
 
 func TestStateSetAgreesWithMap(t *testing.T) {
