@@ -1,0 +1,292 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// JoinOptions configure a Call.
+type JoinOptions struct {
+	// IsSender lets the device encrypt. A listener distributes no keys, so it costs the call far less.
+	IsSender bool
+	// ApplicationData is at most 256 bytes that all members and their servers can read.
+	ApplicationData []byte
+	Observer        *Observer
+}
+
+// Call is a device's participation in one call, across reconnections and rejoins. It is safe for
+// concurrent use.
+type Call struct {
+	client    *Client
+	roomID    string
+	observer  Observer
+	connector *connector
+
+	// mutex guards the fields below. It is held during cryptography, and never during I/O.
+	mutex sync.Mutex
+	// entry is what the next Join states: the options, or the last acknowledged Update.
+	entry *pb.Update
+	// membership is nil until the user ID is known, and after Close.
+	membership *membership
+	// connection is the newest one. Frames of any other are ignored.
+	connection *connection
+	// isSynchronized is true once connection has delivered a snapshot, whose handles the ring uses.
+	isSynchronized bool
+	// keyCount counts the key records that connection has delivered.
+	keyCount uint64
+	// request is the one Join, Update or Leave in flight.
+	request request
+	// update and leave are the application's unfinished operations, or nil.
+	update, leave *operation
+
+	// endErr is non-nil once the call has ended.
+	endErr     error
+	lastReason pb.LeaveReason
+	// lastRefusal is the last retryable refusal since the last snapshot.
+	lastRefusal error
+	state       State
+	// changed is closed at the next change that waitUntil may wait for. It is nil without waiters.
+	changed  chan struct{}
+	watchers []*rosterWatcher
+}
+
+// operation is an Update or a Leave.
+type operation struct {
+	entry   *pb.Update
+	isDone  bool
+	receipt Receipt
+	err     error
+}
+
+// Join joins the call of a room, and the room itself if the user may. It returns once the join is
+// acknowledged, and retries until then or until ctx ends. After an error nothing is left running,
+// and a join that the server did record expires with its lease.
+func (c *Client) Join(ctx context.Context, roomID string, options JoinOptions) (*Call, error) {
+	call, err := c.StartJoin(roomID, options)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := call.WaitJoined(ctx); err != nil {
+		call.Close()
+		return nil, err
+	}
+	return call, nil
+}
+
+// StartJoin is Join without the wait. The call keeps trying until it is refused, left or closed.
+func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
+	entry, err := newEntry(options.IsSender, options.ApplicationData)
+	if err := cmp.Or(event.ValidateRoomID(roomID), err); err != nil {
+		return nil, err
+	}
+	call := &Call{client: c, roomID: roomID, entry: entry}
+	if options.Observer != nil {
+		call.observer = *options.Observer
+	}
+	call.connector = newConnector(&c.options, &call.observer, call)
+	if userID := c.GetUserID(); userID != "" {
+		call.membership = call.newMembership(userID)
+	}
+	c.mutex.Lock()
+	c.calls = append(c.calls, call)
+	c.mutex.Unlock()
+	call.connector.goroutines.Go(call.connector.run)
+	return call, nil
+}
+
+func newEntry(isSender bool, applicationData []byte) (*pb.Update, error) {
+	if len(applicationData) > limits.MaxApplicationDataSize {
+		return nil, fmt.Errorf("application data has %d bytes, limit is %d", len(applicationData), limits.MaxApplicationDataSize)
+	}
+	return &pb.Update{IsSender: isSender, ApplicationData: bytes.Clone(applicationData)}, nil
+}
+
+// WaitJoined returns the receipt of the present membership, once the server has acknowledged it.
+func (c *Call) WaitJoined(ctx context.Context) (Receipt, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.waitUntil(ctx, func() bool { return c.membership != nil && c.membership.receipt != nil }); err != nil {
+		return Receipt{}, fmt.Errorf("join %s: %w", c.roomID, err)
+	}
+	return *c.membership.receipt, nil
+}
+
+// Update makes the device a sender or a listener and replaces its application data. If ctx ends
+// first, the update may still take effect.
+func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte) (Receipt, error) {
+	entry, err := newEntry(isSender, applicationData)
+	if err != nil {
+		return Receipt{}, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.waitUntil(ctx, func() bool { return c.update == nil }); err != nil {
+		return Receipt{}, fmt.Errorf("update: %w", err)
+	}
+	update := &operation{entry: entry}
+	c.update = update
+	c.advance(c.readClock())
+	// The Reply can overtake the delta, and Encrypt follows the roster.
+	if err := c.waitUntil(ctx, func() bool {
+		return update.isDone && (update.err != nil || c.entry != entry || (c.membership != nil && c.membership.ring.IsSender() == isSender))
+	}); err != nil {
+		return Receipt{}, fmt.Errorf("update: %w", err)
+	}
+	return update.receipt, update.err
+}
+
+// Leave stops encrypting at once, hangs up, and ends the call. It retries until ctx ends; the
+// membership then expires with its lease. Decrypt and ExportReceiverKeys keep the keys that the
+// device had, until they expire or Close is called.
+func (c *Call) Leave(ctx context.Context) (Receipt, error) {
+	defer c.connector.goroutines.Wait()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.leave == nil {
+		c.leave, c.request = &operation{}, request{id: c.request.id}
+		if c.endErr == nil && (c.membership == nil || !c.membership.isRequested) {
+			c.leave.isDone = true
+			c.endCall(ErrLeft)
+		}
+		c.advance(c.readClock())
+	}
+	err := c.waitUntil(ctx, func() bool { return c.leave.isDone })
+	c.endCall(ErrLeft)
+	if err = cmp.Or(err, c.leave.err); err != nil {
+		return Receipt{}, fmt.Errorf("leave: %w", err)
+	}
+	return c.leave.receipt, nil
+}
+
+// Close drops the connection and the keys without hanging up, and waits for the call's goroutines.
+// Unless Leave came first, the membership stays in the roster until its lease expires.
+func (c *Call) Close() {
+	c.mutex.Lock()
+	c.endCall(ErrClosed)
+	c.membership = nil
+	c.mutex.Unlock()
+	c.connector.goroutines.Wait()
+}
+
+// Done is closed when the call has ended. GetState then says why.
+func (c *Call) Done() <-chan struct{} { return c.connector.ctx.Done() }
+
+// GetMembershipID returns the device's present membership, which changes on a rejoin. It is zero
+// until the user ID is known, and after Close.
+func (c *Call) GetMembershipID() MembershipID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.membership == nil {
+		return MembershipID{}
+	}
+	return c.membership.id
+}
+
+// GetState returns the state now.
+func (c *Call) GetState() State {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.computeState(c.readClock())
+}
+
+// WatchState yields the state now and after each change, and stops after Ended or when ctx ends. A
+// slow consumer skips intermediate states.
+func (c *Call) WatchState(ctx context.Context) iter.Seq[State] {
+	return func(yield func(State) bool) {
+		last := c.GetState()
+		for yield(last) && last.Phase != Ended {
+			c.mutex.Lock()
+			err := c.waitUntil(ctx, func() bool { return !c.computeState(c.readClock()).isEqual(last) })
+			last = c.computeState(c.readClock())
+			c.mutex.Unlock()
+			if err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (c *Call) computeState(now clock.Time) State {
+	if c.endErr != nil {
+		return State{Phase: Ended, Reason: c.lastReason, Err: c.endErr}
+	}
+	isHealthy, err := c.connector.getFailure()
+	if c.membership == nil || !c.membership.hasSnapshot {
+		return State{Phase: Joining, Reason: c.lastReason, IsMuted: c.entry.IsSender, Err: cmp.Or(err, c.lastRefusal)}
+	}
+	_, validUntil := c.membership.ring.GetSenderIndex()
+	state := State{Phase: Joined, IsMuted: c.membership.ring.IsSender() && now >= validUntil}
+	if !isHealthy || !c.isSynchronized {
+		state.Phase, state.Err = Reconnecting, cmp.Or(err, c.lastRefusal)
+	}
+	return state
+}
+
+// isEqual compares errors by their text, because each failed dial returns a new one.
+func (s State) isEqual(other State) bool {
+	isSameErr := (s.Err == nil) == (other.Err == nil) && (s.Err == nil || s.Err.Error() == other.Err.Error())
+	return s.Phase == other.Phase && s.IsMuted == other.IsMuted && s.Reason == other.Reason && isSameErr
+}
+
+// waitUntil releases c.mutex until isSatisfied returns true, the call ends or ctx ends.
+func (c *Call) waitUntil(ctx context.Context, isSatisfied func() bool) error {
+	for !isSatisfied() {
+		if c.endErr != nil {
+			return c.endErr
+		}
+		if err := context.Cause(ctx); err != nil {
+			if last := c.computeState(c.readClock()).Err; last != nil {
+				return fmt.Errorf("%w; last failure: %w", err, last)
+			}
+			return err
+		}
+		if c.changed == nil {
+			c.changed = make(chan struct{})
+		}
+		changed := c.changed
+		c.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		c.mutex.Lock()
+	}
+	return nil
+}
+
+func (c *Call) notifyWaiters() {
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
+	}
+}
+
+// endCall stops the goroutines without waiting for them. The first cause stands.
+func (c *Call) endCall(cause error) {
+	if c.endErr != nil {
+		return
+	}
+	c.endErr = cause
+	c.connector.stop()
+	c.notifyWaiters()
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	c.client.calls = removeElement(c.client.calls, c)
+}
+
+func (c *Call) readClock() clock.Time { return c.client.options.Clock.Now() }
+
+// removeElement returns a copy of list without element.
+func removeElement[T comparable](list []T, element T) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(candidate T) bool { return candidate == element })
+}

@@ -1,0 +1,227 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/coder/websocket"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	devicePath  = "/v1/device"
+	subprotocol = "rollcall.v1.proto"
+
+	// maxQueueSize bounds the bytes that wait to be written. It holds the current and the pending key
+	// for limits.MaxCallSize members twice over.
+	maxQueueSize = 2 * limits.MaxClientFrameSize
+	// A frame takes further messages up to these bounds, which are below the server's.
+	maxBatchSize         = 256 << 10
+	maxBatchMessageCount = 1024
+	// handshakeBufferSize replaces the HTTP transport's 4 KiB buffers, which outlive the handshake.
+	handshakeBufferSize = 512
+)
+
+var errQueueFull = fmt.Errorf("more than %d bytes wait to be written to the server", maxQueueSize)
+
+// frameBuffers keeps frame-sized buffers out of idle connections.
+var frameBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// connection is one WebSocket, from its dial on. One goroutine dials and then reads it. A second one
+// exists only while there is something to write.
+type connection struct {
+	owner *connector
+	ctx   context.Context
+	// close ends the dial or the connection, and never blocks.
+	close     context.CancelCauseFunc
+	startedAt clock.Time
+	// socket is set before the connection becomes the owner's active one.
+	socket *websocket.Conn
+
+	// isReached is set once the TCP connection exists, and isWelcomed once the server has sent a frame.
+	isReached, isWelcomed atomic.Bool
+	// unansweredAt is when the oldest keep-alive was queued that no received byte has followed, or zero.
+	unansweredAt atomic.Int64
+	// isHandlingFrame is set while the reader is away from the socket, which must not count as silence.
+	isHandlingFrame atomic.Bool
+
+	// mutex guards the fields below.
+	mutex      sync.Mutex
+	echo       clock.Echo
+	queue      []queuedMessage
+	queuedSize int
+	// isKeepAliveDue puts a keep-alive into the next frame, however long the queue is.
+	isKeepAliveDue bool
+	isWriting      bool
+}
+
+type queuedMessage struct {
+	message *pb.ClientMessage
+	size    int
+}
+
+// dial completes the WebSocket handshake and queues Hello.
+func (c *connection) dial() error {
+	options := c.owner.options
+	token, err := options.Token(c.ctx)
+	if err != nil {
+		return fmt.Errorf("get token: %w", err)
+	}
+	transport := newTransport(*options)
+	transport.ReadBufferSize, transport.WriteBufferSize, transport.DisableKeepAlives = handshakeBufferSize, handshakeBufferSize, true
+	// The transport detaches its dials from the request's context, so c.ctx is applied here.
+	transport.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
+		dial := options.Dial
+		if dial == nil {
+			dial = (&net.Dialer{KeepAlive: -1}).DialContext
+		}
+		raw, err := dial(c.ctx, network, address)
+		if err == nil {
+			c.isReached.Store(true)
+			context.AfterFunc(c.ctx, func() { _ = raw.Close() })
+		}
+		return raw, err
+	}
+	if transport.TLSClientConfig != nil {
+		transport.TLSClientConfig.NextProtos = nil
+	}
+	httpClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	//nolint:bodyclose // websocket.Dial owns the response body.
+	c.socket, _, err = websocket.Dial(c.ctx, options.ServerURL+devicePath, &websocket.DialOptions{HTTPClient: httpClient, Subprotocols: []string{subprotocol}})
+	if err != nil {
+		return err
+	}
+	c.socket.SetReadLimit(limits.MaxServerFrameSize)
+	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: options.DeviceID}}})
+	return nil
+}
+
+func (c *connection) readFrame() (*pb.ServerFrame, clock.Dating, error) {
+	_, reader, err := c.socket.Reader(context.Background())
+	if err != nil {
+		return nil, clock.Dating{}, err
+	}
+	buffer := frameBuffers.Get().(*bytes.Buffer)
+	defer frameBuffers.Put(buffer)
+	buffer.Reset()
+	// A large frame on a slow link is not silence, so each read counts as an answer.
+	if _, err := buffer.ReadFrom(readerFunc(func(chunk []byte) (int, error) {
+		c.unansweredAt.Store(0)
+		return reader.Read(chunk)
+	})); err != nil {
+		return nil, clock.Dating{}, err
+	}
+	frame := new(pb.ServerFrame)
+	if err := proto.Unmarshal(buffer.Bytes(), frame); err != nil {
+		return nil, clock.Dating{}, fmt.Errorf("decode server frame: %w", err)
+	}
+	now := c.owner.options.Clock.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return frame, c.echo.ObserveStamp(frame.Stamp, now), nil
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(chunk []byte) (int, error) { return read(chunk) }
+
+// enqueue adds a message for the next flush. An overflow closes the connection, and the resume that
+// follows repeats whatever still matters.
+func (c *connection) enqueue(message *pb.ClientMessage) {
+	size := proto.Size(message)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queuedSize+size > maxQueueSize {
+		c.close(errQueueFull)
+		return
+	}
+	c.queue, c.queuedSize = append(c.queue, queuedMessage{message, size}), c.queuedSize+size
+}
+
+func (c *connection) sendKeepAlive(now clock.Time) {
+	c.unansweredAt.CompareAndSwap(0, int64(now))
+	c.mutex.Lock()
+	c.isKeepAliveDue = true
+	c.mutex.Unlock()
+	c.flush()
+}
+
+// flush starts the writer if it has work and is not running.
+func (c *connection) flush() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isWriting && (c.isKeepAliveDue || len(c.queue) > 0) && c.ctx.Err() == nil {
+		c.isWriting = true
+		c.owner.goroutines.Go(c.runWriter)
+	}
+}
+
+func (c *connection) runWriter() {
+	for {
+		frame, extendsLease := c.takeFrame()
+		if frame == nil {
+			return
+		}
+		if observe := c.owner.observer.KeepAliveSent; extendsLease && observe != nil {
+			observe()
+		}
+		encoded, err := proto.Marshal(frame)
+		if err != nil {
+			c.close(fmt.Errorf("encode client frame: %w", err))
+			return
+		}
+		// After a failed write the reader still gets the server's last Error, and then fails too.
+		if c.socket.Write(context.Background(), websocket.MessageBinary, encoded) != nil {
+			return
+		}
+	}
+}
+
+// takeFrame returns the next frame to write, or nil after it has marked the writer as stopped.
+func (c *connection) takeFrame() (frame *pb.ClientFrame, extendsLease bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isKeepAliveDue && len(c.queue) == 0 {
+		c.isWriting, c.queue = false, nil
+		return nil, false
+	}
+	frame = &pb.ClientFrame{Stamp: c.echo.CreateStamp(c.owner.options.Clock.Now())}
+	for size := 0; len(c.queue) > 0 && len(frame.Messages) < maxBatchMessageCount && size < maxBatchSize; c.queue = c.queue[1:] {
+		next := c.queue[0]
+		frame.Messages = append(frame.Messages, next.message)
+		size, c.queuedSize = size+next.size, c.queuedSize-next.size
+		extendsLease = extendsLease || next.message.GetJoin() != nil
+	}
+	if c.isKeepAliveDue {
+		frame.Messages = append(frame.Messages, &pb.ClientMessage{Body: &pb.ClientMessage_KeepAlive{KeepAlive: &pb.KeepAlive{}}})
+		c.isKeepAliveDue, extendsLease = false, true
+	}
+	return frame, extendsLease
+}
+
+// getSilenceTime returns when the connection counts as silent unless a byte arrives first.
+func (c *connection) getSilenceTime() clock.Time {
+	unansweredAt := clock.Time(c.unansweredAt.Load())
+	if unansweredAt == 0 || c.isHandlingFrame.Load() {
+		return never
+	}
+	return unansweredAt.Add(silenceTimeout)
+}
+
+// explainFailure prefers the reason for which the connection was closed to the I/O error that followed.
+func (c *connection) explainFailure(err error) error {
+	if cause := context.Cause(c.ctx); cause != nil && !errors.Is(cause, context.Canceled) {
+		return cause
+	}
+	return err
+}

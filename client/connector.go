@@ -1,0 +1,318 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/keyring"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	never = keyring.Never
+
+	// keepAliveJitter shortens each interval at random, so that devices that reconnected together drift apart.
+	keepAliveJitter = 200 * time.Millisecond
+	// silenceTimeout is how long a keep-alive may go unanswered before a second connection is dialled.
+	silenceTimeout = 2500 * time.Millisecond
+	// firstRedialJitter spreads the first dial after a connection is lost.
+	firstRedialJitter = 250 * time.Millisecond
+	// handshakeSpacing replaces limits.RedialInterval while the newest dial has reached the server: an
+	// overloaded server is not helped by more handshakes. P6: it leaves 2 s of limits.ResumeGrace.
+	handshakeSpacing = 3 * time.Second
+	// handshakeTimeout ends the oldest dial, which no later one replaces.
+	handshakeTimeout = 15 * time.Second
+)
+
+var (
+	errSilent     = fmt.Errorf("the server did not answer a keep-alive within %v", silenceTimeout)
+	errSuperseded = errors.New("the server did not complete the handshake in time")
+)
+
+// connectionHandler is the Call. The connector holds no lock when it calls a method.
+type connectionHandler interface {
+	// handleConnect runs when opened has become the active connection, with Hello queued.
+	handleConnect(opened *connection)
+	handleFrame(source *connection, frame *pb.ServerFrame, dating clock.Dating)
+	// handleDialError runs for each dial that fails by itself.
+	handleDialError(err error)
+	// handleTimer runs at the time of setTimer, and when the result of getFailure may have changed.
+	handleTimer()
+}
+
+// connector keeps one call connected: it dials, sends keep-alives, detects silence and runs the
+// call's timer. Its goroutine takes no lock that cryptography or the application can hold, so neither
+// delays a keep-alive.
+type connector struct {
+	options  *Options
+	observer *Observer
+	handler  connectionHandler
+	ctx      context.Context
+	stop     context.CancelFunc
+	// goroutines counts the connector's goroutine, the readers, the writers and the timer.
+	goroutines sync.WaitGroup
+	// isSilent is true while active has not answered in time.
+	isSilent atomic.Bool
+
+	// mutex guards the fields below. It may be taken under Call.mutex, and connection.mutex under it.
+	mutex  sync.Mutex
+	active *connection
+	// previous is a silent connection that active replaced. It gets keep-alives until active has
+	// been read from, because a device that only stops reading must keep its lease.
+	previous *connection
+	// dials are the handshakes in progress, oldest first: at most two.
+	dials []*connection
+	// lastErr is why the last connection or dial failed.
+	lastErr                error
+	dialAt, keepAliveAt    clock.Time
+	timerAt, sleepingUntil clock.Time
+	isTimerRunning         bool
+	interruptSleep         context.CancelFunc
+}
+
+func newConnector(options *Options, observer *Observer, handler connectionHandler) *connector {
+	ctx, stop := context.WithCancel(context.Background())
+	return &connector{options: options, observer: observer, handler: handler, ctx: ctx, stop: stop, timerAt: never, interruptSleep: func() {}}
+}
+
+func (c *connector) run() {
+	for c.ctx.Err() == nil {
+		sleepContext, interrupt := context.WithCancel(c.ctx)
+		c.mutex.Lock()
+		now := c.options.Clock.Now()
+		wakeAt := min(c.checkConnection(now), c.checkTimer(now))
+		c.sleepingUntil, c.interruptSleep = wakeAt, interrupt
+		c.mutex.Unlock()
+		_ = c.options.Clock.Sleep(sleepContext, wakeAt.Sub(now)) // An error is an interrupt or the end of c.ctx.
+		interrupt()
+	}
+}
+
+// checkConnection sends the keep-alive and starts the dial that are due, and returns when to check again.
+func (c *connector) checkConnection(now clock.Time) clock.Time {
+	isSilent := c.active != nil && now >= c.active.getSilenceTime()
+	if c.isSilent.Swap(isSilent) != isSilent {
+		c.timerAt, c.keepAliveAt = now, min(c.keepAliveAt, now.Add(limits.RedialInterval))
+	}
+	isHealthy := c.active != nil && !isSilent
+	if now >= c.keepAliveAt {
+		for _, open := range [...]*connection{c.active, c.previous} {
+			if open != nil {
+				open.sendKeepAlive(now)
+			}
+		}
+		if c.keepAliveAt = now.Add(limits.RedialInterval); isHealthy {
+			c.keepAliveAt = now.Add(limits.KeepAliveInterval - rand.N(keepAliveJitter))
+		}
+	}
+	if isHealthy {
+		c.cancelDials()
+		return min(c.keepAliveAt, c.active.getSilenceTime())
+	}
+	return min(c.keepAliveAt, c.checkDials(now))
+}
+
+func (c *connector) checkDials(now clock.Time) clock.Time {
+	if count := len(c.dials); count > 0 && c.dials[count-1].isReached.Load() {
+		if at := c.dials[count-1].startedAt.Add(handshakeSpacing); now < at {
+			return at
+		}
+	}
+	if now < c.dialAt {
+		return c.dialAt
+	}
+	if len(c.dials) == 2 {
+		c.dials[1].close(errSuperseded)
+		c.dials, c.lastErr = c.dials[:1], errSuperseded
+	}
+	if len(c.dials) == 1 && now >= c.dials[0].startedAt.Add(handshakeTimeout) {
+		c.cancelDials()
+	}
+	dialled := &connection{owner: c, startedAt: now, echo: clock.NewEcho(now)}
+	dialled.ctx, dialled.close = context.WithCancelCause(c.ctx)
+	c.dials, c.dialAt = append(c.dials, dialled), now.Add(limits.RedialInterval-rand.N(limits.RedialInterval/2))
+	c.goroutines.Go(func() { c.runConnection(dialled) })
+	return c.dialAt
+}
+
+func (c *connector) cancelDials() {
+	for _, dialled := range c.dials {
+		dialled.close(errSuperseded)
+	}
+	c.dials = nil
+}
+
+// checkTimer runs the call's timer on its own goroutine, since that waits for the call's lock.
+func (c *connector) checkTimer(now clock.Time) clock.Time {
+	if c.isTimerRunning {
+		return never
+	}
+	if now >= c.timerAt {
+		c.timerAt, c.isTimerRunning = never, true
+		c.goroutines.Go(func() {
+			c.handler.handleTimer()
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.isTimerRunning = false
+			c.wakeBy(c.timerAt)
+		})
+	}
+	return c.timerAt
+}
+
+// wakeBy needs c.mutex.
+func (c *connector) wakeBy(at clock.Time) {
+	if at < c.sleepingUntil {
+		c.sleepingUntil = at
+		c.interruptSleep()
+	}
+}
+
+// setTimer replaces the time of the next handleTimer, unless that is due already.
+func (c *connector) setTimer(now, at clock.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.timerAt > now {
+		c.timerAt = at
+		c.wakeBy(at)
+	}
+}
+
+// postponeDial applies a server's retry hint.
+func (c *connector) postponeDial(until clock.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.dialAt = max(c.dialAt, until)
+}
+
+// requestKeepAlive sends an extra keep-alive.
+func (c *connector) requestKeepAlive(now clock.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.keepAliveAt = now
+	c.wakeBy(now)
+}
+
+// getFailure reports whether there is a responsive connection, and otherwise the last failure.
+func (c *connector) getFailure() (isHealthy bool, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.active == nil:
+		return false, c.lastErr
+	case c.isSilent.Load():
+		return false, errSilent
+	}
+	return true, nil
+}
+
+func (c *connector) runConnection(dialled *connection) {
+	err := dialled.dial()
+	if err == nil {
+		if c.activateConnection(dialled) {
+			err = c.readFrames(dialled)
+		}
+		dialled.close(err)
+		_ = dialled.socket.CloseNow() // The TCP connection is closed already; this frees the buffers.
+	} else if dialled.ctx.Err() == nil {
+		c.handler.handleDialError(err)
+	}
+	err = dialled.explainFailure(err)
+	dialled.close(err)
+	if wasActive := c.forgetConnection(dialled, err); wasActive && c.observer.ConnectionDown != nil {
+		c.observer.ConnectionDown(err)
+	}
+}
+
+// activateConnection makes opened the active connection, unless its dial was cancelled.
+func (c *connector) activateConnection(opened *connection) bool {
+	c.mutex.Lock()
+	if opened.ctx.Err() != nil {
+		c.mutex.Unlock()
+		return false
+	}
+	c.dials = removeElement(c.dials, opened)
+	c.cancelDials()
+	replaced := c.active
+	if replaced != nil && replaced.isWelcomed.Load() && c.previous == nil {
+		c.previous = replaced
+	} else if replaced != nil {
+		replaced.close(errSilent)
+	}
+	now := c.options.Clock.Now()
+	opened.unansweredAt.Store(int64(now))
+	c.isSilent.Store(false)
+	// The call's Join extends the lease, so the first keep-alive can wait.
+	if c.active = opened; c.previous == nil {
+		c.keepAliveAt = now.Add(limits.KeepAliveInterval - rand.N(keepAliveJitter))
+	}
+	c.wakeBy(opened.getSilenceTime())
+	c.mutex.Unlock()
+
+	if replaced != nil && c.observer.ConnectionDown != nil {
+		c.observer.ConnectionDown(errSilent)
+	}
+	if c.observer.ConnectionUp != nil {
+		c.observer.ConnectionUp()
+	}
+	c.handler.handleConnect(opened)
+	opened.flush()
+	return true
+}
+
+func (c *connector) readFrames(source *connection) error {
+	for {
+		frame, dating, err := source.readFrame()
+		if err != nil {
+			return err
+		}
+		source.isHandlingFrame.Store(true)
+		if isFirst := !source.isWelcomed.Swap(true); isFirst || c.isSilent.Load() {
+			c.noteAnswer(source)
+		}
+		c.handler.handleFrame(source, frame, dating)
+		source.unansweredAt.Store(0)
+		source.isHandlingFrame.Store(false)
+	}
+}
+
+// noteAnswer ends the search for a better connection once the active one has delivered a frame.
+func (c *connector) noteAnswer(source *connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if source != c.active {
+		return
+	}
+	if c.previous != nil {
+		c.previous.close(errSilent)
+		c.previous = nil
+	}
+	if c.isSilent.Load() {
+		c.wakeBy(0)
+	}
+}
+
+func (c *connector) forgetConnection(ended *connection, cause error) (wasActive bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.options.Clock.Now()
+	if remaining := removeElement(c.dials, ended); len(remaining) < len(c.dials) {
+		c.dials, c.lastErr, c.timerAt = remaining, cause, now
+	}
+	if ended == c.previous {
+		c.previous = nil
+	}
+	if wasActive = ended == c.active; wasActive {
+		c.active, c.lastErr, c.timerAt = nil, cause, now
+		c.dialAt = max(c.dialAt, now.Add(rand.N(firstRedialJitter)))
+	}
+	c.wakeBy(now)
+	return wasActive
+}

@@ -1,0 +1,186 @@
+package client
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/keyring"
+	"github.com/rollcall/rollcall/internal/sframe"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Errors of Encrypt and Decrypt. The call goes on after each: drop the frame.
+var (
+	// ErrMuted means that the device has no key that is confirmed to be held by current members only.
+	ErrMuted = keyring.ErrMuted
+	// ErrUnknownSender means that the frame's sender is not in the roster.
+	ErrUnknownSender = keyring.ErrUnknownSender
+	// ErrRejectedSender means that the frame's sender has not proved its pinned identity.
+	ErrRejectedSender = keyring.ErrBlockedSender
+	// ErrMissingKey means that the frame's key is not held. The SDK asks the sender for it.
+	ErrMissingKey = keyring.ErrMissingKey
+	// ErrReplay means that the frame is a duplicate, or is 64 or more frames late.
+	ErrReplay = keyring.ErrReplay
+	// ErrAuthentication means that the frame was changed, or is not from its stated sender.
+	ErrAuthentication = sframe.ErrAuthentication
+	// ErrMalformed means that the frame has no valid SFrame header.
+	ErrMalformed = sframe.ErrMalformed
+)
+
+// Frame is an encrypted frame and the membership that sent it. The application carries both.
+type Frame struct {
+	Sender MembershipID
+	// Data is an SFrame ciphertext (RFC 9605).
+	Data []byte
+}
+
+// KeyIndex is a uint64 that names one key of a sender: GetGeneration() × 65,536 + GetStep().
+type KeyIndex = keyring.Index
+
+// Key is an exported SFrame base key, with the fields Sender, Index, Secret and ValidUntil. Its
+// method Decrypt(frame []byte) tries it on a frame, ratcheting as needed and ignoring ValidUntil.
+type Key = keyring.Key
+
+// ParseKeyIndex returns the key index in the header of Frame.Data.
+func ParseKeyIndex(data []byte) (KeyIndex, error) {
+	header, _, err := sframe.ParseHeader(data)
+	return KeyIndex(header.KeyID), err
+}
+
+// Encrypt returns plaintext as a frame that only current members can decrypt. It does no I/O.
+func (c *Call) Encrypt(plaintext []byte) (Frame, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.checkSender(); err != nil {
+		return Frame{}, err
+	}
+	data, err := c.membership.ring.Encrypt(c.readClock(), plaintext)
+	c.observeSenderKey()
+	if err != nil {
+		return Frame{}, err
+	}
+	return Frame{Sender: c.membership.id, Data: data}, nil
+}
+
+// ExportSenderKey returns the current key for a media engine that encrypts frames itself, and
+// reserves it 2^32 frame counters from firstCounter. The engine must stop at key.ValidUntil on the
+// Client's Clock. Export again before then, and after each Observer.SenderKeyChanged.
+func (c *Call) ExportSenderKey() (key Key, firstCounter uint64, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.checkSender(); err != nil {
+		return Key{}, 0, err
+	}
+	defer c.observeSenderKey()
+	return c.membership.ring.ExportSenderKey(c.readClock())
+}
+
+func (c *Call) checkSender() error {
+	switch {
+	case c.endErr != nil:
+		return c.endErr
+	case c.leave != nil:
+		return ErrLeft
+	case c.membership != nil && c.membership.ring.IsSender():
+		return nil
+	case c.entry.IsSender:
+		return ErrMuted
+	}
+	return ErrNotSender
+}
+
+// Decrypt returns the plaintext of another member's frame. It does not wait for a missing key.
+func (c *Call) Decrypt(frame Frame) ([]byte, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.membership == nil {
+		return nil, ErrUnknownSender
+	}
+	now := c.readClock()
+	plaintext, err := c.membership.ring.Decrypt(now, frame.Sender, frame.Data)
+	if errors.Is(err, ErrMissingKey) {
+		c.advance(now)
+	}
+	return plaintext, err
+}
+
+// ExportReceiverKeys returns every key of other members that the device holds.
+func (c *Call) ExportReceiverKeys() []Key {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.membership == nil {
+		return nil
+	}
+	return c.membership.ring.ExportReceiverKeys(c.readClock())
+}
+
+// pollKeys carries out the ring's effects, and returns when to poll it again.
+func (c *Call) pollKeys(now clock.Time) clock.Time {
+	effects := c.membership.ring.Poll(now)
+	for _, bundle := range effects.Bundles {
+		c.observeBundle(bundle)
+		c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_KeyBundle{KeyBundle: &pb.KeyBundle{
+			KeyIndex: uint64(bundle.Index), Recipients: bundle.Recipients, Ciphertexts: bundle.Ciphertexts, ReportId: bundle.ReportID,
+		}}})
+	}
+	if len(effects.RequestedSenders) > 0 {
+		c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_KeyRequest{KeyRequest: &pb.KeyRequest{Members: effects.RequestedSenders}}})
+	}
+	if effects.NeedsKeepAlive && c.isSynchronized {
+		c.connector.requestKeepAlive(now)
+	}
+	c.observeSenderKey()
+	return effects.WakeAt
+}
+
+// sendWithHandles drops message unless its handles are valid on the connection. The next snapshot
+// makes up for it.
+func (c *Call) sendWithHandles(message *pb.ClientMessage) {
+	if c.isSynchronized {
+		c.connection.enqueue(message)
+	}
+}
+
+func (c *Call) observeBundle(bundle keyring.Bundle) {
+	if c.observer.KeyEncrypted == nil {
+		return
+	}
+	recipients := make([]MembershipID, len(bundle.Recipients))
+	for index, handle := range bundle.Recipients {
+		recipient, _ := c.membership.ring.GetMemberByHandle(handle)
+		recipients[index] = recipient.ID
+	}
+	c.observer.KeyEncrypted(bundle.Index, recipients)
+}
+
+func (c *Call) observeSenderKey() {
+	if index, _ := c.membership.ring.GetSenderIndex(); index != 0 && index != c.membership.observedIndex {
+		if c.membership.observedIndex = index; c.observer.SenderKeyChanged != nil {
+			c.observer.SenderKeyChanged(index)
+		}
+	}
+}
+
+const (
+	maxWorkerCount = 4
+	// minWorkerShare is the number of key agreements that pays for a goroutine.
+	minWorkerShare = 16
+)
+
+// runBatch spreads key agreements over the calling goroutine and up to three more.
+func runBatch(count int, run func(index int)) {
+	var next atomic.Int64
+	runShare := func() {
+		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+			run(index)
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(maxWorkerCount, count/minWorkerShare) - 1 {
+		workers.Go(runShare)
+	}
+	runShare()
+	workers.Wait()
+}

@@ -1,0 +1,38 @@
+package client
+
+import pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+
+// Observer is a set of optional hooks into one Call, for tracing and measurement.
+//
+// Hooks run synchronously, so they must return quickly, and must not call methods of the Call. The
+// first three may run concurrently with any hook. The others run one at a time, in the order of
+// their events.
+type Observer struct {
+	// KeepAliveSent runs just before a keep-alive is written to a connection. A Join counts as one.
+	KeepAliveSent func()
+	// ConnectionUp runs when a connection has completed its WebSocket handshake.
+	ConnectionUp func()
+	// ConnectionDown runs when that connection is lost, or replaced after it went silent.
+	ConnectionDown func(cause error)
+
+	// JoinSent runs before each Join request: the first, a retry, a resume, or a rejoin with a new id.
+	JoinSent func(id MembershipID, isResume bool)
+	// SnapshotApplied runs after the RosterChanged calls of each snapshot.
+	SnapshotApplied func(id MembershipID, memberCount int)
+	// JoinAcknowledged runs once for each membership.
+	JoinAcknowledged func(Receipt)
+	// LeaveAcknowledged runs when the hang-up is on the home server's disk.
+	LeaveAcknowledged func(Receipt)
+	// MembershipEnded runs when the server ends the device's membership. The roster is then empty,
+	// without a RosterChanged call for each member.
+	MembershipEnded func(id MembershipID, reason pb.LeaveReason)
+	// RosterChanged runs for each change except RosterReset.
+	RosterChanged func(RosterChange)
+
+	// KeyEncrypted runs before a key is sent, resends included.
+	KeyEncrypted func(index KeyIndex, recipients []MembershipID)
+	// KeyReceived runs for each key that authenticates, duplicates included.
+	KeyReceived func(Key)
+	// SenderKeyChanged runs before the first frame under index: after a switch or a ratchet step.
+	SenderKeyChanged func(index KeyIndex)
+}

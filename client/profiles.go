@@ -1,0 +1,65 @@
+package client
+
+import (
+	"bytes"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// profileTable holds the text of each member by handle, in one array. Strings would give the garbage
+// collector three pointers to follow for each member. The zero value is empty.
+type profileTable struct {
+	spans map[uint32]profileSpan
+	data  []byte
+	// unusedSize counts the bytes of data that no span covers. It is at most half of data.
+	unusedSize int
+}
+
+// profileSpan locates a user ID, a device ID and application data, which follow each other.
+type profileSpan struct {
+	offset                                    uint32
+	userIDSize, deviceIDSize, applicationSize uint16
+}
+
+func (s profileSpan) getSize() int { return int(s.userIDSize + s.deviceIDSize + s.applicationSize) }
+
+// reserve sizes an empty table for members.
+func (t *profileTable) reserve(members []*pb.Member) {
+	size := 0
+	for _, member := range members {
+		size += len(member.UserId) + len(member.DeviceId) + len(member.ApplicationData)
+	}
+	t.spans, t.data = make(map[uint32]profileSpan, len(members)), make([]byte, 0, size)
+}
+
+// setProfile needs a reserved table and a member whose sizes are within their limits.
+func (t *profileTable) setProfile(member *pb.Member) {
+	t.deleteProfile(member.Handle)
+	t.spans[member.Handle] = profileSpan{uint32(len(t.data)), uint16(len(member.UserId)), uint16(len(member.DeviceId)), uint16(len(member.ApplicationData))}
+	t.data = append(append(append(t.data, member.UserId...), member.DeviceId...), member.ApplicationData...)
+}
+
+func (t *profileTable) getProfile(handle uint32) (userID, deviceID string, applicationData []byte) {
+	span := t.spans[handle]
+	profile, namesSize := t.data[span.offset:][:span.getSize()], span.userIDSize+span.deviceIDSize
+	if span.applicationSize > 0 {
+		applicationData = bytes.Clone(profile[namesSize:])
+	}
+	names := string(profile[:namesSize])
+	return names[:span.userIDSize], names[span.userIDSize:], applicationData
+}
+
+func (t *profileTable) deleteProfile(handle uint32) {
+	t.unusedSize += t.spans[handle].getSize()
+	delete(t.spans, handle)
+	if 2*t.unusedSize <= len(t.data) {
+		return
+	}
+	compacted := make([]byte, 0, len(t.data)-t.unusedSize)
+	for handle, span := range t.spans {
+		profile := t.data[span.offset:][:span.getSize()]
+		span.offset = uint32(len(compacted))
+		compacted, t.spans[handle] = append(compacted, profile...), span
+	}
+	t.data, t.unusedSize = compacted, 0
+}

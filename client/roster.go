@@ -1,0 +1,266 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/keyring"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// maxQueuedChangeCount bounds what a slow WatchRoster consumer holds before it gets a RosterReset.
+const maxQueuedChangeCount = 4096
+
+// GetRoster returns the members by user ID and device ID, the device's own included. It is empty
+// while the device is Joining and once the call has ended.
+func (c *Call) GetRoster() []Member {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.listMembers()
+}
+
+// GetMember returns one member of the roster.
+func (c *Call) GetMember(id MembershipID) (Member, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry, isPresent := c.findEntry(id); isPresent {
+		return c.membership.describeMember(entry), true
+	}
+	return Member{}, false
+}
+
+func (c *Call) findEntry(id MembershipID) (keyring.Member, bool) {
+	if c.membership == nil || c.endErr != nil {
+		return keyring.Member{}, false
+	}
+	return c.membership.ring.GetMemberByID(id)
+}
+
+func (c *Call) listMembers() (members []Member) {
+	if c.membership == nil || c.endErr != nil {
+		return nil
+	}
+	for entry := range c.membership.ring.ListMembers() {
+		members = append(members, c.membership.describeMember(entry))
+	}
+	slices.SortFunc(members, func(a, b Member) int {
+		return cmp.Or(cmp.Compare(a.UserID, b.UserID), cmp.Compare(a.DeviceID, b.DeviceID), a.ID.Compare(b.ID))
+	})
+	return members
+}
+
+func (m *membership) describeMember(entry keyring.Member) Member {
+	described := Member{ID: entry.ID, IsSender: entry.IsSender}
+	described.UserID, described.DeviceID, described.ApplicationData = m.profiles.getProfile(entry.Handle)
+	return described
+}
+
+type rosterWatcher struct {
+	queue []RosterChange
+	// needsRoster replaces queue by the whole roster when the consumer is next ready.
+	needsRoster bool
+}
+
+// WatchRoster yields MemberAdded for each present member and then every change, until the call or
+// ctx ends. A consumer never delays the call: one that falls 4,096 changes behind gets a RosterReset
+// and the present members instead.
+func (c *Call) WatchRoster(ctx context.Context) iter.Seq[RosterChange] {
+	return func(yield func(RosterChange) bool) {
+		watcher := &rosterWatcher{needsRoster: true}
+		c.mutex.Lock()
+		c.watchers = append(c.watchers, watcher)
+		c.mutex.Unlock()
+		defer func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.watchers = removeElement(c.watchers, watcher)
+		}()
+		for ctx.Err() == nil {
+			changes, err := c.takeChanges(ctx, watcher)
+			if err != nil {
+				return
+			}
+			for _, change := range changes {
+				if !yield(change) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (c *Call) takeChanges(ctx context.Context, watcher *rosterWatcher) ([]RosterChange, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	err := c.waitUntil(ctx, func() bool { return watcher.needsRoster || len(watcher.queue) > 0 })
+	changes := watcher.queue
+	if watcher.needsRoster {
+		for _, member := range c.listMembers() {
+			changes = append(changes, RosterChange{Kind: MemberAdded, Member: member})
+			if c.isRejected(member) {
+				changes = append(changes, RosterChange{Kind: MemberRejected, Member: member})
+			}
+		}
+	}
+	*watcher = rosterWatcher{}
+	return changes, err
+}
+
+func (w *rosterWatcher) reset() {
+	*w = rosterWatcher{queue: []RosterChange{{Kind: RosterReset}}, needsRoster: true}
+}
+
+func (c *Call) resetWatchers() {
+	for _, watcher := range c.watchers {
+		watcher.reset()
+	}
+	c.notifyWaiters()
+}
+
+func (c *Call) publishChange(change RosterChange) {
+	if c.observer.RosterChanged != nil {
+		c.observer.RosterChanged(change)
+	}
+	for _, watcher := range c.watchers {
+		if len(watcher.queue) == maxQueuedChangeCount {
+			watcher.reset()
+		} else if !watcher.needsRoster {
+			watcher.queue = append(watcher.queue, change)
+		}
+	}
+	c.notifyWaiters()
+}
+
+func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating clock.Dating) error {
+	own := c.membership
+	update, err := c.decodeUpdate(snapshot.Members, snapshot.Confirmations, dating)
+	if err != nil {
+		return fmt.Errorf("snapshot: %w", err)
+	}
+	listed := make(map[MembershipID]struct{}, len(update.Members))
+	var profiles profileTable
+	profiles.reserve(snapshot.Members)
+	for index, entry := range update.Members {
+		listed[entry.ID] = struct{}{}
+		profiles.setProfile(snapshot.Members[index])
+	}
+	if _, hasOwn := listed[own.id]; !hasOwn || len(listed) != len(update.Members) || len(profiles.spans) != len(update.Members) {
+		return errors.New("snapshot: expected the device's own membership, and no handle or member twice")
+	}
+
+	for entry := range own.ring.ListMembers() {
+		if _, isListed := listed[entry.ID]; !isListed {
+			c.publishRemoval(entry, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
+		}
+	}
+	for index, entry := range update.Members {
+		c.publishEntry(entry, snapshot.Members[index])
+	}
+	own.ring.ApplySnapshot(now, update)
+	own.profiles, own.hasSnapshot, own.identityRequestAt, c.isSynchronized, c.lastRefusal = profiles, true, 0, true, nil
+	if c.observer.SnapshotApplied != nil {
+		c.observer.SnapshotApplied(own.id, len(update.Members))
+	}
+	return nil
+}
+
+func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Dating) error {
+	own := c.membership
+	update, err := c.decodeUpdate(delta.Members, delta.Confirmations, dating)
+	if err != nil {
+		return fmt.Errorf("delta: %w", err)
+	}
+	// Each removal is applied by itself, so that a member that leaves and returns in one delta is
+	// published as added.
+	for _, removal := range delta.Removals {
+		if entry, isPresent := own.ring.GetMemberByHandle(removal.Handle); isPresent {
+			c.publishRemoval(entry, removal.Reason)
+			own.profiles.deleteProfile(removal.Handle)
+			own.ring.ApplyDelta(now, keyring.Update{WrittenAt: dating.WrittenAt, Removals: []keyring.Removal{{
+				Handle: removal.Handle, IsByModerator: isByModerator(removal.Reason), ConfirmedAt: dating.ConvertTime(clock.Time(removal.ConfirmedAtUs)),
+			}}})
+		}
+	}
+	addedCount := 0
+	for _, entry := range update.Members {
+		byHandle, _ := own.ring.GetMemberByHandle(entry.Handle)
+		byID, isPresent := own.ring.GetMemberByID(entry.ID)
+		if byHandle != byID {
+			return fmt.Errorf("delta: handle %d and membership %v name different members", entry.Handle, entry.ID)
+		}
+		if !isPresent {
+			addedCount++
+		}
+	}
+	if count := own.ring.GetMemberCount() + addedCount; count > limits.MaxCallSize {
+		return fmt.Errorf("delta: the roster has %d members, limit is %d", count, limits.MaxCallSize)
+	}
+	for index, entry := range update.Members {
+		c.publishEntry(entry, delta.Members[index])
+		own.profiles.setProfile(delta.Members[index])
+	}
+	own.ring.ApplyDelta(now, update)
+	return nil
+}
+
+// isByModerator treats a reason that this version does not know as the stricter case.
+func isByModerator(reason pb.LeaveReason) bool {
+	switch reason {
+	case pb.LeaveReason_LEAVE_REASON_HANG_UP, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED,
+		pb.LeaveReason_LEAVE_REASON_REPLACED, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED:
+		return false
+	}
+	return true
+}
+
+// decodeUpdate validates members, and converts times to the device's clock.
+func (c *Call) decodeUpdate(members []*pb.Member, confirmations []*pb.Confirmation, dating clock.Dating) (keyring.Update, error) {
+	if count := max(len(members), len(confirmations)); count > limits.MaxCallSize {
+		return keyring.Update{}, fmt.Errorf("it lists %d members or origins, limit is %d", count, limits.MaxCallSize)
+	}
+	update := keyring.Update{WrittenAt: dating.WrittenAt, Members: make([]keyring.Member, len(members)), Confirmations: make([]keyring.Confirmation, len(confirmations))}
+	for index, member := range members {
+		if member.Handle == 0 || len(member.PublicKey) != event.PublicKeySize || len(member.UserId) > limits.MaxUserIDSize ||
+			len(member.DeviceId) > limits.MaxDeviceIDSize || len(member.ApplicationData) > limits.MaxApplicationDataSize {
+			return keyring.Update{}, fmt.Errorf("member with handle %d has a zero handle or a field of the wrong size", member.Handle)
+		}
+		id := event.ComputeMembershipID(c.roomID, member.UserId, member.DeviceId, member.PublicKey)
+		update.Members[index] = keyring.Member{
+			Handle: member.Handle, Origin: member.Origin, ID: id, PublicKey: [32]byte(member.PublicKey), IsSender: member.IsSender,
+			IsBlocked: c.checkPin(id, member.UserId, member.DeviceId),
+		}
+	}
+	for index, confirmation := range confirmations {
+		update.Confirmations[index] = keyring.Confirmation{
+			Origin: confirmation.Origin, ConfirmedAt: dating.ConvertTime(clock.Time(confirmation.ConfirmedAtUs)), LinkEpoch: confirmation.LinkEpoch,
+		}
+	}
+	return update, nil
+}
+
+// publishEntry publishes how entry differs from the roster, before it is applied.
+func (c *Call) publishEntry(entry keyring.Member, member *pb.Member) {
+	kind := MemberAdded
+	if known, isPresent := c.membership.ring.GetMemberByID(entry.ID); isPresent {
+		if known.IsSender == entry.IsSender && bytes.Equal(c.membership.describeMember(known).ApplicationData, member.ApplicationData) {
+			return
+		}
+		kind = MemberUpdated
+	}
+	c.publishChange(RosterChange{Kind: kind, Member: Member{
+		ID: entry.ID, UserID: member.UserId, DeviceID: member.DeviceId, IsSender: member.IsSender, ApplicationData: member.ApplicationData,
+	}})
+}
+
+func (c *Call) publishRemoval(entry keyring.Member, reason pb.LeaveReason) {
+	delete(c.membership.identities, entry.ID)
+	c.publishChange(RosterChange{Kind: MemberRemoved, Member: c.membership.describeMember(entry), Reason: reason})
+}

@@ -1,0 +1,320 @@
+package client
+
+// This file is the device's side of the protocol. Each input takes Call.mutex, changes state, and
+// ends in advance, which sends whatever the new state calls for.
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/keyring"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// minRetryDelay applies to a retryable refusal without a longer hint.
+const minRetryDelay = 200 * time.Millisecond
+
+// membership is the state that a rejoin replaces.
+type membership struct {
+	id        MembershipID
+	publicKey [32]byte
+	signature []byte
+	ring      *keyring.Ring
+	profiles  profileTable
+	// identities has the checked identity key of each member that was asked for; nil for a bad
+	// signature. unresolved are the members still to be asked for, at identityRequestAt.
+	identities        map[MembershipID]ed25519.PublicKey
+	unresolved        map[MembershipID]struct{}
+	identityRequestAt clock.Time
+
+	// isRequested is true once a Join was queued, so the server may know the membership.
+	isRejoin, isRequested, hasSnapshot bool
+	receipt                            *Receipt
+	// observedIndex is the last one passed to Observer.SenderKeyChanged.
+	observedIndex KeyIndex
+}
+
+type requestKind int
+
+const (
+	requestNone requestKind = iota
+	requestJoin
+	requestUpdate
+	requestLeave
+)
+
+type request struct {
+	// id grows with each request, so that the Reply to an abandoned one matches nothing.
+	id   uint32
+	kind requestKind
+	// isJoined is true once the connection's Join has been acknowledged.
+	isJoined bool
+	retryAt  clock.Time
+}
+
+func (c *Call) newMembership(userID string) *membership {
+	fillRandom := func(secret []byte) { _, _ = rand.Read(secret) } // rand.Read never fails.
+	options := keyring.Options{RoomID: c.roomID, FillRandom: fillRandom, RunBatch: runBatch}
+	fillRandom(options.PrivateKey[:])
+	publicKey := keyring.ComputePublicKey(options.PrivateKey)
+	options.ID = event.ComputeMembershipID(c.roomID, userID, c.client.options.DeviceID, publicKey[:])
+	signature := ed25519.Sign(c.client.options.IdentityKey, event.EncodeIdentityStatement(options.ID))
+	return &membership{id: options.ID, publicKey: publicKey, signature: signature, ring: keyring.New(options)}
+}
+
+func (c *Call) handleConnect(opened *connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if opened.ctx.Err() != nil {
+		return // A later connection replaced opened while this goroutine waited for the lock.
+	}
+	c.connection, c.isSynchronized, c.keyCount, c.request = opened, false, 0, request{id: c.request.id}
+	c.advance(c.readClock())
+}
+
+// handleDialError gives up on a first join if the server's certificate is wrong, which a retry does
+// not change. A running call outlasts a botched certificate renewal instead.
+func (c *Call) handleDialError(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err); isCertificateError && !c.hasJoined() {
+		c.endCall(err)
+	}
+}
+
+func (c *Call) hasJoined() bool {
+	return c.membership != nil && (c.membership.hasSnapshot || c.membership.isRejoin)
+}
+
+func (c *Call) handleTimer() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.advance(c.readClock())
+}
+
+func (c *Call) handleFrame(source *connection, frame *pb.ServerFrame, dating clock.Dating) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if source != c.connection || c.endErr != nil {
+		return
+	}
+	now := c.readClock()
+	if err := c.applyFrame(frame, now, dating); err != nil {
+		source.close(err)
+		c.connection, c.isSynchronized = nil, false
+	}
+	c.advance(now)
+}
+
+// applyFrame returns an error if the frame breaks the protocol.
+func (c *Call) applyFrame(frame *pb.ServerFrame, now clock.Time, dating clock.Dating) error {
+	for _, message := range frame.Messages {
+		if err := c.applyMessage(message, now, dating); err != nil || c.endErr != nil {
+			return err
+		}
+	}
+	if len(frame.Keys)%limits.KeyRecordSize != 0 {
+		return fmt.Errorf("keys has %d bytes, expected a multiple of %d", len(frame.Keys), limits.KeyRecordSize)
+	}
+	if c.keyCount += uint64(len(frame.Keys) / limits.KeyRecordSize); c.isSynchronized && len(frame.Keys) > 0 {
+		c.membership.ring.ReceiveKeys(now, frame.Keys, c.observer.KeyReceived)
+	}
+	if frame.AcknowledgeKeys {
+		c.connection.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_KeyAcknowledgement{KeyAcknowledgement: &pb.KeyAcknowledgement{KeyCount: c.keyCount}}})
+	}
+	return nil
+}
+
+func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating clock.Dating) error {
+	switch body := message.Body.(type) {
+	case *pb.ServerMessage_Welcome:
+		if err := c.client.confirmUserID(body.Welcome.UserId); err != nil {
+			c.endCall(err)
+		} else if c.membership == nil {
+			c.membership = c.newMembership(body.Welcome.UserId)
+		}
+	case *pb.ServerMessage_Error:
+		return c.applyError(decodeError(body.Error), now)
+	case *pb.ServerMessage_Reply:
+		c.applyReply(body.Reply, now)
+	case *pb.ServerMessage_MembershipEnded:
+		c.applyMembershipEnded(body.MembershipEnded)
+	case *pb.ServerMessage_Snapshot:
+		if c.membership != nil && c.membership.isRequested {
+			return c.applySnapshot(body.Snapshot, now, dating)
+		}
+	}
+	if !c.isSynchronized {
+		return nil
+	}
+	switch body := message.Body.(type) {
+	case *pb.ServerMessage_Delta:
+		return c.applyDelta(body.Delta, now, dating)
+	case *pb.ServerMessage_DeliveryReport:
+		c.membership.ring.HandleReport(body.DeliveryReport.ReportId, body.DeliveryReport.Origins)
+	case *pb.ServerMessage_KeyRequest:
+		c.membership.ring.HandleRequest(body.KeyRequest.Members)
+	case *pb.ServerMessage_Identities:
+		c.applyIdentities(body.Identities, now)
+	}
+	return nil
+}
+
+// applyError handles an Error outside a Reply. It returns the error if the connection is over.
+func (c *Call) applyError(refusal *ServerError, now clock.Time) error {
+	switch refusal.Code {
+	case pb.ErrorCode_ERROR_CODE_UNAVAILABLE:
+		if c.hasJoined() {
+			refusal.RetryAfter = min(refusal.RetryAfter, limits.RedialInterval) // P6
+		}
+		c.connector.postponeDial(now.Add(refusal.RetryAfter))
+		return refusal
+	case pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, pb.ErrorCode_ERROR_CODE_TOKEN_EXPIRED:
+		// A running call redials, since the TokenSource may have a better token by then.
+		if !c.hasJoined() {
+			c.endCall(refusal)
+		}
+		return refusal
+	case pb.ErrorCode_ERROR_CODE_NOT_IN_CALL:
+		return nil // A message crossed the end of a membership.
+	}
+	// With a snapshot, the error is about a key message, whose recipients will ask again.
+	if c.lastRefusal = refusal; !c.isSynchronized && !refusal.isRetryable() && refusal.Code != pb.ErrorCode_ERROR_CODE_INTERNAL {
+		c.endCall(refusal)
+	}
+	return nil
+}
+
+func (c *Call) applyReply(reply *pb.Reply, now clock.Time) {
+	kind := c.request.kind
+	if kind == requestNone || reply.RequestId != c.request.id {
+		return
+	}
+	c.request.kind = requestNone
+	defer c.notifyWaiters()
+	var err error
+	if reply.GetReceipt() == nil {
+		refusal := decodeError(reply.GetError())
+		if refusal.isRetryable() {
+			delay := max(refusal.RetryAfter, minRetryDelay)
+			if kind == requestJoin && c.membership.hasSnapshot {
+				delay = min(delay, limits.RedialInterval/2) // P6
+			}
+			c.request.retryAt, c.lastRefusal = now.Add(delay+mathrand.N(delay/2)), refusal
+			return
+		}
+		err = refusal
+	}
+	receipt := Receipt{MembershipID: c.membership.id, EventID: reply.GetReceipt().GetEventId(), IsMirrored: reply.GetReceipt().GetIsMirrored()}
+	switch kind {
+	case requestJoin:
+		c.finishJoin(receipt, err)
+	case requestUpdate:
+		if c.update.isDone, c.update.receipt, c.update.err = true, receipt, err; err == nil {
+			c.entry = c.update.entry
+		}
+		c.update = nil
+	case requestLeave:
+		if c.leave.isDone, c.leave.receipt, c.leave.err = true, receipt, err; err == nil && c.observer.LeaveAcknowledged != nil {
+			c.observer.LeaveAcknowledged(receipt)
+		}
+		c.lastReason = pb.LeaveReason_LEAVE_REASON_HANG_UP
+		c.endCall(ErrLeft)
+	}
+}
+
+func (c *Call) finishJoin(receipt Receipt, err error) {
+	if err != nil {
+		c.endCall(err)
+		return
+	}
+	if c.request.isJoined = true; c.membership.receipt == nil {
+		if c.membership.receipt = &receipt; c.observer.JoinAcknowledged != nil {
+			c.observer.JoinAcknowledged(receipt)
+		}
+	}
+}
+
+func (c *Call) applyMembershipEnded(ended *pb.MembershipEnded) {
+	if c.membership == nil || !bytes.Equal(ended.PublicKey, c.membership.publicKey[:]) {
+		return
+	}
+	c.isSynchronized = false
+	if c.leave != nil {
+		return // The Reply to Leave follows.
+	}
+	if c.observer.MembershipEnded != nil {
+		c.observer.MembershipEnded(c.membership.id, ended.Reason)
+	}
+	c.lastReason = ended.Reason
+	c.resetWatchers()
+	if ended.Reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+		c.endCall(&RemovedError{Reason: ended.Reason})
+		return
+	}
+	c.membership, c.request = c.newMembership(c.client.GetUserID()), request{id: c.request.id}
+	c.membership.isRejoin = true
+}
+
+// advance sends what is due, sets the timer and publishes the state.
+func (c *Call) advance(now clock.Time) {
+	if c.endErr != nil {
+		return
+	}
+	wakeAt := never
+	if c.membership != nil {
+		if c.leave == nil {
+			wakeAt = min(c.pollKeys(now), c.requestIdentities(now))
+		}
+		if c.connection != nil {
+			wakeAt = min(wakeAt, c.sendRequest(now))
+			c.connection.flush()
+		}
+	}
+	c.connector.setTimer(now, wakeAt)
+	if state := c.computeState(now); !state.isEqual(c.state) {
+		c.state = state
+		c.notifyWaiters()
+	}
+}
+
+// sendRequest sends the next Leave, Join or Update. It returns when a retry is due, or never.
+func (c *Call) sendRequest(now clock.Time) clock.Time {
+	if c.request.kind != requestNone {
+		return never
+	}
+	if now < c.request.retryAt {
+		return c.request.retryAt
+	}
+	own, message := c.membership, new(pb.ClientMessage)
+	switch {
+	case c.leave != nil:
+		c.request.kind, message.Body = requestLeave, &pb.ClientMessage_Leave{Leave: &pb.Leave{RoomId: c.roomID, PublicKey: own.publicKey[:]}}
+	case !c.request.isJoined:
+		if c.observer.JoinSent != nil {
+			c.observer.JoinSent(own.id, own.hasSnapshot)
+		}
+		own.isRequested, c.isSynchronized = true, false
+		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{
+			RoomId: c.roomID, PublicKey: own.publicKey[:], IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
+			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, IsRejoin: own.isRejoin,
+		}}
+	case c.update != nil:
+		c.request.kind, message.Body = requestUpdate, &pb.ClientMessage_Update{Update: c.update.entry}
+	default:
+		return never
+	}
+	c.request.id++
+	message.RequestId = c.request.id
+	c.connection.enqueue(message)
+	return never
+}

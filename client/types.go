@@ -1,0 +1,128 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// MembershipID is 32 bytes that identify one stay of one device in one call. A device that joins
+// again has a new one.
+type MembershipID = event.MembershipID
+
+// Time is an int64 count of microseconds on a Clock.
+type Time = clock.Time
+
+// Clock is the device's view of time, with three methods:
+//
+//	Now() Time // monotonic, counts system suspend, and is at least one hour
+//	WallTime() time.Time
+//	Sleep(ctx context.Context, duration time.Duration) error
+type Clock = clock.Clock
+
+// Member is a roster entry.
+type Member struct {
+	ID               MembershipID
+	UserID, DeviceID string
+	IsSender         bool
+	ApplicationData  []byte
+}
+
+// ChangeKind is the type of a RosterChange.
+type ChangeKind int
+
+const (
+	// MemberAdded is a member that entered the roster, or returned to it.
+	MemberAdded ChangeKind = iota + 1
+	// MemberUpdated is a new IsSender or ApplicationData.
+	MemberUpdated
+	// MemberRemoved is a member that left the roster.
+	MemberRemoved
+	// RosterReset empties the roster, and has no Member. MemberAdded follows for each current member.
+	RosterReset
+	// MemberRejected is a member that contradicts a pinned identity. It stays in the roster, gets no
+	// key, and its frames are refused.
+	MemberRejected
+)
+
+// RosterChange is one change of the device's roster, which includes its own membership.
+type RosterChange struct {
+	Kind   ChangeKind
+	Member Member
+	// Reason is set for MemberRemoved. It is UNSPECIFIED if the member left while the device was
+	// disconnected.
+	Reason pb.LeaveReason
+}
+
+// Receipt acknowledges a change that is on the home server's disk.
+type Receipt struct {
+	MembershipID MembershipID
+	EventID      []byte
+	// IsMirrored is false when no mirror was reachable, so the event may exist on one disk only.
+	IsMirrored bool
+}
+
+// Phase is the stage of a Call.
+type Phase int
+
+const (
+	// Joining means that the membership has had no roster yet. It recurs on an automatic rejoin.
+	Joining Phase = iota
+	// Joined means that the device has a roster and a responsive connection.
+	Joined
+	// Reconnecting means that the connection is lost or silent. Media continues while keys are valid.
+	Reconnecting
+	// Ended is final.
+	Ended
+)
+
+func (p Phase) String() string { return [...]string{"joining", "joined", "reconnecting", "ended"}[p] }
+
+// State is what an application shows about its call.
+type State struct {
+	Phase Phase
+	// IsMuted is true while the device is a sender with no valid key, so that Encrypt returns ErrMuted.
+	IsMuted bool
+	// Reason says why the previous membership ended, while the device rejoins and once it is Ended.
+	Reason pb.LeaveReason
+	// Err is the last failure while Joining or Reconnecting, and the cause once Ended.
+	Err error
+}
+
+var (
+	// ErrLeft is the cause of a call that Leave ended.
+	ErrLeft = errors.New("the device left the call")
+	// ErrClosed is the cause of a call that Close ended.
+	ErrClosed = errors.New("the call is closed")
+	// ErrNotSender means that a listener tried to encrypt.
+	ErrNotSender = errors.New("the device is a listener: update the call with IsSender")
+)
+
+// RemovedError is the cause of a call that the server ended.
+type RemovedError struct {
+	Reason pb.LeaveReason
+}
+
+func (e *RemovedError) Error() string { return fmt.Sprintf("removed from the call: %v", e.Reason) }
+
+// ServerError is a refusal by the home server. The SDK retries the retryable codes by itself.
+type ServerError struct {
+	Code       pb.ErrorCode
+	Message    string
+	RetryAfter time.Duration
+}
+
+func (e *ServerError) Error() string { return fmt.Sprintf("%s (%v)", e.Message, e.Code) }
+
+func (e *ServerError) isRetryable() bool {
+	return e.Code == pb.ErrorCode_ERROR_CODE_RATE_LIMITED || e.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE ||
+		e.Code == pb.ErrorCode_ERROR_CODE_STORAGE_FAILED
+}
+
+func decodeError(encoded *pb.Error) *ServerError {
+	return &ServerError{Code: encoded.GetCode(), Message: encoded.GetMessage(), RetryAfter: time.Duration(encoded.GetRetryAfterMs()) * time.Millisecond}
+}

@@ -1,0 +1,142 @@
+package keyring
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cloudflare/circl/dh/x25519"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/sframe"
+)
+
+const (
+	suite         = sframe.AES128GCMSHA256
+	pairwiseLabel = "rollcall.v1 pairwise key"
+	stepBitCount  = 16
+)
+
+// Index names a key of one sender: its generation times 65,536 plus its ratchet step. It is the
+// SFrame key ID.
+type Index uint64
+
+// GetGeneration returns the generation, which starts at 1 and grows with each rotation.
+func (i Index) GetGeneration() uint64 { return uint64(i >> stepBitCount) }
+
+// GetStep returns how often the generation's random key was ratcheted.
+func (i Index) GetStep() int { return int(uint16(i)) }
+
+func (i Index) String() string { return fmt.Sprintf("%d.%d", i.GetGeneration(), i.GetStep()) }
+
+// Key is an SFrame base key of cipher suite 4. The SFrame metadata of its frames is Sender.
+type Key struct {
+	Sender event.MembershipID
+	Index  Index
+	Secret [32]byte
+	// ValidUntil is the time from which the key must not be used. For a received key it is far in
+	// the future until the key is superseded or its sender leaves.
+	ValidUntil clock.Time
+}
+
+// String omits the secret.
+func (k Key) String() string { return fmt.Sprintf("key %v of %v", k.Index, k.Sender) }
+
+// Decrypt tries the key on frame, after ratcheting a copy to the frame's step. It applies no policy:
+// not ValidUntil, no replay window, and no comparison of generations. It therefore shows what
+// whoever kept the key can read.
+func (k Key) Decrypt(frame []byte) ([]byte, error) {
+	header, _, err := sframe.ParseHeader(frame)
+	if err != nil {
+		return nil, err
+	}
+	stepCount := Index(header.KeyID).GetStep() - k.Index.GetStep()
+	if stepCount > maxLookAhead {
+		return nil, ErrMissingKey
+	}
+	secret := ratchetSecret(k.Secret, stepCount)
+	return suite.NewCipher(header.KeyID, secret[:]).Open(nil, k.Sender[:], frame)
+}
+
+func ratchetSecret(secret [32]byte, stepCount int) [32]byte {
+	for range stepCount {
+		secret = [32]byte(suite.RatchetKey(secret[:]))
+	}
+	return secret
+}
+
+// ComputePublicKey returns the X25519 public key of privateKey.
+func ComputePublicKey(privateKey [32]byte) (publicKey [32]byte) {
+	x25519.KeyGen((*x25519.Key)(&publicKey), (*x25519.Key)(&privateKey))
+	return publicKey
+}
+
+// pairwiseKey encrypts media keys in one direction between two memberships. Only the 16 bytes are
+// kept, not the expanded cipher; see journal/sdk-memory.md.
+type pairwiseKey [16]byte
+
+type agreementState uint8
+
+const (
+	agreementNotStarted agreementState = iota
+	agreementQueued
+	agreementComplete
+	// agreementFailed means that the public key has low order, so the shared secret is public.
+	agreementFailed
+)
+
+// queueAgreement adds a member to the next runAgreements, unless it has been added before.
+func (r *Ring) queueAgreement(queue []*member, peer *member) []*member {
+	if peer.agreement != agreementNotStarted {
+		return queue
+	}
+	peer.agreement = agreementQueued
+	return append(queue, peer)
+}
+
+func (r *Ring) runAgreements(queue []*member) {
+	if len(queue) == 0 {
+		return
+	}
+	r.options.RunBatch(len(queue), func(index int) {
+		peer := queue[index]
+		var shared x25519.Key
+		if !x25519.Shared(&shared, (*x25519.Key)(&r.options.PrivateKey), (*x25519.Key)(&peer.PublicKey)) {
+			peer.agreement = agreementFailed
+			return
+		}
+		secret := requireValue(hkdf.Extract(sha256.New, shared[:], nil))
+		peer.sendKey = derivePairwiseKey(secret, r.options.RoomID, &r.options.ID, &peer.ID)
+		peer.receiveKey = derivePairwiseKey(secret, r.options.RoomID, &peer.ID, &r.options.ID)
+		peer.agreement = agreementComplete
+	})
+}
+
+func derivePairwiseKey(secret []byte, roomID string, senderID, recipientID *event.MembershipID) pairwiseKey {
+	info := append(make([]byte, 0, 512), pairwiseLabel...)
+	info = append(binary.BigEndian.AppendUint16(info, uint16(len(roomID))), roomID...)
+	info = append(append(info, senderID[:]...), recipientID[:]...)
+	return pairwiseKey(requireValue(hkdf.Expand(sha256.New, secret, string(info), len(pairwiseKey{}))))
+}
+
+func (k *pairwiseKey) newCipher() cipher.AEAD {
+	return requireValue(cipher.NewGCM(requireValue(aes.NewCipher(k[:]))))
+}
+
+// keyNonce is four zero bytes and a key index. An index names one secret for the life of a
+// membership, so no nonce covers two plaintexts.
+type keyNonce [12]byte
+
+func (n *keyNonce) setIndex(index Index) { binary.BigEndian.PutUint64(n[4:], uint64(index)) }
+
+// requireValue unwraps a result that fails only for key sizes that this package never uses.
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,115 @@
+// Package keyring holds the media keys of one membership: the generations that it sends with, the
+// keys that it has received, and the policy for when to rotate, ratchet, resend and stop.
+//
+// A Ring is a single-threaded state machine. Time and randomness are inputs, and messages come out
+// of Poll. Its one safety rule: a generation encrypts only before its valid_until, which is the
+// oldest confirmation of any membership that the generation was ever encrypted for, plus
+// limits.KeyValidity. Everything else decides how early a successor is in place.
+//
+// docs/protocol.md specifies the same rules for other implementations, which must reproduce the
+// transcripts in testdata.
+package keyring
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+)
+
+// Never is later than every time.
+const Never = clock.Time(math.MaxInt64 / 2)
+
+var (
+	// ErrMuted means that no generation is valid now.
+	ErrMuted = errors.New("muted for safety: no media key is confirmed to be held by current members only")
+	// ErrUnknownSender means that a frame's sender is not in the roster and did not just leave it.
+	ErrUnknownSender = errors.New("the frame's sender is not in the roster")
+	// ErrBlockedSender means that a frame's sender has not proved its pinned identity.
+	ErrBlockedSender = errors.New("the frame's sender has not proved its pinned identity")
+	// ErrMissingKey means that the key of a frame has not arrived, or is no longer kept.
+	ErrMissingKey = errors.New("the frame's key is not held")
+	// ErrReplay means that a frame was decrypted before, or is older than the replay window.
+	ErrReplay = errors.New("the frame is a duplicate or is older than the replay window")
+)
+
+// Options configure a Ring.
+type Options struct {
+	RoomID string
+	// ID and PrivateKey are those of the ring's own membership.
+	ID         event.MembershipID
+	PrivateKey [32]byte
+	// FillRandom fills its argument with secret random bytes.
+	FillRandom func([]byte)
+	// RunBatch calls run for each index below count, in any order or concurrently, and returns when
+	// all have returned. The default is a loop.
+	RunBatch func(count int, run func(index int))
+}
+
+// Ring is the key state of one membership. Call Poll after each input except Encrypt, and at
+// Effects.WakeAt.
+type Ring struct {
+	options Options
+	roster
+	sender
+	receiver
+}
+
+// New returns a Ring with an empty roster.
+func New(options Options) *Ring {
+	if options.RunBatch == nil {
+		options.RunBatch = func(count int, run func(int)) {
+			for index := range count {
+				run(index)
+			}
+		}
+	}
+	return &Ring{options: options, roster: newRoster(), receiver: newReceiver()}
+}
+
+// Bundle is one key, encrypted for each recipient.
+type Bundle struct {
+	Index Index
+	// Recipients are member handles in ascending order.
+	Recipients []uint32
+	// Ciphertexts has limits.KeyCiphertextSize bytes for each recipient.
+	Ciphertexts []byte
+	// ReportID is non-zero if the ring waits for delivery reports.
+	ReportID uint32
+}
+
+// Effects are the messages to send, in field order. They may be dropped while there is no
+// connection, because the next snapshot repeats them.
+type Effects struct {
+	Bundles []Bundle
+	// RequestedSenders are the handles for one KeyRequest, in ascending order.
+	RequestedSenders []uint32
+	// NeedsKeepAlive asks for a keep-alive now, because its reply carries fresher confirmations.
+	NeedsKeepAlive bool
+	// WakeAt is when to call Poll again if no input comes first. It is later than now, or Never.
+	WakeAt clock.Time
+}
+
+// Poll applies everything that is due at now.
+func (r *Ring) Poll(now clock.Time) Effects {
+	effects := Effects{WakeAt: Never}
+	if r.IsSender() {
+		r.advanceGenerations(now)
+		effects.Bundles = r.distributeKeys(now)
+		if effects.NeedsKeepAlive = now >= r.getKeepAliveTime(now); effects.NeedsKeepAlive {
+			r.keepAliveAskedAt, r.hasStaleJoiner = now, false
+		}
+		for _, at := range [...]clock.Time{r.getSwitchTime(now), r.getRotationTime(now), r.getKeepAliveTime(now), r.current.getValidUntil()} {
+			if at > now {
+				effects.WakeAt = min(effects.WakeAt, at)
+			}
+		}
+	}
+	effects.WakeAt = min(effects.WakeAt, r.retryMissingKeys(now))
+	slices.Sort(r.requested)
+	effects.RequestedSenders, r.requested = slices.Compact(r.requested), nil
+	r.sweepExpired(now)
+	return effects
+}

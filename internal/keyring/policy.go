@@ -1,0 +1,162 @@
+package keyring
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// The rotation policy decides cost and availability. No value here affects valid_until.
+// journal/key-rotation.md has the measurements behind them.
+const (
+	// rotationLead is the least time from a planned rotation to the valid_until that forces it.
+	// P5: less switchMargin, it covers a link that takes 4.5 s to fail over to a relay.
+	rotationLead = 5 * time.Second
+	// switchMargin is how long before valid_until a sender switches without delivery reports.
+	switchMargin = 250 * time.Millisecond
+	// deliveryTimeout is the time that a pending key gets to reach all members.
+	deliveryTimeout = rotationLead - switchMargin
+
+	// staleJitter spreads the rotations that a silent origin forces. They start when its confirmation
+	// is 7 to 9 s old, which is past limits.KeyFreshness, so the new generation excludes it.
+	staleJitter = 2 * time.Second
+
+	// A large call rotates between rotationLead and rotationLead + wideJitter before valid_until. A
+	// generation younger than rotationPeriod waits longer, down to narrowJitter, which bounds the
+	// traffic under constant churn.
+	wideJitter     = 5 * time.Second
+	narrowJitter   = time.Second
+	rotationPeriod = 9 * time.Second
+
+	// A call is draining once drainCount holders of a generation, and a tenth of the roster's size,
+	// have left. It rotates when no holder has left for drainQuietTime, or drainLead before
+	// valid_until, because an earlier generation would be frozen at once.
+	drainCount     = 100
+	drainQuietTime = 500 * time.Millisecond
+	drainLead      = 2500 * time.Millisecond
+
+	// maxSmallCallSize is the largest roster that rotates as soon as a holder leaves.
+	maxSmallCallSize = 128
+	// maxReportedCallSize is the largest roster that asks for delivery reports on every rotation.
+	maxReportedCallSize = 1024
+
+	// Two prompt rotations are deliveryCost apart for each pair of a member and a sender. Counting at
+	// least minSenderCount senders protects the uplink of a lone broadcaster.
+	deliveryCost        = 4 * time.Microsecond
+	minSenderCount      = 100
+	maxModerationJitter = 2 * time.Second
+
+	// replacementSpacing is the least life of a pending generation. A superseded one is used for at
+	// most limits.KeyValidity, so it has at most 7 successors, and maxHeldKeyCount is 8.
+	replacementSpacing = 2 * time.Second
+
+	// rotationStep is the ratchet step that freezes a generation. At most one step a second follows
+	// for limits.KeyValidity, so no step is more than maxLookAhead ahead of any holder.
+	rotationStep = 128
+	maxLookAhead = 160
+
+	// An extra keep-alive is due when a confirmation is keepAliveAge old, which a healthy path never
+	// reaches, and then every keepAliveSpacing.
+	keepAliveAge     = 5500 * time.Millisecond
+	keepAliveSpacing = time.Second
+)
+
+// scaleJitter returns the generation's share of span.
+func (g *generation) scaleJitter(span time.Duration) time.Duration {
+	return time.Duration(span.Microseconds()*int64(g.jitter)>>16) * time.Microsecond
+}
+
+// getRotationTime returns when to draw a new pending generation.
+func (r *Ring) getRotationTime(now clock.Time) clock.Time {
+	switch {
+	case !r.getOwnOrigin().isFresh(now):
+		// A new generation would expire together with the old one, and could go to nobody.
+		return Never
+	case r.current == nil:
+		return now
+	case r.pending != nil && !r.canReplacePending(now):
+		return Never
+	}
+	return r.getSuccessorTime()
+}
+
+// getSuccessorTime returns when the newest generation needs a successor.
+func (r *Ring) getSuccessorTime() clock.Time {
+	newest := cmp.Or(r.pending, r.current)
+	at := newest.confirmedAt.Add(limits.KeyValidity - rotationLead - newest.scaleJitter(staleJitter))
+	if newest.frozenUntil != Never {
+		at = min(at, r.getBatchEndTime(newest))
+	}
+	spacing := time.Duration(r.GetMemberCount()) * time.Duration(max(r.senderCount, minSenderCount)) * deliveryCost
+	// A pending generation with reports is about to become current, and rotates then.
+	if newest.moderatedAt != 0 && (r.pending == nil || !newest.needsReports) {
+		at = min(at, max(newest.moderatedAt.Add(newest.scaleJitter(min(spacing/2, maxModerationJitter))), newest.createdAt.Add(spacing)))
+	}
+	if r.pending != nil {
+		return max(at, newest.createdAt.Add(replacementSpacing))
+	}
+	if newest.frozenUntil != Never && r.GetMemberCount() <= maxSmallCallSize {
+		at = min(at, newest.createdAt.Add(spacing))
+	}
+	return at
+}
+
+// getBatchEndTime returns until when a frozen generation collects further leaves.
+func (r *Ring) getBatchEndTime(frozen *generation) clock.Time {
+	narrow := frozen.scaleJitter(narrowJitter)
+	earliest := frozen.frozenUntil.Add(-rotationLead - frozen.scaleJitter(wideJitter))
+	at := min(max(earliest, frozen.createdAt.Add(rotationPeriod)), frozen.frozenUntil.Add(-rotationLead-narrow))
+	if frozen.departedCount >= max(drainCount, r.GetMemberCount()/10) {
+		at = min(max(at, frozen.lastDepartureAt.Add(drainQuietTime+narrow)), frozen.frozenUntil.Add(-drainLead-narrow))
+	}
+	return at
+}
+
+// canReplacePending reports whether the current generation lasts until a replacement for the pending
+// one is delivered, or at least as long as the pending one would.
+func (r *Ring) canReplacePending(now clock.Time) bool {
+	validUntil := r.current.getValidUntil()
+	return validUntil >= r.pending.getValidUntil() || validUntil >= max(now, r.getSuccessorTime()).Add(rotationLead)
+}
+
+// getDeadlineSwitchTime returns the last moment to leave the current generation for a longer-lived one.
+func (r *Ring) getDeadlineSwitchTime() clock.Time {
+	if r.pending.getValidUntil() <= r.current.getValidUntil() {
+		return Never
+	}
+	return r.current.getValidUntil().Add(-switchMargin)
+}
+
+// getSwitchTime returns when the pending generation becomes current.
+func (r *Ring) getSwitchTime(now clock.Time) clock.Time {
+	if r.pending == nil {
+		return Never
+	}
+	at := r.getDeadlineSwitchTime()
+	if now >= at || (r.isPendingDelivered() && r.pending.getValidUntil() >= min(r.current.getValidUntil(), now.Add(rotationLead))) {
+		return now
+	}
+	if r.getOwnOrigin().isFresh(now) && !r.canReplacePending(now) {
+		// The pending generation needs a successor and cannot be replaced. Once it has had its time
+		// to arrive, it becomes current, so that the successor gets the same time.
+		at = min(at, max(r.getSuccessorTime(), r.pending.createdAt.Add(deliveryTimeout)))
+	}
+	return at
+}
+
+// getKeepAliveTime returns when to ask for fresher confirmations. An origin that has been silent for
+// limits.KeyValidity holds no valid key, and the server pushes its return.
+func (r *Ring) getKeepAliveTime(now clock.Time) clock.Time {
+	at := Never
+	if r.hasStaleJoiner {
+		at = now
+	}
+	for index := range r.origins {
+		if source := &r.origins[index]; source.memberCount > 0 && now < source.confirmedAt.Add(limits.KeyValidity) {
+			at = min(at, source.confirmedAt.Add(keepAliveAge))
+		}
+	}
+	return max(at, r.keepAliveAskedAt.Add(keepAliveSpacing))
+}

@@ -1,0 +1,295 @@
+package keyring
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/sframe"
+)
+
+const (
+	// supersededRetention is how long a generation decrypts after a later one has arrived. Its sender
+	// uses it for at most limits.KeyValidity more.
+	supersededRetention = 15 * time.Second
+	// departedRetention keeps the keys of a sender that left, for frames in flight and for a member
+	// that returns after a short absence.
+	departedRetention = 10 * time.Second
+	maxHeldKeyCount   = 8
+	replayWindowSize  = 64
+
+	// requestSpacing is the least time between two requests to one sender that frames cause.
+	requestSpacing = time.Second
+	// keyArrivalTimeout is how long a sender may have no key before it is asked, and asked again.
+	keyArrivalTimeout = 3 * time.Second
+	// sweepInterval is how often expired keys are erased. They stop decrypting at their expiry.
+	sweepInterval = 3 * time.Second
+)
+
+// keyReference indexes receiver.keys. Zero is the end of a list.
+type keyReference int32
+
+// heldKey is one generation of one sender, at the lowest step that can still be decrypted.
+type heldKey struct {
+	index     Index
+	secret    [32]byte
+	expiresAt clock.Time
+	window    replayWindow
+	older     keyReference
+}
+
+type cipherName struct {
+	sender event.MembershipID
+	index  Index
+}
+
+type cachedCipher struct {
+	cipher *sframe.Cipher
+	usedAt clock.Time
+}
+
+type awaitedSender struct {
+	handle uint32
+	dueAt  clock.Time
+}
+
+type receiver struct {
+	// keys is a pool of list nodes without pointers. Element 0 is unused.
+	keys    []heldKey
+	freeKey keyReference
+	// ciphers has the keys under which a frame authenticated recently, so memory follows the senders
+	// that the application decrypts and not the size of the call.
+	ciphers map[cipherName]cachedCipher
+	// awaited has the senders that had no key, by ascending dueAt.
+	awaited   []awaitedSender
+	requested []uint32
+	sweptAt   clock.Time
+}
+
+func newReceiver() receiver {
+	return receiver{keys: make([]heldKey, 1), ciphers: map[cipherName]cachedCipher{}}
+}
+
+// ReceiveKeys installs whole key records of limits.KeyRecordSize bytes, and calls observe, unless it
+// is nil, for each that authenticates. Records of unknown handles are dropped: the server sends a key
+// only after its sender's entry.
+func (r *Ring) ReceiveKeys(now clock.Time, records []byte, observe func(Key)) {
+	records = records[:len(records)-len(records)%limits.KeyRecordSize]
+	var queue []*member
+	for record := range slices.Chunk(records, limits.KeyRecordSize) {
+		if source := r.findByHandle(binary.BigEndian.Uint32(record)); source != nil && source.ID != r.options.ID {
+			queue = r.queueAgreement(queue, source)
+		}
+	}
+	r.runAgreements(queue)
+
+	var scratch struct {
+		nonce  keyNonce
+		secret [32]byte
+	}
+	for record := range slices.Chunk(records, limits.KeyRecordSize) {
+		source, index := r.findByHandle(binary.BigEndian.Uint32(record)), Index(binary.BigEndian.Uint64(record[4:]))
+		if source == nil || source.agreement != agreementComplete {
+			continue
+		}
+		scratch.nonce.setIndex(index)
+		if _, err := source.receiveKey.newCipher().Open(scratch.secret[:0], scratch.nonce[:], record[12:], nil); err != nil {
+			continue
+		}
+		r.installKey(now, source, index, &scratch.secret)
+		if observe != nil {
+			observe(Key{Sender: source.ID, Index: index, Secret: scratch.secret, ValidUntil: Never})
+		}
+	}
+}
+
+// installKey ignores a generation that is held or was dropped, so that a repeated record cannot
+// reset a replay window.
+func (r *Ring) installKey(now clock.Time, source *member, index Index, secret *[32]byte) {
+	r.pruneKeys(now, source)
+	if index.GetGeneration() <= source.droppedGeneration || r.findKey(source, index) != nil {
+		return
+	}
+	installed := r.freeKey
+	if installed == 0 {
+		installed, r.keys = keyReference(len(r.keys)), append(r.keys, heldKey{})
+	}
+	r.freeKey = r.keys[installed].older
+
+	link, expiresAt := &source.newestKey, Never
+	supersededExpiry := now.Add(supersededRetention)
+	for *link != 0 && r.keys[*link].index > index {
+		link, expiresAt = &r.keys[*link].older, supersededExpiry
+	}
+	r.keys[installed] = heldKey{index: index, secret: *secret, expiresAt: expiresAt, older: *link}
+	for older := *link; older != 0; older = r.keys[older].older {
+		r.keys[older].expiresAt = min(r.keys[older].expiresAt, supersededExpiry)
+	}
+	*link = installed
+	r.pruneKeys(now, source)
+}
+
+func (r *Ring) findKey(source *member, index Index) *heldKey {
+	for reference := source.newestKey; reference != 0; reference = r.keys[reference].older {
+		if r.keys[reference].index.GetGeneration() == index.GetGeneration() {
+			return &r.keys[reference]
+		}
+	}
+	return nil
+}
+
+// pruneKeys drops the newest key that has expired or exceeds maxHeldKeyCount, and all older ones.
+func (r *Ring) pruneKeys(now clock.Time, source *member) {
+	link := &source.newestKey
+	for count := 0; *link != 0 && count < maxHeldKeyCount && now < r.keys[*link].expiresAt; count++ {
+		link = &r.keys[*link].older
+	}
+	r.dropKeys(source, link)
+}
+
+// dropKeys erases the list that link starts.
+func (r *Ring) dropKeys(source *member, link *keyReference) {
+	for *link != 0 {
+		dropped := *link
+		source.droppedGeneration = max(source.droppedGeneration, r.keys[dropped].index.GetGeneration())
+		*link = r.keys[dropped].older
+		r.keys[dropped], r.freeKey = heldKey{older: r.freeKey}, dropped
+	}
+}
+
+// Decrypt returns the plaintext of a frame of senderID. Only a frame that authenticates changes the
+// keys. After ErrMissingKey, Poll may have a request to send.
+func (r *Ring) Decrypt(now clock.Time, senderID event.MembershipID, frame []byte) ([]byte, error) {
+	header, _, err := sframe.ParseHeader(frame)
+	if err != nil {
+		return nil, err
+	}
+	slot, isKnown := r.slotsByID[senderID]
+	if !isKnown || now >= r.members[slot].expiresAt {
+		return nil, ErrUnknownSender
+	}
+	source, index := &r.members[slot], Index(header.KeyID)
+	if source.IsBlocked {
+		return nil, ErrBlockedSender
+	}
+	r.pruneKeys(now, source)
+	held := r.findKey(source, index)
+	if held == nil && index.GetGeneration() > source.droppedGeneration && now >= source.requestedAt.Add(requestSpacing) {
+		r.requestKeys(now, source)
+	}
+	if held == nil || index < held.index || index-held.index > maxLookAhead {
+		return nil, ErrMissingKey
+	}
+	if !held.window.isUnseen(header.Counter) {
+		return nil, ErrReplay
+	}
+
+	// The held key stays one step behind the newest frame, for frames that were reordered.
+	name, keptIndex, keptSecret := cipherName{senderID, index}, held.index, held.secret
+	cipher := r.ciphers[name].cipher
+	if cipher == nil {
+		keptIndex = max(held.index, index-1)
+		keptSecret = ratchetSecret(held.secret, int(keptIndex-held.index))
+		secret := ratchetSecret(keptSecret, int(index-keptIndex))
+		cipher = suite.NewCipher(header.KeyID, secret[:])
+	}
+	plaintext, err := cipher.Open(nil, source.ID[:], frame)
+	if err != nil {
+		return nil, err
+	}
+	held.index, held.secret = keptIndex, keptSecret
+	held.window.markSeen(header.Counter)
+	r.ciphers[name] = cachedCipher{cipher: cipher, usedAt: now}
+	return plaintext, nil
+}
+
+// ExportReceiverKeys returns every received key that Decrypt would use at now.
+func (r *Ring) ExportReceiverKeys(now clock.Time) (keys []Key) {
+	for slot := range r.members {
+		source := &r.members[slot]
+		if now >= source.expiresAt || source.IsBlocked {
+			continue
+		}
+		r.pruneKeys(now, source)
+		for reference := source.newestKey; reference != 0; reference = r.keys[reference].older {
+			held := &r.keys[reference]
+			keys = append(keys, Key{Sender: source.ID, Index: held.index, Secret: held.secret, ValidUntil: min(held.expiresAt, source.expiresAt)})
+		}
+	}
+	return keys
+}
+
+func (r *Ring) requestKeys(now clock.Time, source *member) {
+	if source.IsSender && source.ID != r.options.ID {
+		source.requestedAt, r.requested = now, append(r.requested, source.Handle)
+	}
+}
+
+func (r *Ring) isKeyMissing(source *member) bool {
+	return source.IsSender && source.newestKey == 0 && source.ID != r.options.ID
+}
+
+func (r *Ring) awaitKey(now clock.Time, source *member) {
+	if r.isKeyMissing(source) && !source.isAwaited {
+		source.isAwaited, r.awaited = true, append(r.awaited, awaitedSender{source.Handle, now.Add(keyArrivalTimeout)})
+	}
+}
+
+// retryMissingKeys asks the senders whose first key is overdue, and returns when the next one is.
+func (r *Ring) retryMissingKeys(now clock.Time) clock.Time {
+	for ; len(r.awaited) > 0; r.awaited = r.awaited[1:] {
+		source := r.findByHandle(r.awaited[0].handle)
+		if source == nil {
+			continue
+		}
+		if r.isKeyMissing(source) {
+			if now < r.awaited[0].dueAt {
+				return r.awaited[0].dueAt
+			}
+			if r.origins[source.originIndex].isFresh(now) {
+				r.requestKeys(now, source)
+			}
+		}
+		source.isAwaited = false
+		r.awaitKey(now, source)
+	}
+	r.awaited = nil
+	return Never
+}
+
+func (r *Ring) sweepExpired(now clock.Time) {
+	if now < r.sweptAt.Add(sweepInterval) {
+		return
+	}
+	for slot := range r.members {
+		if source := &r.members[slot]; now < source.expiresAt {
+			r.pruneKeys(now, source)
+		} else if source.expiresAt != 0 {
+			r.freeMember(int32(slot))
+		}
+	}
+	maps.DeleteFunc(r.ciphers, func(_ cipherName, cached cachedCipher) bool { return cached.usedAt < r.sweptAt })
+	r.sweptAt = now
+}
+
+// replayWindow remembers which of the last replayWindowSize counters authenticated.
+type replayWindow struct {
+	highest uint64
+	// Bit i of seen stands for the counter highest - i.
+	seen uint64
+}
+
+func (w *replayWindow) isUnseen(counter uint64) bool {
+	return counter > w.highest || (w.highest-counter < replayWindowSize && w.seen>>(w.highest-counter)&1 == 0)
+}
+
+func (w *replayWindow) markSeen(counter uint64) {
+	if counter > w.highest {
+		w.highest, w.seen = counter, w.seen<<(counter-w.highest)
+	}
+	w.seen |= 1 << (w.highest - counter)
+}

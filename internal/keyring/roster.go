@@ -1,0 +1,356 @@
+package keyring
+
+import (
+	"iter"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// Member is what the ring needs of a roster entry.
+type Member struct {
+	Handle, Origin uint32
+	ID             event.MembershipID
+	PublicKey      [32]byte
+	IsSender       bool
+	// IsBlocked withholds keys from the member and refuses its frames.
+	IsBlocked bool
+}
+
+// Confirmation says that every leave that Origin recorded before ConfirmedAt has been applied.
+type Confirmation struct {
+	Origin      uint32
+	ConfirmedAt clock.Time
+	LinkEpoch   uint32
+}
+
+// Removal takes a member out of the roster.
+type Removal struct {
+	Handle        uint32
+	IsByModerator bool
+	// ConfirmedAt is the last confirmation that covered the member.
+	ConfirmedAt clock.Time
+}
+
+// Update is a snapshot or a delta, with all times on the ring's clock. Handles in a snapshot must be
+// distinct, and so must IDs.
+type Update struct {
+	// WrittenAt is a lower bound of when the server wrote the update.
+	WrittenAt     clock.Time
+	Removals      []Removal
+	Members       []Member
+	Confirmations []Confirmation
+}
+
+// member has no pointers, so the garbage collector does not scan the table.
+type member struct {
+	Member
+	sendKey, receiveKey pairwiseKey
+	// heldGenerations has, for each lane, the number of the last generation encrypted for the member.
+	heldGenerations [laneCount]uint64
+	// droppedGeneration is the highest generation of the member that the ring no longer accepts.
+	droppedGeneration uint64
+	// expiresAt is Never while the member is in the roster, the end of its keys' retention after it
+	// has left, and zero in a free slot.
+	expiresAt   clock.Time
+	requestedAt clock.Time
+	// newestKey starts the list of received keys, in descending order of generation.
+	newestKey   keyReference
+	originIndex int32
+	agreement   agreementState
+	// isOwed and isAwaited are true while the handle is in origin.owedHandles and receiver.awaited.
+	isOwed, isAwaited bool
+}
+
+func (m *member) isPresent() bool { return m.expiresAt == Never }
+
+type origin struct {
+	// confirmedAt never decreases between two snapshots.
+	confirmedAt  clock.Time
+	linkEpoch    uint32
+	hasLinkEpoch bool
+	memberCount  int32
+	// holderCounts has, for each lane, how many roster members hold its generation, the ring's own
+	// membership excepted.
+	holderCounts [laneCount]int32
+	// owed is what all members get, and owedHandles are the members that get both keys, as soon as
+	// the origin is fresh.
+	owed        owedKeys
+	owedHandles []uint32
+	// isReportAwaited is true until a report says that the holders of the current generation have the
+	// pending one. awaitedReportID is zero until a bundle has asked for that report.
+	isReportAwaited bool
+	awaitedReportID uint32
+}
+
+func (o *origin) isFresh(now clock.Time) bool { return now <= o.confirmedAt.Add(limits.KeyFreshness) }
+
+const noSlot = -1
+
+type roster struct {
+	// members is indexed by slot. It includes departed members until their keys expire.
+	members   []member
+	freeSlots []int32
+	// slotsByHandle has the present members, and slotsByID the departed ones too.
+	slotsByHandle map[uint32]int32
+	slotsByID     map[event.MembershipID]int32
+	ownSlot       int32
+	senderCount   int
+	origins       []origin
+	originIndexes map[uint32]int32
+	hasSnapshot   bool
+}
+
+func newRoster() roster {
+	return roster{slotsByHandle: map[uint32]int32{}, slotsByID: map[event.MembershipID]int32{}, originIndexes: map[uint32]int32{}, ownSlot: noSlot}
+}
+
+// GetMemberCount returns the size of the roster.
+func (r *roster) GetMemberCount() int { return len(r.slotsByHandle) }
+
+// GetMemberByHandle returns a roster member.
+func (r *roster) GetMemberByHandle(handle uint32) (Member, bool) {
+	if found := r.findByHandle(handle); found != nil {
+		return found.Member, true
+	}
+	return Member{}, false
+}
+
+// GetMemberByID returns a roster member.
+func (r *roster) GetMemberByID(id event.MembershipID) (Member, bool) {
+	if slot, isKnown := r.slotsByID[id]; isKnown && r.members[slot].isPresent() {
+		return r.members[slot].Member, true
+	}
+	return Member{}, false
+}
+
+// ListMembers iterates over the roster.
+func (r *roster) ListMembers() iter.Seq[Member] {
+	return func(yield func(Member) bool) {
+		for slot := range r.members {
+			if r.members[slot].isPresent() && !yield(r.members[slot].Member) {
+				return
+			}
+		}
+	}
+}
+
+// IsSender reports whether the roster lists the ring's own membership as a sender.
+func (r *roster) IsSender() bool { return r.ownSlot != noSlot && r.members[r.ownSlot].IsSender }
+
+func (r *roster) findByHandle(handle uint32) *member {
+	if slot, isPresent := r.slotsByHandle[handle]; isPresent {
+		return &r.members[slot]
+	}
+	return nil
+}
+
+func (r *roster) getOwnOrigin() *origin { return &r.origins[r.members[r.ownSlot].originIndex] }
+
+func (r *roster) ensureOrigin(handle uint32) int32 {
+	index, isKnown := r.originIndexes[handle]
+	if !isKnown {
+		index = int32(len(r.origins))
+		r.origins, r.originIndexes[handle] = append(r.origins, origin{}), index
+	}
+	return index
+}
+
+// ApplyDelta applies removals, then members, then confirmations.
+func (r *Ring) ApplyDelta(now clock.Time, delta Update) {
+	for _, removal := range delta.Removals {
+		slot, isPresent := r.slotsByHandle[removal.Handle]
+		if !isPresent {
+			continue
+		}
+		cause := causeLeave
+		if removal.IsByModerator {
+			cause = causeModerator
+		}
+		r.removeMember(now, slot, departure{cause: cause, confirmedAt: removal.ConfirmedAt, writtenAt: delta.WrittenAt})
+	}
+	for _, entry := range delta.Members {
+		if known := r.findByHandle(entry.Handle); known != nil {
+			r.updateMember(now, known, entry)
+		} else if _, isDuplicate := r.GetMemberByID(entry.ID); !isDuplicate {
+			r.addMember(now, entry)
+		}
+	}
+	r.applyConfirmations(delta.Confirmations)
+	for _, entry := range delta.Members {
+		if known := r.findByHandle(entry.Handle); known != nil && known.isOwed && r.IsSender() && !r.origins[known.originIndex].isFresh(now) {
+			r.hasStaleJoiner = true
+		}
+	}
+}
+
+// ApplySnapshot replaces the roster. After the first snapshot it also repeats the ring's keys and
+// requests those of all senders, since either may have been lost with the previous connection.
+func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
+	if r.hasSnapshot {
+		r.removeAbsentMembers(now, snapshot)
+	} else {
+		// The spare capacity saves the first joiners after this one from copying the table.
+		count := len(snapshot.Members) * 9 / 8
+		r.members, r.keys = make([]member, 0, count), make([]heldKey, 1, count+1)
+		r.slotsByHandle, r.slotsByID = make(map[uint32]int32, count), make(map[event.MembershipID]int32, count)
+	}
+	clear(r.slotsByHandle)
+	clear(r.originIndexes)
+	r.origins, r.requested, r.awaited = nil, nil, nil
+	for _, entry := range snapshot.Members {
+		if _, isPresent := r.GetMemberByID(entry.ID); isPresent {
+			slot := r.slotsByID[entry.ID]
+			r.linkMember(slot, entry)
+			r.updateMember(now, &r.members[slot], entry)
+		} else {
+			r.addMember(now, entry)
+		}
+		if r.hasSnapshot {
+			r.requestKeys(now, r.findByHandle(entry.Handle))
+		}
+	}
+	r.applyConfirmations(snapshot.Confirmations)
+	r.oweToAllOrigins(owedBoth)
+	r.hasSnapshot = true
+}
+
+func (r *Ring) removeAbsentMembers(now clock.Time, snapshot Update) {
+	isListed := make([]bool, len(r.members))
+	for _, entry := range snapshot.Members {
+		if slot, isKnown := r.slotsByID[entry.ID]; isKnown {
+			isListed[slot] = true
+		}
+	}
+	for slot := range r.members {
+		if r.members[slot].isPresent() && !isListed[slot] {
+			r.removeMember(now, int32(slot), departure{cause: causeAbsence, writtenAt: snapshot.WrittenAt})
+		}
+	}
+}
+
+func (r *Ring) addMember(now clock.Time, entry Member) {
+	slot, isReturning := r.slotsByID[entry.ID]
+	if isReturning && now >= r.members[slot].expiresAt {
+		r.freeMember(slot)
+		isReturning = false
+	}
+	if !isReturning {
+		slot = r.allocateSlot()
+		r.slotsByID[entry.ID] = slot
+	}
+	added := &r.members[slot]
+	added.Member, added.expiresAt = Member{ID: entry.ID, PublicKey: entry.PublicKey}, Never
+	if entry.ID == r.options.ID {
+		r.ownSlot = slot
+	}
+	r.linkMember(slot, entry)
+	r.updateMember(now, added, entry)
+	r.oweToMember(added)
+	if isReturning {
+		// The sender may have rotated meanwhile, without ever seeing this device leave.
+		r.requestKeys(now, added)
+	}
+}
+
+func (r *roster) allocateSlot() int32 {
+	if count := len(r.freeSlots); count > 0 {
+		slot := r.freeSlots[count-1]
+		r.freeSlots = r.freeSlots[:count-1]
+		return slot
+	}
+	r.members = append(r.members, member{})
+	return int32(len(r.members) - 1)
+}
+
+// linkMember files a member under the handles in entry.
+func (r *Ring) linkMember(slot int32, entry Member) {
+	linked := &r.members[slot]
+	linked.Handle, linked.Origin, linked.originIndex = entry.Handle, entry.Origin, r.ensureOrigin(entry.Origin)
+	linked.isOwed, linked.isAwaited = false, false
+	r.slotsByHandle[entry.Handle] = slot
+	home := &r.origins[linked.originIndex]
+	home.memberCount++
+	for held := range r.listGenerations {
+		if held.isHeldBy(linked) {
+			home.holderCounts[held.lane]++
+		}
+	}
+}
+
+func (r *Ring) updateMember(now clock.Time, updated *member, entry Member) {
+	r.setSender(updated, entry.IsSender)
+	r.SetBlocked(now, updated.Handle, entry.IsBlocked)
+	r.awaitKey(now, updated)
+}
+
+func (r *Ring) setSender(updated *member, isSender bool) {
+	switch {
+	case isSender && !updated.IsSender:
+		r.senderCount++
+	case !isSender && updated.IsSender:
+		r.senderCount--
+		if updated.ID == r.options.ID {
+			r.current, r.pending = nil, nil
+		}
+	}
+	updated.IsSender = isSender
+}
+
+// SetBlocked changes Member.IsBlocked. Blocking a holder of a key counts as a moderator's removal.
+func (r *Ring) SetBlocked(now clock.Time, handle uint32, isBlocked bool) {
+	target := r.findByHandle(handle)
+	if target == nil || target.IsBlocked == isBlocked || target.ID == r.options.ID {
+		return
+	}
+	if target.IsBlocked = isBlocked; isBlocked {
+		r.freezeHolder(now, target, departure{cause: causeModerator, writtenAt: now})
+	} else {
+		r.oweToMember(target)
+	}
+}
+
+func (r *Ring) removeMember(now clock.Time, slot int32, departed departure) {
+	removed := &r.members[slot]
+	r.freezeHolder(now, removed, departed)
+	r.setSender(removed, false)
+	r.origins[removed.originIndex].memberCount--
+	delete(r.slotsByHandle, removed.Handle)
+	if slot == r.ownSlot {
+		r.ownSlot = noSlot
+	}
+	if removed.expiresAt = now.Add(departedRetention); departed.cause == causeModerator {
+		r.freeMember(slot)
+	}
+}
+
+func (r *Ring) freeMember(slot int32) {
+	freed := &r.members[slot]
+	r.dropKeys(freed, &freed.newestKey)
+	delete(r.slotsByID, freed.ID)
+	*freed = member{}
+	r.freeSlots = append(r.freeSlots, slot)
+}
+
+func (r *Ring) applyConfirmations(confirmations []Confirmation) {
+	for _, confirmation := range confirmations {
+		index := r.ensureOrigin(confirmation.Origin)
+		confirmed := &r.origins[index]
+		confirmed.confirmedAt = max(confirmed.confirmedAt, confirmation.ConfirmedAt)
+		if confirmed.hasLinkEpoch && confirmed.linkEpoch != confirmation.LinkEpoch {
+			confirmed.owed = owedBoth
+		}
+		confirmed.linkEpoch, confirmed.hasLinkEpoch = confirmation.LinkEpoch, true
+	}
+	for extended := range r.listGenerations {
+		oldest := r.getOwnOrigin().confirmedAt
+		for index := range r.origins {
+			if r.origins[index].holderCounts[extended.lane] > 0 {
+				oldest = min(oldest, r.origins[index].confirmedAt)
+			}
+		}
+		// A restarted home server may know less than it once stated, and that statement still holds.
+		extended.confirmedAt = max(extended.confirmedAt, oldest)
+	}
+}

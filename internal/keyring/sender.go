@@ -1,0 +1,369 @@
+package keyring
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/sframe"
+)
+
+const (
+	// laneCount is the number of generations that a sender has at once. A lane indexes the state
+	// that members and origins keep for one of them.
+	laneCount = 2
+	// exportedCounterCount is the range of frame counters that each ExportSenderKey reserves.
+	exportedCounterCount = 1 << 32
+)
+
+// generation is one random key and its ratchet steps.
+type generation struct {
+	index  Index
+	secret [32]byte
+	lane   int
+	// cipher is derived at the first frame of a step.
+	cipher *sframe.Cipher
+	// counter continues across steps, so that a receiver needs one replay window per generation.
+	counter uint64
+	// stepUsedAt is the first use of the present step, or zero.
+	stepUsedAt clock.Time
+
+	// confirmedAt is a lower bound of the confirmations of all holders that are still in the roster,
+	// the ring's own membership included.
+	confirmedAt clock.Time
+	// frozenUntil is the bound on valid_until that no confirmation can extend, or Never.
+	frozenUntil clock.Time
+
+	// The remaining fields are inputs of the rotation policy only.
+	createdAt, lastDepartureAt clock.Time
+	// moderatedAt is the first removal of a holder by a moderator, or zero.
+	moderatedAt   clock.Time
+	departedCount int
+	jitter        uint16
+	needsReports  bool
+}
+
+// getValidUntil returns zero for a nil generation.
+func (g *generation) getValidUntil() clock.Time {
+	if g == nil {
+		return 0
+	}
+	return min(g.confirmedAt.Add(limits.KeyValidity), g.frozenUntil)
+}
+
+func (g *generation) isHeldBy(holder *member) bool {
+	return holder.heldGenerations[g.lane] == g.index.GetGeneration()
+}
+
+type sender struct {
+	// Both are nil unless the ring's own membership is a sender.
+	current, pending *generation
+	generationCount  uint64
+	lastReportID     uint32
+	keepAliveAskedAt clock.Time
+	// hasStaleJoiner is true if a member was added under a stale confirmation since keepAliveAskedAt.
+	hasStaleJoiner bool
+}
+
+func (s *sender) listGenerations(yield func(*generation) bool) {
+	if s.current != nil && !yield(s.current) {
+		return
+	}
+	if s.pending != nil {
+		yield(s.pending)
+	}
+}
+
+// GetSenderIndex returns the index of the current key, or zero, and the time from which it must not
+// encrypt.
+func (r *Ring) GetSenderIndex() (index Index, validUntil clock.Time) {
+	if r.current == nil {
+		return 0, 0
+	}
+	return r.current.index, r.current.getValidUntil()
+}
+
+// Encrypt returns a frame under the current key, or ErrMuted.
+func (r *Ring) Encrypt(now clock.Time, plaintext []byte) ([]byte, error) {
+	used, err := r.useCurrent(now)
+	if err != nil {
+		return nil, err
+	}
+	if used.cipher == nil {
+		used.cipher = suite.NewCipher(uint64(used.index), used.secret[:])
+	}
+	used.counter++
+	return used.cipher.Seal(nil, used.counter-1, r.options.ID[:], plaintext), nil
+}
+
+// ExportSenderKey returns the current key, or ErrMuted. It reserves 2^32 frame counters from
+// firstCounter for the caller.
+func (r *Ring) ExportSenderKey(now clock.Time) (key Key, firstCounter uint64, err error) {
+	used, err := r.useCurrent(now)
+	if err != nil {
+		return Key{}, 0, err
+	}
+	firstCounter = used.counter
+	used.counter += exportedCounterCount
+	return Key{Sender: r.options.ID, Index: used.index, Secret: used.secret, ValidUntil: used.getValidUntil()}, firstCounter, nil
+}
+
+// useCurrent is the only way to a key for frames. It makes the deadline switch itself, so that no
+// frame depends on a timer firing in time.
+func (r *Ring) useCurrent(now clock.Time) (*generation, error) {
+	if now >= r.getDeadlineSwitchTime() {
+		r.switchToPending()
+	}
+	if now >= r.current.getValidUntil() {
+		return nil, ErrMuted
+	}
+	r.current.stepUsedAt = cmp.Or(r.current.stepUsedAt, now)
+	return r.current, nil
+}
+
+type departureCause int
+
+const (
+	causeLeave departureCause = iota
+	causeModerator
+	// causeAbsence is a member that a snapshot omits. The reason is unknown, and may be a ban.
+	causeAbsence
+)
+
+type departure struct {
+	cause                  departureCause
+	confirmedAt, writtenAt clock.Time
+}
+
+// freezeHolder fixes the confirmation of a member for good in each generation that it holds.
+func (r *Ring) freezeHolder(now clock.Time, holder *member, departed departure) {
+	home := &r.origins[holder.originIndex]
+	for held := range r.listGenerations {
+		if !held.isHeldBy(holder) {
+			continue
+		}
+		confirmedAt := max(held.confirmedAt, home.confirmedAt, departed.confirmedAt)
+		if departed.cause != causeLeave {
+			confirmedAt = min(confirmedAt, departed.writtenAt.Add(-limits.RemovalBackdating))
+		}
+		if departed.cause == causeModerator {
+			held.moderatedAt = cmp.Or(held.moderatedAt, now)
+		}
+		held.frozenUntil = min(held.frozenUntil, confirmedAt.Add(limits.KeyValidity))
+		held.lastDepartureAt = now
+		held.departedCount++
+		home.holderCounts[held.lane]--
+	}
+	holder.heldGenerations = [laneCount]uint64{}
+}
+
+func (r *Ring) advanceGenerations(now clock.Time) {
+	if now >= r.getSwitchTime(now) {
+		r.switchToPending()
+	}
+	if now >= r.getRotationTime(now) {
+		r.rotateGeneration(now)
+		if now >= r.getSwitchTime(now) {
+			r.switchToPending()
+		}
+	}
+}
+
+// rotateGeneration draws a pending generation, which replaces any earlier one.
+func (r *Ring) rotateGeneration(now clock.Time) {
+	var random [34]byte
+	r.options.FillRandom(random[:])
+	r.generationCount++
+	created := &generation{
+		index: Index(r.generationCount << stepBitCount), secret: [32]byte(random[:]), jitter: binary.BigEndian.Uint16(random[32:]),
+		createdAt: now, confirmedAt: r.getOwnOrigin().confirmedAt, frozenUntil: Never,
+	}
+	if r.current != nil {
+		created.lane = 1 - r.current.lane
+		created.needsReports = r.GetMemberCount() <= maxReportedCallSize || cmp.Or(r.pending, r.current).moderatedAt != 0
+		// Receivers drop a generation supersededRetention after they get a later one.
+		r.current.frozenUntil = min(r.current.frozenUntil, now.Add(limits.KeyValidity))
+	}
+	r.pending = created
+	for index := range r.origins {
+		r.origins[index].holderCounts[created.lane] = 0
+	}
+	r.oweToAllOrigins(owedPending)
+}
+
+func (r *Ring) switchToPending() {
+	r.current, r.pending = r.pending, nil
+	for index := range r.origins {
+		if r.origins[index].owed == owedPending {
+			r.origins[index].owed = owedBoth
+		}
+	}
+}
+
+type owedKeys uint8
+
+const (
+	owedNone owedKeys = iota
+	owedPending
+	owedBoth
+)
+
+func (r *Ring) oweToAllOrigins(owed owedKeys) {
+	for index := range r.origins {
+		target := &r.origins[index]
+		target.owed, target.isReportAwaited, target.awaitedReportID = max(target.owed, owed), true, 0
+	}
+}
+
+func (r *Ring) oweToMember(target *member) {
+	// Without a generation there is nothing to owe: the first one goes to all members.
+	if r.current != nil && !target.isOwed {
+		home := &r.origins[target.originIndex]
+		target.isOwed, home.owedHandles = true, append(home.owedHandles, target.Handle)
+	}
+}
+
+// HandleRequest answers a KeyRequest with the current and pending keys, for roster members only.
+func (r *Ring) HandleRequest(handles []uint32) {
+	for _, handle := range handles {
+		if requester := r.findByHandle(handle); requester != nil {
+			r.oweToMember(requester)
+		}
+	}
+}
+
+// HandleReport applies a DeliveryReport.
+func (r *Ring) HandleReport(reportID uint32, origins []uint32) {
+	for _, handle := range origins {
+		if index, isKnown := r.originIndexes[handle]; isKnown && reportID != 0 && r.origins[index].awaitedReportID == reportID {
+			r.origins[index].isReportAwaited = false
+		}
+	}
+}
+
+// isPendingDelivered reports whether a switch would interrupt nobody. A member without the current
+// key loses nothing by a switch, so neither joiners nor long-stale members delay it.
+func (r *Ring) isPendingDelivered() bool {
+	for index := range r.origins {
+		if r.origins[index].isReportAwaited && r.origins[index].holderCounts[r.current.lane] > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// distributeKeys encrypts the keys that are owed to members of fresh origins.
+func (r *Ring) distributeKeys(now clock.Time) (bundles []Bundle) {
+	recipients := r.collectRecipients(now)
+	var currentRecipients []*member
+	for _, recipient := range recipients {
+		if recipient.isOwed || r.origins[recipient.originIndex].owed == owedBoth {
+			currentRecipients = append(currentRecipients, recipient)
+		}
+		recipient.isOwed = false
+	}
+	reportID := r.clearOwedOrigins(now)
+	// A current key that has expired is still sent, because a later confirmation can extend it.
+	if r.current != nil && len(currentRecipients) > 0 {
+		r.ratchetForJoiners(now, currentRecipients)
+		bundles = append(bundles, r.sealBundle(r.current, currentRecipients, 0))
+	}
+	if r.pending != nil && len(recipients) > 0 {
+		bundles = append(bundles, r.sealBundle(r.pending, recipients, reportID))
+	}
+	return bundles
+}
+
+// collectRecipients returns the members that are owed a key and may get one, by ascending handle,
+// with their pairwise keys derived.
+func (r *Ring) collectRecipients(now clock.Time) (recipients []*member) {
+	isWholeOriginOwed := false
+	for index := range r.origins {
+		source := &r.origins[index]
+		if !source.isFresh(now) {
+			continue
+		}
+		isWholeOriginOwed = isWholeOriginOwed || source.owed != owedNone
+		for _, handle := range source.owedHandles {
+			if owed := r.findByHandle(handle); owed != nil && source.owed == owedNone && owed.originIndex == int32(index) {
+				recipients = append(recipients, owed)
+			}
+		}
+	}
+	for slot := 0; isWholeOriginOwed && slot < len(r.members); slot++ {
+		if owed := &r.members[slot]; owed.isPresent() && r.origins[owed.originIndex].owed != owedNone && r.origins[owed.originIndex].isFresh(now) {
+			recipients = append(recipients, owed)
+		}
+	}
+	var queue []*member
+	for _, recipient := range recipients {
+		if !recipient.IsBlocked && recipient.ID != r.options.ID {
+			queue = r.queueAgreement(queue, recipient)
+		}
+	}
+	r.runAgreements(queue)
+	recipients = slices.DeleteFunc(recipients, func(recipient *member) bool {
+		isExcluded := recipient.IsBlocked || recipient.agreement != agreementComplete
+		recipient.isOwed = recipient.isOwed && !isExcluded
+		return isExcluded
+	})
+	slices.SortFunc(recipients, func(a, b *member) int { return cmp.Compare(a.Handle, b.Handle) })
+	return slices.Compact(recipients)
+}
+
+// clearOwedOrigins marks the fresh origins as served. It returns a new report ID if the pending key
+// goes to a whole origin whose report is awaited, and zero otherwise.
+func (r *Ring) clearOwedOrigins(now clock.Time) (reportID uint32) {
+	for index := range r.origins {
+		served := &r.origins[index]
+		if !served.isFresh(now) {
+			continue
+		}
+		if r.pending != nil && r.pending.needsReports && served.owed != owedNone && served.isReportAwaited && served.holderCounts[r.current.lane] > 0 {
+			reportID = r.lastReportID + 1
+			served.awaitedReportID = reportID
+		}
+		served.owed, served.owedHandles = owedNone, served.owedHandles[:0]
+	}
+	r.lastReportID = max(r.lastReportID, reportID)
+	return reportID
+}
+
+// ratchetForJoiners advances the current key if a new holder could otherwise read frames older than
+// limits.RatchetInterval. A member joined before the ring saw it, however late that was, so the
+// bound also holds from its join (P7).
+func (r *Ring) ratchetForJoiners(now clock.Time, recipients []*member) {
+	current := r.current
+	isJoiner := func(recipient *member) bool { return !current.isHeldBy(recipient) }
+	if current.stepUsedAt == 0 || now < current.stepUsedAt.Add(limits.RatchetInterval) || !slices.ContainsFunc(recipients, isJoiner) {
+		return
+	}
+	current.index, current.secret, current.cipher, current.stepUsedAt = current.index+1, ratchetSecret(current.secret, 1), nil, 0
+	if current.index.GetStep() >= rotationStep {
+		current.frozenUntil = min(current.frozenUntil, now.Add(limits.KeyValidity))
+	}
+}
+
+// sealBundle is the only way for a key to leave the ring towards another member, and records each
+// recipient as a holder.
+func (r *Ring) sealBundle(sealed *generation, recipients []*member, reportID uint32) Bundle {
+	bundle := Bundle{
+		Index: sealed.index, ReportID: reportID,
+		Recipients: make([]uint32, 0, len(recipients)), Ciphertexts: make([]byte, 0, len(recipients)*limits.KeyCiphertextSize),
+	}
+	var nonce keyNonce
+	nonce.setIndex(sealed.index)
+	for _, recipient := range recipients {
+		if !sealed.isHeldBy(recipient) {
+			home := &r.origins[recipient.originIndex]
+			recipient.heldGenerations[sealed.lane] = sealed.index.GetGeneration()
+			home.holderCounts[sealed.lane]++
+			sealed.confirmedAt = min(sealed.confirmedAt, home.confirmedAt)
+		}
+		bundle.Recipients = append(bundle.Recipients, recipient.Handle)
+		bundle.Ciphertexts = recipient.sendKey.newCipher().Seal(bundle.Ciphertexts, nonce[:], sealed.secret[:], nil)
+	}
+	return bundle
+}
