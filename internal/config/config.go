@@ -6,10 +6,8 @@ package config
 import (
 	"crypto/ed25519"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"strings"
 	"time"
@@ -17,7 +15,6 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/rollcall/rollcall/internal/atomicfile"
-	"github.com/rollcall/rollcall/internal/textfile"
 )
 
 // Config is the content of the configuration file. The comment tags are that file's comments.
@@ -92,19 +89,6 @@ type Debug struct {
 	PprofAddress        string   `toml:"pprof_address" comment:"A loopback host:port that serves /debug/pprof/."`
 	WallClockOffset     Duration `toml:"wall_clock_offset" comment:"Added to the calendar time, such as '-5m'."`
 	WallClockOffsetFile string   `toml:"wall_clock_offset_file" comment:"A file with a further offset, which can change while the server runs."`
-}
-
-// ReadWallClockOffset returns the sum of both offsets. A missing or empty file counts as zero.
-func (d Debug) ReadWallClockOffset() (time.Duration, error) {
-	var offset Duration
-	text, err := textfile.Read(d.WallClockOffsetFile)
-	if err == nil && strings.TrimSpace(string(text)) != "" {
-		err = offset.UnmarshalText(text)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, fmt.Errorf("debug.wall_clock_offset_file: %w", err)
-	}
-	return time.Duration(d.WallClockOffset + offset), nil
 }
 
 // NewDefault returns the value of every setting that the file omits.
