@@ -97,6 +97,7 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 		p := e.ensurePeer(link.GetPeerName())
 		p.link, p.linkedAt = link, e.now
 		p.linkEpoch++
+		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.
 		for shared := range p.origins {
 			e.markDirty(shared.room)
 		}
@@ -110,6 +111,7 @@ func (e *Engine) HandleLinkDown(link federation.Link) {
 	_ = e.update(func() error {
 		p := e.ensurePeer(link.GetPeerName())
 		p.link, p.frames, p.unreachableOrigins, p.deferredRooms = nil, nil, nil, nil
+		e.options.Metrics.replicationLag.DeleteLabelValues(p.Name)
 		clear(p.awaitingRenewal)
 		for shared := range p.origins {
 			e.detachOrigin(shared)
