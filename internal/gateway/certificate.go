@@ -56,8 +56,9 @@ func newCertificateReloader(options Options) (*certificateReloader, error) {
 
 func (r *certificateReloader) newTLSConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.current.Load(), nil },
+		MinVersion:         tls.VersionTLS12,
+		GetCertificate:     func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.current.Load(), nil },
+		GetConfigForClient: newHandshakeGate().admitHandshake,
 		// Devices reconnect all at once only after a restart, which loses the ticket keys.
 		SessionTicketsDisabled: true,
 		// A frame of up to 16 KiB is then one record and one system call. A device can use nothing

@@ -67,7 +67,7 @@ func FuzzWebSocket(f *testing.F) {
 			output, _ := io.ReadAll(client)
 			var last ws.Frame
 			for reader := bufio.NewReader(bytes.NewReader(output)); last.Header.OpCode != ws.OpClose; {
-				last, err = ws.ReadFrame(reader)
+				last, err = ws.ReadFrame(reader) //nolint:staticcheck // The input is the gateway's own output.
 				checkNoError(t, err)
 			}
 			g.tasks.Wait()
