@@ -30,7 +30,7 @@ type metrics struct {
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
-	return &metrics{
+	created := &metrics{
 		deliveredKeys: factory.NewCounter(prometheus.CounterOpts{
 			Name: "rollcall_key_deliveries_total", Help: "Key records queued for local devices.",
 		}),
@@ -44,6 +44,14 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "rollcall_key_drops_total", Help: "Keys and key messages that were not routed.",
 		}, []string{"reason"}),
 	}
+	// A series that starts at 0 lets an alert see its first increment.
+	for _, reason := range []dropReason{
+		dropAuthorAbsent, dropHoldFull, dropHoldTimeout, dropOutboxFull, dropPeerUnavailable,
+		dropRateLimited, dropRecipientAbsent, dropUnexpectedReport, dropUnknownCall, dropWrongOrigin,
+	} {
+		created.drops.WithLabelValues(string(reason))
+	}
+	return created
 }
 
 func (m *metrics) countDrop(reason dropReason) { m.drops.WithLabelValues(string(reason)).Inc() }
