@@ -1,0 +1,136 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/bench/scenario"
+)
+
+// maxServerSetDrawCount bounds the draws of one call's servers before the emptiest are taken.
+const maxServerSetDrawCount = 20
+
+// placer assigns slots to servers by Zipf weight, within each server's capacity.
+type placer struct {
+	random       *rand.Rand
+	capacity     int
+	servers      []int
+	weights      []float64
+	freeCounts   []int
+	redrawCounts []int
+}
+
+func newPlacer(servers scenario.Servers, random *rand.Rand) *placer {
+	p := &placer{random: random, capacity: servers.MaxDeviceCount, redrawCounts: make([]int, servers.Count)}
+	for server := range servers.Count {
+		p.servers = append(p.servers, server)
+		p.weights = append(p.weights, math.Pow(float64(server+1), -servers.ZipfExponent))
+		p.freeCounts = append(p.freeCounts, servers.MaxDeviceCount)
+	}
+	return p
+}
+
+// placeCall sets call.Servers and the server of each slot.
+func (p *placer) placeCall(call *Call) error {
+	deviceCount := len(call.Slots)
+	call.Servers = call.Group.Servers[:min(len(call.Group.Servers), deviceCount)]
+	if call.Group.Servers == nil {
+		call.Servers = p.drawServers(call.Group.ServersPerCall, deviceCount)
+	}
+	if !p.hasCapacity(call.Servers, deviceCount) {
+		return fmt.Errorf("a call of %d devices on %d servers does not fit servers.max_devices %d", deviceCount, len(call.Servers), p.capacity)
+	}
+
+	deviceCounts := map[int]int{}
+	for _, server := range call.Servers {
+		deviceCounts[server]++
+		p.freeCounts[server]--
+	}
+	candidates := slices.Clone(call.Servers)
+	for range deviceCount - len(call.Servers) {
+		var server int
+		server, candidates = p.drawFreeServer(candidates)
+		deviceCounts[server]++
+		p.freeCounts[server]--
+	}
+	call.Slots = call.Slots[:0]
+	for _, server := range call.Servers {
+		call.Slots = append(call.Slots, slices.Repeat([]Slot{{Server: server}}, deviceCounts[server])...)
+	}
+	return nil
+}
+
+// drawServers returns distinct servers that can hold deviceCount devices, if any can.
+func (p *placer) drawServers(d scenario.Distribution, deviceCount int) []int {
+	greatest := min(d.Max, deviceCount, len(p.servers))
+	least := min(d.Min, greatest)
+	serverCount := least + p.random.IntN(greatest-least+1)
+	for range maxServerSetDrawCount {
+		servers := p.drawDistinctServers(serverCount)
+		if len(servers) >= least && p.hasCapacity(servers, deviceCount) {
+			return servers
+		}
+		for _, server := range servers {
+			p.redrawCounts[server]++
+		}
+	}
+	emptiest := slices.SortedStableFunc(slices.Values(p.servers), func(a, b int) int {
+		return cmp.Compare(p.freeCounts[b], p.freeCounts[a])
+	})
+	serverCount = least
+	for serverCount < greatest && !p.hasCapacity(emptiest[:serverCount], deviceCount) {
+		serverCount++
+	}
+	return emptiest[:serverCount]
+}
+
+// drawDistinctServers returns serverCount servers that are not full, or all of them if fewer exist.
+func (p *placer) drawDistinctServers(serverCount int) []int {
+	var servers []int
+	candidates := slices.Clone(p.servers)
+	for len(servers) < serverCount {
+		var server int
+		if server, candidates = p.drawFreeServer(candidates); len(candidates) == 0 {
+			break
+		}
+		servers = append(servers, server)
+		candidates = slices.DeleteFunc(candidates, func(candidate int) bool { return candidate == server })
+	}
+	return servers
+}
+
+// drawFreeServer draws by weight until it finds a server that is not full. It also returns
+// candidates without the full servers that it drew, which is empty if it found none.
+func (p *placer) drawFreeServer(candidates []int) (int, []int) {
+	for len(candidates) > 0 {
+		totalWeight := 0.0
+		for _, server := range candidates {
+			totalWeight += p.weights[server]
+		}
+		index, remainder := 0, p.random.Float64()*totalWeight
+		for ; index < len(candidates)-1 && remainder >= p.weights[candidates[index]]; index++ {
+			remainder -= p.weights[candidates[index]]
+		}
+		server := candidates[index]
+		if p.freeCounts[server] > 0 {
+			return server, candidates
+		}
+		p.redrawCounts[server]++
+		candidates = slices.Delete(candidates, index, index+1)
+	}
+	return 0, nil
+}
+
+// hasCapacity reports whether servers can hold deviceCount devices, at least one each.
+func (p *placer) hasCapacity(servers []int, deviceCount int) bool {
+	for _, server := range servers {
+		if p.freeCounts[server] == 0 {
+			return false
+		}
+		deviceCount -= p.freeCounts[server]
+	}
+	return deviceCount <= 0
+}

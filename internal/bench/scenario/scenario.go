@@ -1,0 +1,150 @@
+// Package scenario reads and validates the scenario files that docs/benchmark.md describes.
+//
+// Parsing is strict: an unknown field or value, or a field that has no meaning for its action or
+// fault kind, is an error that names it and its path. A parsed Scenario has every default filled in.
+package scenario
+
+import (
+	"math"
+	"time"
+)
+
+// Seconds is a time from the start of the run, or a duration.
+type Seconds float64
+
+// ToDuration converts s, rounding to the nanosecond.
+func (s Seconds) ToDuration() time.Duration { return time.Duration(math.Round(float64(s) * 1e9)) }
+
+// Milliseconds is a duration.
+type Milliseconds float64
+
+// ToDuration converts m, rounding to the nanosecond.
+func (m Milliseconds) ToDuration() time.Duration { return Seconds(m / 1e3).ToDuration() }
+
+// Scenario describes a federation, its calls and its faults.
+type Scenario struct {
+	Name        string
+	Description string
+	Seed        int64
+	Duration    Seconds
+	MeasureFrom Seconds
+	Servers     Servers
+	Network     Network
+	CallGroups  []CallGroup
+	Faults      []Fault
+}
+
+// Servers describes the server processes, which are numbered from 0.
+type Servers struct {
+	Count int
+	// ZipfExponent gives server i the weight 1/(i+1)^ZipfExponent.
+	ZipfExponent float64
+	// MaxDeviceCount bounds the concurrent devices of one server.
+	MaxDeviceCount int
+}
+
+// Network is the delay between every pair of servers. A round trip takes from RoundTrip to
+// RoundTrip+Jitter.
+type Network struct {
+	RoundTrip Milliseconds
+	Jitter    Milliseconds
+}
+
+// CallGroup describes calls that are drawn from the same distributions and reported together.
+type CallGroup struct {
+	Name  string
+	Count int
+	// Devices is a truncated power law.
+	Devices Distribution
+	// ServersPerCall is uniform. It is unused when Servers is set.
+	ServersPerCall Distribution
+	// Servers is the explicit list of each call's servers. The first creates the room.
+	Servers         []int
+	DevicesPerUser  int
+	SenderFraction  float64
+	FramesPerSecond float64
+	Phases          []Phase
+}
+
+// Distribution is a range of integers. A constant has Min equal to Max.
+type Distribution struct {
+	Min, Max int
+	Mean     float64
+}
+
+// Action is what a phase does to each selected device.
+type Action string
+
+// The actions of a phase.
+const (
+	ActionJoin      Action = "join"
+	ActionLeave     Action = "leave"
+	ActionVanish    Action = "vanish"
+	ActionKick      Action = "kick"
+	ActionRejoin    Action = "rejoin"
+	ActionRestart   Action = "restart"
+	ActionReconnect Action = "reconnect"
+	ActionStall     Action = "stall"
+	ActionChurn     Action = "churn"
+)
+
+// Arrival is how a phase spreads its actions over its interval.
+type Arrival string
+
+// The arrival processes.
+const (
+	ArrivalUniform     Arrival = "uniform"
+	ArrivalPoisson     Arrival = "poisson"
+	ArrivalFrontLoaded Arrival = "front_loaded"
+)
+
+// Phase applies an action to a selection of the devices of every call in a group.
+type Phase struct {
+	At     Seconds
+	Action Action
+	// Count is the number of devices to select in each call. When it is nil, Fraction applies.
+	Count    *int
+	Fraction float64
+	// Servers, when set, restricts the selection to devices with these home servers.
+	Servers        []int
+	Over           Seconds
+	Arrival        Arrival
+	Gap            Seconds
+	MeanStay       Seconds
+	VanishFraction float64
+}
+
+// FaultKind names the effect of a Fault.
+type FaultKind string
+
+// The kinds of fault.
+const (
+	FaultPartition FaultKind = "partition"
+	FaultIsolate   FaultKind = "isolate"
+	FaultKill      FaultKind = "kill"
+	FaultPause     FaultKind = "pause"
+	FaultWipe      FaultKind = "wipe"
+	FaultRollback  FaultKind = "rollback"
+	FaultClockSkew FaultKind = "clock_skew"
+	FaultSlowLink  FaultKind = "slow_link"
+)
+
+// Fault affects Servers from At until At+For.
+type Fault struct {
+	At      Seconds
+	For     Seconds
+	Kind    FaultKind
+	Servers []int
+	// From is the other side of a partition. Nil means every server that is not in Servers.
+	From []int
+	// IsOneWay restricts a partition to what Servers send.
+	IsOneWay bool
+	// Age is how long before At the data directory of a rollback is copied.
+	Age Seconds
+	// Offset is the wall clock error of a clock skew.
+	Offset Milliseconds
+	// RoundTrip replaces the network's round trip on a slow link if it is greater.
+	RoundTrip Milliseconds
+	// MegabitsPerSecond caps each direction of a slow link. Zero means no cap.
+	MegabitsPerSecond float64
+}
