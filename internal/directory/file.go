@@ -6,14 +6,24 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+
+	"github.com/rollcall/rollcall/internal/textfile"
 )
 
 const (
 	formatVersion = 1
 	fileHeader    = "# A signed Rollcall directory. Change it with `rollcall directory`.\n"
+)
+
+// The fields of fileContent and fileServer.
+var (
+	topLevelFields = []string{"format", "version", "authority", "signature"}
+	serverFields   = []string{"name", "address", "current_key", "retired_keys", "revoked"}
 )
 
 type fileContent struct {
@@ -88,23 +98,58 @@ func decodeFile(content []byte) (*fileContent, error) {
 	if err := checkFileSize(content); err != nil {
 		return nil, err
 	}
-	if bytes.HasPrefix(content, []byte{0xff, 0xfe}) || bytes.HasPrefix(content, []byte{0xfe, 0xff}) {
-		return nil, errors.New("the file is encoded in UTF-16, expected UTF-8")
+	text, err := textfile.Decode(content)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkFields(text); err != nil {
+		return nil, err
 	}
 	file := &fileContent{}
-	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff")))).DisallowUnknownFields().Decode(file)
-	if file.Format != formatVersion && (err == nil || file.Format != 0) {
-		return nil, fmt.Errorf("format is %d, this program reads format %d", file.Format, formatVersion)
-	}
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return nil, fmt.Errorf("line %d: unknown field %.80q", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
+	err = toml.NewDecoder(bytes.NewReader(text)).Decode(file)
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := syntax.Position()
 		return nil, fmt.Errorf("line %d: %w", line, err)
 	}
+	if err == nil && file.Format != formatVersion {
+		return nil, fmt.Errorf("format is %d, this program reads format %d", file.Format, formatVersion)
+	}
 	return file, err
+}
+
+// checkFields refuses the first field that the format lacks, and leaves syntax errors to the decoder.
+// The decoder takes quadratic time in the number of distinct fields, and a file can come from a
+// peer that is not authenticated yet.
+func checkFields(text []byte) error {
+	var parser unstable.Parser
+	parser.Reset(text)
+	knownFields := topLevelFields
+	for parser.NextExpression() {
+		expression := parser.Expression()
+		keys := expression.Key()
+		keys.Next()
+		key := keys.Node()
+		name, isKnown := string(key.Data), keys.IsLast()
+		if expression.Kind == unstable.KeyValue {
+			isKnown = isKnown && slices.Contains(knownFields, name) && isFlatValue(expression.Value())
+		} else {
+			isKnown, knownFields = isKnown && expression.Kind == unstable.ArrayTable && name == "server", serverFields
+		}
+		if !isKnown {
+			return fmt.Errorf("line %d: field %.80q is unknown or has the wrong structure in format %d", parser.Shape(key.Raw).Start.Line, name, formatVersion)
+		}
+	}
+	return nil
+}
+
+// isFlatValue accepts scalars and arrays of strings.
+func isFlatValue(value *unstable.Node) bool {
+	for children := value.Children(); children.Next(); {
+		if children.Node().Kind != unstable.String {
+			return false
+		}
+	}
+	return true
 }
 
 func checkFileSize(content []byte) error {

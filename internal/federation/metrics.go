@@ -136,12 +136,13 @@ func (s metricSink) emitSessionState(name string, state sessionState) {
 }
 
 // emitPeerCounters leaves out drops and closes that never happened, which are most of the series.
+// Alerts watch full queues, so those series start at 0.
 func (s metricSink) emitPeerCounters(p *peer) {
 	for lane, laneName := range laneNames {
 		s.emitCounter(sentMetric, &p.counters.sentSizes[lane], p.name, laneName)
 		s.emitCounter(receivedMetric, &p.counters.receivedSizes[lane], p.name, laneName)
 		for reason, reasonName := range dropReasonNames {
-			if counter := &p.counters.dropCounts[lane][reason]; counter.Load() > 0 {
+			if counter := &p.counters.dropCounts[lane][reason]; counter.Load() > 0 || dropReason(reason) == dropQueueFull {
 				s.emitCounter(dropMetric, counter, p.name, laneName, reasonName)
 			}
 		}

@@ -141,7 +141,9 @@ func (n *Network) Require(name string) (release func()) {
 	return sync.OnceFunc(func() {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		p.requireCount--
+		if p.requireCount--; p.requireCount == 0 && p.session == nil && errors.Is(p.directoryErr, directory.ErrUnknownServer) {
+			delete(n.peers, name) // Names come from users, so unlisted ones must not accumulate.
+		}
 	})
 }
 
@@ -215,7 +217,7 @@ func (n *Network) refreshPeers() *directory.Directory {
 		}
 	}
 	for r := range n.relays {
-		if n.peers[r.source].directoryErr != nil || n.peers[r.target].directoryErr != nil {
+		if r.source.directoryErr != nil || r.target.directoryErr != nil {
 			r.cancel()
 		}
 	}

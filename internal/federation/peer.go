@@ -62,8 +62,8 @@ type dialSchedule struct {
 
 type dial struct {
 	cancel context.CancelCauseFunc
-	// timer cancels the dial after overlappingDialTimeout. It is nil for one pending dial, which
-	// lets a very slow path succeed.
+	// timer cancels the dial after overlappingDialTimeout. It is nil for one pending direct dial,
+	// which lets a very slow path succeed, and for relayed dials, which follow an offer.
 	timer *time.Timer
 }
 
@@ -181,7 +181,7 @@ func (n *Network) startDial(p *peer, schedule *dialSchedule, relayName string, n
 	deadlineCtx, cancelDeadline := context.WithTimeoutCause(n.ctx, handshakeTimeout, errHandshakeTimeout)
 	ctx, cancel := context.WithCancelCause(deadlineCtx)
 	d := &dial{cancel: cancel}
-	if schedule.hasLongDial() {
+	if relayName == "" && schedule.hasLongDial() {
 		d.timer = time.AfterFunc(overlappingDialTimeout, func() { cancel(errHandshakeTimeout) })
 	}
 	if schedule.pending == nil {
@@ -249,7 +249,7 @@ func (n *Network) recordDialFailure(p *peer, relayName string, err error) {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if s := p.getOpenSession(); s == nil || relayName == "" && s.getState(0).newest.relayName != "" {
+	if s := p.getOpenSession(); s == nil || relayName == "" && s.getState(n.options.Clock.Now()).newest.relayName != "" {
 		p.lastError = formatReason(err)
 	}
 }

@@ -15,7 +15,7 @@ const relayBufferSize = 16 << 10
 // relay is one connection that this server forwards. It has its own two sockets, so a slow end
 // delays nothing else. What it carries is the TLS connection between source and target.
 type relay struct {
-	source, target string
+	source, target *peer
 	cancel         context.CancelFunc
 }
 
@@ -46,7 +46,7 @@ func (n *Network) admitRelay(sourceName, targetName string) (_ context.Context, 
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancel(n.ctx)
-	r := &relay{source: sourceName, target: n.ensurePeer(targetName).name, cancel: cancel}
+	r := &relay{source: source, target: n.ensurePeer(targetName), cancel: cancel}
 	n.relays[r] = struct{}{}
 	source.relayCount++
 	return ctx, func() {

@@ -63,13 +63,13 @@ func newSession(n *Network, p *peer, c *connection) *session {
 		announced: make(chan struct{}), closed: make(chan struct{}), done: make(chan struct{}),
 		reading: c, writing: c, newest: c,
 		echo:                 c.echo,
-		window:               sendWindow{size: initialWindowSize},
 		peerDirectoryVersion: c.peerDirectoryVersion,
 		isHeartbeatDue:       true,
 		lastRequiredAt:       now,
 		// The peer's first frame can take a round trip, which is about half of the handshake.
 		silenceStart: now.Add(min(now.Sub(c.openedAt)/2, deadSilence)),
 	}
+	s.window.forgetCapacity()
 	if c.verdict == nil {
 		s.silenceStart = now // The arbiter's first frame comes with its verdict.
 	}
@@ -127,7 +127,7 @@ func (s *session) migrateTo(c *connection) {
 	isAccepted := !s.isClosed.Load() && (s.reading == s.newest || s.reading.successor == s.newest)
 	if isAccepted {
 		s.newest.successor, s.newest = c, c
-		s.window.size = initialWindowSize
+		s.window.forgetCapacity()
 	}
 	s.mutex.Unlock()
 	if !isAccepted {

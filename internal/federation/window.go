@@ -25,6 +25,11 @@ const (
 	// probeInterval keeps the measured round trip of a quiet link current.
 	probeInterval = 4 * time.Second
 
+	// A longer path looks like a queue. A window that has seen delay for this long, or for this many
+	// round trips if that is longer, drains to measure the empty path again.
+	baselineLifetime       = 5 * time.Second
+	baselineRoundTripCount = 32
+
 	// The window aims at a queueing delay of one round trip, within these bounds.
 	minTargetDelay = 300 * time.Millisecond
 	maxTargetDelay = time.Second
@@ -62,7 +67,10 @@ type probe struct {
 // and with them the time that an event spends behind those lanes in sockets and middleboxes. Its
 // size is the measured delivery rate times the round trip plus a target delay. It is pure.
 type sendWindow struct {
-	size         int64
+	size int64
+	// floorSize is the least size while probes show little delay: a low rate then shows low demand, not
+	// low capacity.
+	floorSize    int64
 	sent, acked  laneSizes
 	unprobedSize int64
 
@@ -76,21 +84,32 @@ type sendWindow struct {
 	baseTransit   time.Duration
 	baseRoundTrip time.Duration
 	roundTrip     time.Duration
+	baselineAt    clock.Time
+	// isDraining makes all windowed lanes share one laneReserve until a probe gives a new baseline.
+	isDraining bool
+}
+
+// forgetCapacity returns to the size that is safe on an unknown path.
+func (w *sendWindow) forgetCapacity() {
+	w.size, w.floorSize, w.isDraining = initialWindowSize, initialWindowSize, false
 }
 
 // beginBatch returns how many bytes the next write should carry. A quarter of the window keeps
 // acknowledgements arriving while the rest is in flight.
 func (w *sendWindow) beginBatch(now clock.Time) int64 {
 	if len(w.probes) == 0 && now.Sub(w.lastAckAt) > w.getTargetDelay() {
-		w.size = initialWindowSize // The path may have changed since it was measured.
+		w.forgetCapacity() // The path may have changed since it was measured.
 	}
 	return min(max(w.size/4, laneReserve), maxBatchSize)
 }
 
 // getAllowance returns how many more bytes lane may send now, which may be negative.
 func (w *sendWindow) getAllowance(lane Lane) int64 {
-	if lane == LaneEvents {
+	switch {
+	case lane == LaneEvents:
 		return math.MaxInt64
+	case w.isDraining:
+		return laneReserve - w.getWindowedFlightSize()
 	}
 	return max(w.size-w.getFlightSize(), laneReserve-(w.sent[lane]-w.acked[lane]))
 }
@@ -106,11 +125,9 @@ func (w *sendWindow) endBatch(now clock.Time) int64 {
 		return 0
 	}
 	flightSize := w.getFlightSize()
-	// A window at its minimum means that the path is very slow or has become longer. Either way the
-	// delay that remains is not one that a smaller window would remove.
-	isAtMinimum := w.size == minWindowSize && flightSize <= minWindowSize+int64(laneCount)*laneReserve
+	isDrained := w.isDraining && w.getWindowedFlightSize() <= minWindowSize
 	w.probes = append(w.probes, probe{
-		sentAt: now, sent: w.sent, ackedTotal: w.acked.computeTotal(), isBaseline: flightSize <= laneReserve || isAtMinimum,
+		sentAt: now, sent: w.sent, ackedTotal: w.acked.computeTotal(), isBaseline: flightSize <= laneReserve || isDrained,
 	})
 	w.unprobedSize, w.lastProbeAt = 0, now
 	return w.ackedProbeCount + int64(len(w.probes))
@@ -125,19 +142,30 @@ func (w *sendWindow) observeAck(number int64, receivedAt, now clock.Time) error 
 	acked := w.probes[index]
 	transit, roundTrip := receivedAt.Sub(acked.sentAt), max(now.Sub(acked.sentAt), time.Microsecond)
 	if acked.isBaseline || w.ackedProbeCount == 0 {
-		w.baseTransit, w.baseRoundTrip = transit, roundTrip
+		w.baseTransit, w.baseRoundTrip, w.baselineAt, w.isDraining = transit, roundTrip, now, false
 	}
 	w.baseTransit, w.baseRoundTrip = min(w.baseTransit, transit), min(w.baseRoundTrip, roundTrip)
 	w.probes, w.ackedProbeCount, w.acked, w.lastAckAt, w.roundTrip = w.probes[index+1:], number, acked.sent, now, roundTrip
 
-	queueDelay, targetDelay := min(transit-w.baseTransit, roundTrip), w.getTargetDelay()
-	gain := min(float64(roundTrip-queueDelay+targetDelay)/float64(roundTrip), maxWindowGain)
-	floor := int64(minWindowSize)
-	if queueDelay < targetDelay/2 {
-		floor = initialWindowSize // A low rate without delay shows low demand, not low capacity.
-	}
-	w.size = max(int64(gain*float64(w.acked.computeTotal()-acked.ackedTotal)), floor)
+	w.resize(w.acked.computeTotal()-acked.ackedTotal, min(transit-w.baseTransit, roundTrip), now)
 	return nil
+}
+
+// resize applies one sample: deliveredSize bytes arrived during w.roundTrip, of which the probe spent
+// queueDelay in queues on its way out.
+func (w *sendWindow) resize(deliveredSize int64, queueDelay time.Duration, now clock.Time) {
+	targetDelay := w.getTargetDelay()
+	gain := min(float64(w.roundTrip-queueDelay+targetDelay)/float64(w.roundTrip), maxWindowGain)
+	size := max(int64(gain*float64(deliveredSize)), minWindowSize)
+	switch {
+	case w.isDraining:
+	case queueDelay < targetDelay/2:
+		w.size = max(size, w.floorSize)
+	case now.Sub(w.baselineAt) > max(baselineLifetime, baselineRoundTripCount*w.baseRoundTrip):
+		w.floorSize, w.isDraining = min(size, initialWindowSize), true
+	default:
+		w.size = size
+	}
 }
 
 // checkProgress returns errCongested if the link should be replaced. Time before since is ignored.
@@ -146,14 +174,17 @@ func (w *sendWindow) checkProgress(since, now clock.Time) error {
 		return nil
 	}
 	delay := now.Sub(max(w.probes[0].sentAt, since)) - w.baseRoundTrip
-	windowedSize := w.getFlightSize() - (w.sent[LaneEvents] - w.acked[LaneEvents])
-	if delay > acknowledgementTimeout || delay > congestedDelay && windowedSize > congestedFlightSize {
+	if delay > acknowledgementTimeout || delay > congestedDelay && w.getWindowedFlightSize() > congestedFlightSize {
 		return fmt.Errorf("%w: %d bytes are in flight, the oldest for %v", errCongested, w.getFlightSize(), delay.Round(time.Millisecond))
 	}
 	return nil
 }
 
 func (w *sendWindow) getFlightSize() int64 { return w.sent.computeTotal() - w.acked.computeTotal() }
+
+func (w *sendWindow) getWindowedFlightSize() int64 {
+	return w.getFlightSize() - (w.sent[LaneEvents] - w.acked[LaneEvents])
+}
 
 func (w *sendWindow) getTargetDelay() time.Duration {
 	return min(max(w.baseRoundTrip, minTargetDelay), maxTargetDelay)
