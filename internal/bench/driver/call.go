@@ -1,0 +1,245 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/plan"
+	"github.com/rollcall/rollcall/internal/bench/runclock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// call runs one call. One goroutine plays its script, and others send its frames.
+type call struct {
+	*plan.Call
+	driver  *Driver
+	script  *plan.Script
+	checker *check.Call
+	// roomID is set by Prepare.
+	roomID string
+
+	// devices holds the latest running instance of each of script.Devices. Only the script's
+	// goroutine uses it.
+	devices map[int]*device
+	// occupants holds, for each slot, the device that has a roster and has not departed.
+	occupants []atomic.Pointer[device]
+	byteCount atomic.Int64
+
+	mutex sync.RWMutex // guards the fields below; no other lock is taken under it
+	// members is the non-nil occupants, in no order. members[i].memberIndex is i.
+	members []*device
+	// departures is the key logs of departed memberships, oldest first.
+	departures []*keyLog
+	users      map[int]userState
+	// deviceTime is the time in the measured window of every stay, as if current stays were to last.
+	deviceTime time.Duration
+}
+
+// userState says whether a user can read the room.
+type userState struct {
+	server              int
+	hasJoined, isBanned bool
+}
+
+func newCall(d *Driver, planned *plan.Call, timeline *check.Timeline) *call {
+	return &call{
+		Call:   planned,
+		driver: d,
+		script: d.Plan.BuildScript(planned),
+		checker: check.NewCall(check.CallOptions{
+			Name:          fmt.Sprintf("%s call %d", planned.Group.Name, planned.Index),
+			Timeline:      timeline,
+			CreatorServer: planned.Servers[0],
+			MeasureFrom:   d.measureFrom,
+		}),
+		devices:   map[int]*device{},
+		occupants: make([]atomic.Pointer[device], len(planned.Slots)),
+		users:     map[int]userState{},
+	}
+}
+
+func (c *call) formatLocalpart(user int) string { return fmt.Sprintf("call%d-user%d", c.Index, user) }
+
+func (c *call) formatCreatorLocalpart() string { return fmt.Sprintf("call%d-creator", c.Index) }
+
+func (c *call) formatUserID(server, user int) string {
+	return "@" + c.formatLocalpart(user) + ":" + c.driver.Environment.GetEndpoint(server).Name
+}
+
+// createRoom retries while the server is unavailable, because another machine may still be starting it.
+func (c *call) createRoom(ctx context.Context) error {
+	rooms, err := c.driver.newRoomClient(c.Servers[0], c.formatCreatorLocalpart())
+	if err != nil {
+		return err
+	}
+	for {
+		response, err := rooms.CreateRoom(ctx, &pb.CreateRoomRequest{Name: fmt.Sprintf("Call %d", c.Index), JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC})
+		if err == nil {
+			c.roomID = response.GetRoomId()
+			c.checker.RecordReceipt(0, c.Servers[0], response.GetReceipt())
+			return nil
+		}
+		if !isRetryable(err) || runclock.Sleep(ctx, retryInterval) != nil {
+			return fmt.Errorf("create a room on server %d: %w", c.Servers[0], err)
+		}
+	}
+}
+
+// isRetryable is false for an answer that the same request would get again.
+func isRetryable(err error) bool {
+	return !slices.Contains([]connect.Code{
+		connect.CodeInvalidArgument, connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeNotFound, connect.CodeUnimplemented,
+	}, connect.CodeOf(err))
+}
+
+func (c *call) start() {
+	c.driver.goroutines.Go(c.playScript)
+	c.startFrames()
+}
+
+func (c *call) playScript() {
+	d := c.driver
+	for index, step := range c.script.Steps {
+		if d.Clock.WaitUntil(d.ctx, step.At) != nil {
+			break
+		}
+		if lag := d.Clock.GetElapsed() - step.At; d.isMeasured(step.At) {
+			d.updateResult(func(result *Result) { result.ScheduleLag.Add(lag) })
+		}
+		c.playStep(index)
+	}
+	<-d.ctx.Done()
+	for _, device := range c.devices {
+		device.stop()
+	}
+}
+
+func (c *call) playStep(index int) {
+	step := c.script.Steps[index]
+	if step.Operation == plan.OperationJoin {
+		device, err := startDevice(c, step, c.needsKeyLog(index))
+		if err != nil {
+			c.driver.recordError("start a device", err)
+			return
+		}
+		c.devices[step.Device] = device
+		return
+	}
+	device := c.devices[step.Device]
+	if device == nil {
+		return
+	}
+	switch step.Operation {
+	case plan.OperationLeave:
+		delete(c.devices, step.Device)
+		device.leave()
+	case plan.OperationVanish:
+		delete(c.devices, step.Device)
+		device.vanish()
+	case plan.OperationCrash:
+		delete(c.devices, step.Device)
+		device.crash()
+	case plan.OperationDisconnect:
+		device.interrupt(step.At+step.Gap, device.link.disconnectUntil)
+	case plan.OperationStall:
+		device.interrupt(step.At+step.Gap, device.link.stallUntil)
+	case plan.OperationBan:
+		for _, other := range c.devices {
+			if other.User == device.User {
+				other.retireKeyLog()
+			}
+		}
+		c.updateUser(device, func(user *userState) { user.isBanned = true })
+		c.driver.goroutines.Go(func() { c.banUser(device.userID) })
+	}
+}
+
+// needsKeyLog reports whether the device that joins at a step keeps the keys that it receives. In a
+// large call that takes gigabytes, so only devices whose user has a later step do.
+func (c *call) needsKeyLog(index int) bool {
+	const largeCallSize = 100
+	user := c.script.Devices[c.script.Steps[index].Device].User
+	return len(c.Slots) <= largeCallSize || slices.ContainsFunc(c.script.Steps[index+1:], func(step plan.Step) bool {
+		return step.Operation != plan.OperationJoin && c.script.Devices[step.Device].User == user
+	})
+}
+
+// banUser acts as the room's creator, who is cut off with its server's other devices.
+func (c *call) banUser(userID string) {
+	d := c.driver
+	rooms, err := d.newRoomClient(c.Servers[0], c.formatCreatorLocalpart())
+	if err != nil {
+		d.recordError("ban", err)
+		return
+	}
+	isolations := d.schedule.ListIsolations(c.Servers[0])
+	for attempt := 0; d.Clock.WaitUntil(d.ctx, skipIntervals(isolations, d.Clock.GetElapsed())) == nil; attempt++ {
+		if attempt == 0 {
+			c.checker.RecordBanRequest(d.Clock.GetElapsed(), userID)
+		}
+		ctx, cancel := context.WithTimeout(d.ctx, apiTimeout)
+		response, err := rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: c.roomID, UserId: userID})
+		cancel()
+		if err == nil {
+			c.checker.RecordBanReceipt(d.Clock.GetElapsed(), userID, response.GetReceipt())
+			return
+		}
+		if !isRetryable(err) || runclock.Sleep(d.ctx, retryInterval) != nil {
+			d.recordError("ban", err)
+			return
+		}
+	}
+}
+
+func (c *call) updateUser(d *device, update func(*userState)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	user := c.users[d.User]
+	user.server = d.server
+	update(&user)
+	c.users[d.User] = user
+}
+
+// addMember makes d a sender and receiver of frames, unless it has departed or is one already.
+func (c *call) addMember(d *device) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if d.presence != presencePending {
+		return
+	}
+	d.presence, d.memberIndex = presenceMember, len(c.members)
+	c.members = append(c.members, d)
+	c.occupants[d.Slot].Store(d)
+	c.deviceTime += c.getRemainingMeasuredTime()
+	c.driver.pendingJoinCount.Add(-1)
+	c.driver.memberCount.Add(1)
+}
+
+// removeMember is final for d, and idempotent.
+func (c *call) removeMember(d *device) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch d.presence {
+	case presencePending:
+		c.driver.pendingJoinCount.Add(-1)
+	case presenceMember:
+		last := c.members[len(c.members)-1]
+		c.members[d.memberIndex], last.memberIndex = last, d.memberIndex
+		c.members = slices.Delete(c.members, len(c.members)-1, len(c.members))
+		c.occupants[d.Slot].Store(nil)
+		c.deviceTime -= c.getRemainingMeasuredTime()
+		c.driver.memberCount.Add(-1)
+	}
+	d.presence = presenceDeparted
+}
+
+func (c *call) getRemainingMeasuredTime() time.Duration {
+	return max(c.driver.duration-max(c.driver.Clock.GetElapsed(), c.driver.measureFrom), 0)
+}

@@ -1,0 +1,273 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/plan"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+type presence uint8
+
+const (
+	presencePending presence = iota
+	presenceMember
+	presenceDeparted
+)
+
+// device is one SDK instance, from a join step until it leaves, vanishes or crashes.
+type device struct {
+	plan.Device
+	call        *call
+	server      int
+	userID      string
+	scheduledAt time.Duration
+	hasKeyLog   bool
+	checker     *check.Device
+	link        *accessLink
+	// sdk is nil until StartJoin returns, which may be after the first hooks.
+	sdk atomic.Pointer[client.Call]
+	// isSilenced stops the hooks from recording, once the device has vanished or crashed.
+	isSilenced               atomic.Bool
+	hasConnected, hasReceipt atomic.Bool
+
+	// presence and memberIndex are guarded by call.mutex.
+	presence    presence
+	memberIndex int
+
+	mutex        sync.Mutex // guards the fields below
+	membershipID client.MembershipID
+	// keys belongs to membershipID, and is nil unless hasKeyLog.
+	keys *keyLog
+	// earlierFrames were sent before the join, and wait for a key of their sender.
+	earlierFrames []sentFrame
+	// recentFrames is a sample of the device's own frames, oldest first.
+	recentFrames [recentFrameCount]sentFrame
+}
+
+func startDevice(c *call, step plan.Step, hasKeyLog bool) (*device, error) {
+	environment := c.driver.Environment
+	d := &device{Device: c.script.Devices[step.Device], call: c, scheduledAt: step.At, hasKeyLog: hasKeyLog}
+	d.server = c.Slots[d.Slot].Server
+	d.userID = c.formatUserID(d.server, d.User)
+	d.link = newAccessLink(c, d.server)
+	d.earlierFrames = c.selectEarlierFrames(step)
+	deviceID := fmt.Sprintf("device%d", step.Device)
+	d.checker = c.checker.AddDevice(d.userID, deviceID, d.server)
+	d.checker.RecordJoinScheduled(step.At)
+
+	token, err := environment.IssueToken(d.server, c.formatLocalpart(d.User))
+	if err != nil {
+		return nil, err
+	}
+	endpoint := environment.GetEndpoint(d.server)
+	sdkClient, err := client.New(client.Options{
+		ServerURL: endpoint.URL, TLSConfig: endpoint.TLSConfig, Dial: d.link.dial, Clock: environment.GetDeviceClock(),
+		Token: client.NewStaticToken(token), UserID: d.userID, DeviceID: deviceID,
+	})
+	if err != nil {
+		return nil, err
+	}
+	sdk, err := sdkClient.StartJoin(c.roomID, client.JoinOptions{IsSender: c.Slots[d.Slot].IsSender, Observer: d.newObserver()})
+	if err != nil {
+		return nil, err
+	}
+	d.sdk.Store(sdk)
+	c.driver.pendingJoinCount.Add(1)
+	c.driver.goroutines.Go(d.watchFirstJoin)
+	return d, nil
+}
+
+// watchFirstJoin reports a refusal of the first join, for which the SDK has no hook.
+func (d *device) watchFirstJoin() {
+	_, err := d.sdk.Load().WaitJoined(d.call.driver.ctx)
+	if _, isRefusal := errors.AsType[*client.ServerError](err); !isRefusal {
+		return
+	}
+	d.record(d.checker.RecordJoinRefusal)
+	d.call.removeMember(d)
+	isBanned := false
+	d.call.updateUser(d, func(user *userState) { isBanned = user.isBanned })
+	if !isBanned {
+		d.call.driver.recordError("join", err)
+	}
+}
+
+// record passes the current time to a method of the checker.
+func (d *device) record(record func(now time.Duration)) {
+	if !d.isSilenced.Load() {
+		record(d.call.driver.Clock.GetElapsed())
+	}
+}
+
+func (d *device) newObserver() *client.Observer {
+	return &client.Observer{
+		KeepAliveSent:    func() { d.record(d.checker.RecordKeepAlive) },
+		ConnectionUp:     d.observeConnection,
+		ConnectionDown:   func(error) { d.record(d.checker.RecordDisconnect) },
+		JoinSent:         d.observeJoinRequest,
+		SnapshotApplied:  d.observeSnapshot,
+		JoinAcknowledged: d.observeJoinReceipt,
+		LeaveAcknowledged: func(receipt client.Receipt) {
+			d.record(func(now time.Duration) { d.checker.RecordLeaveReceipt(now, convertReceipt(receipt)) })
+		},
+		MembershipEnded: d.observeMembershipEnd,
+		RosterChanged:   d.observeRosterChange,
+		KeyEncrypted: func(index client.KeyIndex, recipients []client.MembershipID) {
+			d.record(func(now time.Duration) { d.checker.RecordKeysEncrypted(now, uint64(index), convertIDs(recipients)) })
+		},
+		KeyReceived: d.observeKey,
+		SenderKeyChanged: func(index client.KeyIndex) {
+			d.record(func(now time.Duration) { d.checker.RecordKeySwitch(now, uint64(index)) })
+		},
+	}
+}
+
+func (d *device) observeConnection() {
+	d.record(d.checker.RecordConnect)
+	if !d.hasConnected.Swap(true) {
+		d.measureJoinStage(func(group *GroupResult) *check.Histogram { return &group.JoinToConnection })
+	}
+}
+
+func (d *device) observeJoinRequest(id client.MembershipID, _ bool) {
+	d.record(func(now time.Duration) {
+		d.checker.RecordJoinRequest(now, convertID(id), d.call.Slots[d.Slot].IsSender)
+	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.hasKeyLog && id != d.membershipID {
+		d.keys = &keyLog{holder: id}
+	}
+	d.membershipID = id
+}
+
+func (d *device) observeSnapshot(client.MembershipID, int) {
+	d.call.updateUser(d, func(user *userState) { user.hasJoined = true })
+	d.call.addMember(d)
+}
+
+func (d *device) observeJoinReceipt(receipt client.Receipt) {
+	d.record(func(now time.Duration) { d.checker.RecordJoinReceipt(now, convertReceipt(receipt)) })
+	if !d.hasReceipt.Swap(true) {
+		d.measureJoinStage(func(group *GroupResult) *check.Histogram { return &group.JoinToReceipt })
+	}
+}
+
+func (d *device) measureJoinStage(selectStage func(*GroupResult) *check.Histogram) {
+	driver := d.call.driver
+	if latency := driver.Clock.GetElapsed() - d.scheduledAt; driver.isMeasured(d.scheduledAt) {
+		driver.updateResult(func(result *Result) { selectStage(result.getGroup(d.call.Group.Name)).Add(latency) })
+	}
+}
+
+func (d *device) observeMembershipEnd(_ client.MembershipID, reason pb.LeaveReason) {
+	d.record(func(now time.Duration) { d.checker.RecordMembershipEnd(now, reason) })
+	d.retireKeyLog()
+	// After an expired lease the SDK rejoins, and its frames count as withheld until it has.
+	if reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+		d.call.removeMember(d)
+	}
+}
+
+func (d *device) observeRosterChange(change client.RosterChange) {
+	switch change.Kind {
+	case client.MemberAdded:
+		d.record(func(now time.Duration) { d.checker.RecordRosterAddition(now, convertID(change.Member.ID)) })
+	case client.MemberRemoved:
+		d.record(func(now time.Duration) {
+			d.checker.RecordRosterRemoval(now, convertID(change.Member.ID), change.Reason)
+		})
+	}
+}
+
+func (d *device) observeKey(key client.Key) {
+	d.record(func(now time.Duration) { d.checker.RecordKeyReceived(now, convertID(key.Sender), uint64(key.Index)) })
+	d.keepKey(key)
+}
+
+// depart takes the device out of the exchange of frames. Its keys go on trying them.
+func (d *device) depart() {
+	d.call.removeMember(d)
+	d.retireKeyLog()
+}
+
+func (d *device) leave() {
+	d.depart()
+	d.record(d.checker.RecordLeaveRequest)
+	driver := d.call.driver
+	driver.goroutines.Go(func() {
+		_, err := d.sdk.Load().Leave(driver.ctx)
+		if _, isRemoved := errors.AsType[*client.RemovedError](err); err != nil && !isRemoved && !errors.Is(err, context.Canceled) {
+			driver.recordError("leave", err)
+		}
+		d.record(d.checker.RecordStop)
+		d.stop()
+	})
+}
+
+func (d *device) vanish() {
+	d.depart()
+	d.record(d.checker.RecordVanish)
+	d.isSilenced.Store(true)
+	d.link.freeze()
+	d.call.driver.goroutines.Go(d.stop)
+}
+
+func (d *device) crash() {
+	d.depart()
+	d.record(d.checker.RecordStop)
+	d.isSilenced.Store(true)
+	d.link.disconnectUntil(never)
+	d.call.driver.goroutines.Go(d.stop)
+}
+
+// interrupt applies a stall or a disconnection that lasts until end. Interruptions may overlap.
+func (d *device) interrupt(end time.Duration, applyToLink func(end time.Duration)) {
+	driver := d.call.driver
+	end = min(end, driver.duration)
+	d.record(d.checker.RecordInterruption)
+	applyToLink(end)
+	driver.goroutines.Go(func() {
+		if driver.Clock.WaitUntil(driver.ctx, end) == nil && d.link.getInterruptionEnd() <= end {
+			d.record(d.checker.RecordResumption)
+		}
+	})
+}
+
+// stop releases the SDK instance.
+func (d *device) stop() {
+	d.isSilenced.Store(true)
+	d.sdk.Load().Close()
+}
+
+func convertID(id client.MembershipID) check.MembershipID { return check.MembershipID(id) }
+
+func convertIDs(ids []client.MembershipID) []check.MembershipID {
+	converted := make([]check.MembershipID, len(ids))
+	for index, id := range ids {
+		converted[index] = convertID(id)
+	}
+	return converted
+}
+
+// parseID converts a membership ID from the API. One of another size matches no membership, so the
+// checker reports it.
+func parseID(encoded []byte) check.MembershipID {
+	var id client.MembershipID
+	if len(encoded) == len(id) {
+		id = client.MembershipID(encoded)
+	}
+	return convertID(id)
+}
+
+func convertReceipt(receipt client.Receipt) *pb.Receipt {
+	return &pb.Receipt{EventId: receipt.EventID, IsMirrored: receipt.IsMirrored}
+}

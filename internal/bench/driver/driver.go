@@ -1,0 +1,193 @@
+// Package driver plays calls of a plan with real SDK devices, hands their frames over, tells the
+// checker what the devices and the servers' public API show, and makes the final comparison.
+//
+// It reaches the servers only through an Environment and starts no process, so the same code runs
+// against real servers and inside testing/synctest. It injects only the device side of faults;
+// packages fault and netem cover servers and links. Use it in this order: New, Prepare, set the
+// clock's start, Run, Close.
+package driver
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/fault"
+	"github.com/rollcall/rollcall/internal/bench/plan"
+	"github.com/rollcall/rollcall/internal/bench/runclock"
+	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
+)
+
+const (
+	// SettleTimeout is how long the federation has to converge after the scenario's duration.
+	SettleTimeout = 10 * time.Second
+	// apiConcurrency bounds the calls that are set up or compared at the same time.
+	apiConcurrency = 32
+	apiTimeout     = 30 * time.Second
+	retryInterval  = 100 * time.Millisecond
+)
+
+// Environment is how a Driver reaches a federation. It must be safe for concurrent use.
+type Environment interface {
+	GetEndpoint(server int) Endpoint
+	// IssueToken returns a token for the user "@localpart:name" of server.
+	IssueToken(server int, localpart string) (string, error)
+	// DialDevice opens a device's connection to the device listener of server.
+	DialDevice(ctx context.Context, server int) (net.Conn, error)
+	// GetDeviceClock returns the clock of a new device.
+	GetDeviceClock() client.Clock
+}
+
+// Endpoint is the public address of one server.
+type Endpoint struct {
+	Name, URL, AdminToken string
+	// TLSConfig is for devices. HTTPClient is for the API, and no network fault applies to it.
+	TLSConfig  *tls.Config
+	HTTPClient *http.Client
+}
+
+// Options configures a Driver.
+type Options struct {
+	Plan *plan.Plan
+	// Calls is the share of Plan.Calls to run.
+	Calls       []*plan.Call
+	Environment Environment
+	Clock       *runclock.Clock
+	// ExternalFaults are faults besides the scenario's that something else injects. The checker is
+	// told of them.
+	ExternalFaults []fault.Interval
+}
+
+// Driver runs a set of calls.
+type Driver struct {
+	Options
+	schedule              *fault.Schedule
+	duration, measureFrom time.Duration
+	// calmAt is when the last fault ends.
+	calmAt time.Duration
+	calls  []*call
+
+	// ctx ends at Close, which then waits for goroutines.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	memberCount, pendingJoinCount, finishedCallCount atomic.Int64
+
+	resultMutex sync.Mutex // guards result
+	result      Result
+}
+
+// New builds the scripts of the calls. It performs no I/O.
+func New(options Options) (*Driver, error) {
+	s := options.Plan.Scenario
+	d := &Driver{Options: options, schedule: fault.NewSchedule(s, s.Faults), duration: s.Duration.ToDuration(), measureFrom: s.MeasureFrom.ToDuration()}
+	timelineOptions := check.TimelineOptions{ServerCount: s.Servers.Count, RoundTrip: s.Network.RoundTrip.ToDuration()}
+	for _, f := range slices.Concat(d.schedule.Faults, options.ExternalFaults) {
+		d.calmAt = max(d.calmAt, f.End)
+		timelineOptions.Faults = append(timelineOptions.Faults, check.Fault{
+			Kind: check.FaultKind(f.Kind), Start: f.Start, End: f.End, Servers: f.Servers, From: f.From,
+			IsOneWay: f.IsOneWay, RoundTrip: f.RoundTrip.ToDuration(), MbitPerSecond: f.MegabitsPerSecond,
+		})
+	}
+	timeline, err := check.NewTimeline(timelineOptions)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range s.CallGroups {
+		d.result.getGroup(group.Name)
+	}
+	for _, planned := range options.Calls {
+		d.calls = append(d.calls, newCall(d, planned, timeline))
+	}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	return d, nil
+}
+
+// Prepare creates the rooms and opens the roster streams, before time 0.
+func (d *Driver) Prepare(ctx context.Context) error {
+	if err := forEachCall(ctx, d.calls, (*call).createRoom); err != nil {
+		return err
+	}
+	return d.startWatchers(ctx)
+}
+
+// Run plays the scripts, and returns after the final comparison. The devices stay until Close.
+func (d *Driver) Run(ctx context.Context) (*Result, error) {
+	defer context.AfterFunc(ctx, d.cancel)()
+	settledAt := d.calmAt + SettleTimeout
+	for _, c := range d.calls {
+		if steps := c.script.Steps; len(steps) > 0 {
+			settledAt = max(settledAt, steps[len(steps)-1].At+SettleTimeout)
+		}
+		c.start()
+	}
+	if err := d.Clock.WaitUntil(ctx, min(max(settledAt, d.duration), d.duration+SettleTimeout)); err != nil {
+		return nil, err
+	}
+	if err := d.finishCalls(ctx); err != nil {
+		return nil, err
+	}
+	result := &Result{}
+	d.updateResult(result.Merge)
+	return result, nil
+}
+
+// Close stops every device without a hang-up, and waits for all goroutines.
+func (d *Driver) Close() {
+	d.cancel()
+	d.goroutines.Wait()
+}
+
+// GetProgress may be called at any time.
+func (d *Driver) GetProgress() Progress {
+	return Progress{MemberCount: d.memberCount.Load(), PendingJoinCount: d.pendingJoinCount.Load(), FinishedCallCount: d.finishedCallCount.Load()}
+}
+
+func (d *Driver) updateResult(update func(*Result)) {
+	d.resultMutex.Lock()
+	defer d.resultMutex.Unlock()
+	update(&d.result)
+}
+
+// recordError counts the failure of an operation, unless Close caused it.
+func (d *Driver) recordError(operation string, err error) {
+	if d.ctx.Err() == nil {
+		d.updateResult(func(result *Result) { result.countError(fmt.Sprintf("%s: %.200v", operation, err), 1) })
+	}
+}
+
+func (d *Driver) isMeasured(at time.Duration) bool { return d.measureFrom <= at && at < d.duration }
+
+func (d *Driver) newRoomClient(server int, localpart string) (rollcallv1connect.RoomServiceClient, error) {
+	token, err := d.Environment.IssueToken(server, localpart)
+	endpoint := d.Environment.GetEndpoint(server)
+	return rollcallv1connect.NewRoomServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: token}, endpoint.URL), err
+}
+
+// forEachCall runs action for up to apiConcurrency calls at a time, until one fails.
+func forEachCall(ctx context.Context, calls []*call, action func(*call, context.Context) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(apiConcurrency)
+	for _, c := range calls {
+		if groupContext.Err() != nil {
+			break
+		}
+		group.Go(func() error { return action(c, groupContext) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}

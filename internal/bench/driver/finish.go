@@ -1,0 +1,170 @@
+package driver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/plan"
+	"github.com/rollcall/rollcall/internal/bench/runclock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	comparisonInterval = 250 * time.Millisecond
+	// leaseFiringLimit is P2's bound on when a silent device's leave is recorded.
+	leaseFiringLimit = 30 * time.Second
+	// extraComparisonCount is how often a call with a lease that may still fire is read again after
+	// SettleTimeout, because that leave can fall between the reads of two servers.
+	extraComparisonCount = 4
+)
+
+// finishCalls compares each call's servers until they agree or SettleTimeout has passed, and then
+// has the checker judge the last answers.
+func (d *Driver) finishCalls(ctx context.Context) error {
+	lateRoundCount := 0
+	for unfinished := d.calls; ; {
+		now := d.Clock.GetElapsed()
+		if now >= d.duration+SettleTimeout {
+			lateRoundCount++
+		}
+		var mutex sync.Mutex
+		var unsettled []*call
+		err := forEachCall(ctx, unfinished, func(c *call, ctx context.Context) error {
+			states, err := c.readFinalStates(ctx)
+			mayRetry := lateRoundCount == 0 || lateRoundCount <= extraComparisonCount && c.hasSilentDevice(now-leaseFiringLimit)
+			if mayRetry && (err != nil || !areEqual(states)) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				unsettled = append(unsettled, c)
+				return nil
+			}
+			if err != nil {
+				d.recordError("final comparison", err)
+			}
+			c.finish(states)
+			return nil
+		})
+		if err != nil || len(unsettled) == 0 {
+			return err
+		}
+		unfinished = unsettled
+		if err := runclock.Sleep(ctx, comparisonInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// hasSilentDevice reports whether a device has vanished or crashed since a time.
+func (c *call) hasSilentDevice(since time.Duration) bool {
+	return slices.ContainsFunc(c.script.Steps, func(step plan.Step) bool {
+		return step.At >= since && (step.Operation == plan.OperationVanish || step.Operation == plan.OperationCrash)
+	})
+}
+
+func (c *call) finish(states map[int]check.FinalState) {
+	d := c.driver
+	report := c.checker.Finish(d.Clock.GetElapsed(), states)
+	c.mutex.RLock()
+	deviceTime := c.deviceTime
+	c.mutex.RUnlock()
+	d.updateResult(func(result *Result) {
+		group := result.getGroup(c.Group.Name)
+		group.Check.Merge(report)
+		group.DeviceByteCount += c.byteCount.Load()
+		group.DeviceSeconds += deviceTime.Seconds()
+	})
+	d.finishedCallCount.Add(1)
+}
+
+// readFinalStates reads all servers of the room at once. A server that fails has no state.
+func (c *call) readFinalStates(ctx context.Context) (map[int]check.FinalState, error) {
+	ctx, cancel := context.WithTimeout(ctx, apiTimeout)
+	defer cancel()
+	var (
+		readers   sync.WaitGroup
+		mutex     sync.Mutex
+		states    = map[int]check.FinalState{}
+		lastError error
+	)
+	for _, server := range c.checker.ListServers() {
+		readers.Go(func() {
+			state, err := c.readFinalState(ctx, server)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				lastError = fmt.Errorf("server %d: %w", server, err)
+			} else {
+				states[server] = state
+			}
+		})
+	}
+	readers.Wait()
+	return states, lastError
+}
+
+func (c *call) readFinalState(ctx context.Context, server int) (state check.FinalState, err error) {
+	reader, hasReader := c.findReader(server)
+	if !hasReader {
+		return state, errors.New("no user of the server is known to be in the room")
+	}
+	rooms, err := c.driver.newRoomClient(server, reader)
+	if err != nil {
+		return state, err
+	}
+	roster, err := rooms.GetRoster(ctx, &pb.GetRosterRequest{RoomId: c.roomID})
+	if err != nil {
+		return state, err
+	}
+	state.Heads = roster.GetHeads()
+	for _, entry := range roster.GetEntries() {
+		state.Members = append(state.Members, parseID(entry.GetMembershipId()))
+	}
+	for request := (&pb.ListEventsRequest{RoomId: c.roomID}); ; {
+		page, err := rooms.ListEvents(ctx, request)
+		if err != nil {
+			return state, err
+		}
+		for _, event := range page.GetEvents() {
+			state.EventIDs = append(state.EventIDs, event.GetEventId())
+		}
+		if request.PageToken = page.GetNextPageToken(); len(request.PageToken) == 0 {
+			slices.SortFunc(state.EventIDs, bytes.Compare)
+			return state, nil
+		}
+	}
+}
+
+// findReader returns the localpart of a member of the room on server.
+func (c *call) findReader(server int) (localpart string, isFound bool) {
+	if server == c.Servers[0] {
+		return c.formatCreatorLocalpart(), true
+	}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, device := range c.script.Devices {
+		if user := c.users[device.User]; user.server == server && user.hasJoined && !user.isBanned {
+			return c.formatLocalpart(device.User), true
+		}
+	}
+	return "", false
+}
+
+// areEqual only decides whether to read again. The checker makes the judgement.
+func areEqual(states map[int]check.FinalState) bool {
+	var first *check.FinalState
+	for _, state := range states {
+		if first == nil {
+			first = &state
+		} else if !slices.Equal(first.Members, state.Members) || !slices.EqualFunc(first.Heads, state.Heads, bytes.Equal) ||
+			!slices.EqualFunc(first.EventIDs, state.EventIDs, bytes.Equal) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,135 @@
+package driver
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/check"
+)
+
+const (
+	// receiverCount is how many devices decrypt each frame, if the call has that many others.
+	receiverCount = 8
+	// blockSize is how many senders share a goroutine and a timer.
+	blockSize     = 32
+	plaintextSize = 32
+)
+
+// sentFrame is a frame with the checker's record of it. The zero value is no frame.
+type sentFrame struct {
+	client.Frame
+	record check.Frame
+}
+
+// frameLoop sends the frames of a block of senders. Its goroutine owns it.
+type frameLoop struct {
+	call      *call
+	slots     []int
+	random    *rand.Rand
+	receivers []*device
+}
+
+func (c *call) startFrames() {
+	if c.Group.FramesPerSecond == 0 {
+		return
+	}
+	var senderSlots []int
+	for index, slot := range c.Slots {
+		if slot.IsSender {
+			senderSlots = append(senderSlots, index)
+		}
+	}
+	random := c.driver.Plan.NewRandom("frames", c.Index)
+	for slots := range slices.Chunk(senderSlots, blockSize) {
+		loop := &frameLoop{call: c, slots: slots, random: rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))}
+		c.driver.goroutines.Go(loop.sendFrames)
+	}
+}
+
+// sendFrames runs until the scenario's duration. A late round is sent late, not skipped.
+func (l *frameLoop) sendFrames() {
+	d := l.call.driver
+	phase := l.random.Float64()
+	for round := 0; ; round++ {
+		seconds := (float64(round) + phase) / l.call.Group.FramesPerSecond
+		at := time.Duration(min(seconds, d.duration.Seconds()+1) * 1e9)
+		if at >= d.duration || d.Clock.WaitUntil(d.ctx, at) != nil || d.Clock.GetElapsed() >= d.duration {
+			return
+		}
+		if lag := d.Clock.GetElapsed() - at; d.isMeasured(at) {
+			d.updateResult(func(result *Result) { result.FrameLag.Add(lag) })
+		}
+		for _, slot := range l.slots {
+			if sender := l.call.occupants[slot].Load(); sender != nil && sender.sdk.Load() != nil {
+				l.sendFrame(sender)
+			}
+		}
+	}
+}
+
+func (l *frameLoop) sendFrame(sender *device) {
+	c := l.call
+	// Random content makes a frame that decrypts to any other frame's content detectable.
+	var plaintext [plaintextSize]byte
+	binary.BigEndian.PutUint64(plaintext[:], l.random.Uint64())
+
+	sentAt := c.driver.Clock.GetElapsed()
+	encrypted, err := sender.sdk.Load().Encrypt(plaintext[:])
+	if err != nil {
+		if sender.isMember() {
+			sender.checker.RecordFrameWithheld(sentAt)
+		}
+		return
+	}
+	keyIndex, err := client.ParseKeyIndex(encrypted.Data)
+	if err != nil {
+		c.driver.recordError("parse a frame", err)
+		return
+	}
+	frame := sentFrame{encrypted, sender.checker.RecordFrameSent(sentAt, uint64(keyIndex))}
+	sender.keepRecentFrame(frame)
+
+	l.selectReceivers(sender)
+	for _, receiver := range l.receivers {
+		sdk := receiver.sdk.Load()
+		if sdk == nil {
+			continue
+		}
+		decrypted, err := sdk.Decrypt(encrypted)
+		switch now := c.driver.Clock.GetElapsed(); {
+		case err == nil && bytes.Equal(decrypted, plaintext[:]):
+			receiver.checker.RecordDecryption(now, frame.record, check.Decrypted)
+		case err == nil:
+			receiver.checker.RecordDecryption(now, frame.record, check.WrongPlaintext)
+		case receiver.isMember():
+			receiver.checker.RecordDecryption(now, frame.record, check.Undecryptable)
+		}
+	}
+	clear(l.receivers)
+	if departed := c.selectDeparture(sentAt, l.random); departed != nil {
+		departed.tryFrame(c.checker, frame)
+	}
+}
+
+// selectReceivers sets l.receivers to the other members, or to receiverCount random ones.
+func (l *frameLoop) selectReceivers(sender *device) {
+	l.call.mutex.RLock()
+	defer l.call.mutex.RUnlock()
+	members := l.call.members
+	if len(members) <= receiverCount+1 {
+		l.receivers = slices.DeleteFunc(append(l.receivers[:0], members...), func(member *device) bool { return member == sender })
+		return
+	}
+	for l.receivers = l.receivers[:0]; len(l.receivers) < receiverCount; {
+		if member := members[l.random.IntN(len(members))]; member != sender && !slices.Contains(l.receivers, member) {
+			l.receivers = append(l.receivers, member)
+		}
+	}
+}
+
+// isMember tells a failure of the product from one that the device's concurrent departure caused.
+func (d *device) isMember() bool { return d.call.occupants[d.Slot].Load() == d && !d.isSilenced.Load() }

@@ -1,0 +1,225 @@
+package driver
+
+import (
+	"context"
+	"maps"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/fault"
+)
+
+const (
+	never = time.Duration(math.MaxInt64 / 2)
+	// vanishedConnectionLifetime frees a vanished device's socket, well after P2's 60 s.
+	vanishedConnectionLifetime = 90 * time.Second
+	// maxHeldSize plays the part of the socket's send buffer while a device is cut off.
+	maxHeldSize = 4 << 20
+)
+
+// accessLink is the network between one device and its home server. It counts the traffic, and
+// applies the device's interruptions and the server's isolations below TLS, unseen by the SDK.
+type accessLink struct {
+	call       *call
+	server     int
+	isolations []fault.Interval
+	// Times of the run until which reads and dials block, until which dials block, and until which
+	// a close is held and writes are dropped.
+	stalledUntil, offlineUntil, frozenUntil atomic.Int64
+
+	mutex       sync.Mutex // guards connections
+	connections map[*accessConnection]struct{}
+}
+
+func newAccessLink(c *call, server int) *accessLink {
+	return &accessLink{call: c, server: server, isolations: c.driver.schedule.ListIsolations(server), connections: map[*accessConnection]struct{}{}}
+}
+
+func (l *accessLink) stallUntil(end time.Duration) {
+	l.stalledUntil.Store(max(l.stalledUntil.Load(), int64(end)))
+}
+
+func (l *accessLink) disconnectUntil(end time.Duration) {
+	l.mutex.Lock()
+	l.offlineUntil.Store(max(l.offlineUntil.Load(), int64(end)))
+	connections := slices.Collect(maps.Keys(l.connections))
+	l.mutex.Unlock()
+	for _, connection := range connections {
+		connection.Close()
+	}
+}
+
+// freeze stops all traffic for good, without the server seeing a close.
+func (l *accessLink) freeze() {
+	l.frozenUntil.Store(int64(l.call.driver.Clock.GetElapsed() + vanishedConnectionLifetime))
+	l.stallUntil(never)
+}
+
+func (l *accessLink) getInterruptionEnd() time.Duration {
+	return time.Duration(max(l.stalledUntil.Load(), l.offlineUntil.Load()))
+}
+
+// getDelay returns how long it is until both blockedUntil and any isolation have passed.
+func (l *accessLink) getDelay(blockedUntil int64) time.Duration {
+	if blockedUntil == 0 && len(l.isolations) == 0 {
+		return 0
+	}
+	now := l.call.driver.Clock.GetElapsed()
+	return skipIntervals(l.isolations, max(now, time.Duration(blockedUntil))) - now
+}
+
+func (l *accessLink) getDialDelay() time.Duration  { return l.getDelay(int64(l.getInterruptionEnd())) }
+func (l *accessLink) getReadDelay() time.Duration  { return l.getDelay(l.stalledUntil.Load()) }
+func (l *accessLink) getWriteDelay() time.Duration { return l.getDelay(l.frozenUntil.Load()) }
+
+// skipIntervals returns the first time from at onwards that is in none of intervals.
+func skipIntervals(intervals []fault.Interval, at time.Duration) time.Duration {
+	for {
+		index := slices.IndexFunc(intervals, func(interval fault.Interval) bool { return interval.Start <= at && at < interval.End })
+		if index < 0 {
+			return at
+		}
+		at = intervals[index].End
+	}
+}
+
+// waitForDelay blocks until getDelay returns zero. It returns false if cancelled is closed first.
+func waitForDelay(cancelled <-chan struct{}, getDelay func() time.Duration) bool {
+	for delay := getDelay(); delay > 0; delay = getDelay() {
+		select {
+		case <-time.After(delay):
+		case <-cancelled:
+			return false
+		}
+	}
+	return true
+}
+
+func (l *accessLink) dial(ctx context.Context, _, _ string) (net.Conn, error) {
+	if !waitForDelay(ctx.Done(), l.getDialDelay) {
+		return nil, ctx.Err()
+	}
+	socket, err := l.call.driver.Environment.DialDevice(ctx, l.server)
+	if err != nil {
+		return nil, err
+	}
+	connection := &accessConnection{Conn: socket, link: l, closed: make(chan struct{})}
+	l.mutex.Lock()
+	l.connections[connection] = struct{}{}
+	isOffline := time.Duration(l.offlineUntil.Load()) > l.call.driver.Clock.GetElapsed()
+	l.mutex.Unlock()
+	if isOffline {
+		connection.Close()
+		return nil, net.ErrClosed
+	}
+	return connection, nil
+}
+
+func (l *accessLink) countBytes(byteCount int) {
+	if driver := l.call.driver; driver.isMeasured(driver.Clock.GetElapsed()) {
+		l.call.byteCount.Add(int64(byteCount))
+	}
+}
+
+// accessConnection is one connection of an accessLink. While the link is cut, writes and the close
+// succeed locally and reach the server afterwards, as they would through a socket's send buffer.
+type accessConnection struct {
+	net.Conn
+	link   *accessLink
+	closed chan struct{}
+
+	mutex    sync.Mutex // guards the fields below
+	isClosed bool
+	// isHolding is set while a goroutine runs releaseHeld, which then owns writing and closing.
+	isHolding bool
+	held      []byte
+}
+
+func (c *accessConnection) Read(buffer []byte) (int, error) {
+	// The device is nearly always inside this Read when an interruption begins, so the result waits.
+	size, err := c.Conn.Read(buffer)
+	if !waitForDelay(c.closed, c.link.getReadDelay) {
+		return 0, net.ErrClosed
+	}
+	c.link.countBytes(size)
+	return size, err
+}
+
+func (c *accessConnection) Write(data []byte) (int, error) {
+	if c.link.frozenUntil.Load() != 0 {
+		return len(data), nil
+	}
+	c.link.countBytes(len(data))
+	c.mutex.Lock()
+	if c.isClosed {
+		c.mutex.Unlock()
+		return 0, net.ErrClosed
+	}
+	if !c.holdIfCut() {
+		c.mutex.Unlock()
+		return c.Conn.Write(data)
+	}
+	c.held = append(c.held, data...)
+	isFull := len(c.held) > maxHeldSize
+	c.mutex.Unlock()
+	if isFull && !waitForDelay(c.closed, c.link.getWriteDelay) {
+		return 0, net.ErrClosed
+	}
+	return len(data), nil
+}
+
+func (c *accessConnection) Close() error {
+	c.link.mutex.Lock()
+	delete(c.link.connections, c)
+	c.link.mutex.Unlock()
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	c.isClosed = true
+	close(c.closed)
+	if c.holdIfCut() {
+		// The socket stays open, so only a deadline ends a blocked Read.
+		return c.SetReadDeadline(time.Unix(1, 0))
+	}
+	return c.Conn.Close()
+}
+
+// holdIfCut reports whether a write or the close must be left to releaseHeld. It needs c.mutex.
+func (c *accessConnection) holdIfCut() bool {
+	if driver := c.link.call.driver; !c.isHolding && c.link.getWriteDelay() > 0 && driver.ctx.Err() == nil {
+		c.isHolding = true
+		driver.goroutines.Go(c.releaseHeld)
+	}
+	return c.isHolding
+}
+
+func (c *accessConnection) releaseHeld() {
+	ctx := c.link.call.driver.ctx
+	defer context.AfterFunc(ctx, func() { c.Conn.Close() })()
+	for {
+		isUncut := waitForDelay(ctx.Done(), c.link.getWriteDelay)
+		c.mutex.Lock()
+		held := c.held
+		c.held = nil
+		if len(held) == 0 || !isUncut {
+			c.isHolding = false
+			if c.isClosed {
+				c.Conn.Close()
+			}
+			c.mutex.Unlock()
+			return
+		}
+		c.mutex.Unlock()
+		// The SDK has set and cleared deadlines for writes that seemed to succeed long ago. A failure
+		// of this one shows in its next read.
+		_ = c.SetWriteDeadline(time.Time{})
+		_, _ = c.Conn.Write(held)
+	}
+}

@@ -1,0 +1,162 @@
+package driver
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/plan"
+)
+
+// A probe is a real decryption that must fail: by a departed membership on a later frame (P4), or
+// by a joiner on an earlier one (P7). The checker also follows every key by its index, so probes
+// add only what indexes cannot show: that the keys behind two indexes really differ.
+const (
+	// A departed membership tries frames from probeDelay until probeTimeout after it departed. That
+	// covers the 15 s limit of a hang-up, and of a lease that fires 30 s later.
+	probeDelay   = 14 * time.Second
+	probeTimeout = 60 * time.Second
+
+	// A joiner tries a frame of up to earlierFrameCount senders, sent earlierFrameAge before its join.
+	earlierFrameCount = 4
+	earlierFrameAge   = 2 * time.Second
+
+	// A sender keeps recentFrameCount frames, at least recentFrameSpacing apart, for joiners to try.
+	recentFrameCount   = 5
+	recentFrameSpacing = 600 * time.Millisecond
+)
+
+// keyLog is every key that one membership received.
+type keyLog struct {
+	holder client.MembershipID
+	// departedAt is guarded by call.mutex, and is set when the log enters call.departures.
+	departedAt  time.Duration
+	hasDeparted bool
+
+	mutex sync.Mutex // guards keys, which only grows
+	keys  []loggedKey
+}
+
+// loggedKey is half the size of a client.Key.
+type loggedKey struct {
+	senderPrefix uint64
+	index        client.KeyIndex
+	secret       [32]byte
+}
+
+// keepKey logs a received key, and tries it on an earlier frame of its sender.
+func (d *device) keepKey(key client.Key) {
+	var earlier sentFrame
+	d.mutex.Lock()
+	log := d.keys
+	for index, frame := range d.earlierFrames {
+		if frame.Sender == key.Sender {
+			earlier, d.earlierFrames = frame, slices.Delete(d.earlierFrames, index, index+1)
+			break
+		}
+	}
+	holder := d.membershipID
+	d.mutex.Unlock()
+
+	if log != nil {
+		log.mutex.Lock()
+		log.keys = append(log.keys, loggedKey{binary.BigEndian.Uint64(key.Sender[:]), key.Index, key.Secret})
+		log.mutex.Unlock()
+	}
+	if earlier.Data != nil {
+		d.call.checker.RecordProbe(convertID(holder), earlier.record, tryKey(key, earlier))
+	}
+}
+
+func tryKey(key client.Key, frame sentFrame) check.Outcome {
+	if _, err := key.Decrypt(frame.Data); err != nil {
+		return check.Undecryptable
+	}
+	return check.Decrypted
+}
+
+// tryFrame tries frame with every key that the holder received from its sender.
+func (l *keyLog) tryFrame(checker *check.Call, frame sentFrame) {
+	l.mutex.Lock()
+	keys := l.keys
+	l.mutex.Unlock()
+	outcome, senderPrefix := check.Undecryptable, binary.BigEndian.Uint64(frame.Sender[:])
+	for index := 0; index < len(keys) && outcome == check.Undecryptable; index++ {
+		if key := &keys[index]; key.senderPrefix == senderPrefix {
+			outcome = tryKey(client.Key{Sender: frame.Sender, Index: key.index, Secret: key.secret}, frame)
+		}
+	}
+	checker.RecordProbe(convertID(l.holder), frame.record, outcome)
+}
+
+// retireKeyLog lets the current membership's keys try later frames. The log still takes the keys
+// that arrive afterwards.
+func (d *device) retireKeyLog() {
+	d.mutex.Lock()
+	log := d.keys
+	d.mutex.Unlock()
+	c := d.call
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if log == nil || log.hasDeparted {
+		return
+	}
+	log.hasDeparted, log.departedAt = true, c.driver.Clock.GetElapsed()
+	c.departures = append(slices.Delete(c.departures, 0, c.countDepartures(log.departedAt-probeTimeout)), log)
+}
+
+// selectDeparture returns a random departed membership that is due to try frames, or nil.
+func (c *call) selectDeparture(now time.Duration, random *rand.Rand) *keyLog {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	due := c.departures[c.countDepartures(now-probeTimeout):c.countDepartures(now-probeDelay)]
+	if len(due) == 0 {
+		return nil
+	}
+	return due[random.IntN(len(due))]
+}
+
+// countDepartures returns how many of c.departures are earlier than before. It needs c.mutex.
+func (c *call) countDepartures(before time.Duration) int {
+	count, _ := slices.BinarySearchFunc(c.departures, before, func(log *keyLog, before time.Duration) int {
+		return cmp.Compare(log.departedAt, before)
+	})
+	return count
+}
+
+func (d *device) keepRecentFrame(frame sentFrame) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if newest := &d.recentFrames[recentFrameCount-1]; newest.Data == nil || frame.record.SentAt-newest.record.SentAt >= recentFrameSpacing {
+		copy(d.recentFrames[:], d.recentFrames[1:])
+		*newest = frame
+	}
+}
+
+// selectEarlierFrames returns, for a few senders, the newest frame that a joiner must not decrypt.
+func (c *call) selectEarlierFrames(join plan.Step) []sentFrame {
+	var frames []sentFrame
+	// Each joiner starts the search at its own slot, so that the joiners together cover all senders.
+	firstSlot := c.script.Devices[join.Device].Slot
+	for offset := 0; offset < len(c.Slots) && len(frames) < earlierFrameCount; offset++ {
+		slot := (firstSlot + offset) % len(c.Slots)
+		sender := c.occupants[slot].Load()
+		if sender == nil || !c.Slots[slot].IsSender {
+			continue
+		}
+		sender.mutex.Lock()
+		for _, frame := range slices.Backward(sender.recentFrames[:]) {
+			if frame.Data != nil && frame.record.SentAt < join.At-earlierFrameAge {
+				frames = append(frames, frame)
+				break
+			}
+		}
+		sender.mutex.Unlock()
+	}
+	return frames
+}

@@ -1,0 +1,154 @@
+package report
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/driver"
+)
+
+// Report is the JSON report. docs/benchmark.md defines its fields.
+type Report struct {
+	Scenario              string                  `json:"scenario"`
+	Seed                  int64                   `json:"seed"`
+	MeasuredS             float64                 `json:"measured_s"`
+	Violations            map[check.Promise]int64 `json:"violations"`
+	ViolationsByRule      map[check.Rule]int64    `json:"violations_by_rule"`
+	ViolationExamples     []check.Example         `json:"violation_examples"`
+	Checks                map[check.Promise]int64 `json:"checks"`
+	CappedMissingKeyCount int64                   `json:"capped_missing_key_count"`
+	ExcusedLostEventCount int64                   `json:"excused_lost_event_count"`
+	HealToConvergence     check.Distribution      `json:"heal_to_convergence_ms"`
+	Groups                map[string]Group        `json:"groups"`
+	Servers               []Server                `json:"servers"`
+	Generator             Generator               `json:"generator"`
+}
+
+// Group is the figures of one call group.
+type Group struct {
+	JoinToDecrypt         check.Distribution `json:"join_to_decrypt_ms"`
+	JoinStages            JoinStages         `json:"join_stages_ms"`
+	JoinByMinute          []Minute           `json:"join_to_decrypt_ms_by_minute"`
+	IncompleteJoinCount   int64              `json:"incomplete_join_count"`
+	AbandonedJoinCount    int64              `json:"abandoned_join_count"`
+	ExcludedPairCount     int64              `json:"excluded_pair_count"`
+	Replication           check.Distribution `json:"replication_ms"`
+	LeaveToLockout        check.Distribution `json:"leave_to_lockout_ms"`
+	KickToLockout         check.Distribution `json:"kick_to_lockout_ms"`
+	VanishToRemoval       check.Distribution `json:"vanish_to_removal_ms"`
+	UnfinishedSampleCount int64              `json:"unfinished_sample_count"`
+	KeyDeliveryCount      int64              `json:"key_delivery_count"`
+	Frames                check.FrameCounts  `json:"frames"`
+	SettledFrames         check.FrameCounts  `json:"settled_frames"`
+	DeviceBytesPerS       float64            `json:"device_bytes_per_s"`
+}
+
+// JoinStages is the time from a join's scheduled time to each of its stages.
+type JoinStages struct {
+	Connected       check.Distribution `json:"connected"`
+	RosterReceived  check.Distribution `json:"roster_received"`
+	Acknowledged    check.Distribution `json:"acknowledged"`
+	KeysReceived    check.Distribution `json:"keys_received"`
+	OwnKeyDelivered check.Distribution `json:"own_key_delivered"`
+}
+
+// Minute is the joins that were scheduled in one minute from time 0.
+type Minute struct {
+	Minute int `json:"minute"`
+	check.Distribution
+}
+
+// Generator is the load generator's own cost and punctuality.
+type Generator struct {
+	CPUS                  float64            `json:"cpu_s"`
+	ScheduleLag           check.Distribution `json:"schedule_lag_ms"`
+	FrameLag              check.Distribution `json:"frame_lag_ms"`
+	WatchStreamBreakCount int64              `json:"watch_stream_break_count"`
+	ErrorCounts           map[string]int64   `json:"error_counts"`
+	Hosts                 []Host             `json:"hosts"`
+}
+
+// BuildReport reduces the result's histograms to their percentiles.
+func (r *Result) BuildReport() *Report {
+	report := &Report{
+		Scenario:         r.ScenarioName,
+		Seed:             r.Seed,
+		MeasuredS:        r.MeasuredS,
+		Violations:       map[check.Promise]int64{},
+		ViolationsByRule: map[check.Rule]int64{},
+		Checks:           map[check.Promise]int64{},
+		Groups:           map[string]Group{},
+		Servers:          append([]Server{}, r.Servers...),
+		Generator: Generator{
+			ScheduleLag:           r.Load.ScheduleLag.Summarize(),
+			FrameLag:              r.Load.FrameLag.Summarize(),
+			WatchStreamBreakCount: r.Load.WatchStreamBreakCount,
+			ErrorCounts:           map[string]int64{},
+			Hosts:                 r.Hosts,
+		},
+	}
+	maps.Copy(report.Generator.ErrorCounts, r.Load.ErrorCounts)
+	for index, server := range report.Servers {
+		report.Servers[index].FederationBytesSent = r.SentByteCounts[server.Index]
+	}
+	for name, group := range r.Load.Groups {
+		report.Groups[name] = buildGroup(group)
+	}
+	total := r.Load.MergeChecks()
+	for _, promise := range check.Promises {
+		report.Violations[promise], report.Checks[promise] = total.Violations[promise], total.Checks[promise]
+	}
+	report.ViolationExamples = append([]check.Example{}, total.Examples...)
+	maps.Copy(report.ViolationsByRule, total.ViolationsByRule)
+	report.CappedMissingKeyCount, report.ExcusedLostEventCount = total.CappedMissingKeyCount, total.ExcusedLostEventCount
+	report.HealToConvergence = total.HealToConvergence.Summarize()
+	for _, host := range r.Hosts {
+		for _, process := range host.Processes {
+			report.Generator.CPUS += process.CPUS
+		}
+	}
+	return report
+}
+
+func buildGroup(result *driver.GroupResult) Group {
+	checked := &result.Check
+	group := Group{
+		JoinToDecrypt: checked.JoinToDecrypt.Summarize(),
+		JoinStages: JoinStages{
+			Connected:       result.JoinToConnection.Summarize(),
+			RosterReceived:  checked.JoinToRoster.Summarize(),
+			Acknowledged:    result.JoinToReceipt.Summarize(),
+			KeysReceived:    checked.JoinToKeysReceived.Summarize(),
+			OwnKeyDelivered: checked.JoinToOwnKeyDelivered.Summarize(),
+		},
+		JoinByMinute:          []Minute{},
+		IncompleteJoinCount:   checked.IncompleteJoinCount,
+		AbandonedJoinCount:    checked.AbandonedJoinCount,
+		ExcludedPairCount:     checked.ExcludedPairCount,
+		Replication:           checked.Replication.Summarize(),
+		LeaveToLockout:        checked.LeaveToLockout.Summarize(),
+		KickToLockout:         checked.KickToLockout.Summarize(),
+		VanishToRemoval:       checked.VanishToRemoval.Summarize(),
+		UnfinishedSampleCount: checked.UnfinishedSampleCount,
+		KeyDeliveryCount:      checked.KeyDeliveryCount,
+		Frames:                checked.Frames,
+		SettledFrames:         checked.SettledFrames,
+	}
+	for _, minute := range slices.Sorted(maps.Keys(checked.JoinToDecryptByMinute)) {
+		group.JoinByMinute = append(group.JoinByMinute, Minute{minute, checked.JoinToDecryptByMinute[minute].Summarize()})
+	}
+	if result.DeviceSeconds > 0 {
+		group.DeviceBytesPerS = float64(result.DeviceByteCount) / result.DeviceSeconds
+	}
+	return group
+}
+
+// CountViolations returns the violations of all promises.
+func (r *Report) CountViolations() int64 {
+	var violationCount int64
+	for _, count := range r.Violations {
+		violationCount += count
+	}
+	return violationCount
+}

@@ -1,0 +1,141 @@
+// Package report holds the mergeable result of a run, and presents it as the JSON report of
+// docs/benchmark.md, as a text summary and as a latency plot.
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/bench/driver"
+)
+
+// ResultFileName is the file in an output directory that holds its Result.
+const ResultFileName = "result.json"
+
+// Result is everything that one or more hosts measured, with whole histograms.
+type Result struct {
+	// RunID is equal on all hosts of one run.
+	RunID        string
+	ScenarioName string
+	Seed         int64
+	MeasuredS    float64
+	// LoadHosts lists the hosts whose results a complete report needs.
+	LoadHosts []int
+	Load      driver.Result
+	Servers   []Server
+	Hosts     []Host
+	// SentByteCounts is the federation traffic that the hosts' proxies saw from each server, which
+	// may run elsewhere.
+	SentByteCounts map[int]int64
+}
+
+// Server is the cost of one server process.
+type Server struct {
+	Index          int `json:"index"`
+	DeviceCountMax int `json:"device_count_max"`
+	// RedrawCount is how often servers.max_devices refused a draw of this server.
+	RedrawCount         int     `json:"max_devices_redraw_count"`
+	CPUS                float64 `json:"cpu_s"`
+	RSSMaxMiB           float64 `json:"rss_max_mib"`
+	FederationBytesSent int64   `json:"federation_bytes_sent"`
+	DiskBytes           int64   `json:"disk_bytes"`
+	// RSSMiBByMinute is the greatest sample of each minute from time 0.
+	RSSMiBByMinute []float64 `json:"rss_mib_by_minute"`
+}
+
+// Host is one machine of a run.
+type Host struct {
+	Index    int `json:"index"`
+	CPUCount int `json:"cpu_count"`
+	// ServerEnvironment is what the generator set for the host's servers.
+	ServerEnvironment []string `json:"server_environment"`
+	// IsResumed is set if the command was started again during the run. The host's cost figures
+	// then count from that start.
+	IsResumed bool      `json:"is_resumed"`
+	Processes []Process `json:"processes"`
+}
+
+// Process is one worker or proxy process of the generator.
+type Process struct {
+	Name        string   `json:"name"`
+	Environment []string `json:"environment"`
+	DeviceCount int      `json:"device_count,omitempty"`
+	CPUS        float64  `json:"cpu_s"`
+	RSSMaxMiB   float64  `json:"rss_max_mib"`
+}
+
+// Merge adds the result of other hosts of the same run.
+func (r *Result) Merge(other *Result) error {
+	if other.RunID != r.RunID {
+		return errors.New("the results are from different runs: scenario, seed, hosts, start time and secret must be equal")
+	}
+	for _, host := range other.Hosts {
+		if r.hasHost(host.Index) {
+			return fmt.Errorf("host %d has two results", host.Index)
+		}
+	}
+	r.Load.Merge(&other.Load)
+	if r.SentByteCounts == nil {
+		r.SentByteCounts = map[int]int64{}
+	}
+	for server, byteCount := range other.SentByteCounts {
+		r.SentByteCounts[server] += byteCount
+	}
+	r.Servers = append(r.Servers, other.Servers...)
+	r.Hosts = append(r.Hosts, other.Hosts...)
+	slices.SortFunc(r.Servers, func(a, b Server) int { return a.Index - b.Index })
+	slices.SortFunc(r.Hosts, func(a, b Host) int { return a.Index - b.Index })
+	return nil
+}
+
+func (r *Result) hasHost(index int) bool {
+	return slices.ContainsFunc(r.Hosts, func(host Host) bool { return host.Index == index })
+}
+
+// MergeDirectories merges the results in output directories. It fails if a load host is missing,
+// because its violations would be too.
+func MergeDirectories(directories []string) (*Result, error) {
+	var merged *Result
+	for _, directory := range directories {
+		path := filepath.Join(directory, ResultFileName)
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		result := &Result{}
+		if err := json.Unmarshal(content, result); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if result.RunID == "" {
+			return nil, fmt.Errorf("%s is not a result of rollcall-bench", path)
+		}
+		if merged == nil {
+			merged = result
+		} else if err := merged.Merge(result); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if merged == nil {
+		return nil, errors.New("no output directory was given")
+	}
+	if missing := slices.DeleteFunc(slices.Clone(merged.LoadHosts), merged.hasHost); len(missing) > 0 {
+		return nil, fmt.Errorf("the results of load hosts %v are missing", missing)
+	}
+	return merged, nil
+}
+
+// WriteJSON writes a Result or a Report to path, and creates its directory.
+func WriteJSON(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(content, '\n'), 0o644)
+}

@@ -1,0 +1,107 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/terminal"
+)
+
+// WriteSummary writes the report's main figures as text.
+func (r *Report) WriteSummary(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Scenario %s, seed %d, measured for %g s\n", terminal.Escape(r.Scenario), r.Seed, r.MeasuredS)
+	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
+		r.Groups[name].writeSummary(table, name)
+	}
+	fmt.Fprintln(table)
+	if heal := r.HealToConvergence; heal.Count > 0 {
+		fmt.Fprintf(table, "Heal to convergence: p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", heal.P50, heal.P99, heal.Max)
+	}
+	r.writeCosts(table)
+
+	fmt.Fprintln(table, "\npromise\tchecks\tviolations")
+	for _, promise := range check.Promises {
+		fmt.Fprintf(table, "%s\t%d\t%d\n", promise, r.Checks[promise], r.Violations[promise])
+	}
+	for _, rule := range slices.Sorted(maps.Keys(r.ViolationsByRule)) {
+		fmt.Fprintf(table, "\n%s: %d\n", rule, r.ViolationsByRule[rule])
+		for _, example := range r.ViolationExamples {
+			if example.Rule == rule {
+				fmt.Fprintf(table, "  at %.3f s in %s: %s\n", example.AtS, terminal.Escape(example.Call), terminal.Escape(example.Message))
+			}
+		}
+	}
+	if r.ExcusedLostEventCount > 0 {
+		fmt.Fprintf(table, "Acknowledged events of which faults destroyed every copy (not violations): %d\n", r.ExcusedLostEventCount)
+	}
+	if r.CappedMissingKeyCount > 0 {
+		fmt.Fprintf(table, "Keys missing across capped links (not violations): %d\n", r.CappedMissingKeyCount)
+	}
+	if violationCount := r.CountViolations(); violationCount > 0 {
+		fmt.Fprintf(table, "\nFAIL: %d violations\n", violationCount)
+	} else {
+		fmt.Fprintln(table, "\nPASS: no violation")
+	}
+	return table.Flush()
+}
+
+func (g Group) writeSummary(table io.Writer, name string) {
+	fmt.Fprintf(table, "\n%s (ms)\tcount\tp50\tp99\tmax\n", terminal.Escape(name))
+	for _, row := range []struct {
+		label string
+		check.Distribution
+	}{
+		{"join to decrypt", g.JoinToDecrypt},
+		{"  connected", g.JoinStages.Connected},
+		{"  roster received", g.JoinStages.RosterReceived},
+		{"  acknowledged", g.JoinStages.Acknowledged},
+		{"  keys received", g.JoinStages.KeysReceived},
+		{"  own key delivered", g.JoinStages.OwnKeyDelivered},
+		{"replication", g.Replication},
+		{"leave to lockout", g.LeaveToLockout},
+		{"kick to lockout", g.KickToLockout},
+		{"vanish to removal", g.VanishToRemoval},
+	} {
+		if row.Count > 0 {
+			fmt.Fprintf(table, "  %s\t%d\t%.1f\t%.1f\t%.1f\n", row.label, row.Count, row.P50, row.P99, row.Max)
+		}
+	}
+	fmt.Fprintf(table, "  %d incomplete joins, %d key deliveries, %.0f bytes/s per device\n", g.IncompleteJoinCount, g.KeyDeliveryCount, g.DeviceBytesPerS)
+	fmt.Fprintf(table, "  frames: %d sent, %d withheld, %d decrypted, %d undecryptable; between settled members %d withheld, %d undecryptable\n",
+		g.Frames.Sent, g.Frames.Withheld, g.Frames.Decrypted, g.Frames.Undecryptable, g.SettledFrames.Withheld, g.SettledFrames.Undecryptable)
+	if g.AbandonedJoinCount+g.ExcludedPairCount+g.UnfinishedSampleCount > 0 {
+		fmt.Fprintf(table, "  %d abandoned joins, %d pairs excluded from joins, %d samples cut short by the end\n", g.AbandonedJoinCount, g.ExcludedPairCount, g.UnfinishedSampleCount)
+	}
+}
+
+func (r *Report) writeCosts(output io.Writer) {
+	var totalCPU, greatestCPU, greatestRSS float64
+	var greatestDeviceCount int
+	var fullServers []int
+	for _, server := range r.Servers {
+		totalCPU += server.CPUS
+		greatestCPU, greatestRSS = max(greatestCPU, server.CPUS), max(greatestRSS, server.RSSMaxMiB)
+		greatestDeviceCount = max(greatestDeviceCount, server.DeviceCountMax)
+		if server.RedrawCount > 0 {
+			fullServers = append(fullServers, server.Index)
+		}
+	}
+	if r.MeasuredS == 0 {
+		return
+	}
+	fmt.Fprintf(output, "%d servers: %.2f cores in all; at most %.2f cores, %.0f MiB and %d devices each\n",
+		len(r.Servers), totalCPU/r.MeasuredS, greatestCPU/r.MeasuredS, greatestRSS, greatestDeviceCount)
+	if len(fullServers) > 0 {
+		fmt.Fprintf(output, "servers.max_devices applied to servers %v\n", fullServers)
+	}
+	fmt.Fprintf(output, "Generator: %.2f cores; schedule lag p99 %.1f ms, max %.1f ms\n",
+		r.Generator.CPUS/r.MeasuredS, r.Generator.ScheduleLag.P99, r.Generator.ScheduleLag.Max)
+	for _, message := range slices.Sorted(maps.Keys(r.Generator.ErrorCounts)) {
+		fmt.Fprintf(output, "Error, %d times: %s\n", r.Generator.ErrorCounts[message], terminal.Escape(message))
+	}
+}

@@ -1,0 +1,180 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/driver"
+	"github.com/rollcall/rollcall/internal/bench/runclock"
+	"github.com/rollcall/rollcall/internal/bench/scenario"
+	"github.com/rollcall/rollcall/internal/cluster"
+)
+
+// A child speaks JSON on its standard input and output. It reads an assignment, prepares, writes a
+// message with IsReady, reads the start time, and writes messages until one has IsDone. It keeps its
+// connections until its input ends.
+
+// assignment has either Links, for a proxy, or CallIndexes, for a worker.
+type assignment struct {
+	Scenario       *scenario.Scenario
+	ExternalFaults []scenario.Fault
+	Federation     cluster.Options
+	Links          []link
+	CallIndexes    []int
+	// ProfilePrefix begins the paths of the child's profiles. Empty means none.
+	ProfilePrefix         string
+	ProfileAt, ProfileFor time.Duration
+}
+
+type childMessage struct {
+	Error           string `json:",omitempty"`
+	IsReady, IsDone bool
+	// LinkAddresses comes with IsReady, and is parallel to assignment.Links.
+	LinkAddresses []string         `json:",omitempty"`
+	Progress      *driver.Progress `json:",omitempty"`
+	// Load and SentByteCounts, by server, come with IsDone.
+	Load           *driver.Result `json:",omitempty"`
+	SentByteCounts map[int]int64  `json:",omitempty"`
+}
+
+// parentConnection is a child's end of the protocol.
+type parentConnection struct {
+	clock runclock.Clock
+	// started is closed once clock has its start.
+	started chan struct{}
+
+	mutex   sync.Mutex // guards encoder
+	encoder *json.Encoder
+}
+
+// RunChild runs a worker or a proxy until input ends.
+func RunChild(input io.Reader, output io.Writer) error {
+	// Ctrl-C reaches the whole process group, and the parent decides what happens.
+	signal.Ignore(os.Interrupt)
+	decoder := json.NewDecoder(input)
+	var task assignment
+	if err := decoder.Decode(&task); err != nil {
+		return fmt.Errorf("read the assignment: %w", err)
+	}
+	parent := &parentConnection{started: make(chan struct{}), encoder: json.NewEncoder(output)}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		run := runWorker
+		if task.Links != nil {
+			run = runProxy
+		}
+		if err := run(ctx, &task, parent); err != nil {
+			parent.sendMessage(childMessage{Error: err.Error()})
+		}
+	}()
+	var start time.Time
+	if err := decoder.Decode(&start); err != nil {
+		return fmt.Errorf("read the start time: %w", err)
+	}
+	parent.clock.SetStart(start)
+	close(parent.started)
+	if task.ProfilePrefix != "" {
+		go func() {
+			if err := profileSelf(ctx, &task, &parent.clock); err != nil {
+				parent.sendMessage(childMessage{Error: err.Error()})
+			}
+		}()
+	}
+	_, err := io.Copy(io.Discard, input)
+	return err
+}
+
+func (p *parentConnection) sendMessage(message childMessage) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// A failure means that the parent is gone, which also ends the input.
+	_ = p.encoder.Encode(message)
+}
+
+// child is the parent's end of the protocol. One goroutine runs readMessages.
+type child struct {
+	name        string
+	environment []string
+	deviceCount int
+	command     *exec.Cmd
+	encoder     *json.Encoder
+	usage       usageMeter
+	// readyMessage and doneMessage are valid once ready and done are closed.
+	ready, done               chan struct{}
+	readyMessage, doneMessage childMessage
+
+	mutex    sync.Mutex // guards progress
+	progress driver.Progress
+}
+
+// startChild starts a worker or a proxy. Its failure or exit fails the run.
+func (r *run) startChild(name string, environment []string, task assignment) (*child, error) {
+	c := &child{name: name, environment: environment, ready: make(chan struct{}), done: make(chan struct{})}
+	c.command = exec.CommandContext(r.ctx, r.ChildCommand[0], r.ChildCommand[1:]...)
+	c.command.Env = append(os.Environ(), environment...)
+	c.command.Stderr = os.Stderr
+	input, inputError := c.command.StdinPipe()
+	output, outputError := c.command.StdoutPipe()
+	if err := errors.Join(inputError, outputError); err != nil {
+		return nil, err
+	}
+	if err := c.command.Start(); err != nil {
+		return nil, fmt.Errorf("start %s: %w", name, err)
+	}
+	r.goroutines.Go(func() {
+		if err := c.readMessages(output); err != nil {
+			r.fail(fmt.Errorf("%s: %w", name, err))
+		}
+		err := c.command.Wait()
+		r.fail(fmt.Errorf("%s exited: %w", name, cmp.Or(err, io.ErrUnexpectedEOF)))
+	})
+
+	task.Scenario, task.ExternalFaults, task.Federation = r.plan.Scenario, r.externalFaults, r.federationOptions
+	if r.ProfileFor > 0 {
+		task.ProfilePrefix, task.ProfileAt, task.ProfileFor = r.getOutputPath(name), r.ProfileAt, r.ProfileFor
+	}
+	c.encoder = json.NewEncoder(input)
+	r.children = append(r.children, c)
+	return c, c.encoder.Encode(task)
+}
+
+// readMessages returns nil at the end of output.
+func (c *child) readMessages(output io.Reader) error {
+	for decoder := json.NewDecoder(output); decoder.More(); {
+		var message childMessage
+		if err := decoder.Decode(&message); err != nil {
+			return err
+		}
+		switch {
+		case message.Error != "":
+			return errors.New(message.Error)
+		case message.IsReady:
+			c.readyMessage = message
+			close(c.ready)
+		case message.IsDone:
+			c.doneMessage = message
+			close(c.done)
+		case message.Progress != nil:
+			c.mutex.Lock()
+			c.progress = *message.Progress
+			c.mutex.Unlock()
+		}
+	}
+	return nil
+}
+
+func (c *child) getProgress() driver.Progress {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.progress
+}

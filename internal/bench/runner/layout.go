@@ -1,0 +1,129 @@
+package runner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/bench/plan"
+)
+
+const (
+	// maxWorkerDeviceCount keeps a worker under 20,000 open files, with room for the connections of
+	// vanished and reconnecting devices.
+	maxWorkerDeviceCount = 10_000
+	// A call with this many sender-receiver pairs has a worker to itself, so that its key exchange
+	// delays no other call's devices.
+	exclusivePairCount = 500_000
+	// pairsPerDevice is how many pairs cost a worker as much as one device's connection and frames.
+	pairsPerDevice = 40
+	// sharedWorkerThreadCount is the GOMAXPROCS of a worker with many calls.
+	sharedWorkerThreadCount = 4
+	// workerGCPercent trades memory for fewer collections, which delay every device of a worker.
+	workerGCPercent = 200
+
+	linksPerProxy    = 400
+	proxyThreadCount = 2
+	// defaultServerThreadCount keeps dozens of servers on one machine from each running a scheduler
+	// and a garbage collector on every core.
+	defaultServerThreadCount = 4
+)
+
+// shard is a set of whole calls.
+type shard struct {
+	calls       []*plan.Call
+	deviceCount int
+	cost        int
+	threadCount int
+}
+
+func countPairs(call *plan.Call) int { return len(call.Slots) * call.CountSenders() }
+
+func estimateCost(call *plan.Call) int { return len(call.Slots) + countPairs(call)/pairsPerDevice }
+
+// splitCalls balances calls over shardCount shards by weight, heaviest call first.
+func splitCalls(calls []*plan.Call, shardCount int, getWeight func(*plan.Call) int) []*shard {
+	type weightedCall struct {
+		*plan.Call
+		weight int
+	}
+	weighted := make([]weightedCall, len(calls))
+	for index, call := range calls {
+		weighted[index] = weightedCall{call, getWeight(call)}
+	}
+	slices.SortStableFunc(weighted, func(a, b weightedCall) int { return cmp.Compare(b.weight, a.weight) })
+	shards := make([]*shard, shardCount)
+	for index := range shards {
+		shards[index] = &shard{}
+	}
+	for _, call := range weighted {
+		lightest := slices.MinFunc(shards, func(a, b *shard) int { return cmp.Compare(a.cost, b.cost) })
+		lightest.calls = append(lightest.calls, call.Call)
+		lightest.deviceCount += len(call.Slots)
+		lightest.cost += call.weight
+	}
+	return shards
+}
+
+// selectHostCalls returns the calls that one of hosts.LoadHosts runs, and none for any other host.
+func selectHostCalls(calls []*plan.Call, hosts *Hosts) []*plan.Call {
+	if hosts == nil {
+		return calls
+	}
+	position := slices.Index(hosts.LoadHosts, hosts.Index)
+	if position < 0 {
+		return nil
+	}
+	return splitCalls(calls, len(hosts.LoadHosts), estimateCost)[position].calls
+}
+
+// assignWorkers splits a machine's calls over worker processes.
+func assignWorkers(calls []*plan.Call, cpuCount int) []*shard {
+	var shards []*shard
+	var sharedCalls []*plan.Call
+	sharedDeviceCount := 0
+	for _, call := range calls {
+		if countPairs(call) >= exclusivePairCount || len(call.Slots) > maxWorkerDeviceCount/2 {
+			shards = append(shards, &shard{calls: []*plan.Call{call}, deviceCount: len(call.Slots), threadCount: cpuCount})
+		} else {
+			sharedCalls = append(sharedCalls, call)
+			sharedDeviceCount += len(call.Slots)
+		}
+	}
+	// Enough workers for the file limit, and for all cores to be usable.
+	workerCount := max(divideRoundingUp(sharedDeviceCount, maxWorkerDeviceCount), divideRoundingUp(cpuCount, sharedWorkerThreadCount))
+	for _, shared := range splitCalls(sharedCalls, min(workerCount, len(sharedCalls)), func(call *plan.Call) int { return len(call.Slots) }) {
+		shared.threadCount = min(cpuCount, max(sharedWorkerThreadCount, cpuCount/len(sharedCalls)))
+		shards = append(shards, shared)
+	}
+	return shards
+}
+
+// link is the connections that server From dials to server To.
+type link struct {
+	From, To int
+}
+
+// assignProxies splits the links that localServers dial over proxy processes. Both links of a pair
+// are in one process, where they share their bandwidth caps.
+func assignProxies(localServers []int, serverCount int) [][]link {
+	proxies := make([][]link, divideRoundingUp(len(localServers)*(serverCount-1), linksPerProxy))
+	pairProxies := map[link]int{}
+	for _, from := range localServers {
+		for to := range serverCount {
+			if to == from {
+				continue
+			}
+			pair := link{min(from, to), max(from, to)}
+			if _, isAssigned := pairProxies[pair]; !isAssigned {
+				pairProxies[pair] = len(pairProxies) % len(proxies)
+			}
+			proxies[pairProxies[pair]] = append(proxies[pairProxies[pair]], link{from, to})
+		}
+	}
+	return proxies
+}
+
+func formatThreadCount(threadCount int) string { return fmt.Sprintf("GOMAXPROCS=%d", threadCount) }
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

@@ -1,0 +1,267 @@
+package runner
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/atomicfile"
+	"github.com/rollcall/rollcall/internal/bench/fault"
+	"github.com/rollcall/rollcall/internal/bench/plan"
+	"github.com/rollcall/rollcall/internal/bench/scenario"
+	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/textfile"
+)
+
+// runIDFileName marks a data directory as prepared for one run.
+const runIDFileName = "run-id"
+
+// loadPlan reads the input files and derives this machine's share.
+func (r *run) loadPlan() error {
+	content, err := textfile.Read(r.ScenarioPath)
+	if err != nil {
+		return err
+	}
+	s, err := scenario.Parse(content)
+	if err != nil {
+		return fmt.Errorf("%s: %w", r.ScenarioPath, err)
+	}
+	if r.Seed != nil {
+		s.Seed = *r.Seed
+	}
+	if r.plan, err = plan.New(s); err != nil {
+		return fmt.Errorf("%s: %w", r.ScenarioPath, err)
+	}
+	if r.ProfileFor > 0 && (r.OutputDirectory == "" || r.ProfileAt < 0 || r.ProfileAt+r.ProfileFor > s.Duration.ToDuration()) {
+		return fmt.Errorf("profiles need an output directory and an interval within duration_s %g", s.Duration)
+	}
+	r.schedule = fault.NewSchedule(s, s.Faults)
+	r.runID, r.federationOptions.Secret = rand.Text(), rand.Text()
+	if r.Hosts != nil {
+		if err := r.loadHosts(); err != nil {
+			return err
+		}
+	}
+	r.calls = selectHostCalls(r.plan.Calls, r.Hosts)
+	return nil
+}
+
+func (r *run) loadHosts() (err error) {
+	s := r.plan.Scenario
+	if r.Hosts, err = r.Hosts.normalize(s.Servers.Count); err != nil {
+		return err
+	}
+	if path := r.Hosts.ExternalFaultsPath; path != "" {
+		content, err := textfile.Read(path)
+		if err != nil {
+			return err
+		}
+		if r.externalFaults, err = scenario.ParseFaults(content, s.Servers.Count); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	h := r.Hosts
+	identity, err := json.Marshal([]any{s, h.Names, h.ServerHosts, h.LoadHosts, h.Start.UnixNano(), h.BasePort, h.Secret})
+	digest := sha256.Sum256(identity)
+	r.runID = hex.EncodeToString(digest[:16])
+	// With the run's ID as the secret, a host whose options differ cannot even connect.
+	r.federationOptions.Secret = hex.EncodeToString(digest[16:])
+	return err
+}
+
+// deriveFederation selects every server's address, and derives its keys and configuration.
+func (r *run) deriveFederation() (err error) {
+	r.federationOptions.RootDirectory, r.federationOptions.Executable = r.DataDirectory, r.ServerExecutable
+	for index := range r.plan.Scenario.Servers.Count {
+		var server cluster.ServerOptions
+		if h := r.Hosts; h != nil {
+			host := h.getServerHost(index)
+			server = cluster.ServerOptions{
+				Host: h.Names[host], ListenHost: "0.0.0.0", IsRemote: host != h.Index,
+				DevicePort: h.getDevicePort(index), FederationPort: h.getFederationPort(index),
+			}
+		} else {
+			for _, port := range []*int{&server.DevicePort, &server.FederationPort} {
+				if *port, err = r.reservePort(); err != nil {
+					return err
+				}
+			}
+		}
+		r.federationOptions.Servers = append(r.federationOptions.Servers, server)
+	}
+	if r.federation, err = cluster.New(r.federationOptions); err != nil {
+		return err
+	}
+	r.cleanups = append(r.cleanups, r.federation.Close)
+	for _, server := range r.federation.ListLocalServers() {
+		r.servers = append(r.servers, &localServer{Server: server, run: r})
+	}
+	return nil
+}
+
+func (r *run) reservePort() (int, error) {
+	reservation, err := cluster.ReservePort("127.0.0.1")
+	if err != nil {
+		return 0, err
+	}
+	r.cleanups = append(r.cleanups, reservation.Close)
+	return reservation.Port, nil
+}
+
+// openDirectories creates the output and data directories, and finds out whether this run has used
+// the data directory before.
+func (r *run) openDirectories() (err error) {
+	if r.OutputDirectory != "" {
+		if err := os.MkdirAll(r.OutputDirectory, 0o755); err != nil {
+			return err
+		}
+	}
+	if r.DataDirectory == "" {
+		if r.DataDirectory, err = os.MkdirTemp("", "rollcall-bench-"); err != nil {
+			return err
+		}
+		r.cleanups = append(r.cleanups, func() error { return os.RemoveAll(r.DataDirectory) })
+		return nil
+	}
+	runID, err := os.ReadFile(filepath.Join(r.DataDirectory, runIDFileName))
+	r.isResumed = string(runID) == r.runID
+	if r.isResumed || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if databases, _ := fs.Glob(os.DirFS(r.DataDirectory), "server*.test"); len(databases) > 0 {
+		return fmt.Errorf("data directory %s holds the servers of another run", r.DataDirectory)
+	}
+	return nil
+}
+
+// startProxies routes every link that a local server dials through a proxy.
+func (r *run) startProxies() error {
+	var localIndexes []int
+	for _, server := range r.servers {
+		localIndexes = append(localIndexes, server.Index)
+	}
+	for index, links := range assignProxies(localIndexes, len(r.federation.Servers)) {
+		proxy, err := r.startChild(fmt.Sprintf("proxy%d", index), []string{formatThreadCount(min(proxyThreadCount, runtime.NumCPU()))}, assignment{Links: links})
+		if err != nil {
+			return err
+		}
+		if err := r.waitFor(proxy.ready); err != nil {
+			return err
+		}
+		for position, l := range links {
+			overrides := r.federation.Servers[l.From].Config.Federation.AddressOverrides
+			overrides[r.federation.Servers[l.To].Name] = proxy.readyMessage.LinkAddresses[position]
+		}
+	}
+	return nil
+}
+
+func (r *run) getServerEnvironment() []string {
+	if r.ServerThreadCount > 0 {
+		return []string{formatThreadCount(r.ServerThreadCount)}
+	}
+	return []string{formatThreadCount(min(defaultServerThreadCount, runtime.NumCPU()))}
+}
+
+// configureServer leaves the defaults, except where the scenario needs a higher limit.
+func (r *run) configureServer(server *localServer) error {
+	s, c := r.plan.Scenario, &server.Config
+	server.Environment = r.getServerEnvironment()
+	// Vanished devices count until their leases fire, hence the factor.
+	const headroomFactor = 2
+	c.Limits.MaxDeviceCount = max(c.Limits.MaxDeviceCount, headroomFactor*s.Servers.MaxDeviceCount)
+	for _, group := range s.CallGroups {
+		c.Limits.MaxCallSize = max(c.Limits.MaxCallSize, min(group.Devices.Max+group.Devices.Max/5, limits.MaxCallSize))
+		c.Limits.MaxDevicesPerUser = max(c.Limits.MaxDevicesPerUser, headroomFactor*group.DevicesPerUser)
+		c.Limits.MaxConnectionsPerUser = max(c.Limits.MaxConnectionsPerUser, 2*c.Limits.MaxDevicesPerUser)
+	}
+	if slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.FaultClockSkew }) {
+		c.Debug.WallClockOffsetFile = filepath.Join(filepath.Dir(server.ConfigFile), "clock-offset")
+		if err := os.RemoveAll(c.Debug.WallClockOffsetFile); err != nil {
+			return err
+		}
+	}
+	if r.OutputDirectory != "" {
+		server.LogPath = r.getOutputPath(fmt.Sprintf("server%d.log", server.Index))
+		if !r.isResumed {
+			if err := os.RemoveAll(server.LogPath); err != nil {
+				return err
+			}
+		}
+	}
+	if r.ProfileFor > 0 {
+		port, err := r.reservePort()
+		c.Debug.PprofAddress = fmt.Sprintf("127.0.0.1:%d", port)
+		return err
+	}
+	return nil
+}
+
+// startServers starts the local servers. On a resumed host it leaves the databases as the power cut
+// left them, writes the other files again because they were never synced, and does not wait.
+func (r *run) startServers() error {
+	for _, server := range r.servers {
+		if err := r.configureServer(server); err != nil {
+			return err
+		}
+		if r.isResumed {
+			if err := errors.Join(os.RemoveAll(server.Config.KeyFile), server.WriteFiles()); err != nil {
+				return err
+			}
+		}
+	}
+	if !r.isResumed {
+		if err := r.federation.Prepare(); err != nil {
+			return err
+		}
+		if err := atomicfile.Replace(filepath.Join(r.DataDirectory, runIDFileName), []byte(r.runID), 0o600); err != nil {
+			return err
+		}
+	}
+	for _, server := range r.servers {
+		if err := server.Start(); err != nil {
+			return err
+		}
+	}
+	for _, server := range r.servers {
+		if !r.isResumed {
+			if err := server.WaitUntilReady(r.ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// startWorkers returns when the workers have created their rooms.
+func (r *run) startWorkers() error {
+	for index, share := range assignWorkers(r.calls, runtime.NumCPU()) {
+		var task assignment
+		for _, call := range share.calls {
+			task.CallIndexes = append(task.CallIndexes, call.Index)
+		}
+		environment := []string{formatThreadCount(share.threadCount), fmt.Sprintf("GOGC=%d", workerGCPercent)}
+		worker, err := r.startChild(fmt.Sprintf("worker%d", index), environment, task)
+		if err != nil {
+			return err
+		}
+		worker.deviceCount = share.deviceCount
+	}
+	for _, c := range r.children {
+		if err := r.waitFor(c.ready); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) getOutputPath(name string) string { return filepath.Join(r.OutputDirectory, name) }

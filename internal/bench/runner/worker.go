@@ -1,0 +1,106 @@
+package runner
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/driver"
+	"github.com/rollcall/rollcall/internal/bench/fault"
+	"github.com/rollcall/rollcall/internal/bench/plan"
+	"github.com/rollcall/rollcall/internal/bench/runclock"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/cluster"
+)
+
+// runWorker drives the assigned calls. Their devices stay connected until the process exits.
+func runWorker(ctx context.Context, task *assignment, parent *parentConnection) error {
+	wholePlan, err := plan.New(task.Scenario)
+	if err != nil {
+		return err
+	}
+	environment, err := newNetworkEnvironment(task.Federation)
+	if err != nil {
+		return err
+	}
+	options := driver.Options{
+		Plan: wholePlan, Environment: environment, Clock: &parent.clock,
+		ExternalFaults: fault.NewSchedule(task.Scenario, task.ExternalFaults).Faults,
+	}
+	for _, index := range task.CallIndexes {
+		options.Calls = append(options.Calls, wholePlan.Calls[index])
+	}
+	// The other workers' calls would only add to this heap.
+	wholePlan.Calls = nil
+	callDriver, err := driver.New(options)
+	if err != nil {
+		return err
+	}
+	if err := callDriver.Prepare(ctx); err != nil {
+		return err
+	}
+	parent.sendMessage(childMessage{IsReady: true})
+	<-parent.started
+	go func() {
+		for runclock.Sleep(ctx, sampleInterval/2) == nil {
+			parent.sendMessage(childMessage{Progress: new(callDriver.GetProgress())})
+		}
+	}()
+	result, err := callDriver.Run(ctx)
+	if err != nil {
+		return err
+	}
+	parent.sendMessage(childMessage{IsDone: true, Load: result})
+	return nil
+}
+
+// networkEnvironment is a driver.Environment on TCP and the system's clock.
+type networkEnvironment struct {
+	federation *cluster.Federation
+	endpoints  []driver.Endpoint
+	addresses  []*net.TCPAddr
+}
+
+func newNetworkEnvironment(options cluster.Options) (*networkEnvironment, error) {
+	federation, err := cluster.New(options)
+	if err != nil {
+		return nil, err
+	}
+	// TCP keep-alives end a roster stream whose server lost power without closing it.
+	apiDialer := &net.Dialer{Timeout: time.Second, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3}}
+	httpClient := &http.Client{Transport: &http.Transport{
+		TLSClientConfig: federation.NewTLSConfig(), DialContext: apiDialer.DialContext, DisableCompression: true,
+		MaxIdleConnsPerHost: 32, IdleConnTimeout: 2 * time.Second,
+	}}
+	e := &networkEnvironment{federation: federation}
+	for _, server := range federation.Servers {
+		address, err := net.ResolveTCPAddr("tcp", server.DeviceAddress)
+		if err != nil {
+			return nil, err
+		}
+		e.addresses = append(e.addresses, address)
+		e.endpoints = append(e.endpoints, driver.Endpoint{
+			Name: server.Name, URL: server.URL, AdminToken: server.Secrets.AdminToken, TLSConfig: federation.NewTLSConfig(), HTTPClient: httpClient,
+		})
+	}
+	return e, nil
+}
+
+func (e *networkEnvironment) GetEndpoint(server int) driver.Endpoint { return e.endpoints[server] }
+
+func (e *networkEnvironment) IssueToken(server int, localpart string) (string, error) {
+	return e.federation.Servers[server].IssueToken(localpart)
+}
+
+func (e *networkEnvironment) DialDevice(ctx context.Context, server int) (net.Conn, error) {
+	dialer := &net.Dialer{KeepAlive: -1}
+	address := e.addresses[server]
+	if address.IP.IsLoopback() && address.IP.To4() != nil {
+		spreadSourceAddress(dialer)
+	}
+	return dialer.DialContext(ctx, "tcp", address.String())
+}
+
+func (e *networkEnvironment) GetDeviceClock() client.Clock { return clock.System{} }
