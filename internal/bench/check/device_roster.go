@@ -54,9 +54,10 @@ func (d *Device) addToRoster(now time.Duration, m *membership) {
 		return
 	}
 	d.counters.rosterChecks.Add(1)
-	d.checkRosterEntry(m, d.getCheckedInterval(now))
 	if d.roster.dropped.contains(m.index) {
 		d.call.violations.add(RuleMemberReturned, now, m, "%v added %v again after its leave", own, m)
+	} else {
+		d.checkRosterEntry(m, d.getCheckedInterval(now))
 	}
 	d.roster.present.add(m.index)
 	d.dateChange(m, now)

@@ -1,0 +1,213 @@
+package check
+
+import "testing"
+
+func TestLockout(t *testing.T) {
+	afterLeave := []Rule{RuleKeyUsedAfterLeave}
+	sendAfterLeave := func(keyIndex uint64) func(*history, float64) {
+		return func(h *history, seconds float64) {
+			h.advanceTo(20)
+			h.leave(h.bob)
+			h.advanceTo(seconds)
+			h.alice.RecordFrameSent(h.now, keyIndex)
+		}
+	}
+	cutBanFromHome := []Fault{newFault(Partition, 15, 60, 1)}
+	runBoundaryTests(t, []boundaryTest{
+		{name: "received key", script: sendAfterLeave(newKeyIndex(1, 0)), allowed: 35, forbidden: 35.001, expected: afterLeave},
+		{name: "derived key", script: sendAfterLeave(newKeyIndex(1, 7)), allowed: 35, forbidden: 35.001, expected: afterLeave},
+		{
+			name: "isolated sender", faults: []Fault{newFault(Isolate, 19, 60, 0)},
+			script: sendAfterLeave(newKeyIndex(1, 0)), allowed: 35, forbidden: 35.001, expected: afterLeave,
+		},
+		{
+			name: "undelivered key", allowed: 35, forbidden: 35.001, expected: afterLeave,
+			script: func(h *history, seconds float64) {
+				h.alice.RecordKeysEncrypted(h.now, newKeyIndex(2, 0), []MembershipID{h.bob.id})
+				h.shareKey(h.alice, newKeyIndex(2, 0), h.carol)
+				sendAfterLeave(newKeyIndex(2, 0))(h, seconds)
+			},
+		},
+		{
+			name: "later step derives no earlier one", allowed: 4, forbidden: 5, expected: afterLeave,
+			script: func(h *history, step float64) {
+				h.shareKey(h.alice, newKeyIndex(2, 5), h.bob)
+				h.shareKey(h.alice, newKeyIndex(2, 0), h.carol)
+				sendAfterLeave(newKeyIndex(2, uint64(step)))(h, 50)
+			},
+		},
+		{
+			name: "key encrypted after the frame", allowed: 35, forbidden: 35.001, expected: afterLeave,
+			script: func(h *history, seconds float64) {
+				h.shareKey(h.alice, newKeyIndex(2, 0), h.carol)
+				sendAfterLeave(newKeyIndex(2, 0))(h, seconds)
+				h.shareKey(h.alice, newKeyIndex(2, 0), h.bob)
+			},
+		},
+		{
+			name: "return to a retired generation", allowed: 3, forbidden: 1, expected: afterLeave,
+			script: func(h *history, generation float64) {
+				h.advanceTo(20)
+				h.leave(h.bob)
+				h.rotate(h.alice, newKeyIndex(2, 0), h.carol)
+				h.advanceTo(100)
+				h.rotate(h.alice, newKeyIndex(3, 0), h.carol)
+				h.shareKey(h.alice, newKeyIndex(uint64(generation), 0), h.carol)
+				h.alice.RecordFrameSent(h.now, newKeyIndex(uint64(generation), 0))
+			},
+		},
+		{
+			name: "leave dated by a device's sighting", allowed: 55, forbidden: 55.001, expected: afterLeave,
+			script: func(h *history, seconds float64) {
+				h.advanceTo(20)
+				h.vanish(h.bob)
+				h.advanceTo(40)
+				h.carol.RecordRosterRemoval(h.now, h.bob.id, leaseExpired)
+				h.advanceTo(42)
+				h.changeRosters(h.bob, leaseExpired)
+				h.advanceTo(seconds)
+				h.alice.RecordFrameSent(h.now, newKeyIndex(1, 0))
+			},
+		},
+		{
+			name: "ban that the home server has not heard", faults: cutBanFromHome,
+			allowed: 35, forbidden: 35.001, expected: []Rule{RuleKeyUsedAfterBan},
+			script: func(h *history, seconds float64) {
+				h.advanceTo(20)
+				h.ban(h.bob, 0, 2)
+				h.advanceTo(seconds)
+				h.carol.RecordFrameSent(h.now, newKeyIndex(1, 0))
+			},
+		},
+		{
+			name: "ban and a sender that is cut off from it", faults: cutBanFromHome,
+			allowed: 77, forbidden: 77.001, expected: afterLeave,
+			script: func(h *history, seconds float64) {
+				dave := h.join("dave", 1)
+				h.rotate(dave, newKeyIndex(1, 0), h.participants...)
+				h.advanceTo(20)
+				h.ban(h.bob, 0, 2)
+				h.advanceTo(62)
+				h.changeRosters(h.bob, banned, 1)
+				h.advanceTo(seconds)
+				dave.RecordFrameSent(h.now, newKeyIndex(1, 0))
+			},
+		},
+		{
+			name: "real decryption", allowed: 35, forbidden: 35.001, expected: []Rule{RuleDepartedDecrypted},
+			script: func(h *history, seconds float64) {
+				h.advanceTo(20)
+				h.leave(h.bob)
+				h.rotate(h.alice, newKeyIndex(2, 0), h.carol)
+				h.advanceTo(seconds)
+				h.RecordProbe(h.bob.id, h.alice.RecordFrameSent(h.now, newKeyIndex(2, 0)), Decrypted)
+			},
+		},
+	})
+}
+
+func TestDecryptability(t *testing.T) {
+	keyMissing := []Rule{RuleKeyMissing}
+	sendWithoutCarol := func(h *history, seconds float64) {
+		h.advanceTo(seconds)
+		h.rotate(h.alice, newKeyIndex(2, 0), h.bob)
+		h.alice.RecordFrameSent(h.now, newKeyIndex(2, 0))
+	}
+	slowLink := func(roundTripSeconds, mbitPerSecond float64) []Fault {
+		fault := newFault(SlowLink, 20, 40, 2)
+		fault.RoundTrip, fault.MbitPerSecond = toDuration(roundTripSeconds), mbitPerSecond
+		return []Fault{fault}
+	}
+	oneWayCut := newFault(Partition, 20, 40, 2)
+	oneWayCut.IsOneWay = true
+	withhold := func(h *history, seconds float64) {
+		h.advanceTo(seconds)
+		h.alice.RecordFrameWithheld(h.now)
+	}
+	runBoundaryTests(t, []boundaryTest{
+		{name: "after the join", script: sendWithoutCarol, allowed: 10, forbidden: 10.001, expected: keyMissing},
+		{name: "before a cut", faults: []Fault{oneWayCut}, script: sendWithoutCarol, allowed: 20, forbidden: 19.999, expected: keyMissing},
+		{name: "after a cut", faults: []Fault{oneWayCut}, script: sendWithoutCarol, allowed: 49.999, forbidden: 50, expected: keyMissing},
+		{name: "third server is down", faults: []Fault{newFault(Kill, 5, 40, 1)}, script: sendWithoutCarol, allowed: 10, forbidden: 30, expected: keyMissing},
+		{name: "round trip of 1 s", faults: slowLink(1, 0), script: sendWithoutCarol, allowed: 30, forbidden: 50, expected: keyMissing},
+		{name: "round trip under 1 s", faults: slowLink(0.999, 0), script: sendWithoutCarol, allowed: 10, forbidden: 21, expected: keyMissing},
+		{name: "cap below the keys' need", faults: slowLink(0, 9), script: sendWithoutCarol, allowed: 49.999, forbidden: 50, expected: keyMissing},
+		{name: "cap at the keys' need", faults: slowLink(0, 10), script: sendWithoutCarol, allowed: 10, forbidden: 30, expected: keyMissing},
+		{
+			name: "after a reconnection", allowed: 35, forbidden: 35.001, expected: keyMissing,
+			script: func(h *history, seconds float64) {
+				h.advanceTo(20)
+				h.carol.RecordDisconnect(h.now)
+				h.advanceTo(25)
+				h.carol.RecordConnect(h.now)
+				sendWithoutCarol(h, seconds)
+			},
+		},
+		{
+			name: "only a later step", allowed: 3, forbidden: 2, expected: keyMissing,
+			script: func(h *history, step float64) {
+				h.advanceTo(20)
+				h.shareKey(h.alice, newKeyIndex(2, 3), h.bob, h.carol)
+				h.alice.RecordFrameSent(h.now, newKeyIndex(2, uint64(step)))
+			},
+		},
+		{
+			name: "real decryption", allowed: 10, forbidden: 10.001, expected: []Rule{RuleFrameUndecryptable},
+			script: func(h *history, seconds float64) {
+				h.advanceTo(seconds)
+				frame := h.alice.RecordFrameSent(h.now, newKeyIndex(1, 0))
+				h.bob.RecordDecryption(h.now+toDuration(0.5), frame, Undecryptable)
+			},
+		},
+		{name: "withheld frame", script: withhold, allowed: 10, forbidden: 10.001, expected: []Rule{RuleFrameWithheld}},
+		{
+			name: "withheld frame that nobody is owed", faults: []Fault{newFault(Partition, 20, 40, 0)},
+			script: withhold, allowed: 49.999, forbidden: 50, expected: []Rule{RuleFrameWithheld},
+		},
+		{
+			name: "wrong plaintext within every allowance", faults: []Fault{newFault(Isolate, 0, 40, 0)},
+			allowed: float64(Undecryptable), forbidden: float64(WrongPlaintext), expected: []Rule{RuleWrongPlaintext},
+			script: func(h *history, outcome float64) {
+				h.bob.RecordDecryption(h.now, h.alice.RecordFrameSent(h.now, newKeyIndex(1, 0)), Outcome(outcome))
+			},
+		},
+	})
+
+	h := newHistory(t, slowLink(0, 9)...)
+	sendWithoutCarol(h, 30)
+	if count := h.finish().CappedMissingKeyCount; count != 1 {
+		t.Errorf("CappedMissingKeyCount is %d, expected 1", count)
+	}
+}
+
+func TestConfidentiality(t *testing.T) {
+	joinAfterFrame := func(h *history, seconds float64) (*participant, Frame) {
+		h.advanceTo(20)
+		frame := h.alice.RecordFrameSent(h.now, newKeyIndex(1, 3))
+		h.advanceTo(seconds)
+		return h.join("dave", 1), frame
+	}
+	runBoundaryTests(t, []boundaryTest{
+		{
+			name: "key of an earlier frame", allowed: 22, forbidden: 22.001, expected: []Rule{RuleEarlierKeyShared},
+			script: func(h *history, seconds float64) {
+				dave, frame := joinAfterFrame(h, seconds)
+				h.shareKey(h.alice, frame.KeyIndex, dave)
+			},
+		},
+		{
+			name: "key that derives it", allowed: 4, forbidden: 2, expected: []Rule{RuleEarlierKeyShared},
+			script: func(h *history, step float64) {
+				dave, _ := joinAfterFrame(h, 30)
+				h.shareKey(h.alice, newKeyIndex(1, uint64(step)), dave)
+			},
+		},
+		{
+			name: "real decryption", allowed: 22, forbidden: 22.001, expected: []Rule{RuleEarlierDecrypted},
+			script: func(h *history, seconds float64) {
+				dave, frame := joinAfterFrame(h, seconds)
+				h.RecordProbe(dave.id, frame, Decrypted)
+			},
+		},
+	})
+}
