@@ -60,6 +60,9 @@ func (l *pipeListener) dial(context.Context, string, string) (net.Conn, error) {
 
 var emptyDelta = encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{}}})
 
+// keepAliveDelay is the maxDelay of the answer to a keep-alive. Only BenchmarkLoad changes it.
+var keepAliveDelay time.Duration
+
 // fakeBackend answers keep-alives, refuses Leave and the device "revoked", and records the rest.
 type fakeBackend struct {
 	mutex    sync.Mutex
@@ -102,7 +105,7 @@ func (s sessionHandle) HandleMessage(message *pb.ClientMessage, writtenAt clock.
 		return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "not in a call")
 	}
 	if message.GetKeepAlive() != nil {
-		s.Send(emptyDelta, 0)
+		s.Send(emptyDelta, keepAliveDelay)
 	}
 	return nil
 }

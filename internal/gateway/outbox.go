@@ -144,8 +144,12 @@ func (o *outbox) scheduleWrite(maxDelay time.Duration) {
 	}
 }
 
-func (o *outbox) startTimer(delay time.Duration) {
-	if deadline := time.Now().Add(delay); o.timerDelay == 0 || deadline.Before(o.deadline) {
+// startTimer rounds the deadline down to a multiple of a quarter of maxDelay. The timers of many
+// connections then expire together, and share one thread wake-up, which costs more than a write.
+func (o *outbox) startTimer(maxDelay time.Duration) {
+	now := time.Now()
+	delay := maxDelay - time.Duration(now.Add(maxDelay).UnixNano())%max(maxDelay/4, 1)
+	if deadline := now.Add(delay); o.timerDelay == 0 || deadline.Before(o.deadline) {
 		o.deadline = deadline
 		if o.timer == nil {
 			o.timer = time.AfterFunc(delay, o.handleTimer)
@@ -153,7 +157,7 @@ func (o *outbox) startTimer(delay time.Duration) {
 			o.timer.Reset(delay)
 		}
 	}
-	o.timerDelay = delay
+	o.timerDelay = maxDelay
 }
 
 func (o *outbox) stopTimer() {
