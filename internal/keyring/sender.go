@@ -321,9 +321,13 @@ func (r *Ring) clearOwedOrigins(now clock.Time) (reportID uint32) {
 		if !served.isFresh(now) {
 			continue
 		}
-		if r.pending != nil && r.pending.needsReports && served.owed != owedNone && served.isReportAwaited && served.holderCounts[r.current.lane] > 0 {
-			reportID = r.lastReportID + 1
-			served.awaitedReportID = reportID
+		if r.pending != nil && served.owed != owedNone {
+			// A later joiner gets both keys together, and must not revive the wait.
+			served.isReportAwaited = served.isReportAwaited && served.holderCounts[r.current.lane] > 0
+			if served.isReportAwaited && r.pending.needsReports {
+				reportID = r.lastReportID + 1
+				served.awaitedReportID = reportID
+			}
 		}
 		served.owed, served.owedHandles = owedNone, served.owedHandles[:0]
 	}

@@ -1,0 +1,283 @@
+package keyring
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/sframe"
+)
+
+// call is three devices, each on its own server.
+type call struct {
+	*federation
+	a, b, c *device
+}
+
+// scenarios each run under several seeds, which shift the phases of keep-alives, renewals and
+// frames. The federation checks P4 and P7 throughout. Device a's first run is a transcript.
+var scenarios = map[string]func(t *testing.T, f call){
+	"hang-up": func(t *testing.T, f call) {
+		f.removeDevice(f.c, false)
+		f.advanceTime(2 * time.Second)
+		requireAtMost(t, "lockout time", f.c.getLockoutTime(), 100*time.Millisecond)
+		f.requireNoLostFrame()
+	},
+	"quiet-call": func(t *testing.T, f call) {
+		deliveryCount := f.deliveryCount
+		f.advanceTime(20 * time.Second)
+		requireAtMost(t, "delivery count", f.deliveryCount, deliveryCount)
+		f.requireNoLostFrame()
+	},
+	"joins-ratchet": func(t *testing.T, f call) {
+		for index := range 6 {
+			f.joinDevice(index % 3)
+			f.advanceTime(400 * time.Millisecond)
+		}
+		if index, _ := f.a.ring.GetSenderIndex(); index.GetGeneration() != 1 || index.GetStep() < 1 || index.GetStep() > 3 {
+			t.Fatalf("key index is %v after joins over 2.4 s, expected generation 1 and 1 to 3 steps", index)
+		}
+		f.requireNoLostFrame()
+	},
+	"leave-during-relay-failover": func(t *testing.T, f call) {
+		f.setLinkCut(0, 1, true)
+		f.advanceTime(100 * time.Millisecond)
+		f.removeDevice(f.c, false)
+		f.advanceTime(4400 * time.Millisecond)
+		f.setLinkCut(0, 1, false)
+		f.advanceTime(10 * time.Second)
+		requireAtMost(t, "lockout time", f.c.getLockoutTime(), 5*time.Second)
+		f.requireNoLostFrame()
+	},
+	"delayed-ban": func(t *testing.T, f call) {
+		// The banned device's server keeps renewing, and b's cut link prevents an early switch.
+		f.c.leftAt = f.now
+		f.advanceTime(4900 * time.Millisecond)
+		f.setLinkCut(0, 1, true)
+		f.dropEntry(f.servers[0], f.c, true)
+		f.dropEntry(f.servers[1], f.c, true)
+		f.advanceTime(15 * time.Second)
+		requireAtMost(t, "withheld count", f.withheldCount, 0)
+	},
+	"ban-while-detached": func(t *testing.T, f call) {
+		f.c.leftAt, f.b.leftAt = f.now, f.now.Add(time.Hour)
+		f.advanceTime(4900 * time.Millisecond)
+		f.answerKeepAlive(f.a)
+		f.a.isDetached = true
+		f.setLinkCut(0, 1, true)
+		f.dropEntry(f.servers[0], f.c, true)
+		f.sendSnapshot(f.a)
+		f.advanceTime(15 * time.Second)
+	},
+	"stale-joiner": func(t *testing.T, f call) {
+		f.servers[2].isDown, f.c.leftAt = true, f.now
+		f.advanceTime(15 * time.Second)
+		joiner := f.joinPassive(2)
+		f.servers[0].roster = append(f.servers[0].roster, joiner)
+		f.pushDelta(f.servers[0], Update{Members: []Member{joiner.Member}})
+		f.advanceTime(3 * time.Second)
+		requireAtMost(t, "senders that encrypted for the stale member", len(joiner.heldGenerations), 0)
+		f.requireNoLostFrame()
+	},
+	"dead-third-server": func(t *testing.T, f call) {
+		leaver := f.joinDevice(1)
+		f.advanceTime(time.Second)
+		f.servers[2].isDown, f.c.leftAt = true, f.now
+		f.advanceTime(2 * time.Second)
+		f.removeDevice(leaver, false)
+		f.advanceTime(18 * time.Second)
+		f.dropEntry(f.servers[0], f.c, false)
+		f.advanceTime(2 * time.Second)
+		f.requireNoLostFrame()
+	},
+	"join-during-rotation": func(t *testing.T, f call) {
+		fourth := f.joinDevice(0)
+		f.advanceTime(time.Second)
+		f.setLinkCut(0, 1, true)
+		f.removeDevice(f.c, false)
+		f.advanceTime(time.Second)
+		joiner := f.joinDevice(2)
+		f.advanceTime(time.Second)
+		f.removeDevice(fourth, false)
+		f.advanceTime(2 * time.Second)
+		f.setLinkCut(0, 1, false)
+		f.advanceTime(12 * time.Second)
+		requireAtMost(t, "lockout time", max(f.c.getLockoutTime(), fourth.getLockoutTime()), 5*time.Second)
+		if len(joiner.keys) == 0 {
+			t.Fatal("the joiner received no key")
+		}
+		f.requireNoLostFrame()
+	},
+	"lost-signalling": func(t *testing.T, f call) {
+		f.a.isDetached = true
+		f.removeDevice(f.b, false)
+		f.advanceTime(16 * time.Second)
+		if _, err := f.a.ring.encryptFrame(f.now, nil); !errors.Is(err, ErrMuted) {
+			t.Fatalf("Encrypt returned %v, expected ErrMuted", err)
+		}
+		f.sendSnapshot(f.a)
+		f.requireRecovery()
+	},
+	"home-server-crash": func(t *testing.T, f call) {
+		f.servers[0].isDown = true
+		f.advanceTime(8500 * time.Millisecond)
+		f.restartServer(f.servers[0])
+		f.advanceTime(10 * time.Second)
+		f.requireNoLostFrame()
+	},
+	"restart-without-confirmations": func(t *testing.T, f call) {
+		f.servers[0].isDown, f.servers[2].isDown, f.c.leftAt = true, true, f.now
+		f.advanceTime(3 * time.Second)
+		clear(f.servers[0].confirmedAt)
+		f.restartServer(f.servers[0])
+		f.advanceTime(15 * time.Second)
+		f.requireNoLostFrame()
+	},
+	"lost-key": func(t *testing.T, f call) {
+		f.isKeyLost = func(source, target *device) bool { return target == f.a }
+		f.removeDevice(f.c, false)
+		f.advanceTime(1500 * time.Millisecond)
+		if f.undecryptableCount == 0 {
+			t.Fatal("no frame was undecryptable while the key was lost")
+		}
+		f.isKeyLost = nil
+		f.advanceTime(2 * time.Second)
+		deliveryCount := f.deliveryCount
+		f.a.ring.handleRequest(f.now, f.c.Handle)
+		f.pollDevice(f.a)
+		requireAtMost(t, "delivery count after a departed device's request", f.deliveryCount, deliveryCount)
+		f.requireRecovery()
+	},
+	"overdue-first-key": func(t *testing.T, f call) {
+		silent := f.joinPassive(1)
+		f.advanceTime(keyArrivalTimeout + 2*linkDelay)
+		if requestedAt := f.a.ring.findByHandle(silent.Handle).requestedAt; requestedAt == 0 {
+			t.Fatal("a sender whose key is overdue was not asked for it")
+		}
+	},
+	"partition-and-return": func(t *testing.T, f call) {
+		f.setLinkCut(0, 2, true)
+		f.advanceTime(16 * time.Second)
+		f.dropEntry(f.servers[0], f.c, false)
+		f.advanceTime(time.Second)
+		f.c.Handle = uint32(len(f.devices) + 1)
+		f.devices = append(f.devices, f.c)
+		f.setLinkCut(0, 2, false)
+		f.pushDelta(f.servers[0], Update{Members: []Member{f.c.Member}})
+		requireAtMost(t, "withheld count", f.withheldCount, 0)
+		f.advanceTime(2 * time.Second)
+		frame, _ := f.c.ring.encryptFrame(f.now, nil)
+		requireResult(t, f.a, f.c, f.federation, frame, nil)
+	},
+	"listener-becomes-sender": func(t *testing.T, f call) {
+		for _, isSender := range []bool{false, true} {
+			f.a.IsSender = isSender
+			f.publishChange(f.a.home, func(peer *server) { f.pushDelta(peer, Update{Members: []Member{f.a.Member}}) })
+			f.advanceTime(time.Second)
+			if _, err := f.a.ring.encryptFrame(f.now, nil); (err == nil) != isSender {
+				t.Fatalf("Encrypt returned %v with is_sender %t", err, isSender)
+			}
+		}
+		f.requireRecovery()
+	},
+	"blocked-member": func(t *testing.T, f call) {
+		f.a.ring.setBlocked(f.now, f.c.Handle, true)
+		f.pollDevice(f.a)
+		f.advanceTime(2 * time.Second)
+		frame, _ := f.a.ring.encryptFrame(f.now, nil)
+		requireResult(t, f.c, f.a, f.federation, frame, ErrMissingKey)
+		frame, _ = f.c.ring.encryptFrame(f.now, nil)
+		requireResult(t, f.a, f.c, f.federation, frame, ErrBlockedSender)
+		f.a.ring.setBlocked(f.now, f.c.Handle, false)
+		f.pollDevice(f.a)
+		f.requireRecovery()
+	},
+	"bad-frames": func(t *testing.T, f call) {
+		var frames [][]byte
+		for range replayWindowSize + 2 {
+			frame, _ := f.b.ring.encryptFrame(f.now, []byte("frame"))
+			frames = append(frames, frame)
+		}
+		changed := bytes.Clone(frames[replayWindowSize])
+		changed[len(changed)-1] ^= 1
+		index, _ := f.b.ring.GetSenderIndex()
+		for _, step := range []struct {
+			source   *device
+			frame    []byte
+			expected error
+		}{
+			{f.b, nil, sframe.ErrMalformed},
+			{f.b, changed, sframe.ErrAuthentication},
+			{f.c, frames[replayWindowSize], sframe.ErrAuthentication},
+			{f.b, sframe.Header{KeyID: uint64(index + maxLookAhead), Counter: 1 << 40}.Append(nil), sframe.ErrAuthentication},
+			{f.b, sframe.Header{KeyID: uint64(index + maxLookAhead + 1), Counter: 1 << 40}.Append(nil), ErrMissingKey},
+			{f.b, frames[replayWindowSize], nil},
+			{f.b, frames[replayWindowSize], ErrReplay},
+			{f.b, frames[1], nil},
+			{f.b, frames[0], ErrReplay},
+			{&device{}, frames[2], ErrUnknownSender},
+		} {
+			requireResult(t, f.a, step.source, f.federation, step.frame, step.expected)
+		}
+	},
+	"key-retention": func(t *testing.T, f call) {
+		// With no other frames, the late ones are inside the replay window.
+		superseded, _ := f.b.ring.encryptFrame(f.now, nil)
+		expired, _ := f.b.ring.encryptFrame(f.now, nil)
+		inFlight, _ := f.c.ring.encryptFrame(f.now, nil)
+		f.removeDevice(f.c, false)
+		f.advanceTime(departedRetention)
+		requireResult(t, f.a, f.c, f.federation, inFlight, nil)
+		f.advanceTime(supersededRetention - departedRetention)
+		requireResult(t, f.a, f.c, f.federation, inFlight, ErrUnknownSender)
+		requireResult(t, f.a, f.b, f.federation, superseded, nil)
+		f.advanceTime(200 * time.Millisecond)
+		requireResult(t, f.a, f.b, f.federation, expired, ErrMissingKey)
+	},
+}
+
+func TestScenarios(t *testing.T) {
+	for name, run := range scenarios {
+		for seed := range uint64(12) {
+			t.Run(fmt.Sprintf("%s/%d", name, seed), func(t *testing.T) {
+				f := call{federation: newFederation(t, 3, seed)}
+				f.a, f.b, f.c = f.joinDevice(0), f.joinDevice(1), f.joinDevice(2)
+				frameInterval := 100 * time.Millisecond
+				if f.a.ring.isRecording = seed == 0; seed == 0 {
+					frameInterval = time.Second
+				}
+				f.advanceTime(time.Second)
+				f.exchangeFrames(frameInterval)
+				f.advanceTime(4 * time.Second)
+				if run(t, f); seed == 0 {
+					f.a.ring.checkTranscript(t, name)
+				}
+			})
+		}
+	}
+}
+
+// requireRecovery requires that no frame is lost from 200 ms from now.
+func (f *federation) requireRecovery() {
+	f.t.Helper()
+	f.advanceTime(settleTime)
+	f.withheldCount, f.undecryptableCount, f.decryptedCount = 0, 0, 0
+	f.advanceTime(2 * time.Second)
+	f.requireNoLostFrame()
+}
+
+func requireResult(t *testing.T, receiver, source *device, f *federation, frame []byte, expected error) {
+	t.Helper()
+	if _, err := receiver.ring.decryptFrame(f.now, source.ID, frame); !errors.Is(err, expected) {
+		t.Fatalf("Decrypt returned %v, expected %v", err, expected)
+	}
+}
+
+func requireAtMost[T int | time.Duration](t testing.TB, name string, actual, limit T) {
+	t.Helper()
+	if actual > limit {
+		t.Fatalf("%s is %v, expected at most %v", name, actual, limit)
+	}
+}
