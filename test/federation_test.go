@@ -21,6 +21,19 @@ func TestGracefulRestartMutesAndRemovesNobody(t *testing.T) {
 	newServerShell(t, servers[0]).waitForOutput("All servers agree", "roster", call.roomID, "--compare", "--as", "owner")
 }
 
+func TestLostDatabaseReturnsFromMirrors(t *testing.T) {
+	t.Parallel()
+	servers := launchFederation(t, 2).Servers
+	call := startFederatedCall(t, servers...)
+	operator := newServerShell(t, servers[1])
+	unsharedRoomID := operator.runCommand("room", "create", "On one server", "--as", "owner")
+	servers[1].Kill()
+	requireSuccess(t, os.RemoveAll(servers[1].Config.DataDirectory))
+	requireSuccess(t, servers[1].Restart(newStepContext(t)))
+	operator.waitForOutput("On one server", "room", "show", unsharedRoomID, "--as", "owner")
+	call.addDevice(servers[1], "latecomer", "laptop")
+}
+
 func TestRevokedServerLosesLinksAndKeys(t *testing.T) {
 	t.Parallel()
 	federation := launchFederation(t, 3)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/media"
 	"github.com/rollcall/rollcall/internal/terminal"
 )
@@ -173,26 +174,46 @@ func describeMember(member client.Member) string {
 	return description
 }
 
+// receiveFrames reports a sender whose frames do not decrypt once, and stops waiting for its keys
+// until one does, so that it neither fills the terminal nor delays the other senders.
 func (p *terminalParticipant) receiveFrames(ctx context.Context, emit emitFunc) error {
+	isFailing := map[client.MembershipID]bool{}
 	for {
 		sender, data, err := p.connection.Receive(ctx)
 		if err != nil {
 			return fmt.Errorf("receive from the media forwarder: %w", err)
 		}
-		// The lookup is repeated, because a sender may join or leave while its frame waits for a key.
-		name := fmt.Sprintf("%.8x", sender[:])
-		var text []byte
-		err = retryUntilKeyArrives(func() (err error) {
-			if member, ok := p.call.GetMember(sender); ok {
-				name = member.UserID
+		timeout := keyTimeout
+		if isFailing[sender] {
+			timeout = 0
+		}
+		name, text, err := p.decryptFrame(client.Frame{Sender: sender, Data: data}, timeout)
+		if err == nil {
+			delete(isFailing, sender)
+			// The call page sends empty frames in place of silence.
+			if len(text) > 0 {
+				emit("<%s> %s", name, text)
 			}
-			text, err = p.call.Decrypt(client.Frame{Sender: sender, Data: data})
-			return err
-		})
-		if err != nil {
-			emit("? a frame from %s did not decrypt: %v", name, err)
-		} else {
-			emit("<%s> %s", name, text)
+		} else if !isFailing[sender] {
+			if len(isFailing) >= limits.MaxCallSize {
+				clear(isFailing) // Anybody can invent sender IDs.
+			}
+			isFailing[sender] = true
+			emit("? frames from %s do not decrypt: %v", name, err)
+		}
+	}
+}
+
+// decryptFrame waits up to timeout for the sender's roster entry and key.
+func (p *terminalParticipant) decryptFrame(frame client.Frame, timeout time.Duration) (senderName string, text []byte, err error) {
+	senderName = fmt.Sprintf("%.8x", frame.Sender[:])
+	for deadline := time.Now().Add(timeout); ; time.Sleep(keyRetryInterval) {
+		if member, ok := p.call.GetMember(frame.Sender); ok {
+			senderName = member.UserID
+		}
+		text, err = p.call.Decrypt(frame)
+		if !errors.Is(err, client.ErrMissingKey) && !errors.Is(err, client.ErrUnknownSender) || !time.Now().Before(deadline) {
+			return senderName, text, err
 		}
 	}
 }
@@ -234,13 +255,4 @@ func (p *terminalParticipant) sendFrame(ctx context.Context, line string) error 
 		return err
 	}
 	return p.connection.Send(ctx, frame.Sender, frame.Data)
-}
-
-func retryUntilKeyArrives(decrypt func() error) error {
-	for deadline := time.Now().Add(keyTimeout); ; time.Sleep(keyRetryInterval) {
-		err := decrypt()
-		if !errors.Is(err, client.ErrMissingKey) && !errors.Is(err, client.ErrUnknownSender) || time.Now().After(deadline) {
-			return err
-		}
-	}
 }

@@ -120,6 +120,7 @@ func (c *doctorCommand) Run(ctx context.Context, console *Console) error {
 	}
 	if len(peers) == 0 {
 		console.printLine("The directory lists no other server.")
+		return nil
 	}
 
 	diagnoses := make([]*pb.DiagnosePeerResponse, len(peers))
