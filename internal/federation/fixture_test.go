@@ -289,6 +289,13 @@ func (f *testFederation) connectPair() (a, b *testServer) {
 	return a, b
 }
 
+// restartSilence returns as both servers receive a message, so a cut takes longest to be noticed.
+func restartSilence(a, b *testServer) {
+	a.getLink(b).Send(LaneHistory, nil)
+	b.getLink(a).Send(LaneHistory, nil)
+	time.Sleep(roundTrip / 2)
+}
+
 func expectUpCount(t *testing.T, a, b *testServer, expected int) {
 	t.Helper()
 	if a.getUpCount(b) != expected || b.getUpCount(a) != expected || a.getLink(b) == nil {

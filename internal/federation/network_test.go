@@ -95,9 +95,7 @@ func TestSilentCutIsNoticedAndHealed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runFederation(t, 2, func(t *testing.T, f *testFederation) {
 				a, b := f.connectPair()
-				a.getLink(b).Send(LaneEvents, nil)
-				b.getLink(a).Send(LaneEvents, nil)
-				time.Sleep(roundTrip / 2)
+				restartSilence(a, b)
 				cut(f)
 				waitUntil(t, "down", limits.LinkTimeout+roundTrip, func() bool { return a.getLink(b) == nil && b.getLink(a) == nil })
 				before := a.dialCount.Load()

@@ -24,6 +24,7 @@ func TestRelayAndLosslessReturnToDirectPath(t *testing.T) {
 				third.Require("s00")
 				third.Require("s01")
 				a, b := f.connectPair()
+				restartSilence(a, b)
 				cut(f)
 				waitForPath(t, a, b, relayed, limits.LinkTimeout+10*roundTrip)
 				verify := startSequences(t, a, b)
@@ -51,6 +52,7 @@ func TestOnlyRelayAmongManyServersIsFound(t *testing.T) {
 	runFederation(t, 100, func(t *testing.T, f *testFederation) {
 		a, b := f.connectPair()
 		const relayIndex = 73
+		restartSilence(a, b)
 		f.Cut(a.name, b.name)
 		for index, other := range f.servers[2:] {
 			if index+2 != relayIndex {
@@ -67,6 +69,7 @@ func TestOnlyRelayAmongManyServersIsFound(t *testing.T) {
 func TestRelayOverSlowHops(t *testing.T) {
 	runFederation(t, 3, func(t *testing.T, f *testFederation) {
 		a, b := f.connectPair()
+		restartSilence(a, b)
 		for _, end := range []string{a.name, b.name} {
 			f.SetConditions(end, "s02", memnet.Conditions{Latency: 245 * time.Millisecond})
 		}
