@@ -27,7 +27,7 @@ type Call struct {
 	violations violationLog
 
 	// These are written under mutex and read without it. A published slice's elements never change.
-	membershipsByID sync.Map // MembershipID to *membership
+	membershipsByID membershipTable
 	memberships     atomic.Pointer[[]*membership]
 	// members holds every current membership, and ended ones until the next compaction.
 	members atomic.Pointer[[]*membership]
@@ -147,15 +147,9 @@ func (c *Call) getUser(userID string) *user {
 	return c.users[userID]
 }
 
-// findMembership returns nil for an ID that no device has used.
-func (c *Call) findMembership(id MembershipID) *membership {
-	value, _ := c.membershipsByID.Load(id)
-	m, _ := value.(*membership)
-	return m
-}
-
-func (c *Call) listMemberships() []*membership { return *c.memberships.Load() }
-func (c *Call) listMembers() []*membership     { return *c.members.Load() }
+func (c *Call) findMembership(id MembershipID) *membership { return c.membershipsByID.find(id) }
+func (c *Call) listMemberships() []*membership             { return *c.memberships.Load() }
+func (c *Call) listMembers() []*membership                 { return *c.members.Load() }
 
 // addMembership publishes m, and dismisses the previous membership of its device.
 func (c *Call) addMembership(m *membership) {
@@ -182,7 +176,7 @@ func (c *Call) addMembership(m *membership) {
 	}
 	c.members.Store(new(append(members, m)))
 	c.memberships.Store(new(append(c.listMemberships(), m)))
-	c.membershipsByID.Store(m.id, m)
+	c.membershipsByID.addLast(c.listMemberships())
 }
 
 // admitUser notes that m's user, and so its home server, is in the room.
