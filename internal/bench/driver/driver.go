@@ -74,9 +74,8 @@ type Driver struct {
 	Options
 	schedule              *fault.Schedule
 	duration, measureFrom time.Duration
-	// calmAt is when the last fault ends.
-	calmAt time.Duration
-	calls  []*call
+	lastFaultEnd          time.Duration
+	calls                 []*call
 
 	// ctx ends at Close, which then waits for goroutines.
 	ctx        context.Context
@@ -94,13 +93,18 @@ func New(options Options) (*Driver, error) {
 	s := options.Plan.Scenario
 	d := &Driver{Options: options, schedule: fault.NewSchedule(s, s.Faults), duration: s.Duration.ToDuration(), measureFrom: s.MeasureFrom.ToDuration()}
 	timelineOptions := check.TimelineOptions{ServerCount: s.Servers.Count, RoundTrip: s.Network.RoundTrip.ToDuration()}
+	var cappedServers []int
 	for _, f := range slices.Concat(d.schedule.Faults, options.ExternalFaults) {
-		d.calmAt = max(d.calmAt, f.End)
+		d.lastFaultEnd = max(d.lastFaultEnd, f.End)
+		if f.MegabitsPerSecond > 0 {
+			cappedServers = append(cappedServers, f.Servers...)
+		}
 		timelineOptions.Faults = append(timelineOptions.Faults, check.Fault{
 			Kind: check.FaultKind(f.Kind), Start: f.Start, End: f.End, Servers: f.Servers, From: f.From,
 			IsOneWay: f.IsOneWay, RoundTrip: f.RoundTrip.ToDuration(), MbitPerSecond: f.MegabitsPerSecond,
 		})
 	}
+	timelineOptions.KeyMbitPerSecond = options.Plan.EstimateKeyBandwidth(cappedServers)
 	timeline, err := check.NewTimeline(timelineOptions)
 	if err != nil {
 		return nil, err
@@ -126,7 +130,7 @@ func (d *Driver) Prepare(ctx context.Context) error {
 // Run plays the scripts, and returns after the final comparison. The devices stay until Close.
 func (d *Driver) Run(ctx context.Context) (*Result, error) {
 	defer context.AfterFunc(ctx, d.cancel)()
-	settledAt := d.calmAt + SettleTimeout
+	settledAt := d.lastFaultEnd + SettleTimeout
 	for _, c := range d.calls {
 		if steps := c.script.Steps; len(steps) > 0 {
 			settledAt = max(settledAt, steps[len(steps)-1].At+SettleTimeout)

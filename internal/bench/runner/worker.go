@@ -32,12 +32,12 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	for _, index := range task.CallIndexes {
 		options.Calls = append(options.Calls, wholePlan.Calls[index])
 	}
-	// The other workers' calls would only add to this heap.
-	wholePlan.Calls = nil
 	callDriver, err := driver.New(options)
 	if err != nil {
 		return err
 	}
+	// The other workers' calls would only add to this heap.
+	wholePlan.Calls = nil
 	if err := callDriver.Prepare(ctx); err != nil {
 		return err
 	}
