@@ -1,0 +1,162 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/rollcall/rollcall/internal/bench/scenario"
+)
+
+// generator draws one scenario.
+type generator struct {
+	*rand.Rand
+	scenario.Scenario
+	// diskVictim is the only server that loses its disk, so that another copy of each event survives (P1).
+	diskVictim int
+}
+
+// GenerateScenario returns the random scenario of seed: a few calls on 3 to 6 servers, in which
+// every device action and every kind of fault may overlap.
+func GenerateScenario(seed int64) *scenario.Scenario {
+	g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}
+	g.Name, g.Seed, g.Duration = fmt.Sprintf("seed %d", seed), seed, g.drawSeconds(80, 160)
+	g.Servers = scenario.Servers{Count: 3 + g.IntN(4), ZipfExponent: g.Float64(), MaxDeviceCount: math.MaxInt32}
+	g.Network = scenario.Network{RoundTrip: selectOne[scenario.Milliseconds](g, 2, 40, 40, 120, 250), Jitter: 20}
+	g.diskVictim = g.IntN(g.Servers.Count)
+	g.addCallGroup("wide", 1, g.Servers.Count+g.IntN(6), g.Servers.Count)
+	g.addCallGroup("small", 2, 3+g.IntN(2), 1)
+	for range 1 + g.IntN(8) {
+		g.addFault()
+	}
+	slices.SortStableFunc(g.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	return &g.Scenario
+}
+
+func selectOne[Value any](g *generator, values ...Value) Value { return values[g.IntN(len(values))] }
+
+// drawSeconds is uniform, in whole milliseconds.
+func (g *generator) drawSeconds(least, greatest scenario.Seconds) scenario.Seconds {
+	return scenario.Seconds(math.Round(1000*float64(least+scenario.Seconds(g.Float64())*(greatest-least))) / 1000)
+}
+
+// drawLength favours lengths near the protocol's timers, from below the link timeout to past the entry TTL.
+func (g *generator) drawLength() scenario.Seconds {
+	return g.drawSeconds(0.05, selectOne[scenario.Seconds](g, 1, 4, 8, 16, 25, 45, 90))
+}
+
+func (g *generator) addCallGroup(name string, callCount, deviceCount, leastServerCount int) {
+	group := scenario.CallGroup{
+		Name:            name,
+		Count:           callCount,
+		Devices:         scenario.Distribution{Min: deviceCount, Max: deviceCount, Mean: float64(deviceCount)},
+		ServersPerCall:  scenario.Distribution{Min: leastServerCount, Max: min(g.Servers.Count, deviceCount)},
+		DevicesPerUser:  selectOne(g, 1, 1, 2),
+		SenderFraction:  selectOne(g, 1, 1, 0.5),
+		FramesPerSecond: 2,
+		Phases: []scenario.Phase{{
+			Action: scenario.ActionJoin, Fraction: selectOne(g, 1, 0.7), Over: selectOne[scenario.Seconds](g, 0, 5, 40), Arrival: scenario.ArrivalPoisson,
+		}},
+	}
+	for range 4 + g.IntN(8) {
+		group.Phases = append(group.Phases, g.drawPhase())
+	}
+	slices.SortStableFunc(group.Phases, func(a, b scenario.Phase) int { return cmp.Compare(a.At, b.At) })
+	g.CallGroups = append(g.CallGroups, group)
+}
+
+func (g *generator) drawPhase() scenario.Phase {
+	phase := scenario.Phase{
+		At: g.drawSeconds(0, g.Duration-5),
+		Action: selectOne(g, scenario.ActionJoin, scenario.ActionJoin, scenario.ActionLeave, scenario.ActionVanish, scenario.ActionKick,
+			scenario.ActionRejoin, scenario.ActionRestart, scenario.ActionReconnect, scenario.ActionStall, scenario.ActionChurn),
+		Fraction: selectOne(g, 0.15, 0.3),
+		Over:     selectOne[scenario.Seconds](g, 0, 3, 20),
+		Arrival:  scenario.ArrivalPoisson,
+	}
+	switch phase.Action {
+	case scenario.ActionJoin:
+		phase.Fraction = 1
+	case scenario.ActionRejoin, scenario.ActionRestart, scenario.ActionReconnect, scenario.ActionStall:
+		phase.Gap = g.drawLength()
+	case scenario.ActionChurn:
+		phase.Fraction, phase.Over, phase.MeanStay, phase.VanishFraction = 0.5, g.drawSeconds(20, 80), g.drawSeconds(8, 40), 0.3
+	}
+	return phase
+}
+
+func (g *generator) addFault() {
+	servers := g.Perm(g.Servers.Count)
+	added := scenario.Fault{
+		At:  g.drawSeconds(0, g.Duration-10),
+		For: g.drawLength(),
+		Kind: selectOne(g, scenario.FaultPartition, scenario.FaultPartition, scenario.FaultPartition, scenario.FaultIsolate, scenario.FaultKill,
+			scenario.FaultKill, scenario.FaultPause, scenario.FaultWipe, scenario.FaultRollback, scenario.FaultClockSkew, scenario.FaultSlowLink),
+		Servers: servers[:selectOne(g, 1, 1, 2)],
+	}
+	// Half of the faults begin around the start or end of an earlier one, when recovery is under way.
+	if len(g.Faults) > 0 && g.IntN(2) == 0 {
+		earlier := selectOne(g, g.Faults...)
+		added.At = max(0, selectOne(g, earlier.At, earlier.At+earlier.For)+g.drawSeconds(-2, 6))
+	}
+	switch added.Kind {
+	case scenario.FaultPartition:
+		added.IsOneWay = g.IntN(3) == 0
+		if others := servers[len(added.Servers):]; len(others) > 1 && g.IntN(2) == 0 {
+			added.From = others[:1+g.IntN(len(others)-1)]
+		}
+	case scenario.FaultKill:
+		if g.IntN(3) == 0 {
+			g.addCrashLoop(added)
+			return
+		}
+	case scenario.FaultWipe:
+		added.Servers = []int{g.diskVictim}
+	case scenario.FaultRollback:
+		added.Servers, added.Age = []int{g.diskVictim}, g.drawLength()
+	case scenario.FaultClockSkew:
+		added.Offset = selectOne[scenario.Milliseconds](g, -3_600_000, -300_000, -2_000, 2_000, 300_000, 3_600_000)
+	case scenario.FaultSlowLink:
+		added.RoundTrip, added.MegabitsPerSecond = selectOne[scenario.Milliseconds](g, 0, 400, 900, 1500, 4000), selectOne[float64](g, 0, 0, 1, 10)
+	}
+	g.Faults = append(g.Faults, added)
+}
+
+func (g *generator) addCrashLoop(kill scenario.Fault) {
+	for range 3 + g.IntN(6) {
+		kill.For = g.drawSeconds(0.05, 3)
+		g.Faults = append(g.Faults, kill)
+		kill.At += kill.For + g.drawSeconds(0.05, 7)
+	}
+}
+
+// FormatScenario returns the faults and phases of s, one on each line.
+func FormatScenario(s *scenario.Scenario) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d servers, round trip %v ms, duration %v s\n", s.Servers.Count, s.Network.RoundTrip, s.Duration)
+	for _, f := range s.Faults {
+		fmt.Fprintf(&text, "%8.3f s to %.3f s: %s of %v", f.At, f.At+f.For, f.Kind, f.Servers)
+		switch f.Kind {
+		case scenario.FaultPartition:
+			fmt.Fprintf(&text, " from=%v one_way=%t", f.From, f.IsOneWay)
+		case scenario.FaultRollback:
+			fmt.Fprintf(&text, " age_s=%v", f.Age)
+		case scenario.FaultClockSkew:
+			fmt.Fprintf(&text, " offset_ms=%.0f", f.Offset)
+		case scenario.FaultSlowLink:
+			fmt.Fprintf(&text, " round_trip_ms=%v mbit_s=%v", f.RoundTrip, f.MegabitsPerSecond)
+		}
+		text.WriteByte('\n')
+	}
+	for _, group := range s.CallGroups {
+		fmt.Fprintf(&text, "calls %q:", group.Name)
+		for _, phase := range group.Phases {
+			fmt.Fprintf(&text, " %s at %v s;", phase.Action, phase.At)
+		}
+		text.WriteByte('\n')
+	}
+	return text.String()
+}
