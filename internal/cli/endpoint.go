@@ -44,7 +44,7 @@ func (f configFlag) loadServerFiles() (config.Config, *config.Secrets, error) {
 // serverFlags selects a server by URL, or else the local one by its configuration.
 type serverFlags struct {
 	configFlag
-	Server string `env:"ROLLCALL_URL" placeholder:"URL" help:"The server's URL. Without it, the address comes from --config."`
+	Server string `env:"ROLLCALL_SERVER" placeholder:"URL" help:"The server's URL. Without it, the address comes from --config."`
 	CAFile string `env:"ROLLCALL_CA_FILE" placeholder:"FILE" help:"PEM certificates to trust in addition to the system's."`
 }
 

@@ -1,0 +1,71 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+const modulePath = "github.com/rollcall/rollcall"
+
+func runTool(t *testing.T, directory string, environment []string, arguments ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	command.Dir, command.Env = directory, append(os.Environ(), environment...)
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", strings.Join(arguments, " "), err, output)
+	}
+	return strings.TrimSpace(string(output))
+}
+
+// publishWorkingTree returns the URL of a new git repository that has the working tree as version.
+func publishWorkingTree(t *testing.T, version string) string {
+	t.Helper()
+	repository := t.TempDir()
+	runTool(t, repository, nil, "git", "init", "--bare")
+	for _, arguments := range [][]string{{"add", "--all"}, {"commit", "--message", version}, {"tag", version}} {
+		git := []string{"git", "--git-dir", repository, "--work-tree", ".", "-c", "user.name=Test", "-c", "user.email=test@example.test"}
+		runTool(t, "..", nil, append(git, arguments...)...)
+	}
+	return "file://" + repository
+}
+
+func TestAnotherModuleRunsExampleFromGitURL(t *testing.T) {
+	if os.Getenv("ROLLCALL_TEST_EXTERNAL_MODULE") == "" {
+		t.Skip("needs git and the Go module proxy; set ROLLCALL_TEST_EXTERNAL_MODULE=1")
+	}
+	t.Parallel()
+	const version = "v0.0.1"
+	environment := []string{
+		"GOPRIVATE=" + modulePath,
+		"GIT_ALLOW_PROTOCOL=file",
+		"GIT_CONFIG_COUNT=1",
+		"GIT_CONFIG_KEY_0=url." + publishWorkingTree(t, version) + ".insteadOf",
+		"GIT_CONFIG_VALUE_0=https://" + modulePath,
+		// A separate module cache keeps this version out of the user's, which serves the dependencies.
+		"GOMODCACHE=" + t.TempDir(),
+		"GOFLAGS=-modcacherw -trimpath",
+		"GOPROXY=file://" + runTool(t, ".", nil, "go", "env", "GOMODCACHE") + "/cache/download," + runTool(t, ".", nil, "go", "env", "GOPROXY"),
+	}
+	application := t.TempDir()
+	for name, source := range map[string]string{"main.go": "../client/example/main.go", "go.sum": "../go.sum"} {
+		requireSuccess(t, os.WriteFile(filepath.Join(application, name), []byte(readFile(t, source)), 0o644))
+	}
+	runTool(t, application, environment, "go", "mod", "init", "example.test/application")
+	runTool(t, application, environment, "go", "get", modulePath+"/client@"+version)
+	runTool(t, application, environment, "go", "build", "-o", "application")
+
+	federation := launchFederation(t, 2)
+	roomID := newServerShell(t, federation.Servers[0]).runCommand("room", "create", "--public", "--as", "owner")
+	home := federation.Servers[1]
+	output := runTool(t, application, []string{
+		"ROLLCALL_SERVER=" + home.URL,
+		"ROLLCALL_TOKEN=" + newServerShell(t, home).runCommand("token", "developer"),
+		"ROLLCALL_ROOM=" + roomID,
+		"SSL_CERT_FILE=" + federation.CAFile,
+	}, "./application")
+	requireSuccess(t, checkContains(output, `phone decrypted "hello"`))
+}
