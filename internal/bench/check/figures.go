@@ -31,25 +31,28 @@ func (c *Call) hasHeal(period interval) bool {
 	return slices.ContainsFunc(c.heals, func(h heal) bool { return h.isWithin(period) })
 }
 
-// measureConvergence notes that two servers differ at the end of divergence.
-func (c *Call) measureConvergence(a, b *roomServer, divergence interval) {
+// extendConvergence notes that two servers, or one without a roster, have not converged until now
+// for the heals within period.
+func (c *Call) extendConvergence(a, b *roomServer, period interval, now time.Duration) {
 	connected := c.timeline.getPath(a.number, b.number).connected
 	for index, h := range c.heals {
-		if h.isWithin(divergence) && connected.covers(h.fault.End, divergence.end) {
-			c.heals[index].convergedAt = max(h.convergedAt, divergence.end)
+		if h.isWithin(period) && connected.covers(h.fault.End, now) {
+			c.heals[index].convergedAt = max(h.convergedAt, now)
 		}
 	}
 }
 
-// measureRecovery notes that the server served no roster during gap. What it then serves may differ
-// from the others because of any change since the gap began.
-func (c *Call) measureRecovery(server *roomServer, gap interval) {
-	c.measureConvergence(server, server, gap)
-	for _, m := range c.listMemberships() {
-		if m.requestedAt < gap.end {
-			m.divergedAt = min(m.divergedAt, max(gap.start, m.requestedAt))
-		}
+// measureDisagreement charges a difference about m, which lasts until now, to the heals at which it
+// existed. A server that restarts or resumes can also drop a member just after the heal, without a
+// leave. Every other later difference belongs to a new change.
+func (c *Call) measureDisagreement(m *membership, holder, other *roomServer, now time.Duration) {
+	presence, absence := &m.views[holder.slot], &m.views[other.slot]
+	since := max(m.requestedAt, presence.changedAt, absence.changedAt)
+	isHomeConnected := c.timeline.getPath(m.home, other.number).connected.covers(since, now)
+	if !isLeave(absence.removalReason) && isHomeConnected {
+		since = max(presence.firstAddedAt, since-catchUpAllowance)
 	}
+	c.extendConvergence(holder, other, interval{since, now}, now)
 }
 
 // measureHeals adds one sample for each heal that concerned the call.

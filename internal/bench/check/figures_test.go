@@ -159,6 +159,20 @@ func TestHealToConvergence(t *testing.T) {
 	}
 }
 
+func TestHealToConvergenceDuringAnotherCut(t *testing.T) {
+	h := newMeasuredHistory(t, newFault(Partition, 15, 200, 2), newFault(Pause, 30, 33, 1))
+	dave := h.join("dave", 0, 0, 1) // Server 2 differs on dave from here on.
+	h.advanceTo(33.1)
+	h.changeRosters(h.alice, entryExpired, 1)
+	h.advanceTo(34)
+	h.changeRosters(h.alice, added, 1)
+	h.advanceTo(50)
+	h.leave(dave, 0)
+	h.advanceTo(50.1)
+	h.changeRosters(dave, hangUp, 1)
+	expectSamples(t, "HealToConvergence", h.finish().HealToConvergence, 1, 1)
+}
+
 func TestReportMergesAfterJSON(t *testing.T) {
 	h := newHistory(t)
 	h.advanceTo(20)

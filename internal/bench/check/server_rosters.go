@@ -145,7 +145,7 @@ func (c *Call) closeStreamGap(server *roomServer, now time.Duration) {
 		return
 	}
 	c.report.Checks[P3]++
-	c.measureRecovery(server, interval{brokeAt, now})
+	c.extendConvergence(server, server, interval{brokeAt, now}, now)
 	for _, other := range c.servers {
 		if other == server || !other.isInRoom() {
 			continue
@@ -218,7 +218,7 @@ func (c *Call) findServerViolation(m *membership, server *roomServer, held inter
 // covers members whose home server is connected to neither.
 func (c *Call) checkDisagreements(m *membership, held interval) {
 	isOld := held.end > m.divergedAt+agreementLimit
-	if !isOld && !c.hasHeal(interval{m.divergedAt, held.end}) {
+	if !isOld && !c.hasHeal(interval{m.divergedAt - catchUpAllowance, held.end}) {
 		return
 	}
 	for _, holder := range c.servers {
@@ -227,7 +227,7 @@ func (c *Call) checkDisagreements(m *membership, held interval) {
 		}
 		for _, other := range c.servers {
 			if other.isCheckable() && !m.getView(other.slot).isPresent {
-				c.measureConvergence(holder, other, interval{m.divergedAt, held.end})
+				c.measureDisagreement(m, holder, other, held.end)
 				c.checkDisagreement(m, holder, other, held)
 			}
 		}
