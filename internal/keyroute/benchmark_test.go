@@ -58,7 +58,7 @@ func (c *testCall) routeClientFrame(sender int, encoded []byte) {
 // receiveKeys verifies and acknowledges the keys of recipient until it has had expectedCount.
 func (c *testCall) receiveKeys(recipient int, expectedCount uint64) {
 	device := c.devices[recipient]
-	for deadline := time.Now().Add(time.Minute); device.getKeyCount() < expectedCount; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); device.getKeyCount() < expectedCount; time.Sleep(timeoutResolution) {
 		if time.Now().After(deadline) {
 			c.t.Fatalf("member %d has %d keys, expected %d", recipient, device.getKeyCount(), expectedCount)
 		}
@@ -75,14 +75,15 @@ func (d *testDevice) getKeyCount() uint64 {
 
 // runBenchmark has every sender send its key to recipients in each iteration.
 func runBenchmark(b *testing.B, recipients []int, bundleSize int, reportID uint32) {
-	// Devices read after this many senders, as they would with a 100 ms delay in a 4 s rotation.
-	const sendersPerRead = 50
+	// Devices read after this many senders, which is one rotationBatch of a rotation that takes 4 s.
+	const sendersPerRead = 25
 	c := newTestCall(b, clock.System{}, benchmarkServerCount, benchmarkMemberCount)
 	frames, frameSize := make([][]byte, benchmarkMemberCount), 0
 	for sender := range frames {
 		frames[sender] = c.encodeClientFrame(sender, reportID, recipients, bundleSize)
 		frameSize += len(frames[sender])
 	}
+	time.Sleep(joinDuration)
 	keyCount, startedAt := uint64(0), readCPUTime(b)
 	for b.Loop() {
 		for sender, frame := range frames {

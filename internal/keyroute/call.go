@@ -31,6 +31,16 @@ type member struct {
 	limiter rateLimiter
 }
 
+// target is what splitting needs of a member. It is stored by value, because following a pointer
+// for each of a bundle's recipients would miss the cache each time.
+type target struct {
+	member   *member
+	home     *peer
+	prefix   uint64
+	origin   uint32
+	isSender bool
+}
+
 // Call routes the keys of one room.
 type Call struct {
 	router *Router
@@ -40,14 +50,15 @@ type Call struct {
 	mutex sync.RWMutex
 	table Table
 
-	held heldSet
+	held      heldSet
+	rotations rotationBatcher
 }
 
 // Table is a call's members and connections. It may be used only inside Call.Update.
 type Table struct {
 	call     *Call
 	isClosed bool
-	byHandle map[uint32]*member
+	byHandle map[uint32]target
 	byID     map[event.MembershipID]*member
 	// localByPrefix has the members whose home is this server.
 	localByPrefix map[uint64]*member
@@ -61,7 +72,7 @@ func newCall(router *Router, roomID string) *Call {
 	call := &Call{router: router, roomID: roomID}
 	call.table = Table{
 		call:          call,
-		byHandle:      map[uint32]*member{},
+		byHandle:      map[uint32]target{},
 		byID:          map[event.MembershipID]*member{},
 		localByPrefix: map[uint64]*member{},
 		endpoints:     map[event.MembershipID]*Endpoint{},
@@ -86,7 +97,12 @@ func (c *Call) Update(change func(table *Table)) {
 
 // Close ends routing in the call.
 func (c *Call) Close() {
-	c.Update(func(table *Table) { table.isClosed = true })
+	c.Update(func(table *Table) {
+		table.isClosed = true
+		for _, endpoint := range table.endpoints {
+			table.detach(endpoint)
+		}
+	})
 	c.router.mutex.Lock()
 	defer c.router.mutex.Unlock()
 	if c.router.calls[c.roomID] == c {
@@ -105,7 +121,7 @@ func (t *Table) AddMember(entry Member) {
 		delete(t.byHandle, added.Handle)
 	}
 	added.Member = entry
-	t.byHandle[entry.Handle] = added
+	t.byHandle[entry.Handle] = target{member: added, home: added.home, prefix: added.prefix, origin: entry.Origin, isSender: entry.IsSender}
 	if added.home.isLocal {
 		t.localByPrefix[added.prefix] = added
 		added.endpoint = t.endpoints[entry.MembershipID]
@@ -115,7 +131,7 @@ func (t *Table) AddMember(entry Member) {
 
 // RemoveMember removes the member that has handle, if there is one.
 func (t *Table) RemoveMember(handle uint32) {
-	removed := t.byHandle[handle]
+	removed := t.byHandle[handle].member
 	if removed == nil {
 		return
 	}
@@ -148,7 +164,7 @@ func (t *Table) detach(endpoint *Endpoint) {
 	if attached := t.byID[endpoint.membershipID]; attached != nil {
 		attached.endpoint = nil
 	}
-	endpoint.abandonAcknowledgements()
+	endpoint.markDetached()
 }
 
 // releaseHeld collects the messages that wait for changed to be added or attached.

@@ -13,15 +13,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-const (
-	// joinDuration is how long a new sender's bundles count as part of its join, however large.
-	joinDuration = 2 * time.Second
-	// minRotationTargetCount is the least number of local recipients that marks a rotation.
-	minRotationTargetCount = 16
-	// requestInterval is the least time between two key requests to one device. Each makes it send
-	// bundles, so without it a requester could use up a sender's rate limit.
-	requestInterval = 50 * time.Millisecond
-)
+// requestInterval is the least time between two key requests to one device. Each makes it send
+// bundles, so without it a requester could use up a sender's rate limit.
+const requestInterval = 50 * time.Millisecond
 
 // deliver passes a validated bundle or request of author to its local targets. The caller holds
 // c.mutex for reading. canHold says whether a key may wait for a recipient that is not attached.
@@ -34,31 +28,25 @@ func (c *Call) deliver(author *member, message *pb.KeyRouteMessage, now clock.Ti
 }
 
 func (c *Call) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clock.Time, canHold bool) {
-	router, targets := c.router, bundle.GetTargets()
-	delay := c.table.getFlushDelay()
-	isLarge := len(targets) >= minRotationTargetCount
-	if isLarge && 2*len(targets) >= len(c.table.localByPrefix) && now.Sub(sender.addedAt) > joinDuration {
-		delay = min(rotationDelayFactor*delay, maxRotationDelay)
+	targets, delay := bundle.GetTargets(), c.table.getFlushDelay()
+	if c.isRotation(sender, len(targets), now) {
+		if delay = c.table.getRotationDelay(); delay >= rotationBatchDelay {
+			c.batchBundle(sender, bundle)
+			return
+		}
 	}
-	var report *pendingReport
+	c.queueBatch() // keeps each sender's keys in order
+	var reports []reportAddress
 	if bundle.GetReportId() != 0 {
-		report = newPendingReport(c, sender, bundle.GetReportId())
+		reports = append(reports, newReportAddress(sender, bundle.GetReportId()))
 	}
-
-	var record [limits.KeyRecordSize]byte
-	binary.BigEndian.PutUint32(record[:], sender.Handle)
-	binary.BigEndian.PutUint64(record[4:], bundle.GetKeyIndex())
-	bundleID, queuedCount := router.bundleCount.Add(1), 0
+	queuing, header := c.beginQueuing(reports, delay), encodeRecordHeader(sender, bundle)
+	record := append(make([]byte, 0, limits.KeyRecordSize), header[:]...)
 	for index, prefix := range targets {
 		ciphertext := getCiphertext(bundle.GetCiphertexts(), index)
-		recipient := c.table.localByPrefix[prefix]
 		switch {
-		case recipient != nil && recipient.endpoint != nil:
-			copy(record[len(record)-len(ciphertext):], ciphertext)
-			if recipient.endpoint.queueKey(record[:], bundleID, report, delay) {
-				queuedCount++
-			}
-		case canHold && !isLarge:
+		case queuing.queueKeys(prefix, append(record, ciphertext...)):
+		case canHold && len(targets) < minRotationTargetCount:
 			// A peer can answer a join before this server has attached the joiner. The absent
 			// recipients of a large bundle have left instead.
 			c.hold(prefix, sender.home, &pb.KeyRouteMessage{
@@ -66,28 +54,61 @@ func (c *Call) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 				Targets: []uint64{prefix}, Ciphertexts: ciphertext,
 			})
 		default:
-			router.metrics.countDrop(dropRecipientAbsent)
+			c.router.metrics.countDrop(dropRecipientAbsent)
 		}
 	}
-	router.metrics.deliveredKeys.Add(float64(queuedCount))
-	if report != nil {
-		report.start(queuedCount)
-	}
+	queuing.finish()
 }
 
-// queueKey queues record unless the same bundle has just queued one, and reports whether it did.
-func (e *Endpoint) queueKey(record []byte, bundleID uint64, report *pendingReport, delay time.Duration) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.lastBundleID == bundleID {
+func encodeRecordHeader(sender *member, bundle *pb.KeyRouteMessage) (header [limits.KeyRecordSize - limits.KeyCiphertextSize]byte) {
+	binary.BigEndian.PutUint32(header[:], sender.Handle)
+	binary.BigEndian.PutUint64(header[4:], bundle.GetKeyIndex())
+	return header
+}
+
+// queuing passes one bundle or one rotationBatch to the connections, under Call.mutex.
+type queuing struct {
+	call     *Call
+	bundleID uint64
+	delay    time.Duration
+	// report is nil if no sender asked for one.
+	report                   *pendingReport
+	recipientCount, keyCount int
+}
+
+func (c *Call) beginQueuing(reports []reportAddress, delay time.Duration) queuing {
+	begun := queuing{call: c, bundleID: c.router.bundleCount.Add(1), delay: delay}
+	if len(reports) > 0 {
+		begun.report = &pendingReport{call: c, addresses: reports, delay: c.table.getFlushDelay()}
+	}
+	return begun
+}
+
+// queueKeys queues records for the member with prefix, once for each queuing.
+func (q *queuing) queueKeys(prefix uint64, records []byte) (isAttached bool) {
+	recipient := q.call.table.localByPrefix[prefix]
+	if recipient == nil || recipient.endpoint == nil {
 		return false
 	}
-	e.lastBundleID = bundleID
-	keyCount := e.connection.SendKeys(record, report != nil, delay)
-	if report != nil {
-		e.awaitAcknowledgement(keyCount, report)
+	endpoint := recipient.endpoint
+	endpoint.mutex.Lock()
+	defer endpoint.mutex.Unlock()
+	if endpoint.lastBundleID != q.bundleID {
+		endpoint.lastBundleID = q.bundleID
+		keyCount := endpoint.connection.SendKeys(records, q.report != nil, q.delay)
+		if q.report != nil {
+			endpoint.awaitAcknowledgement(keyCount, q.report)
+		}
+		q.recipientCount, q.keyCount = q.recipientCount+1, q.keyCount+len(records)/limits.KeyRecordSize
 	}
 	return true
+}
+
+func (q *queuing) finish() {
+	q.call.router.metrics.deliveredKeys.Add(float64(q.keyCount))
+	if q.report != nil {
+		q.report.start(q.recipientCount)
+	}
 }
 
 func (c *Call) deliverRequest(requester *member, targets []uint64) {
@@ -125,6 +146,9 @@ func (e *Endpoint) flush(now clock.Time) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isFlushQueued = false
+	if e.isDetached {
+		return
+	}
 	var frame pb.ServerFrame
 	for _, reportID := range slices.Sorted(maps.Keys(e.reports)) {
 		report := &pb.DeliveryReport{ReportId: reportID, Origins: e.reports[reportID]}

@@ -19,6 +19,8 @@ type Endpoint struct {
 
 	// mutex guards the fields below, and makes queuing a key atomic with recording its key count.
 	mutex sync.Mutex
+	// isDetached stops flushes, because the connection may go on with another membership.
+	isDetached bool
 	// lastBundleID is the bundle that queued the latest key, to skip a repeated recipient.
 	lastBundleID uint64
 	// unacknowledged is in ascending order of keyCount.
@@ -87,11 +89,11 @@ func (e *Endpoint) route(handles []uint32, ciphertexts []byte, kind pb.KeyRouteK
 	defer router.splitters.Put(splitter)
 	defer splitter.reset()
 	for index, handle := range handles {
-		target := call.table.byHandle[handle]
-		if target == nil || !isBundle && !target.IsSender {
+		target, isPresent := call.table.byHandle[handle]
+		if !isPresent || !isBundle && !target.isSender {
 			continue
 		}
-		message := &splitter.getPart(target).message
+		message := &splitter.getPart(target.home, target.origin).message
 		message.Targets = append(message.Targets, target.prefix)
 		if isBundle {
 			message.Ciphertexts = append(message.Ciphertexts, getCiphertext(ciphertexts, index)...)
@@ -136,13 +138,13 @@ type part struct {
 	message     pb.KeyRouteMessage
 }
 
-func (s *splitter) getPart(target *member) *part {
-	for len(s.partsByPeer) <= target.home.index {
+func (s *splitter) getPart(destination *peer, origin uint32) *part {
+	for len(s.partsByPeer) <= destination.index {
 		s.partsByPeer = append(s.partsByPeer, new(part))
 	}
-	found := s.partsByPeer[target.home.index]
+	found := s.partsByPeer[destination.index]
 	if found.destination == nil {
-		found.destination, found.origin = target.home, target.Origin
+		found.destination, found.origin = destination, origin
 		s.usedParts = append(s.usedParts, found)
 	}
 	return found

@@ -61,6 +61,12 @@ func (d *testDevice) SendKeys(records []byte, _ bool, maxDelay time.Duration) ui
 	return d.keyCount
 }
 
+func (d *testDevice) getKeyDelay() time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.keyDelay
+}
+
 // takeKeys returns the new key records, valid until the next one, and the key count that covers them.
 func (d *testDevice) takeKeys() (records []byte, keyCount uint64) {
 	d.mutex.Lock()

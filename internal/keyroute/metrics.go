@@ -54,4 +54,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return created
 }
 
-func (m *metrics) countDrop(reason dropReason) { m.drops.WithLabelValues(string(reason)).Inc() }
+func (m *metrics) countDrop(reason dropReason) { m.countDrops(reason, 1) }
+
+func (m *metrics) countDrops(reason dropReason, count int) {
+	m.drops.WithLabelValues(string(reason)).Add(float64(count))
+}

@@ -10,18 +10,22 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// pendingReport counts the acknowledgements of one bundle on one destination server.
-type pendingReport struct {
-	call     *Call
+// reportAddress is a bundle whose sender asked for a report.
+type reportAddress struct {
 	reportID uint32
 	senderID event.MembershipID
-	// home is the sender's server.
-	home *peer
-	// endpoint is the sender's, if it is local.
+	// home is the sender's server, and endpoint its endpoint if that is this server.
+	home     *peer
 	endpoint *Endpoint
-	delay    time.Duration
-	// remainingCount is the queued keys less the finished ones. It is at most zero until start has
-	// added the queued keys, so it falls to zero only once.
+}
+
+// pendingReport counts the acknowledgements of one bundle or rotationBatch on its destination server.
+type pendingReport struct {
+	call      *Call
+	addresses []reportAddress
+	delay     time.Duration
+	// remainingCount is the recipients less those that are done. It is at most zero until start has
+	// added the recipients, so it falls to zero only once.
 	remainingCount atomic.Int32
 	isSent         atomic.Bool
 }
@@ -38,17 +42,14 @@ type expectedReports struct {
 	count  int
 }
 
-// newPendingReport needs call.mutex.
-func newPendingReport(call *Call, sender *member, reportID uint32) *pendingReport {
-	return &pendingReport{
-		call: call, home: sender.home, senderID: sender.MembershipID, endpoint: sender.endpoint,
-		reportID: reportID, delay: call.table.getFlushDelay(),
-	}
+// newReportAddress needs Call.mutex.
+func newReportAddress(sender *member, reportID uint32) reportAddress {
+	return reportAddress{reportID: reportID, senderID: sender.MembershipID, home: sender.home, endpoint: sender.endpoint}
 }
 
-// start begins the timeout, after all queuedCount keys are queued.
-func (p *pendingReport) start(queuedCount int) {
-	if p.remainingCount.Add(int32(queuedCount)) == 0 {
+// start begins the timeout, after the keys of all recipientCount recipients are queued.
+func (p *pendingReport) start(recipientCount int) {
+	if p.remainingCount.Add(int32(recipientCount)) == 0 {
 		p.send()
 	} else {
 		p.call.router.reportTimeouts.push(p)
@@ -67,10 +68,12 @@ func (p *pendingReport) send() bool {
 	if p.isSent.Swap(true) {
 		return false
 	}
-	if p.home.isLocal {
-		p.endpoint.queueReport(p.home, p.reportID, p.delay)
-	} else {
-		p.home.send(newReportMessage(p.call.roomID, p.senderID[:], p.reportID))
+	for index := range p.addresses {
+		if address := &p.addresses[index]; address.home.isLocal {
+			address.endpoint.queueReport(address.home, address.reportID, p.delay)
+		} else {
+			address.home.send(newReportMessage(p.call.roomID, address.senderID[:], address.reportID))
+		}
 	}
 	return true
 }
@@ -111,8 +114,13 @@ func (e *Endpoint) Acknowledge(keyCount uint64) {
 	}
 }
 
-// abandonAcknowledgements counts the keys of a detached endpoint as done.
-func (e *Endpoint) abandonAcknowledgements() { e.Acknowledge(math.MaxUint64) }
+// markDetached counts the endpoint's keys as done, and ends its use of the connection.
+func (e *Endpoint) markDetached() {
+	e.mutex.Lock()
+	e.isDetached = true
+	e.mutex.Unlock()
+	e.Acknowledge(math.MaxUint64)
+}
 
 func (e *Endpoint) expectReport(destination *peer, origin uint32) {
 	e.mutex.Lock()

@@ -6,7 +6,7 @@
 // peer only for its own members. Delivery is best effort: whatever is dropped is counted, is never
 // reported as delivered, and is repaired by the devices' resends and key requests.
 //
-// Locks are taken in the order Call.mutex, Endpoint.mutex, then any other. No method blocks.
+// Locks are taken in the order Call.mutex, rotationBatcher.mutex, Endpoint.mutex, then any other. No method blocks.
 package keyroute
 
 import (
@@ -32,10 +32,6 @@ const (
 	maxUnbatchedCallSize = 32
 	flushDelayPerMember  = 12500 * time.Nanosecond
 	maxFlushDelay        = 50 * time.Millisecond
-
-	// A rotation is on no join's path, so its keys wait longer.
-	rotationDelayFactor = 4
-	maxRotationDelay    = 100 * time.Millisecond
 )
 
 // GetFlushDelay returns how long a message to a device may wait for others in a call of
@@ -67,8 +63,8 @@ type Options struct {
 type Router struct {
 	options Options
 	metrics *metrics
-	// splitters holds *splitter.
-	splitters sync.Pool
+	// splitters holds *splitter, and rotationBatches holds empty *rotationBatch.
+	splitters, rotationBatches sync.Pool
 	// bundleCount numbers the delivered bundles from 1.
 	bundleCount atomic.Uint64
 
@@ -77,22 +73,25 @@ type Router struct {
 	calls map[string]*Call
 	peers map[string]*peer
 
-	flushes        *flushQueue
-	reportTimeouts *delayQueue[*pendingReport]
-	holdTimeouts   *delayQueue[*heldMessage]
+	flushes          *flushQueue
+	reportTimeouts   *delayQueue[*pendingReport]
+	rotationTimeouts *delayQueue[*Call]
+	holdTimeouts     *delayQueue[*heldMessage]
 }
 
-// New returns a Router, which needs Run to send anything but keys to local devices.
+// New returns a Router. It needs Run to send what it batches.
 func New(options Options) *Router {
 	return &Router{
-		options:        options,
-		metrics:        newMetrics(options.Registerer),
-		splitters:      sync.Pool{New: func() any { return new(splitter) }},
-		calls:          map[string]*Call{},
-		peers:          map[string]*peer{},
-		flushes:        newFlushQueue(),
-		reportTimeouts: newDelayQueue[*pendingReport](options.Clock, AcknowledgementTimeout),
-		holdTimeouts:   newDelayQueue[*heldMessage](options.Clock, holdTimeout),
+		options:          options,
+		metrics:          newMetrics(options.Registerer),
+		splitters:        sync.Pool{New: func() any { return new(splitter) }},
+		rotationBatches:  sync.Pool{New: func() any { return &rotationBatch{slotByPrefix: map[uint64]int{}} }},
+		calls:            map[string]*Call{},
+		peers:            map[string]*peer{},
+		flushes:          newFlushQueue(),
+		reportTimeouts:   newDelayQueue[*pendingReport](options.Clock, AcknowledgementTimeout),
+		rotationTimeouts: newDelayQueue[*Call](options.Clock, rotationBatchDelay),
+		holdTimeouts:     newDelayQueue[*heldMessage](options.Clock, holdTimeout),
 	}
 }
 
@@ -101,6 +100,7 @@ func (r *Router) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { r.reportTimeouts.run(ctx, (*pendingReport).expire) })
 	goroutines.Go(func() { r.holdTimeouts.run(ctx, (*heldMessage).expire) })
+	goroutines.Go(func() { r.rotationTimeouts.run(ctx, (*Call).expireBatch) })
 	r.flushes.run(ctx, r.options.Clock)
 	goroutines.Wait()
 }

@@ -212,6 +212,15 @@ func TestReportWaitsForEveryAttachedRecipient(t *testing.T) {
 	})
 }
 
+func TestDetachedEndpointIsSentNothing(t *testing.T) {
+	runCall(t, 1, 2, func(c *testCall) {
+		c.sendBundle(0, 7, 1)
+		c.devices[0].Detach()
+		c.devices[1].Acknowledge(c.requireKeys(1, 0))
+		c.requireReports(0, 7)
+	})
+}
+
 func TestDeviceThatNeverAcknowledgesUsesBoundedMemory(t *testing.T) {
 	runCall(t, 1, 2, func(c *testCall) {
 		for range 2000 {
@@ -276,14 +285,42 @@ func TestOnlyRotationsWaitLonger(t *testing.T) {
 	}
 	runCall(t, 2, 2000, func(c *testCall) {
 		requireDelay := func(name string, expected time.Duration, recipients ...int) {
-			if c.sendBundle(0, 0, recipients...); c.devices[1].keyDelay != expected {
-				t.Errorf("%s waits %v, expected %v", name, c.devices[1].keyDelay, expected)
+			if c.sendBundle(0, 0, recipients...); c.devices[1].getKeyDelay() != expected {
+				t.Errorf("%s waits %v, expected %v", name, c.devices[1].getKeyDelay(), expected)
 			}
 		}
 		requireDelay("a joiner's bundle", 25*time.Millisecond, listMembers(2000)...)
 		time.Sleep(joinDuration)
-		requireDelay("a rotation", 100*time.Millisecond, listMembers(2000)...)
 		requireDelay("a key for a joiner", 25*time.Millisecond, 1)
+		c.sendBundle(0, 0, listMembers(2000)...)
+		time.Sleep(rotationBatchDelay)
+		if total := rotationBatchDelay + c.devices[1].getKeyDelay(); total != maxRotationDelay {
+			t.Errorf("a rotation waits %v, expected %v", total, maxRotationDelay)
+		}
+	})
+}
+
+func TestBatchedRotationKeepsOrderAndIsReported(t *testing.T) {
+	const memberCount = 1000
+	runCall(t, 2, memberCount, func(c *testCall) {
+		time.Sleep(joinDuration + time.Second)
+		c.devices[3].Detach()
+		c.sendBundle(0, 7, append(listMembers(memberCount), 1)...)
+		c.sendBundle(1, 8, listMembers(memberCount)...)
+		c.requireKeys(1)
+		c.sendBundle(2, 0, 1)
+		c.devices[1].Acknowledge(c.requireKeys(1, 0, 1, 2))
+		time.Sleep(rotationBatchDelay)
+		for member := 2; member < memberCount; member++ {
+			if member != 3 {
+				c.devices[member].Acknowledge(c.requireKeys(member, 0, 1))
+			}
+		}
+		c.requireReports(0, 7, 1)
+		c.requireReports(1, 8, 1)
+		c.devices[0].Acknowledge(c.requireKeys(0, 0, 1))
+		c.requireReports(0, 7, 0)
+		c.requireReports(1, 8, 0)
 	})
 }
 

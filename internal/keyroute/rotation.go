@@ -1,0 +1,127 @@
+package keyroute
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// A rotation is on no join's path, so its keys wait longer.
+	rotationDelayFactor = 4
+	maxRotationDelay    = 100 * time.Millisecond
+	// rotationBatchDelay is the part of that wait that is spent in a rotationBatch, in calls large
+	// enough to wait so long.
+	rotationBatchDelay = 50 * time.Millisecond
+	// maxBatchedKeyCount bounds a batch, to 2 MB of records.
+	maxBatchedKeyCount = 32 << 10
+
+	// joinDuration is how long a new sender's bundles count as part of its join, however large.
+	joinDuration = 2 * time.Second
+	// minRotationTargetCount is the least number of local recipients that marks a rotation.
+	minRotationTargetCount = 16
+)
+
+// isRotation needs c.mutex.
+func (c *Call) isRotation(sender *member, targetCount int, now clock.Time) bool {
+	return targetCount >= minRotationTargetCount && 2*targetCount >= len(c.table.localByPrefix) && now.Sub(sender.addedAt) > joinDuration
+}
+
+func (t *Table) getRotationDelay() time.Duration {
+	return min(rotationDelayFactor*t.getFlushDelay(), maxRotationDelay)
+}
+
+// rotationBatch regroups the bundles of many senders by recipient. Queuing each key by itself takes
+// two locks and several cache misses; a batch pays for them once for each recipient. See
+// journal/key-bundles.md.
+type rotationBatch struct {
+	slotByPrefix map[uint64]int
+	slots        []rotationSlot
+	keyCount     int
+	reports      []reportAddress
+}
+
+// rotationSlot is the keys of one recipient.
+type rotationSlot struct {
+	prefix       uint64
+	lastBundleID uint64
+	records      []byte
+}
+
+// rotationBatcher has the open batch of a call.
+type rotationBatcher struct {
+	// mutex is held while a batch is queued, so that no later key overtakes it. It is taken after
+	// Call.mutex and before Endpoint.mutex.
+	mutex sync.Mutex
+	batch *rotationBatch
+}
+
+// batchBundle needs c.mutex.
+func (c *Call) batchBundle(sender *member, bundle *pb.KeyRouteMessage) {
+	c.rotations.mutex.Lock()
+	batch := c.rotations.batch
+	if batch == nil {
+		batch = c.router.rotationBatches.Get().(*rotationBatch)
+		c.rotations.batch = batch
+		c.router.rotationTimeouts.push(c)
+	}
+	header, bundleID := encodeRecordHeader(sender, bundle), c.router.bundleCount.Add(1)
+	for index, prefix := range bundle.GetTargets() {
+		if slot := batch.getSlot(prefix); slot.lastBundleID != bundleID {
+			slot.lastBundleID = bundleID
+			slot.records = append(append(slot.records, header[:]...), getCiphertext(bundle.GetCiphertexts(), index)...)
+		}
+	}
+	if bundle.GetReportId() != 0 {
+		batch.reports = append(batch.reports, newReportAddress(sender, bundle.GetReportId()))
+	}
+	batch.keyCount += len(bundle.GetTargets())
+	isFull := batch.keyCount >= maxBatchedKeyCount
+	c.rotations.mutex.Unlock()
+	if isFull {
+		c.queueBatch()
+	}
+}
+
+func (b *rotationBatch) getSlot(prefix uint64) *rotationSlot {
+	index, isPresent := b.slotByPrefix[prefix]
+	if !isPresent {
+		index = len(b.slots)
+		b.slotByPrefix[prefix] = index
+		b.slots = slices.Grow(b.slots, 1)[:index+1]
+		b.slots[index] = rotationSlot{prefix: prefix, records: b.slots[index].records[:0]}
+	}
+	return &b.slots[index]
+}
+
+func (c *Call) expireBatch() {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	c.queueBatch()
+}
+
+// queueBatch passes the open batch, if any, to the connections. Its bundles are reported together,
+// once all its recipients are done. It needs c.mutex.
+func (c *Call) queueBatch() {
+	c.rotations.mutex.Lock()
+	defer c.rotations.mutex.Unlock()
+	batch := c.rotations.batch
+	if batch == nil {
+		return
+	}
+	c.rotations.batch = nil
+	queuing := c.beginQueuing(batch.reports, max(c.table.getRotationDelay()-rotationBatchDelay, 0))
+	for _, slot := range batch.slots {
+		if !queuing.queueKeys(slot.prefix, slot.records) {
+			c.router.metrics.countDrops(dropRecipientAbsent, len(slot.records)/limits.KeyRecordSize)
+		}
+	}
+	queuing.finish()
+	clear(batch.slotByPrefix)
+	batch.slots, batch.keyCount, batch.reports = batch.slots[:0], 0, nil
+	c.router.rotationBatches.Put(batch)
+}
