@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,8 +22,8 @@ const (
 	// checksumEntry ends an archive with the SHA-256 of the names, sizes and contents before it. Tar
 	// alone does not notice a cut between two entries, nor Pebble a damaged end of its log.
 	checksumEntry = "ROLLCALL-BACKUP-SHA256"
-	// stagingSuffix names the directory that Restore fills before it renames it.
-	stagingSuffix = ".restoring"
+	// partialRestoreMarker is a file that exists while Restore fills the directory.
+	partialRestoreMarker = "PARTIAL-RESTORE"
 )
 
 // Backup writes a consistent copy of the store to output as a tar archive, while writes continue.
@@ -93,51 +92,68 @@ func hashHeader(checksum hash.Hash, header *tar.Header) {
 	fmt.Fprintf(checksum, "%q %d\n", header.Name, header.Size)
 }
 
-// Restore unpacks an archive of Backup into options.Directory, which must be missing or empty. It
-// verifies the archive first, and leaves no partial database when it fails or crashes.
+// Restore unpacks an archive of Backup into options.Directory, which must be missing or empty. A
+// failure leaves it empty. After a crash Open refuses the directory, and Restore accepts it again.
+// It works in place, because the directory may be a mount point.
 func Restore(options Options, input io.Reader) error {
 	options = options.withDefaults()
-	fileSystem, target := options.FS, filepath.Clean(options.Directory)
-	names, err := fileSystem.List(target)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("list %s: %w", target, err)
+	fileSystem, directory := options.FS, options.Directory
+	if err := makeDirectory(fileSystem, directory); err != nil {
+		return fmt.Errorf("create the store directory: %w", err)
 	}
-	if len(names) > 0 {
-		return fmt.Errorf("cannot restore into %s: the directory is not empty", target)
-	}
-	options.Directory = target + stagingSuffix
-	if err := stageArchive(options, input); err != nil {
-		_ = fileSystem.RemoveAll(options.Directory) // otherwise the next Restore removes it
-		return fmt.Errorf("restore the backup: %w", err)
-	}
-	if err := fileSystem.Remove(target); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	names, err := listContents(options)
+	if err != nil {
 		return err
 	}
-	if err := fileSystem.Rename(options.Directory, target); err != nil {
+	if len(names) > 0 && !isPartiallyRestored(options) {
+		return fmt.Errorf("cannot restore into %s: the directory is not empty", directory)
+	}
+	marker := fileSystem.PathJoin(directory, partialRestoreMarker)
+	if err := errors.Join(writeFile(fileSystem, marker, strings.NewReader("")), removeContents(options)); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, fileSystem.PathDir(target))
+	restoreError := unpackAndCheck(options, input)
+	if restoreError != nil {
+		restoreError = fmt.Errorf("restore the backup: %w", restoreError)
+		if err := removeContents(options); err != nil {
+			return errors.Join(restoreError, err)
+		}
+	}
+	return errors.Join(restoreError, fileSystem.Remove(marker), syncDirectory(fileSystem, directory))
 }
 
-// stageArchive unpacks input into options.Directory and checks that this build can open it.
-func stageArchive(options Options, input io.Reader) error {
-	if err := options.FS.RemoveAll(options.Directory); err != nil {
-		return err
+func isPartiallyRestored(options Options) bool {
+	_, err := options.FS.Stat(options.FS.PathJoin(options.Directory, partialRestoreMarker))
+	return err == nil
+}
+
+// listContents lists the directory without the marker and the file system's own entry.
+func listContents(options Options) ([]string, error) {
+	names, err := options.FS.List(options.Directory)
+	return slices.DeleteFunc(names, func(name string) bool { return name == partialRestoreMarker || name == "lost+found" }), err
+}
+
+func removeContents(options Options) error {
+	names, err := listContents(options)
+	for _, name := range names {
+		err = errors.Join(err, options.FS.RemoveAll(options.FS.PathJoin(options.Directory, name)))
 	}
-	if err := makeDirectory(options.FS, options.Directory); err != nil {
-		return err
-	}
+	return errors.Join(err, syncDirectory(options.FS, options.Directory))
+}
+
+// unpackAndCheck also checks that this build can open the result.
+func unpackAndCheck(options Options, input io.Reader) error {
 	if err := unpackArchive(options.FS, options.Directory, tar.NewReader(input)); err != nil {
 		return err
 	}
 	if err := syncDirectory(options.FS, options.Directory); err != nil {
 		return err
 	}
-	staged, err := Open(options)
+	restored, err := openStore(options)
 	if err != nil {
 		return err
 	}
-	return staged.Close()
+	return restored.Close()
 }
 
 func unpackArchive(fileSystem vfs.FS, directory string, archive *tar.Reader) error {

@@ -3,6 +3,8 @@ package store
 import (
 	"archive/tar"
 	"bytes"
+	"io"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -63,14 +65,37 @@ func TestRestoreIsDurable(t *testing.T) {
 	}
 }
 
+// crashingReader copies the disk when it is read.
+type crashingReader struct{ disk, crashed *vfs.MemFS }
+
+func (r *crashingReader) Read([]byte) (int, error) {
+	r.crashed = r.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 0))})
+	return 0, io.EOF
+}
+
+func TestInterruptedRestoreIsRefusedUntilRepeated(t *testing.T) {
+	archive, crash := createTestBackup(t), &crashingReader{disk: vfs.NewCrashableMem()}
+	half := len(archive) / 2
+	requireNoError(t, Restore(Options{Directory: testDirectory, FS: crash.disk}, io.MultiReader(bytes.NewReader(archive[:half]), crash, bytes.NewReader(archive[half:]))))
+	options := Options{Directory: testDirectory, FS: crash.crashed}
+	if _, err := Open(options); err == nil || !strings.Contains(err.Error(), "interrupted") {
+		t.Fatalf("Open returned %v", err)
+	}
+	requireNoError(t, Restore(options, bytes.NewReader(archive)))
+	if count := verifyTestRecords(t, openTestStore(t, crash.crashed), backupRecordSize).RecordCount; count != 1 {
+		t.Errorf("%d records were restored, expected 1", count)
+	}
+}
+
 func TestRestoreRefusesBadArchive(t *testing.T) {
 	valid := createTestBackup(t)
 	damaged := bytes.Clone(valid)
 	damaged[bytes.Index(valid, makeTestRecord(0, backupRecordSize))] ^= 1
+	truncated, _, _ := bytes.Cut(valid, []byte(checksumEntry))
 	var escaping bytes.Buffer
 	requireNoError(t, tar.NewWriter(&escaping).WriteHeader(&tar.Header{Name: "../outside"}))
 	for expected, archive := range map[string][]byte{
-		"truncated":        valid[:bytes.Index(valid, []byte(checksumEntry))],
+		"truncated":        truncated,
 		"checksum":         damaged,
 		"plain name":       escaping.Bytes(),
 		"read the archive": []byte("not an archive"),
@@ -80,7 +105,7 @@ func TestRestoreRefusesBadArchive(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Restore returned %v, expected an error with %q", err, expected)
 		}
-		if names, _ := fileSystem.List("/data"); len(names) > 0 {
+		if names, _ := fileSystem.List(testDirectory); len(names) > 0 {
 			t.Errorf("%s: Restore left %v", expected, names)
 		}
 	}
@@ -92,7 +117,7 @@ func FuzzRestore(f *testing.F) {
 		fileSystem := vfs.NewMem()
 		if Restore(Options{Directory: testDirectory, FS: fileSystem}, bytes.NewReader(archive)) == nil {
 			verifyTestRecords(t, openTestStore(t, fileSystem), backupRecordSize)
-		} else if names, _ := fileSystem.List("/data"); len(names) > 0 {
+		} else if names, _ := fileSystem.List(testDirectory); len(names) > 0 {
 			t.Errorf("a failed Restore left %v", names)
 		}
 	})

@@ -77,7 +77,15 @@ func Create(options Options) error {
 // Open opens the database in options.Directory. If there is none, it makes one for which
 // NeedsRestore is true.
 func Open(options Options) (*Store, error) {
-	s, err := openDatabase(options.withDefaults(), false)
+	options = options.withDefaults()
+	if isPartiallyRestored(options) {
+		return nil, fmt.Errorf("open the store in %s: restoring a backup into it was interrupted; restore again, or empty the directory", options.Directory)
+	}
+	return openStore(options)
+}
+
+func openStore(options Options) (*Store, error) {
+	s, err := openDatabase(options, false)
 	if err != nil {
 		return nil, err
 	}

@@ -313,3 +313,32 @@ func BenchmarkApplyAndSync(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkOpenAfterCrash reopens a store on the real disk whose last write-ahead log is nearly full.
+func BenchmarkOpenAfterCrash(b *testing.B) {
+	for _, recordCount := range []uint64{30_000, 300_000} {
+		b.Run(fmt.Sprintf("records=%d", recordCount), func(b *testing.B) {
+			const recordSize, unflushedCount = 500, memTableSize / 800
+			options := Options{Directory: b.TempDir()}
+			var segment LogSegment
+			for b.Loop() {
+				b.StopTimer()
+				s, err := Open(options)
+				requireNoError(b, err)
+				for endCount := max(recordCount, segment.RecordCount) + unflushedCount; segment.RecordCount < endCount; {
+					requireNoError(b, appendTestRecord(s, &segment, recordSize))
+					if segment.RecordCount == endCount-unflushedCount {
+						requireNoError(b, s.db.Flush())
+					}
+				}
+				requireNoError(b, s.Close()) // flushes no memtable, so Open replays as after a crash
+				b.StartTimer()
+				s, err = Open(options)
+				requireNoError(b, err)
+				b.StopTimer()
+				requireNoError(b, s.Close())
+				b.StartTimer()
+			}
+		})
+	}
+}

@@ -270,6 +270,7 @@ var errDisconnected = errors.New("disconnected by the test")
 
 func (f *testFederation) connect(first, second string) {
 	ctx, cancel := context.WithCancelCause(context.Background())
+	f.t.Cleanup(func() { cancel(errDisconnected) })
 	goroutines := new(sync.WaitGroup)
 	directions := [][2]string{{first, second}, {second, first}}
 	for _, direction := range directions {

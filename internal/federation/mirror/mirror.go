@@ -48,7 +48,7 @@ const (
 
 // ErrNoMirror means that a lost database cannot be restored, because there is no other server.
 var ErrNoMirror = errors.New("the database is missing, and the directory lists no other server that could hold a mirror of it: " +
-	"restore a backup, or create an empty database with `rollcall init`")
+	"move data_directory aside, and restore a backup or create an empty database with `rollcall init NAME --database-only`")
 
 // Options configure a Mirror.
 type Options struct {
@@ -99,6 +99,8 @@ type Mirror struct {
 	// mirroredCount is how many records of the current segment a mirror has acknowledged.
 	mirroredCount uint64
 	waiters       []waiter
+	// isPastTimeout is set limits.RecoveryTimeout after Run begins.
+	isPastTimeout bool
 	// fetchFailureCounts demotes peers that list records and do not serve them.
 	fetchFailureCounts map[string]int
 }
@@ -158,7 +160,7 @@ func (m *Mirror) load() (err error) {
 // Replay fails, or ErrNoMirror.
 func (m *Mirror) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runNotifications, m.runSyncs, m.runRecovery} {
+	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runNotifications, m.runSyncs, m.runRecovery, m.runRecoveryTimeout} {
 		group.Go(func() error { return role(groupContext) })
 	}
 	err := group.Wait()

@@ -100,38 +100,31 @@ func (m *Mirror) isDrained(s *session) bool {
 // server does, because a mirror may answer late.
 type recovery struct {
 	*Mirror
-	// isPastTimeout is set RecoveryTimeout after the start.
-	isPastTimeout bool
 	// progressedAt is when fetching could begin, or last brought a new record.
 	progressedAt  clock.Time
 	replayedCount uint64
 }
 
+// runRecoveryTimeout ends the wait for mirrors that do not answer.
+func (m *Mirror) runRecoveryTimeout(ctx context.Context) error {
+	if err := m.options.Clock.Sleep(ctx, limits.RecoveryTimeout); err != nil {
+		return err
+	}
+	if m.needsRestore && !m.isRecovered() {
+		m.options.Logger.Warn("the database is missing, so the server stays unready until its mirrors have served it", "mirrors", m.ListMirrors())
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isPastTimeout = true
+	m.recoverySignal.raise()
+	return nil
+}
+
 func (m *Mirror) runRecovery(ctx context.Context) error {
 	r := &recovery{Mirror: m}
-	timedOut := make(chan error, 1)
-	sleepContext, cancel := context.WithCancel(ctx)
-	go func() {
-		defer close(timedOut)
-		timedOut <- m.options.Clock.Sleep(sleepContext, limits.RecoveryTimeout)
-	}()
-	defer func() {
-		cancel()
-		<-timedOut
-	}()
-	for timeout := timedOut; ; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case err := <-timeout:
-			if err != nil {
-				return err
-			}
-			r.isPastTimeout, timeout = true, nil
-			if m.needsRestore && !m.isRecovered() {
-				m.options.Logger.Warn("the database is missing, so the server stays unready until its mirrors have served it", "mirrors", m.ListMirrors())
-			}
-		case <-m.recoverySignal:
+	for {
+		if err := m.recoverySignal.wait(ctx); err != nil {
+			return err
 		}
 		if err := r.advance(); err != nil {
 			return err

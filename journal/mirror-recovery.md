@@ -1,0 +1,42 @@
+# When a restore from mirrors may end
+
+**Problem.** A wiped server cannot tell an empty answer from a whole one. Its mirror may have been
+wiped or rolled back too, may be half refilled, or may be waiting for this very server.
+
+| Option | Counterexample |
+| --- | --- |
+| End after the first answer | The server and one mirror are wiped together, and the empty mirror answers first. |
+| Wait for both mirrors | One dead mirror keeps the server down although the other has everything. |
+| Mirrors answer only after their own recovery | Two wiped servers that mirror each other deadlock. |
+| Check that the chain of predecessors is closed | A half-refilled mirror holds a prefix, and every prefix is closed. |
+| The owner marks a copy complete, and the mark dies with the mirror's disk | Chosen. |
+
+A rollback restores an old mark, so a mirror withholds its marks until its own recovery ends, and clears
+them if that recovery found anything. If no mirror has a mark, the server waits for both and takes what
+they have. One gap remains: a rolled-back mirror cannot notice if it committed nothing since its snapshot,
+or if its own mirrors are down. The owner then starts early, and replays the other mirror when it returns.
+
+**Refill order.** Sending the newest records first would let a fresh mirror acknowledge sooner, but a
+join without its room's creation restores nothing. Mirrors are filled in order and count only when whole.
+In the test, commits keep their 40 ms round trip while the other mirror is refilled on a slowed lane.
+
+**Wrong guess.** Authenticating each record with its index seemed enough to stop reordering. A test
+mirror that omitted or swapped whole segments got the replay order 3, 1, 2. A result must now be a prefix
+of the request, and a request stops where two mirrors' inventories differ, which also merges two honest
+branches in order.
+
+**Speed.** Fetches are 4 MiB, and the next is sent before the last is replayed. 300,000 records of 500
+bytes take 2.6 s over a 40 ms round trip, of which about 1.5 s is the 37 round trips.
+
+**Cost.** The owner keeps its sealed log beside its events, so that it can refill a mirror. Each event is
+thus on its origin's disk twice. Rebuilding the log from the events would save that, but the mirror would
+have to understand payloads.
+
+**The tests can fail.** Each of these was broken on purpose, and a test caught it.
+
+| Break | Caught by |
+| --- | --- |
+| The mirror acknowledges without its fsync | `TestAcknowledgementWaitsForOneMirrorSync` |
+| Recovery ends without the listed records | `TestRollbackReplaysTailAndLaterIncarnations` |
+| An incomplete copy ends a restore | `TestRestoreWaitsForTheMirrorThatWasNotWiped` |
+| A rolled-back mirror keeps its marks | `TestRestoreDoesNotRelyOnRolledBackMirror` |
