@@ -24,8 +24,8 @@ const (
 // MaxMessageSize bounds the payload of one message on any lane.
 const MaxMessageSize = 16 << 20
 
-// Link is one authenticated session with a peer. A reconnection or a change of path makes a new
-// Link, and messages in flight on the old one may be lost. Links are comparable.
+// Link is one authenticated session with a peer. A reconnection makes a new Link, and messages in
+// flight on the old one may be lost. A return from a relay keeps the Link. Links are comparable.
 type Link interface {
 	// GetPeerName returns the peer's name in the directory.
 	GetPeerName() string
