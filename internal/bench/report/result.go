@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -106,12 +107,9 @@ func MergeDirectories(directories []string) (*Result, error) {
 		if err != nil {
 			return nil, err
 		}
-		result := &Result{}
-		if err := json.Unmarshal(content, result); err != nil {
+		result, err := parseResult(content)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		if result.RunID == "" {
-			return nil, fmt.Errorf("%s is not a result of rollcall-bench", path)
 		}
 		if merged == nil {
 			merged = result
@@ -126,6 +124,22 @@ func MergeDirectories(directories []string) (*Result, error) {
 		return nil, fmt.Errorf("the results of load hosts %v are missing", missing)
 	}
 	return merged, nil
+}
+
+func parseResult(content []byte) (*Result, error) {
+	result := &Result{}
+	if err := json.Unmarshal(content, result); err != nil {
+		return nil, err
+	}
+	if result.RunID == "" {
+		return nil, errors.New("not a result of rollcall-bench: RunID is missing")
+	}
+	for name, group := range result.Load.Groups {
+		if group == nil || slices.Contains(slices.Collect(maps.Values(group.Check.JoinToDecryptByMinute)), nil) {
+			return nil, fmt.Errorf("group %.80q has a null value", name)
+		}
+	}
+	return result, nil
 }
 
 // WriteJSON writes a Result or a Report to path, and creates its directory.

@@ -1,0 +1,172 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/report"
+)
+
+const testScenario = `{
+	"seed": 1, "duration_s": 2, "servers": {"count": 2}, "network": {"round_trip_ms": 20},
+	"call_groups": [{"name": "meetings", "count": 4, "devices": 6, "servers_per_call": 2, "frames_per_s": 10, "phases": [
+		{"at_s": 0, "action": "join"}, {"at_s": 1, "action": "leave", "count": 1}
+	]}]
+}`
+
+// binaryDirectory holds rollcall and rollcall-bench.
+var binaryDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "rollcall-bench-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDirectory)
+	if output, err := exec.Command("go", "build", "-o", binaryDirectory, "../rollcall", ".").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build: %v\n%s", err, output))
+	}
+	m.Run()
+}
+
+type process struct {
+	*exec.Cmd
+	t      *testing.T
+	output bytes.Buffer
+}
+
+// startBench runs rollcall-bench in directory, which also holds its temporary files.
+func startBench(t *testing.T, directory, arguments string) *process {
+	p := &process{Cmd: exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "rollcall-bench"), strings.Fields(arguments)...), t: t}
+	p.Dir, p.Env, p.Stdout, p.Stderr = directory, append(os.Environ(), "TMPDIR="+directory), &p.output, &p.output
+	if err := p.Start(); err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func (p *process) assertExit(expectedCode int, expectedText string) {
+	p.t.Helper()
+	_ = p.Wait()
+	if code := p.ProcessState.ExitCode(); code != expectedCode || !strings.Contains(p.output.String(), expectedText) {
+		p.t.Fatalf("%v exited with %d, expected %d and %q:\n%s", p.Args, code, expectedCode, expectedText, &p.output)
+	}
+}
+
+func createDirectory(t *testing.T, files map[string]string) string {
+	directory := t.TempDir()
+	for name, content := range files {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return directory
+}
+
+// findFreePorts returns the first of portCount consecutive free ports. They lie below those that
+// cluster.ReservePort gives to other tests.
+func findFreePorts(portCount int) int {
+	firstPort := 7100 + rand.N(2000)
+	for port := firstPort; port < firstPort+portCount; port++ {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		if err != nil {
+			firstPort = port + 1
+			continue
+		}
+		listener.Close()
+	}
+	return firstPort
+}
+
+func TestBadInputExitsWith2(t *testing.T) {
+	t.Parallel()
+	directory := createDirectory(t, map[string]string{"good.json": testScenario, "bad.json": strings.Replace(testScenario, "leave", "depart", 1)})
+	const hostFlags = "run good.json --hosts 127.0.0.1 --secret s --output out "
+	for arguments, expected := range map[string]string{
+		"run bad.json":                               `unknown value "depart"`,
+		"run missing.json":                           "missing.json",
+		"run good.json --speed 2":                    "unknown flag --speed",
+		"run good.json --rollcall ./missing":         "find the server binary",
+		"run good.json --profile-for 1":              "output directory",
+		"run good.json --start 1":                    "need --hosts",
+		hostFlags + "--host-index 1 --start 1":       "host index 1",
+		hostFlags + "--host-index 0 --start 1":       "has passed",
+		hostFlags + "--host-index 0 --start tonight": "RFC 3339",
+		"report .": report.ResultFileName,
+	} {
+		startBench(t, directory, arguments).assertExit(exitFailure, expected)
+	}
+}
+
+func TestViolationExitsWith1(t *testing.T) {
+	t.Parallel()
+	result := `{"RunID": "run", "Load": {"Groups": {"group": {"Check": {"violations": {"P2": 1}}}}}}`
+	startBench(t, createDirectory(t, map[string]string{report.ResultFileName: result}), "report .").assertExit(exitViolation, "FAIL")
+}
+
+func TestInterruptRemovesTemporaryFiles(t *testing.T) {
+	t.Parallel()
+	directory := createDirectory(t, map[string]string{"scenario.json": testScenario})
+	bench := startBench(t, directory, "run scenario.json")
+	listLogs := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(directory, "*", "*", "server.log"))
+		return paths
+	}
+	for deadline := time.Now().Add(time.Minute); len(listLogs()) < 2 && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if err := bench.Process.Signal(os.Interrupt); err != nil {
+		t.Fatal(err)
+	}
+	bench.assertExit(exitFailure, "interrupt")
+	if entries, _ := os.ReadDir(directory); len(entries) != 1 {
+		t.Errorf("the directory holds %v, expected only the scenario", entries)
+	}
+}
+
+func TestSeveralHostsSurviveTheLossOfAServerHost(t *testing.T) {
+	t.Parallel()
+	directory := createDirectory(t, map[string]string{
+		"scenario.json": testScenario,
+		"faults.json":   `{"faults": [{"at_s": 1.4, "kind": "kill", "servers": [1], "for_s": 0.6}]}`,
+	})
+	start, basePort := time.Now().Add(7*time.Second).Truncate(time.Second), findFreePorts(7)
+	startHost := func(index int) *process {
+		return startBench(t, directory, fmt.Sprintf("run scenario.json --hosts localhost,127.0.0.1,127.0.0.1 --server-hosts 0,1 --load-hosts 0,2 "+
+			"--secret s --start %d --base-port %d --external-faults faults.json --host-index %d --output out%[3]d --data-directory data%[3]d",
+			start.Unix(), basePort, index))
+	}
+	hosts := []*process{startHost(0), startHost(1), startHost(2)}
+	time.Sleep(time.Until(start.Add(1500 * time.Millisecond)))
+	// Only Linux ends the servers of a coordinator that gets SIGKILL.
+	if err := hosts[1].Process.Signal(os.Interrupt); err != nil {
+		t.Fatal(err)
+	}
+	hosts[1].assertExit(exitFailure, "interrupt")
+	hosts[1] = startHost(1)
+	for _, host := range hosts {
+		host.assertExit(0, "PASS")
+	}
+
+	startBench(t, directory, "report out0 out1 out2 --report merged.json").assertExit(0, "PASS")
+	content, err := os.ReadFile(filepath.Join(directory, "merged.json"))
+	var merged report.Report
+	if err != nil || json.Unmarshal(content, &merged) != nil {
+		t.Fatalf("read the merged report: %v\n%s", err, content)
+	}
+	group := merged.Groups["meetings"]
+	if group.JoinToDecrypt.Count+group.AbandonedJoinCount != 24 || group.Frames.Decrypted == 0 || merged.Checks[check.P3] == 0 ||
+		len(merged.Servers) != 2 || merged.Servers[0].FederationBytesSent == 0 || !merged.Generator.Hosts[1].IsResumed {
+		t.Errorf("expected 24 joins, decrypted frames, checks, traffic and a resumed host 1:\n%s", content)
+	}
+}

@@ -1,0 +1,90 @@
+package report
+
+import (
+	"encoding/json"
+	"encoding/xml"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/driver"
+)
+
+// groupName would be markup in the plot and an escape sequence in a terminal.
+const groupName = "<b>&\x1b[2J"
+
+// writeHostResult returns the output directory of one of two load hosts, with one join.
+func writeHostResult(t *testing.T, runID string, host int, latency time.Duration, violationCount int64) string {
+	group := &driver.GroupResult{DeviceByteCount: 1000, DeviceSeconds: float64(1 + 2*host)}
+	group.Check.JoinToDecrypt.Add(latency)
+	group.Check.Violations = map[check.Promise]int64{check.P4: violationCount}
+	result := &Result{
+		RunID: runID, MeasuredS: 10, LoadHosts: []int{0, 1},
+		Load:           driver.Result{Groups: map[string]*driver.GroupResult{groupName: group}},
+		Servers:        []Server{{Index: host}},
+		Hosts:          []Host{{Index: host, Processes: []Process{{CPUS: 2}}}},
+		SentByteCounts: map[int]int64{0: 5, 1: 7},
+	}
+	directory := t.TempDir()
+	if err := WriteJSON(filepath.Join(directory, ResultFileName), result); err != nil {
+		t.Fatal(err)
+	}
+	return directory
+}
+
+func TestMergeAddsTheHostsShares(t *testing.T) {
+	merged, err := MergeDirectories([]string{writeHostResult(t, "run", 1, time.Second, 3), writeHostResult(t, "run", 0, time.Millisecond, 0)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := merged.BuildReport()
+	group := report.Groups[groupName]
+	if report.CountViolations() != 3 || len(report.Violations) != 7 || group.JoinToDecrypt.Count != 2 || group.JoinToDecrypt.Max != 1000 ||
+		group.DeviceBytesPerS != 500 || report.Generator.CPUS != 4 || report.Servers[1].FederationBytesSent != 14 {
+		t.Errorf("unexpected report %+v", report)
+	}
+
+	var summary strings.Builder
+	if err := report.WriteSummary(&summary); err != nil || strings.Contains(summary.String(), "\x1b") || !strings.Contains(summary.String(), "FAIL: 3") {
+		t.Errorf("got summary %q, %v; expected 3 violations and no escape character", summary.String(), err)
+	}
+	var plot struct {
+		Texts []string `xml:"text"`
+	}
+	if err := xml.Unmarshal(merged.DrawLatencyPlot(), &plot); err != nil || !strings.HasPrefix(plot.Texts[len(plot.Texts)-1], `<b>&\x1b[2J: 2 joins`) {
+		t.Errorf("the plot has texts %q, %v; expected the group's name as text", plot.Texts, err)
+	}
+}
+
+func TestMergeRefusesAnInconsistentSet(t *testing.T) {
+	first := writeHostResult(t, "run", 0, 0, 0)
+	for expected, directories := range map[string][]string{
+		"load hosts [1] are missing": {first},
+		"host 0 has two results":     {first, first},
+		"different runs":             {first, writeHostResult(t, "other", 1, 0, 0)},
+		ResultFileName:               {t.TempDir()},
+	} {
+		if _, err := MergeDirectories(directories); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("got error %v, expected one with %q", err, expected)
+		}
+	}
+}
+
+func FuzzParseResult(f *testing.F) {
+	group := &driver.GroupResult{}
+	group.Check.JoinToDecrypt.Add(time.Second)
+	seed, _ := json.Marshal(Result{RunID: "run", Load: driver.Result{Groups: map[string]*driver.GroupResult{"group": group}}})
+	f.Add(seed)
+	f.Add([]byte(`{"RunID": "run", "Load": {"Groups": {"group": null}}}`))
+	f.Add([]byte(`{"RunID": "run", "Load": {"Groups": {"group": {"Check": {"join_to_decrypt_by_minute": {"0": null}}}}}}`))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if result, err := parseResult(content); err == nil {
+			if err := result.BuildReport().WriteSummary(&strings.Builder{}); err != nil {
+				t.Error(err)
+			}
+			result.DrawLatencyPlot()
+		}
+	})
+}
