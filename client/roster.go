@@ -152,8 +152,8 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 		listed[entry.ID] = struct{}{}
 		profiles.setProfile(snapshot.Members[index])
 	}
-	if _, hasOwn := listed[own.id]; !hasOwn || len(listed) != len(update.Members) || len(profiles.spans) != len(update.Members) {
-		return errors.New("snapshot: expected the device's own membership, and no handle or member twice")
+	if _, hasOwn := listed[own.id]; !hasOwn {
+		return errors.New("snapshot: it lacks the device's own membership")
 	}
 
 	for entry := range own.ring.ListMembers() {
@@ -211,6 +211,14 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 	return nil
 }
 
+func areDistinct(entries []keyring.Member) bool {
+	handles, ids := make(map[uint32]struct{}, len(entries)), make(map[MembershipID]struct{}, len(entries))
+	for _, entry := range entries {
+		handles[entry.Handle], ids[entry.ID] = struct{}{}, struct{}{}
+	}
+	return len(handles) == len(entries) && len(ids) == len(entries)
+}
+
 // isByModerator treats a reason that this version does not know as the stricter case.
 func isByModerator(reason pb.LeaveReason) bool {
 	switch reason {
@@ -237,6 +245,9 @@ func (c *Call) decodeUpdate(members []*pb.Member, confirmations []*pb.Confirmati
 			Handle: member.Handle, Origin: member.Origin, ID: id, PublicKey: [32]byte(member.PublicKey), IsSender: member.IsSender,
 			IsBlocked: c.checkPin(id, member.UserId, member.DeviceId),
 		}
+	}
+	if len(members) > 1 && !areDistinct(update.Members) {
+		return keyring.Update{}, errors.New("it lists a handle or a member twice")
 	}
 	for index, confirmation := range confirmations {
 		update.Confirmations[index] = keyring.Confirmation{

@@ -187,8 +187,10 @@ func (c *Call) applyError(refusal *ServerError, now clock.Time) error {
 	case pb.ErrorCode_ERROR_CODE_NOT_IN_CALL:
 		return nil // A message crossed the end of a membership.
 	}
-	// With a snapshot, the error is about a key message, whose recipients will ask again.
-	if c.lastRefusal = refusal; !c.isSynchronized && !refusal.isRetryable() && refusal.Code != pb.ErrorCode_ERROR_CODE_INTERNAL {
+	if c.isSynchronized {
+		return nil // The error is about a key message, whose recipients will ask again.
+	}
+	if c.lastRefusal = refusal; refusal.Code == pb.ErrorCode_ERROR_CODE_FORBIDDEN || (!refusal.isRetryable() && !c.hasJoined()) {
 		c.endCall(refusal)
 	}
 	return nil
@@ -204,7 +206,7 @@ func (c *Call) applyReply(reply *pb.Reply, now clock.Time) {
 	var err error
 	if reply.GetReceipt() == nil {
 		refusal := decodeError(reply.GetError())
-		if refusal.isRetryable() {
+		if refusal.isRetryable() || (refusal.Code == pb.ErrorCode_ERROR_CODE_INTERNAL && kind == requestJoin && c.hasJoined()) {
 			delay := max(refusal.RetryAfter, minRetryDelay)
 			if kind == requestJoin && c.membership.hasSnapshot {
 				delay = min(delay, limits.RedialInterval/2) // P6

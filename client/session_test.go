@@ -1,0 +1,138 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// newOfflineCall returns a call that has sent its Join and has a roster of itself. It has no
+// goroutines: its connection only queues.
+func newOfflineCall(t testing.TB) *Call {
+	device, err := New(Options{ServerURL: "https://a.test", Token: NewStaticToken(""), UserID: "@own:a.test", DeviceID: "device"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	call := &Call{client: device, roomID: event.FormatRoomID(event.ID{}, "a.test"), entry: &pb.Update{IsSender: true}}
+	call.connector, call.membership = newConnector(&device.options, &call.observer, call), call.newMembership("@own:a.test")
+	opened := &connection{owner: call.connector, isWriting: true}
+	opened.ctx, opened.close = context.WithCancelCause(t.Context())
+	call.handleConnect(opened)
+	own := &pb.Member{Handle: 1, Origin: 1, UserId: "@own:a.test", DeviceId: "device", PublicKey: call.membership.publicKey[:], IsSender: true}
+	deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{
+		Members: []*pb.Member{own}, Confirmations: []*pb.Confirmation{{Origin: 1, ConfirmedAtUs: 1}},
+	}}})
+	return call
+}
+
+// deliverFrame returns why the frame closed the connection, or nil.
+func deliverFrame(call *Call, frame *pb.ServerFrame) error {
+	source := call.connection
+	call.handleFrame(source, frame, clock.Dating{WrittenAt: call.readClock(), PeerSentAt: 1})
+	return context.Cause(source.ctx)
+}
+
+func deliverMessage(call *Call, message *pb.ServerMessage) error {
+	return deliverFrame(call, &pb.ServerFrame{Messages: []*pb.ServerMessage{message}})
+}
+
+// newDelta adds members of an origin that has no confirmation, so that no key is encrypted for them.
+func newDelta(firstHandle, count int) *pb.ServerMessage {
+	delta := &pb.RosterDelta{}
+	for handle := firstHandle; handle < firstHandle+count; handle++ {
+		delta.Members = append(delta.Members, &pb.Member{Handle: uint32(handle), Origin: 2, UserId: fmt.Sprintf("@user%d:b.test", handle), DeviceId: "device", PublicKey: make([]byte, 32)})
+	}
+	return &pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: delta}}
+}
+
+func TestRosterSizeLimit(t *testing.T) {
+	call := newOfflineCall(t)
+	if err := deliverMessage(call, newDelta(2, limits.MaxCallSize-1)); err != nil {
+		t.Fatal(err)
+	}
+	if err := deliverMessage(call, newDelta(limits.MaxCallSize+1, 1)); err == nil || !strings.Contains(err.Error(), "limit is 20000") {
+		t.Fatalf("one more member gave %v", err)
+	}
+}
+
+func TestInvalidMemberClosesTheConnection(t *testing.T) {
+	for name, change := range map[string]func(*pb.Member){
+		"short key":       func(member *pb.Member) { member.PublicKey = member.PublicKey[1:] },
+		"zero handle":     func(member *pb.Member) { member.Handle = 0 },
+		"handle in use":   func(member *pb.Member) { member.Handle = 1 },
+		"oversized data":  func(member *pb.Member) { member.ApplicationData = make([]byte, limits.MaxApplicationDataSize+1) },
+		"oversized owner": func(member *pb.Member) { member.UserId = strings.Repeat("a", limits.MaxUserIDSize+1) },
+	} {
+		call, message := newOfflineCall(t), newDelta(2, 1)
+		change(message.GetDelta().Members[0])
+		if err := deliverMessage(call, message); err == nil || len(call.GetRoster()) != 1 {
+			t.Errorf("%s: error is %v and the roster has %d members", name, err, len(call.GetRoster()))
+		}
+	}
+}
+
+func TestSlowWatcherGetsReset(t *testing.T) {
+	for count, expectedKind := range map[int]ChangeKind{maxQueuedChangeCount: MemberAdded, maxQueuedChangeCount + 1: RosterReset} {
+		call, watcher := newOfflineCall(t), &rosterWatcher{}
+		call.watchers = append(call.watchers, watcher)
+		_ = deliverMessage(call, newDelta(2, count))
+		if changes, _ := call.takeChanges(t.Context(), watcher); changes[0].Kind != expectedKind || len(changes) < count {
+			t.Errorf("%d changes became %d, starting with kind %d", count, len(changes), changes[0].Kind)
+		}
+	}
+}
+
+func TestProfilesSurviveCompaction(t *testing.T) {
+	var table profileTable
+	table.reserve(nil)
+	for _, member := range newDelta(1, 1000).GetDelta().Members {
+		table.setProfile(member)
+		table.deleteProfile(member.Handle - 10)
+	}
+	if userID, deviceID, data := table.getProfile(991); userID != "@user991:b.test" || deviceID != "device" || data != nil || len(table.data) > 500 {
+		t.Errorf("profile is %q, %q, %v, in a table of %d bytes", userID, deviceID, data, len(table.data))
+	}
+}
+
+func TestSafetyCodeMatchesTheProtocolDocument(t *testing.T) {
+	if code, expected := computeSafetyCode([]MembershipID{{2}, {1}}), "45891 07795 17447 61024 65943 44053"; code != expected {
+		t.Errorf("safety code is %q, expected %q", code, expected)
+	}
+}
+
+func FuzzServerFrame(f *testing.F) {
+	for _, message := range []*pb.ServerMessage{
+		newDelta(2, 2),
+		{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{Removals: []*pb.Removal{{Handle: 1}}, Confirmations: []*pb.Confirmation{{Origin: 2, ConfirmedAtUs: 1}}}}},
+		{Body: &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{Members: newDelta(1, 1).GetDelta().Members}}},
+		{Body: &pb.ServerMessage_Reply{Reply: &pb.Reply{RequestId: 1}}},
+		{Body: &pb.ServerMessage_KeyRequest{KeyRequest: &pb.KeyRequest{Members: []uint32{1, 2}}}},
+		{Body: &pb.ServerMessage_Identities{Identities: &pb.IdentityList{Identities: []*pb.MemberIdentity{{Handle: 1}}}}},
+	} {
+		encoded, _ := proto.Marshal(&pb.ServerFrame{Messages: []*pb.ServerMessage{message}, Keys: make([]byte, limits.KeyRecordSize), AcknowledgeKeys: true})
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		frame := new(pb.ServerFrame)
+		if proto.Unmarshal(encoded, frame) != nil {
+			return
+		}
+		call := newOfflineCall(t)
+		_ = deliverFrame(call, frame)
+		_, _ = call.Encrypt(nil)
+		for _, member := range call.GetRoster() {
+			entry, _ := call.findEntry(member.ID)
+			if id := event.ComputeMembershipID(call.roomID, member.UserID, member.DeviceID, entry.PublicKey[:]); id != member.ID {
+				t.Fatalf("membership %v is shown with the names of %v", member.ID, id)
+			}
+		}
+	})
+}
