@@ -22,8 +22,9 @@ type call struct {
 	driver  *Driver
 	script  *plan.Script
 	checker *check.Call
-	// roomID is set by Prepare.
+	// roomID and tokens, by user, are set by Prepare.
 	roomID string
+	tokens map[int]string
 
 	// devices holds the latest running instance of each of script.Devices. Only the script's
 	// goroutine uses it.
@@ -71,6 +72,17 @@ func (c *call) formatCreatorLocalpart() string { return fmt.Sprintf("call%d-crea
 
 func (c *call) formatUserID(server, user int) string {
 	return "@" + c.formatLocalpart(user) + ":" + c.driver.Environment.GetEndpoint(server).Name
+}
+
+// prepare does the work that is no part of a join.
+func (c *call) prepare(ctx context.Context) (err error) {
+	c.tokens = map[int]string{}
+	for _, device := range c.script.Devices {
+		if c.tokens[device.User], err = c.driver.Environment.IssueToken(c.Slots[device.Slot].Server, c.formatLocalpart(device.User)); err != nil {
+			return err
+		}
+	}
+	return c.createRoom(ctx)
 }
 
 // createRoom retries while the server is unavailable, because another machine may still be starting it.

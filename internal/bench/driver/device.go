@@ -63,14 +63,10 @@ func startDevice(c *call, step plan.Step, hasKeyLog bool) (*device, error) {
 	d.checker = c.checker.AddDevice(d.userID, deviceID, d.server)
 	d.checker.RecordJoinScheduled(step.At)
 
-	token, err := environment.IssueToken(d.server, c.formatLocalpart(d.User))
-	if err != nil {
-		return nil, err
-	}
 	endpoint := environment.GetEndpoint(d.server)
 	sdkClient, err := client.New(client.Options{
 		ServerURL: endpoint.URL, TLSConfig: endpoint.TLSConfig, Dial: d.link.dial, Clock: environment.GetDeviceClock(),
-		Token: client.NewStaticToken(token), UserID: d.userID, DeviceID: deviceID,
+		Token: client.NewStaticToken(c.tokens[d.User]), UserID: d.userID, DeviceID: deviceID,
 	})
 	if err != nil {
 		return nil, err

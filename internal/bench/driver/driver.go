@@ -119,9 +119,9 @@ func New(options Options) (*Driver, error) {
 	return d, nil
 }
 
-// Prepare creates the rooms and opens the roster streams, before time 0.
+// Prepare issues the tokens, creates the rooms and opens the roster streams, before time 0.
 func (d *Driver) Prepare(ctx context.Context) error {
-	if err := forEachCall(ctx, d.calls, (*call).createRoom); err != nil {
+	if err := forEachCall(ctx, d.calls, (*call).prepare); err != nil {
 		return err
 	}
 	return d.startWatchers(ctx)

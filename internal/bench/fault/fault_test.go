@@ -25,7 +25,7 @@ func TestCutsAffectTheStatedDirections(t *testing.T) {
 		`"kind": "partition", "servers": [0], "from": [2]`:                  "02 20",
 		`"kind": "partition", "servers": [0], "one_way": true`:              "01 02 03",
 		`"kind": "partition", "servers": [0], "from": [2], "one_way": true`: "02",
-		`"kind": "isolate", "servers": [0, 1]`:                              "01 02 03 10 12 13 20 21 30 31",
+		`"kind": "isolate", "servers": [0, 1]`:                              "02 03 12 13 20 21 30 31",
 		`"kind": "kill", "servers": [0]`:                                    "",
 	} {
 		schedule := buildSchedule(t, `{"at_s": 10, "for_s": 5, `+fields+`}`)

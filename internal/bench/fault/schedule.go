@@ -85,9 +85,9 @@ func (s *Schedule) BuildLinkTimeline(sender, receiver int) LinkTimeline {
 
 func (f Interval) affectsLink(sender, receiver int) bool {
 	switch f.Kind {
-	case scenario.FaultPartition:
+	case scenario.FaultPartition, scenario.FaultIsolate:
 		return f.isAcross(sender, receiver) || !f.IsOneWay && f.isAcross(receiver, sender)
-	case scenario.FaultIsolate, scenario.FaultSlowLink:
+	case scenario.FaultSlowLink:
 		return slices.Contains(f.Servers, sender) || slices.Contains(f.Servers, receiver)
 	default:
 		return false

@@ -9,8 +9,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/driver"
@@ -58,8 +58,6 @@ type parentConnection struct {
 
 // RunChild runs a worker or a proxy until input ends.
 func RunChild(input io.Reader, output io.Writer) error {
-	// Ctrl-C reaches the whole process group, and the parent decides what happens.
-	signal.Ignore(os.Interrupt)
 	decoder := json.NewDecoder(input)
 	var task assignment
 	if err := decoder.Decode(&task); err != nil {
@@ -123,6 +121,8 @@ func (r *run) startChild(name string, environment []string, task assignment) (*c
 	c.command = exec.CommandContext(r.ctx, r.ChildCommand[0], r.ChildCommand[1:]...)
 	c.command.Env = append(os.Environ(), environment...)
 	c.command.Stderr = os.Stderr
+	// In its own process group, the child does not get the terminal's Ctrl-C.
+	c.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, inputError := c.command.StdinPipe()
 	output, outputError := c.command.StdoutPipe()
 	if err := errors.Join(inputError, outputError); err != nil {
@@ -171,6 +171,14 @@ func (c *child) readMessages(output io.Reader) error {
 		}
 	}
 	return nil
+}
+
+// lowerPriority makes the child yield to servers and proxies. On a saturated machine the delay then
+// shows as the generator's lag, not as stalls of servers that in a deployment have their own cores.
+func (c *child) lowerPriority() {
+	const niceness = 5
+	// It fails only if the child has exited, or the whole run has a lower priority already.
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, c.command.Process.Pid, niceness)
 }
 
 func (c *child) getProgress() driver.Progress {

@@ -255,6 +255,7 @@ func (r *run) startWorkers() error {
 			return err
 		}
 		worker.deviceCount = share.deviceCount
+		worker.lowerPriority()
 	}
 	for _, c := range r.children {
 		if err := r.waitFor(c.ready); err != nil {
