@@ -7,11 +7,11 @@ import (
 	"strconv"
 )
 
-// Reserved ports lie below the default ephemeral range of Linux (32768 and up) and of macOS, so
+// Reserved ports lie below the ephemeral range, which tuned hosts start as low as 16384, so
 // that no outgoing connection takes the port of a server while that server restarts.
 const (
 	minPort = 10_000
-	maxPort = 32_767
+	maxPort = 16_383
 )
 
 // PortReservation keeps a TCP port from every other reservation on the machine, whether or not

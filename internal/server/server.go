@@ -99,7 +99,7 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("listen for devices: %w", err)
 	}
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
-	group.Go(func() error { return front.Serve(groupContext, listener) })
+	group.Go(func() error { return front.Serve(groupContext, limitConnections(listener)) })
 	group.Go(func() error { return s.supervise(groupContext) })
 	group.Go(func() error { return s.serveProfiles(groupContext) })
 	if s.Config.KeyFile != "" {

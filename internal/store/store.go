@@ -117,7 +117,11 @@ func openDatabase(options Options, mustBeNew bool) (*Store, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.failure.record(info.Details) },
 		},
 	}
-	pebbleOptions.Experimental.CompactionScheduler = &compactionScheduler{failure: s.failure}
+	// No compaction starts before Open has succeeded: a failing Open closes the file cache without
+	// waiting for one, which then panics.
+	scheduler := &compactionScheduler{failure: s.failure}
+	scheduler.isRunning.Store(true)
+	pebbleOptions.Experimental.CompactionScheduler = scheduler
 	for level := range pebbleOptions.Levels {
 		pebbleOptions.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	}
@@ -132,6 +136,7 @@ func openDatabase(options Options, mustBeNew bool) (*Store, error) {
 		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
 	}
 	s.db = db
+	scheduler.Done()
 	return s, nil
 }
 

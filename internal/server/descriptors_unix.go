@@ -1,0 +1,25 @@
+//go:build unix
+
+package server
+
+import (
+	"math"
+	"net"
+	"syscall"
+
+	"golang.org/x/net/netutil"
+)
+
+// reservedDescriptorCount is kept for the store, the links and the files that are reloaded.
+const reservedDescriptorCount = 768
+
+// limitConnections stops accepting before clients use up the process's open files. Otherwise a
+// reconnection storm would fail the store, and with it every running call.
+func limitConnections(listener net.Listener) net.Listener {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return listener
+	}
+	descriptorCount := int(min(limit.Cur, math.MaxInt32))
+	return netutil.LimitListener(listener, descriptorCount-min(reservedDescriptorCount, descriptorCount/2))
+}
