@@ -68,3 +68,18 @@ The first run with overlapping faults gave a heal-to-convergence maximum of 62 s
 The figure was wrong. It charged a heal with any member on which the servers had not been unanimous
 since before it. While another server stayed cut off, that held for most members, so an ordinary
 leave a minute later counted. It now looks at the age of each pair's own difference.
+
+The same run counted two joins as incomplete whose only open pairs were with an unreachable peer, as
+far as their dates show. The joiner's own server was isolated later, and I had let that outage erase
+the peer's earlier one. A peer is now excluded if it was unavailable at any time at which the joiner's
+server was reachable.
+
+A frame first had one time, read before the encrypt call. Under CPU starvation that call can wait over
+a second for the SDK's lock, and a join storm reported P7 for a frame "sent" 2.04 s before a join. No
+frame leaves before the call returns, so P7 now uses the time after it.
+
+## Sensitivity
+
+A run of 110 s with seven overlapping faults reported no violation. With the faults withheld from the
+checker, the same scenario reported 311 for P1, 141 for P2, 2,010 for P3, 797 for P4, 35,633 for P5 and
+192 for P6. No fault can break P7, so only the scripted histories exercise its reports.

@@ -80,6 +80,10 @@ func TestJoinWithOpenPairs(t *testing.T) {
 		{"peer stalls", nil, 21, func(h *history, _ *participant) { h.carol.RecordInterruption(h.now) }, counts{complete: 1, excluded: 2}, 0.3},
 		{"joiner's server pauses", []Fault{newFault(Pause, 21, 40, 0)}, 41, exchangeKeys, counts{complete: 1}, 21},
 		{"joiner's server stays down", []Fault{newFault(Kill, 21, 99, 0)}, 41, func(*history, *participant) {}, counts{incomplete: 1}, 0},
+		{
+			"joiner's server fails after the peer's", []Fault{newFault(Kill, 15, 99, 2), newFault(Kill, 21, 99, 0)},
+			41, func(*history, *participant) {}, counts{complete: 1, excluded: 2}, 0.3,
+		},
 		{"joiner leaves early", nil, 30, func(h *history, dave *participant) { h.leave(dave) }, counts{abandoned: 1}, 0},
 		{"joiner leaves late", nil, 30.001, func(h *history, dave *participant) { h.leave(dave) }, counts{incomplete: 1}, 0},
 		{"joiner is refused", nil, 21, func(h *history, dave *participant) { dave.RecordJoinRefusal(h.now) }, counts{incomplete: 1}, 0},
@@ -178,7 +182,7 @@ func TestReportMergesAfterJSON(t *testing.T) {
 	h.advanceTo(20)
 	h.alice.RecordFrameWithheld(h.now)
 	h.alice.RecordFrameWithheld(h.now)
-	h.bob.RecordDecryption(h.now, h.alice.RecordFrameSent(h.now, newKeyIndex(1, 0)), Decrypted)
+	h.bob.RecordDecryption(h.now, h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(1, 0)), Decrypted)
 	report := h.finish()
 
 	encoded, err := json.Marshal(report)

@@ -10,7 +10,10 @@ import (
 type Frame struct {
 	Sender   MembershipID
 	KeyIndex uint64
-	SentAt   time.Duration
+	// The SDK chose the key at some instant from SentAt, read before the encrypt call, to
+	// EncryptedAt, read after it. P4 and P5 use the first and P7 the second, so that a violation
+	// holds for every instant between them.
+	SentAt, EncryptedAt time.Duration
 }
 
 // Outcome is the result of a decryption.
@@ -51,12 +54,12 @@ func (c *Call) isCapped(sender, receiver *membership, at time.Duration) bool {
 }
 
 // RecordFrameSent records a frame, and checks that every settled receiver holds its key. now is
-// read before the encrypt call.
-func (d *Device) RecordFrameSent(now time.Duration, keyIndex uint64) Frame {
+// read before the encrypt call, and encryptedAt after it.
+func (d *Device) RecordFrameSent(now, encryptedAt time.Duration, keyIndex uint64) Frame {
 	c, sender := d.call, d.current.Load()
 	keys := lockKeys(sender)
 	if keys == nil {
-		return Frame{KeyIndex: keyIndex, SentAt: now}
+		return Frame{KeyIndex: keyIndex, SentAt: now, EncryptedAt: encryptedAt}
 	}
 	defer keys.mutex.Unlock()
 	number, rank := splitKeyIndex(keyIndex)
@@ -67,7 +70,7 @@ func (d *Device) RecordFrameSent(now time.Duration, keyIndex uint64) Frame {
 		}
 		used.stoppedAt = never
 	}
-	used.addUse(rank, now)
+	used.addUse(stepUse{rank, encryptedAt, now})
 
 	var owedCount int64
 	if sender.isSettled(c.timeline, now) {
@@ -88,17 +91,17 @@ func (d *Device) RecordFrameSent(now time.Duration, keyIndex uint64) Frame {
 	}
 	d.counters.decryptabilityChecks.Add(owedCount)
 	c.countFrame(now, &d.counters.frames.sent, &d.counters.settledFrames.sent, owedCount > 0)
-	return Frame{Sender: sender.id, KeyIndex: keyIndex, SentAt: now}
+	return Frame{Sender: sender.id, KeyIndex: keyIndex, SentAt: now, EncryptedAt: encryptedAt}
 }
 
-func (g *generation) addUse(rank stepRank, now time.Duration) {
+func (g *generation) addUse(frame stepUse) {
 	for index, use := range slices.Backward(g.uses) {
-		if use.rank == rank {
-			g.uses[index] = stepUse{rank, min(use.first, now), max(use.last, now)}
+		if use.rank == frame.rank {
+			g.uses[index] = stepUse{use.rank, min(use.first, frame.first), max(use.last, frame.last)}
 			return
 		}
 	}
-	g.uses = append(g.uses, stepUse{rank, now, now})
+	g.uses = append(g.uses, frame)
 }
 
 // RecordFrameWithheld records that the SDK refused to encrypt a frame.
@@ -187,7 +190,7 @@ func (c *Call) checkSecrecy(m, sender *membership, frame Frame, outcome Outcome)
 		frame.SentAt > bannedAt+lockoutLimit && c.hasHeardBan(sender, bannedAt, frame.SentAt):
 		m.device.counters.lockoutChecks.Add(1)
 		rule = RuleDepartedDecrypted
-	case frame.SentAt < m.requestedAt-backwardSecrecyLimit:
+	case frame.EncryptedAt < m.requestedAt-backwardSecrecyLimit:
 		m.device.counters.secrecyChecks.Add(1)
 		rule = RuleEarlierDecrypted
 	}

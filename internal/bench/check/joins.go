@@ -44,14 +44,14 @@ func isPeer(joiner, m *membership) bool {
 // isPeerAvailable reports whether neither a fault nor the generator has kept the peer from
 // completing the pair by now. The joiner's own outages exclude nobody: they count as latency.
 func (c *Call) isPeerAvailable(joiner, peer *membership, now time.Duration) bool {
-	reachable, isReachable := c.timeline.servers[joiner.home].reachable.findInterval(now)
-	if !isReachable {
-		return true
+	connected := c.timeline.getPath(joiner.home, peer.home).connected
+	for _, reachable := range c.timeline.servers[joiner.home].reachable {
+		start, end := max(joiner.requestedAt, reachable.start), min(now, reachable.end-1)
+		if start <= end && (!connected.covers(start, end) || !c.timeline.servers[peer.home].reachable.covers(start, end)) {
+			return false
+		}
 	}
-	start := min(now, max(joiner.requestedAt, joiner.device.attachedAt.load(), reachable.start))
-	path := c.timeline.getPath(joiner.home, peer.home)
-	return path.connected.covers(start, now) && c.timeline.servers[peer.home].reachable.covers(start, now) &&
-		peer.device.isOnline(start, min(now, peer.device.stoppedAt.load()-1))
+	return peer.device.isOnline(joiner.requestedAt, min(now, peer.device.stoppedAt.load()-1))
 }
 
 // recordRosterProgress notes that m is on the joiner's roster.

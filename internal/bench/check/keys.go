@@ -31,7 +31,7 @@ func (r *stepRank) lowerTo(other stepRank) {
 // holder is the earliest step of a generation that was encrypted for, and received by, a membership.
 type holder struct{ encrypted, received stepRank }
 
-// stepUse dates the first and the last frame under one step.
+// stepUse dates the frames under one step: the earliest EncryptedAt and the latest SentAt.
 type stepUse struct {
 	rank        stepRank
 	first, last time.Duration
@@ -251,7 +251,7 @@ func (c *Call) checkHolder(sender *membership, checked *generation, m *membershi
 		if rank.derives(use.rank) {
 			firstAt, lastAt = min(firstAt, use.first), max(lastAt, use.last)
 			if use.last > bannedAt+lockoutLimit {
-				afterBanAt = min(afterBanAt, max(use.first, bannedAt+lockoutLimit))
+				afterBanAt = min(afterBanAt, max(min(use.first, use.last), bannedAt+lockoutLimit))
 			}
 		}
 	}

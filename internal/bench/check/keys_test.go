@@ -9,7 +9,7 @@ func TestLockout(t *testing.T) {
 			h.advanceTo(20)
 			h.leave(h.bob)
 			h.advanceTo(seconds)
-			h.alice.RecordFrameSent(h.now, keyIndex)
+			h.alice.RecordFrameSent(h.now, h.now, keyIndex)
 		}
 	}
 	cutBanFromHome := []Fault{newFault(Partition, 15, 60, 1)}
@@ -53,7 +53,7 @@ func TestLockout(t *testing.T) {
 				h.advanceTo(100)
 				h.rotate(h.alice, newKeyIndex(3, 0), h.carol)
 				h.shareKey(h.alice, newKeyIndex(uint64(generation), 0), h.carol)
-				h.alice.RecordFrameSent(h.now, newKeyIndex(uint64(generation), 0))
+				h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(uint64(generation), 0))
 			},
 		},
 		{
@@ -66,7 +66,7 @@ func TestLockout(t *testing.T) {
 				h.advanceTo(42)
 				h.changeRosters(h.bob, leaseExpired)
 				h.advanceTo(seconds)
-				h.alice.RecordFrameSent(h.now, newKeyIndex(1, 0))
+				h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(1, 0))
 			},
 		},
 		{
@@ -76,7 +76,7 @@ func TestLockout(t *testing.T) {
 				h.advanceTo(20)
 				h.ban(h.bob, 0, 2)
 				h.advanceTo(seconds)
-				h.carol.RecordFrameSent(h.now, newKeyIndex(1, 0))
+				h.carol.RecordFrameSent(h.now, h.now, newKeyIndex(1, 0))
 			},
 		},
 		{
@@ -90,7 +90,7 @@ func TestLockout(t *testing.T) {
 				h.advanceTo(62)
 				h.changeRosters(h.bob, banned, 1)
 				h.advanceTo(seconds)
-				dave.RecordFrameSent(h.now, newKeyIndex(1, 0))
+				dave.RecordFrameSent(h.now, h.now, newKeyIndex(1, 0))
 			},
 		},
 		{
@@ -100,7 +100,7 @@ func TestLockout(t *testing.T) {
 				h.leave(h.bob)
 				h.rotate(h.alice, newKeyIndex(2, 0), h.carol)
 				h.advanceTo(seconds)
-				h.RecordProbe(h.bob.id, h.alice.RecordFrameSent(h.now, newKeyIndex(2, 0)), Decrypted)
+				h.RecordProbe(h.bob.id, h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(2, 0)), Decrypted)
 			},
 		},
 	})
@@ -111,7 +111,7 @@ func TestDecryptability(t *testing.T) {
 	sendWithoutCarol := func(h *history, seconds float64) {
 		h.advanceTo(seconds)
 		h.rotate(h.alice, newKeyIndex(2, 0), h.bob)
-		h.alice.RecordFrameSent(h.now, newKeyIndex(2, 0))
+		h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(2, 0))
 	}
 	slowLink := func(roundTripSeconds, mbitPerSecond float64) []Fault {
 		fault := newFault(SlowLink, 20, 40, 2)
@@ -148,14 +148,14 @@ func TestDecryptability(t *testing.T) {
 			script: func(h *history, step float64) {
 				h.advanceTo(20)
 				h.shareKey(h.alice, newKeyIndex(2, 3), h.bob, h.carol)
-				h.alice.RecordFrameSent(h.now, newKeyIndex(2, uint64(step)))
+				h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(2, uint64(step)))
 			},
 		},
 		{
 			name: "real decryption", allowed: 10, forbidden: 10.001, expected: []Rule{RuleFrameUndecryptable},
 			script: func(h *history, seconds float64) {
 				h.advanceTo(seconds)
-				frame := h.alice.RecordFrameSent(h.now, newKeyIndex(1, 0))
+				frame := h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(1, 0))
 				h.bob.RecordDecryption(h.now+toDuration(0.5), frame, Undecryptable)
 			},
 		},
@@ -168,7 +168,7 @@ func TestDecryptability(t *testing.T) {
 			name: "wrong plaintext within every allowance", faults: []Fault{newFault(Isolate, 0, 40, 0)},
 			allowed: float64(Undecryptable), forbidden: float64(WrongPlaintext), expected: []Rule{RuleWrongPlaintext},
 			script: func(h *history, outcome float64) {
-				h.bob.RecordDecryption(h.now, h.alice.RecordFrameSent(h.now, newKeyIndex(1, 0)), Outcome(outcome))
+				h.bob.RecordDecryption(h.now, h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(1, 0)), Outcome(outcome))
 			},
 		},
 	})
@@ -183,7 +183,7 @@ func TestDecryptability(t *testing.T) {
 func TestConfidentiality(t *testing.T) {
 	joinAfterFrame := func(h *history, seconds float64) (*participant, Frame) {
 		h.advanceTo(20)
-		frame := h.alice.RecordFrameSent(h.now, newKeyIndex(1, 3))
+		frame := h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(1, 3))
 		h.advanceTo(seconds)
 		return h.join("dave", 1), frame
 	}
@@ -193,6 +193,16 @@ func TestConfidentiality(t *testing.T) {
 			script: func(h *history, seconds float64) {
 				dave, frame := joinAfterFrame(h, seconds)
 				h.shareKey(h.alice, frame.KeyIndex, dave)
+			},
+		},
+		{
+			name: "slow encrypt call", allowed: 28, forbidden: 27.999, expected: []Rule{RuleEarlierKeyShared, RuleEarlierDecrypted},
+			script: func(h *history, seconds float64) {
+				frame := h.alice.RecordFrameSent(toDuration(26), toDuration(seconds), newKeyIndex(1, 3))
+				h.advanceTo(30)
+				dave := h.join("dave", 1)
+				h.shareKey(h.alice, frame.KeyIndex, dave)
+				h.RecordProbe(dave.id, frame, Decrypted)
 			},
 		},
 		{

@@ -79,6 +79,7 @@ func (l *frameLoop) sendFrame(sender *device) {
 
 	sentAt := c.driver.Clock.GetElapsed()
 	encrypted, err := sender.sdk.Load().Encrypt(plaintext[:])
+	encryptedAt := c.driver.Clock.GetElapsed()
 	if err != nil {
 		if sender.isMember() {
 			sender.checker.RecordFrameWithheld(sentAt)
@@ -90,7 +91,7 @@ func (l *frameLoop) sendFrame(sender *device) {
 		c.driver.recordError("parse a frame", err)
 		return
 	}
-	frame := sentFrame{encrypted, sender.checker.RecordFrameSent(sentAt, uint64(keyIndex))}
+	frame := sentFrame{encrypted, sender.checker.RecordFrameSent(sentAt, encryptedAt, uint64(keyIndex))}
 	sender.keepRecentFrame(frame)
 
 	l.selectReceivers(sender)

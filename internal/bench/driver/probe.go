@@ -151,7 +151,7 @@ func (c *call) selectEarlierFrames(join plan.Step) []sentFrame {
 		}
 		sender.mutex.Lock()
 		for _, frame := range slices.Backward(sender.recentFrames[:]) {
-			if frame.Data != nil && frame.record.SentAt < join.At-earlierFrameAge {
+			if frame.Data != nil && frame.record.EncryptedAt < join.At-earlierFrameAge {
 				frames = append(frames, frame)
 				break
 			}
