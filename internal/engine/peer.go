@@ -31,6 +31,8 @@ type peer struct {
 
 	link     federation.Link
 	linkedAt clock.Time
+	// signedRenewalSentAt is when the present link last carried a signed renewal, or zero.
+	signedRenewalSentAt clock.Time
 	// linkEpoch counts links. Keys in flight on an earlier link may be lost.
 	linkEpoch uint32
 	// retainCount counts the reasons to have a link, and releaseLink is set while there is one.
@@ -95,7 +97,7 @@ func (e *Engine) isActiveServer(name string) bool {
 func (e *Engine) HandleLinkUp(link federation.Link) {
 	_ = e.update(func() error { // The links of a stopped engine are about to close.
 		p := e.ensurePeer(link.GetPeerName())
-		p.link, p.linkedAt = link, e.now
+		p.link, p.linkedAt, p.signedRenewalSentAt = link, e.now, 0
 		p.linkEpoch++
 		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.
 		for shared := range p.origins {

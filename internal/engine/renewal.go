@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -25,18 +26,25 @@ const (
 )
 
 // sendRenewals puts a renewal behind each peer's messages of the batch, and once a second sends a
-// signed one to every peer.
+// signed one to every peer. A peer's first renewal is signed too, since it shows entries that the
+// peer can pass on only with a signature.
 func (e *Engine) sendRenewals() {
 	renewal := &pb.Renewal{AsOfUs: int64(e.now), Incarnation: e.self.incarnation[:]}
-	recipients := e.busyPeers
-	if e.now >= e.nextRenewalAt {
-		e.nextRenewalAt = e.now.Add(limits.RenewalInterval - tickInterval)
-		renewal.SignedRenewal = roster.SignRenewal(e.self.Name, e.self.incarnation, e.now.Sub(e.options.StartedAt), e.options.GetSigningKey())
-		recipients = nil
+	recipients, isDue := e.busyPeers, e.now >= e.nextRenewalAt
+	if isDue {
+		e.nextRenewalAt, recipients = e.now.Add(limits.RenewalInterval-tickInterval), nil
 		for _, p := range e.peers {
 			if p.link != nil && len(p.origins) > 0 {
 				recipients = append(recipients, p)
 			}
+		}
+	}
+	if isDue || slices.ContainsFunc(recipients, func(p *peer) bool { return e.now.Sub(p.signedRenewalSentAt) > limits.RenewalInterval }) {
+		renewal.SignedRenewal = roster.SignRenewal(e.self.Name, e.self.incarnation, e.now.Sub(e.options.StartedAt), e.options.GetSigningKey())
+		for _, p := range recipients {
+			p.signedRenewalSentAt = e.now
+		}
+		for _, p := range e.peers {
 			if p.sharedRoomCount > 0 && e.isUnreachable(p) {
 				renewal.UnreachableOrigins = append(renewal.UnreachableOrigins, p.Name)
 			}
