@@ -29,6 +29,7 @@ import (
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/engine"
 	"github.com/rollcall/rollcall/internal/gateway"
+	"github.com/rollcall/rollcall/internal/pages"
 	"github.com/rollcall/rollcall/internal/textfile"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -86,6 +87,7 @@ func Run(ctx context.Context, options Options) error {
 		Authenticator: authenticator,
 		CheckReady:    s.checkReady,
 		Gatherer:      prometheus.Gatherers{registry, prometheus.GathererFunc(s.gatherRunMetrics)},
+		Pages:         pages.NewHandler(),
 		Clock:         s.Clock,
 		Logger:        s.Logger,
 		Registerer:    registry,

@@ -1,0 +1,41 @@
+// Package pages serves the call page and the federation view from the binary.
+//
+// The files in static are built from web/pages by "npm run build:pages". They are public: each page
+// reads its credential from the URL's fragment, which browsers do not send.
+package pages
+
+import (
+	"embed"
+	"io/fs"
+	"net/http"
+)
+
+// contentSecurityPolicy permits no inline code and no resource from another host. WebSockets may go
+// elsewhere, because a link names its media forwarder.
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
+	"connect-src 'self' wss: ws://127.0.0.1:* ws://localhost:*; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+//go:embed static
+var files embed.FS
+
+// NewHandler returns the handler of the pages, for the root of a server.
+func NewHandler() http.Handler {
+	root, err := fs.Sub(files, "static")
+	if err != nil {
+		panic(err) // fs.Sub fails only for an invalid path.
+	}
+	fileServer := http.FileServerFS(root)
+	router := http.NewServeMux()
+	router.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) {
+		header := writer.Header()
+		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("Cross-Origin-Opener-Policy", "same-origin")
+		// File names carry no version, so a cached script could outlive an upgrade of the server.
+		header.Set("Cache-Control", "no-cache")
+		fileServer.ServeHTTP(writer, request)
+	})
+	return router
+}

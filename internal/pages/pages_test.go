@@ -1,0 +1,35 @@
+package pages
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
+
+func TestHandler(t *testing.T) {
+	for _, test := range []struct {
+		method, path   string
+		expectedStatus int
+		expectedType   string
+	}{
+		{http.MethodGet, "/", http.StatusOK, "text/html"},
+		{http.MethodGet, "/federation.html", http.StatusOK, "text/html"},
+		{http.MethodGet, "/call.js", http.StatusOK, "text/javascript"},
+		{http.MethodGet, "/timer-worker.js", http.StatusOK, "text/javascript"},
+		{http.MethodGet, "/style.css", http.StatusOK, "text/css"},
+		{http.MethodGet, "/pages.go", http.StatusNotFound, "text/plain"},
+		{http.MethodPost, "/", http.StatusMethodNotAllowed, "text/plain"},
+	} {
+		response := httptest.NewRecorder()
+		NewHandler().ServeHTTP(response, httptest.NewRequest(test.method, test.path, nil))
+		contentType := response.Header().Get("Content-Type")
+		if response.Code != test.expectedStatus || !strings.HasPrefix(contentType, test.expectedType) {
+			t.Errorf("%s %s: got %d %q, expected %d %q", test.method, test.path, response.Code, contentType, test.expectedStatus, test.expectedType)
+		}
+		policy := response.Header().Get("Content-Security-Policy")
+		if response.Code == http.StatusOK && (!strings.HasPrefix(policy, "default-src 'none';") || strings.Contains(policy, "unsafe")) {
+			t.Errorf("%s: Content-Security-Policy is %q, expected one that denies by default", test.path, policy)
+		}
+	}
+}

@@ -1,0 +1,1 @@
+addEventListener("message",({data:e})=>{setTimeout(()=>postMessage(e.timerId),e.delayMs)});

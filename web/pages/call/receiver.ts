@@ -1,0 +1,120 @@
+import {
+  type Bytes,
+  type Call,
+  type ExportedKey,
+  type Frame,
+  FrameDecryptor,
+  FrameError,
+  type FrameHeader,
+  type KeyIndex,
+  type Member,
+  type MembershipId,
+  parseFrameHeader,
+} from "@rollcall/client";
+
+/** How long a frame waits for its key, which takes another path than the frame. */
+const keyTimeoutMs = 2_000;
+const maxPendingSenderCount = 16_384;
+const maxPendingFramesPerSender = 4;
+
+/** The outcome of a sender's latest frame. */
+export interface Reception {
+  readonly keyIndex: KeyIndex;
+  readonly isDecrypted: boolean;
+  readonly receivedAtMs: number;
+}
+
+interface ReceivedFrame extends Frame, FrameHeader {
+  readonly receivedAtMs: number;
+}
+
+/** Decrypts the frames of one call, and goes on trying after the device has left it. */
+export class FrameReceiver {
+  /** The roster. Once the call has ended, its last version. */
+  readonly members = new Map<MembershipId, Member>();
+  /** Has only keys that `members` has. */
+  readonly receptions = new Map<MembershipId, Reception>();
+  readonly #pendingFrames = new Map<MembershipId, ReceivedFrame[]>();
+  /** Every key that the device held when it left. They are tried whatever their validity, as a departed device could. */
+  #retainedKeys: Promise<ExportedKey[]> | undefined;
+
+  /** `onMessage` gets each frame that is not silence, with its text if it decrypted. */
+  constructor(
+    private readonly call: Call,
+    private readonly onMessage: (sender: Member, text: string | undefined) => void,
+  ) {
+    call.on("roster", (changes) => {
+      for (const { kind, member } of changes) {
+        if (kind === "removed") this.#removeMember(member.id);
+        else this.members.set(member.id, member);
+      }
+    });
+    call.on("receiverKey", (sender) => this.#retryFrames(sender));
+    call.on("state", ({ phase }) => {
+      if (phase === "ended") this.#retainedKeys = call.exportReceiverKeys();
+    });
+  }
+
+  handleFrame(frame: Frame): void {
+    try {
+      void this.#processFrame({ ...frame, ...parseFrameHeader(frame.data), receivedAtMs: performance.now() });
+    } catch {
+      // Anyone can send to the forwarder, and a frame without a header says nothing about a member.
+    }
+  }
+
+  /** Gives up on the frames whose key has not arrived in time. */
+  expireFrames(): void {
+    for (const [sender, frames] of this.#pendingFrames) {
+      if (frames.some(isOverdue)) this.#retryFrames(sender);
+    }
+  }
+
+  #removeMember(id: MembershipId): void {
+    this.members.delete(id);
+    this.receptions.delete(id);
+  }
+
+  #retryFrames(sender: MembershipId): void {
+    const frames = this.#pendingFrames.get(sender) ?? [];
+    this.#pendingFrames.delete(sender);
+    for (const frame of frames) void this.#processFrame(frame);
+  }
+
+  async #processFrame(frame: ReceivedFrame): Promise<void> {
+    let plaintext: Bytes | undefined;
+    try {
+      plaintext = await this.#decryptFrame(frame);
+    } catch (error) {
+      const code = error instanceof FrameError ? error.code : undefined;
+      if (code === "replay") return;
+      const isEarly = code === "missing-key" || code === "unknown-sender";
+      if (isEarly && !this.#retainedKeys && !isOverdue(frame) && this.#holdFrame(frame)) return;
+    }
+    const sender = this.members.get(frame.sender);
+    if (!sender) return;
+    const { keyIndex, receivedAtMs } = frame;
+    if (receivedAtMs >= (this.receptions.get(sender.id)?.receivedAtMs ?? 0)) {
+      this.receptions.set(sender.id, { keyIndex, receivedAtMs, isDecrypted: plaintext !== undefined });
+    }
+    if (frame.plaintextSize > 0) this.onMessage(sender, plaintext && new TextDecoder().decode(plaintext));
+  }
+
+  async #decryptFrame(frame: Frame): Promise<Bytes> {
+    if (!this.#retainedKeys) return this.call.decrypt(frame);
+    const keys = (await this.#retainedKeys).filter((key) => key.sender === frame.sender);
+    const noExpiry = { validUntilMs: Infinity, validForMs: Infinity };
+    return Promise.any(keys.map((key) => new FrameDecryptor({ ...key, ...noExpiry }).decrypt(frame.data)));
+  }
+
+  #holdFrame(frame: ReceivedFrame): boolean {
+    const frames = this.#pendingFrames.get(frame.sender) ?? [];
+    if (frames.length >= maxPendingFramesPerSender || this.#pendingFrames.size >= maxPendingSenderCount) return false;
+    this.#pendingFrames.set(frame.sender, [...frames, frame]);
+    return true;
+  }
+}
+
+function isOverdue(frame: ReceivedFrame): boolean {
+  return performance.now() - frame.receivedAtMs > keyTimeoutMs;
+}

@@ -1,0 +1,128 @@
+import { formatKeyIndex, type KeyIndex, type Member, type MembershipId } from "@rollcall/client";
+import { createElement, formatCount, getElement, setBadge, setChildren, setText, type Status } from "../dom.js";
+
+/** Each server shows this many rows at first, so the DOM stays small in a call of any size. */
+const pageSize = 25;
+const collator = new Intl.Collator();
+
+export interface MemberStatus extends Status {
+  readonly keyIndex?: KeyIndex | undefined;
+}
+
+/** A member with the strings that the page derives from it. */
+interface Entry {
+  readonly member: Member;
+  readonly name: string;
+  readonly serverName: string;
+  readonly searchText: string;
+}
+
+export function getDisplayName(member: Member): string {
+  return new TextDecoder().decode(member.applicationData).trim() || member.userId.slice(1, member.userId.indexOf(":"));
+}
+
+/** The members, grouped by server. */
+export class RosterView {
+  readonly #container = getElement("roster", HTMLElement);
+  readonly #emptyNotice = createElement("p", "empty");
+  readonly #entries = new WeakMap<Member, Entry>();
+  /** Sorted by name. */
+  #entriesByServer = new Map<string, Entry[]>();
+  #groups = new Map<string, ServerGroup>();
+
+  constructor(private readonly onSelect: (member: Member) => void) {}
+
+  setMembers(members: Iterable<Member>): void {
+    const entries = Array.from(members, (member) => this.#getEntry(member));
+    entries.sort((left, right) => collator.compare(left.name, right.name));
+    const serverNames = [...new Set(entries.map((entry) => entry.serverName))].sort();
+    this.#entriesByServer = new Map(serverNames.map((name) => [name, []]));
+    for (const entry of entries) this.#entriesByServer.get(entry.serverName)?.push(entry);
+    this.#groups = new Map(
+      serverNames.map((name) => [name, this.#groups.get(name) ?? new ServerGroup(name, this.onSelect)]),
+    );
+  }
+
+  render(describeMember: (member: Member) => MemberStatus): void {
+    const query = getElement("search", HTMLInputElement).value.trim().toLowerCase();
+    const elements: HTMLElement[] = [];
+    for (const [serverName, group] of this.#groups) {
+      const matches = this.#entriesByServer.get(serverName)?.filter((entry) => entry.searchText.includes(query)) ?? [];
+      if (matches.length > 0) elements.push(group.render(matches, describeMember));
+    }
+    setText(this.#emptyNotice, query ? "No member matches the search." : "No members to show.");
+    setChildren(this.#container, elements.length > 0 ? elements : [this.#emptyNotice]);
+  }
+
+  #getEntry(member: Member): Entry {
+    let entry = this.#entries.get(member);
+    if (!entry) {
+      const name = getDisplayName(member);
+      const serverName = member.userId.slice(member.userId.indexOf(":") + 1);
+      entry = { member, name, serverName, searchText: `${name} ${member.userId}`.toLowerCase() };
+      this.#entries.set(member, entry);
+    }
+    return entry;
+  }
+}
+
+class ServerGroup {
+  readonly #count = createElement("span", "secondary");
+  readonly #list = createElement("div");
+  readonly #showMore = createElement("button", "show-more");
+  readonly #element: HTMLDetailsElement;
+  #rows = new Map<MembershipId, MemberRow>();
+  #rowLimit = pageSize;
+
+  constructor(
+    serverName: string,
+    private readonly onSelect: (member: Member) => void,
+  ) {
+    const summary = createElement("summary", "", serverName, this.#count);
+    this.#element = createElement("details", "server", summary, this.#list, this.#showMore);
+    this.#element.open = true;
+    this.#showMore.onclick = () => (this.#rowLimit += 4 * pageSize);
+  }
+
+  render(entries: Entry[], describeMember: (member: Member) => MemberStatus): HTMLElement {
+    const rows = new Map<MembershipId, MemberRow>();
+    const elements = entries.slice(0, this.#rowLimit).map((entry) => {
+      const row = this.#rows.get(entry.member.id) ?? new MemberRow(entry.member, this.onSelect);
+      rows.set(entry.member.id, row);
+      return row.render(entry.name, describeMember(entry.member));
+    });
+    this.#rows = rows;
+    setChildren(this.#list, elements);
+    setText(this.#count, formatCount(entries.length, "member"));
+    setText(this.#showMore, `Show more (${(entries.length - elements.length).toLocaleString("en")} hidden)`);
+    this.#showMore.hidden = entries.length === elements.length;
+    return this.#element;
+  }
+}
+
+class MemberRow {
+  readonly #avatar = createElement("span", "avatar");
+  readonly #name = createElement("bdi");
+  readonly #badge = createElement("span");
+  readonly #keyIndex = createElement("span", "key-index");
+  readonly #element: HTMLElement;
+
+  constructor(member: Member, onSelect: (member: Member) => void) {
+    const hue = new TextEncoder().encode(member.userId).reduce((hash, byte) => (hash * 31 + byte) % 359, 0);
+    this.#avatar.style.setProperty("--hue", String(hue));
+    this.#avatar.ariaHidden = "true";
+    this.#keyIndex.title = "Key index: generation and ratchet step";
+    // Members choose their own names, so the user ID is always shown.
+    const label = createElement("span", "member-name", this.#name, createElement("small", "detail", member.userId));
+    this.#element = createElement("button", "member", this.#avatar, label, this.#badge, this.#keyIndex);
+    this.#element.onclick = () => onSelect(member);
+  }
+
+  render(name: string, status: MemberStatus): HTMLElement {
+    setText(this.#avatar, /[\p{L}\p{N}]/u.exec(name)?.[0].toUpperCase() ?? "");
+    setText(this.#name, name);
+    setBadge(this.#badge, status);
+    setText(this.#keyIndex, status.keyIndex === undefined ? "" : `key ${formatKeyIndex(status.keyIndex)}`);
+    return this.#element;
+  }
+}

@@ -1,0 +1,80 @@
+// DOM helpers. Every string passes through them as text, never as markup.
+
+import { ConnectError } from "@connectrpc/connect";
+
+/** Returns the element with this ID, which the page's HTML must contain. */
+export function getElement<T extends HTMLElement>(id: string, type: new () => T): T {
+  const element = document.getElementById(id);
+  if (!(element instanceof type)) throw new TypeError(`the page has no ${type.name} with the ID "${id}"`);
+  return element;
+}
+
+export function createElement<Tag extends keyof HTMLElementTagNameMap>(
+  tag: Tag,
+  className = "",
+  ...children: (Node | string)[]
+): HTMLElementTagNameMap[Tag] {
+  const element = document.createElement(tag);
+  if (className) element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/** Writes only a change, which keeps the selection and does not repeat a screen reader's announcement. */
+export function setText(target: HTMLElement | string, text: string): void {
+  const element = typeof target === "string" ? getElement(target, HTMLElement) : target;
+  if (element.textContent !== text) element.textContent = text;
+}
+
+export function setVisible(id: string, isVisible: boolean): void {
+  getElement(id, HTMLElement).hidden = !isVisible;
+}
+
+export function addClickListener(id: string, listener: () => unknown): void {
+  getElement(id, HTMLButtonElement).addEventListener("click", listener);
+}
+
+/** Makes `children` the children of `parent`. Elements that keep their order are not moved, so they keep the focus. */
+export function setChildren(parent: HTMLElement, children: HTMLElement[]): void {
+  const retained = new Set<Element>(children);
+  for (const child of [...parent.children]) if (!retained.has(child)) child.remove();
+  children.forEach((child, index) => {
+    if (parent.children[index] !== child) parent.insertBefore(child, parent.children[index] ?? null);
+  });
+}
+
+export type Severity = "neutral" | "success" | "warning" | "error";
+
+export interface Status {
+  readonly severity: Severity;
+  readonly label: string;
+}
+
+export function setBadge(element: HTMLElement, { severity, label }: Status): HTMLElement {
+  element.className = `badge ${severity}`;
+  setText(element, label);
+  return element;
+}
+
+export function formatCount(count: number | bigint, noun: string): string {
+  return `${count.toLocaleString("en")} ${noun}${Number(count) === 1 ? "" : "s"}`;
+}
+
+export function formatError(error: unknown): string {
+  return ConnectError.from(error).rawMessage;
+}
+
+/**
+ * Returns the parameters in the URL's fragment. It moves them to this tab's session storage, so that
+ * a reload works while the address bar shows no token.
+ */
+export function takeLinkParameters(): URLSearchParams {
+  const storageKey = `link ${location.pathname}`;
+  if (location.hash) {
+    sessionStorage.setItem(storageKey, location.hash.slice(1));
+    history.replaceState(null, "", location.pathname);
+  }
+  // Opening another link in this tab changes only the fragment, which loads nothing by itself.
+  addEventListener("hashchange", () => location.reload());
+  return new URLSearchParams(sessionStorage.getItem(storageKey) ?? "");
+}

@@ -1,0 +1,25 @@
+// Bundles pages/ into the directory that the server embeds.
+
+import { rm } from "node:fs/promises";
+import { build } from "esbuild";
+
+const outputDirectory = "../internal/pages/static";
+
+await rm(outputDirectory, { recursive: true, force: true });
+await build({
+  entryPoints: [
+    { in: "pages/call/main.ts", out: "call" },
+    { in: "pages/federation/main.ts", out: "federation" },
+    { in: "src/timer-worker.ts", out: "timer-worker" },
+    { in: "pages/call/index.html", out: "index" },
+    { in: "pages/federation/index.html", out: "federation" },
+    { in: "pages/style.css", out: "style" },
+    { in: "pages/icon.svg", out: "icon" },
+  ],
+  loader: { ".html": "copy", ".svg": "copy" },
+  outdir: outputDirectory,
+  bundle: true,
+  minify: true,
+  format: "esm",
+  target: "es2023",
+});

@@ -1,0 +1,53 @@
+/** About 10 ms of the costliest work, which is a key agreement with each item. */
+const batchSize = 64;
+
+/**
+ * Maps `items` in order, and lets the event loop run between batches. A browser may execute WebCrypto
+ * calls on the calling thread, so one loop over a large call would block input and keep-alives.
+ */
+export async function mapInBatches<Item, Result>(
+  items: readonly Item[],
+  convert: (item: Item) => Promise<Result>,
+): Promise<Result[]> {
+  const results: Result[] = [];
+  for (let start = 0; start < items.length; start += batchSize) {
+    if (start > 0) await yieldToEventLoop();
+    results.push(...(await Promise.all(items.slice(start, start + batchSize).map(convert))));
+  }
+  return results;
+}
+
+/** Uses a message, because a background tab throttles timers. */
+function yieldToEventLoop(): Promise<void> {
+  const { port1, port2 } = new MessageChannel();
+  return new Promise((resolve) => {
+    port1.onmessage = () => {
+      port1.close();
+      resolve();
+    };
+    port2.postMessage(null);
+  });
+}
+
+/** Runs asynchronous tasks one at a time, in order. A task that fails does not stop the later ones. */
+export class TaskQueue {
+  #tail = Promise.resolve();
+  #length = 0;
+
+  constructor(private readonly onError: (error: unknown) => void) {}
+
+  /** The number of tasks that have not finished. */
+  get length(): number {
+    return this.#length;
+  }
+
+  /** Returns a promise that resolves when `task` has finished or failed. */
+  add(task: () => unknown): Promise<void> {
+    this.#length++;
+    this.#tail = this.#tail
+      .then(task)
+      .catch(this.onError)
+      .then(() => void this.#length--);
+    return this.#tail;
+  }
+}

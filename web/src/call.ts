@@ -1,0 +1,230 @@
+import type { Bytes } from "./bytes.js";
+import { millisecond } from "./clock.js";
+import { FrameError } from "./errors.js";
+import { Emitter } from "./events.js";
+import { type ExportedKey, type ExportedSenderKey, exportKey, reservedCounterCount } from "./exported-key.js";
+import type { Receipt } from "./generated/rollcall/v1/common_pb.js";
+import type { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
+import { computeSafetyCode, type MembershipId } from "./identity.js";
+import type { Membership } from "./membership.js";
+import type { Member, RosterChange } from "./roster.js";
+import { type Device, type Entry, Session } from "./session.js";
+
+const maxApplicationDataSize = 256;
+/** Frames that lack their keys within this time share one key request. */
+const keyRequestDelay = 20 * millisecond;
+
+export interface EntryOptions {
+  /** Lets the device encrypt. A listener distributes no keys, so it costs the call far less. */
+  readonly isSender?: boolean;
+  /** At most 256 bytes that all members and their servers can read. */
+  readonly applicationData?: Uint8Array;
+}
+
+/** An encrypted frame and the membership that sent it. The application carries both. */
+export interface Frame {
+  readonly sender: MembershipId;
+  readonly data: Bytes;
+}
+
+export interface CallState {
+  /** "joining" recurs on an automatic rejoin. While "reconnecting", media continues as long as keys are valid. */
+  readonly phase: "joining" | "joined" | "reconnecting" | "leaving" | "ended";
+  /** The device is a sender with no valid key, so `encrypt` fails. */
+  readonly isMuted: boolean;
+  /** Why the previous membership ended, while the device rejoins and once the call has ended. */
+  readonly reason: LeaveReason;
+  /** The last failure while joining or reconnecting, and the cause once ended, unless that is a hang-up. */
+  readonly error: Error | undefined;
+}
+
+export interface CallEvents {
+  state: CallState;
+  /** The changes of one server message, in order. The end of the call produces none. */
+  roster: readonly RosterChange[];
+  /** The own key or its validity has changed, so an exported key must be replaced. */
+  senderKey: undefined;
+  /** A key of this sender has arrived. */
+  receiverKey: MembershipId;
+}
+
+/** A device's participation in one call, across reconnections and rejoins. Get one from a Client. */
+export class Call {
+  readonly #events = new Emitter<CallEvents>();
+  readonly #session: Session;
+  #publishedState: CallState | undefined;
+  #publishedKey = "";
+
+  /** @internal */
+  constructor(
+    private readonly device: Device,
+    roomId: string,
+    options: EntryOptions,
+  ) {
+    this.#session = new Session(device, roomId, createEntry(options), {
+      handleChange: () => this.#publishChanges(),
+      handleKeys: (senders) => senders.forEach((sender) => this.#events.emit("receiverKey", sender)),
+      handleExpiry: (membership) => {
+        membership.roster.retainMembers(new Set());
+        this.#publishChanges(membership);
+      },
+    });
+  }
+
+  /** Adds a listener for later events, and returns a function that removes it. */
+  on<Name extends keyof CallEvents>(name: Name, listener: (value: CallEvents[Name]) => void): () => void {
+    return this.#events.on(name, listener);
+  }
+
+  getState(): CallState {
+    const { stage, membership, transport, endReason: reason, error } = this.#session;
+    if (stage !== "active")
+      return { phase: stage, isMuted: false, reason, error: stage === "ended" ? error : undefined };
+    const failure = error ?? transport.failure;
+    if (!membership?.hasHadSnapshot) return { phase: "joining", isMuted: false, reason, error: failure };
+    const isMuted = membership.ring.isSender && !membership.ring.sender.hasValidKey(this.device.clock.getTime());
+    const isResponsive = !transport.failure && membership.isAttached(transport.active);
+    return {
+      phase: isResponsive ? "joined" : "reconnecting",
+      isMuted,
+      reason,
+      error: isResponsive ? undefined : failure,
+    };
+  }
+
+  /** Returns the present membership, which changes on a rejoin. */
+  getMembershipId(): MembershipId | undefined {
+    return this.#session.membership?.id;
+  }
+
+  /** Returns the members, the device's own included. It is empty while joining and once the call has ended. */
+  getRoster(): Member[] {
+    return (
+      this.#getActiveMembership()
+        ?.roster.listRecords()
+        .map((record) => record.member) ?? []
+    );
+  }
+
+  getMember(id: MembershipId): Member | undefined {
+    return this.#getActiveMembership()?.roster.getMember(id);
+  }
+
+  /** Returns 30 digits that are equal on two devices only if their rosters are. It is empty without a roster. */
+  async getSafetyCode(): Promise<string> {
+    const ids = this.getRoster().map((member) => member.id);
+    return ids.length > 0 ? computeSafetyCode(ids) : "";
+  }
+
+  /** Returns the identity key that signed a member's entry, for display or for `Client.pinIdentity`. */
+  async fetchIdentityKey(id: MembershipId, signal?: AbortSignal): Promise<Bytes> {
+    const membership = this.#getActiveMembership();
+    if (!membership) throw new Error("the device is not in the call");
+    const fetch = membership.roster.fetchIdentityKey(id);
+    membership.requestIdentities();
+    return fetch.wait(signal);
+  }
+
+  /** Resolves once the server has acknowledged the present membership. */
+  waitJoined(signal?: AbortSignal): Promise<Receipt> {
+    return this.#session.joined.wait(signal);
+  }
+
+  /** Replaces the device's entry. If `signal` aborts first, the update may still take effect. */
+  async update(options: EntryOptions, signal?: AbortSignal): Promise<Receipt> {
+    return this.#session.update(createEntry(options)).wait(signal);
+  }
+
+  /**
+   * Stops encrypting at once, hangs up, and ends the call. It retries for up to 20 s. There is no
+   * receipt if the device had no membership. The received keys go on decrypting until `close`.
+   */
+  leave(signal?: AbortSignal): Promise<Receipt | undefined> {
+    return this.#session.leave().wait(signal);
+  }
+
+  /** Drops the connection and the keys. Unless `leave` came first, the membership ends with its lease. */
+  close(): void {
+    this.#session.close();
+  }
+
+  /** Returns a frame that only current members can decrypt, or rejects with a FrameError. Send it at once. */
+  async encrypt(plaintext: Bytes): Promise<Frame> {
+    const membership = this.#getSendingMembership();
+    const data = await membership.ring.encrypt(plaintext);
+    if (membership !== this.#getSendingMembership()) throw new FrameError("muted");
+    return { sender: membership.id, data };
+  }
+
+  /** Returns the plaintext of another member's frame, or rejects with a FrameError. It asks for a missing key. */
+  async decrypt({ sender, data }: Frame): Promise<Bytes> {
+    const { membership } = this.#session;
+    if (!membership) throw new FrameError("unknown-sender");
+    try {
+      return await membership.ring.receiver.decrypt(sender, data);
+    } finally {
+      if (membership.ring.receiver.hasRequests) membership.schedulePoll(keyRequestDelay);
+    }
+  }
+
+  /** Returns the current key for a FrameEncryptor or another SFrame engine. Export again after each "senderKey". */
+  async exportSenderKey(): Promise<ExportedSenderKey> {
+    const membership = this.#getSendingMembership();
+    const now = this.device.clock.getTime();
+    const generation = membership.ring.sender.useGeneration(now);
+    const firstCounter = generation.counter;
+    generation.counter += reservedCounterCount;
+    return { ...(await exportKey(membership.id, generation.key, generation.validUntil - now)), firstCounter };
+  }
+
+  /** Returns the keys that the device holds of one sender, or of all. */
+  exportReceiverKeys(sender?: MembershipId): Promise<ExportedKey[]> {
+    const now = this.device.clock.getTime();
+    const peers = this.#session.membership?.ring.receiver.listSenders(sender) ?? [];
+    return Promise.all(
+      peers.flatMap(({ id, keys, keptUntil }) =>
+        keys.generations.map(({ key, expiresAt }) => exportKey(id, key, Math.min(expiresAt, keptUntil) - now)),
+      ),
+    );
+  }
+
+  /** @internal */
+  applyPin(userId: string, deviceId: string): void {
+    this.#session.membership?.applyPin(userId, deviceId);
+  }
+
+  #getActiveMembership(): Membership | undefined {
+    return this.#session.stage === "active" ? this.#session.membership : undefined;
+  }
+
+  #getSendingMembership(): Membership {
+    const membership = this.#getActiveMembership();
+    if (!membership?.hasHadSnapshot) throw new FrameError("muted");
+    if (!membership.ring.isSender) throw new FrameError("not-sender");
+    return membership;
+  }
+
+  #publishChanges(rosterOwner = this.#session.membership): void {
+    const changes = rosterOwner?.roster.takeChanges() ?? [];
+    if (changes.length > 0) this.#events.emit("roster", changes);
+
+    const state = this.getState();
+    const previous = this.#publishedState;
+    this.#publishedState = state;
+    const isSame =
+      previous?.phase === state.phase && previous.isMuted === state.isMuted && previous.reason === state.reason;
+    if (!isSame || previous.error?.message !== state.error?.message) this.#events.emit("state", state);
+
+    const current = this.#getActiveMembership()?.ring.sender.current;
+    const key = current ? `${current.key.index.toString()} ${current.validUntil}` : "";
+    if (key !== this.#publishedKey) this.#events.emit("senderKey", undefined);
+    this.#publishedKey = key;
+  }
+}
+
+function createEntry({ isSender = false, applicationData = new Uint8Array() }: EntryOptions): Entry {
+  if (applicationData.length > maxApplicationDataSize) {
+    throw new RangeError(`applicationData has ${applicationData.length} bytes, limit is ${maxApplicationDataSize}`);
+  }
+  return { isSender, applicationData: Uint8Array.from(applicationData) };
+}

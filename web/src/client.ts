@@ -1,0 +1,118 @@
+import { type Bytes, encodeText } from "./bytes.js";
+import { Call, type EntryOptions } from "./call.js";
+import { type Clock, SystemClock } from "./clock.js";
+import type { SocketConstructor } from "./connection.js";
+import { exportPublicKey, generateIdentityKey } from "./identity.js";
+import { parseServerUrl, type ServerOptions } from "./services.js";
+import type { Device } from "./session.js";
+
+const maxDeviceIdSize = 64;
+const identityKeySize = 32;
+
+export interface ClientOptions extends ServerOptions {
+  /** Distinguishes the devices of a user. A join replaces the membership that the same device had in that call. */
+  readonly deviceId: string;
+  /** Saves one round trip on the first join. It must be the user of `token`. */
+  readonly userId?: string;
+  /** Signs the device's memberships; see `generateIdentityKey`. The default is a new key, which nobody can have pinned. */
+  readonly identityKey?: CryptoKeyPair;
+  /** Defaults to the global class. Node 20 has none, and needs the one of the `ws` package. */
+  readonly WebSocket?: SocketConstructor;
+  readonly clock?: Clock;
+}
+
+/** One device of one user. It holds no connection: each Call has its own. */
+export class Client {
+  readonly #device: Device;
+  readonly #pins = new Map<string, Bytes>();
+  /** The calls that have not ended. */
+  readonly #calls = new Set<Call>();
+
+  /** Validates `options`. It does no I/O. */
+  constructor(options: ClientOptions) {
+    const serverUrl = parseServerUrl(options.serverUrl);
+    const deviceIdSize = encodeText(options.deviceId).length;
+    if (deviceIdSize === 0 || deviceIdSize > maxDeviceIdSize) {
+      throw new RangeError(`deviceId has ${deviceIdSize} bytes, expected 1 to ${maxDeviceIdSize}`);
+    }
+    if (!options.WebSocket && typeof WebSocket === "undefined") {
+      throw new TypeError('this runtime has no WebSocket: set the option WebSocket to the class of the "ws" package');
+    }
+    let identityKey = options.identityKey && Promise.resolve(options.identityKey);
+    this.#device = {
+      serverUrl,
+      token: options.token,
+      deviceId: options.deviceId,
+      userId: options.userId ?? "",
+      clock: options.clock ?? new SystemClock(),
+      socketConstructor: options.WebSocket ?? WebSocket,
+      // Another class may have TLS settings that `fetch` lacks, and has no delay to avoid.
+      probeServer: options.WebSocket ? undefined : (signal) => probeServer(serverUrl, signal),
+      getIdentityKey: () => (identityKey ??= generateIdentityKey()),
+      findPin: (userId, deviceId) => this.#pins.get(formatPinKey(userId, deviceId)),
+    };
+  }
+
+  /** Without the option `userId`, it is empty until a call has connected. */
+  getUserId(): string {
+    return this.#device.userId;
+  }
+
+  /** Returns the public key that others pin for this device. */
+  async getIdentityKey(): Promise<Bytes> {
+    return exportPublicKey(await this.#device.getIdentityKey());
+  }
+
+  /**
+   * Joins the call of a room, and the room itself if the user may. It retries until the join is
+   * acknowledged or refused, or `signal` aborts. After a rejection nothing is left running.
+   */
+  async join(roomId: string, options: EntryOptions = {}, signal?: AbortSignal): Promise<Call> {
+    const call = this.startJoin(roomId, options);
+    try {
+      await call.waitJoined(signal);
+      return call;
+    } catch (error) {
+      call.close();
+      throw error;
+    }
+  }
+
+  /** Is `join` without the wait, so listeners added at once see every event. */
+  startJoin(roomId: string, options: EntryOptions = {}): Call {
+    const call = new Call(this.#device, roomId, options);
+    this.#calls.add(call);
+    call.on("state", ({ phase }) => phase === "ended" && this.#calls.delete(call));
+    return call;
+  }
+
+  /**
+   * Requires every membership of a device, in present and future calls, to be signed by `identityKey`.
+   * The application stores its pins, and sets them again on a new Client.
+   */
+  pinIdentity(userId: string, deviceId: string, identityKey: Uint8Array): void {
+    if (identityKey.length !== identityKeySize) {
+      throw new RangeError(`identityKey has ${identityKey.length} bytes, expected ${identityKeySize}`);
+    }
+    this.#pins.set(formatPinKey(userId, deviceId), Uint8Array.from(identityKey));
+    for (const call of this.#calls) call.applyPin(userId, deviceId);
+  }
+
+  unpinIdentity(userId: string, deviceId: string): void {
+    this.#pins.delete(formatPinKey(userId, deviceId));
+    for (const call of this.#calls) call.applyPin(userId, deviceId);
+  }
+}
+
+function formatPinKey(userId: string, deviceId: string): string {
+  return JSON.stringify([userId, deviceId]);
+}
+
+async function probeServer(serverUrl: string, signal: AbortSignal): Promise<void> {
+  const url = `${serverUrl}/healthz`;
+  const response = await fetch(url, { method: "HEAD", mode: "no-cors", cache: "no-store", signal }).catch(
+    () => undefined,
+  );
+  // A response from another origin is opaque, and has status 0.
+  if (!response || response.status >= 500) throw new Error(`${serverUrl} is unreachable`);
+}

@@ -1,0 +1,111 @@
+/** The device's view of time. Instants and durations are integer microseconds. */
+export interface Clock {
+  /** Returns a positive, monotonic time that never runs slow: it counts frozen and suspended time. */
+  getTime(): number;
+  /** Returns a monotonic time that never runs fast: it may omit suspended time. */
+  getActiveTime(): number;
+  /** Calls `callback` once after `delay`, and returns a function that cancels the call. */
+  startTimer(delay: number, callback: () => void): () => void;
+}
+
+export const millisecond = 1_000;
+export const second = 1_000_000;
+
+/** Keeps every time positive when an age is subtracted from it. */
+const startTime = 3_600 * second;
+/** Smaller differences between the two system clocks are rounding, until they accumulate. */
+const wallStepThresholdMs = 5;
+
+/**
+ * The clock of a browser or Node.
+ *
+ * On most systems `performance.now()` stops during a suspend, and `Date.now()` can be set. So every
+ * forward step of the wall clock counts as a suspend, and backward steps are ignored. A false suspend
+ * makes keys expire early, which is the safe direction.
+ */
+export class SystemClock implements Clock {
+  #wallOffsetMs = Date.now() - performance.now();
+  #suspendedMs = 0;
+
+  getTime(): number {
+    const activeMs = performance.now();
+    const stepMs = Date.now() - activeMs - this.#wallOffsetMs;
+    if (Math.abs(stepMs) > wallStepThresholdMs) {
+      this.#wallOffsetMs += stepMs;
+      this.#suspendedMs += Math.max(stepMs, 0);
+    }
+    return startTime + Math.floor((activeMs + this.#suspendedMs) * millisecond);
+  }
+
+  getActiveTime(): number {
+    return Math.floor(performance.now() * millisecond);
+  }
+
+  /** Races a worker's timer against the page's, so that a worker that fails to load loses no timer. */
+  startTimer(delay: number, callback: () => void): () => void {
+    const delayMs = Math.max(Math.ceil(delay / millisecond), 0);
+    const timerId = ++lastTimerId;
+    const cancel = () => {
+      clearTimeout(timeout);
+      workerTimers.delete(timerId);
+    };
+    const fire = () => {
+      cancel();
+      callback();
+    };
+    const timeout = setTimeout(fire, delayMs);
+    workerTimers.set(timerId, fire);
+    getTimerWorker()?.postMessage({ timerId, delayMs });
+    return cancel;
+  }
+}
+
+let lastTimerId = 0;
+const workerTimers = new Map<number, () => void>();
+/** Undefined until the first timer, and null where there is none. */
+let timerWorker: Worker | null | undefined;
+
+/** Returns the one timer worker of this page. Node and workers are not throttled, and have none. */
+function getTimerWorker(): Worker | null {
+  if (timerWorker !== undefined) return timerWorker;
+  timerWorker = null;
+  if (typeof document === "undefined") return null;
+  const warn = () => console.warn("rollcall: timer-worker.js did not load, so a background tab may drop out of calls");
+  try {
+    // Bundlers recognise this exact form.
+    timerWorker = new Worker(new URL("./timer-worker.js", import.meta.url), { type: "module" });
+    timerWorker.onmessage = ({ data }: MessageEvent<number>) => workerTimers.get(data)?.();
+    timerWorker.onerror = warn;
+  } catch {
+    warn();
+  }
+  return timerWorker;
+}
+
+/** A timer that has at most one pending call. */
+export class Timer {
+  #cancel: (() => void) | undefined;
+
+  constructor(
+    private readonly clock: Clock,
+    private readonly callback: () => void,
+  ) {}
+
+  get isRunning(): boolean {
+    return this.#cancel !== undefined;
+  }
+
+  /** Replaces the pending call. */
+  start(delay: number): void {
+    this.stop();
+    this.#cancel = this.clock.startTimer(delay, () => {
+      this.#cancel = undefined;
+      this.callback();
+    });
+  }
+
+  stop(): void {
+    this.#cancel?.();
+    this.#cancel = undefined;
+  }
+}

@@ -1,0 +1,115 @@
+import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import type { Clock } from "./clock.js";
+import { Dating, type FrameDates } from "./dating.js";
+import { convertToError, ServerError } from "./errors.js";
+import type { Receipt } from "./generated/rollcall/v1/common_pb.js";
+import {
+  ClientFrameSchema,
+  type ClientMessageSchema,
+  type Reply,
+  type ServerFrame,
+  ServerFrameSchema,
+} from "./generated/rollcall/v1/device_pb.js";
+
+const subprotocol = "rollcall.v1.proto";
+const maxServerFrameSize = 32 << 20;
+
+export type MessageBody = NonNullable<MessageInitShape<typeof ClientMessageSchema>["body"]>;
+
+/** The part of a WebSocket that the SDK uses. The standard class and the `ws` package both have it. */
+export interface Socket {
+  binaryType: string;
+  addEventListener(type: "open" | "close" | "error", listener: () => void): void;
+  addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
+  send(data: Uint8Array): void;
+  close(): void;
+}
+
+export type SocketConstructor = new (url: string, protocol: string) => Socket;
+
+export interface ConnectionListener {
+  handleOpen(connection: Connection): void;
+  handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates): void;
+  /** Not called after `close`. */
+  handleLoss(connection: Connection, error: Error): void;
+}
+
+/** One WebSocket to the home server: framing, dating and request IDs. */
+export class Connection {
+  isClosed = false;
+  /** Set by the owner, as it processes this connection's frames. */
+  hasWelcome = false;
+  hasSnapshot = false;
+  keyRecordCount = 0;
+  readonly #socket: Socket;
+  readonly #dating: Dating;
+  readonly #replyHandlers = new Map<number, (reply: Reply) => void>();
+  #lastRequestId = 0;
+
+  constructor(
+    socketConstructor: SocketConstructor,
+    url: string,
+    clock: Clock,
+    private readonly listener: ConnectionListener,
+  ) {
+    this.#dating = new Dating(clock);
+    this.#socket = new socketConstructor(url, subprotocol);
+    this.#socket.binaryType = "arraybuffer";
+    this.#socket.addEventListener("open", () => listener.handleOpen(this));
+    this.#socket.addEventListener("message", ({ data }) => this.#readFrame(data));
+    // Browsers do not tell scripts why a WebSocket failed.
+    this.#socket.addEventListener("error", () => this.fail(new Error(`the connection to ${url} failed`)));
+    this.#socket.addEventListener("close", () => this.fail(new Error(`the connection to ${url} closed`)));
+  }
+
+  /** Writes one frame, or nothing if the connection is closed. */
+  send(body: MessageBody, requestId = 0): void {
+    if (this.isClosed) return;
+    const frame = create(ClientFrameSchema, { stamp: this.#dating.createStamp(), messages: [{ requestId, body }] });
+    this.#socket.send(toBinary(ClientFrameSchema, frame));
+  }
+
+  /** Settles when the owner passes the answer to `handleReply`, and never if there is none. */
+  sendRequest(body: MessageBody): Promise<Receipt> {
+    return new Promise((resolve, reject) => {
+      this.#replyHandlers.set(++this.#lastRequestId, ({ result }) => {
+        if (result.case === "receipt") resolve(result.value);
+        else reject(result.case ? new ServerError(result.value) : new Error("the server's reply has no result"));
+      });
+      this.send(body, this.#lastRequestId);
+    });
+  }
+
+  handleReply(reply: Reply): void {
+    this.#replyHandlers.get(reply.requestId)?.(reply);
+    this.#replyHandlers.delete(reply.requestId);
+  }
+
+  close(): void {
+    if (this.isClosed) return;
+    this.isClosed = true;
+    this.#socket.close();
+  }
+
+  /** Closes the connection, and reports it as lost. */
+  fail(error: Error): void {
+    if (this.isClosed) return;
+    this.close();
+    this.listener.handleLoss(this, error);
+  }
+
+  #readFrame(data: unknown): void {
+    if (this.isClosed) return;
+    let frame: ServerFrame;
+    try {
+      if (!(data instanceof ArrayBuffer) || data.byteLength > maxServerFrameSize) {
+        throw new Error(`expected a binary message of at most ${maxServerFrameSize} bytes`);
+      }
+      frame = fromBinary(ServerFrameSchema, new Uint8Array(data));
+    } catch (error) {
+      this.fail(new Error(`the server sent an invalid frame: ${convertToError(error).message}`));
+      return;
+    }
+    this.listener.handleFrame(this, frame, this.#dating.readStamp(frame.stamp));
+  }
+}

@@ -1,0 +1,99 @@
+// Keys for code that encrypts frames outside the SDK, such as a WebRTC encoded transform in a worker.
+
+import type { Bytes } from "./bytes.js";
+import { FrameError } from "./errors.js";
+import { encodeMembershipId, type MembershipId } from "./identity.js";
+import { type KeyIndex, MediaKey } from "./keyring/media-key.js";
+import { ReceivedGeneration } from "./keyring/received-keys.js";
+import { decodeHeader, tagSize } from "./sframe.js";
+
+/** An SFrame base key. It is plain data, so `postMessage` can carry it. */
+export interface ExportedKey {
+  readonly sender: MembershipId;
+  readonly index: KeyIndex;
+  readonly secret: Bytes;
+  /** The end of its validity on the clock of `Date.now()`. Infinite for a sender's newest received key. */
+  readonly validUntilMs: number;
+  /** The validity that remained at the export. It bounds the key's use if the wall clock is set back. */
+  readonly validForMs: number;
+}
+
+export interface ExportedSenderKey extends ExportedKey {
+  /** The first of `reservedCounterCount` frame counters that nothing else uses. */
+  readonly firstCounter: bigint;
+}
+
+export const reservedCounterCount = 1n << 32n;
+
+export interface FrameHeader {
+  readonly keyIndex: KeyIndex;
+  readonly plaintextSize: number;
+}
+
+/** Reads what an SFrame shows without its key. None of it is authenticated. */
+export function parseFrameHeader(data: Uint8Array): FrameHeader {
+  const { keyId, size } = decodeHeader(data);
+  return { keyIndex: keyId, plaintextSize: Math.max(data.length - size - tagSize, 0) };
+}
+
+/** `validFor` is in microseconds from now. */
+export async function exportKey(sender: MembershipId, key: MediaKey, validFor: number): Promise<ExportedKey> {
+  const validForMs = Math.floor(validFor / 1_000);
+  const validUntilMs = Date.now() + validForMs;
+  return { sender, index: key.index, validUntilMs, validForMs, secret: (await key.secret).slice() };
+}
+
+/** Returns a function that says whether `key`, which has just been received, is still valid. */
+function createValidityCheck({ validUntilMs, validForMs }: ExportedKey): () => boolean {
+  const importedAtMs = performance.now();
+  return () => Date.now() < validUntilMs && performance.now() - importedAtMs < validForMs;
+}
+
+/** Encrypts under one exported key until its validity ends. Create at most one for each export. */
+export class FrameEncryptor {
+  readonly #key: MediaKey;
+  readonly #metadata: Bytes;
+  readonly #isValid: () => boolean;
+  readonly #counterLimit: bigint;
+  #counter: bigint;
+
+  constructor(key: ExportedSenderKey) {
+    this.#key = new MediaKey(key.index, Promise.resolve(key.secret));
+    this.#metadata = encodeMembershipId(key.sender);
+    this.#isValid = createValidityCheck(key);
+    this.#counter = key.firstCounter;
+    this.#counterLimit = key.firstCounter + reservedCounterCount;
+  }
+
+  /** Returns an SFrame, or rejects with the FrameError "muted". */
+  async encrypt(plaintext: Bytes): Promise<Bytes> {
+    const counter = this.#counter++;
+    if (counter >= this.#counterLimit) throw new FrameError("muted");
+    const frame = await (await this.#key.getCipher()).encrypt(counter, this.#metadata, plaintext);
+    if (!this.#isValid()) throw new FrameError("muted");
+    return frame;
+  }
+}
+
+/** Decrypts one generation of one sender until its validity ends. It ratchets, and keeps a replay window. */
+export class FrameDecryptor {
+  readonly #generation: ReceivedGeneration;
+  readonly #metadata: Bytes;
+  #isValid: () => boolean;
+
+  constructor(key: ExportedKey) {
+    this.#generation = new ReceivedGeneration(new MediaKey(key.index, Promise.resolve(key.secret)));
+    this.#metadata = encodeMembershipId(key.sender);
+    this.#isValid = createValidityCheck(key);
+  }
+
+  /** Takes the validity of a later export of the same generation, and keeps the replay window. */
+  updateValidity(key: ExportedKey): void {
+    this.#isValid = createValidityCheck(key);
+  }
+
+  async decrypt(data: Bytes): Promise<Bytes> {
+    if (!this.#isValid()) throw new FrameError("missing-key");
+    return this.#generation.decrypt(decodeHeader(data), this.#metadata, data);
+  }
+}

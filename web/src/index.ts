@@ -1,0 +1,29 @@
+// The Rollcall SDK for browsers and Node. A Client is one device of one user. It joins calls, keeps
+// their rosters, and encrypts and decrypts their frames; the application carries the frames.
+
+export type { Bytes } from "./bytes.js";
+export type { Call, CallEvents, CallState, EntryOptions, Frame } from "./call.js";
+export { Client, type ClientOptions } from "./client.js";
+export { type Clock, SystemClock } from "./clock.js";
+export type { Socket, SocketConstructor } from "./connection.js";
+export { FrameError, type FrameErrorCode, ServerError } from "./errors.js";
+export {
+  type ExportedKey,
+  type ExportedSenderKey,
+  FrameDecryptor,
+  FrameEncryptor,
+  type FrameHeader,
+  parseFrameHeader,
+} from "./exported-key.js";
+export {
+  type CallStatus,
+  type MirrorStatus,
+  PeerPath,
+  type PeerStatus,
+} from "./generated/rollcall/v1/admin_service_pb.js";
+export { ErrorCode, type Receipt } from "./generated/rollcall/v1/common_pb.js";
+export { JoinRule, LeaveReason, RoomMembership } from "./generated/rollcall/v1/event_pb.js";
+export { decodeMembershipId, encodeMembershipId, generateIdentityKey, type MembershipId } from "./identity.js";
+export { formatKeyIndex, getGeneration, type KeyIndex } from "./keyring/media-key.js";
+export type { Member, RosterChange } from "./roster.js";
+export { createServices, type ServerOptions, type Services } from "./services.js";

@@ -1,0 +1,224 @@
+// The key ring of one membership, as docs/protocol.md specifies it.
+//
+// It does no I/O and sets no timer. Every decision is synchronous, and only the cryptography that
+// carries a decision out is asynchronous, so the order in which WebCrypto finishes cannot affect which
+// key is valid or who holds it.
+
+import { mapInBatches } from "../batches.js";
+import { type Bytes, decodeHex } from "../bytes.js";
+import { second } from "../clock.js";
+import { FrameError } from "../errors.js";
+import type { MembershipId } from "../identity.js";
+import type { KeyIndex } from "./media-key.js";
+import { ciphertextSize, type LocalKey } from "./pairwise.js";
+import { Receiver } from "./receiver.js";
+import { type BundlePlan, type Departure, Sender, type SenderEffects } from "./sender.js";
+import { Peer, PeerTable } from "./state.js";
+
+/** A moderator's removal may have taken this long to arrive. */
+const replicationAllowance = 5 * second;
+
+export interface KeyRingOptions {
+  readonly roomId: string;
+  readonly id: MembershipId;
+  /** The membership's X25519 key. */
+  readonly privateKey: CryptoKey;
+  readonly getTime: () => number;
+  readonly drawRandomBytes: (size: number) => Bytes;
+}
+
+export interface MemberEntry {
+  readonly id: MembershipId;
+  readonly handle: number;
+  readonly origin: number;
+  readonly publicKey: Uint8Array;
+  readonly isSender: boolean;
+  readonly isBlocked: boolean;
+}
+
+/** A snapshot or a delta, with its times on the ring's clock. */
+export interface RosterUpdate {
+  readonly writtenAt: number;
+  readonly removals: readonly { handle: number; isModerated: boolean; confirmedAt: number }[];
+  readonly members: readonly MemberEntry[];
+  readonly confirmations: readonly { origin: number; confirmedAt: number; linkEpoch: number }[];
+}
+
+export interface Effects extends SenderEffects {
+  readonly requestedHandles: number[];
+}
+
+export class KeyRing {
+  readonly #table = new PeerTable();
+  readonly #local: LocalKey;
+  readonly sender: Sender;
+  readonly receiver: Receiver;
+
+  constructor(private readonly options: KeyRingOptions) {
+    this.#local = { roomId: options.roomId, id: decodeHex(options.id), privateKey: options.privateKey };
+    this.sender = new Sender(this.#table, options.drawRandomBytes);
+    this.receiver = new Receiver(this.#table, options.getTime);
+  }
+
+  get isSender(): boolean {
+    return this.#table.self?.isSender ?? false;
+  }
+
+  applySnapshot(snapshot: RosterUpdate): void {
+    const now = this.options.getTime();
+    const table = this.#table;
+    const isFirstSnapshot = table.self === undefined;
+    const entries = new Map(snapshot.members.map((entry) => [entry.id, entry]));
+    // The snapshot does not say why a member is absent, so it may have been banned.
+    const absence = { confirmedAt: 0, limit: snapshot.writtenAt - replicationAllowance, isModerated: false };
+    for (const peer of table.peersById.values()) if (!entries.has(peer.id)) this.#removePeer(now, peer, absence);
+
+    table.origins.clear();
+    table.peersByHandle.clear();
+    this.receiver.forgetRequests();
+    for (const entry of entries.values()) {
+      const peer = table.peersById.get(entry.id);
+      if (peer) this.#indexPeer(peer, entry);
+    }
+    for (const generation of this.sender.listGenerations()) generation.regroupHolders();
+    this.#applyEntries(now, snapshot);
+
+    if (!isFirstSnapshot) for (const peer of table.peersById.values()) this.receiver.requestKeys(now, peer);
+    for (const origin of table.origins.values()) {
+      origin.owed = "both";
+      origin.isReportAwaited = true;
+    }
+  }
+
+  applyDelta(delta: RosterUpdate): void {
+    const now = this.options.getTime();
+    for (const { handle, isModerated, confirmedAt } of delta.removals) {
+      const limit = isModerated ? delta.writtenAt - replicationAllowance : Infinity;
+      for (const peer of this.#table.findPeers([handle]))
+        this.#removePeer(now, peer, { confirmedAt, limit, isModerated });
+    }
+    this.#applyEntries(now, delta);
+    const peers = this.#table.findPeers(delta.members.map((entry) => entry.handle));
+    if (this.isSender && peers.some((peer) => peer.origin.owedPeers.has(peer) && !peer.origin.isFresh(now))) {
+      this.sender.hasStaleJoiner = true;
+    }
+  }
+
+  handleKeyRequest(handles: readonly number[]): void {
+    for (const peer of this.#table.findPeers(handles)) this.#markOwed(peer);
+  }
+
+  handleDeliveryReport(reportId: number, originNumbers: readonly number[]): void {
+    for (const number of originNumbers) {
+      const origin = this.#table.origins.get(number);
+      if (reportId !== 0 && origin?.awaitedReportId === reportId) origin.isReportAwaited = false;
+    }
+  }
+
+  setBlocked(handle: number, isBlocked: boolean): void {
+    const [peer] = this.#table.findPeers([handle]);
+    if (!peer || peer.isBlocked === isBlocked) return;
+    peer.isBlocked = isBlocked;
+    const now = this.options.getTime();
+    if (isBlocked)
+      this.sender.revokeHolder(now, peer, { confirmedAt: 0, limit: now - replicationAllowance, isModerated: true });
+    else this.#markOwed(peer);
+  }
+
+  /** Returns what to send. Call it after each input, and at the previous result's `wakeAt`. */
+  poll(): Effects {
+    const now = this.options.getTime();
+    const sending = this.isSender ? this.sender.poll(now) : { bundles: [], needsKeepAlive: false, wakeAt: Infinity };
+    const { requestedHandles, wakeAt } = this.receiver.poll(now);
+    return { ...sending, requestedHandles, wakeAt: Math.min(sending.wakeAt, wakeAt) };
+  }
+
+  async encrypt(plaintext: Bytes): Promise<Bytes> {
+    const generation = this.sender.useGeneration(this.options.getTime());
+    const counter = generation.counter++;
+    const frame = await (await generation.key.getCipher()).encrypt(counter, this.#local.id, plaintext);
+    // The page may have been frozen while WebCrypto worked.
+    const now = this.options.getTime();
+    if (generation === this.sender.current && now < generation.validUntil) return frame;
+    if (!this.sender.hasValidKey(now)) throw new FrameError("muted");
+    return this.encrypt(plaintext);
+  }
+
+  #applyEntries(now: number, { members, confirmations }: RosterUpdate): void {
+    for (const entry of members) this.#applyMember(now, entry);
+    for (const { origin: number, confirmedAt, linkEpoch } of confirmations) {
+      const origin = this.#table.getOrigin(number);
+      origin.confirmedAt = Math.max(origin.confirmedAt, confirmedAt);
+      if ((origin.linkEpoch ?? linkEpoch) !== linkEpoch) origin.owed = "both";
+      origin.linkEpoch = linkEpoch;
+    }
+    this.sender.extendValidity();
+  }
+
+  #applyMember(now: number, entry: MemberEntry): void {
+    const table = this.#table;
+    const peer = table.peersById.get(entry.id) ?? this.#addPeer(now, entry);
+    table.senderCount += Number(entry.isSender) - Number(peer.isSender);
+    peer.isSender = entry.isSender;
+    if (peer !== table.self) {
+      this.setBlocked(peer.handle, entry.isBlocked);
+      this.receiver.awaitFirstKey(now, peer);
+    } else if (!peer.isSender) {
+      this.sender.current = this.sender.pending = undefined;
+    }
+  }
+
+  #addPeer(now: number, entry: MemberEntry): Peer {
+    const table = this.#table;
+    const restoredPeer = this.receiver.restorePeer(now, entry.id);
+    const peer =
+      restoredPeer ?? new Peer(this.#local, entry.id, entry.publicKey.slice(), table.getOrigin(entry.origin));
+    peer.isSender = entry.isSender;
+    table.senderCount += Number(peer.isSender);
+    table.peersById.set(peer.id, peer);
+    this.#indexPeer(peer, entry);
+    if (peer.id === this.options.id) table.self = peer;
+    else this.#markOwed(peer);
+    if (restoredPeer) this.receiver.requestKeys(now, peer);
+    return peer;
+  }
+
+  #indexPeer(peer: Peer, entry: MemberEntry): void {
+    peer.handle = entry.handle;
+    peer.origin = this.#table.getOrigin(entry.origin);
+    peer.origin.peers.add(peer);
+    this.#table.peersByHandle.set(peer.handle, peer);
+  }
+
+  #removePeer(now: number, peer: Peer, departure: Departure): void {
+    this.sender.revokeHolder(now, peer, departure);
+    this.receiver.handleRemoval(now, peer, departure.isModerated);
+    peer.origin.peers.delete(peer);
+    peer.origin.owedPeers.delete(peer);
+    this.#table.peersById.delete(peer.id);
+    this.#table.peersByHandle.delete(peer.handle);
+    this.#table.senderCount -= Number(peer.isSender);
+  }
+
+  #markOwed(peer: Peer): void {
+    if (this.sender.current) peer.origin.owedPeers.add(peer);
+  }
+}
+
+export interface Bundle {
+  readonly keyIndex: KeyIndex;
+  readonly recipients: number[];
+  readonly ciphertexts: Bytes;
+  readonly reportId: number;
+}
+
+/** Encrypts a planned bundle. It leaves out recipients whose public keys are unusable. */
+export async function encryptBundle({ key, recipients, reportId }: BundlePlan): Promise<Bundle> {
+  const results = await mapInBatches(recipients, ({ peer }) => peer.channel.encryptKey(key));
+  const handles = recipients.filter((_, index) => results[index]).map(({ handle }) => handle);
+  const ciphertexts = new Uint8Array(handles.length * ciphertextSize);
+  results
+    .filter((result) => result !== undefined)
+    .forEach((result, index) => ciphertexts.set(result, index * ciphertextSize));
+  return { keyIndex: key.index, recipients: handles, ciphertexts, reportId };
+}

@@ -1,0 +1,80 @@
+// When to rotate and when to switch. These functions change nothing, and none of them decides
+// whether a key may be used: that is `Generation.validUntil` alone.
+
+import { millisecond, second } from "../clock.js";
+import type { Generation, PeerTable } from "./state.js";
+
+/** The time that a new key needs to reach every member, even over a link that is failing over. */
+const deliveryAllowance = 5 * second;
+const switchMargin = 250 * millisecond;
+/** A call up to this size rotates after each leave, instead of collecting leaves. */
+const smallCallSize = 128;
+
+export interface SenderState {
+  readonly table: PeerTable;
+  readonly current: Generation | undefined;
+  readonly pending: Generation | undefined;
+}
+
+export function getValidUntil(generation: Generation | undefined): number {
+  return generation?.validUntil ?? 0;
+}
+
+/** Returns when the pending generation must replace the current one, delivered or not. */
+export function getSwitchDeadline({ current, pending }: SenderState): number {
+  return getValidUntil(pending) > getValidUntil(current) ? getValidUntil(current) - switchMargin : Infinity;
+}
+
+export function getRotationTime(state: SenderState, now: number): number {
+  if (!state.table.self?.origin.isFresh(now)) return Infinity;
+  if (!state.current) return now;
+  if (state.pending && !canReplacePending(state, state.pending, now)) return Infinity;
+  return getSuccessorTime(state, state.pending ?? state.current);
+}
+
+export function getSwitchTime(state: SenderState, now: number): number {
+  const { table, current, pending } = state;
+  if (!pending) return Infinity;
+  const deadline = getSwitchDeadline(state);
+  const isDelivered = ![...(current?.holdersByOrigin.keys() ?? [])].some((origin) => origin.isReportAwaited);
+  const isUsable = pending.validUntil >= Math.min(getValidUntil(current), now + deliveryAllowance);
+  if (now >= deadline || (isDelivered && isUsable)) return now;
+  if (!table.self?.origin.isFresh(now) || canReplacePending(state, pending, now)) return deadline;
+  return Math.min(
+    deadline,
+    Math.max(getSuccessorTime(state, pending), pending.createdAt + deliveryAllowance - switchMargin),
+  );
+}
+
+/** Returns whether the current generation lasts until a replacement for `pending` could be delivered. */
+function canReplacePending(state: SenderState, pending: Generation, now: number): boolean {
+  const replacedAt = Math.max(now, getSuccessorTime(state, pending)) + deliveryAllowance;
+  return getValidUntil(state.current) >= Math.min(pending.validUntil, replacedAt);
+}
+
+/** Returns when to draw the generation that follows `newest`. */
+function getSuccessorTime({ table, pending }: SenderState, newest: Generation): number {
+  const memberCount = table.peersById.size;
+  const spacing = memberCount * Math.max(table.senderCount, 100) * 4;
+  const isFrozen = newest.frozenUntil < Infinity;
+  let time = newest.confirmedAt + 9 * second - newest.getJitter(2 * second);
+  if (isFrozen) time = Math.min(time, getBatchEnd(newest, memberCount));
+  if (newest.moderatedAt !== undefined && (newest !== pending || !newest.needsReports)) {
+    const moderationTime = newest.moderatedAt + newest.getJitter(Math.min(spacing / 2, 2 * second));
+    time = Math.min(time, Math.max(moderationTime, newest.createdAt + spacing));
+  }
+  if (newest === pending) return Math.max(time, newest.createdAt + 2 * second);
+  return isFrozen && memberCount <= smallCallSize ? Math.min(time, newest.createdAt + spacing) : time;
+}
+
+/** Returns until when a large call collects leaves for one rotation. */
+function getBatchEnd(generation: Generation, memberCount: number): number {
+  const { frozenUntil, createdAt, departedCount, lastDepartureAt } = generation;
+  const jitter = generation.getJitter(second);
+  const latestSafeTime = frozenUntil - deliveryAllowance;
+  const spreadTime = Math.max(latestSafeTime - generation.getJitter(5 * second), createdAt + 9 * second);
+  const time = Math.min(spreadTime, latestSafeTime - jitter);
+  const isDraining = departedCount >= Math.max(100, Math.floor(memberCount / 10));
+  if (!isDraining) return time;
+  return Math.min(Math.max(time, lastDepartureAt + 0.5 * second + jitter), frozenUntil - 2.5 * second - jitter);
+}

@@ -1,0 +1,156 @@
+import { mapInBatches } from "../batches.js";
+import { type Bytes, decodeInteger } from "../bytes.js";
+import { second } from "../clock.js";
+import { FrameError } from "../errors.js";
+import type { MembershipId } from "../identity.js";
+import { decodeHeader } from "../sframe.js";
+import { getGeneration, type KeyIndex, MediaKey } from "./media-key.js";
+import { ciphertextSize } from "./pairwise.js";
+import type { Peer, PeerTable } from "./state.js";
+
+export const keyRecordSize = 4 + 8 + ciphertextSize;
+/** How long the frames of a member that left still decrypt, since they may be in flight. */
+const departedRetention = 10 * second;
+const firstKeyTimeout = 3 * second;
+const requestInterval = second;
+
+export interface ReceivedKey {
+  readonly sender: MembershipId;
+  readonly index: KeyIndex;
+  readonly secret: Bytes;
+}
+
+/** The other members' keys, and the requests for missing ones. */
+export class Receiver {
+  /** Members that left and whose keys are kept, in the order of their `keptUntil`. */
+  readonly #departedPeers = new Map<MembershipId, Peer>();
+  /** Senders with no key yet, and when to ask them, in that order. */
+  readonly #awaitedPeers = new Map<Peer, number>();
+  readonly #requestedHandles = new Set<number>();
+  #keysProcessed: Promise<unknown> = Promise.resolve();
+
+  constructor(
+    private readonly table: PeerTable,
+    private readonly getTime: () => number,
+  ) {}
+
+  get hasRequests(): boolean {
+    return this.#requestedHandles.size > 0;
+  }
+
+  /** Returns the members whose frames are accepted, departed ones included: all of them, or the one with `id`. */
+  listSenders(id?: MembershipId): Peer[] {
+    const now = this.getTime();
+    const peers = [this.table.peersById, this.#departedPeers].flatMap((map) =>
+      id ? (map.get(id) ?? []) : [...map.values()],
+    );
+    return peers.filter((peer) => !peer.isBlocked && now < peer.keptUntil);
+  }
+
+  handleRemoval(now: number, peer: Peer, isModerated: boolean): void {
+    peer.keptUntil = isModerated ? now : now + departedRetention;
+    if (!isModerated) this.#departedPeers.set(peer.id, peer);
+  }
+
+  /** Returns a member that has come back to the roster, if its keys were kept. */
+  restorePeer(now: number, id: MembershipId): Peer | undefined {
+    const peer = this.#departedPeers.get(id);
+    this.#departedPeers.delete(id);
+    if (!peer || now >= peer.keptUntil) return undefined;
+    peer.keptUntil = Infinity;
+    return peer;
+  }
+
+  awaitFirstKey(now: number, peer: Peer): void {
+    if (needsFirstKey(peer) && !this.#awaitedPeers.has(peer)) this.#awaitedPeers.set(peer, now + firstKeyTimeout);
+  }
+
+  requestKeys(now: number, peer: Peer): void {
+    if (!peer.isSender || peer === this.table.self) return;
+    this.#requestedHandles.add(peer.handle);
+    peer.requestedAt = now;
+  }
+
+  forgetRequests(): void {
+    this.#awaitedPeers.clear();
+    this.#requestedHandles.clear();
+  }
+
+  poll(now: number): { requestedHandles: number[]; wakeAt: number } {
+    for (const peer of this.#departedPeers.values()) {
+      if (now < peer.keptUntil) break;
+      this.#departedPeers.delete(peer.id);
+    }
+    let wakeAt = Infinity;
+    for (const [peer, dueAt] of this.#awaitedPeers) {
+      if (needsFirstKey(peer) && now < dueAt) {
+        wakeAt = dueAt;
+        break;
+      }
+      this.#awaitedPeers.delete(peer);
+      if (needsFirstKey(peer) && peer.origin.isFresh(now)) this.requestKeys(now, peer);
+      this.awaitFirstKey(now, peer);
+    }
+    const requestedHandles = [...this.#requestedHandles].sort((left, right) => left - right);
+    this.#requestedHandles.clear();
+    return { requestedHandles, wakeAt };
+  }
+
+  /**
+   * Installs key records after those of earlier calls, and returns the ones that authenticate. It
+   * resolves their handles at once, so later roster changes need not wait for the cryptography.
+   */
+  receiveKeys(records: Uint8Array): Promise<ReceivedKey[]> {
+    const entries: { peer: Peer; index: KeyIndex; ciphertext: Bytes }[] = [];
+    for (let offset = 0; offset + keyRecordSize <= records.length; offset += keyRecordSize) {
+      const record = records.slice(offset, offset + keyRecordSize);
+      const [peer] = this.table.findPeers([Number(decodeInteger(record.subarray(0, 4)))]);
+      if (peer) entries.push({ peer, index: decodeInteger(record.subarray(4, 12)), ciphertext: record.subarray(12) });
+    }
+    const processed = this.#keysProcessed.then(async () => {
+      const secrets = await mapInBatches(entries, ({ peer, index, ciphertext }) =>
+        peer.channel.decryptKey(index, ciphertext),
+      );
+      const now = this.getTime();
+      return entries.flatMap(({ peer, index }, entryIndex) => {
+        const secret = secrets[entryIndex];
+        if (!secret) return [];
+        peer.keys.install(now, new MediaKey(index, Promise.resolve(secret)));
+        return [{ sender: peer.id, index, secret }];
+      });
+    });
+    // The promise that is retained must not hold the secrets.
+    this.#keysProcessed = processed.then(() => undefined);
+    for (const { peer } of entries) peer.keysProcessed = this.#keysProcessed;
+    return processed;
+  }
+
+  async decrypt(sender: MembershipId, frame: Bytes): Promise<Bytes> {
+    const header = decodeHeader(frame);
+    const number = getGeneration(header.keyId);
+    let peer = this.#getSender(sender);
+    if (!peer.keys.findGeneration(number)) {
+      // The key may have arrived already, and a request would make its sender repeat it.
+      await peer.keysProcessed;
+      peer = this.#getSender(sender);
+    }
+    const now = this.getTime();
+    const generation = peer.keys.findGeneration(number);
+    if (generation) return generation.decrypt(header, peer.idBytes, frame);
+    const canRequest = peer.keptUntil === Infinity && now >= peer.requestedAt + requestInterval;
+    if (canRequest && number > peer.keys.droppedGeneration) this.requestKeys(now, peer);
+    throw new FrameError("missing-key");
+  }
+
+  #getSender(id: MembershipId): Peer {
+    const peer = this.table.peersById.get(id) ?? this.#departedPeers.get(id);
+    if (!peer || this.getTime() >= peer.keptUntil) throw new FrameError("unknown-sender");
+    if (peer.isBlocked) throw new FrameError("rejected-sender");
+    peer.keys.prune(this.getTime());
+    return peer;
+  }
+}
+
+function needsFirstKey(peer: Peer): boolean {
+  return peer.keptUntil === Infinity && peer.isSender && peer.keys.generations.length === 0;
+}

@@ -1,0 +1,198 @@
+import { type Bytes, decodeInteger } from "../bytes.js";
+import { second } from "../clock.js";
+import { FrameError } from "../errors.js";
+import { createKeyIndex, getStep, MediaKey, secretSize } from "./media-key.js";
+import { getRotationTime, getSwitchDeadline, getSwitchTime, getValidUntil, type SenderState } from "./policy.js";
+import { Generation, keyValidity, type Origin, type Peer, type PeerTable } from "./state.js";
+
+/** A joiner can read frames sent up to this long before it joined. */
+const ratchetInterval = second;
+/** From this step on, a generation is frozen, so it stays within the receivers' look-ahead. */
+const lastUnfrozenStep = 127;
+/** A larger call asks for delivery reports only after a moderator's removal. */
+const maxReportingCallSize = 1_024;
+const keepAliveAge = 5.5 * second;
+
+/** A decision to send a key. Its recipients already count as holders. */
+export interface BundlePlan {
+  readonly key: MediaKey;
+  readonly recipients: readonly { readonly handle: number; readonly peer: Peer }[];
+  readonly reportId: number;
+}
+
+export interface Departure {
+  /** The last confirmation that covered the member, or 0. */
+  readonly confirmedAt: number;
+  /** The latest time at which the member can be assumed to have been in the call. */
+  readonly limit: number;
+  readonly isModerated: boolean;
+}
+
+export interface SenderEffects {
+  readonly bundles: BundlePlan[];
+  readonly needsKeepAlive: boolean;
+  readonly wakeAt: number;
+}
+
+/** The own membership's keys. Every method is synchronous. */
+export class Sender implements SenderState {
+  current: Generation | undefined;
+  pending: Generation | undefined;
+  hasStaleJoiner = false;
+  #lastGenerationNumber = 0;
+  #lastReportId = 0;
+  #keepAliveAskedAt = 0;
+
+  constructor(
+    readonly table: PeerTable,
+    private readonly drawRandomBytes: (size: number) => Bytes,
+  ) {}
+
+  listGenerations(): Generation[] {
+    return [this.current, this.pending].filter((generation) => generation !== undefined);
+  }
+
+  hasValidKey(now: number): boolean {
+    return this.listGenerations().some((generation) => now < generation.validUntil);
+  }
+
+  /** Returns the generation to encrypt with now, or throws the FrameError "muted". */
+  useGeneration(now: number): Generation {
+    if (now >= getSwitchDeadline(this)) this.#switchGeneration();
+    if (!this.current || now >= this.current.validUntil) throw new FrameError("muted");
+    this.current.stepUsedAt ??= now;
+    return this.current;
+  }
+
+  /** Freezes the generations that `peer` holds, as of its last confirmation. */
+  revokeHolder(now: number, peer: Peer, departure: Departure): void {
+    for (const generation of this.listGenerations()) {
+      if (!generation.removeHolder(peer)) continue;
+      const confirmedAt = Math.max(generation.confirmedAt, peer.origin.confirmedAt, departure.confirmedAt);
+      generation.freeze(Math.min(confirmedAt, departure.limit));
+      if (departure.isModerated) generation.moderatedAt ??= now;
+      generation.lastDepartureAt = now;
+      generation.departedCount++;
+    }
+  }
+
+  /** Extends each generation to the oldest confirmation among its holders and the own origin. */
+  extendValidity(): void {
+    for (const generation of this.listGenerations()) {
+      const times = Array.from(generation.holdersByOrigin.keys(), (origin) => origin.confirmedAt);
+      const oldestTime = Math.min(this.table.self?.origin.confirmedAt ?? 0, ...times);
+      generation.confirmedAt = Math.max(generation.confirmedAt, oldestTime);
+    }
+  }
+
+  poll(now: number): SenderEffects {
+    if (now >= getSwitchTime(this, now)) this.#switchGeneration();
+    if (now >= getRotationTime(this, now)) {
+      this.#rotateGeneration(now);
+      if (now >= getSwitchTime(this, now)) this.#switchGeneration();
+    }
+    const bundles = this.#planBundles(now);
+    const needsKeepAlive = now >= this.#getKeepAliveTime(now);
+    if (needsKeepAlive) {
+      this.#keepAliveAskedAt = now;
+      this.hasStaleJoiner = false;
+    }
+    const times = [
+      getSwitchTime(this, now),
+      getRotationTime(this, now),
+      this.#getKeepAliveTime(now),
+      getValidUntil(this.current),
+    ];
+    return { bundles, needsKeepAlive, wakeAt: Math.min(...times.filter((time) => time > now)) };
+  }
+
+  #rotateGeneration(now: number): void {
+    const random = this.drawRandomBytes(secretSize + 2);
+    const key = new MediaKey(
+      createKeyIndex(++this.#lastGenerationNumber),
+      Promise.resolve(random.slice(0, secretSize)),
+    );
+    const jitter = Number(decodeInteger(random.subarray(secretSize)));
+    const generation = new Generation(key, now, this.table.self?.origin.confirmedAt ?? 0, jitter);
+    if (this.current) {
+      this.current.freeze(now);
+      const isModerated = (this.pending ?? this.current).moderatedAt !== undefined;
+      generation.needsReports = this.table.peersById.size <= maxReportingCallSize || isModerated;
+    }
+    this.pending = generation;
+    for (const origin of this.table.origins.values()) {
+      if (origin.owed === "none") origin.owed = "pending";
+      origin.isReportAwaited = true;
+      origin.awaitedReportId = 0;
+    }
+  }
+
+  #switchGeneration(): void {
+    this.current = this.pending;
+    this.pending = undefined;
+    for (const origin of this.table.origins.values()) if (origin.owed === "pending") origin.owed = "both";
+  }
+
+  #planBundles(now: number): BundlePlan[] {
+    // A key for a member of a stale origin would move `validUntil` into the past.
+    const origins = [...this.table.origins.values()].filter((origin) => origin.isFresh(now));
+    const reportId = this.#assignReportId(origins.filter((origin) => origin.owed !== "none"));
+    const currentRecipients = this.#listRecipients(origins, (origin) => origin.owed === "both");
+    const pendingRecipients = this.#listRecipients(origins, (origin) => origin.owed !== "none");
+    for (const origin of origins) {
+      origin.owed = "none";
+      origin.owedPeers.clear();
+    }
+    const bundles: BundlePlan[] = [];
+    if (this.current && currentRecipients.length > 0) {
+      ratchetForJoiners(this.current, currentRecipients, now);
+      bundles.push(planBundle(this.current, currentRecipients, 0));
+    }
+    if (this.pending && pendingRecipients.length > 0)
+      bundles.push(planBundle(this.pending, pendingRecipients, reportId));
+    return bundles;
+  }
+
+  /** Returns the report ID of the pending bundle for `origins`, or 0 if no report is needed. */
+  #assignReportId(origins: Origin[]): number {
+    if (!this.pending) return 0;
+    for (const origin of origins) origin.isReportAwaited &&= this.current?.holdersByOrigin.has(origin) ?? false;
+    const awaitedOrigins = origins.filter((origin) => origin.isReportAwaited);
+    if (awaitedOrigins.length === 0 || !this.pending.needsReports) return 0;
+    this.#lastReportId++;
+    for (const origin of awaitedOrigins) origin.awaitedReportId = this.#lastReportId;
+    return this.#lastReportId;
+  }
+
+  #listRecipients(origins: Origin[], isEveryMemberOwed: (origin: Origin) => boolean): Peer[] {
+    return origins
+      .flatMap((origin) => [...(isEveryMemberOwed(origin) ? origin.peers : origin.owedPeers)])
+      .filter((peer) => !peer.isBlocked && peer !== this.table.self)
+      .sort((left, right) => left.handle - right.handle);
+  }
+
+  #getKeepAliveTime(now: number): number {
+    let time = this.hasStaleJoiner ? now : Infinity;
+    for (const { peers, confirmedAt } of this.table.origins.values()) {
+      if (peers.size > 0 && now < confirmedAt + keyValidity) time = Math.min(time, confirmedAt + keepAliveAge);
+    }
+    return Math.max(time, this.#keepAliveAskedAt + second);
+  }
+}
+
+function ratchetForJoiners(generation: Generation, recipients: Peer[], now: number): void {
+  if (generation.stepUsedAt === undefined || now < generation.stepUsedAt + ratchetInterval) return;
+  if (recipients.every((peer) => generation.hasHolder(peer))) return;
+  generation.key = generation.key.getNext();
+  generation.stepUsedAt = undefined;
+  if (getStep(generation.key.index) > lastUnfrozenStep) generation.freeze(now);
+}
+
+function planBundle(generation: Generation, recipients: Peer[], reportId: number): BundlePlan {
+  for (const peer of recipients) {
+    if (generation.hasHolder(peer)) continue;
+    generation.addHolder(peer);
+    generation.confirmedAt = Math.min(generation.confirmedAt, peer.origin.confirmedAt);
+  }
+  return { key: generation.key, recipients: recipients.map((peer) => ({ handle: peer.handle, peer })), reportId };
+}

@@ -1,0 +1,135 @@
+// The objects of the key ring. docs/protocol.md defines each field under its snake_case name.
+
+import { type Bytes, decodeHex } from "../bytes.js";
+import { second } from "../clock.js";
+import type { MembershipId } from "../identity.js";
+import type { MediaKey } from "./media-key.js";
+import { type LocalKey, PairwiseChannel } from "./pairwise.js";
+import { ReceivedKeys } from "./received-keys.js";
+
+export const keyValidity = 14 * second;
+const freshnessLimit = 6 * second;
+
+/** A home server, as numbered since the latest snapshot. */
+export class Origin {
+  confirmedAt = 0;
+  linkEpoch: number | undefined;
+  /** Which keys all of its members still need. */
+  owed: "none" | "pending" | "both" = "none";
+  isReportAwaited = false;
+  awaitedReportId = 0;
+  readonly peers = new Set<Peer>();
+  /** The members that need both keys, whatever `owed` is. */
+  readonly owedPeers = new Set<Peer>();
+
+  isFresh(now: number): boolean {
+    return now <= this.confirmedAt + freshnessLimit;
+  }
+}
+
+/** A roster member. It outlives its removal for as long as its keys are kept. */
+export class Peer {
+  readonly idBytes: Bytes;
+  readonly channel: PairwiseChannel;
+  readonly keys = new ReceivedKeys();
+  handle = 0;
+  isSender = false;
+  isBlocked = false;
+  requestedAt = 0;
+  /** When its keys stop decrypting. Finite exactly when it has left the roster. */
+  keptUntil = Infinity;
+  /** Resolves once every key record received so far from this member has been processed. */
+  keysProcessed: Promise<unknown> | undefined;
+
+  constructor(
+    local: LocalKey,
+    readonly id: MembershipId,
+    publicKey: Bytes,
+    public origin: Origin,
+  ) {
+    this.idBytes = decodeHex(id);
+    this.channel = new PairwiseChannel(local, this.idBytes, publicKey);
+  }
+}
+
+/** One of the own membership's generations. */
+export class Generation {
+  counter = 0n;
+  frozenUntil = Infinity;
+  stepUsedAt: number | undefined;
+  moderatedAt: number | undefined;
+  lastDepartureAt = 0;
+  departedCount = 0;
+  needsReports = false;
+  /** The roster members that this generation was encrypted for. No set is empty. */
+  holdersByOrigin = new Map<Origin, Set<Peer>>();
+
+  constructor(
+    public key: MediaKey,
+    readonly createdAt: number,
+    public confirmedAt: number,
+    private readonly jitter: number,
+  ) {}
+
+  get validUntil(): number {
+    return Math.min(this.confirmedAt + keyValidity, this.frozenUntil);
+  }
+
+  /** Returns this generation's fixed fraction of `span`. */
+  getJitter(span: number): number {
+    return Math.floor((span * this.jitter) / 65_536);
+  }
+
+  /** Ends the validity at most `keyValidity` after `time`, whatever is confirmed later. */
+  freeze(time: number): void {
+    this.frozenUntil = Math.min(this.frozenUntil, time + keyValidity);
+  }
+
+  hasHolder(peer: Peer): boolean {
+    return this.holdersByOrigin.get(peer.origin)?.has(peer) ?? false;
+  }
+
+  addHolder(peer: Peer): void {
+    this.holdersByOrigin.set(peer.origin, (this.holdersByOrigin.get(peer.origin) ?? new Set<Peer>()).add(peer));
+  }
+
+  /** Returns whether `peer` was a holder. */
+  removeHolder(peer: Peer): boolean {
+    const holders = this.holdersByOrigin.get(peer.origin);
+    const wasHolder = holders?.delete(peer) ?? false;
+    if (holders?.size === 0) this.holdersByOrigin.delete(peer.origin);
+    return wasHolder;
+  }
+
+  /** Indexes the holders again, after a snapshot has replaced their origins. */
+  regroupHolders(): void {
+    const groups = [...this.holdersByOrigin.values()];
+    this.holdersByOrigin.clear();
+    for (const holders of groups) for (const peer of holders) this.addHolder(peer);
+  }
+}
+
+/** The roster, as far as keys depend on it. */
+export class PeerTable {
+  /** Includes the own membership. */
+  readonly peersById = new Map<MembershipId, Peer>();
+  readonly peersByHandle = new Map<number, Peer>();
+  readonly origins = new Map<number, Origin>();
+  /** Undefined before the first snapshot. */
+  self: Peer | undefined;
+  senderCount = 0;
+
+  getOrigin(number: number): Origin {
+    let origin = this.origins.get(number);
+    if (!origin) this.origins.set(number, (origin = new Origin()));
+    return origin;
+  }
+
+  /** Returns the members of these handles, less unknown ones and the own membership. */
+  findPeers(handles: readonly number[]): Peer[] {
+    return handles.flatMap((handle) => {
+      const peer = this.peersByHandle.get(handle);
+      return peer && peer !== this.self ? [peer] : [];
+    });
+  }
+}

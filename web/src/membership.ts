@@ -1,0 +1,206 @@
+import { mapInBatches, TaskQueue } from "./batches.js";
+import type { Bytes } from "./bytes.js";
+import { type Clock, second, Timer } from "./clock.js";
+import type { Connection } from "./connection.js";
+import type { FrameDates } from "./dating.js";
+import type { IdentityList, Member, RosterDelta, RosterSnapshot } from "./generated/rollcall/v1/device_pb.js";
+import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
+import { computeMembershipId, exportPublicKey, type MembershipId, signMembership } from "./identity.js";
+import { encryptBundle, KeyRing, type RosterUpdate } from "./keyring/key-ring.js";
+import type { BundlePlan } from "./keyring/sender.js";
+import { type FindPin, Roster } from "./roster.js";
+
+const identityRetryInterval = 2 * second;
+const unmoderatedReasons = [
+  LeaveReason.HANG_UP,
+  LeaveReason.LEASE_EXPIRED,
+  LeaveReason.REPLACED,
+  LeaveReason.ENTRY_EXPIRED,
+];
+
+export interface MembershipOptions {
+  readonly roomId: string;
+  readonly userId: string;
+  readonly deviceId: string;
+  readonly identityKey: CryptoKeyPair;
+  readonly clock: Clock;
+  readonly findPin: FindPin;
+  readonly sendKeepAlive: () => void;
+  /** Runs after each poll, when the roster or the own key may have changed. */
+  readonly onChange: () => void;
+  readonly onError: (error: unknown) => void;
+}
+
+type IdentifiedMember = Member & { readonly id: MembershipId };
+
+/** What a Join says about the membership. */
+interface Credentials {
+  readonly publicKey: Bytes;
+  readonly identityKey: Bytes;
+  readonly identitySignature: Bytes;
+}
+
+/**
+ * One stay in a call: it feeds the server's messages to the roster and the key ring, and sends what
+ * the ring asks for. The owner awaits each asynchronous handler before it calls the next one.
+ */
+export class Membership {
+  readonly roster: Roster;
+  readonly ring: KeyRing;
+  hasHadSnapshot = false;
+  /** The connection on which the ring's handles are valid. Each snapshot makes a new object. */
+  #attachment: { readonly connection: Connection } | undefined;
+  #isStopped = false;
+  #wakeAt = Infinity;
+  readonly #wakeTimer: Timer;
+  readonly #identityTimer: Timer;
+  /** Keeps bundles in the order in which the ring planned them. */
+  readonly #bundleQueue: TaskQueue;
+
+  private constructor(
+    private readonly options: MembershipOptions,
+    readonly id: MembershipId,
+    readonly credentials: Credentials,
+    privateKey: CryptoKey,
+  ) {
+    const { roomId, clock } = options;
+    const drawRandomBytes = (size: number) => crypto.getRandomValues(new Uint8Array(size));
+    this.ring = new KeyRing({ roomId, id, privateKey, getTime: () => clock.getTime(), drawRandomBytes });
+    this.roster = new Roster(id, options.findPin);
+    this.#wakeTimer = new Timer(clock, () => this.poll());
+    this.#identityTimer = new Timer(clock, () => this.requestIdentities());
+    this.#bundleQueue = new TaskQueue(options.onError);
+  }
+
+  static async create(options: MembershipOptions): Promise<Membership> {
+    const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveKey"])) as CryptoKeyPair;
+    const publicKey = await exportPublicKey(keyPair);
+    const id = await computeMembershipId(options.roomId, { ...options, publicKey });
+    const identityKey = await exportPublicKey(options.identityKey);
+    const identitySignature = await signMembership(options.identityKey, id);
+    return new Membership(options, id, { publicKey, identityKey, identitySignature }, keyPair.privateKey);
+  }
+
+  isAttached(connection: Connection | undefined): boolean {
+    return connection !== undefined && this.#attachment?.connection === connection;
+  }
+
+  /** Invalidates the handles. It must precede each Join. */
+  detach(): void {
+    this.#attachment = undefined;
+  }
+
+  /** Ends all sending. The received keys go on decrypting. */
+  stop(): void {
+    this.#isStopped = true;
+    this.detach();
+    this.#wakeTimer.stop();
+    this.#identityTimer.stop();
+  }
+
+  async applySnapshot(connection: Connection, snapshot: RosterSnapshot, dates: FrameDates): Promise<void> {
+    const members = await this.#identifyMembers(snapshot.members);
+    const ids = new Set(members.map((member) => member.id));
+    if (this.#isStopped) return;
+    if (!ids.has(this.id)) throw new Error(`the server's snapshot lacks the own membership ${this.id}`);
+    this.roster.retainMembers(ids);
+    this.ring.applySnapshot(this.#applyToRoster({ ...snapshot, removals: [] }, members, dates));
+    this.#attachment = { connection };
+    this.hasHadSnapshot = true;
+    this.requestIdentities();
+  }
+
+  async applyDelta(delta: RosterDelta, dates: FrameDates): Promise<void> {
+    const members = await this.#identifyMembers(delta.members);
+    if (this.#isStopped) return;
+    this.ring.applyDelta(this.#applyToRoster(delta, members, dates));
+    if (!this.#identityTimer.isRunning) this.requestIdentities();
+  }
+
+  async applyIdentities({ identities }: IdentityList): Promise<void> {
+    for (const record of await mapInBatches(identities, (identity) => this.roster.setIdentity(identity))) {
+      if (record) this.ring.setBlocked(record.handle, this.roster.checkPin(record));
+    }
+    if (this.roster.listUnverifiedHandles().length === 0) this.#identityTimer.stop();
+  }
+
+  /** Applies a change of the pin of one device. */
+  applyPin(userId: string, deviceId: string): void {
+    for (const record of this.roster.listRecords()) {
+      if (record.member.userId !== userId || record.member.deviceId !== deviceId) continue;
+      this.ring.setBlocked(record.handle, this.roster.checkPin(record));
+      this.requestIdentities();
+    }
+    this.poll();
+  }
+
+  /** Asks for the identities that are needed, and repeats that until they have arrived. */
+  requestIdentities(): void {
+    const members = this.roster.listUnverifiedHandles();
+    if (members.length === 0 || !this.#attachment) return;
+    this.#attachment.connection.send({ case: "identityRequest", value: { members } });
+    this.#identityTimer.start(identityRetryInterval);
+  }
+
+  /** Makes sure of a poll within `delay`. */
+  schedulePoll(delay: number): void {
+    const wakeAt = this.options.clock.getTime() + delay;
+    if (this.#isStopped || (this.#wakeTimer.isRunning && this.#wakeAt <= wakeAt)) return;
+    this.#wakeAt = wakeAt;
+    this.#wakeTimer.start(delay);
+  }
+
+  poll(): void {
+    if (this.#isStopped) return;
+    const { bundles, requestedHandles, needsKeepAlive, wakeAt } = this.ring.poll();
+    for (const bundle of bundles) this.#sendBundle(bundle);
+    if (requestedHandles.length > 0) {
+      this.#attachment?.connection.send({ case: "keyRequest", value: { members: requestedHandles } });
+    }
+    if (needsKeepAlive) this.options.sendKeepAlive();
+    // An earlier timer is left to run: it costs one idle poll, and a new one costs a message to the worker.
+    if (wakeAt < Infinity) this.schedulePoll(wakeAt - this.options.clock.getTime());
+    this.options.onChange();
+  }
+
+  /** Drops the bundle if its handles become invalid. The next snapshot makes the ring plan it again. */
+  #sendBundle(plan: BundlePlan): void {
+    const attachment = this.#attachment;
+    if (!attachment) return;
+    void this.#bundleQueue.add(async () => {
+      if (this.#attachment !== attachment || attachment.connection.isClosed) return;
+      const bundle = await encryptBundle(plan);
+      if (this.#attachment === attachment) attachment.connection.send({ case: "keyBundle", value: bundle });
+    });
+  }
+
+  #identifyMembers(members: Member[]): Promise<IdentifiedMember[]> {
+    return mapInBatches(members, async (member) => ({
+      ...member,
+      id: await computeMembershipId(this.options.roomId, member),
+    }));
+  }
+
+  /** Applies a delta to the roster, and returns it in the ring's form. */
+  #applyToRoster(
+    { removals, confirmations }: Pick<RosterDelta, "removals" | "confirmations">,
+    members: IdentifiedMember[],
+    { writtenAt, convertTime }: FrameDates,
+  ): RosterUpdate {
+    for (const { handle, reason } of removals) this.roster.removeMember(handle, reason);
+    return {
+      writtenAt,
+      removals: removals.map(({ handle, reason, confirmedAtUs }) => ({
+        handle,
+        isModerated: !unmoderatedReasons.includes(reason),
+        confirmedAt: convertTime(confirmedAtUs),
+      })),
+      members: members.map((member) => ({ ...member, isBlocked: this.roster.setMember(member.id, member) })),
+      confirmations: confirmations.map(({ origin, confirmedAtUs, linkEpoch }) => ({
+        origin,
+        linkEpoch,
+        confirmedAt: convertTime(confirmedAtUs),
+      })),
+    };
+  }
+}

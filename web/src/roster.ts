@@ -1,0 +1,140 @@
+import { areBytesEqual, type Bytes } from "./bytes.js";
+import { Deferred } from "./events.js";
+import type { Member as MemberMessage, MemberIdentity } from "./generated/rollcall/v1/device_pb.js";
+import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
+import { type MembershipId, verifyMembership } from "./identity.js";
+
+/** A roster entry. A change replaces the object. */
+export interface Member {
+  readonly id: MembershipId;
+  readonly userId: string;
+  readonly deviceId: string;
+  readonly isSender: boolean;
+  readonly applicationData: Bytes;
+  /** The member contradicts a pinned identity. It gets no key, and its frames are refused. */
+  readonly isRejected: boolean;
+}
+
+export type RosterChange =
+  | { readonly kind: "added" | "updated"; readonly member: Member }
+  /** `reason` is UNSPECIFIED if the member left while the device was disconnected, or if the device is rejoining. */
+  | { readonly kind: "removed"; readonly member: Member; readonly reason: LeaveReason };
+
+export type FindPin = (userId: string, deviceId: string) => Bytes | undefined;
+
+export interface RosterRecord {
+  member: Member;
+  handle: number;
+  /** Undefined until the server has sent it, and null if its signature is invalid. */
+  identityKey?: Bytes | null;
+  /** Exists while the application waits for `identityKey`. */
+  identityFetch?: Deferred<Bytes> | undefined;
+}
+
+/** The members as the application sees them, and their identities. */
+export class Roster {
+  readonly #recordsById = new Map<MembershipId, RosterRecord>();
+  readonly #recordsByHandle = new Map<number, RosterRecord>();
+  /** The members whose identities a pin or the application needs. */
+  readonly #unverifiedRecords = new Set<RosterRecord>();
+  #changes: RosterChange[] = [];
+
+  constructor(
+    private readonly ownId: MembershipId,
+    private readonly findPin: FindPin,
+  ) {}
+
+  getMember(id: MembershipId): Member | undefined {
+    return this.#recordsById.get(id)?.member;
+  }
+
+  listRecords(): RosterRecord[] {
+    return [...this.#recordsById.values()];
+  }
+
+  listUnverifiedHandles(): number[] {
+    return Array.from(this.#unverifiedRecords, (record) => record.handle);
+  }
+
+  /** Returns the changes since the previous call. */
+  takeChanges(): RosterChange[] {
+    return this.#changes.splice(0);
+  }
+
+  /** Prepares for a snapshot: removes the members that are not in `ids`, and forgets every handle. */
+  retainMembers(ids: ReadonlySet<MembershipId>): void {
+    for (const [id, record] of this.#recordsById) if (!ids.has(id)) this.#removeRecord(record, LeaveReason.UNSPECIFIED);
+    this.#recordsByHandle.clear();
+  }
+
+  removeMember(handle: number, reason: LeaveReason): void {
+    const record = this.#recordsByHandle.get(handle);
+    if (record && record.member.id !== this.ownId) this.#removeRecord(record, reason);
+  }
+
+  /** Adds or updates a member, and returns whether it is blocked. */
+  setMember(id: MembershipId, { handle, userId, deviceId, isSender, applicationData }: MemberMessage): boolean {
+    let record = this.#recordsById.get(id);
+    const isRejected = record?.member.isRejected ?? false;
+    const member = { id, userId, deviceId, isSender, applicationData: applicationData.slice(), isRejected };
+    if (!record) {
+      this.#recordsById.set(id, (record = { member, handle }));
+      this.#changes.push({ kind: "added", member });
+    } else if (record.member.isSender !== isSender || !areBytesEqual(record.member.applicationData, applicationData)) {
+      this.#updateMember(record, member);
+    }
+    record.handle = handle;
+    this.#recordsByHandle.set(handle, record);
+    return this.checkPin(record);
+  }
+
+  /** Compares a member with its pin, and returns whether it is blocked: pinned, and not proven to match. */
+  checkPin(record: RosterRecord): boolean {
+    const { member, identityKey } = record;
+    const pin = member.id === this.ownId ? undefined : this.findPin(member.userId, member.deviceId);
+    const isBlocked = pin !== undefined && !(identityKey && areBytesEqual(identityKey, pin));
+    const isRejected = isBlocked && identityKey !== undefined;
+    if (isBlocked && !isRejected) this.#unverifiedRecords.add(record);
+    if (isRejected !== member.isRejected) this.#updateMember(record, { ...member, isRejected });
+    return isBlocked;
+  }
+
+  /** Returns the member's record, unless its handle is unknown. */
+  async setIdentity({ handle, identityKey, identitySignature }: MemberIdentity): Promise<RosterRecord | undefined> {
+    const record = this.#recordsByHandle.get(handle);
+    if (!record || record.identityKey !== undefined) return undefined;
+    const isValid = await verifyMembership(identityKey, identitySignature, record.member.id);
+    record.identityKey = isValid ? identityKey.slice() : null;
+    this.#unverifiedRecords.delete(record);
+    settleIdentityFetch(record);
+    return record;
+  }
+
+  /** Marks a member's identity as needed. The result settles when the server has sent it. */
+  fetchIdentityKey(id: MembershipId): Deferred<Bytes> {
+    const record = this.#recordsById.get(id);
+    if (!record) throw new Error(`membership ${id} is not in the roster`);
+    const fetch = (record.identityFetch ??= new Deferred());
+    if (record.identityKey === undefined) this.#unverifiedRecords.add(record);
+    else settleIdentityFetch(record);
+    return fetch;
+  }
+
+  #updateMember(record: RosterRecord, member: Member): void {
+    record.member = member;
+    this.#changes.push({ kind: "updated", member });
+  }
+
+  #removeRecord(record: RosterRecord, reason: LeaveReason): void {
+    this.#recordsById.delete(record.member.id);
+    this.#recordsByHandle.delete(record.handle);
+    this.#unverifiedRecords.delete(record);
+    record.identityFetch?.reject(new Error(`membership ${record.member.id} left the roster`));
+    this.#changes.push({ kind: "removed", member: record.member, reason });
+  }
+}
+
+function settleIdentityFetch({ member, identityKey, identityFetch }: RosterRecord): void {
+  if (identityKey) identityFetch?.resolve(identityKey.slice());
+  else identityFetch?.reject(new Error(`the identity signature of membership ${member.id} is invalid`));
+}

@@ -1,0 +1,337 @@
+import { TaskQueue } from "./batches.js";
+import { areBytesEqual, type Bytes } from "./bytes.js";
+import { millisecond, second, Timer } from "./clock.js";
+import type { Connection, MessageBody } from "./connection.js";
+import type { FrameDates } from "./dating.js";
+import { convertToError, ServerError } from "./errors.js";
+import { Deferred } from "./events.js";
+import { ErrorCode, type Receipt } from "./generated/rollcall/v1/common_pb.js";
+import type { MembershipEnded, ServerFrame, ServerMessage } from "./generated/rollcall/v1/device_pb.js";
+import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
+import type { MembershipId } from "./identity.js";
+import { keyRecordSize } from "./keyring/receiver.js";
+import { Membership } from "./membership.js";
+import type { FindPin } from "./roster.js";
+import { Transport, type TransportListener, type TransportOptions } from "./transport.js";
+
+const minRetryDelay = 200 * millisecond;
+/** A restarted server waits 5 s for its devices, so a member never waits longer than this to try again. */
+const maxResumeDelay = 750 * millisecond;
+/** By then the lease has ended the membership anyway. */
+const leaveTimeout = 20 * second;
+/** A WebSocket has no flow control. Past these backlogs the device reconnects, and gets a snapshot instead. */
+const maxQueuedFrameCount = 8_192;
+const maxQueuedKeyCount = 200_000;
+
+/** The part of a roster entry that its device chooses. */
+export interface Entry {
+  readonly isSender: boolean;
+  readonly applicationData: Bytes;
+}
+
+/** What the calls of one Client share. */
+export interface Device extends TransportOptions {
+  /** Empty until a server has stated it. */
+  userId: string;
+  readonly getIdentityKey: () => Promise<CryptoKeyPair>;
+  readonly findPin: FindPin;
+}
+
+export interface SessionListener {
+  /** Anything that the application can see may have changed. */
+  handleChange(): void;
+  handleKeys(senders: Set<MembershipId>): void;
+  /** `membership` has expired, and another will replace it. */
+  handleExpiry(membership: Membership): void;
+}
+
+/** The membership protocol of one call: join, resume, rejoin, update and leave. */
+export class Session implements TransportListener {
+  stage: "active" | "leaving" | "ended" = "active";
+  /** Undefined until the user ID is known, and briefly during a rejoin. */
+  membership: Membership | undefined;
+  /** Why the previous membership ended, until the next one has a snapshot. */
+  endReason = LeaveReason.UNSPECIFIED;
+  /** The cause of the end, or the server's last refusal since the last snapshot. */
+  error: Error | undefined;
+  /** The acknowledgement of the present membership. */
+  joined = new Deferred<Receipt>();
+  readonly transport: Transport;
+  readonly #left = new Deferred<Receipt | undefined>();
+  readonly #leaveTimer: Timer;
+  /** Orders the handling of frames and connections, parts of which are asynchronous. */
+  readonly #queue = new TaskQueue((error) => this.#end(convertToError(error)));
+  /** Oldest first. Only the first is in flight. */
+  readonly #updates: { readonly entry: Entry; readonly result: Deferred<Receipt> }[] = [];
+  #queuedKeyCount = 0;
+  #isRejoin = false;
+
+  constructor(
+    private readonly device: Device,
+    private readonly roomId: string,
+    private entry: Entry,
+    private readonly listener: SessionListener,
+  ) {
+    this.#leaveTimer = new Timer(device.clock, () =>
+      this.#end(new Error("the server did not acknowledge the hang-up")),
+    );
+    this.transport = new Transport(device, this);
+  }
+
+  update(entry: Entry): Deferred<Receipt> {
+    if (this.stage !== "active") throw new Error("the call has ended");
+    const result = new Deferred<Receipt>();
+    if (this.#updates.push({ entry, result }) === 1) this.#sendUpdate();
+    return result;
+  }
+
+  /** Sends the Leave before it returns, so it works while a page unloads. */
+  leave(): Deferred<Receipt | undefined> {
+    if (this.stage !== "active") return this.#left;
+    this.stage = "leaving";
+    this.endReason = LeaveReason.HANG_UP;
+    this.membership?.stop();
+    this.#leaveTimer.start(leaveTimeout);
+    if (!this.membership) this.#end();
+    else if (this.transport.active) this.#sendLeave(this.transport.active, this.membership);
+    this.listener.handleChange();
+    return this.#left;
+  }
+
+  close(): void {
+    this.#end(new Error("the call is closed"));
+    this.membership = undefined;
+  }
+
+  handleStatus(): void {
+    this.listener.handleChange();
+  }
+
+  handleConnection(connection: Connection): void {
+    // Without a membership there is no user ID yet, and the Welcome triggers the join.
+    void this.#queue.add(() => this.device.userId && this.#startConnection(connection));
+  }
+
+  handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates): void {
+    if (this.#queue.length >= maxQueuedFrameCount || this.#queuedKeyCount >= maxQueuedKeyCount) {
+      // The transport must finish with this frame before it learns of the loss.
+      queueMicrotask(() => connection.fail(new Error("the device is too far behind the server's messages")));
+      return;
+    }
+    void this.#queue.add(async () => {
+      for (const message of frame.messages) {
+        if (this.stage !== "ended") await this.#handleMessage(connection, message, dates);
+      }
+      this.#handleKeys(connection, frame);
+      this.membership?.poll();
+    });
+  }
+
+  async #handleMessage(connection: Connection, { body }: ServerMessage, dates: FrameDates): Promise<void> {
+    const attached = this.membership?.isAttached(connection) ? this.membership : undefined;
+    switch (body.case) {
+      case "welcome":
+        return this.#handleWelcome(connection, body.value.userId);
+      case "reply":
+        return connection.handleReply(body.value);
+      case "snapshot":
+        await this.membership?.applySnapshot(connection, body.value, dates);
+        return this.#handleAttachment(connection);
+      case "delta":
+        return attached?.applyDelta(body.value, dates);
+      case "membershipEnded":
+        return this.#handleMembershipEnded(connection, body.value);
+      case "deliveryReport":
+        return attached?.ring.handleDeliveryReport(body.value.reportId, body.value.origins);
+      case "keyRequest":
+        return attached?.ring.handleKeyRequest(body.value.members);
+      case "identities":
+        return attached?.applyIdentities(body.value);
+      case "error":
+        return this.#handleError(connection, new ServerError(body.value));
+      case undefined:
+        return;
+    }
+  }
+
+  async #handleWelcome(connection: Connection, userId: string): Promise<void> {
+    connection.hasWelcome = true;
+    if (this.device.userId && this.device.userId !== userId) {
+      throw new Error(`the token belongs to ${userId}, expected ${this.device.userId}`);
+    }
+    this.device.userId = userId;
+    if (!this.membership) await this.#startConnection(connection);
+  }
+
+  #handleAttachment(connection: Connection): void {
+    connection.hasSnapshot = true;
+    if (this.stage !== "active") return;
+    this.endReason = LeaveReason.UNSPECIFIED;
+    this.error = undefined;
+    this.#sendUpdate();
+  }
+
+  async #handleMembershipEnded(connection: Connection, { reason, publicKey }: MembershipEnded): Promise<void> {
+    const { membership } = this;
+    if (this.stage !== "active" || !membership || !areBytesEqual(publicKey, membership.credentials.publicKey)) return;
+    this.endReason = reason;
+    if (reason !== LeaveReason.LEASE_EXPIRED) {
+      this.#end(new Error(`the server ended the membership: ${LeaveReason[reason]}`));
+      return;
+    }
+    membership.stop();
+    this.membership = undefined;
+    this.#isRejoin = true;
+    const previous = this.joined;
+    this.joined = new Deferred();
+    this.joined.promise.then(previous.resolve, previous.reject);
+    this.listener.handleExpiry(membership);
+    await this.#startConnection(connection);
+  }
+
+  #handleError(connection: Connection, error: ServerError): void {
+    const isInCall = this.#isRejoin || (this.membership?.hasHadSnapshot ?? false);
+    const isTokenRefused = error.code === ErrorCode.UNAUTHENTICATED || error.code === ErrorCode.TOKEN_EXPIRED;
+    const isHelloRefused = !connection.hasWelcome && !error.isRetryable;
+    if (
+      isTokenRefused ? !isInCall : isHelloRefused || (error.code === ErrorCode.FORBIDDEN && !connection.hasSnapshot)
+    ) {
+      this.#end(error);
+      return;
+    }
+    if (error.isRetryable)
+      this.transport.delayRedial(Math.min(error.retryAfterMs * millisecond, isInCall ? maxResumeDelay : Infinity));
+    if (!connection.hasSnapshot) this.error = error;
+    this.listener.handleChange();
+  }
+
+  #handleKeys(connection: Connection, { keys, acknowledgeKeys }: ServerFrame): void {
+    const recordCount = Math.floor(keys.length / keyRecordSize);
+    if (recordCount === 0 && !acknowledgeKeys) return;
+    const keyCount = BigInt((connection.keyRecordCount += recordCount));
+    const receiver = this.membership?.isAttached(connection) ? this.membership.ring.receiver : undefined;
+    this.#queuedKeyCount += recordCount;
+    void (receiver?.receiveKeys(keys) ?? Promise.resolve([])).then((received) => {
+      this.#queuedKeyCount -= recordCount;
+      if (acknowledgeKeys) connection.send({ case: "keyAcknowledgement", value: { keyCount } });
+      if (received.length > 0) this.listener.handleKeys(new Set(received.map((key) => key.sender)));
+    });
+  }
+
+  /** Sends the Join or Leave that a connection needs. It creates the membership if there is none. */
+  async #startConnection(connection: Connection): Promise<void> {
+    const membership = this.membership ?? (await this.#createMembership());
+    if (this.stage === "ended") return;
+    this.membership = membership;
+    if (this.stage === "leaving") this.#sendLeave(connection, membership);
+    else this.#sendJoin(connection, membership);
+  }
+
+  async #createMembership(): Promise<Membership> {
+    return Membership.create({
+      ...this.device,
+      roomId: this.roomId,
+      identityKey: await this.device.getIdentityKey(),
+      sendKeepAlive: () => this.transport.sendKeepAlive(),
+      onChange: () => this.listener.handleChange(),
+      onError: (error) => this.#end(convertToError(error)),
+    });
+  }
+
+  #sendJoin(connection: Connection, membership: Membership): void {
+    const createJoin = (): MessageBody => {
+      membership.detach();
+      const flags = { isResume: membership.hasHadSnapshot, isRejoin: this.#isRejoin };
+      return { case: "join", value: { roomId: this.roomId, ...membership.credentials, ...this.entry, ...flags } };
+    };
+    this.#sendRequest(connection, {
+      createBody: createJoin,
+      isNeeded: () => this.stage === "active" && this.membership === membership,
+      maxRetryDelay: membership.hasHadSnapshot ? maxResumeDelay : Infinity,
+      onReceipt: (receipt) => this.joined.resolve(receipt),
+      onRefusal: (error) => this.#end(error),
+    });
+  }
+
+  #sendUpdate(): void {
+    const [update] = this.#updates;
+    const { membership } = this;
+    const connection = this.transport.active;
+    if (!update || !connection || !membership?.isAttached(connection)) return;
+    const sendNext = () => {
+      this.#updates.shift();
+      this.#sendUpdate();
+    };
+    this.#sendRequest(connection, {
+      createBody: () => ({ case: "update", value: update.entry }),
+      isNeeded: () => this.#updates[0] === update && membership.isAttached(connection),
+      onReceipt: (receipt) => {
+        this.entry = update.entry;
+        update.result.resolve(receipt);
+        sendNext();
+      },
+      onRefusal: (error) => {
+        update.result.reject(error);
+        sendNext();
+      },
+    });
+  }
+
+  #sendLeave(connection: Connection, { credentials }: Membership): void {
+    this.#sendRequest(connection, {
+      createBody: () => ({ case: "leave", value: { roomId: this.roomId, publicKey: credentials.publicKey } }),
+      isNeeded: () => this.stage === "leaving",
+      onReceipt: (receipt) => {
+        this.#left.resolve(receipt);
+        this.#end();
+      },
+      onRefusal: (error) => this.#end(error),
+    });
+  }
+
+  /** Sends a request on one connection, and repeats it there after each retryable refusal. */
+  #sendRequest(connection: Connection, request: Request): void {
+    if (connection.isClosed || !request.isNeeded()) return;
+    const handleError = (error: unknown) => {
+      if (!request.isNeeded()) return;
+      if (!(error instanceof ServerError && error.isRetryable)) {
+        request.onRefusal(convertToError(error));
+        return;
+      }
+      const delay = Math.max(error.retryAfterMs * millisecond, minRetryDelay) * (1 + Math.random() / 2);
+      const retry = () => void this.#queue.add(() => this.#sendRequest(connection, request));
+      this.device.clock.startTimer(Math.min(delay, request.maxRetryDelay ?? Infinity), retry);
+      if (!connection.hasSnapshot) this.error = error;
+      this.listener.handleChange();
+    };
+    connection
+      .sendRequest(request.createBody())
+      .then((receipt) => request.isNeeded() && request.onReceipt(receipt), handleError);
+  }
+
+  /** Ends the call. `cause` is absent after a completed hang-up. */
+  #end(cause?: Error): void {
+    if (this.stage === "ended") return;
+    if (cause && this.stage === "leaving") this.#left.reject(cause);
+    this.#left.resolve(undefined);
+    this.stage = "ended";
+    this.error = cause;
+    this.#leaveTimer.stop();
+    this.transport.close();
+    this.membership?.stop();
+    const error = cause ?? new Error("the device left the call");
+    this.joined.reject(error);
+    for (const { result } of this.#updates.splice(0)) result.reject(error);
+    for (const record of this.membership?.roster.listRecords() ?? []) record.identityFetch?.reject(error);
+    this.listener.handleChange();
+  }
+}
+
+interface Request {
+  readonly createBody: () => MessageBody;
+  /** Once false, the request is not repeated and its answer is ignored. */
+  readonly isNeeded: () => boolean;
+  readonly maxRetryDelay?: number;
+  readonly onReceipt: (receipt: Receipt) => void;
+  readonly onRefusal: (error: Error) => void;
+}

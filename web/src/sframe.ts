@@ -1,0 +1,117 @@
+// SFrame (RFC 9605) with its AES-GCM cipher suites, and the ratchet of its section 5.1.
+
+import { type Bytes, concatBytes, decodeInteger, encodeInteger, encodeText } from "./bytes.js";
+import { FrameError } from "./errors.js";
+
+export interface CipherSuite {
+  readonly id: number;
+  readonly hash: "SHA-256" | "SHA-512";
+  readonly hashSize: number;
+  readonly keySize: number;
+}
+
+export const aes128Gcm: CipherSuite = { id: 4, hash: "SHA-256", hashSize: 32, keySize: 16 };
+export const aes256Gcm: CipherSuite = { id: 5, hash: "SHA-512", hashSize: 64, keySize: 32 };
+
+const nonceSize = 12;
+export const tagSize = 16;
+const emptyBytes = new Uint8Array();
+const keyLabel = encodeText("SFrame 1.0 Secret key ");
+const saltLabel = encodeText("SFrame 1.0 Secret salt ");
+const ratchetLabel = encodeText("SFrame 1.0 Ratchet");
+
+export interface Header {
+  readonly keyId: bigint;
+  readonly counter: bigint;
+  /** The encoded size in bytes. */
+  readonly size: number;
+}
+
+export function encodeHeader(keyId: bigint, counter: bigint): Bytes {
+  const [keyBits, keyBytes] = encodeHeaderField(keyId);
+  const [counterBits, counterBytes] = encodeHeaderField(counter);
+  return concatBytes(Uint8Array.of((keyBits << 4) | counterBits), keyBytes, counterBytes);
+}
+
+/** Returns the field's half of the first byte, and its extension. */
+function encodeHeaderField(value: bigint): [number, Bytes] {
+  if (value < 8n) return [Number(value), emptyBytes];
+  const size = Math.ceil(value.toString(16).length / 2);
+  return [8 | (size - 1), encodeInteger(value, size)];
+}
+
+/** Reads the header at the start of `frame`, which must be in its shortest encoding, or throws the FrameError "malformed". */
+export function decodeHeader(frame: Uint8Array): Header {
+  const firstByte = frame[0] ?? 0;
+  let size = 1;
+  const readField = (bits: number) =>
+    bits < 8 ? BigInt(bits) : decodeInteger(frame.subarray(size, (size += bits - 7)));
+  const keyId = readField(firstByte >> 4);
+  const counter = readField(firstByte & 15);
+  const shortestSize = 1 + encodeHeaderField(keyId)[1].length + encodeHeaderField(counter)[1].length;
+  if (size > frame.length || size !== shortestSize) throw new FrameError("malformed");
+  return { keyId, counter, size };
+}
+
+export function importKeyMaterial(material: Bytes): Promise<CryptoKey> {
+  return crypto.subtle.importKey("raw", material, "HKDF", false, ["deriveBits", "deriveKey"]);
+}
+
+/** Returns the parameters of HKDF with an empty salt. */
+export function createHkdfParameters(hash: CipherSuite["hash"], info: Bytes): HkdfParams {
+  return { name: "HKDF", hash, salt: emptyBytes, info };
+}
+
+/** Returns the base key of the next ratchet step. */
+export async function ratchetBaseKey(suite: CipherSuite, baseKey: Bytes): Promise<Bytes> {
+  const parameters = createHkdfParameters(suite.hash, ratchetLabel);
+  return new Uint8Array(
+    await crypto.subtle.deriveBits(parameters, await importKeyMaterial(baseKey), 8 * suite.hashSize),
+  );
+}
+
+/** The AEAD key and salt of one key ID. The caller must never use a counter twice. */
+export class FrameCipher {
+  private constructor(
+    private readonly keyId: bigint,
+    private readonly key: CryptoKey,
+    private readonly salt: bigint,
+  ) {}
+
+  static async derive(suite: CipherSuite, keyId: bigint, baseKey: Bytes): Promise<FrameCipher> {
+    const material = await importKeyMaterial(baseKey);
+    const context = concatBytes(encodeInteger(keyId, 8), encodeInteger(suite.id, 2));
+    const createParameters = (label: Bytes) => createHkdfParameters(suite.hash, concatBytes(label, context));
+    const algorithm = { name: "AES-GCM", length: 8 * suite.keySize };
+    const [key, salt] = await Promise.all([
+      crypto.subtle.deriveKey(createParameters(keyLabel), material, algorithm, false, ["encrypt", "decrypt"]),
+      crypto.subtle.deriveBits(createParameters(saltLabel), material, 8 * nonceSize),
+    ]);
+    return new FrameCipher(keyId, key, decodeInteger(new Uint8Array(salt)));
+  }
+
+  async encrypt(counter: bigint, metadata: Bytes, plaintext: Bytes): Promise<Bytes> {
+    const header = encodeHeader(this.keyId, counter);
+    const ciphertext = await crypto.subtle.encrypt(
+      this.createParameters(counter, header, metadata),
+      this.key,
+      plaintext,
+    );
+    return concatBytes(header, new Uint8Array(ciphertext));
+  }
+
+  /** Returns the plaintext of `frame`, whose header is `header`, or throws the FrameError "authentication". */
+  async decrypt(header: Header, metadata: Bytes, frame: Bytes): Promise<Bytes> {
+    const parameters = this.createParameters(header.counter, frame.subarray(0, header.size), metadata);
+    try {
+      return new Uint8Array(await crypto.subtle.decrypt(parameters, this.key, frame.subarray(header.size)));
+    } catch {
+      throw new FrameError("authentication");
+    }
+  }
+
+  private createParameters(counter: bigint, header: Bytes, metadata: Bytes): AesGcmParams {
+    const iv = encodeInteger(this.salt ^ counter, nonceSize);
+    return { name: "AES-GCM", iv, additionalData: concatBytes(header, metadata) };
+  }
+}

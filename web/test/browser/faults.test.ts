@@ -1,0 +1,296 @@
+// Chromium pages and Go devices share one call on three servers. Each limit below is a promise's.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Browser, Page } from "playwright-core";
+import {
+  countBadges,
+  findMember,
+  joinCall,
+  launchBrowser,
+  openPage,
+  pageProblems,
+  sendMessage,
+  waitForStatus,
+} from "../support/browser.js";
+import { Cluster, type GoDevices, type Observation } from "../support/cluster.js";
+import { waitUntil } from "../support/wait.js";
+
+const replicationLimitMs = 5_000; // P1
+const silenceLimitMs = 30_000; // P2
+const lockoutLimitMs = 15_000; // P4
+const decryptionLimitMs = 10_000; // P5
+const goDeviceCount = 3;
+
+/** Chromium's strictest throttling runs a page's timers once a minute. It never applies under automation. */
+const throttleTimers = `for (const name of ["setTimeout", "setInterval"]) {
+  const original = window[name];
+  window[name] = (callback, delay = 0) => original(callback, Math.max(delay, 60_000));
+}`;
+
+interface Participant {
+  readonly page: Page;
+  readonly userId: string;
+}
+
+describe("a call of Chromium and Go clients", () => {
+  let cluster: Cluster;
+  let browser: Browser;
+  let go: GoDevices;
+  /** Alice moderates. These three stay until the end, and Carol's timers are throttled. */
+  let alice: Participant, bob: Participant, carol: Participant;
+  let settledAtMs: number;
+
+  async function addParticipant(serverIndex: number, user: string, initScript = ""): Promise<Participant> {
+    const page = await openPage(browser, await cluster.createCallLink(serverIndex, user), { initScript });
+    const startMs = Date.now();
+    await joinCall(page, user);
+    const participant = { page, userId: `@${user}:${cluster.getServer(serverIndex).name}` };
+    await waitForGoDevices(`decrypt ${user}`, decryptionLimitMs, startMs, (seen) => isDecrypted(seen, participant));
+    return participant;
+  }
+
+  function isDecrypted(seen: Observation, sender: Participant): boolean {
+    return seen.type === "frame" && seen.userId === sender.userId && !seen.error;
+  }
+
+  /** Waits for a matching observation by each Go device, and returns the time from `startMs` to the last one. */
+  async function waitForGoDevices(
+    description: string,
+    timeoutMs: number,
+    startMs: number,
+    matches: (seen: Observation) => boolean,
+  ): Promise<number> {
+    const check = () =>
+      new Set(go.observations.filter((seen) => seen.timeMs >= startMs && matches(seen)).map((seen) => seen.device))
+        .size === goDeviceCount;
+    await waitUntil(`all Go devices ${description}`, timeoutMs, check, startMs);
+    return Date.now() - startMs;
+  }
+
+  async function waitForRemoval(
+    { userId }: Participant,
+    reason: RegExp,
+    timeoutMs: number,
+    startMs: number,
+  ): Promise<number> {
+    await waitForGoDevices(
+      `remove ${userId}`,
+      timeoutMs,
+      startMs,
+      (seen) => seen.type === "removed" && seen.userId === userId && reason.test(seen.text),
+    );
+    for (const { page } of [alice, bob]) {
+      await waitUntil(
+        `the pages remove ${userId}`,
+        timeoutMs,
+        async () => (await findMember(page, userId).count()) === 0,
+        startMs,
+      );
+    }
+    return Date.now() - startMs;
+  }
+
+  async function waitForBadges(
+    page: Page,
+    label: string,
+    timeoutMs: number,
+    startMs: number,
+    expectedCount = goDeviceCount + 3,
+  ): Promise<number> {
+    await waitUntil(
+      `${expectedCount} members show "${label}"`,
+      timeoutMs,
+      async () => (await countBadges(page, label)) === expectedCount,
+      startMs,
+    );
+    return Date.now() - startMs;
+  }
+
+  async function checkLockout(
+    context: TestContext,
+    departed: Participant,
+    reason: RegExp,
+    startMs: number,
+  ): Promise<void> {
+    const removalMs = await waitForRemoval(departed, reason, replicationLimitMs, startMs);
+    const lockoutMs = await waitForBadges(departed.page, "Cannot decrypt", lockoutLimitMs, startMs);
+    await sendMessage(alice.page, "said after the leave");
+    await departed.page.getByText("A message arrived, but it did not decrypt.").waitFor();
+    assert.match(await departed.page.locator("#notice").innerText(), /6 of 6 senders no longer decrypt/);
+    context.diagnostic(`off every roster after ${removalMs} ms, locked out after ${lockoutMs} ms`);
+    await departed.page.close();
+  }
+
+  /** Stops the page's scripts, timers and workers, as a browser does with an idle background tab. */
+  async function freezePage(page: Page): Promise<() => Promise<unknown>> {
+    const session = await page.context().newCDPSession(page);
+    await session.send("Page.setWebLifecycleState", { state: "frozen" });
+    return () => session.send("Page.setWebLifecycleState", { state: "active" });
+  }
+
+  function listFrames(member: string): Observation[] {
+    return go.observations.filter((seen) => seen.type === "frame" && seen.device === 0 && seen.member === member);
+  }
+
+  function getLastFrame(sender: Participant): Observation {
+    const frame = go.observations.findLast((seen) => isDecrypted(seen, sender));
+    assert.ok(frame);
+    return frame;
+  }
+
+  before(async () => {
+    [cluster, browser] = await Promise.all([Cluster.start(), launchBrowser()]);
+    go = await cluster.startGoDevices(goDeviceCount, goDeviceCount, 250);
+    alice = await addParticipant(0, "alice");
+    bob = await addParticipant(1, "bob");
+    carol = await addParticipant(2, "carol", throttleTimers);
+    settledAtMs = Date.now();
+  });
+
+  after(async () => {
+    await browser.close();
+    await cluster.stop();
+  });
+
+  test("everyone decrypts everyone, and has the same safety code", async () => {
+    const startMs = Date.now();
+    for (const { page } of [alice, bob])
+      await waitForBadges(page, "Decrypts", decryptionLimitMs, startMs, goDeviceCount + 2);
+    go.sendCommand("send", 2, "grüße from Go");
+    await sendMessage(bob.page, "héllo from Chromium");
+    await alice.page.getByText("grüße from Go").waitFor();
+    await alice.page.getByText("héllo from Chromium").waitFor();
+    await waitForGoDevices(
+      "read the message",
+      decryptionLimitMs,
+      startMs,
+      (seen) => seen.text === "héllo from Chromium",
+    );
+
+    go.sendCommand("safety_code", 0);
+    const { text } = await waitUntil("a safety code", 5_000, () =>
+      go.observations.find((seen) => seen.type === "safety_code"),
+    );
+    assert.match(text, /^(\d{5} ){5}\d{5}$/);
+    await bob.page.getByRole("button", { name: "Safety code" }).click();
+    await bob.page.getByText(text).waitFor();
+    await bob.page.keyboard.press("Escape");
+  });
+
+  test("a page that hangs up is locked out", async (context) => {
+    const dave = await addParticipant(1, "dave");
+    await waitForBadges(dave.page, "Decrypts", decryptionLimitMs, Date.now());
+    const startMs = Date.now();
+    await dave.page.getByRole("button", { name: "Hang up" }).click();
+    await dave.page.getByText("You hung up.").waitFor();
+    await checkLockout(context, dave, /HANG_UP/, startMs);
+  });
+
+  test("a banned page says why, is locked out and cannot return", async (context) => {
+    const erin = await addParticipant(2, "erin");
+    await waitForBadges(erin.page, "Decrypts", decryptionLimitMs, Date.now());
+    await findMember(alice.page, erin.userId).click();
+    const startMs = Date.now();
+    await alice.page.getByRole("button", { name: "Ban" }).click();
+    await erin.page.getByText("you were kicked or banned").waitFor();
+    await checkLockout(context, erin, /REMOVED_FROM_ROOM/, startMs);
+
+    const page = await openPage(browser, await cluster.createCallLink(2, "erin"));
+    await page.getByRole("button", { name: "Join", exact: true }).click();
+    await page.getByText(/The call failed: .*ban/).waitFor();
+    await page.close();
+  });
+
+  test("a closed tab leaves every roster", async (context) => {
+    const frank = await addParticipant(0, "frank");
+    const startMs = Date.now();
+    await frank.page.close();
+    context.diagnostic(
+      `off every roster after ${await waitForRemoval(frank, /HANG_UP|LEASE_EXPIRED/, silenceLimitMs, startMs)} ms`,
+    );
+  });
+
+  test("a frozen page sends nothing under its stale key, and rejoins if its lease fired", async (context) => {
+    const grace = await addParticipant(0, "grace");
+    const heidi = await addParticipant(1, "heidi");
+    const ivan = await addParticipant(2, "ivan");
+    const startMs = Date.now();
+    const [wakeGrace, wakeHeidi] = await Promise.all([freezePage(grace.page), freezePage(heidi.page)]);
+    const frozenAtMs = Date.now();
+    const [graceFrame, heidiFrame] = [getLastFrame(grace), getLastFrame(heidi)];
+
+    // Grace wakes after her key has expired and before her lease fires. A holder of the key has left meanwhile.
+    await ivan.page.getByRole("button", { name: "Hang up" }).click();
+    await sleep(frozenAtMs + 14_500 - Date.now());
+    const isAfterFreeze = (frame: Observation) => frame.timeMs > frozenAtMs + 1_000;
+    assert.deepEqual(listFrames(graceFrame.member).filter(isAfterFreeze), [], "the page was not frozen");
+    await wakeGrace();
+    const resumeMs = await waitForGoDevices("decrypt grace", decryptionLimitMs, Date.now(), (seen) =>
+      isDecrypted(seen, grace),
+    );
+    assert.equal(getLastFrame(grace).member, graceFrame.member);
+    for (const frame of listFrames(graceFrame.member).filter(isAfterFreeze))
+      assert.ok(frame.generation > graceFrame.generation);
+
+    const removalMs = await waitForRemoval(heidi, /LEASE_EXPIRED/, silenceLimitMs, startMs);
+    await wakeHeidi();
+    const rejoinMs = await waitForGoDevices("decrypt heidi", decryptionLimitMs, Date.now(), (seen) =>
+      isDecrypted(seen, heidi),
+    );
+    assert.notEqual(getLastFrame(heidi).member, heidiFrame.member);
+    assert.deepEqual(listFrames(heidiFrame.member).filter(isAfterFreeze), []);
+    context.diagnostic(
+      `decrypted ${resumeMs} ms after waking; removed after ${removalMs} ms, and back ${rejoinMs} ms after waking`,
+    );
+    await Promise.all([grace, heidi, ivan].map(({ page }) => page.close()));
+  });
+
+  test("a page mutes itself while its home server is down, and keeps its membership through the restart", async (context) => {
+    const { member } = getLastFrame(bob);
+    const killedAtMs = Date.now();
+    cluster.killServer(1);
+    await waitForStatus(bob.page, "Reconnecting", 5_000);
+    await waitForStatus(bob.page, "Muted for safety", lockoutLimitMs);
+    // Long enough for Chromium to delay WebSockets by seconds, if each redial opened one.
+    await sleep(killedAtMs + 20_000 - Date.now());
+    const silentAfterMs = (listFrames(member).at(-1)?.timeMs ?? Infinity) - killedAtMs;
+    assert.ok(silentAfterMs < lockoutLimitMs, `the page still sent ${silentAfterMs} ms after its server died`);
+
+    const startMs = Date.now();
+    await cluster.startServer(1);
+    await waitForStatus(bob.page, "Connected", decryptionLimitMs);
+    const recoveryMs = await waitForGoDevices("decrypt bob", decryptionLimitMs, startMs, (seen) =>
+      isDecrypted(seen, bob),
+    );
+    await sendMessage(alice.page, "said after the restart");
+    await bob.page.getByText("said after the restart").waitFor();
+    assert.equal(getLastFrame(bob).member, member);
+    context.diagnostic(
+      `last frame ${silentAfterMs} ms after the kill, decrypted again ${recoveryMs} ms after the start`,
+    );
+  });
+
+  test("the pages that stayed were never removed, and every frame of theirs decrypted", () => {
+    for (const participant of [alice, bob, carol]) {
+      assert.deepEqual(
+        go.observations.filter((seen) => seen.type === "removed" && seen.userId === participant.userId),
+        [],
+      );
+    }
+    // Go device 0 and these two were attached throughout.
+    for (const participant of [alice, carol]) {
+      const frames = listFrames(getLastFrame(participant).member).filter((frame) => frame.timeMs > settledAtMs);
+      assert.deepEqual(
+        frames.filter((frame) => frame.error),
+        [],
+      );
+      assert.ok(
+        frames.length > (0.8 * (Date.now() - settledAtMs)) / 1_000,
+        `${participant.userId} sent only ${frames.length} frames`,
+      );
+    }
+    assert.deepEqual(pageProblems, []);
+  });
+});
