@@ -229,10 +229,18 @@ func (d *device) crash() {
 func (d *device) interrupt(end time.Duration, applyToLink func(end time.Duration)) {
 	driver := d.call.driver
 	end = min(end, driver.duration)
+	// The mutex keeps the end of one interruption from being recorded after the start of the next.
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	d.record(d.checker.RecordInterruption)
 	applyToLink(end)
 	driver.goroutines.Go(func() {
-		if driver.Clock.WaitUntil(driver.ctx, end) == nil && d.link.getInterruptionEnd() <= end {
+		if driver.Clock.WaitUntil(driver.ctx, end) != nil {
+			return
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if d.link.getInterruptionEnd() <= end {
 			d.record(d.checker.RecordResumption)
 		}
 	})

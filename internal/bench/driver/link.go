@@ -15,8 +15,8 @@ import (
 
 const (
 	never = time.Duration(math.MaxInt64 / 2)
-	// vanishedConnectionLifetime frees a vanished device's socket, well after P2's 60 s.
-	vanishedConnectionLifetime = 90 * time.Second
+	// VanishedConnectionLifetime frees a vanished device's socket, well after P2's 60 s.
+	VanishedConnectionLifetime = 90 * time.Second
 	// maxHeldSize plays the part of the socket's send buffer while a device is cut off.
 	maxHeldSize = 4 << 20
 )
@@ -55,7 +55,7 @@ func (l *accessLink) disconnectUntil(end time.Duration) {
 
 // freeze stops all traffic for good, without the server seeing a close.
 func (l *accessLink) freeze() {
-	l.frozenUntil.Store(int64(l.call.driver.Clock.GetElapsed() + vanishedConnectionLifetime))
+	l.frozenUntil.Store(int64(l.call.driver.Clock.GetElapsed() + VanishedConnectionLifetime))
 	l.stallUntil(never)
 }
 

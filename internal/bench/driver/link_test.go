@@ -129,8 +129,8 @@ func TestFrozenConnectionStaysOpenAndSilent(t *testing.T) {
 		f.write(device, "goodbye")
 		device.Close()
 		received, _ := io.ReadAll(server)
-		if at := f.clock.GetElapsed(); len(received) > 0 || at != vanishedConnectionLifetime {
-			t.Errorf("the server read %q and a close at %v, expected only a close at %v", received, at, vanishedConnectionLifetime)
+		if at := f.clock.GetElapsed(); len(received) > 0 || at != VanishedConnectionLifetime {
+			t.Errorf("the server read %q and a close at %v, expected only a close at %v", received, at, VanishedConnectionLifetime)
 		}
 	})
 }

@@ -3,15 +3,18 @@ package runner
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/bench/driver"
 	"github.com/rollcall/rollcall/internal/bench/plan"
+	"github.com/rollcall/rollcall/internal/bench/scenario"
 )
 
 const (
-	// maxWorkerDeviceCount keeps a worker under 20,000 open files, with room for the connections of
-	// vanished and reconnecting devices.
-	maxWorkerDeviceCount = 10_000
+	// maxWorkerConnectionCount keeps a worker under 20,000 open files, with room for the second
+	// connection of a device that redials.
+	maxWorkerConnectionCount = 10_000
 	// A call with this many sender-receiver pairs has a worker to itself, so that its key exchange
 	// delays no other call's devices.
 	exclusivePairCount = 500_000
@@ -40,6 +43,17 @@ type shard struct {
 func countPairs(call *plan.Call) int { return len(call.Slots) * call.CountSenders() }
 
 func estimateCost(call *plan.Call) int { return len(call.Slots) + countPairs(call)/pairsPerDevice }
+
+// estimateConnectionCount includes the connections that churn's vanished devices leave open.
+func estimateConnectionCount(call *plan.Call) int {
+	factor := 1.0
+	for _, phase := range call.Group.Phases {
+		if phase.Action == scenario.ActionChurn {
+			factor += phase.VanishFraction * min(float64(phase.Over), driver.VanishedConnectionLifetime.Seconds()) / float64(phase.MeanStay)
+		}
+	}
+	return int(math.Round(factor * float64(len(call.Slots))))
+}
 
 // splitCalls balances calls over shardCount shards by weight, heaviest call first.
 func splitCalls(calls []*plan.Call, shardCount int, getWeight func(*plan.Call) int) []*shard {
@@ -81,18 +95,18 @@ func selectHostCalls(calls []*plan.Call, hosts *Hosts) []*plan.Call {
 func assignWorkers(calls []*plan.Call, cpuCount int) []*shard {
 	var shards []*shard
 	var sharedCalls []*plan.Call
-	sharedDeviceCount := 0
+	sharedConnectionCount := 0
 	for _, call := range calls {
-		if countPairs(call) >= exclusivePairCount || len(call.Slots) > maxWorkerDeviceCount/2 {
+		if countPairs(call) >= exclusivePairCount || estimateConnectionCount(call) > maxWorkerConnectionCount/2 {
 			shards = append(shards, &shard{calls: []*plan.Call{call}, deviceCount: len(call.Slots), threadCount: cpuCount})
 		} else {
 			sharedCalls = append(sharedCalls, call)
-			sharedDeviceCount += len(call.Slots)
+			sharedConnectionCount += estimateConnectionCount(call)
 		}
 	}
 	// Enough workers for the file limit, and for all cores to be usable.
-	workerCount := max(divideRoundingUp(sharedDeviceCount, maxWorkerDeviceCount), divideRoundingUp(cpuCount, sharedWorkerThreadCount))
-	for _, shared := range splitCalls(sharedCalls, min(workerCount, len(sharedCalls)), func(call *plan.Call) int { return len(call.Slots) }) {
+	workerCount := max(divideRoundingUp(sharedConnectionCount, maxWorkerConnectionCount), divideRoundingUp(cpuCount, sharedWorkerThreadCount))
+	for _, shared := range splitCalls(sharedCalls, min(workerCount, len(sharedCalls)), estimateConnectionCount) {
 		shared.threadCount = min(cpuCount, max(sharedWorkerThreadCount, cpuCount/len(sharedCalls)))
 		shards = append(shards, shared)
 	}

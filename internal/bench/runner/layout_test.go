@@ -26,8 +26,8 @@ func TestPeakIsSplitOnceOverHostsAndWorkers(t *testing.T) {
 	for index, expectedHallCount := range []int{0, 1, 1} {
 		hallCount := 0
 		for _, worker := range assignWorkers(selectHostCalls(p.Calls, &Hosts{Index: index, LoadHosts: []int{1, 2}}), 8) {
-			if worker.deviceCount > maxWorkerDeviceCount+50 {
-				t.Errorf("a worker has %d devices, expected at most one call above %d", worker.deviceCount, maxWorkerDeviceCount)
+			if worker.deviceCount > maxWorkerConnectionCount+50 {
+				t.Errorf("a worker has %d devices, expected at most one call above %d", worker.deviceCount, maxWorkerConnectionCount)
 			}
 			if len(worker.calls) == 1 && worker.deviceCount == 2000 {
 				hallCount++
