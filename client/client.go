@@ -83,7 +83,7 @@ func New(options Options) (*Client, error) {
 			return nil, fmt.Errorf("generate identity key: %w", err)
 		}
 	}
-	return &Client{options: options, userID: options.UserID}, nil
+	return &Client{options: options, userID: options.UserID, pins: map[deviceName]ed25519.PublicKey{}}, nil
 }
 
 func validateOptions(options Options) error {

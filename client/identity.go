@@ -53,8 +53,6 @@ func (c *Client) setPin(name deviceName, key ed25519.PublicKey) {
 	c.mutex.Lock()
 	if key == nil {
 		delete(c.pins, name)
-	} else if c.pins == nil {
-		c.pins = map[deviceName]ed25519.PublicKey{name: key}
 	} else {
 		c.pins[name] = key
 	}

@@ -1,8 +1,5 @@
 package client
 
-// This file is the device's side of the protocol. Each input takes Call.mutex, changes state, and
-// ends in advance, which sends whatever the new state calls for.
-
 import (
 	"bytes"
 	"crypto/ed25519"
@@ -267,7 +264,8 @@ func (c *Call) applyMembershipEnded(ended *pb.MembershipEnded) {
 	c.membership.isRejoin = true
 }
 
-// advance sends what is due, sets the timer and publishes the state.
+// advance ends the handling of every input. It sends what the new state calls for, sets the timer
+// and publishes the state.
 func (c *Call) advance(now clock.Time) {
 	if c.endErr != nil {
 		return

@@ -1,0 +1,71 @@
+# When a sender rotates
+
+## Problem
+
+After a leave, a sender must stop using its key by `valid_until`, 13 to 14 s later. A rotation in a call
+of 2,000 senders is 4 million deliveries. Three demands pull in different directions:
+
+- 1,500 leaves over 10 s may cost 500,000 deliveries, so nearly all rotations must start after second 10.
+- A link takes up to 4.5 s to fail over to a relay, and nobody can know that a failure has just begun, so a
+  rotation should start 5 s before the deadline, at second 8 or 9.
+- Under constant churn a device may use 30 KB/s, and a rotation is 220 KB.
+
+## Deadline against a fixed window
+
+`go test ./internal/keyring -run '^$' -bench Policy -benchtime 1x` runs 20 real rings in a modelled call of
+2,000. The fixed windows are computed on the same leaves: rotate one window after the first leave, switch
+one round trip later. Deliveries are those of one sender that stays.
+
+| Policy | Storm: deliveries | Longest lockout | Churn for 2 min: deliveries | Longest lockout |
+| --- | --- | --- | --- | --- |
+| Window of 1 s | 11,695 | 1.1 s | 135,932 | 1.1 s |
+| Window of 5 s | 1,747 | 5.1 s | 41,979 | 5.1 s |
+| Deadline | 767 | 10.6 s | 29,922 | 13.7 s |
+
+The storm figures flatter the windows, because the senders that leave also rotate before they go. For the
+500 that stay, the deadline costs 383,000 deliveries and the 5 s window 874,000. Under churn the deadline is
+only 1.4 times cheaper than the 5 s window, because its 5 s lead takes a third of the key's life. A
+window's short lockout is worth having where it is cheap, so calls of up to 128 members rotate at once, and
+so does any call after a ban.
+
+## What each rule is for
+
+Each was removed or changed on purpose, and the named test failed.
+
+| Change | Caught by |
+| --- | --- |
+| No `valid_until` check | The model test, and the scenario `lost-signalling` |
+| No backdating of a removal | The model test, `delayed-ban` and `ban-while-detached` |
+| Keys for stale members | The model test |
+| No ratchet on a join | The model test, and the P7 check of three scenarios |
+| Switch without delivery reports | `leave-during-relay-failover` and eleven others |
+| A lead of 3 s instead of 5 s | `TestLargeCallOutlastsRelayFailoverAtAnyMoment` |
+| No detection of a draining call | `TestLeaveStormIsBatched` |
+
+The last two rows are the conflict above: no single lead passes both. So the lead is 5 s, and falls to
+2.5 s only while a tenth of the call has left and leaves keep arriving. The price: a relay failover in the
+last seconds of a mass hang-up can cost a receiver about 2 s of frames.
+
+## Corrections to the first design
+
+- **Waiting for every member's server.** Under a join storm some report is always outstanding, and one dead
+  server would slow every lockout for 35 s. A member without the current key loses nothing by a switch, so
+  only the origins of its holders are awaited.
+- **My first version of that had a bug.** An origin without holders was not asked for a report, but stayed
+  marked as awaited. A joiner there then made it count, and the lockout in `join-during-rotation` took 9 to
+  10 s instead of under 5.
+- **Replacing a pending generation is not always safe.** If the current one expires just after the
+  replacement, the new key has no time to travel. In that case the sender switches to the pending generation
+  first, and then rotates.
+- **A member missing from a resume snapshot may have been banned**, so its confirmation is backdated too.
+- **A restarted server may state older confirmations than before.** Taking them at face value would mute
+  the call, so a generation's confirmation only falls when it gains a holder.
+- **An idle receiver can fall behind any look-ahead bound.** A generation is therefore retired at step 128.
+- **Reports up to 1,024 members**, not only after bans: otherwise a ban that finds an unreported pending
+  generation waits up to 5 s for it.
+
+## Not solved
+
+A device whose home server is down cannot distribute a key. If a large call's deadline falls into the
+outage, that sender is muted until it resumes. Rotating to a key that nobody has would turn those withheld
+frames into undecryptable ones and hide the muting from the user, so the ring does not.
