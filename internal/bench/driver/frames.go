@@ -112,7 +112,9 @@ func (l *frameLoop) sendFrame(sender *device) {
 	}
 	clear(l.receivers)
 	if departed := c.selectDeparture(sentAt, l.random); departed != nil {
-		departed.tryFrame(c.checker, frame)
+		if outcome, hasTried := departed.tryFrame(frame); hasTried {
+			c.checker.RecordProbe(convertID(departed.holder), frame.record, outcome)
+		}
 	}
 }
 

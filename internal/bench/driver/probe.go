@@ -18,8 +18,8 @@ import (
 // add only what indexes cannot show: that the keys behind two indexes really differ.
 const (
 	// A departed membership tries frames from probeDelay until probeTimeout after it departed. That
-	// covers the 15 s limit of a hang-up, and of a lease that fires 30 s later.
-	probeDelay   = 14 * time.Second
+	// begins just after the 15 s limit of a hang-up, and covers that of a lease that fires 30 s later.
+	probeDelay   = 16 * time.Second
 	probeTimeout = 60 * time.Second
 
 	// A joiner tries a frame of up to earlierFrameCount senders, sent earlierFrameAge before its join.
@@ -38,8 +38,17 @@ type keyLog struct {
 	departedAt  time.Duration
 	hasDeparted bool
 
-	mutex sync.Mutex // guards keys, which only grows
-	keys  []loggedKey
+	mutex sync.Mutex // guards the fields below
+	// keys only grows.
+	keys []loggedKey
+	// failures has each sender's latest attempt that no key decrypted, by sender prefix.
+	failures map[uint64]attempt
+}
+
+// attempt is a try of keyCount keys on a frame. Its outcome is the same for every frame of that key index.
+type attempt struct {
+	keyIndex uint64
+	keyCount int
 }
 
 // loggedKey is half the size of a client.Key.
@@ -80,18 +89,26 @@ func tryKey(key client.Key, frame sentFrame) check.Outcome {
 	return check.Decrypted
 }
 
-// tryFrame tries frame with every key that the holder received from its sender.
-func (l *keyLog) tryFrame(checker *check.Call, frame sentFrame) {
+// tryFrame tries frame with every key that the holder received from its sender. It does not repeat
+// an attempt that failed, and then returns false.
+func (l *keyLog) tryFrame(frame sentFrame) (outcome check.Outcome, hasTried bool) {
 	l.mutex.Lock()
-	keys := l.keys
-	l.mutex.Unlock()
-	outcome, senderPrefix := check.Undecryptable, binary.BigEndian.Uint64(frame.Sender[:])
-	for index := 0; index < len(keys) && outcome == check.Undecryptable; index++ {
-		if key := &keys[index]; key.senderPrefix == senderPrefix {
-			outcome = tryKey(client.Key{Sender: frame.Sender, Index: key.index, Secret: key.secret}, frame)
+	defer l.mutex.Unlock()
+	senderPrefix, current := binary.BigEndian.Uint64(frame.Sender[:]), attempt{frame.record.KeyIndex, len(l.keys)}
+	if previous, hasFailed := l.failures[senderPrefix]; hasFailed && previous == current {
+		return check.Undecryptable, false
+	}
+	for index := range l.keys {
+		key := &l.keys[index]
+		if key.senderPrefix == senderPrefix && tryKey(client.Key{Sender: frame.Sender, Index: key.index, Secret: key.secret}, frame) == check.Decrypted {
+			return check.Decrypted, true
 		}
 	}
-	checker.RecordProbe(convertID(l.holder), frame.record, outcome)
+	if l.failures == nil {
+		l.failures = map[uint64]attempt{}
+	}
+	l.failures[senderPrefix] = current
+	return check.Undecryptable, true
 }
 
 // retireKeyLog lets the current membership's keys try later frames. The log still takes the keys
