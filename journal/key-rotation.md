@@ -28,6 +28,10 @@ only 1.4 times cheaper than the 5 s window, because its 5 s lead takes a third o
 window's short lockout is worth having where it is cheap, so calls of up to 128 members rotate at once, and
 so does any call after a ban.
 
+On real processes, `leave-storm.json` (seed 3) took 249,500 deliveries, which is the floor, with a longest
+lockout of 11.2 s and no violation. An earlier run of it, with profiling on and a load average of 117 on 32
+cores, failed: processes stalled for seconds, P1, P3, P5 and P7 were reported, and it took 685,038.
+
 ## What each rule is for
 
 Each was removed or changed on purpose, and the named test failed.
@@ -37,7 +41,7 @@ Each was removed or changed on purpose, and the named test failed.
 | No `valid_until` check | The model test, and the scenario `lost-signalling` |
 | No backdating of a removal | The model test, `delayed-ban` and `ban-while-detached` |
 | Keys for stale members | The model test |
-| No ratchet on a join | The model test, and the P7 check of three scenarios |
+| No ratchet on a join | The model test, and three scenarios |
 | Switch without delivery reports | `leave-during-relay-failover` and eleven others |
 | A lead of 3 s instead of 5 s | `TestLargeCallOutlastsRelayFailoverAtAnyMoment` |
 | No detection of a draining call | `TestLeaveStormIsBatched` |
