@@ -11,6 +11,9 @@ type Echo struct {
 	openedAt Time
 	// The best sample: the peer's clock read at least peerTime when ours read localTime.
 	peerTime, localTime Time
+	// latest is the dating of the latest message. It dates the later ones of a peer that does not read,
+	// and so has nothing to echo.
+	latest Dating
 }
 
 // NewEcho returns the Echo of a connection whose handshake began no earlier than openedAt.
@@ -29,7 +32,17 @@ func (e *Echo) ObserveStamp(stamp *pb.Stamp, now Time) Dating {
 	if sentAt > e.boundPeerTime(now) {
 		e.peerTime, e.localTime = sentAt, now
 	}
-	return Dating{WrittenAt: min(max(Time(stamp.GetNotBeforeUs()), e.openedAt), now), PeerSentAt: sentAt}
+	dating := Dating{WrittenAt: min(max(Time(stamp.GetNotBeforeUs()), e.openedAt), now), PeerSentAt: sentAt}
+	if sentAt <= e.latest.PeerSentAt {
+		return dating
+	}
+	if e.latest.PeerSentAt > 0 {
+		elapsed := sentAt - e.latest.PeerSentAt
+		// The discount is rounded up, because its errors add up from message to message.
+		dating.WrittenAt = max(dating.WrittenAt, e.latest.WrittenAt+min(elapsed-elapsed/rateErrorDivisor-1, now-e.latest.WrittenAt))
+	}
+	e.latest = dating
+	return dating
 }
 
 func (e *Echo) boundPeerTime(now Time) Time {
