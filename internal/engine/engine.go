@@ -116,7 +116,8 @@ type Engine struct {
 	memberships   map[event.MembershipID]*membership
 	membershipsOf map[string][]*membership
 	leases        lease.Table[*membership]
-	// parkedJoins are resumes of memberships that recovery may still bring back.
+	// parkedJoins are resumes of memberships that recovery may still bring back. One whose
+	// connection has closed stays, void, because its keep-alives still count.
 	parkedJoins map[event.MembershipID]*joinRequest
 	accessRules map[accessKey]*pb.AccessRule
 
@@ -286,6 +287,7 @@ func (e *Engine) runTimers() error {
 		e.nextUnloadAt = e.now.Add(idleTimeout / 4)
 		e.unloadIdleRooms()
 	}
+	e.expireParkedJoins()
 	e.checkCatchUp()
 	return nil
 }
@@ -293,5 +295,5 @@ func (e *Engine) runTimers() error {
 // runRoomTimers reports whether the room still has a timer.
 func (e *Engine) runRoomTimers(r *room) bool {
 	isEntering, isComparing, isProbing, isFetching := e.advanceEntry(r), e.advanceComparison(r), e.advanceProbe(r), e.advanceFetch(r)
-	return isEntering || isComparing || isProbing || isFetching
+	return e.advanceForwardedRenewals(r) || isEntering || isComparing || isProbing || isFetching
 }

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -16,7 +18,12 @@ const (
 	// resumeGraceExtension, up to maxResumeGrace, so a slow reconnection storm evicts nobody.
 	resumeGraceExtension = 500 * time.Millisecond
 	maxResumeGrace       = 3 * limits.ResumeGrace
+	// lostJoinTimeout is how long after a start the resume of an unknown membership waits for a mirror
+	// or a peer that answers late. P6: six round trips of under 1 s. P5: the rejoin begins within 10 s.
+	lostJoinTimeout = 8 * time.Second
 )
+
+var errMoved = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the membership has moved to a newer connection")
 
 // joinRequest is a Join that has not been answered. It is void unless it is its session's join.
 type joinRequest struct {
@@ -70,13 +77,18 @@ func (e *Engine) startJoin(request *joinRequest) {
 	}
 	if err := e.requireReady(); err != nil {
 		if message.IsResume {
-			e.parkedJoins[request.id] = request
+			e.parkJoin(request)
 		} else {
 			e.failJoin(request, err)
 		}
 		return
 	}
-	if e.reportEnded(e.findRoom(message.RoomId), request) {
+	known := e.findRoom(message.RoomId)
+	if message.IsResume && e.mayRecoverLostJoins() && e.findLeave(known, request.id) == nil {
+		e.parkJoin(request)
+		return
+	}
+	if e.reportEnded(known, request) {
 		return
 	}
 	if err := cmp.Or(e.checkAccess(s.userID, s.deviceID), e.checkLoad()); err != nil {
@@ -134,7 +146,8 @@ func (e *Engine) createMembership(r *room, request *joinRequest) error {
 			return err
 		}
 	}
-	if request.message.IsRejoin && r.control.GetMembership(s.userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+	// An automatic rejoin must not undo a kick, but it repeats a join of the room that a disk lost.
+	if request.message.IsRejoin && r.control.GetMembership(s.userID) == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", s.userID, r.id)
 	}
 	if _, err := e.joinRoom(r, s.userID); err != nil {
@@ -188,14 +201,13 @@ func (e *Engine) checkRoomCount(userID string) error {
 func (e *Engine) bindSession(m *membership, request *joinRequest) {
 	s := request.session
 	if previous := m.session; previous != nil && previous != s {
-		err := apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the membership has moved to a newer connection")
 		if previous.number > s.number {
-			e.failJoin(request, err)
+			e.failJoin(request, errMoved)
 			return
 		}
 		e.cancelJoin(previous)
 		e.unbindSession(previous)
-		e.addEffect(func() { previous.connection.Close(err) })
+		e.addEffect(func() { previous.connection.Close(errMoved) })
 	}
 	m.session, s.membership = s, m
 	m.lease.Extend(s.keepAliveAt)
@@ -219,12 +231,35 @@ func (e *Engine) cancelJoin(s *session) {
 	s.join = nil
 }
 
+func (e *Engine) mayRecoverLostJoins() bool { return e.now.Sub(e.options.StartedAt) < lostJoinTimeout }
+
+// parkJoin holds a resume until recovery has brought its membership back, or cannot any more.
+func (e *Engine) parkJoin(request *joinRequest) {
+	if parked := e.parkedJoins[request.id]; parked != nil && !parked.isVoid() && parked.session.number > request.session.number {
+		e.failJoin(request, errMoved)
+		return
+	}
+	e.parkedJoins[request.id] = request
+}
+
 // resumeParkedJoins answers the resumes whose memberships recovery did not bring back.
 func (e *Engine) resumeParkedJoins() {
-	for id, request := range e.parkedJoins {
-		delete(e.parkedJoins, id)
-		e.startJoin(request)
+	for _, request := range slices.Collect(maps.Values(e.parkedJoins)) {
+		if !request.isVoid() {
+			delete(e.parkedJoins, request.id)
+			e.startJoin(request)
+		}
 	}
+}
+
+// expireParkedJoins also forgets the resumes of closed connections, once they could extend no lease.
+func (e *Engine) expireParkedJoins() {
+	if e.readiness.isReady && !e.mayRecoverLostJoins() {
+		e.resumeParkedJoins()
+	}
+	maps.DeleteFunc(e.parkedJoins, func(_ event.MembershipID, request *joinRequest) bool {
+		return request.isVoid() && e.now.Sub(request.session.keepAliveAt) > limits.LeaseDelay
+	})
 }
 
 func newMemberEvent(sender, userID string, membership pb.RoomMembership, reason string) *pb.Event {

@@ -34,7 +34,10 @@ func (e *Engine) addMembership(r *room, entry *roster.Entry) {
 	r.mayExcludeOwn = r.mayExcludeOwn || e.getOwnExclusion(added) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	if parked := e.parkedJoins[entry.ID]; parked != nil {
 		delete(e.parkedJoins, entry.ID)
-		e.bindSession(added, parked)
+		added.lease.Extend(parked.session.keepAliveAt)
+		if !parked.isVoid() {
+			e.bindSession(added, parked)
+		}
 	}
 }
 

@@ -52,7 +52,10 @@ func (e *Engine) Replay(payload []byte) error {
 	}
 	return e.update(func() error {
 		for _, replayed := range events {
-			e.applyEvent(e.ensureRoom(replayed.RoomID), replayed, fromMirror)
+			r := e.ensureRoom(replayed.RoomID)
+			if e.applyEvent(r, replayed, fromMirror) && e.readiness.isRecovered {
+				e.askFormerServers(r)
+			}
 		}
 		for _, rule := range record.AccessRules {
 			e.applyAccessRule(rule)
@@ -71,6 +74,9 @@ func (e *Engine) MarkRecovered() {
 		e.getLogRecord(0)
 		e.readiness.catchUpDeadline = e.now.Add(limits.RecoveryTimeout)
 		e.markAllDirty()
+		for _, r := range e.rooms {
+			e.askFormerServers(r)
+		}
 		for _, p := range e.peers {
 			e.requestDeferredRooms(p)
 		}

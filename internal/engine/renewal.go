@@ -23,6 +23,9 @@ const (
 	// confirmationPushGap is the jump of a confirmation that is pushed to devices. After a smaller
 	// one, the next keep-alive reply comes before the device's view is stale.
 	confirmationPushGap = limits.KeyFreshness - limits.KeepAliveInterval
+	// forwardingDelay is how long after its link came up a forwarder's renewals wait. The same heal
+	// may bring up the origin's link one redial later, with a leave that the forwarder has not seen.
+	forwardingDelay = 2 * limits.RedialInterval
 )
 
 // sendRenewals puts a renewal behind each peer's messages of the batch, and once a second sends a
@@ -149,8 +152,10 @@ func (e *Engine) expireOrigins() {
 	}
 }
 
-// forwardedRenewal is a second-hand renewal, which holds once the origin's events reach marks.
+// forwardedRenewal is a second-hand renewal, which holds from dueAt on, once the origin's events
+// reach marks.
 type forwardedRenewal struct {
+	dueAt     clock.Time
 	renewedAt clock.Time
 	prefixes  map[uint64]bool
 	marks     []stream.Mark
@@ -201,13 +206,14 @@ func (e *Engine) listForwardedRenewals(recipient *origin) (renewals []*pb.Forwar
 }
 
 // handleForwardedRenewal takes a renewal whose signature has been verified.
-func (e *Engine) handleForwardedRenewal(r *room, renewal *pb.ForwardedRenewal, marks map[string][]stream.Mark, dating clock.Dating) {
-	name := renewal.SignedRenewal.Origin
+func (e *Engine) handleForwardedRenewal(forwarder *origin, renewal *pb.ForwardedRenewal, marks map[string][]stream.Mark, dating clock.Dating) {
+	r, name := forwarder.room, renewal.SignedRenewal.Origin
 	if p := e.peers[name]; p == nil || !e.isUnreachable(p) || !e.isActiveServer(name) || len(renewal.MembershipPrefixes) > limits.MaxCallSize {
 		return
 	}
 	o := e.ensureOrigin(r, name)
 	o.forwarded = &forwardedRenewal{
+		dueAt:     forwarder.peer.linkedAt.Add(forwardingDelay),
 		renewedAt: o.peer.ledger.CreditForwarded(renewal.SignedRenewal, dating.ConvertTime(clock.Time(renewal.ConfirmedAtUs))),
 		prefixes:  make(map[uint64]bool, len(renewal.MembershipPrefixes)),
 		marks:     marks[name],
@@ -216,11 +222,23 @@ func (e *Engine) handleForwardedRenewal(r *room, renewal *pb.ForwardedRenewal, m
 		o.forwarded.prefixes[prefix] = true
 	}
 	e.applyForwardedRenewal(o)
+	if o.forwarded != nil {
+		e.markTimed(r)
+	}
+}
+
+// advanceForwardedRenewals applies the renewals that are due, and reports whether any is not yet.
+func (e *Engine) advanceForwardedRenewals(r *room) (isWaiting bool) {
+	for _, o := range r.listRemoteOrigins() {
+		e.applyForwardedRenewal(o)
+		isWaiting = isWaiting || (o.forwarded != nil && e.now < o.forwarded.dueAt)
+	}
+	return isWaiting
 }
 
 func (e *Engine) applyForwardedRenewal(o *origin) {
 	forwarded := o.forwarded
-	if forwarded == nil || !o.streams.HasApplied(forwarded.marks) {
+	if forwarded == nil || e.now < forwarded.dueAt || !o.streams.HasApplied(forwarded.marks) {
 		return
 	}
 	o.forwarded = nil

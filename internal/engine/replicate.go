@@ -60,6 +60,11 @@ func (e *Engine) replicateRoom(r *room) {
 				marks = r.encodeMarks()
 			}
 			e.sendSummary(remote, &pb.RoomSummary{Marks: marks, IsAnswer: isAnswer, NeedsAnswer: remote.needsAnswer, EnteringUserId: enteringUserID})
+		case !remote.isPushing && remote.isAwaitingMarks && !remote.hasAskedForMarks:
+			// The refusal says that no pushes follow the summary, so no renewal applies to it.
+			remote.hasAskedForMarks = true
+			e.sendToPeer(remote.peer, newSummaryMessage(r.id, &pb.RoomSummary{Marks: r.encodeMarks(), NeedsAnswer: true}))
+			e.sendRefusal(remote.peer, r.id, newNotResidentError(remote.peer.Name))
 		}
 		remote.needsSummary, remote.needsAnswer = false, false
 	}
@@ -183,9 +188,7 @@ func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source e
 	if r.control.pending != nil {
 		e.scheduleProbe(sender)
 	}
-	for _, o := range r.listRemoteOrigins() {
-		e.applyForwardedRenewal(o)
-	}
+	e.advanceForwardedRenewals(r)
 	e.checkEntry(r)
 }
 

@@ -68,6 +68,8 @@ type origin struct {
 	publishedEpoch uint32
 	// forwarded is a second-hand renewal that waits for the events that it covers.
 	forwarded *forwardedRenewal
+	// isAwaitingMarks retains the link to a server that has left the room, until it sends a summary.
+	isAwaitingMarks bool
 	exchange
 }
 
@@ -84,6 +86,8 @@ type exchange struct {
 	guestUntil clock.Time
 	// needsSummary and needsAnswer have the next seal send a summary, which asks for an answer.
 	needsSummary, needsAnswer bool
+	// hasAskedForMarks is set once the request for isAwaitingMarks has gone out.
+	hasAskedForMarks bool
 	// isProbeDue is set when the peer sent an event with a missing parent.
 	isProbeDue bool
 	// offers is the events that the peer has and we lack, to be fetched from offersDueAt on.
@@ -250,7 +254,8 @@ func (e *Engine) isIdle(r *room) bool {
 		return false
 	}
 	for _, remote := range r.listRemoteOrigins() {
-		if remote.isParticipant && (!remote.isPushing || e.now.Sub(remote.peer.linkedAt) < idleTimeout) && e.isActiveServer(remote.peer.Name) {
+		isAwaited, isAsked := remote.isParticipant || remote.isAwaitingMarks, remote.isPushing || remote.hasAskedForMarks
+		if isAwaited && (!isAsked || e.now.Sub(remote.peer.linkedAt) < idleTimeout) && e.isActiveServer(remote.peer.Name) {
 			return false
 		}
 	}
@@ -260,6 +265,7 @@ func (e *Engine) isIdle(r *room) bool {
 func (e *Engine) unloadRoom(r *room) {
 	for _, o := range r.origins {
 		e.setParticipant(o, false)
+		e.setAwaitingMarks(o, false)
 		delete(o.peer.origins, o)
 		delete(o.peer.awaitingRenewal, o)
 		delete(o.peer.detached, o)

@@ -58,7 +58,7 @@ func (e *Engine) OpenSession(userID, deviceID string, connection gateway.Connect
 func (s *session) Close() {
 	e := s.engine
 	_ = e.update(func() error { // A stopped engine has closed the session already.
-		e.cancelJoin(s)
+		s.join = nil
 		e.unbindSession(s)
 		delete(e.sessions, s)
 		return nil

@@ -53,6 +53,7 @@ func (e *Engine) handleSummary(p *peer, roomID string, summary *pb.RoomSummary, 
 		return
 	}
 	sender := e.ensureOrigin(r, p.Name)
+	e.setAwaitingMarks(sender, false)
 	// A copy, because pushes raise it while the request still needs the original.
 	sender.hasStated, sender.stated = true, slices.Clone(marks[p.Name])
 	if !e.isCovered(sender) {
@@ -69,7 +70,7 @@ func (e *Engine) handleSummary(p *peer, roomID string, summary *pb.RoomSummary, 
 		e.options.Metrics.rosterDisagreements.Inc()
 	}
 	for _, renewal := range summary.ForwardedRenewals {
-		e.handleForwardedRenewal(r, renewal, marks, dating)
+		e.handleForwardedRenewal(sender, renewal, marks, dating)
 	}
 	e.observeEntrySummary(sender, marks, summary.IsAnswer)
 }
@@ -124,6 +125,28 @@ func (e *Engine) requestDeferredRooms(p *peer) {
 func (e *Engine) requestLostRoom(p *peer, roomID string) {
 	e.readiness.hasLostRooms = true
 	e.sendToPeer(p, newSummaryMessage(roomID, &pb.RoomSummary{NeedsAnswer: true}))
+}
+
+// askFormerServers follows a start. Mirrors hold no call events of other servers, and a server that
+// has left the room may have the only copy of those that this server lost with its disk.
+func (e *Engine) askFormerServers(r *room) {
+	for _, remote := range r.listRemoteOrigins() {
+		if r.own.isParticipant && !remote.isParticipant && len(remote.streams) > 0 {
+			e.setAwaitingMarks(remote, true)
+			e.markDirty(r)
+		}
+	}
+}
+
+func (e *Engine) setAwaitingMarks(o *origin, isAwaiting bool) {
+	if o.isAwaitingMarks == isAwaiting {
+		return
+	}
+	if o.isAwaitingMarks = isAwaiting; isAwaiting {
+		e.retainLink(o.peer)
+	} else {
+		e.releaseLink(o.peer)
+	}
 }
 
 // handleRefusal records that the sender no longer pushes the room.
