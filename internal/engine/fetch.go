@@ -17,6 +17,9 @@ const (
 	fetchDelay = time.Second
 	// fetchTimeout is when an unanswered fetch moves on to the next peer.
 	fetchTimeout = 2 * time.Second
+	// refetchTimeout is when the same peer is asked again. Its page may only be slow, and a second
+	// copy would queue behind it.
+	refetchTimeout = time.Minute
 	// maxPageSize bounds a history page, and with it the time for which serving one holds the mutex.
 	maxPageSize = 512 << 10
 	// maxOfferCount bounds exchange.offers. The next summary names the streams that did not fit.
@@ -121,7 +124,7 @@ func (e *Engine) advanceFetch(r *room) (hasOffers bool) {
 		index := (r.fetch.turn + offset) % len(remotes)
 		source := remotes[index]
 		// The mirrors are a cheaper source than the peers for a server that lost its disk.
-		if e.now < source.offersDueAt || !e.readiness.isRecovered {
+		if e.now < max(source.offersDueAt, source.refetchAt) || !e.readiness.isRecovered {
 			hasOffers = hasOffers || len(source.offers) > 0
 			continue
 		}
@@ -134,6 +137,7 @@ func (e *Engine) advanceFetch(r *room) (hasOffers bool) {
 			request.Cursors = append(request.Cursors, stream.Mark{Stream: offer.stream, Complete: cursor}.Encode())
 		}
 		e.sendToPeer(source.peer, &pb.ReplicationMessage{RoomId: r.id, Body: &pb.ReplicationMessage_HistoryRequest{HistoryRequest: request}})
+		source.refetchAt = e.now.Add(refetchTimeout)
 		r.fetch = historyFetch{source: source, timeoutAt: e.now.Add(fetchTimeout), progressBefore: source.sumCursors(), turn: index + 1}
 		return true
 	}
@@ -152,6 +156,7 @@ func (o *origin) sumCursors() (sum uint64) {
 // finishFetch follows a history page. A page that brought no progress ends the source's offers.
 func (e *Engine) finishFetch(source *origin, page []*event.Event) {
 	r := source.room
+	source.refetchAt = 0
 	for index := range source.offers {
 		offer := &source.offers[index]
 		for _, fetched := range page {

@@ -93,6 +93,8 @@ type exchange struct {
 	// offers is the events that the peer has and we lack, to be fetched from offersDueAt on.
 	offers      []historyOffer
 	offersDueAt clock.Time
+	// refetchAt is zero unless a history request to the peer is unanswered.
+	refetchAt clock.Time
 }
 
 // findRoom returns a room, which it loads if needed, or nil if the store has none of its events.
