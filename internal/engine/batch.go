@@ -18,6 +18,8 @@ const (
 	maxBatchEventCount = 20_000
 	// maxCommitDelay sheds joins before the backlog could delay leaves and renewals for long.
 	maxCommitDelay = 2 * time.Second
+	// maxShedDuration bounds how long one slow commit keeps joins out afterwards.
+	maxShedDuration = 6 * time.Second
 )
 
 // batch is one group commit. Its writes are synced first, and then its effects run in order.
@@ -85,7 +87,7 @@ func (e *Engine) addReceipt(eventID []byte, acknowledge func(*pb.Receipt)) {
 
 // checkLoad refuses new work while the disk is behind. Leaves and keep-alives do not call it.
 func (e *Engine) checkLoad() error {
-	if e.batch.eventCount < maxBatchEventCount && (e.commitStartedAt == 0 || e.now.Sub(e.commitStartedAt) < maxCommitDelay) {
+	if e.batch.eventCount < maxBatchEventCount && e.now >= e.shedUntil && (e.commitStartedAt == 0 || e.now.Sub(e.commitStartedAt) < maxCommitDelay) {
 		return nil
 	}
 	e.options.Metrics.shedJoins.Inc()
@@ -131,7 +133,12 @@ func (e *Engine) commit() {
 	if sealed.needsSync {
 		syncErr := e.options.Store.Sync()
 		err = e.stage(func() error {
-			e.options.Metrics.commitDuration.Observe(e.now.Sub(e.commitStartedAt).Seconds())
+			duration := e.now.Sub(e.commitStartedAt)
+			e.options.Metrics.commitDuration.Observe(duration.Seconds())
+			if duration >= maxCommitDelay {
+				// Renewals wait for commits, so they are fresh enough for keys only while the disk rests.
+				e.shedUntil = e.now.Add(min(2*duration, maxShedDuration))
+			}
 			e.commitStartedAt = 0
 			e.checkStore(syncErr)
 			return e.err
