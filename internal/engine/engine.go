@@ -94,6 +94,8 @@ type Engine struct {
 	batch *batch
 	// commitStartedAt is when the batch that is being committed was sealed, or zero.
 	commitStartedAt clock.Time
+	// shedUntil is until when joins are refused because of a slow commit.
+	shedUntil clock.Time
 	// mirrorIndex is the index of the last mirror record.
 	mirrorIndex uint64
 	readiness   readiness

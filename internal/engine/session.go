@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/clock"
@@ -100,6 +101,9 @@ func (s *session) routeKeys(route func(*keyroute.Endpoint) error) error {
 	return route(endpoint)
 }
 
+// maxKeepAliveReplyDelay is well below the time after which an SDK dials another connection.
+const maxKeepAliveReplyDelay = time.Second
+
 // emptyDelta answers a keep-alive when there is nothing to confirm.
 var emptyDelta = encodeServerMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{}}})
 
@@ -121,6 +125,9 @@ func (s *session) handleKeepAlive(writtenAt clock.Time) error {
 			e.markDirty(r)
 			e.mu.Unlock()
 			e.wakeCommitter()
+			// The confirmations normally take this along. Behind a slow fsync it goes alone, so that the
+			// device does not give up the connection as silent.
+			s.connection.Send(emptyDelta, maxKeepAliveReplyDelay)
 			return nil
 		}
 		reply = r.encodeConfirmations()
