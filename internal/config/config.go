@@ -58,13 +58,14 @@ type OIDC struct {
 	UserClaim string `toml:"user_claim" comment:"The claim that becomes the user ID. It must be unique, and users must not be able to edit it."`
 }
 
-// Limits bounds what one account, or all of them, can make the server do.
+// Limits bounds what one account, all of them or one peer can make the server do.
 type Limits struct {
 	MaxCallSize           int `toml:"max_call_size" comment:"This server's devices cannot join a call that has this many members."`
 	MaxDeviceCount        int `toml:"max_device_count" comment:"Devices of this server that are in a call. Each needs one open file."`
 	MaxDevicesPerUser     int `toml:"max_devices_per_user" comment:"Devices of one account that are in a call."`
 	MaxConnectionsPerUser int `toml:"max_connections_per_user" comment:"Open WebSockets of one account, including dead ones that have not timed out yet."`
 	MaxRoomsPerUser       int `toml:"max_rooms_per_user" comment:"Rooms that one account has joined."`
+	MirrorQuotaMiB        int `toml:"mirror_quota_mib" comment:"Disk space for the encrypted log of each peer that this server mirrors."`
 	RequestsPerSecond     int `toml:"requests_per_second" comment:"API calls, joins, updates and identity requests of one account: the sustained rate and the burst."`
 	RequestBurst          int `toml:"request_burst"`
 }
@@ -105,6 +106,7 @@ func NewDefault() Config {
 			MaxDevicesPerUser:     32,
 			MaxConnectionsPerUser: 256,
 			MaxRoomsPerUser:       10_000,
+			MirrorQuotaMiB:        64 << 10,
 			RequestsPerSecond:     100,
 			RequestBurst:          2_000,
 		},

@@ -9,7 +9,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxPendingSize bounds the bytes of one origin's control events that wait for a parent.
+// maxPendingSize bounds the bytes of one origin's control events that are not attached to a graph.
 const maxPendingSize = 32 << 20
 
 // eventSource is how an event reached this server.
@@ -89,7 +89,7 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 		e.detachOrigin(writer)
 	}
 	if isNew {
-		e.applyContent(writer, applied, isHistory)
+		e.applyContent(writer, applied, source, isHistory)
 		e.storeEvent(r, applied, source)
 	}
 	position.Record(applied, isNew)
@@ -109,17 +109,17 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 	return isNew
 }
 
-// isWithinQuota bounds the memory that one origin can fill. A control event that another one waits
-// for is always taken, so a quota never blocks an honest server's events.
+// isWithinQuota bounds the memory that one origin can fill. A control event that another origin
+// waits for is taken beyond the quota once its own parents are present.
 func (e *Engine) isWithinQuota(writer *origin, candidate *event.Event) bool {
 	control := writer.room.control
 	switch {
-	case control.pending[candidate.ID] != nil && len(control.FindMissingParents(candidate)) == 0:
+	case control.isAwaited(candidate) && len(control.FindMissingParents(candidate)) == 0:
 		return true
 	case len(writer.streams) >= stream.MaxStreamsPerOrigin && writer.streams.Find(candidate.Stream) == nil:
 		return false
 	case candidate.Stream.Class == event.ClassControl:
-		return writer.peer.pendingSize < maxPendingSize || len(control.FindMissingParents(candidate)) == 0
+		return writer.peer.pendingSize < maxPendingSize || control.canAttach(candidate)
 	default:
 		// Twice the call size, because entries from history are live until their leaves are fetched.
 		return candidate.Body.GetCallLeave() != nil || writer.entries.CountEntries() < 2*limits.MaxCallSize
@@ -148,7 +148,7 @@ func (e *Engine) storeEvent(r *room, stored *event.Event, source eventSource) {
 	e.markDirty(r)
 }
 
-func (e *Engine) applyContent(writer *origin, applied *event.Event, isHistory bool) {
+func (e *Engine) applyContent(writer *origin, applied *event.Event, source eventSource, isHistory bool) {
 	r := writer.room
 	switch content := applied.Body.Content.(type) {
 	case *pb.Event_CallEntry:
@@ -163,7 +163,14 @@ func (e *Engine) applyContent(writer *origin, applied *event.Event, isHistory bo
 			e.removeMembership(ended, content.CallLeave.Reason)
 		}
 	default:
-		e.applyStateChanges(r, r.control.add(pendingEvent{Event: applied, chargedPeer: writer.peer}))
+		hasTime := e.limitHoldTime(maxAttachTime)
+		if source == fromMirror {
+			hasTime = hasUnlimitedTime
+		}
+		e.applyStateChanges(r, r.control.add(&pendingEvent{Event: applied, chargedPeer: writer.peer, isRequired: source == fromLocal}, hasTime))
+		if len(r.control.ready) > 0 {
+			e.markTimed(r)
+		}
 	}
 }
 

@@ -83,6 +83,9 @@ type Engine struct {
 	wakeup chan struct{}
 	// stopped is closed when err is set.
 	stopped chan struct{}
+	// requestSlot admits API requests to mu one at a time, so that a keep-alive or a commit waits for
+	// one of them and not for all.
+	requestSlot chan struct{}
 	// releasedNumber is the number of the last batch whose effects have run.
 	releasedNumber atomic.Uint64
 
@@ -122,6 +125,8 @@ type Engine struct {
 	// connection has closed stays, void, because its keep-alives still count.
 	parkedJoins map[event.MembershipID]*joinRequest
 	accessRules map[accessKey]*pb.AccessRule
+	// unjoinedLeaveCounts counts by user the leaves without a join since the last unloading of rooms.
+	unjoinedLeaveCounts map[string]int
 
 	watchers   map[*watcher]struct{}
 	queries    map[uint64]*rosterQuery
@@ -143,6 +148,7 @@ func New(options Options) (*Engine, error) {
 		options:       options,
 		wakeup:        make(chan struct{}, 1),
 		stopped:       make(chan struct{}),
+		requestSlot:   make(chan struct{}, 1),
 		now:           options.Clock.Now(),
 		batch:         newBatch(1),
 		readiness:     readiness{changed: make(chan struct{})},
@@ -157,6 +163,8 @@ func New(options Options) (*Engine, error) {
 		accessRules:   make(map[accessKey]*pb.AccessRule),
 		watchers:      make(map[*watcher]struct{}),
 		queries:       make(map[uint64]*rosterQuery),
+
+		unjoinedLeaveCounts: make(map[string]int),
 	}
 	e.self = e.ensurePeer(options.ServerName)
 	e.self.incarnation = options.Incarnation
@@ -222,10 +230,17 @@ func (e *Engine) stage(change func() error) error {
 	return change()
 }
 
+// updateForRequest is update for an API request, whose cost can grow with its room.
+func (e *Engine) updateForRequest(change func() error) error {
+	e.requestSlot <- struct{}{}
+	defer func() { <-e.requestSlot }()
+	return e.update(change)
+}
+
 // await runs change under mu, and returns once all that it saw or wrote is durable.
 func (e *Engine) await(ctx context.Context, change func() error) error {
 	var released chan struct{}
-	err := e.update(func() error {
+	err := e.updateForRequest(func() error {
 		released = e.batch.released
 		return change()
 	})
@@ -288,6 +303,7 @@ func (e *Engine) runTimers() error {
 	if e.now >= e.nextUnloadAt {
 		e.nextUnloadAt = e.now.Add(idleTimeout / 4)
 		e.unloadIdleRooms()
+		clear(e.unjoinedLeaveCounts)
 	}
 	e.expireParkedJoins()
 	e.checkCatchUp()
@@ -296,6 +312,7 @@ func (e *Engine) runTimers() error {
 
 // runRoomTimers reports whether the room still has a timer.
 func (e *Engine) runRoomTimers(r *room) bool {
+	isAttaching := e.advanceGraph(r)
 	isEntering, isComparing, isProbing, isFetching := e.advanceEntry(r), e.advanceComparison(r), e.advanceProbe(r), e.advanceFetch(r)
-	return e.advanceForwardedRenewals(r) || isEntering || isComparing || isProbing || isFetching
+	return e.advanceForwardedRenewals(r) || isAttaching || isEntering || isComparing || isProbing || isFetching
 }

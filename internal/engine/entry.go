@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -137,7 +140,7 @@ func (e *Engine) observeEntrySummary(sender *origin, marks map[string][]stream.M
 // checkEntry resumes the waiters once the control graph has reached the resident's marks.
 func (e *Engine) checkEntry(r *room) {
 	entry := r.entry
-	if entry == nil || entry.target == nil {
+	if entry == nil || entry.target == nil || len(r.control.ready) > 0 {
 		return
 	}
 	for _, marks := range entry.target {
@@ -255,19 +258,30 @@ func (e *Engine) startAnnouncing(r *room) {
 }
 
 func (e *Engine) handleAnnouncement(p *peer, hash store.RoomHash) {
-	hasRoom, err := e.getStore().HasRoom(hash)
+	events, _, err := e.getStore().ListEvents(hash, nil, 1, limits.MaxEventSize)
+	e.checkStore(err)
+	offer := &pb.RoomOffer{RoomHash: hash[:], IsResident: len(events) > 0}
+	if offer.IsResident {
+		offer.Proof = computeOfferProof(e.self.Name, events[0].RoomID)
+	}
 	// A server that is still replaying its mirrors does not know that it lacks the room.
-	if e.checkStore(err); hasRoom || e.readiness.isRecovered {
-		e.sendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Offer{Offer: &pb.RoomOffer{RoomHash: hash[:], IsResident: hasRoom}}})
+	if offer.IsResident || e.readiness.isRecovered {
+		e.sendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Offer{Offer: offer}})
 	}
 }
 
-func (e *Engine) handleOffer(p *peer, hash store.RoomHash, isResident bool) {
+// computeOfferProof shows that a server knows the room ID, which asking it for the room would reveal.
+func computeOfferProof(serverName, roomID string) []byte {
+	proof := sha256.Sum256([]byte("rollcall.v1 room offer" + roomID + "\x00" + serverName))
+	return proof[:]
+}
+
+func (e *Engine) handleOffer(p *peer, hash store.RoomHash, offer *pb.RoomOffer) {
 	r := e.searches[hash]
 	if r == nil || r.entry.servers[p] == nil {
 		return
 	}
-	if isResident {
+	if offer.IsResident && bytes.Equal(offer.Proof, computeOfferProof(p.Name, r.id)) {
 		e.askServer(r, p)
 	} else {
 		r.entry.servers[p].isAbsent = true

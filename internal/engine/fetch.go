@@ -57,6 +57,8 @@ func (e *Engine) collectOffers(sender *origin, marks map[string][]stream.Mark, i
 		unmatchedCount += len(writer.streams)
 	}
 	isLevel = true
+	sender.dropMetOffers()
+	offerCount := 0
 	for _, originMarks := range marks {
 		for _, theirs := range originMarks {
 			ours := r.getMark(theirs.Stream)
@@ -70,7 +72,8 @@ func (e *Engine) collectOffers(sender *origin, marks map[string][]stream.Mark, i
 				// Nothing is in flight: these are our own lost events, or the rest of a cut answer.
 				delay = 0
 			}
-			if isAudit := ours.ConflictsWith(theirs); isAudit || ours.Complete < theirs.Complete {
+			if isAudit := ours.ConflictsWith(theirs); offerCount < maxOfferCount && (isAudit || ours.Complete < theirs.Complete) {
+				offerCount++
 				e.addOffer(sender, historyOffer{stream: theirs.Stream, target: theirs.Complete, isAudit: isAudit}, delay)
 			}
 		}
@@ -80,7 +83,6 @@ func (e *Engine) collectOffers(sender *origin, marks map[string][]stream.Mark, i
 }
 
 func (e *Engine) addOffer(sender *origin, offer historyOffer, delay time.Duration) {
-	sender.dropMetOffers()
 	if dueAt := e.now.Add(delay); len(sender.offers) == 0 || dueAt < sender.offersDueAt {
 		sender.offersDueAt = dueAt
 	}

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -46,8 +48,10 @@ type testServer struct {
 	key        ed25519.PrivateKey
 	disk       *vfs.MemFS
 	limits     Limits
-	engine     *Engine
-	stop       func()
+	// clock replaces the federation's clock for the engine, if it is set.
+	clock  clock.Clock
+	engine *Engine
+	stop   func()
 }
 
 // runFederation runs test with the named servers, all started and connected.
@@ -100,7 +104,7 @@ func (s *testServer) start() {
 		Mirror:        absentMirror{},
 		Router:        keyroute.New(keyroute.Options{ServerName: s.name, Clock: f.clock, SendToPeer: func(string, []byte) bool { return false }}),
 		RequireLink:   func(string) func() { return func() {} },
-		Limits:        s.limits, Clock: f.clock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
+		Limits:        s.limits, Clock: cmp.Or[clock.Clock](s.clock, f.clock), Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -207,6 +211,8 @@ type testLink struct {
 	// extraDelay holds messages back, as a buffer would.
 	extraDelay time.Duration
 	sentSize   int
+	// recording, if it is set, gets a copy of what is sent, dropped or not.
+	recording *bytes.Buffer
 }
 
 type testMessage struct {
@@ -222,6 +228,9 @@ func (l *testLink) Close(error)         {}
 func (l *testLink) Send(lane federation.Lane, payload []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.recording != nil {
+		l.recording.Write(payload)
+	}
 	if !l.isDropping {
 		l.sentSize += len(payload)
 		l.queue <- testMessage{lane: lane, payload: payload, sentAt: l.federation.clock.Now(), delay: linkDelay + l.extraDelay}

@@ -17,6 +17,13 @@ const (
 	// second, to about one core. The burst covers a reconnection with every room behind.
 	peerWorkRate  = 20_000
 	peerWorkBurst = 200_000
+	// bytesPerWorkUnit makes large events cost more, which bounds a peer's writes to 20 MB a second.
+	bytesPerWorkUnit = 1 << 10
+	// peerHoldRate is how long a peer's messages may hold the mutex in each second. A hold counts as at
+	// most maxChargedHold, since the process may have been paused during it.
+	peerHoldRate   = 500 * time.Millisecond
+	peerHoldBurst  = 5 * time.Second
+	maxChargedHold = time.Second
 	// frameSplitSize starts another frame. One message can be larger, up to the link's limit.
 	frameSplitSize = 512 << 10
 )
@@ -50,9 +57,9 @@ type peer struct {
 
 	// frames is the encoded messages of the open batch for the events lane.
 	frames [][]byte
-	// limiter is safe for concurrent use.
-	limiter     *rate.Limiter
-	pendingSize int
+	// limiter counts work units, and holdLimiter microseconds. They are safe for concurrent use.
+	limiter, holdLimiter *rate.Limiter
+	pendingSize          int
 }
 
 func (e *Engine) ensurePeer(name string) *peer {
@@ -64,6 +71,7 @@ func (e *Engine) ensurePeer(name string) *peer {
 			awaitingRenewal: make(map[*origin]struct{}),
 			detached:        make(map[*origin]struct{}),
 			limiter:         rate.NewLimiter(peerWorkRate, peerWorkBurst),
+			holdLimiter:     rate.NewLimiter(rate.Limit(peerHoldRate.Microseconds()), int(peerHoldBurst.Microseconds())),
 		}
 		e.peers[name] = found
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
+	"golang.org/x/time/rate"
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
@@ -17,6 +17,7 @@ import (
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -24,11 +25,14 @@ import (
 // mutex, so that a large batch neither takes long nor delays keep-alives.
 const eventChunkSize = 64
 
+// maxFrameFieldCount fits a summary of maxMarkCount marks, and bounds a decoded frame to about 70 MB.
+const maxFrameFieldCount = 8 * maxMarkCount
+
 // HandleMessage implements federation.Handler for the events and history lanes. An error closes the
 // link, which affects only that peer.
 func (e *Engine) HandleMessage(link federation.Link, lane federation.Lane, payload []byte, dating clock.Dating) error {
 	frame := &pb.ReplicationFrame{}
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, frame); err != nil {
+	if err := wire.Decode(payload, frame, maxFrameFieldCount); err != nil {
 		return fmt.Errorf("decode replication frame: %w", err)
 	}
 	in := &inbound{engine: e, lane: lane, dating: dating, verifiedRenewals: make(map[string]bool)}
@@ -74,16 +78,16 @@ func (in *inbound) handleMessage(message *pb.ReplicationMessage) error {
 	}
 	switch body := message.Body.(type) {
 	case *pb.ReplicationMessage_Renewal:
-		return e.stage(func() error {
+		return in.stage(func() error {
 			e.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(e.now.Sub(in.dating.ConvertTime(clock.Time(body.Renewal.AsOfUs))).Seconds())
 			return e.handleRenewal(p, body.Renewal, in.dating)
 		})
 	case *pb.ReplicationMessage_Announcement:
 		return in.handleRoomHash(body.Announcement, func(hash store.RoomHash) { e.handleAnnouncement(p, hash) })
 	case *pb.ReplicationMessage_Offer:
-		return in.handleRoomHash(body.Offer.RoomHash, func(hash store.RoomHash) { e.handleOffer(p, hash, body.Offer.IsResident) })
+		return in.handleRoomHash(body.Offer.RoomHash, func(hash store.RoomHash) { e.handleOffer(p, hash, body.Offer) })
 	case *pb.ReplicationMessage_RosterReport:
-		return e.stage(func() error { e.handleRosterReport(p, body.RosterReport); return nil })
+		return in.stage(func() error { e.handleRosterReport(p, body.RosterReport); return nil })
 	case nil:
 		// A message of a later protocol revision.
 		return nil
@@ -119,7 +123,7 @@ func (in *inbound) handleRoomMessage(message *pb.ReplicationMessage) error {
 
 // withOrigin calls handle, under the mutex, with the peer's part in a room. It ignores an unknown room.
 func (in *inbound) withOrigin(roomID string, handle func(*origin)) error {
-	return in.engine.stage(func() error {
+	return in.stage(func() error {
 		if r := in.engine.findRoom(roomID); r != nil {
 			handle(in.engine.ensureOrigin(r, in.peer.Name))
 		}
@@ -131,13 +135,32 @@ func (in *inbound) handleRoomHash(hash []byte, handle func(store.RoomHash)) erro
 	if len(hash) != len(store.RoomHash{}) {
 		return fmt.Errorf("room hash has %d bytes, expected %d", len(hash), len(store.RoomHash{}))
 	}
-	return in.engine.stage(func() error { handle(store.RoomHash(hash)); return nil })
+	return in.stage(func() error { handle(store.RoomHash(hash)); return nil })
 }
 
 // waitForQuota delays a peer that floods this server. That ages only the peer's own renewals.
 func (in *inbound) waitForQuota(cost int) error {
+	return in.waitForLimiter(in.peer.limiter, min(cost, peerWorkBurst))
+}
+
+// stage is Engine.stage, after which the peer waits if it has used more than its share of the mutex.
+// Measuring the time covers every cost that counting messages misses, such as loading a room.
+func (in *inbound) stage(change func() error) error {
+	var holdTime time.Duration
+	e := in.engine
+	err := e.stage(func() error {
+		defer func() { holdTime = e.options.Clock.Now().Sub(e.now) }()
+		return change()
+	})
+	if err != nil {
+		return err
+	}
+	return in.waitForLimiter(in.peer.holdLimiter, int(min(holdTime, maxChargedHold).Microseconds()))
+}
+
+func (in *inbound) waitForLimiter(limiter *rate.Limiter, cost int) error {
 	now := time.Now()
-	delay := in.peer.limiter.ReserveN(now, min(cost, peerWorkBurst)).DelayFrom(now)
+	delay := limiter.ReserveN(now, cost).DelayFrom(now)
 	if delay == 0 {
 		return nil
 	}
@@ -170,14 +193,20 @@ func (in *inbound) handleSummary(roomID string, summary *pb.RoomSummary) error {
 		return fmt.Errorf("entering_user_id %.80q is not a user of server %s", summary.EnteringUserId, in.peer.Name)
 	}
 	// A forwarder does not check what an origin gave it first-hand, so a bad signature is not its fault.
+	isRepeated := make(map[string]bool)
 	summary.ForwardedRenewals = slices.DeleteFunc(summary.ForwardedRenewals, func(forwarded *pb.ForwardedRenewal) bool {
+		// One for each origin bounds the work under the mutex.
+		if isRepeated[forwarded.SignedRenewal.GetOrigin()] {
+			return true
+		}
+		isRepeated[forwarded.SignedRenewal.GetOrigin()] = true
 		key := string(encodeMessage(forwarded.SignedRenewal))
 		if _, isChecked := in.verifiedRenewals[key]; !isChecked && in.waitForQuota(1) == nil {
 			in.verifiedRenewals[key] = roster.VerifyRenewal(forwarded.SignedRenewal, in.engine.options.Directory.Get().LookupKey)
 		}
 		return !in.verifiedRenewals[key]
 	})
-	return in.engine.stage(func() error {
+	return in.stage(func() error {
 		in.engine.handleSummary(in.peer, roomID, summary, marks, in.dating)
 		return nil
 	})
@@ -198,7 +227,7 @@ func (in *inbound) handleEvents(roomID string, batch *pb.EventBatch) error {
 		events = slices.Insert(slices.Delete(events, index, index+1), 0, create)
 		// Only a room that this server is entering, or once wrote to, is worth its disk.
 		if slices.ContainsFunc(events, func(candidate *event.Event) bool { return candidate.Stream.Origin == e.options.ServerName }) {
-			if err := e.stage(func() error { e.ensureRoom(roomID); return nil }); err != nil {
+			if err := in.stage(func() error { e.ensureRoom(roomID); return nil }); err != nil {
 				return err
 			}
 		}
@@ -247,7 +276,11 @@ func (in *inbound) verifyEvents(roomID string, signed []*pb.SignedEvent) ([]*eve
 	if len(signed) > peerWorkBurst {
 		return nil, fmt.Errorf("message has %d events, limit is %d", len(signed), peerWorkBurst)
 	}
-	if err := in.waitForQuota(len(signed)); err != nil {
+	cost := len(signed)
+	for _, received := range signed {
+		cost += len(received.GetBody()) / bytesPerWorkUnit
+	}
+	if err := in.waitForQuota(cost); err != nil {
 		return nil, err
 	}
 	events := make([]*event.Event, len(signed))

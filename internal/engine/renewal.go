@@ -208,7 +208,7 @@ func (e *Engine) listForwardedRenewals(recipient *origin) (renewals []*pb.Forwar
 // handleForwardedRenewal takes a renewal whose signature has been verified.
 func (e *Engine) handleForwardedRenewal(forwarder *origin, renewal *pb.ForwardedRenewal, marks map[string][]stream.Mark, dating clock.Dating) {
 	r, name := forwarder.room, renewal.SignedRenewal.Origin
-	if p := e.peers[name]; p == nil || !e.isUnreachable(p) || !e.isActiveServer(name) || len(renewal.MembershipPrefixes) > limits.MaxCallSize {
+	if p := e.peers[name]; p == nil || !forwarder.isParticipant || !e.isUnreachable(p) || !e.isActiveServer(name) || len(renewal.MembershipPrefixes) > limits.MaxCallSize {
 		return
 	}
 	o := e.ensureOrigin(r, name)

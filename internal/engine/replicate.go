@@ -19,15 +19,14 @@ const (
 	checkpointThreshold = 64
 	// maxPushCount splits a push, so that each part fits in a link message.
 	maxPushCount = 64
+	// maxOutsiderEventCount bounds what a server can store in a room to which it was never admitted.
+	maxOutsiderEventCount = 256
 )
 
 // replicateRoom tells each linked peer what the batch changed in a room: new events first, then
 // answers and summaries, whose marks include those events.
 func (e *Engine) replicateRoom(r *room) {
-	var pushes [][]byte
-	for chunk := range slices.Chunk(r.outgoing, maxPushCount) {
-		pushes = append(pushes, encodeFrame(newEventsMessage(r, &pb.EventBatch{Events: listSigned(chunk)})))
-	}
+	outgoing, pushes := r.outgoing, encodePushes(r, r.outgoing)
 	r.outgoing = nil
 	var marks []*pb.StreamMark
 	for _, remote := range r.listRemoteOrigins() {
@@ -39,9 +38,13 @@ func (e *Engine) replicateRoom(r *room) {
 			remote.isPushing, remote.needsSummary = true, true
 			remote.needsAnswer = remote.needsAnswer || remote.request == nil || len(remote.offers) > 0
 		}
-		// A server whose last user was just removed still gets the event that did it.
-		if remote.isPushing {
-			for _, push := range pushes {
+		if remote.isPushing && len(outgoing) > 0 {
+			readable := pushes
+			if !mayRead {
+				// The summary or refusal below keeps renewals from covering the events that are left out.
+				readable, remote.needsSummary = encodePushes(r, remote.selectReadable(outgoing)), true
+			}
+			for _, push := range readable {
 				e.sendEncodedToPeer(remote.peer, push)
 			}
 		}
@@ -68,6 +71,40 @@ func (e *Engine) replicateRoom(r *room) {
 		}
 		remote.needsSummary, remote.needsAnswer = false, false
 	}
+}
+
+func encodePushes(r *room, events []*event.Event) (pushes [][]byte) {
+	for chunk := range slices.Chunk(events, maxPushCount) {
+		pushes = append(pushes, encodeFrame(newEventsMessage(r, &pb.EventBatch{Events: listSigned(chunk)})))
+	}
+	return pushes
+}
+
+// selectReadable returns what a server outside the room is pushed: control events if it once had a
+// user there, such as the event that removed the last one.
+func (o *origin) selectReadable(events []*event.Event) []*event.Event {
+	if !o.wasAdmitted() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(events), func(pushed *event.Event) bool { return pushed.Stream.Class != event.ClassControl })
+}
+
+func (o *origin) wasAdmitted() bool {
+	return o.isParticipant || o.room.control.WasAdmitted(o.peer.Name)
+}
+
+// isOutsider reports whether nothing shows that a server may write to the room. Its join may still be
+// waiting for a parent. While this server enters the room, its graph shows nothing either way.
+func (o *origin) isOutsider() bool { return !o.wasAdmitted() && o.room.entry == nil }
+
+// isWithinOutsiderQuota admits an outsider's first small events, one for each sequence number.
+func (o *origin) isWithinOutsiderQuota(candidate *event.Event) bool {
+	var eventCount uint64
+	for _, position := range o.streams {
+		eventCount += position.Complete
+	}
+	isNext := candidate.Body.Sequence == o.streams.GetMark(candidate.Stream).Complete+1
+	return isNext && eventCount < maxOutsiderEventCount && len(candidate.Signed.Body) <= event.MaxSmallEventSize
 }
 
 // mayRead reports whether a server is sent the room's events.
@@ -176,8 +213,9 @@ func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source e
 		}
 		isSendersOwn := received.Stream.Origin == sender.peer.Name
 		isEntrant := isSendersOwn && !sender.isParticipant && e.mayRead(sender)
+		isAllowed := !isSendersOwn || !sender.isOutsider() || sender.isWithinOutsiderQuota(received)
 		// Before the mirrors are replayed, a push only raises the mark, and is fetched afterwards.
-		if e.readiness.isRecovered && e.applyEvent(r, received, source) && isEntrant && received.Stream.Class == event.ClassControl {
+		if isAllowed && e.readiness.isRecovered && e.applyEvent(r, received, source) && isEntrant && received.Stream.Class == event.ClassControl {
 			// Passing an entrant's join on introduces it to those who are entering at the same time.
 			r.outgoing = append(r.outgoing, received)
 		}
@@ -208,6 +246,7 @@ func (e *Engine) raiseStatedMark(sender *origin, pushed *event.Event) {
 	mark.Complete, mark.Applied = max(mark.Complete, sequence), max(mark.Applied, sequence)
 	if sender.streams.GetMark(pushed.Stream).Applied < sequence {
 		e.detachOrigin(sender)
+		sender.dropMetOffers()
 		e.addOffer(sender, historyOffer{stream: pushed.Stream, target: sequence}, fetchDelay)
 	}
 	e.awaitRenewal(sender)
@@ -215,7 +254,13 @@ func (e *Engine) raiseStatedMark(sender *origin, pushed *event.Event) {
 
 // applyCheckpoint skips the sender's call streams to marks. The history below them is fetched later.
 func (e *Engine) applyCheckpoint(sender *origin, marks []stream.Mark, liveIDs map[event.MembershipID]bool) {
-	if !sender.room.isCreated() || len(sender.streams)+len(marks) > 2*stream.MaxStreamsPerOrigin {
+	streamCount := len(sender.streams)
+	for _, mark := range marks {
+		if sender.streams.Find(mark.Stream) == nil {
+			streamCount++
+		}
+	}
+	if !sender.room.isCreated() || sender.isOutsider() || streamCount > stream.MaxStreamsPerOrigin {
 		return
 	}
 	e.detachOrigin(sender)

@@ -146,6 +146,7 @@ func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph
 	r.roster = roster.New(r.getExclusion)
 	r.own = e.ensureOrigin(r, e.self.Name)
 	e.rooms[roomID] = r
+	e.adoptPending(control)
 	for _, position := range stored.Positions {
 		writer := e.ensureOrigin(r, position.Stream.Origin)
 		position.Stream.Origin = writer.peer.Name // Shares the string.
@@ -168,7 +169,7 @@ func (r *room) getExclusion(entry *roster.Entry) pb.LeaveReason {
 	if !r.own.isParticipant || r.control.GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	}
-	return r.control.GetRemovalReason(entry.UserID, entry.ID)
+	return r.control.getExclusion(entry.UserID, entry.ID)
 }
 
 // isCreated reports whether the server has the room's create event.

@@ -16,6 +16,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// maxUnjoinedLeaveCount bounds each value of Engine.unjoinedLeaveCounts.
+const maxUnjoinedLeaveCount = 64
+
 var errNotInCall = apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "the connection has no membership; send Join and wait for the snapshot")
 
 // session is one connection of a device. It implements gateway.Session.
@@ -185,12 +188,27 @@ func (s *session) handleLeave(requestID uint32, leave *pb.Leave) error {
 			return nil
 		}
 		// A leave is recorded even without its join, which may be delayed on an older connection.
+		if !isLive {
+			if err := e.admitUnjoinedLeave(s); err != nil {
+				return err
+			}
+		}
 		committed, err := e.commitLeave(r, s.userID, s.deviceID, leave.PublicKey, pb.LeaveReason_LEAVE_REASON_HANG_UP)
 		if err == nil {
 			s.acknowledge(requestID, committed.ID)
 		}
 		return err
 	})
+}
+
+// admitUnjoinedLeave bounds the only event that a device can cause outside its account's request rate.
+func (e *Engine) admitUnjoinedLeave(s *session) error {
+	if e.unjoinedLeaveCounts[s.userID] >= maxUnjoinedLeaveCount {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, e.nextUnloadAt.Sub(e.now),
+			"user %s has sent %d leaves of memberships that never joined", s.userID, maxUnjoinedLeaveCount)
+	}
+	e.unjoinedLeaveCounts[s.userID]++
+	return nil
 }
 
 func (s *session) handleIdentityRequest(request *pb.IdentityRequest) error {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -29,7 +28,12 @@ type summaryRequest struct {
 
 func (r *room) encodeMarks() (marks []*pb.StreamMark) {
 	for _, writer := range r.origins {
-		for _, position := range writer.streams {
+		positions := writer.streams
+		if writer != r.own {
+			// Awaited events can exceed the quota, and more marks would make the recipient close the link.
+			positions = positions[:min(len(positions), stream.MaxStreamsPerOrigin)]
+		}
+		for _, position := range positions {
 			marks = append(marks, position.GetMark().Encode())
 		}
 	}
@@ -78,24 +82,29 @@ func (e *Engine) handleSummary(p *peer, roomID string, summary *pb.RoomSummary, 
 // handleRequest queues the answer. The request of a server that is not in the room is kept, since
 // its join may be waiting for a parent.
 func (e *Engine) handleRequest(sender *origin, enteringUserID string, marks map[string][]stream.Mark) {
-	sender.request = &summaryRequest{marks: marks}
+	sender.request = &summaryRequest{marks: sender.room.selectKnownMarks(marks)}
 	e.markDirty(sender.room)
 	switch {
 	case sender.isParticipant:
 	case enteringUserID != "":
 		e.admitGuest(sender, enteringUserID)
-	case !e.mayRead(sender) && e.hasRemovedUser(sender):
+	case !e.mayRead(sender) && sender.wasAdmitted():
 		// The server may have been unreachable when its last user was removed.
 		e.sendControlEvents(sender, marks)
 	}
 }
 
-func (e *Engine) hasRemovedUser(o *origin) bool {
-	members := o.room.control.ListMembers()
-	o.peer.chargeWork(len(members) / marksPerWorkUnit)
-	return len(o.streams) > 0 && slices.ContainsFunc(members, func(member *pb.RoomMember) bool {
-		return member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE && event.GetServerName(member.UserId) == o.peer.Name
-	})
+// selectKnownMarks returns the marks in streams that the room has, so that a request keeps no more.
+func (r *room) selectKnownMarks(marks map[string][]stream.Mark) map[string][]stream.Mark {
+	known := make(map[string][]stream.Mark)
+	for _, writer := range r.origins {
+		for _, mark := range marks[writer.peer.Name] {
+			if writer.streams.Find(mark.Stream) != nil {
+				known[writer.peer.Name] = append(known[writer.peer.Name], mark)
+			}
+		}
+	}
+	return known
 }
 
 // handleUnknownRoom asks for a room in which the peer has events of this server, which must have
@@ -131,7 +140,7 @@ func (e *Engine) requestLostRoom(p *peer, roomID string) {
 // has left the room may have the only copy of those that this server lost with its disk.
 func (e *Engine) askFormerServers(r *room) {
 	for _, remote := range r.listRemoteOrigins() {
-		if r.own.isParticipant && !remote.isParticipant && len(remote.streams) > 0 {
+		if r.own.isParticipant && !remote.isParticipant && remote.wasAdmitted() {
 			e.setAwaitingMarks(remote, true)
 			e.markDirty(r)
 		}

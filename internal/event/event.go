@@ -102,14 +102,15 @@ func Decode(signed *pb.SignedEvent) (*Event, error) {
 		return nil, fmt.Errorf("%w: body has %d bytes, limit is %d", ErrMalformed, size, limits.MaxEventSize)
 	}
 	body := &pb.Event{}
-	if err := proto.Unmarshal(signed.GetBody(), body); err != nil {
+	// Signed keeps the unknown fields. In Body they would only pad what a roster holds in memory.
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(signed.GetBody(), body); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	if err := validateBody(body); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	if size := len(signed.GetBody()); size > maxSmallEventSize && body.GetPowerLevels() == nil && body.GetCallRemoval() == nil {
-		return nil, fmt.Errorf("%w: body has %d bytes, limit for its type is %d", ErrMalformed, size, maxSmallEventSize)
+	if size := len(signed.GetBody()); size > MaxSmallEventSize && body.GetPowerLevels() == nil && body.GetCallRemoval() == nil {
+		return nil, fmt.Errorf("%w: body has %d bytes, limit for its type is %d", ErrMalformed, size, MaxSmallEventSize)
 	}
 	decoded := &Event{
 		ID:     sha256.Sum256(signed.GetBody()),

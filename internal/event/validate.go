@@ -17,9 +17,9 @@ const (
 	PublicKeySize = 32
 	// maxSequence keeps arithmetic on sequence numbers from overflowing.
 	maxSequence = 1 << 48
-	// maxSmallEventSize bounds every event that holds no list of users or memberships, so that
-	// unknown fields cannot pad the events that a server keeps in memory.
-	maxSmallEventSize = 8 << 10
+	// MaxSmallEventSize bounds every event that holds no list of users or memberships, so that
+	// unknown fields cannot pad it without limit.
+	MaxSmallEventSize = 8 << 10
 )
 
 // validateBody applies the rules that need no other event.

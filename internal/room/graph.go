@@ -64,6 +64,9 @@ type Graph struct {
 	// rejectedParents holds the parents of each rejected event until it has an accepted descendant.
 	rejectedParents map[nodeIndex][]nodeIndex
 
+	// admittedServers lists the servers that have an accepted join, whether or not it still stands.
+	admittedServers []string
+
 	sets setArena
 	// current is the resolution of heads. It owns its mutable blocks. The fields below, and
 	// stateKey.current, are derived from it.
@@ -151,6 +154,9 @@ func (g *Graph) insert(id event.ID, createdAtMs int64, added action, parents []n
 	inserted.state = g.sets.freeze(g.sets.toggle(state, nodeIndex(len(g.nodes))))
 	index := g.appendNode(inserted)
 	g.linkNode(index)
+	if serverName := event.GetServerName(added.sender); added.membership == membershipJoin && !g.WasAdmitted(serverName) {
+		g.admittedServers = append(g.admittedServers, serverName)
+	}
 	g.replaceHeads(parents, index)
 	return Result{Changes: g.replaceCurrent(g.resolveEvents(g.heads))}
 }

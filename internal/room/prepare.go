@@ -20,7 +20,7 @@ const maxParentAttemptCount = 128
 // GetHeads returns the heads of the graph, sorted. Of more than limits.MaxControlParentCount heads
 // it returns that many, so the parents of a control event should come from Prepare.
 func (g *Graph) GetHeads() []event.ID {
-	heads := g.rankHeads([]nodeIndex{g.keys[powerLevelsKey].current, g.keys[joinRulesKey].current})
+	heads := g.rankHeads("", []nodeIndex{g.keys[powerLevelsKey].current, g.keys[joinRulesKey].current})
 	return g.listIDs(heads[:min(len(heads), limits.MaxControlParentCount)])
 }
 
@@ -55,7 +55,7 @@ func (g *Graph) Prepare(body *pb.Event) error {
 		body.ControlParents = append(body.ControlParents, id[:])
 	}
 	if previous := &g.nodes[replaced]; replaced != noNode && previous.createdAtMs < math.MaxInt64 {
-		isLocal := event.GetServerName(g.keys[previous.sender].name) == event.GetServerName(body.Sender)
+		isLocal := g.getOrigin(replaced) == event.GetServerName(body.Sender)
 		if isLocal || previous.createdAtMs <= maxForeignTimestamp {
 			body.CreatedAtMs = max(body.CreatedAtMs, previous.createdAtMs+1)
 		}
@@ -80,7 +80,7 @@ func (g *Graph) authorizeCurrent(checked *action) (authEvents, error) {
 // subset can resolve against the event, so excess heads are removed in runs of halving length, and a
 // removal stands only if the event is still valid.
 func (g *Graph) selectParents(prepared *action, preferred []nodeIndex) ([]nodeIndex, error) {
-	parents, attemptCount := g.rankHeads(preferred), 0
+	parents, attemptCount := g.rankHeads(event.GetServerName(prepared.sender), preferred), 0
 	countExcess := func() int { return len(parents) - limits.MaxControlParentCount }
 	for runLength := countExcess(); runLength > 0; runLength /= 2 {
 		for end := len(parents); end > 0 && countExcess() > 0 && attemptCount < maxParentAttemptCount; attemptCount++ {
@@ -101,14 +101,21 @@ func (g *Graph) selectParents(prepared *action, preferred []nodeIndex) ([]nodeIn
 	return parents, nil
 }
 
-// rankHeads returns all heads. If one event cannot name them all, it orders them: first, for each
-// preferred event, a head whose state holds it, and then the others in an order set by their IDs.
-func (g *Graph) rankHeads(preferred []nodeIndex) []nodeIndex {
+// rankHeads returns all heads. If one event cannot name them all, it orders them: first those of
+// serverName, so that its own heads never accumulate, then for each preferred event a head whose state
+// holds it, and then the others in an order set by their IDs.
+func (g *Graph) rankHeads(serverName string, preferred []nodeIndex) []nodeIndex {
 	if len(g.heads) <= limits.MaxControlParentCount {
 		return g.heads
 	}
 	heads := slices.SortedFunc(slices.Values(g.heads), func(a, b nodeIndex) int { return g.nodes[a].id.Compare(g.nodes[b].id) })
 	rankedCount := 0
+	for position, head := range heads {
+		if g.getOrigin(head) == serverName && rankedCount < limits.MaxControlParentCount/2 {
+			heads[rankedCount], heads[position] = head, heads[rankedCount]
+			rankedCount++
+		}
+	}
 	for _, index := range preferred {
 		holder := slices.IndexFunc(heads, func(head nodeIndex) bool { return g.sets.contains(g.nodes[head].state, index) })
 		if holder >= rankedCount {
@@ -117,6 +124,21 @@ func (g *Graph) rankHeads(preferred []nodeIndex) []nodeIndex {
 		}
 	}
 	return heads
+}
+
+// CountSiblingHeads returns how many heads of an event's origin are not among its parents.
+func (g *Graph) CountSiblingHeads(body *pb.Event) (headCount int) {
+	for _, head := range g.heads {
+		isHead := func(parent []byte) bool { return event.ID(parent) == g.nodes[head].id }
+		if g.getOrigin(head) == body.Origin && !slices.ContainsFunc(body.ControlParents, isHead) {
+			headCount++
+		}
+	}
+	return headCount
+}
+
+func (g *Graph) getOrigin(index nodeIndex) string {
+	return event.GetServerName(g.keys[g.nodes[index].sender].name)
 }
 
 func (g *Graph) listIDs(indexes []nodeIndex) []event.ID {

@@ -62,6 +62,9 @@ func (g *Graph) ListMembers() []*pb.RoomMember {
 // HasServer reports whether a user of the server is joined.
 func (g *Graph) HasServer(name string) bool { return g.joinedCounts[name] > 0 }
 
+// WasAdmitted reports whether a user of the server ever joined, by an event that its parents authorise.
+func (g *Graph) WasAdmitted(name string) bool { return slices.Contains(g.admittedServers, name) }
+
 // ListServers returns the servers that have a joined user, sorted.
 func (g *Graph) ListServers() []string { return slices.Sorted(maps.Keys(g.joinedCounts)) }
 

@@ -148,10 +148,35 @@ func (o *Origin) Expire(now clock.Time) {
 func (o *Origin) admit(isCovered func(*Entry) bool) {
 	for entry := range o.hidden {
 		if !entry.isWithheld && isCovered(entry) && o.roster.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+			if o.roster.shownCount >= limits.MaxCallSize && !o.evictFromLargerOrigin() {
+				return
+			}
 			o.removeHidden(entry)
 			o.setShown(entry, true, 1)
 		}
 	}
+}
+
+// evictFromLargerOrigin hides one entry of the largest other origin, if that is larger than o will be.
+// Devices refuse a roster above limits.MaxCallSize, and an origin that fills one must keep nobody out.
+// The first origin is the local server, which enforces its own limit.
+func (o *Origin) evictFromLargerOrigin() bool {
+	largest := o
+	for _, candidate := range o.roster.origins[1:] {
+		if candidate.CountShown() > max(largest.CountShown(), o.CountShown()+1) {
+			largest = candidate
+		}
+	}
+	if largest == o {
+		return false
+	}
+	for _, entry := range largest.entries {
+		if entry.isShown {
+			largest.hide(entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
+			break
+		}
+	}
+	return true
 }
 
 func (o *Origin) hide(entry *Entry, reason pb.LeaveReason) {

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"maps"
 	"testing"
 	"time"
@@ -22,6 +23,29 @@ func newOrigin() (*Roster, *Origin) {
 func newEntryEvent(member, revision, variant byte) *event.Event {
 	content := &pb.Event_CallEntry{CallEntry: &pb.CallEntry{Revision: uint64(revision)}}
 	return &event.Event{ID: event.ID{variant, revision, member}, MembershipID: event.MembershipID{member}, Body: &pb.Event{Content: content}}
+}
+
+func TestOneOriginNeitherOverfillsTheRosterNorKeepsOthersOut(t *testing.T) {
+	roster, own := newOrigin()
+	flooder, other := roster.AddOrigin(&Source{Name: "m"}), roster.AddOrigin(&Source{Name: "b"})
+	var memberCount uint64
+	addEntries := func(origin *Origin, count int) {
+		for range count {
+			added := newEntryEvent(0, 0, 0)
+			memberCount++
+			binary.BigEndian.PutUint64(added.MembershipID[:], memberCount)
+			origin.ApplyEntry(added, false)
+		}
+		origin.Follow(0)
+	}
+	addEntries(flooder, limits.MaxCallSize+1)
+	addEntries(own, 10)
+	addEntries(other, 20)
+	roster.TakeChanges()
+	addEntries(flooder, 1)
+	if roster.Len() != limits.MaxCallSize || own.CountShown() != 10 || other.CountShown() != 20 || roster.HasChanges() {
+		t.Errorf("%d entries are shown, %d and %d of the small origins; changed by a further entry: %t", roster.Len(), own.CountShown(), other.CountShown(), roster.HasChanges())
+	}
 }
 
 func TestContentDoesNotDependOnTheOrderOfUpdates(t *testing.T) {

@@ -126,6 +126,7 @@ func (s *server) newRun(opened *store.Store, startedAt clock.Time) (r *run, err 
 		ServerName:  s.Config.ServerName,
 		Secret:      s.Secrets.StorageSecret,
 		Incarnation: incarnation,
+		Quota:       uint64(s.Config.Limits.MirrorQuotaMiB) << 20,
 		Store:       opened,
 		Directory:   s.Directory,
 		Require:     r.network.Require,
@@ -177,6 +178,7 @@ func (r *run) HandleLinkDown(link federation.Link) {
 func (r *run) HandleMessage(link federation.Link, lane federation.Lane, payload []byte, dating clock.Dating) error {
 	switch lane {
 	case federation.LaneKeys:
+		r.router.ObservePeerDelay(link.GetPeerName(), dating.WrittenAt)
 		return r.router.HandlePeerMessage(link.GetPeerName(), payload)
 	case federation.LaneMirror, federation.LaneMirrorBacklog:
 		return r.mirror.HandleMessage(link, lane, payload, dating)

@@ -49,16 +49,6 @@ func decodePosition(streamKey, value []byte) (*stream.Position, error) {
 	}, nil
 }
 
-// HasRoom reports whether the log has any event of a room.
-func (s *Store) HasRoom(room RoomHash) (isKnown bool, err error) {
-	prefix := encodeRoomKey(prefixPosition, room)
-	err = s.scanRows(prefix, prefix, func(_, _ []byte) (bool, error) {
-		isKnown = true
-		return false, nil
-	})
-	return isKnown, err
-}
-
 // ReadRoom returns a room's positions, control events and live entries.
 func (s *Store) ReadRoom(room RoomHash) (stored Room, err error) {
 	prefix := encodeRoomKey(prefixPosition, room)

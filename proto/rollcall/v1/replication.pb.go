@@ -740,9 +740,12 @@ func (x *ForwardedRenewal) GetMembershipPrefixes() []uint64 {
 }
 
 type RoomOffer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RoomHash      []byte                 `protobuf:"bytes,1,opt,name=room_hash,json=roomHash,proto3" json:"room_hash,omitempty"`
-	IsResident    bool                   `protobuf:"varint,2,opt,name=is_resident,json=isResident,proto3" json:"is_resident,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RoomHash   []byte                 `protobuf:"bytes,1,opt,name=room_hash,json=roomHash,proto3" json:"room_hash,omitempty"`
+	IsResident bool                   `protobuf:"varint,2,opt,name=is_resident,json=isResident,proto3" json:"is_resident,omitempty"`
+	// With `is_resident`: the SHA-256 of "rollcall.v1 room offer", the room ID, a zero byte and the
+	// sender's name. Without it the announcer does not reveal the room ID.
+	Proof         []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -789,6 +792,13 @@ func (x *RoomOffer) GetIsResident() bool {
 		return x.IsResident
 	}
 	return false
+}
+
+func (x *RoomOffer) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
 }
 
 // HistoryRequest asks for the events after each mark's `sequence`.
@@ -1075,11 +1085,12 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x10ForwardedRenewal\x12A\n" +
 	"\x0esigned_renewal\x18\x01 \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\x12&\n" +
 	"\x0fconfirmed_at_us\x18\x02 \x01(\x03R\rconfirmedAtUs\x12/\n" +
-	"\x13membership_prefixes\x18\x03 \x03(\x06R\x12membershipPrefixes\"I\n" +
+	"\x13membership_prefixes\x18\x03 \x03(\x06R\x12membershipPrefixes\"_\n" +
 	"\tRoomOffer\x12\x1b\n" +
 	"\troom_hash\x18\x01 \x01(\fR\broomHash\x12\x1f\n" +
 	"\vis_resident\x18\x02 \x01(\bR\n" +
-	"isResident\"C\n" +
+	"isResident\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"C\n" +
 	"\x0eHistoryRequest\x121\n" +
 	"\acursors\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\acursors\"h\n" +
 	"\fRosterReport\x12\x1d\n" +

@@ -1,0 +1,48 @@
+// Package wire bounds the memory that decoding a peer's protobuf message takes. An empty element has
+// 2 bytes on the wire and about 100 in memory, so a limit on bytes alone is 50 times too weak.
+package wire
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// minFieldSize is a tag and a length or a value.
+const minFieldSize = 2
+
+// Decode unmarshals encoded without its unknown fields, unless it has more than maxFieldCount
+// fields, nested ones included. The schema of message must not be recursive.
+func Decode(encoded []byte, message proto.Message, maxFieldCount int) error {
+	if len(encoded) > minFieldSize*maxFieldCount {
+		if fieldCount, err := countFields(encoded, message.ProtoReflect().Descriptor()); err != nil {
+			return err
+		} else if fieldCount > maxFieldCount {
+			return fmt.Errorf("it has %d fields, and the limit is %d", fieldCount, maxFieldCount)
+		}
+	}
+	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message)
+}
+
+func countFields(encoded []byte, descriptor protoreflect.MessageDescriptor) (fieldCount int, err error) {
+	for len(encoded) > 0 {
+		number, wireType, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			return 0, protowire.ParseError(size)
+		}
+		fieldCount++
+		if field := descriptor.Fields().ByNumber(number); field != nil && field.Message() != nil && wireType == protowire.BytesType {
+			_, _, tagSize := protowire.ConsumeTag(encoded)
+			nested, _ := protowire.ConsumeBytes(encoded[tagSize:])
+			nestedCount, err := countFields(nested, field.Message())
+			if err != nil {
+				return 0, err
+			}
+			fieldCount += nestedCount
+		}
+		encoded = encoded[size:]
+	}
+	return fieldCount, nil
+}
