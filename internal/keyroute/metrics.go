@@ -13,6 +13,7 @@ const (
 	dropHoldFull         dropReason = "hold_full"
 	dropHoldTimeout      dropReason = "hold_timeout"
 	dropOutboxFull       dropReason = "outbox_full"
+	dropPeerBacklogged   dropReason = "peer_backlogged"
 	dropPeerUnavailable  dropReason = "peer_unavailable"
 	dropRateLimited      dropReason = "rate_limited"
 	dropRecipientAbsent  dropReason = "recipient_absent"
@@ -46,7 +47,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	// A series that starts at 0 lets an alert see its first increment.
 	for _, reason := range []dropReason{
-		dropAuthorAbsent, dropHoldFull, dropHoldTimeout, dropOutboxFull, dropPeerUnavailable,
+		dropAuthorAbsent, dropHoldFull, dropHoldTimeout, dropOutboxFull, dropPeerBacklogged, dropPeerUnavailable,
 		dropRateLimited, dropRecipientAbsent, dropUnexpectedReport, dropUnknownCall, dropWrongOrigin,
 	} {
 		created.drops.WithLabelValues(string(reason))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,10 @@ const (
 	maxOutboxSize = 16 << 20
 	// maxPeerMessageSize fits a bundle for every member of the largest call.
 	maxPeerMessageSize = limits.MaxCallSize*(8+limits.KeyCiphertextSize) + 1024
+	// backlogAge is the age from which a payload has waited in a queue: twice the longest round trip.
+	backlogAge = 2 * time.Second
+	// maxRequestPause leaves the requests most of the 10 s that P5 allows after an outage.
+	maxRequestPause = 4 * time.Second
 )
 
 // peer is one server as a source and a destination of key traffic.
@@ -33,6 +38,8 @@ type peer struct {
 	isLocal bool
 	// heldSize is the memory of the messages from this peer that are held.
 	heldSize atomic.Int64
+	// backloggedUntil is the clock.Time until which the peer is sent no key request.
+	backloggedUntil atomic.Int64
 
 	// mutex guards outbox and outboxSize. The peer is in the flush queue while outbox is not empty.
 	mutex      sync.Mutex
@@ -42,6 +49,10 @@ type peer struct {
 
 // send appends message to the outbox. It does not retain message.
 func (p *peer) send(message *pb.KeyRouteMessage) {
+	if message.GetKind() == pb.KeyRouteKind_KEY_ROUTE_KIND_REQUEST && p.router.options.Clock.Now() < clock.Time(p.backloggedUntil.Load()) {
+		p.router.metrics.countDrop(dropPeerBacklogged)
+		return
+	}
 	size := proto.Size(message)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -70,6 +81,16 @@ func (p *peer) flush(clock.Time) {
 		if !p.router.options.SendToPeer(p.name, payload) {
 			p.router.metrics.countDrop(dropPeerUnavailable)
 		}
+	}
+}
+
+// ObservePeerDelay takes a lower bound of when a payload of peerName's key lane was written. While
+// payloads arrive late, requests to that peer are dropped: the missing keys are in its queue, and a
+// resend each second for each of them would keep that queue from ever draining. Devices ask again.
+func (r *Router) ObservePeerDelay(peerName string, writtenAt clock.Time) {
+	now := r.options.Clock.Now()
+	if age := now.Sub(writtenAt); age >= backlogAge {
+		r.getPeer(peerName).backloggedUntil.Store(int64(now.Add(min(age, maxRequestPause))))
 	}
 }
 
