@@ -32,6 +32,9 @@ The CPU shares are more stable.
   the proxies. The TLS handshake is 22% of the workers and 14% of the servers. So `peak`'s ramp of 2,200 joins a second
   needs over 20 cores before any steady load, and it did not fit beside the other work. Dropping the post-quantum key
   exchange would save an estimated 7%, but real devices use it, so it stays.
+- **A settled device** (about 950 devices, one worker on 4 cores, 12 s): about 180 µs of CPU a second, of which frames are
+  28% (4.4 µs for each decryption) and the scheduler 26%. At this density nearly every event wakes a thread, so it is an
+  upper bound for a full worker.
 - **Tokens** were first signed at each join: 2.6% of the workers' CPU, inside the measured latency. They are now issued
   before time 0.
 - **Huge pages** for the workers' heaps (`MADV_HUGEPAGE` on an 8 GB range that the heap then reuses). The guess was 10 to
@@ -41,6 +44,8 @@ The CPU shares are more stable.
 
 ## Mistakes
 
+- **Probing every frame** with every key of a departed device would have cost an estimated 6 cores at `peak`. The outcome
+  depends only on the key index, so a failed attempt is not repeated.
 - **A frame's time is an interval.** It was read before `Encrypt`, which is right for P4. On a starved machine `Encrypt`
   waited over a second for the SDK's lock, the key had moved on meanwhile, and `join-storm` reported 512 violations of P7
   that were none. P7 needs the time after the call.
