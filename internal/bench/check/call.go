@@ -91,6 +91,7 @@ func (c *Call) RecordBanRequest(now time.Duration, userID string) {
 	banned.banRequestedAt = min(banned.banRequestedAt, now)
 	for _, m := range banned.memberships {
 		m.dismiss(now, "ban requested")
+		c.abortEntry(m.home)
 	}
 	if server := banned.server; server != nil {
 		if server.userCount == 1 {
@@ -165,6 +166,12 @@ func (c *Call) addMembership(m *membership) {
 	if owner.banRequestedAt != never {
 		m.dismiss(now, "the user was banned before the join")
 		m.banAcknowledgedAt.store(max(owner.banAcknowledgedAt, now))
+		c.abortEntry(m.home)
+	}
+	for _, server := range c.servers {
+		if at, isFound := c.timeline.getPath(m.home, server.number).settled.findFirst(now+decryptabilityLimit, never); isFound && server.isInRoom() {
+			m.settlesAt.storeMin(at)
+		}
 	}
 
 	members := c.listMembers()
@@ -177,6 +184,14 @@ func (c *Call) addMembership(m *membership) {
 	c.members.Store(new(append(members, m)))
 	c.memberships.Store(new(append(c.listMemberships(), m)))
 	c.membershipsByID.addLast(c.listMemberships())
+}
+
+// abortEntry notes the ban of a user whose join is not acknowledged. If that user was to be its first,
+// the server may enter the room and exit again before any acknowledgement.
+func (c *Call) abortEntry(number int) {
+	if server := c.getServer(number); !server.isInRoom() {
+		server.hasExited = true
+	}
 }
 
 // admitUser notes that m's user, and so its home server, is in the room.

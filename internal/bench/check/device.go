@@ -25,6 +25,7 @@ type Device struct {
 
 	// Call.mutex guards these.
 	isConnected, hasVanished bool
+	connectedAt              time.Duration
 	// scheduledAt is the scheduled time of a join that is not requested yet, or never.
 	scheduledAt time.Duration
 	// unrejoined is the last membership for which a missing rejoin was reported.
@@ -64,7 +65,7 @@ func (d *Device) RecordJoinScheduled(scheduledAt time.Duration) {
 
 // RecordConnect records that the SDK has a connection. Its resume counts as a keep-alive.
 func (d *Device) RecordConnect(now time.Duration) {
-	d.changeAttachment(now, func() { d.isConnected = true })
+	d.changeAttachment(now, func() { d.isConnected, d.connectedAt = true, now })
 	d.RecordKeepAlive(now)
 }
 
@@ -182,6 +183,7 @@ func (d *Device) updateMembership(update func(*Call, *membership)) {
 func (d *Device) RecordJoinReceipt(now time.Duration, acknowledgement *pb.Receipt) {
 	d.updateMembership(func(c *Call, m *membership) {
 		m.joinAcknowledgedAt.storeMin(now)
+		m.settlesAt.storeMin(now + decryptabilityLimit)
 		m.isJoinMirrored = m.isJoinMirrored || acknowledgement.GetIsMirrored()
 		c.addReceipt(now, m.home, acknowledgement, m)
 		c.admitUser(m, now)
@@ -231,7 +233,8 @@ func (d *Device) RecordKeepAlive(now time.Duration) {
 			c.checkViews(m, now)
 		}
 		m.keepAliveSentAt.storeMax(now)
-		if c.timeline.servers[m.home].reachable.contains(now) {
+		// A device may not have noticed yet that its connection died with the server's process.
+		if c.timeline.servers[m.home].reachable.contains(now) && !c.timeline.wasKilledSince(m.home, d.connectedAt, now) {
 			m.keepAliveDeliveredAt = max(m.keepAliveDeliveredAt, now)
 			if hasLapsed {
 				m.lapseEndedAt = now

@@ -29,6 +29,26 @@ func (s *intervalSet) add(start, end time.Duration) {
 	}
 }
 
+// remove subtracts gap.
+func (s *intervalSet) remove(gap interval) {
+	var remaining intervalSet
+	for _, candidate := range *s {
+		remaining.add(candidate.start, min(candidate.end, gap.start))
+		remaining.add(max(candidate.start, gap.end), candidate.end)
+	}
+	*s = remaining
+}
+
+// findSpanEnd returns the end of the first span of this length, from start on, that the set covers.
+func (s intervalSet) findSpanEnd(start, length time.Duration) time.Duration {
+	for _, candidate := range s {
+		if end := max(start, candidate.start) + length; end <= candidate.end {
+			return end
+		}
+	}
+	return never
+}
+
 // findInterval returns the interval that contains at.
 func (s intervalSet) findInterval(at time.Duration) (interval, bool) {
 	for _, candidate := range s {

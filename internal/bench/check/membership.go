@@ -19,6 +19,8 @@ type membership struct {
 	home        int
 	device      *Device
 	requestedAt time.Duration
+	// settlesAt is 10 s after the request, or later if no server of the room could be reached.
+	settlesAt atomicTime
 	// endedAt is when it stopped being a current member: the earliest of dismissedAt, leftAt and
 	// the device's stop.
 	endedAt atomicTime
@@ -73,7 +75,7 @@ func newMembership(device *Device, index int, id MembershipID, isSender bool, no
 		leaveAcknowledgedAt: never, dismissedAt: never, keepAliveDeliveredAt: now, lapseEndedAt: always,
 		checkedUntil: now, divergedAt: never,
 	}
-	for _, unset := range []*atomicTime{&m.endedAt, &m.leftAt, &m.joinAcknowledgedAt, &m.banAcknowledgedAt} {
+	for _, unset := range []*atomicTime{&m.settlesAt, &m.endedAt, &m.leftAt, &m.joinAcknowledgedAt, &m.banAcknowledgedAt} {
 		unset.store(never)
 	}
 	m.keepAliveSentAt.store(now)
@@ -102,7 +104,7 @@ func (m *membership) dismiss(now time.Duration, cause string) {
 
 // isSettled reports whether it is a current member that joined and attached over 10 s before at.
 func (m *membership) isSettled(timeline *Timeline, at time.Duration) bool {
-	return at < m.endedAt.load() && at > m.requestedAt+decryptabilityLimit &&
+	return at < m.endedAt.load() && at > m.settlesAt.load() &&
 		at > m.device.attachedAt.load()+catchUpAllowance && at < m.device.detachedAt.load() &&
 		timeline.servers[m.home].reachableSettled.contains(at)
 }
@@ -113,7 +115,7 @@ func (m *membership) findLapse(timeline *Timeline, now time.Duration) time.Durat
 	home := &timeline.servers[m.home]
 	gapStart := m.keepAliveDeliveredAt
 	if loss, isFound := timeline.findDiskLoss(m.home, gapStart); isFound {
-		if !m.isJoinMirrored || timeline.hasConcurrentDiskLoss(m.home, gapStart) {
+		if !m.isJoinMirrored || timeline.hasConcurrentDiskLoss(m.home, gapStart) || timeline.isRolledBackWithoutMirrors(m.home, loss) {
 			return min(loss.start, gapStart+keepAliveGapLimit)
 		}
 	}

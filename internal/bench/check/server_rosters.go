@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -92,21 +93,37 @@ func (c *Call) findServerMember(now time.Duration, server int, id MembershipID) 
 }
 
 func (c *Call) addToServer(now time.Duration, server *roomServer, m *membership) {
-	view := m.getView(server.slot)
-	if view.isPresent {
+	if m.getView(server.slot).isPresent {
 		return
 	}
 	c.report.Checks[P3]++
-	leftAt := m.leftAt.load()
+	leftAt, path := m.leftAt.load(), c.timeline.getPath(m.home, server.number)
+	// A server that cannot reach the home server must agree with one that missed the leave, and it
+	// cannot know of a heal before a link is up.
+	isSecondHand := !path.connected.covers(now-ghostLimit, now) && c.isShownElsewhere(m, server, now)
+	view := m.getView(server.slot)
+	if loss, isFound := c.timeline.findDiskLoss(server.number, view.changedAt); isFound && loss.start < now && isSecondHand {
+		view.isDropped = false
+	}
 	switch {
 	case view.isDropped:
 		c.violations.add(RuleMemberReturned, now, m, "server %d added %v again after its leave", server.number, m)
-	case now > leftAt+ghostLimit && c.timeline.getPath(m.home, server.number).connected.contains(now):
+	case now > leftAt+ghostLimit && path.connected.contains(now) && !isSecondHand:
 		c.violations.add(RuleGhost, now, m,
 			"server %d added %v, whose leave was recorded at %v", server.number, m, seconds(leftAt))
 	}
 	view.isPresent, view.isReported = true, false
 	view.firstAddedAt, view.changedAt = min(view.firstAddedAt, now), now
+}
+
+// isShownElsewhere reports whether m is, or until ghostLimit ago was, on the roster of a third server
+// that has itself been cut off from the home server since the leave.
+func (c *Call) isShownElsewhere(m *membership, server *roomServer, now time.Duration) bool {
+	return slices.ContainsFunc(c.servers, func(other *roomServer) bool {
+		view := m.getView(other.slot)
+		isBehind := !c.timeline.getPath(m.home, other.number).connected.covers(m.leftAt.load(), now)
+		return other != server && other.number != m.home && isBehind && (view.isPresent || view.changedAt+ghostLimit > now)
+	})
 }
 
 // removeFromServer takes LEAVE_REASON_UNSPECIFIED for absence from a snapshot.

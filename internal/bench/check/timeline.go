@@ -41,6 +41,8 @@ func (f Fault) stopsServer() bool { return f.Kind == Kill || f.Kind == Pause || 
 // TimelineOptions describes the federation and its faults.
 type TimelineOptions struct {
 	ServerCount int
+	// ServerNames determine each server's mirrors. Nil means that the names sort like the numbers.
+	ServerNames []string
 	// RoundTrip is that of a link without a fault.
 	RoundTrip time.Duration
 	Faults    []Fault
@@ -63,6 +65,9 @@ type serverTimeline struct {
 	// out the catch-up allowances.
 	reachable, reachableSettled intervalSet
 	diskLosses                  []interval
+	// mirrorConnected is when it is connected to at least one of its mirrors.
+	mirrors         []int
+	mirrorConnected intervalSet
 }
 
 type pathTimeline struct {
@@ -99,16 +104,21 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 	slices.Sort(boundaries)
 	boundaries = slices.Compact(boundaries)
 
+	timeline.assignMirrors(options.ServerNames)
 	builder := newTimelineBuilder(timeline)
 	for i, start := range boundaries[:len(boundaries)-1] {
 		builder.addEpoch(interval{start, boundaries[i+1]}, newTopology(options, start))
 	}
+	timeline.extendRestoreAllowances()
 	return timeline, nil
 }
 
 func validateTimelineOptions(options TimelineOptions) error {
 	if options.ServerCount < 1 {
 		return fmt.Errorf("ServerCount is %d, expected at least 1", options.ServerCount)
+	}
+	if options.ServerNames != nil && len(options.ServerNames) != options.ServerCount {
+		return fmt.Errorf("ServerNames has %d elements, expected %d", len(options.ServerNames), options.ServerCount)
 	}
 	kinds := []FaultKind{Partition, Isolate, Kill, Pause, Wipe, Rollback, ClockSkew, SlowLink}
 	for index, fault := range options.Faults {
@@ -129,31 +139,6 @@ func validateTimelineOptions(options TimelineOptions) error {
 
 func (t *Timeline) getPath(source, target int) *pathTimeline {
 	return &t.paths[source*len(t.servers)+target]
-}
-
-// findDiskLoss returns the server's first wipe or rollback that ends after since.
-func (t *Timeline) findDiskLoss(server int, since time.Duration) (interval, bool) {
-	first := interval{never, never}
-	for _, loss := range t.servers[server].diskLosses {
-		if loss.end > since && loss.start < first.start {
-			first = loss
-		}
-	}
-	return first, first.start != never
-}
-
-// hasConcurrentDiskLoss reports whether, after since, the server and another one lost their disks
-// too close together for either to restore its copies.
-func (t *Timeline) hasConcurrentDiskLoss(server int, since time.Duration) bool {
-	for _, loss := range t.servers[server].diskLosses {
-		for other := range t.servers {
-			otherLoss, isFound := t.findDiskLoss(other, loss.start-catchUpAllowance)
-			if isFound && other != server && loss.end > since && otherLoss.start < loss.end+catchUpAllowance {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // timelineBuilder extends a Timeline by one epoch, an interval of constant topology, at a time.
@@ -202,6 +187,12 @@ func (b *timelineBuilder) addEpoch(epoch interval, network *topology) {
 		}
 		if current.isCapped {
 			path.capped.add(epoch.start, epoch.end+catchUpAllowance)
+		}
+	}
+	for index := range b.timeline.servers {
+		server := &b.timeline.servers[index]
+		if slices.ContainsFunc(server.mirrors, func(mirror int) bool { return b.routes[index*count+mirror].exists() }) {
+			server.mirrorConnected.add(epoch.start, epoch.end)
 		}
 	}
 	b.addExpiries(epoch, network.computeReachability())

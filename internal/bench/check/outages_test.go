@@ -1,0 +1,146 @@
+package check
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestMirrorsFollowTheOrderOfNames(t *testing.T) {
+	timeline, err := NewTimeline(TimelineOptions{ServerCount: 4, ServerNames: []string{"server2", "server10", "server3", "server1"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for number, expected := range [][]int{{2, 3}, {0, 2}, {3, 1}, {1, 0}} {
+		if actual := timeline.servers[number].mirrors; !slices.Equal(actual, expected) {
+			t.Errorf("the mirrors of server %d are %v, expected %v", number, actual, expected)
+		}
+	}
+}
+
+func TestAllowanceAfterAWipeBeginsWhenAMirrorIsConnected(t *testing.T) {
+	for _, test := range []struct {
+		name      string
+		kind      FaultKind
+		cutOff    []int
+		settledAt float64
+	}{
+		{"both mirrors are cut off", Wipe, []int{1, 2}, 60},
+		{"one mirror and another server are cut off", Wipe, []int{1, 3}, 31},
+		{"a rollback waits for no mirror", Rollback, []int{1, 2}, 31},
+	} {
+		faults := []Fault{newFault(test.kind, 20, 21, 0), newFault(Partition, 10, 50, test.cutOff...)}
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: 5, Faults: faults})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, settled := range []intervalSet{timeline.getPath(0, 4).settled, timeline.getPath(4, 0).settled, timeline.servers[0].reachableSettled} {
+			if at, _ := settled.findFirst(toDuration(20), never); at != toDuration(test.settledAt) {
+				t.Errorf("%s: server 0 is settled at %v, expected %v s", test.name, at, test.settledAt)
+			}
+		}
+	}
+}
+
+func TestRollbackMayCostAMembershipOnlyWithoutMirrors(t *testing.T) {
+	rollback := newFault(Rollback, 20, 21, 1)
+	for _, test := range []struct {
+		faults   []Fault
+		expected []Rule
+	}{
+		{[]Fault{rollback, newFault(Partition, 15, 25, 1)}, nil},
+		{[]Fault{rollback, newFault(Partition, 15, 25, 0)}, []Rule{RuleWrongfulLeave}},
+		{[]Fault{newFault(Kill, 20, 21, 1), newFault(Partition, 15, 25, 1)}, []Rule{RuleWrongfulLeave}},
+	} {
+		h := newHistory(t, test.faults...)
+		h.advanceTo(22)
+		h.bob.RecordConnect(h.now)
+		h.expireLease(h.bob)
+		expectRules(t, h.finish(), test.expected...)
+	}
+}
+
+func TestKeepAliveCountsOnlyOnAConnectionToTheRunningProcess(t *testing.T) {
+	for hasReconnected, expected := range map[bool][]Rule{false: nil, true: {RuleWrongfulLeave}} {
+		h := newHistory(t, newFault(Kill, 21, 22, 1))
+		h.advanceTo(24)
+		if hasReconnected {
+			h.bob.RecordConnect(h.now)
+		}
+		h.bob.RecordInterruption(h.now)
+		h.bob.silence()
+		h.advanceTo(27)
+		h.expireLease(h.bob)
+		expectRules(t, h.finish(), expected...)
+	}
+}
+
+func TestSecondHandAdditionAroundAHeal(t *testing.T) {
+	// Servers 1 and 2 are cut off until 30 s. Dave joined on server 0, and only server 1 learned of it.
+	addSecondHand := func(isShownElsewhere bool) func(*history, float64) {
+		return func(h *history, seconds float64) {
+			h.detachDevices()
+			h.advanceTo(19)
+			dave := h.join("dave", 0, 0)
+			if isShownElsewhere {
+				h.changeRosters(dave, added, 1)
+			}
+			h.advanceTo(21)
+			h.leave(dave, 0)
+			h.advanceTo(seconds)
+			h.changeRosters(dave, added, 2)
+			h.changeRosters(dave, hangUp, 1, 2)
+		}
+	}
+	faults := []Fault{newFault(Partition, 20, 30, 0), newFault(Partition, 19, 30, 2)}
+	runBoundaryTests(t, []boundaryTest{
+		{name: "shown by a server that missed the leave", faults: faults, script: addSecondHand(true), allowed: 34.999, forbidden: 35, expected: []Rule{RuleGhost}},
+		{name: "shown nowhere", faults: faults, script: addSecondHand(false), allowed: 29.999, forbidden: 30, expected: []Rule{RuleGhost}},
+	})
+}
+
+func TestLeaveThatADiskLostMayReturnOnlySecondHand(t *testing.T) {
+	for kind, expected := range map[FaultKind][]Rule{Wipe: nil, Kill: {RuleMemberReturned}} {
+		h := newHistory(t, newFault(Partition, 20, 24, 2), newFault(Partition, 22, 40, 0), newFault(kind, 22, 23, 1))
+		h.detachDevices()
+		h.advanceTo(21)
+		h.leave(h.alice, 0, 1)
+		h.advanceTo(26)
+		h.bob.isListening = false
+		h.changeRosters(h.alice, added, 1)
+		h.advanceTo(41)
+		h.changeRosters(h.alice, hangUp, 1, 2)
+		expectRules(t, h.finish(), expected...)
+	}
+}
+
+func TestJoinSettlesOnlyOnceItsServerCanReachTheRoom(t *testing.T) {
+	for cutOff, expected := range map[int]float64{0: 50, 2: 15} {
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: serverCount, Faults: []Fault{newFault(Partition, 1, 40, cutOff)}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		device := NewCall(CallOptions{Timeline: timeline}).AddDevice("dave", "phone", 1)
+		device.RecordJoinRequest(toDuration(5), MembershipID{1}, true)
+		if actual := device.current.Load().settlesAt.load(); actual != toDuration(expected) {
+			t.Errorf("with server %d cut off, the join settles at %v, expected %v s", cutOff, actual, expected)
+		}
+	}
+}
+
+func TestServerMayDropTheRosterOnlyIfItsUnacknowledgedUserIsBanned(t *testing.T) {
+	for user, expected := range map[string]int64{"dave": 0, "another": 1} {
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: serverCount})
+		if err != nil {
+			t.Fatal(err)
+		}
+		call := NewCall(CallOptions{Timeline: timeline})
+		call.AddDevice("alice", "phone", 0).RecordJoinRequest(0, MembershipID{1}, true)
+		call.AddDevice("dave", "phone", 1).RecordJoinRequest(0, MembershipID{2}, true)
+		call.RecordServerChange(1, 1, MembershipID{1}, added)
+		call.RecordBanRequest(2, user)
+		call.RecordServerChange(3, 1, MembershipID{1}, banned)
+		if actual := call.violations.counts[RuleWrongfulLeave]; actual != expected {
+			t.Errorf("a ban of %s gave %d wrongful leaves, expected %d", user, actual, expected)
+		}
+	}
+}
