@@ -20,7 +20,7 @@ const maxDelayedLogSize = 64 << 10
 
 // diskConditions is how a server's disk behaves, across restarts.
 type diskConditions struct {
-	syncDelay atomic.Int64
+	syncDelay, writeCount atomic.Int64
 	// writeError, if set, is the result of every write.
 	writeError atomic.Pointer[error]
 }
@@ -35,6 +35,7 @@ func (d *diskConditions) wrapFileSystem(ctx context.Context, files *vfs.MemFS, p
 				_ = processClock.Sleep(ctx, time.Duration(d.syncDelay.Load()))
 			}
 		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
+			d.writeCount.Add(1)
 		default:
 			return nil
 		}

@@ -22,7 +22,6 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/driver"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/cluster"
-	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/memnet"
 )
 
@@ -48,8 +47,6 @@ type Options struct {
 	ServerCount int
 	// RoundTrip is that of every link between servers, until a scenario's schedule replaces it.
 	RoundTrip time.Duration
-	// Configure, if set, changes each server's configuration.
-	Configure func(*config.Config)
 }
 
 // Federation is a set of simulated servers. It implements driver.Environment.
@@ -88,17 +85,14 @@ func Start(options Options) (*Federation, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := f.startServers(options); err != nil {
+	if err := f.startServers(); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
 }
 
-func (f *Federation) startServers(options Options) error {
+func (f *Federation) startServers() error {
 	for _, identity := range f.cluster.Servers {
-		if options.Configure != nil {
-			options.Configure(&identity.Config)
-		}
 		s, err := newServer(f, identity)
 		if err != nil {
 			return err

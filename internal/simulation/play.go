@@ -15,9 +15,8 @@ import (
 	"github.com/rollcall/rollcall/internal/memnet"
 )
 
-// Play runs the calls and faults of s, and returns what the checker found. Each of scripts runs on
-// its own goroutine from time 0, for what the scenario format cannot express.
-func (f *Federation) Play(ctx context.Context, s *scenario.Scenario, scripts ...func()) (*driver.Result, error) {
+// Play runs the calls and faults of s, and returns what the checker found.
+func (f *Federation) Play(ctx context.Context, s *scenario.Scenario) (*driver.Result, error) {
 	planned, err := plan.New(s)
 	if err != nil {
 		return nil, err
@@ -42,9 +41,6 @@ func (f *Federation) Play(ctx context.Context, s *scenario.Scenario, scripts ...
 			jitterFraction := f.drawFraction()
 			injectors.Go(func() error { return f.injectLinkFaults(ctx, schedule, index, peer, jitterFraction) })
 		}
-	}
-	for _, script := range scripts {
-		injectors.Go(func() error { script(); return nil })
 	}
 	result, err := calls.Run(ctx)
 	return result, errors.Join(err, injectors.Wait())

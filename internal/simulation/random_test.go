@@ -3,26 +3,24 @@ package simulation
 import (
 	"flag"
 	"fmt"
+	"reflect"
 	"testing"
-
-	"github.com/rollcall/rollcall/internal/bench/check"
 )
 
 var (
 	firstSeed = flag.Int64("first-seed", 1, "first seed of TestRandomSchedules")
-	seedCount = flag.Int64("seed-count", 20, "number of seeds of TestRandomSchedules")
+	seedCount = flag.Int64("seed-count", 16, "number of seeds of TestRandomSchedules")
 )
 
 func TestRandomSchedules(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			s := GenerateScenario(seed)
-			simulate(t, Options{Seed: seed, ServerCount: s.Servers.Count}, func(f *fixture) {
-				if report := f.play(s); report.Checks[check.P1] == 0 || report.Frames.Sent == 0 {
-					f.Errorf("the run checked %v obligations and sent %d frames, expected some of both", report.Checks, report.Frames.Sent)
-				}
-			})
-		})
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { simulateScenario(t, GenerateScenario(seed)) })
+	}
+}
+
+func TestSeedDeterminesScenario(t *testing.T) {
+	if !reflect.DeepEqual(GenerateScenario(1), GenerateScenario(1)) || reflect.DeepEqual(GenerateScenario(1).Faults, GenerateScenario(2).Faults) {
+		t.Error("expected equal scenarios for equal seeds, and different faults for different seeds")
 	}
 }

@@ -194,6 +194,9 @@ func (s *Server) SetClockOffset(offset time.Duration) error {
 // SetSyncDelay sets how long each later fsync of the write-ahead log takes; see maxDelayedLogSize.
 func (s *Server) SetSyncDelay(delay time.Duration) { s.disk.syncDelay.Store(int64(delay)) }
 
+// CountWrites returns how many writes the server has made to its disk.
+func (s *Server) CountWrites() int64 { return s.disk.writeCount.Load() }
+
 // SetWriteError makes every write to the disk fail with err, or work again if err is nil.
 func (s *Server) SetWriteError(err error) {
 	if err == nil {
