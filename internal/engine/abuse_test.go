@@ -109,6 +109,8 @@ func TestBanOfAnOutsiderDoesNotLetItsServerRead(t *testing.T) {
 		hasSent := f.recordMessages("a", "m")
 		must(0, f.injectEvents("m", "a", roomID, f.servers["m"].newForger(roomID).signJoins(1, event.ID{})...))
 		must(0, f.inject("m", "a", newSummaryMessage(roomID, &pb.RoomSummary{NeedsAnswer: true})))
+		request := &pb.ParentRequest{EventIds: [][]byte{a.listHeads(roomID)[0][:]}}
+		must(0, f.inject("m", "a", &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_ParentRequest{ParentRequest: request}}))
 		time.Sleep(time.Second)
 		if hasSent("secret name") {
 			t.Error("a server that was never in the room was sent its control events")
@@ -240,7 +242,8 @@ func TestModerationAppliesWhileItsParentIsWithheld(t *testing.T) {
 
 		must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@banned:m", ActionBan, ""))
 		must(a.engine.RemoveFromCall(ctx, roomID, "@owner:a", "@removed:m", ""))
-		time.Sleep(time.Second)
+		// Less than probeDelay, so no parent has been fetched yet.
+		time.Sleep(2 * linkDelay)
 		f.expectRoster(roomID, abm[:2], "@u:a", "@u:b", "@u:m")
 	})
 }
@@ -426,4 +429,51 @@ func TestKeepAliveDoesNotQueueBehindEveryRequest(t *testing.T) {
 		}
 		requests.Wait()
 	})
+}
+
+func TestWithheldParentsAreFetchedFromTheServerThatBuiltOnThem(t *testing.T) {
+	for name, withhold := range map[string]func(f *testFederation, roomID, otherRoomID string, blocker *forger){
+		"full quota": func(f *testFederation, roomID, otherRoomID string, blocker *forger) {
+			f.fillPendingQuota("b", otherRoomID)
+			must(0, f.injectEvents("m", "a", roomID, blocker.signJoins(1, event.ID{})...))
+		},
+		"full streams": func(f *testFederation, roomID, _ string, _ *forger) {
+			must(0, f.inject("m", "b", newEventsMessage(&room{id: roomID}, &pb.EventBatch{Checkpoint: createMarks("m", stream.MaxStreamsPerOrigin-2)})))
+		},
+		"other events under the same numbers": func(f *testFederation, roomID, otherRoomID string, blocker *forger) {
+			f.fillPendingQuota("a", otherRoomID)
+			twin := *blocker
+			must(0, f.injectEvents("m", "b", roomID, twin.signJoins(200, event.ID{})...))
+		},
+	} {
+		runFederation(t, abm, func(f *testFederation) {
+			roomID, _ := f.startCall(abm)
+			otherRoomID, _ := f.startCall([]string{"m"})
+			f.servers["a"].join("u", otherRoomID)
+			f.servers["b"].join("u", otherRoomID)
+			time.Sleep(5 * time.Second)
+			f.dropMessages("a", "m")
+			f.dropMessages("b", "m")
+			a, blocker := f.servers["a"], f.servers["m"].newForger(roomID)
+			withhold(f, roomID, otherRoomID, blocker)
+			for range 100 {
+				must(0, f.injectEvents("m", "a", roomID, blocker.signJoins(1, a.listHeads(roomID)...)...))
+			}
+			a.join("late", roomID)
+			time.Sleep(3 * time.Second)
+			if userIDs := f.servers["b"].listUsers(roomID); !slices.Contains(userIDs, "@late:a") {
+				t.Errorf("%s: the roster on b is %v, expected it to have @late:a", name, userIDs)
+			}
+			// The events that filled a quota are replicated once. After that the link must go quiet.
+			time.Sleep(15 * time.Second)
+			link := f.getLink("a", "b")
+			link.configure(func() { link.sentSize = 0 })
+			time.Sleep(10 * time.Second)
+			link.configure(func() {
+				if link.sentSize > 1<<20 {
+					t.Errorf("%s: a sent b a further %d bytes in 10 s", name, link.sentSize)
+				}
+			})
+		})
+	}
 }

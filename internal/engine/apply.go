@@ -75,9 +75,12 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 	writer := e.ensureOrigin(r, applied.Stream.Origin)
 	sequence, mark := applied.Body.Sequence, writer.streams.GetMark(applied.Stream)
 	if sequence > mark.Applied+1 {
-		return false
+		return e.applyAwaited(writer, applied, source)
 	}
 	if writer != r.own && !e.isWithinQuota(writer, applied) {
+		if e.applyAwaited(writer, applied, source) {
+			return true
+		}
 		e.options.Metrics.refusedEvents.WithLabelValues(writer.peer.Name).Inc()
 		return false
 	}
@@ -110,16 +113,14 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 }
 
 // isWithinQuota bounds the memory that one origin can fill. A control event that another origin
-// waits for is taken beyond the quota once its own parents are present.
+// waits for is always taken, here or by applyAwaited, so a quota never blocks an honest server's events.
 func (e *Engine) isWithinQuota(writer *origin, candidate *event.Event) bool {
 	control := writer.room.control
 	switch {
-	case control.isAwaited(candidate) && len(control.FindMissingParents(candidate)) == 0:
-		return true
 	case len(writer.streams) >= stream.MaxStreamsPerOrigin && writer.streams.Find(candidate.Stream) == nil:
 		return false
 	case candidate.Stream.Class == event.ClassControl:
-		return writer.peer.pendingSize < maxPendingSize || control.canAttach(candidate)
+		return writer.peer.pendingSize < maxPendingSize || control.canAttach(candidate) || control.isAwaited(candidate)
 	default:
 		// Twice the call size, because entries from history are live until their leaves are fetched.
 		return candidate.Body.GetCallLeave() != nil || writer.entries.CountEntries() < 2*limits.MaxCallSize

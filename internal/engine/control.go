@@ -81,6 +81,9 @@ func hasUnlimitedTime() bool { return true }
 // add attaches an event and, while hasTime holds, all that waited for it. It returns the changes of
 // the resolved state, and a change of TypeCallRemoval if exclusions changed.
 func (g *controlGraph) add(added *pendingEvent, hasTime func() bool) (changes []roomgraph.Change) {
+	if g.Has(added.ID) || g.unattached[added.ID] != nil {
+		return nil
+	}
 	added.adjustCharge(1)
 	if added.isRequired || hasTime() {
 		changes = g.attach(added, nil)
@@ -148,7 +151,8 @@ func (g *controlGraph) canAttach(candidate *event.Event) bool {
 
 // isAwaited reports whether an event of another origin waits for parent, directly or not.
 func (g *controlGraph) isAwaited(parent *event.Event) bool {
-	return slices.ContainsFunc(g.pending[parent.ID], func(child *pendingEvent) bool { return child.isRequiring(parent) })
+	isRequiring := func(child *pendingEvent) bool { return child.isRequiring(parent) }
+	return parent.Stream.Class == event.ClassControl && slices.ContainsFunc(g.pending[parent.ID], isRequiring)
 }
 
 func (g *controlGraph) awaitParent(child *pendingEvent, parentID event.ID) {

@@ -37,6 +37,9 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// retryDelay is the hint in retryable errors.
 	retryDelay = 500 * time.Millisecond
+	// maxQueuedReadCount and maxQueuedWriteCount bound the API requests that wait for the mutex.
+	maxQueuedReadCount  = 2
+	maxQueuedWriteCount = 32
 )
 
 // Mirror copies the log to other servers.
@@ -83,9 +86,9 @@ type Engine struct {
 	wakeup chan struct{}
 	// stopped is closed when err is set.
 	stopped chan struct{}
-	// requestSlot admits API requests to mu one at a time, so that a keep-alive or a commit waits for
-	// one of them and not for all.
-	requestSlot chan struct{}
+	// readSlots and writeSlots admit API requests to mu, so that a keep-alive or a commit waits for a
+	// few of them and not for all. They are separate so that a ban does not queue behind reads.
+	readSlots, writeSlots chan struct{}
 	// releasedNumber is the number of the last batch whose effects have run.
 	releasedNumber atomic.Uint64
 
@@ -148,7 +151,8 @@ func New(options Options) (*Engine, error) {
 		options:       options,
 		wakeup:        make(chan struct{}, 1),
 		stopped:       make(chan struct{}),
-		requestSlot:   make(chan struct{}, 1),
+		readSlots:     make(chan struct{}, maxQueuedReadCount),
+		writeSlots:    make(chan struct{}, maxQueuedWriteCount),
 		now:           options.Clock.Now(),
 		batch:         newBatch(1),
 		readiness:     readiness{changed: make(chan struct{})},
@@ -231,16 +235,16 @@ func (e *Engine) stage(change func() error) error {
 }
 
 // updateForRequest is update for an API request, whose cost can grow with its room.
-func (e *Engine) updateForRequest(change func() error) error {
-	e.requestSlot <- struct{}{}
-	defer func() { <-e.requestSlot }()
+func (e *Engine) updateForRequest(slots chan struct{}, change func() error) error {
+	slots <- struct{}{}
+	defer func() { <-slots }()
 	return e.update(change)
 }
 
 // await runs change under mu, and returns once all that it saw or wrote is durable.
 func (e *Engine) await(ctx context.Context, change func() error) error {
 	var released chan struct{}
-	err := e.updateForRequest(func() error {
+	err := e.updateForRequest(e.readSlots, func() error {
 		released = e.batch.released
 		return change()
 	})

@@ -304,6 +304,7 @@ func FuzzHandleMessage(f *testing.F) {
 		{Body: &pb.ReplicationMessage_Events{Events: &pb.EventBatch{Checkpoint: []*pb.StreamMark{mark}}}},
 		{Body: &pb.ReplicationMessage_Renewal{Renewal: &pb.Renewal{AsOfUs: 1, Incarnation: make([]byte, 16), SignedRenewal: &pb.SignedRenewal{Origin: "m"}, UnreachableOrigins: []string{"b", "m"}}}},
 		{Body: &pb.ReplicationMessage_HistoryRequest{HistoryRequest: &pb.HistoryRequest{Cursors: []*pb.StreamMark{mark}}}},
+		{Body: &pb.ReplicationMessage_ParentRequest{ParentRequest: &pb.ParentRequest{EventIds: [][]byte{make([]byte, 32)}}}},
 		{Body: &pb.ReplicationMessage_Refusal{Refusal: &pb.Error{}}},
 		{Body: &pb.ReplicationMessage_Announcement{Announcement: make([]byte, 16)}},
 		{Body: &pb.ReplicationMessage_Offer{Offer: &pb.RoomOffer{RoomHash: make([]byte, 16)}}},

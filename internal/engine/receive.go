@@ -115,6 +115,11 @@ func (in *inbound) handleRoomMessage(message *pb.ReplicationMessage) error {
 			return err
 		}
 		return in.withOrigin(roomID, func(o *origin) { e.serveHistory(o, cursors) })
+	case *pb.ReplicationMessage_ParentRequest:
+		if err := validateParentRequest(body.ParentRequest); err != nil {
+			return err
+		}
+		return in.withOrigin(roomID, func(o *origin) { e.serveParents(o, body.ParentRequest) })
 	case *pb.ReplicationMessage_RosterQuery:
 		return in.withOrigin(roomID, func(o *origin) { e.handleRosterQuery(o, body.RosterQuery) })
 	}

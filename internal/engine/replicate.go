@@ -94,8 +94,10 @@ func (o *origin) wasAdmitted() bool {
 }
 
 // isOutsider reports whether nothing shows that a server may write to the room. Its join may still be
-// waiting for a parent. While this server enters the room, its graph shows nothing either way.
-func (o *origin) isOutsider() bool { return !o.wasAdmitted() && o.room.entry == nil }
+// waiting for a parent. While this server waits for a resident's graph, its own shows nothing either way.
+func (o *origin) isOutsider() bool {
+	return !o.wasAdmitted() && (o.room.entry == nil || len(o.room.entry.waiters) == 0)
+}
 
 // isWithinOutsiderQuota admits an outsider's first small events, one for each sequence number.
 func (o *origin) isWithinOutsiderQuota(candidate *event.Event) bool {
@@ -206,7 +208,7 @@ func (e *Engine) readEvents(reader *origin, cursors []stream.Mark, sizeLimit int
 
 // applyPeerEvents applies verified events that sender pushed, answered with or served.
 func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source eventSource, lane federation.Lane) {
-	r := sender.room
+	r, hasNewEvent := sender.room, false
 	for _, received := range events {
 		if !r.isCreated() && received.Body.GetCreate() == nil {
 			continue
@@ -215,7 +217,9 @@ func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source e
 		isEntrant := isSendersOwn && !sender.isParticipant && e.mayRead(sender)
 		isAllowed := !isSendersOwn || !sender.isOutsider() || sender.isWithinOutsiderQuota(received)
 		// Before the mirrors are replayed, a push only raises the mark, and is fetched afterwards.
-		if isAllowed && e.readiness.isRecovered && e.applyEvent(r, received, source) && isEntrant && received.Stream.Class == event.ClassControl {
+		isNew := isAllowed && e.readiness.isRecovered && e.applyEvent(r, received, source)
+		hasNewEvent = hasNewEvent || isNew
+		if isNew && isEntrant && received.Stream.Class == event.ClassControl {
 			// Passing an entrant's join on introduces it to those who are entering at the same time.
 			r.outgoing = append(r.outgoing, received)
 		}
@@ -223,7 +227,8 @@ func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source e
 			e.raiseStatedMark(sender, received)
 		}
 	}
-	if r.control.pending != nil {
+	// Without a new event, another probe would only bring the same answer again.
+	if hasNewEvent && r.control.pending != nil {
 		e.scheduleProbe(sender)
 	}
 	e.advanceForwardedRenewals(r)

@@ -28,12 +28,7 @@ type summaryRequest struct {
 
 func (r *room) encodeMarks() (marks []*pb.StreamMark) {
 	for _, writer := range r.origins {
-		positions := writer.streams
-		if writer != r.own {
-			// Awaited events can exceed the quota, and more marks would make the recipient close the link.
-			positions = positions[:min(len(positions), stream.MaxStreamsPerOrigin)]
-		}
-		for _, position := range positions {
+		for _, position := range writer.streams {
 			marks = append(marks, position.GetMark().Encode())
 		}
 	}
@@ -75,6 +70,9 @@ func (e *Engine) handleSummary(p *peer, roomID string, summary *pb.RoomSummary, 
 	}
 	for _, renewal := range summary.ForwardedRenewals {
 		e.handleForwardedRenewal(sender, renewal, marks, dating)
+	}
+	if summary.IsAnswer {
+		e.requestMissingParents(sender)
 	}
 	e.observeEntrySummary(sender, marks, summary.IsAnswer)
 }

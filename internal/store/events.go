@@ -18,6 +18,7 @@ import (
 // class, its origin, a zero byte and its incarnation.
 const (
 	prefixEvent    = 'e' // room hash, stream, sequence, half of the event ID: SignedEvent
+	prefixControl  = 'c' // room hash, ID of a control event: the event's key
 	prefixPosition = 's' // room hash, stream: storedPosition
 	prefixLive     = 'l' // room hash, membership ID: SignedEvent of the live entry
 	prefixLeave    = 't' // room hash, membership ID: reason, event ID
@@ -54,7 +55,24 @@ func encodeEventKey(room RoomHash, stored *event.Event) []byte {
 
 // PutEvent adds an event to the log.
 func (b *Batch) PutEvent(room RoomHash, stored *event.Event) {
-	b.putMessage(encodeEventKey(room, stored), stored.Signed)
+	key := encodeEventKey(room, stored)
+	b.putMessage(key, stored.Signed)
+	if stored.Stream.Class == event.ClassControl {
+		b.putRow(append(encodeRoomKey(prefixControl, room), stored.ID[:]...), key)
+	}
+}
+
+// ReadControlEvent returns a control event that the log has.
+func (s *Store) ReadControlEvent(room RoomHash, id event.ID) (*event.Event, error) {
+	key, err := s.getRow(append(encodeRoomKey(prefixControl, room), id[:]...))
+	if err != nil {
+		return nil, err
+	}
+	value, err := s.getRow(key)
+	if err != nil {
+		return nil, err
+	}
+	return decodeEvent(value)
 }
 
 // HasEvent reports whether the log has an event.

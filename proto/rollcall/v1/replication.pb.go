@@ -82,6 +82,7 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_HistoryPage
 	//	*ReplicationMessage_RosterQuery
 	//	*ReplicationMessage_RosterReport
+	//	*ReplicationMessage_ParentRequest
 	Body          isReplicationMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -221,6 +222,15 @@ func (x *ReplicationMessage) GetRosterReport() *RosterReport {
 	return nil
 }
 
+func (x *ReplicationMessage) GetParentRequest() *ParentRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_ParentRequest); ok {
+			return x.ParentRequest
+		}
+	}
+	return nil
+}
+
 type isReplicationMessage_Body interface {
 	isReplicationMessage_Body()
 }
@@ -269,6 +279,10 @@ type ReplicationMessage_RosterReport struct {
 	RosterReport *RosterReport `protobuf:"bytes,11,opt,name=roster_report,json=rosterReport,proto3,oneof"`
 }
 
+type ReplicationMessage_ParentRequest struct {
+	ParentRequest *ParentRequest `protobuf:"bytes,12,opt,name=parent_request,json=parentRequest,proto3,oneof"`
+}
+
 func (*ReplicationMessage_Events) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Summary) isReplicationMessage_Body() {}
@@ -288,6 +302,8 @@ func (*ReplicationMessage_HistoryPage) isReplicationMessage_Body() {}
 func (*ReplicationMessage_RosterQuery) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_RosterReport) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_ParentRequest) isReplicationMessage_Body() {}
 
 type EventBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -846,6 +862,52 @@ func (x *HistoryRequest) GetCursors() []*StreamMark {
 	return nil
 }
 
+// ParentRequest asks for control events that an answer left missing. The receiver sends those that
+// it has, and their ancestors of the same origin, as `events`.
+type ParentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EventIds      [][]byte               `protobuf:"bytes,1,rep,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentRequest) Reset() {
+	*x = ParentRequest{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentRequest) ProtoMessage() {}
+
+func (x *ParentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentRequest.ProtoReflect.Descriptor instead.
+func (*ParentRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ParentRequest) GetEventIds() [][]byte {
+	if x != nil {
+		return x.EventIds
+	}
+	return nil
+}
+
 type RosterReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -857,7 +919,7 @@ type RosterReport struct {
 
 func (x *RosterReport) Reset() {
 	*x = RosterReport{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +931,7 @@ func (x *RosterReport) String() string {
 func (*RosterReport) ProtoMessage() {}
 
 func (x *RosterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +944,7 @@ func (x *RosterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterReport.ProtoReflect.Descriptor instead.
 func (*RosterReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RosterReport) GetRequestId() uint64 {
@@ -918,7 +980,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +992,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1005,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogRecord) GetEvents() []*SignedEvent {
@@ -973,7 +1035,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1047,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1060,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -1035,7 +1097,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"O\n" +
 	"\x10ReplicationFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xc3\x04\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\x88\x05\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -1048,7 +1110,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\fhistory_page\x18\t \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\vhistoryPage\x12#\n" +
 	"\froster_query\x18\n" +
 	" \x01(\x04H\x00R\vrosterQuery\x12@\n" +
-	"\rroster_report\x18\v \x01(\v2\x19.rollcall.v1.RosterReportH\x00R\frosterReportB\x06\n" +
+	"\rroster_report\x18\v \x01(\v2\x19.rollcall.v1.RosterReportH\x00R\frosterReport\x12C\n" +
+	"\x0eparent_request\x18\f \x01(\v2\x1a.rollcall.v1.ParentRequestH\x00R\rparentRequestB\x06\n" +
 	"\x04body\"w\n" +
 	"\n" +
 	"EventBatch\x120\n" +
@@ -1092,7 +1155,9 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"isResident\x12\x14\n" +
 	"\x05proof\x18\x03 \x01(\fR\x05proof\"C\n" +
 	"\x0eHistoryRequest\x121\n" +
-	"\acursors\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\acursors\"h\n" +
+	"\acursors\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\acursors\",\n" +
+	"\rParentRequest\x12\x1b\n" +
+	"\tevent_ids\x18\x01 \x03(\fR\beventIds\"h\n" +
 	"\fRosterReport\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
@@ -1121,7 +1186,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -1133,36 +1198,38 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ForwardedRenewal)(nil),   // 7: rollcall.v1.ForwardedRenewal
 	(*RoomOffer)(nil),          // 8: rollcall.v1.RoomOffer
 	(*HistoryRequest)(nil),     // 9: rollcall.v1.HistoryRequest
-	(*RosterReport)(nil),       // 10: rollcall.v1.RosterReport
-	(*LogRecord)(nil),          // 11: rollcall.v1.LogRecord
-	(*AccessRule)(nil),         // 12: rollcall.v1.AccessRule
-	(*Error)(nil),              // 13: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 14: rollcall.v1.SignedEvent
+	(*ParentRequest)(nil),      // 10: rollcall.v1.ParentRequest
+	(*RosterReport)(nil),       // 11: rollcall.v1.RosterReport
+	(*LogRecord)(nil),          // 12: rollcall.v1.LogRecord
+	(*AccessRule)(nil),         // 13: rollcall.v1.AccessRule
+	(*Error)(nil),              // 14: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 15: rollcall.v1.SignedEvent
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	4,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	5,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	13, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	14, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	8,  // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
 	9,  // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
-	10, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
-	14, // 9: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	3,  // 10: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	3,  // 11: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	7,  // 12: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	6,  // 13: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	6,  // 14: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	3,  // 15: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	14, // 16: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	12, // 17: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
+	10, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
+	15, // 10: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	3,  // 11: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	3,  // 12: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	7,  // 13: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	6,  // 14: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	6,  // 15: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	3,  // 16: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	15, // 17: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	13, // 18: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -1183,6 +1250,7 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_HistoryPage)(nil),
 		(*ReplicationMessage_RosterQuery)(nil),
 		(*ReplicationMessage_RosterReport)(nil),
+		(*ReplicationMessage_ParentRequest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1190,7 +1258,7 @@ func file_rollcall_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Marks find a missing parent only if its origin is honest. One that signs two events under one
+// number, or fills its quota here, could otherwise suspend the control events of every server that
+// built on its own. So what an answer leaves missing is fetched by ID, from the server that named it.
+
+// maxRequestedParentCount bounds a ParentRequest. The rest follow the next answer.
+const maxRequestedParentCount = 64
+
+// requestMissingParents follows an answer of sender.
+func (e *Engine) requestMissingParents(sender *origin) {
+	r := sender.room
+	if r.control.pending == nil || !e.readiness.isRecovered {
+		return
+	}
+	isBlocking := func(child *pendingEvent) bool { return child.isRequired || child.Stream.Origin == sender.peer.Name }
+	request := &pb.ParentRequest{}
+	for id, children := range r.control.pending {
+		if r.control.unattached[id] == nil && slices.ContainsFunc(children, isBlocking) {
+			if request.EventIds = append(request.EventIds, id[:]); len(request.EventIds) == maxRequestedParentCount {
+				break
+			}
+		}
+	}
+	if len(request.EventIds) > 0 {
+		e.sendToPeer(sender.peer, &pb.ReplicationMessage{RoomId: r.id, Body: &pb.ReplicationMessage_ParentRequest{ParentRequest: request}})
+	}
+}
+
+func validateParentRequest(request *pb.ParentRequest) error {
+	isMalformed := func(id []byte) bool { return len(id) != len(event.ID{}) }
+	if len(request.EventIds) > maxRequestedParentCount || slices.ContainsFunc(request.EventIds, isMalformed) {
+		return fmt.Errorf("a parent request must have at most %d event IDs of %d bytes", maxRequestedParentCount, len(event.ID{}))
+	}
+	return nil
+}
+
+// serveParents sends a page of the requested control events and their ancestors of the same origin.
+// The order is depth-first, in which the reader awaits each event as it arrives.
+func (e *Engine) serveParents(reader *origin, request *pb.ParentRequest) {
+	if !e.mayRead(reader) {
+		return
+	}
+	r, batch, size := reader.room, &pb.EventBatch{}, 0
+	isVisited := make(map[event.ID]bool)
+	var visit func(id event.ID, childOrigin string)
+	visit = func(id event.ID, childOrigin string) {
+		if size >= maxPageSize || isVisited[id] || !r.control.Has(id) {
+			return
+		}
+		isVisited[id] = true
+		found, err := e.getStore().ReadControlEvent(r.hash, id)
+		if e.checkStore(err); err != nil {
+			return
+		}
+		if size += len(found.Signed.Body); childOrigin == "" || childOrigin == found.Stream.Origin {
+			batch.Events = append(batch.Events, found.Signed)
+			for _, parent := range found.Body.ControlParents {
+				visit(event.ID(parent), found.Stream.Origin)
+			}
+		}
+	}
+	for _, id := range request.EventIds {
+		visit(event.ID(id), "")
+	}
+	if len(batch.Events) > 0 {
+		reader.peer.chargeWork(len(batch.Events))
+		e.sendToPeer(reader.peer, newEventsMessage(r, batch))
+	}
+}
+
+// applyAwaited takes a control event that has no position in its stream yet, if another origin waits
+// for it, and reports whether it did. The event is new once more when its stream reaches it.
+func (e *Engine) applyAwaited(writer *origin, awaited *event.Event, source eventSource) bool {
+	r := writer.room
+	if !r.control.isAwaited(awaited) || r.control.unattached[awaited.ID] != nil {
+		return false
+	}
+	e.applyContent(writer, awaited, source, false)
+	e.storeEvent(r, awaited, source)
+	if e.batch.recordSize >= maxLogRecordSize {
+		e.applyWrites()
+	}
+	return true
+}
