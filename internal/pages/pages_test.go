@@ -17,6 +17,7 @@ func TestHandler(t *testing.T) {
 		{http.MethodGet, "/federation.html", http.StatusOK, "text/html"},
 		{http.MethodGet, "/call.js", http.StatusOK, "text/javascript"},
 		{http.MethodGet, "/timer-worker.js", http.StatusOK, "text/javascript"},
+		{http.MethodGet, "/media-worker.js", http.StatusOK, "text/javascript"},
 		{http.MethodGet, "/style.css", http.StatusOK, "text/css"},
 		{http.MethodGet, "/pages.go", http.StatusNotFound, "text/plain"},
 		{http.MethodPost, "/", http.StatusMethodNotAllowed, "text/plain"},

@@ -11,6 +11,7 @@ await build({
     { in: "pages/call/main.ts", out: "call" },
     { in: "pages/federation/main.ts", out: "federation" },
     { in: "src/timer-worker.ts", out: "timer-worker" },
+    { in: "pages/call/media-worker.ts", out: "media-worker" },
     { in: "pages/call/index.html", out: "index" },
     { in: "pages/federation/index.html", out: "federation" },
     { in: "pages/style.css", out: "style" },

@@ -1,6 +1,11 @@
 /** About 10 ms of the costliest work, which is a key agreement with each item. */
 const batchSize = 64;
 
+export function splitIntoBatches<Item>(items: readonly Item[]): Item[][] {
+  const length = Math.ceil(items.length / batchSize);
+  return Array.from({ length }, (_, index) => items.slice(index * batchSize, (index + 1) * batchSize));
+}
+
 /**
  * Maps `items` in order, and lets the event loop run between batches. A browser may execute WebCrypto
  * calls on the calling thread, so one loop over a large call would block input and keep-alives.
@@ -10,15 +15,15 @@ export async function mapInBatches<Item, Result>(
   convert: (item: Item) => Promise<Result>,
 ): Promise<Result[]> {
   const results: Result[] = [];
-  for (let start = 0; start < items.length; start += batchSize) {
-    if (start > 0) await yieldToEventLoop();
-    results.push(...(await Promise.all(items.slice(start, start + batchSize).map(convert))));
+  for (const batch of splitIntoBatches(items)) {
+    if (results.length > 0) await yieldToEventLoop();
+    results.push(...(await Promise.all(batch.map(convert))));
   }
   return results;
 }
 
 /** Uses a message, because a background tab throttles timers. */
-function yieldToEventLoop(): Promise<void> {
+export function yieldToEventLoop(): Promise<void> {
   const { port1, port2 } = new MessageChannel();
   return new Promise((resolve) => {
     port1.onmessage = () => {
@@ -47,7 +52,9 @@ export class TaskQueue {
     this.#tail = this.#tail
       .then(task)
       .catch(this.onError)
-      .then(() => void this.#length--);
+      .then(() => {
+        this.#length--;
+      });
     return this.#tail;
   }
 }

@@ -9,7 +9,9 @@ export function encodeText(text: string): Bytes {
 }
 
 export function encodeHex(bytes: Uint8Array): string {
-  return Array.from(bytes, (value) => hexDigits[value]).join("");
+  let text = "";
+  for (const value of bytes) text += hexDigits[value] ?? "";
+  return text;
 }
 
 export function decodeHex(text: string): Bytes {

@@ -63,7 +63,7 @@ export class Call {
   ) {
     this.#session = new Session(device, roomId, createEntry(options), {
       handleChange: () => this.#publishChanges(),
-      handleKeys: (senders) => senders.forEach((sender) => this.#events.emit("receiverKey", sender)),
+      handleKey: (sender) => this.#events.emit("receiverKey", sender),
       handleExpiry: (membership) => {
         membership.roster.retainMembers(new Set());
         this.#publishChanges(membership);

@@ -38,7 +38,6 @@ export interface ConnectionListener {
 export class Connection {
   isClosed = false;
   /** Set by the owner, as it processes this connection's frames. */
-  hasWelcome = false;
   hasSnapshot = false;
   keyRecordCount = 0;
   readonly #socket: Socket;

@@ -40,7 +40,7 @@ export interface Device extends TransportOptions {
 export interface SessionListener {
   /** Anything that the application can see may have changed. */
   handleChange(): void;
-  handleKeys(senders: Set<MembershipId>): void;
+  handleKey(sender: MembershipId): void;
   /** `membership` has expired, and another will replace it. */
   handleExpiry(membership: Membership): void;
 }
@@ -64,6 +64,8 @@ export class Session implements TransportListener {
   /** Oldest first. Only the first is in flight. */
   readonly #updates: { readonly entry: Entry; readonly result: Deferred<Receipt> }[] = [];
   #queuedKeyCount = 0;
+  /** Whether any membership of this call has had a snapshot. */
+  #hasJoined = false;
   #isRejoin = false;
 
   constructor(
@@ -108,7 +110,7 @@ export class Session implements TransportListener {
   }
 
   handleConnection(connection: Connection): void {
-    // Without a membership there is no user ID yet, and the Welcome triggers the join.
+    // A Join needs the user ID. Without it, the Welcome starts the connection.
     void this.#queue.add(() => this.device.userId && this.#startConnection(connection));
   }
 
@@ -131,31 +133,36 @@ export class Session implements TransportListener {
     const attached = this.membership?.isAttached(connection) ? this.membership : undefined;
     switch (body.case) {
       case "welcome":
-        return this.#handleWelcome(connection, body.value.userId);
+        await this.#handleWelcome(connection, body.value.userId);
+        break;
       case "reply":
-        return connection.handleReply(body.value);
+        connection.handleReply(body.value);
+        break;
       case "snapshot":
         await this.membership?.applySnapshot(connection, body.value, dates);
-        return this.#handleAttachment(connection);
+        this.#handleAttachment(connection);
+        break;
       case "delta":
-        return attached?.applyDelta(body.value, dates);
+        await attached?.applyDelta(body.value, dates);
+        break;
       case "membershipEnded":
-        return this.#handleMembershipEnded(connection, body.value);
+        await this.#handleMembershipEnded(connection, body.value);
+        break;
       case "deliveryReport":
-        return attached?.ring.handleDeliveryReport(body.value.reportId, body.value.origins);
+        attached?.ring.handleDeliveryReport(body.value.reportId, body.value.origins);
+        break;
       case "keyRequest":
-        return attached?.ring.handleKeyRequest(body.value.members);
+        attached?.ring.handleKeyRequest(body.value.members);
+        break;
       case "identities":
-        return attached?.applyIdentities(body.value);
+        await attached?.applyIdentities(body.value);
+        break;
       case "error":
-        return this.#handleError(connection, new ServerError(body.value));
-      case undefined:
-        return;
+        this.#handleError(connection, new ServerError(body.value));
     }
   }
 
   async #handleWelcome(connection: Connection, userId: string): Promise<void> {
-    connection.hasWelcome = true;
     if (this.device.userId && this.device.userId !== userId) {
       throw new Error(`the token belongs to ${userId}, expected ${this.device.userId}`);
     }
@@ -164,7 +171,7 @@ export class Session implements TransportListener {
   }
 
   #handleAttachment(connection: Connection): void {
-    connection.hasSnapshot = true;
+    connection.hasSnapshot = this.#hasJoined = true;
     if (this.stage !== "active") return;
     this.endReason = LeaveReason.UNSPECIFIED;
     this.error = undefined;
@@ -190,18 +197,19 @@ export class Session implements TransportListener {
   }
 
   #handleError(connection: Connection, error: ServerError): void {
-    const isInCall = this.#isRejoin || (this.membership?.hasHadSnapshot ?? false);
-    const isTokenRefused = error.code === ErrorCode.UNAUTHENTICATED || error.code === ErrorCode.TOKEN_EXPIRED;
-    const isHelloRefused = !connection.hasWelcome && !error.isRetryable;
-    if (
-      isTokenRefused ? !isInCall : isHelloRefused || (error.code === ErrorCode.FORBIDDEN && !connection.hasSnapshot)
-    ) {
-      this.#end(error);
-      return;
+    if (error.code === ErrorCode.UNAVAILABLE) {
+      this.transport.delayRedial(
+        Math.min(error.retryAfterMs * millisecond, this.#hasJoined ? maxResumeDelay : Infinity),
+      );
     }
-    if (error.isRetryable)
-      this.transport.delayRedial(Math.min(error.retryAfterMs * millisecond, isInCall ? maxResumeDelay : Infinity));
-    if (!connection.hasSnapshot) this.error = error;
+    // These are about a key or identity message, which is requested again.
+    if (connection.hasSnapshot || error.code === ErrorCode.NOT_IN_CALL) return;
+    if (error.code === ErrorCode.FORBIDDEN || !(error.isRetryable || this.#hasJoined)) this.#end(error);
+    else this.#showRefusal(error);
+  }
+
+  #showRefusal(error: ServerError): void {
+    this.error = error;
     this.listener.handleChange();
   }
 
@@ -211,10 +219,9 @@ export class Session implements TransportListener {
     const keyCount = BigInt((connection.keyRecordCount += recordCount));
     const receiver = this.membership?.isAttached(connection) ? this.membership.ring.receiver : undefined;
     this.#queuedKeyCount += recordCount;
-    void (receiver?.receiveKeys(keys) ?? Promise.resolve([])).then((received) => {
+    void Promise.resolve(receiver?.receiveKeys(keys, ({ sender }) => this.listener.handleKey(sender))).then(() => {
       this.#queuedKeyCount -= recordCount;
       if (acknowledgeKeys) connection.send({ case: "keyAcknowledgement", value: { keyCount } });
-      if (received.length > 0) this.listener.handleKeys(new Set(received.map((key) => key.sender)));
     });
   }
 
@@ -248,6 +255,7 @@ export class Session implements TransportListener {
       createBody: createJoin,
       isNeeded: () => this.stage === "active" && this.membership === membership,
       maxRetryDelay: membership.hasHadSnapshot ? maxResumeDelay : Infinity,
+      retriesInternalError: this.#hasJoined,
       onReceipt: (receipt) => this.joined.resolve(receipt),
       onRefusal: (error) => this.#end(error),
     });
@@ -294,15 +302,17 @@ export class Session implements TransportListener {
     if (connection.isClosed || !request.isNeeded()) return;
     const handleError = (error: unknown) => {
       if (!request.isNeeded()) return;
-      if (!(error instanceof ServerError && error.isRetryable)) {
+      if (!(
+        error instanceof ServerError &&
+        (error.isRetryable || (error.code === ErrorCode.INTERNAL && request.retriesInternalError))
+      )) {
         request.onRefusal(convertToError(error));
         return;
       }
       const delay = Math.max(error.retryAfterMs * millisecond, minRetryDelay) * (1 + Math.random() / 2);
       const retry = () => void this.#queue.add(() => this.#sendRequest(connection, request));
       this.device.clock.startTimer(Math.min(delay, request.maxRetryDelay ?? Infinity), retry);
-      if (!connection.hasSnapshot) this.error = error;
-      this.listener.handleChange();
+      if (!connection.hasSnapshot) this.#showRefusal(error);
     };
     connection
       .sendRequest(request.createBody())
@@ -332,6 +342,7 @@ interface Request {
   /** Once false, the request is not repeated and its answer is ignored. */
   readonly isNeeded: () => boolean;
   readonly maxRetryDelay?: number;
+  readonly retriesInternalError?: boolean;
   readonly onReceipt: (receipt: Receipt) => void;
   readonly onRefusal: (error: Error) => void;
 }

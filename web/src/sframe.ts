@@ -42,14 +42,18 @@ function encodeHeaderField(value: bigint): [number, Bytes] {
 
 /** Reads the header at the start of `frame`, which must be in its shortest encoding, or throws the FrameError "malformed". */
 export function decodeHeader(frame: Uint8Array): Header {
-  const firstByte = frame[0] ?? 0;
+  const firstByte = frame[0];
+  if (firstByte === undefined) throw new FrameError("malformed");
   let size = 1;
-  const readField = (bits: number) =>
-    bits < 8 ? BigInt(bits) : decodeInteger(frame.subarray(size, (size += bits - 7)));
+  const readField = (bits: number) => {
+    if (bits < 8) return BigInt(bits);
+    const bytes = frame.subarray(size, (size += bits - 7));
+    const isShortest = (bytes[0] ?? 0) >= (bytes.length === 1 ? 8 : 1);
+    if (size > frame.length || !isShortest) throw new FrameError("malformed");
+    return decodeInteger(bytes);
+  };
   const keyId = readField(firstByte >> 4);
   const counter = readField(firstByte & 15);
-  const shortestSize = 1 + encodeHeaderField(keyId)[1].length + encodeHeaderField(counter)[1].length;
-  if (size > frame.length || size !== shortestSize) throw new FrameError("malformed");
   return { keyId, counter, size };
 }
 

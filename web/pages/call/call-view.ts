@@ -76,7 +76,7 @@ export class CallView {
     getElement("notice", HTMLElement).className = `notice ${status.severity}`;
     setText("notice", notice);
     setVisible("notice", notice !== "");
-    if (client.getUserId()) setText("room-summary", `Signed in as ${client.getUserId()}`);
+    if (client.getUserId()) setText("room-summary", client.getUserId());
 
     setVisible("controls", !hasEnded);
     setVisible("rejoin", hasEnded);

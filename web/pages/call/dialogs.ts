@@ -1,6 +1,7 @@
 // The dialogs for one member and for the room.
 
 import { type Call, type Client, JoinRule, type Member, type Services } from "@rollcall/client";
+import { encodeHex } from "../../src/bytes.js";
 import { formatError, getElement, setText, setVisible } from "../dom.js";
 import { loadPins, savePins } from "./device.js";
 import { getDisplayName } from "./roster-view.js";
@@ -79,9 +80,7 @@ export class Dialogs {
     let text: string;
     try {
       identityKey = await call.fetchIdentityKey(member.id, AbortSignal.timeout(callOptions.timeoutMs));
-      text = Array.from(identityKey, (byte) => byte.toString(16).padStart(2, "0"))
-        .join("")
-        .replace(/.{8}(?!$)/g, "$& ");
+      text = encodeHex(identityKey).replace(/.{8}(?!$)/g, "$& ");
     } catch (error) {
       text = `Unavailable: ${formatError(error)}`;
     }

@@ -29,7 +29,7 @@ async function startPage(): Promise<void> {
   for (const pin of loadPins()) client.pinIdentity(pin.userId, pin.deviceId, Uint8Array.from(pin.identityKey));
   const context: PageContext = {
     client,
-    media: new MediaConnection(mediaUrl, roomId, clock, (frame) => view?.handleFrame(frame)),
+    media: new MediaConnection(mediaUrl, roomId, (frame) => view?.handleFrame(frame)),
     dialogs: new Dialogs(client, createServices(server).rooms, roomId),
     messages: new MessageLog(),
   };
@@ -55,7 +55,8 @@ function joinCall(context: PageContext, roomId: string): void {
   setVisible("join-form", false);
   setVisible("call", true);
   view.render();
-  getElement("messages", HTMLElement).focus({ preventScroll: true });
+  // On a phone, focusing the input would open the keyboard over the roster.
+  if (matchMedia("(pointer: fine)").matches) messageInput.focus({ preventScroll: true });
 }
 
 function bindControls(context: PageContext, roomId: string): void {

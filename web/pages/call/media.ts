@@ -1,49 +1,47 @@
-import { type Clock, decodeMembershipId, encodeMembershipId, type Frame } from "@rollcall/client";
+import { decodeMembershipId, encodeMembershipId, type Frame } from "@rollcall/client";
+import { concatBytes } from "../../src/bytes.js";
+import type { PageMessage, WorkerMessage } from "./media-protocol.js";
 
+/** Each message of the forwarder is the sender's membership ID followed by an SFrame. */
 const senderSize = 32;
-const redialDelay = 1_000_000;
-/** Like real media, a frame is dropped instead of queued behind this many bytes. */
-const maxBufferedSize = 64 << 10;
 
 /** A connection to the frame forwarder, which redials for as long as the page lives. */
 export class MediaConnection {
-  readonly #url: URL;
-  #socket: WebSocket;
+  isOpen = false;
+  readonly #worker = new Worker("media-worker.js", { type: "module" });
 
-  constructor(
-    mediaUrl: string,
-    roomId: string,
-    private readonly clock: Clock,
-    private readonly onFrame: (frame: Frame) => void,
-  ) {
-    this.#url = new URL(mediaUrl);
-    if (this.#url.pathname === "/") this.#url.pathname = "/v1/media";
-    this.#url.searchParams.set("room", roomId);
-    this.#socket = this.#dial();
-  }
-
-  get isOpen(): boolean {
-    return this.#socket.readyState === WebSocket.OPEN;
-  }
-
-  send(frame: Frame): void {
-    if (!this.isOpen) throw new Error("the media forwarder is not connected");
-    if (this.#socket.bufferedAmount > maxBufferedSize) throw new Error("the media connection is congested");
-    const message = new Uint8Array(senderSize + frame.data.length);
-    message.set(encodeMembershipId(frame.sender));
-    message.set(frame.data, senderSize);
-    this.#socket.send(message);
-  }
-
-  #dial(): WebSocket {
-    const socket = new WebSocket(this.#url);
-    socket.binaryType = "arraybuffer";
-    socket.onclose = () => this.clock.startTimer(redialDelay, () => (this.#socket = this.#dial()));
-    socket.onmessage = ({ data }) => {
-      if (!(data instanceof ArrayBuffer) || data.byteLength <= senderSize) return;
-      const sender = decodeMembershipId(new Uint8Array(data, 0, senderSize));
-      this.onFrame({ sender, data: new Uint8Array(data, senderSize) });
+  constructor(mediaUrl: string, roomId: string, onFrame: (frame: Frame) => void) {
+    const url = URL.canParse(mediaUrl) ? new URL(mediaUrl) : undefined;
+    if (url?.protocol !== "ws:" && url?.protocol !== "wss:") {
+      throw new Error(`the link's media URL is ${JSON.stringify(mediaUrl)}, expected ws or wss`);
+    }
+    if (url.pathname === "/") url.pathname = "/v1/media";
+    url.searchParams.set("room", roomId);
+    this.#postToWorker({ type: "connect", url: url.href });
+    this.#worker.onmessage = ({ data: message }: MessageEvent<WorkerMessage>) => {
+      if (message.type === "status") {
+        this.isOpen = message.isOpen;
+        return;
+      }
+      let offset = 0;
+      for (const size of message.sizes) {
+        const bytes = message.data.subarray(offset, (offset += size));
+        onFrame({ sender: decodeMembershipId(bytes.subarray(0, senderSize)), data: bytes.subarray(senderSize) });
+      }
+      this.#postToWorker({ type: "acknowledge" });
     };
-    return socket;
+  }
+
+  send({ sender, data }: Frame): void {
+    if (!this.isOpen) throw new Error("the media forwarder is not connected");
+    this.#postToWorker({
+      type: "send",
+      message: concatBytes(encodeMembershipId(sender), data),
+      createdAtMs: Date.now(),
+    });
+  }
+
+  #postToWorker(message: PageMessage): void {
+    this.#worker.postMessage(message);
   }
 }

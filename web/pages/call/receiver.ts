@@ -6,6 +6,7 @@ import {
   FrameDecryptor,
   FrameError,
   type FrameHeader,
+  getGeneration,
   type KeyIndex,
   type Member,
   type MembershipId,
@@ -35,8 +36,8 @@ export class FrameReceiver {
   /** Has only keys that `members` has. */
   readonly receptions = new Map<MembershipId, Reception>();
   readonly #pendingFrames = new Map<MembershipId, ReceivedFrame[]>();
-  /** Every key that the device held when it left. They are tried whatever their validity, as a departed device could. */
-  #retainedKeys: Promise<ExportedKey[]> | undefined;
+  /** Every key that the device held when it left, by sender and generation. */
+  #retainedKeys: Promise<Map<string, FrameDecryptor>> | undefined;
 
   /** `onMessage` gets each frame that is not silence, with its text if it decrypted. */
   constructor(
@@ -51,7 +52,7 @@ export class FrameReceiver {
     });
     call.on("receiverKey", (sender) => this.#retryFrames(sender));
     call.on("state", ({ phase }) => {
-      if (phase === "ended") this.#retainedKeys = call.exportReceiverKeys();
+      if (phase === "ended") this.#retainedKeys = call.exportReceiverKeys().then(createDecryptors);
     });
   }
 
@@ -100,11 +101,9 @@ export class FrameReceiver {
     if (frame.plaintextSize > 0) this.onMessage(sender, plaintext && new TextDecoder().decode(plaintext));
   }
 
-  async #decryptFrame(frame: Frame): Promise<Bytes> {
+  async #decryptFrame(frame: ReceivedFrame): Promise<Bytes | undefined> {
     if (!this.#retainedKeys) return this.call.decrypt(frame);
-    const keys = (await this.#retainedKeys).filter((key) => key.sender === frame.sender);
-    const noExpiry = { validUntilMs: Infinity, validForMs: Infinity };
-    return Promise.any(keys.map((key) => new FrameDecryptor({ ...key, ...noExpiry }).decrypt(frame.data)));
+    return (await this.#retainedKeys).get(formatGeneration(frame.sender, frame.keyIndex))?.decrypt(frame.data);
   }
 
   #holdFrame(frame: ReceivedFrame): boolean {
@@ -113,6 +112,18 @@ export class FrameReceiver {
     this.#pendingFrames.set(frame.sender, [...frames, frame]);
     return true;
   }
+}
+
+/** Ignores the keys' validity, as a departed device could. */
+function createDecryptors(keys: ExportedKey[]): Map<string, FrameDecryptor> {
+  const noExpiry = { validUntilMs: Infinity, validForMs: Infinity };
+  return new Map(
+    keys.map((key) => [formatGeneration(key.sender, key.index), new FrameDecryptor({ ...key, ...noExpiry })]),
+  );
+}
+
+function formatGeneration(sender: MembershipId, keyIndex: KeyIndex): string {
+  return `${sender} ${getGeneration(keyIndex)}`;
 }
 
 function isOverdue(frame: ReceivedFrame): boolean {

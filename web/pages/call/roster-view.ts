@@ -3,6 +3,7 @@ import { createElement, formatCount, getElement, setBadge, setChildren, setText,
 
 /** Each server shows this many rows at first, so the DOM stays small in a call of any size. */
 const pageSize = 25;
+const textDecoder = new TextDecoder();
 const collator = new Intl.Collator();
 
 export interface MemberStatus extends Status {
@@ -18,23 +19,33 @@ interface Entry {
 }
 
 export function getDisplayName(member: Member): string {
-  return new TextDecoder().decode(member.applicationData).trim() || member.userId.slice(1, member.userId.indexOf(":"));
+  return textDecoder.decode(member.applicationData).trim() || member.userId.slice(1, member.userId.indexOf(":"));
+}
+
+function createEntry(member: Member): Entry {
+  const name = getDisplayName(member);
+  const serverName = member.userId.slice(member.userId.indexOf(":") + 1);
+  return { member, name, serverName, searchText: `${name} ${member.userId}`.toLowerCase() };
 }
 
 /** The members, grouped by server. */
 export class RosterView {
   readonly #container = getElement("roster", HTMLElement);
   readonly #emptyNotice = createElement("p", "empty");
-  readonly #entries = new WeakMap<Member, Entry>();
   /** Sorted by name. */
+  #entries: Entry[] = [];
   #entriesByServer = new Map<string, Entry[]>();
   #groups = new Map<string, ServerGroup>();
 
   constructor(private readonly onSelect: (member: Member) => void) {}
 
   setMembers(members: Iterable<Member>): void {
-    const entries = Array.from(members, (member) => this.#getEntry(member));
-    entries.sort((left, right) => collator.compare(left.name, right.name));
+    // Keeping the previous order makes the sort linear.
+    const newMembers = new Set(members);
+    const entries = this.#entries
+      .filter((entry) => newMembers.delete(entry.member))
+      .concat(Array.from(newMembers, createEntry));
+    this.#entries = entries.sort((left, right) => collator.compare(left.name, right.name));
     const serverNames = [...new Set(entries.map((entry) => entry.serverName))].sort();
     this.#entriesByServer = new Map(serverNames.map((name) => [name, []]));
     for (const entry of entries) this.#entriesByServer.get(entry.serverName)?.push(entry);
@@ -52,17 +63,6 @@ export class RosterView {
     }
     setText(this.#emptyNotice, query ? "No member matches the search." : "No members to show.");
     setChildren(this.#container, elements.length > 0 ? elements : [this.#emptyNotice]);
-  }
-
-  #getEntry(member: Member): Entry {
-    let entry = this.#entries.get(member);
-    if (!entry) {
-      const name = getDisplayName(member);
-      const serverName = member.userId.slice(member.userId.indexOf(":") + 1);
-      entry = { member, name, serverName, searchText: `${name} ${member.userId}`.toLowerCase() };
-      this.#entries.set(member, entry);
-    }
-    return entry;
   }
 }
 

@@ -10,7 +10,7 @@ import { second } from "../clock.js";
 import { FrameError } from "../errors.js";
 import type { MembershipId } from "../identity.js";
 import type { KeyIndex } from "./media-key.js";
-import { ciphertextSize, type LocalKey } from "./pairwise.js";
+import { ciphertextSize, LocalKey } from "./pairwise.js";
 import { Receiver } from "./receiver.js";
 import { type BundlePlan, type Departure, Sender, type SenderEffects } from "./sender.js";
 import { Peer, PeerTable } from "./state.js";
@@ -55,7 +55,7 @@ export class KeyRing {
   readonly receiver: Receiver;
 
   constructor(private readonly options: KeyRingOptions) {
-    this.#local = { roomId: options.roomId, id: decodeHex(options.id), privateKey: options.privateKey };
+    this.#local = new LocalKey(options.roomId, decodeHex(options.id), options.privateKey);
     this.sender = new Sender(this.#table, options.drawRandomBytes);
     this.receiver = new Receiver(this.#table, options.getTime);
   }

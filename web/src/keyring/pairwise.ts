@@ -7,10 +7,17 @@ export const ciphertextSize = 48;
 const label = encodeText("rollcall.v1 pairwise key");
 
 /** The own membership's side of every pairwise channel. */
-export interface LocalKey {
-  readonly roomId: string;
-  readonly id: Bytes;
-  readonly privateKey: CryptoKey;
+export class LocalKey {
+  /** The start of every pairwise key's HKDF info. */
+  readonly infoPrefix: Bytes;
+
+  constructor(
+    roomId: string,
+    readonly id: Bytes,
+    readonly privateKey: CryptoKey,
+  ) {
+    this.infoPrefix = concatBytes(label, encodeField(encodeText(roomId)));
+  }
 }
 
 /** Encrypts media keys for one peer, and decrypts the peer's. Each key is derived on its first use. */
@@ -46,7 +53,7 @@ export class PairwiseChannel {
 
   async #deriveKey(senderId: Bytes, recipientId: Bytes): Promise<CryptoKey> {
     const sharedSecret = await (this.#sharedSecret ??= this.#deriveSharedSecret());
-    const info = concatBytes(label, encodeField(encodeText(this.local.roomId)), senderId, recipientId);
+    const info = concatBytes(this.local.infoPrefix, senderId, recipientId);
     const algorithm = { name: "AES-GCM", length: 128 };
     return crypto.subtle.deriveKey(createHkdfParameters("SHA-256", info), sharedSecret, algorithm, false, [
       "encrypt",

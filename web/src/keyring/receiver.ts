@@ -1,4 +1,4 @@
-import { mapInBatches } from "../batches.js";
+import { splitIntoBatches, yieldToEventLoop } from "../batches.js";
 import { type Bytes, decodeInteger } from "../bytes.js";
 import { second } from "../clock.js";
 import { FrameError } from "../errors.js";
@@ -14,6 +14,12 @@ const departedRetention = 10 * second;
 const firstKeyTimeout = 3 * second;
 const requestInterval = second;
 
+interface KeyRecord {
+  readonly peer: Peer;
+  readonly index: KeyIndex;
+  readonly ciphertext: Bytes;
+}
+
 export interface ReceivedKey {
   readonly sender: MembershipId;
   readonly index: KeyIndex;
@@ -27,7 +33,7 @@ export class Receiver {
   /** Senders with no key yet, and when to ask them, in that order. */
   readonly #awaitedPeers = new Map<Peer, number>();
   readonly #requestedHandles = new Set<number>();
-  #keysProcessed: Promise<unknown> = Promise.resolve();
+  #keysProcessed = Promise.resolve();
 
   constructor(
     private readonly table: PeerTable,
@@ -97,32 +103,21 @@ export class Receiver {
   }
 
   /**
-   * Installs key records after those of earlier calls, and returns the ones that authenticate. It
-   * resolves their handles at once, so later roster changes need not wait for the cryptography.
+   * Installs key records after those of earlier calls, and passes each that authenticates to `onKey`.
+   * It resolves their handles at once, so later roster changes need not wait for the cryptography.
    */
-  receiveKeys(records: Uint8Array): Promise<ReceivedKey[]> {
-    const entries: { peer: Peer; index: KeyIndex; ciphertext: Bytes }[] = [];
+  receiveKeys(records: Uint8Array, onKey: (key: ReceivedKey) => void): Promise<void> {
+    const entries: KeyRecord[] = [];
     for (let offset = 0; offset + keyRecordSize <= records.length; offset += keyRecordSize) {
       const record = records.slice(offset, offset + keyRecordSize);
       const [peer] = this.table.findPeers([Number(decodeInteger(record.subarray(0, 4)))]);
       if (peer) entries.push({ peer, index: decodeInteger(record.subarray(4, 12)), ciphertext: record.subarray(12) });
     }
-    const processed = this.#keysProcessed.then(async () => {
-      const secrets = await mapInBatches(entries, ({ peer, index, ciphertext }) =>
-        peer.channel.decryptKey(index, ciphertext),
-      );
-      const now = this.getTime();
-      return entries.flatMap(({ peer, index }, entryIndex) => {
-        const secret = secrets[entryIndex];
-        if (!secret) return [];
-        peer.keys.install(now, new MediaKey(index, Promise.resolve(secret)));
-        return [{ sender: peer.id, index, secret }];
-      });
-    });
-    // The promise that is retained must not hold the secrets.
-    this.#keysProcessed = processed.then(() => undefined);
-    for (const { peer } of entries) peer.keysProcessed = this.#keysProcessed;
-    return processed;
+    for (const batch of splitIntoBatches(entries)) {
+      this.#keysProcessed = this.#keysProcessed.then(yieldToEventLoop).then(() => this.#installKeys(batch, onKey));
+      for (const { peer } of batch) peer.keysProcessed = this.#keysProcessed;
+    }
+    return this.#keysProcessed;
   }
 
   async decrypt(sender: MembershipId, frame: Bytes): Promise<Bytes> {
@@ -140,6 +135,19 @@ export class Receiver {
     const canRequest = peer.keptUntil === Infinity && now >= peer.requestedAt + requestInterval;
     if (canRequest && number > peer.keys.droppedGeneration) this.requestKeys(now, peer);
     throw new FrameError("missing-key");
+  }
+
+  async #installKeys(records: KeyRecord[], onKey: (key: ReceivedKey) => void): Promise<void> {
+    const secrets = await Promise.all(
+      records.map(({ peer, index, ciphertext }) => peer.channel.decryptKey(index, ciphertext)),
+    );
+    const now = this.getTime();
+    records.forEach(({ peer, index }, recordIndex) => {
+      const secret = secrets[recordIndex];
+      if (!secret) return;
+      peer.keys.install(now, new MediaKey(index, Promise.resolve(secret)));
+      onKey({ sender: peer.id, index, secret });
+    });
   }
 
   #getSender(id: MembershipId): Peer {

@@ -39,7 +39,7 @@ export class Peer {
   /** When its keys stop decrypting. Finite exactly when it has left the roster. */
   keptUntil = Infinity;
   /** Resolves once every key record received so far from this member has been processed. */
-  keysProcessed: Promise<unknown> | undefined;
+  keysProcessed: Promise<void> | undefined;
 
   constructor(
     local: LocalKey,

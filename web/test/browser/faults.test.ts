@@ -15,6 +15,7 @@ import {
   waitForStatus,
 } from "../support/browser.js";
 import { Cluster, type GoDevices, type Observation } from "../support/cluster.js";
+import { BackgroundTab } from "../support/tab.js";
 import { waitUntil } from "../support/wait.js";
 
 const replicationLimitMs = 5_000; // P1
@@ -23,35 +24,45 @@ const lockoutLimitMs = 15_000; // P4
 const decryptionLimitMs = 10_000; // P5
 const goDeviceCount = 3;
 
-/** Chromium's strictest throttling runs a page's timers once a minute. It never applies under automation. */
-const throttleTimers = `for (const name of ["setTimeout", "setInterval"]) {
-  const original = window[name];
-  window[name] = (callback, delay = 0) => original(callback, Math.max(delay, 60_000));
-}`;
-
-interface Participant {
-  readonly page: Page;
+interface User {
   readonly userId: string;
+}
+
+interface Participant extends User {
+  readonly page: Page;
+}
+
+interface HiddenParticipant extends User {
+  readonly tab: BackgroundTab;
 }
 
 describe("a call of Chromium and Go clients", () => {
   let cluster: Cluster;
   let browser: Browser;
   let go: GoDevices;
-  /** Alice moderates. These three stay until the end, and Carol's timers are throttled. */
-  let alice: Participant, bob: Participant, carol: Participant;
+  /** Alice moderates. These three stay until the end, Carol in a background tab. */
+  let alice: Participant, bob: Participant, carol: HiddenParticipant;
   let settledAtMs: number;
 
-  async function addParticipant(serverIndex: number, user: string, initScript = ""): Promise<Participant> {
-    const page = await openPage(browser, await cluster.createCallLink(serverIndex, user), { initScript });
-    const startMs = Date.now();
-    await joinCall(page, user);
-    const participant = { page, userId: `@${user}:${cluster.getServer(serverIndex).name}` };
-    await waitForGoDevices(`decrypt ${user}`, decryptionLimitMs, startMs, (seen) => isDecrypted(seen, participant));
-    return participant;
+  async function addParticipant(serverIndex: number, user: string): Promise<Participant> {
+    const page = await openPage(browser, await cluster.createCallLink(serverIndex, user));
+    return { page, ...(await joinUser(serverIndex, user, () => joinCall(page, user))) };
   }
 
-  function isDecrypted(seen: Observation, sender: Participant): boolean {
+  async function addHiddenParticipant(serverIndex: number, user: string): Promise<HiddenParticipant> {
+    const tab = await BackgroundTab.open(browser, await cluster.createCallLink(serverIndex, user));
+    return { tab, ...(await joinUser(serverIndex, user, () => tab.joinCall())) };
+  }
+
+  async function joinUser(serverIndex: number, name: string, join: () => Promise<void>): Promise<User> {
+    const startMs = Date.now();
+    const user = { userId: `@${name}:${cluster.getServer(serverIndex).name}` };
+    await join();
+    await waitForGoDevices(`decrypt ${name}`, decryptionLimitMs, startMs, (seen) => isDecrypted(seen, user));
+    return user;
+  }
+
+  function isDecrypted(seen: Observation, sender: User): boolean {
     return seen.type === "frame" && seen.userId === sender.userId && !seen.error;
   }
 
@@ -69,12 +80,7 @@ describe("a call of Chromium and Go clients", () => {
     return Date.now() - startMs;
   }
 
-  async function waitForRemoval(
-    { userId }: Participant,
-    reason: RegExp,
-    timeoutMs: number,
-    startMs: number,
-  ): Promise<number> {
+  async function waitForRemoval({ userId }: User, reason: RegExp, timeoutMs: number, startMs: number): Promise<number> {
     await waitForGoDevices(
       `remove ${userId}`,
       timeoutMs,
@@ -123,18 +129,11 @@ describe("a call of Chromium and Go clients", () => {
     await departed.page.close();
   }
 
-  /** Stops the page's scripts, timers and workers, as a browser does with an idle background tab. */
-  async function freezePage(page: Page): Promise<() => Promise<unknown>> {
-    const session = await page.context().newCDPSession(page);
-    await session.send("Page.setWebLifecycleState", { state: "frozen" });
-    return () => session.send("Page.setWebLifecycleState", { state: "active" });
-  }
-
   function listFrames(member: string): Observation[] {
     return go.observations.filter((seen) => seen.type === "frame" && seen.device === 0 && seen.member === member);
   }
 
-  function getLastFrame(sender: Participant): Observation {
+  function getLastFrame(sender: User): Observation {
     const frame = go.observations.findLast((seen) => isDecrypted(seen, sender));
     assert.ok(frame);
     return frame;
@@ -145,7 +144,8 @@ describe("a call of Chromium and Go clients", () => {
     go = await cluster.startGoDevices(goDeviceCount, goDeviceCount, 250);
     alice = await addParticipant(0, "alice");
     bob = await addParticipant(1, "bob");
-    carol = await addParticipant(2, "carol", throttleTimers);
+    carol = await addHiddenParticipant(2, "carol");
+    await carol.tab.evaluate("window.tickCount = 0; setInterval(() => tickCount++, 100)");
     settledAtMs = Date.now();
   });
 
@@ -213,11 +213,11 @@ describe("a call of Chromium and Go clients", () => {
   });
 
   test("a frozen page sends nothing under its stale key, and rejoins if its lease fired", async (context) => {
-    const grace = await addParticipant(0, "grace");
-    const heidi = await addParticipant(1, "heidi");
+    const grace = await addHiddenParticipant(0, "grace");
+    const heidi = await addHiddenParticipant(1, "heidi");
     const ivan = await addParticipant(2, "ivan");
     const startMs = Date.now();
-    const [wakeGrace, wakeHeidi] = await Promise.all([freezePage(grace.page), freezePage(heidi.page)]);
+    await Promise.all([grace, heidi].map(({ tab }) => tab.setLifecycleState("frozen")));
     const frozenAtMs = Date.now();
     const [graceFrame, heidiFrame] = [getLastFrame(grace), getLastFrame(heidi)];
 
@@ -226,7 +226,7 @@ describe("a call of Chromium and Go clients", () => {
     await sleep(frozenAtMs + 14_500 - Date.now());
     const isAfterFreeze = (frame: Observation) => frame.timeMs > frozenAtMs + 1_000;
     assert.deepEqual(listFrames(graceFrame.member).filter(isAfterFreeze), [], "the page was not frozen");
-    await wakeGrace();
+    await grace.tab.setLifecycleState("active");
     const resumeMs = await waitForGoDevices("decrypt grace", decryptionLimitMs, Date.now(), (seen) =>
       isDecrypted(seen, grace),
     );
@@ -235,7 +235,7 @@ describe("a call of Chromium and Go clients", () => {
       assert.ok(frame.generation > graceFrame.generation);
 
     const removalMs = await waitForRemoval(heidi, /LEASE_EXPIRED/, silenceLimitMs, startMs);
-    await wakeHeidi();
+    await heidi.tab.setLifecycleState("active");
     const rejoinMs = await waitForGoDevices("decrypt heidi", decryptionLimitMs, Date.now(), (seen) =>
       isDecrypted(seen, heidi),
     );
@@ -244,7 +244,7 @@ describe("a call of Chromium and Go clients", () => {
     context.diagnostic(
       `decrypted ${resumeMs} ms after waking; removed after ${removalMs} ms, and back ${rejoinMs} ms after waking`,
     );
-    await Promise.all([grace, heidi, ivan].map(({ page }) => page.close()));
+    await Promise.all([grace.tab.close(), heidi.tab.close(), ivan.page.close()]);
   });
 
   test("a page mutes itself while its home server is down, and keeps its membership through the restart", async (context) => {
@@ -272,7 +272,11 @@ describe("a call of Chromium and Go clients", () => {
     );
   });
 
-  test("the pages that stayed were never removed, and every frame of theirs decrypted", () => {
+  test("the pages that stayed were never removed, and every frame of theirs decrypted", async (context) => {
+    const tickCount = Number(await carol.tab.evaluate("tickCount"));
+    const elapsedMs = Date.now() - settledAtMs;
+    context.diagnostic(`a 100 ms timer of the background tab ran ${tickCount} times in ${elapsedMs} ms`);
+    assert.ok(tickCount < elapsedMs / 5_000, "the background tab was not throttled");
     for (const participant of [alice, bob, carol]) {
       assert.deepEqual(
         go.observations.filter((seen) => seen.type === "removed" && seen.userId === participant.userId),
@@ -286,10 +290,7 @@ describe("a call of Chromium and Go clients", () => {
         frames.filter((frame) => frame.error),
         [],
       );
-      assert.ok(
-        frames.length > (0.8 * (Date.now() - settledAtMs)) / 1_000,
-        `${participant.userId} sent only ${frames.length} frames`,
-      );
+      assert.ok(frames.length > (0.8 * elapsedMs) / 1_000, `${participant.userId} sent only ${frames.length} frames`);
     }
     assert.deepEqual(pageProblems, []);
   });

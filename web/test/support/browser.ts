@@ -7,18 +7,23 @@ export function launchBrowser(): Promise<Browser> {
   const executablePath =
     process.env.CHROMIUM ?? directories.map((directory) => join(directory, "chromium")).find(existsSync);
   if (!executablePath) throw new Error("chromium is not on PATH: install it, or set CHROMIUM to its path");
-  return chromium.launch({ executablePath });
+  return chromium.launch({
+    executablePath,
+    // Throttle hidden tabs as a user's browser does, and reach the strictest level after 2 s instead of minutes.
+    ignoreDefaultArgs: [
+      "--disable-background-timer-throttling",
+      "--disable-backgrounding-occluded-windows",
+      "--disable-renderer-backgrounding",
+    ],
+    args: ["--enable-features=IntensiveWakeUpThrottling:grace_period_seconds/2"],
+  });
 }
 
 /** Uncaught errors, policy violations and requests to other hosts, of every page. */
 export const pageProblems: string[] = [];
 
 /** Opens a page with storage of its own, which makes it a new device. */
-export async function openPage(
-  browser: Browser,
-  link: string,
-  options: BrowserContextOptions & { initScript?: string } = {},
-): Promise<Page> {
+export async function openPage(browser: Browser, link: string, options: BrowserContextOptions = {}): Promise<Page> {
   const page = await browser.newPage(options);
   page.on("pageerror", (error) => pageProblems.push(String(error.stack)));
   page.on("console", (message) => {
@@ -27,7 +32,6 @@ export async function openPage(
   page.on("request", (request) => {
     if (new URL(request.url()).origin !== new URL(link).origin) pageProblems.push(`request to ${request.url()}`);
   });
-  if (options.initScript) await page.addInitScript(options.initScript);
   await page.goto(link);
   return page;
 }

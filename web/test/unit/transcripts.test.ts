@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { type Bytes, decodeHex, encodeHex } from "../../src/bytes.js";
 import { FrameError } from "../../src/errors.js";
 import { encryptBundle, KeyRing, type RosterUpdate } from "../../src/keyring/key-ring.js";
+import type { ReceivedKey } from "../../src/keyring/receiver.js";
 
 const directory = new URL("../../../internal/keyring/testdata/transcripts/", import.meta.url);
 /** The DER encoding of a PKCS #8 X25519 key, up to its 32 bytes. */
@@ -97,19 +98,25 @@ async function describePoll(ring: KeyRing): Promise<object> {
 async function runStep(ring: KeyRing, step: Step): Promise<unknown> {
   switch (step.op) {
     case "snapshot":
-      return ring.applySnapshot(convertUpdate(step));
+      ring.applySnapshot(convertUpdate(step));
+      return;
     case "delta":
-      return ring.applyDelta(convertUpdate(step));
+      ring.applyDelta(convertUpdate(step));
+      return;
     case "keys": {
-      const keys = await ring.receiver.receiveKeys(decodeHex(step.records));
+      const keys: ReceivedKey[] = [];
+      await ring.receiver.receiveKeys(decodeHex(step.records), (key) => keys.push(key));
       return keys.map(({ sender, index, secret }) => ({ sender, index: Number(index), secret: encodeHex(secret) }));
     }
     case "request":
-      return ring.handleKeyRequest(step.handles);
+      ring.handleKeyRequest(step.handles);
+      return;
     case "report":
-      return ring.handleDeliveryReport(step.report_id, step.origins);
+      ring.handleDeliveryReport(step.report_id, step.origins);
+      return;
     case "block":
-      return ring.setBlocked(step.handle, step.is_blocked);
+      ring.setBlocked(step.handle, step.is_blocked);
+      return;
     case "poll":
       return describePoll(ring);
     case "encrypt":

@@ -1,0 +1,200 @@
+// The SDK against a scripted server, in virtual time, for the failures that real servers rarely show.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { second } from "../../src/clock.js";
+import {
+  ClientFrameSchema,
+  type ClientMessage,
+  ServerFrameSchema,
+  type ServerMessageSchema,
+} from "../../src/generated/rollcall/v1/device_pb.js";
+import { Client, type Clock, ErrorCode, type Socket } from "../../src/index.js";
+import { waitUntil } from "../support/wait.js";
+
+const options = { serverUrl: "https://a.example", token: "token", deviceId: "device", userId: "@user:a" };
+
+class VirtualClock implements Clock {
+  now = 3_600 * second;
+  readonly timers = new Set<{ dueAt: number; callback: () => void }>();
+  getTime = () => this.now;
+  getActiveTime = () => this.now;
+
+  startTimer(delay: number, callback: () => void): () => void {
+    const timer = { dueAt: this.now + Math.max(Math.ceil(delay), 0), callback };
+    this.timers.add(timer);
+    return () => this.timers.delete(timer);
+  }
+
+  async advance(duration: number): Promise<void> {
+    const end = this.now + duration;
+    for (;;) {
+      await sleep(0);
+      const [timer] = [...this.timers].sort((left, right) => left.dueAt - right.dueAt);
+      if (!timer || timer.dueAt > end) break;
+      this.timers.delete(timer);
+      this.now = timer.dueAt;
+      timer.callback();
+    }
+    this.now = end;
+  }
+}
+
+class ScriptedSocket extends EventTarget {
+  binaryType = "";
+  isClosed = false;
+  readonly messages: ClientMessage[] = [];
+
+  send(data: Uint8Array): void {
+    this.messages.push(...fromBinary(ClientFrameSchema, data).messages);
+  }
+
+  close(): void {
+    this.isClosed = true;
+  }
+
+  listMessages(type: ClientMessage["body"]["case"]): ClientMessage[] {
+    return this.messages.filter(({ body }) => body.case === type);
+  }
+
+  deliverBytes(bytes: Uint8Array): void {
+    this.dispatchEvent(new MessageEvent("message", { data: bytes.slice().buffer }));
+  }
+
+  deliver(body: NonNullable<MessageInitShape<typeof ServerMessageSchema>["body"]>): void {
+    this.deliverBytes(toBinary(ServerFrameSchema, create(ServerFrameSchema, { messages: [{ body }] })));
+  }
+
+  /** Completes the handshake, and returns the Join. */
+  async open() {
+    this.dispatchEvent(new Event("open"));
+    const { requestId, body } = await waitUntil("a Join", 5_000, () => this.listMessages("join")[0]);
+    assert.equal(body.case, "join");
+    this.deliver({ case: "welcome", value: { userId: options.userId } });
+    return { ...body.value, requestId };
+  }
+}
+
+async function joinCall() {
+  const clock = new VirtualClock();
+  const sockets: ScriptedSocket[] = [];
+  const WebSocket = class extends ScriptedSocket {
+    constructor() {
+      super();
+      sockets.push(this);
+    }
+  } as unknown as new () => Socket;
+  const call = new Client({ ...options, clock, WebSocket }).startJoin("!room:a");
+  const socket = await waitUntil("a dial", 5_000, () => sockets[0]);
+  const { requestId, publicKey } = await socket.open();
+  const member = { handle: 1, userId: options.userId, deviceId: options.deviceId, publicKey };
+  socket.deliver({ case: "snapshot", value: { members: [member] } });
+  socket.deliver({ case: "reply", value: { requestId, result: { case: "receipt", value: {} } } });
+  await call.waitJoined();
+  return { call, clock, sockets, socket, publicKey };
+}
+
+test("a silent connection gets keep-alives until its replacement has answered", async () => {
+  const { call, clock, sockets, socket, publicKey } = await joinCall();
+  await clock.advance(8 * second);
+  assert.equal(call.getState().phase, "reconnecting");
+  assert.equal(socket.listMessages("keepAlive").length, 2);
+  assert.ok(sockets[1] && !socket.isClosed);
+  const join = await sockets[1].open();
+  assert.deepEqual([join.isResume, join.publicKey, socket.isClosed], [true, publicKey, true]);
+  call.close();
+  assert.deepEqual([clock.timers.size, sockets[1].isClosed], [0, true]);
+});
+
+test("an answer on the silent connection cancels the dial", async () => {
+  const { call, clock, sockets, socket } = await joinCall();
+  await clock.advance(7 * second);
+  socket.deliver({ case: "delta", value: {} });
+  assert.deepEqual([call.getState().phase, socket.isClosed, sockets[1]?.isClosed], ["joined", false, true]);
+});
+
+test("dials that hang are replaced", async () => {
+  const { clock, sockets, socket } = await joinCall();
+  socket.dispatchEvent(new Event("close"));
+  await clock.advance(15 * second);
+  assert.deepEqual(
+    sockets.map(({ isClosed }) => isClosed),
+    [true, true, true, false],
+  );
+});
+
+test("a frame that does not decode replaces the connection", async () => {
+  const { call, clock, sockets, socket } = await joinCall();
+  socket.deliverBytes(Uint8Array.of(0x12, 0x7f));
+  assert.match(call.getState().error?.message ?? "", /invalid frame/);
+  await clock.advance(second);
+  assert.deepEqual(
+    sockets.map(({ isClosed }) => isClosed),
+    [true, false],
+  );
+});
+
+test("a hang-up is repeated after a storage failure, and on a new connection without a Join", async () => {
+  const { call, clock, sockets, socket } = await joinCall();
+  const receipt = call.leave();
+  const error = { code: ErrorCode.STORAGE_FAILED, retryAfterMs: 1_000 };
+  socket.deliver({ case: "reply", value: { requestId: 2, result: { case: "error", value: error } } });
+  await clock.advance(0.99 * second);
+  assert.equal(socket.listMessages("leave").length, 1);
+  await clock.advance(0.6 * second);
+  assert.equal(socket.listMessages("leave").length, 2);
+
+  socket.dispatchEvent(new Event("close"));
+  await clock.advance(second);
+  assert.ok(sockets[1]);
+  sockets[1].dispatchEvent(new Event("open"));
+  await clock.advance(0);
+  assert.deepEqual(
+    sockets[1].messages.map(({ body }) => body.case),
+    ["hello", "leave"],
+  );
+  sockets[1].deliver({
+    case: "reply",
+    value: { requestId: 1, result: { case: "receipt", value: { isMirrored: true } } },
+  });
+  assert.equal((await receipt)?.isMirrored, true);
+  assert.equal(clock.timers.size, 0);
+});
+
+test("an expired token does not end a running call", async () => {
+  const { call, clock, sockets, socket } = await joinCall();
+  socket.deliver({ case: "error", value: { code: ErrorCode.TOKEN_EXPIRED } });
+  socket.dispatchEvent(new Event("close"));
+  await clock.advance(second);
+  assert.deepEqual([call.getState().phase, sockets.length], ["reconnecting", 2]);
+});
+
+test("a resume is repeated after an internal error, and a suspension ends the call", async () => {
+  const { call, clock, sockets, socket } = await joinCall();
+  socket.dispatchEvent(new Event("close"));
+  await clock.advance(second);
+  assert.ok(sockets[1]);
+  const { requestId } = await sockets[1].open();
+  const error = { code: ErrorCode.INTERNAL, retryAfterMs: 60_000 };
+  sockets[1].deliver({ case: "reply", value: { requestId, result: { case: "error", value: error } } });
+  await clock.advance(second);
+  assert.equal(sockets[1].listMessages("join").length, 2);
+  sockets[1].deliver({ case: "error", value: { code: ErrorCode.FORBIDDEN, message: "suspended" } });
+  await clock.advance(0);
+  assert.deepEqual([call.getState().phase, call.getState().error?.message], ["ended", "suspended"]);
+});
+
+test("options beyond their limits are refused by name", () => {
+  const WebSocket = ScriptedSocket as unknown as new () => Socket;
+  const createClient = (changes: object) =>
+    new Client({ ...options, WebSocket, clock: new VirtualClock(), ...changes });
+  assert.throws(() => createClient({ serverUrl: "http://a.example" }), /serverUrl/);
+  assert.throws(() => createClient({ serverUrl: "http://127.0.0.1.example" }), /serverUrl/);
+  assert.throws(() => createClient({ deviceId: "é".repeat(32) + "e" }), /deviceId has 65 bytes/);
+  const client = createClient({ deviceId: "é".repeat(32), serverUrl: "http://[::1]:8443/" });
+  client.startJoin("!room:a", { applicationData: new Uint8Array(256) }).close();
+  assert.throws(() => client.startJoin("!room:a", { applicationData: new Uint8Array(257) }), /257 bytes/);
+  assert.throws(() => client.pinIdentity("@user:a", "device", new Uint8Array(31)), /31 bytes/);
+});

@@ -1,0 +1,128 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import fc from "fast-check";
+import { second } from "../../src/clock.js";
+import { FrameError } from "../../src/errors.js";
+import { exportPublicKey } from "../../src/identity.js";
+import { encryptBundle, KeyRing, type MemberEntry } from "../../src/keyring/key-ring.js";
+import { getGeneration } from "../../src/keyring/media-key.js";
+import { decodeHeader } from "../../src/sframe.js";
+
+const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveKey"])) as CryptoKeyPair;
+const publicKey = await exportPublicKey(keyPair);
+const plaintext = new Uint8Array(1);
+const origins = [0, 1, 2];
+
+/** Handle 1 is the own membership. */
+function createEntry(handle: number): MemberEntry {
+  const id = handle.toString(16).padStart(64, "0");
+  return { id, handle, origin: handle % origins.length, publicKey, isSender: true, isBlocked: false };
+}
+
+/** A sender's ring, and the inputs that a server would give it. */
+class Fixture {
+  now = 3_600 * second;
+  readonly ring = new KeyRing({
+    roomId: "!room:a",
+    id: createEntry(1).id,
+    privateKey: keyPair.privateKey,
+    getTime: () => this.now,
+    drawRandomBytes: (size) => new Uint8Array(size).fill(this.now % 251),
+  });
+
+  constructor(members = [createEntry(1)]) {
+    const confirmations = origins.map((origin) => ({ origin, confirmedAt: this.now, linkEpoch: 0 }));
+    this.ring.applySnapshot({ writtenAt: this.now, removals: [], members, confirmations });
+  }
+
+  applyDelta(delta: Partial<Parameters<KeyRing["applyDelta"]>[0]>): void {
+    this.ring.applyDelta({ writtenAt: this.now, removals: [], members: [], confirmations: [], ...delta });
+  }
+}
+
+test("a freeze during encryption yields no frame", async () => {
+  const fixture = new Fixture();
+  fixture.ring.poll();
+  fixture.now += 14 * second - 1;
+  await fixture.ring.encrypt(plaintext);
+  const frame = fixture.ring.encrypt(plaintext);
+  fixture.now += 1;
+  await assert.rejects(frame, { code: "muted" });
+});
+
+test("concurrent encryptions use distinct counters", async () => {
+  const { ring } = new Fixture();
+  ring.poll();
+  const frames = await Promise.all([ring.encrypt(plaintext), ring.encrypt(plaintext), ring.encrypt(plaintext)]);
+  assert.deepEqual(
+    frames.map((frame) => decodeHeader(frame).counter),
+    [0n, 1n, 2n],
+  );
+});
+
+test("a member with a low-order public key gets no key, and the others do", async () => {
+  const { ring } = new Fixture([createEntry(1), { ...createEntry(2), publicKey: new Uint8Array(32) }, createEntry(3)]);
+  const [bundle] = await Promise.all(ring.poll().bundles.map(encryptBundle));
+  assert.deepEqual(bundle?.recipients, [3]);
+  assert.equal(bundle.ciphertexts.length, 48);
+});
+
+test("no frame uses a key 14 s after the last confirmation of anyone who was sent it", async () => {
+  const step = fc.record({
+    action: fc.constantFrom("confirm", "confirm", "confirm", "join", "leave", "ban", "request", "report", "none"),
+    target: fc.nat(8),
+    delay: fc.nat(2 * second),
+    skipsPoll: fc.boolean(),
+  });
+  const outcomeCounts = { frame: 0, muted: 0 };
+  const property = fc.asyncProperty(fc.array(step, { minLength: 80, maxLength: 80 }), async (steps) => {
+    const fixture = new Fixture();
+    const originTimes = origins.map(() => fixture.now);
+    const getOriginTime = (handle: number) => originTimes[handle % origins.length] ?? 0;
+    const departureTimes = new Map<number, number>();
+    const recipientsByGeneration = new Map<number, number[]>();
+    const handles: number[] = [];
+    let lastHandle = 1;
+    for (const { action, target, delay, skipsPoll } of steps) {
+      fixture.now += delay;
+      const origin = target % origins.length;
+      if (action === "confirm") {
+        originTimes[origin] = fixture.now;
+        fixture.applyDelta({ confirmations: [{ origin, confirmedAt: fixture.now, linkEpoch: 0 }] });
+      } else if (action === "join") {
+        handles.push(++lastHandle);
+        fixture.applyDelta({ members: [createEntry(lastHandle)] });
+      } else if (action === "leave" || action === "ban") {
+        for (const handle of handles.splice(target % 3, 1)) {
+          const isModerated = action === "ban";
+          departureTimes.set(
+            handle,
+            Math.min(getOriginTime(handle), isModerated ? fixture.now - 5 * second : Infinity),
+          );
+          fixture.applyDelta({ removals: [{ handle, isModerated, confirmedAt: 0 }] });
+        }
+      } else if (action === "request") {
+        fixture.ring.handleKeyRequest(handles);
+      } else if (action === "report") {
+        fixture.ring.handleDeliveryReport(target, origins);
+      }
+      for (const { key, recipients } of skipsPoll ? [] : fixture.ring.poll().bundles) {
+        const earlier = recipientsByGeneration.get(getGeneration(key.index)) ?? [];
+        recipientsByGeneration.set(getGeneration(key.index), [...earlier, ...recipients.map(({ handle }) => handle)]);
+      }
+      const frame = await fixture.ring
+        .encrypt(plaintext)
+        .catch((error: unknown) => assert.ok(error instanceof FrameError));
+      outcomeCounts[frame ? "frame" : "muted"]++;
+      if (!frame) continue;
+      for (const handle of [1, ...(recipientsByGeneration.get(getGeneration(decodeHeader(frame).keyId)) ?? [])]) {
+        assert.ok(
+          fixture.now < (departureTimes.get(handle) ?? getOriginTime(handle)) + 14 * second,
+          `handle ${handle}`,
+        );
+      }
+    }
+  });
+  await fc.assert(property, { seed: 1, numRuns: 100 });
+  assert.ok(outcomeCounts.frame > 1_000 && outcomeCounts.muted > 100, JSON.stringify(outcomeCounts));
+});
