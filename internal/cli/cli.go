@@ -119,7 +119,7 @@ func (c *Console) printMessage(message proto.Message) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(c.Stdout, "%s\n", encoded)
+	_, err = fmt.Fprintf(c.Stdout, "%s\n", terminal.EscapeJSON(encoded))
 	return err
 }
 

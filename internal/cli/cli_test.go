@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,9 @@ import (
 	"testing"
 
 	"github.com/alecthomas/kong"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // runCommand runs a command whose arguments are separated by spaces, and returns both its outputs.
@@ -20,6 +24,17 @@ func runCommand(t *testing.T, expectedExitCode int, commandLine string) string {
 		t.Fatalf("rollcall %s: exit code %d, expected %d:\n%s", commandLine, exitCode, expectedExitCode, &output)
 	}
 	return strings.TrimSpace(output.String())
+}
+
+func TestJSONOutputEscapesTerminalControls(t *testing.T) {
+	var output bytes.Buffer
+	room, decoded := &pb.GetRoomResponse{Name: "é\u009b2J\u202e\x7f\U000e0001"}, &pb.GetRoomResponse{}
+	if err := errors.Join((&Console{Stdout: &output}).printMessage(room), protojson.Unmarshal(output.Bytes(), decoded)); err != nil {
+		t.Fatal(err)
+	}
+	if bytes.ContainsAny(output.Bytes(), "\u009b\u202e\x7f\U000e0001") || decoded.Name != room.Name {
+		t.Errorf("the output is %q, expected the same name without raw control characters", &output)
+	}
 }
 
 func expectOutput(t *testing.T, expectedExitCode int, commandLine string, expectedParts ...string) {

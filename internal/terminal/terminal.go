@@ -9,6 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"unicode"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -20,7 +21,7 @@ func Escape(text string) string {
 	var escaped strings.Builder
 	for len(text) > 0 {
 		r, size := utf8.DecodeRuneInString(text)
-		if (unicode.IsGraphic(r) || unicode.Is(unicode.Join_Control, r)) && (r != utf8.RuneError || size > 1) {
+		if isHarmless(r) && (r != utf8.RuneError || size > 1) {
 			escaped.WriteString(text[:size])
 		} else {
 			escaped.WriteString(strings.Trim(strconv.QuoteToASCII(text[:size]), `"`))
@@ -28,6 +29,24 @@ func Escape(text string) string {
 		text = text[size:]
 	}
 	return escaped.String()
+}
+
+func isHarmless(r rune) bool { return unicode.IsGraphic(r) || unicode.Is(unicode.Join_Control, r) }
+
+// EscapeJSON returns the same JSON value with Escape's characters as escape sequences. An encoder
+// escapes only those below the space.
+func EscapeJSON(encoded []byte) []byte {
+	var escaped []byte
+	for _, r := range string(encoded) {
+		if r < ' ' || isHarmless(r) {
+			escaped = utf8.AppendRune(escaped, r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			escaped = fmt.Appendf(escaped, `\u%04x`, unit)
+		}
+	}
+	return escaped
 }
 
 // FormatCommand returns a POSIX shell command that has exactly these arguments.
