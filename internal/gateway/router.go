@@ -50,6 +50,7 @@ func (g *Gateway) newServiceOptions(maxRequestSize int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestSize),
 		connect.WithCompressMinBytes(4<<10),
+		withBoundedGzip(maxRequestSize),
 		connect.WithInterceptors(errorInterceptor{g}),
 	)
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -90,6 +92,29 @@ func TestRequestSizeLimits(t *testing.T) {
 			body := "{}" + strings.Repeat(" ", c.limit-2)
 			h.checkResponse(c.path, c.token, body, 200, "")
 			h.checkResponse(c.path, c.token, body+" ", 429, "larger than")
+		}
+	})
+}
+
+func TestDecompressionStopsAtTheRequestSizeLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := startHarness(t)
+		// Connect reports the size of a body that it has decompressed to its end.
+		for size, expected := range map[int]string{maxRoomRequestSize: "{", maxRoomRequestSize + 1: "decompression stopped", 16 << 20: "decompression stopped"} {
+			var body bytes.Buffer
+			compressor := gzip.NewWriter(&body)
+			_, err := compressor.Write([]byte("{}" + strings.Repeat(" ", size-2)))
+			checkNoError(t, errors.Join(err, compressor.Close()))
+			request, err := http.NewRequest(http.MethodPost, "http://a.example"+getRoomPath, &body)
+			checkNoError(t, err)
+			request.Header = http.Header{"Authorization": {"Bearer " + h.issueToken("alice", time.Hour)}, "Content-Type": {"application/json"}, "Content-Encoding": {"gzip"}}
+			response, err := h.client.Do(request)
+			checkNoError(t, err)
+			text, err := io.ReadAll(response.Body)
+			checkNoError(t, errors.Join(err, response.Body.Close()))
+			if isAccepted := response.StatusCode == http.StatusOK; isAccepted != (size == maxRoomRequestSize) || !strings.Contains(string(text), expected) {
+				t.Errorf("%d bytes: status %d and %.300q, expected %q", size, response.StatusCode, text, expected)
+			}
 		}
 	})
 }
