@@ -19,7 +19,11 @@ import (
 	"github.com/rollcall/rollcall/internal/store"
 )
 
-const maxSyncDelay = 20 * time.Millisecond
+const (
+	maxSyncDelay = 20 * time.Millisecond
+	// idleConnectionTimeout is below the server's, so that no request crosses the server's close.
+	idleConnectionTimeout = 30 * time.Second
+)
 
 // Server is one machine with its disk. It implements fault.Server, and one goroutine at a time may
 // call its methods.
@@ -59,7 +63,7 @@ func newServer(f *Federation, identity *cluster.Server) (*Server, error) {
 		files:      vfs.NewCrashableMem(),
 		copies:     map[int]*vfs.MemFS{},
 	}
-	s.httpClient = &http.Client{Transport: &http.Transport{DialContext: s.dialAPI}}
+	s.httpClient = &http.Client{Transport: &http.Transport{DialContext: s.dialAPI, IdleConnTimeout: idleConnectionTimeout}}
 	s.SetSyncDelay(f.drawDuration(0, maxSyncDelay))
 	return s, store.Create(store.Options{Directory: identity.Config.DataDirectory, FS: s.files})
 }
