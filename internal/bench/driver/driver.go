@@ -93,6 +93,9 @@ func New(options Options) (*Driver, error) {
 	s := options.Plan.Scenario
 	d := &Driver{Options: options, schedule: fault.NewSchedule(s, s.Faults), duration: s.Duration.ToDuration(), measureFrom: s.MeasureFrom.ToDuration()}
 	timelineOptions := check.TimelineOptions{ServerCount: s.Servers.Count, RoundTrip: s.Network.RoundTrip.ToDuration()}
+	for server := range s.Servers.Count {
+		timelineOptions.ServerNames = append(timelineOptions.ServerNames, options.Environment.GetEndpoint(server).Name)
+	}
 	var cappedServers []int
 	for _, f := range slices.Concat(d.schedule.Faults, options.ExternalFaults) {
 		d.lastFaultEnd = max(d.lastFaultEnd, f.End)

@@ -19,6 +19,8 @@ type pipeEnvironment struct {
 	accepted chan net.Conn
 }
 
+func (pipeEnvironment) GetEndpoint(int) Endpoint { return Endpoint{} }
+
 func (e pipeEnvironment) DialDevice(context.Context, int) (net.Conn, error) {
 	near, far := net.Pipe()
 	e.accepted <- far
