@@ -86,7 +86,7 @@ func (p *peer) flush(clock.Time) {
 
 // ObservePeerDelay takes a lower bound of when a payload of peerName's key lane was written. While
 // payloads arrive late, requests to that peer are dropped: the missing keys are in its queue, and a
-// resend each second for each of them would keep that queue from ever draining. Devices ask again.
+// resend each second for each of them would only lengthen that queue. Devices ask again.
 func (r *Router) ObservePeerDelay(peerName string, writtenAt clock.Time) {
 	now := r.options.Clock.Now()
 	if age := now.Sub(writtenAt); age >= backlogAge {
