@@ -105,7 +105,7 @@ func (s *Server) Start() error {
 	}
 	s.process.Store(started)
 	f.processes.Go(func() {
-		if err := server.Run(ctx, options); ctx.Err() == nil {
+		if err := server.Run(ctx, options); s.process.Load() == started {
 			f.recordFailure(fmt.Errorf("server %s exited: %w", s.Name, err))
 		}
 	})
