@@ -20,6 +20,8 @@ const (
 
 	// keepAliveJitter shortens each interval at random, so that devices that reconnected together drift apart.
 	keepAliveJitter = 200 * time.Millisecond
+	// keepAliveGrid aligns the keep-alives of all calls on one clock, so that a process wakes once for many.
+	keepAliveGrid = 20 * time.Millisecond
 	// silenceTimeout is how long a keep-alive may go unanswered before a second connection is dialled.
 	silenceTimeout = 2500 * time.Millisecond
 	// firstRedialJitter spreads the first dial after a connection is lost.
@@ -83,15 +85,17 @@ func newConnector(options *Options, observer *Observer, handler connectionHandle
 }
 
 func (c *connector) run() {
+	var sleepContext context.Context
 	for c.ctx.Err() == nil {
-		sleepContext, interrupt := context.WithCancel(c.ctx)
 		c.mutex.Lock()
+		if sleepContext == nil || sleepContext.Err() != nil {
+			sleepContext, c.interruptSleep = context.WithCancel(c.ctx)
+		}
 		now := c.options.Clock.Now()
 		wakeAt := min(c.checkConnection(now), c.checkTimer(now))
-		c.sleepingUntil, c.interruptSleep = wakeAt, interrupt
+		c.sleepingUntil = wakeAt
 		c.mutex.Unlock()
 		_ = c.options.Clock.Sleep(sleepContext, wakeAt.Sub(now)) // An error is an interrupt or the end of c.ctx.
-		interrupt()
 	}
 }
 
@@ -109,7 +113,7 @@ func (c *connector) checkConnection(now clock.Time) clock.Time {
 			}
 		}
 		if c.keepAliveAt = now.Add(limits.RedialInterval); isHealthy {
-			c.keepAliveAt = now.Add(limits.KeepAliveInterval - rand.N(keepAliveJitter))
+			c.keepAliveAt = drawKeepAliveTime(now)
 		}
 	}
 	if isHealthy {
@@ -117,6 +121,11 @@ func (c *connector) checkConnection(now clock.Time) clock.Time {
 		return min(c.keepAliveAt, c.active.getSilenceTime())
 	}
 	return min(c.keepAliveAt, c.checkDials(now))
+}
+
+func drawKeepAliveTime(now clock.Time) clock.Time {
+	at := now.Add(limits.KeepAliveInterval - rand.N(keepAliveJitter-keepAliveGrid))
+	return at - at%clock.Time(0).Add(keepAliveGrid)
 }
 
 func (c *connector) checkDials(now clock.Time) clock.Time {
@@ -251,7 +260,7 @@ func (c *connector) activateConnection(opened *connection) bool {
 	c.isSilent.Store(false)
 	// The call's Join extends the lease, so the first keep-alive can wait.
 	if c.active = opened; c.previous == nil {
-		c.keepAliveAt = now.Add(limits.KeepAliveInterval - rand.N(keepAliveJitter))
+		c.keepAliveAt = drawKeepAliveTime(now)
 	}
 	c.wakeBy(opened.getSilenceTime())
 	c.mutex.Unlock()

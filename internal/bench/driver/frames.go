@@ -17,6 +17,9 @@ const (
 	// blockSize is how many senders share a goroutine and a timer.
 	blockSize     = 32
 	plaintextSize = 32
+	// roundGrid is the spacing of the times at which a driver's blocks may begin their first round.
+	// Blocks that are due together share one thread wake-up, which costs as much as a whole round.
+	roundGrid = 20 * time.Millisecond
 )
 
 // sentFrame is a frame with the checker's record of it. The zero value is no frame.
@@ -53,10 +56,14 @@ func (c *call) startFrames() {
 // sendFrames runs until the scenario's duration. A late round is sent late, not skipped.
 func (l *frameLoop) sendFrames() {
 	d := l.call.driver
-	phase := l.random.Float64()
-	for round := 0; ; round++ {
-		seconds := (float64(round) + phase) / l.call.Group.FramesPerSecond
-		at := time.Duration(min(seconds, d.duration.Seconds()+1) * 1e9)
+	convertRounds := func(roundCount float64) time.Duration {
+		return time.Duration(min(roundCount/l.call.Group.FramesPerSecond, d.duration.Seconds()+1) * 1e9)
+	}
+	// The offset keeps the drivers of one machine from waking together.
+	offset := time.Duration(d.Calls[0].Index) * time.Millisecond % roundGrid
+	firstAt := convertRounds(l.random.Float64()).Truncate(roundGrid) + offset
+	for round := 0.0; ; round++ {
+		at := firstAt + convertRounds(round)
 		if at >= d.duration || d.Clock.WaitUntil(d.ctx, at) != nil || d.Clock.GetElapsed() >= d.duration {
 			return
 		}

@@ -30,6 +30,8 @@ type assignment struct {
 	Federation     cluster.Options
 	Links          []link
 	CallIndexes    []int
+	// HeapSize is how many bytes a worker makes resident before time 0. Zero leaves its heap to GOGC.
+	HeapSize int64
 	// ProfilePrefix begins the paths of the child's profiles. Empty means none.
 	ProfilePrefix         string
 	ProfileAt, ProfileFor time.Duration

@@ -22,7 +22,7 @@ const (
 	pairsPerDevice = 40
 	// sharedWorkerThreadCount is the GOMAXPROCS of a worker with many calls.
 	sharedWorkerThreadCount = 4
-	// workerGCPercent trades memory for fewer collections, which delay every device of a worker.
+	// workerGCPercent applies during setup, and to a worker that reserves no heap.
 	workerGCPercent = 200
 
 	linksPerProxy    = 400

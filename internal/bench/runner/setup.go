@@ -244,8 +244,10 @@ func (r *run) startServers() error {
 
 // startWorkers returns when the workers have created their rooms.
 func (r *run) startWorkers() error {
-	for index, share := range assignWorkers(r.calls, runtime.NumCPU()) {
-		var task assignment
+	shares := assignWorkers(r.calls, runtime.NumCPU())
+	heapSizes := planHeapSizes(shares, readAvailableMemorySize())
+	for index, share := range shares {
+		task := assignment{HeapSize: heapSizes[index]}
 		for _, call := range share.calls {
 			task.CallIndexes = append(task.CallIndexes, call.Index)
 		}

@@ -41,6 +41,9 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	if err := callDriver.Prepare(ctx); err != nil {
 		return err
 	}
+	if task.HeapSize > 0 {
+		reserveHeap(ctx, task.HeapSize)
+	}
 	parent.sendMessage(childMessage{IsReady: true})
 	<-parent.started
 	go func() {

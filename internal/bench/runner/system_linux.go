@@ -33,3 +33,6 @@ func setSocketOption(socket syscall.RawConn, level, option, value int) error {
 	controlError := socket.Control(func(descriptor uintptr) { optionError = unix.SetsockoptInt(int(descriptor), level, option, value) })
 	return errors.Join(controlError, optionError)
 }
+
+// adviseHugePages asks for huge pages, which a kernel without them refuses harmlessly.
+func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }

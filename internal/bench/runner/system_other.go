@@ -12,3 +12,6 @@ func spreadSourceAddress(*net.Dialer) {}
 
 // limitSocketBuffer leaves the system's buffer sizes, so a capped link has a longer queue.
 func limitSocketBuffer(_, _ string, _ syscall.RawConn) error { return nil }
+
+// adviseHugePages leaves the page size to the system.
+func adviseHugePages([]byte) {}

@@ -1,0 +1,95 @@
+package runner
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/rollcall/rollcall/internal/bench/runclock"
+)
+
+const (
+	// heapSizePerDevice and heapSizePerPair are about three times what stays live, so a worker
+	// collects once or twice while its devices join and rarely afterwards.
+	heapSizePerDevice = 160 << 10
+	heapSizePerPair   = 1280
+	// minReservedHeapSize is the least heap that is worth reserving.
+	minReservedHeapSize = 64 << 20
+	// maxReservedPercent is the workers' share of the available memory. Servers and sockets need the rest.
+	maxReservedPercent = 50
+	// minHeapGrowthFactor bounds the collector's share of the CPU if the reserved heap is too small.
+	minHeapGrowthFactor = 2
+	heapCheckInterval   = 100 * time.Millisecond
+)
+
+// planHeapSizes returns the bytes that each worker reserves, which are zero for a small one.
+func planHeapSizes(workers []*shard, availableSize int64) []int64 {
+	sizes := make([]int64, len(workers))
+	var totalSize int64
+	for index, worker := range workers {
+		for _, call := range worker.calls {
+			sizes[index] += int64(len(call.Slots))*heapSizePerDevice + int64(countPairs(call))*heapSizePerPair
+		}
+		totalSize += sizes[index]
+	}
+	scale := min(1, float64(availableSize/100*maxReservedPercent)/float64(max(totalSize, 1)))
+	for index, size := range sizes {
+		if sizes[index] = int64(float64(size) * scale); sizes[index] < minReservedHeapSize {
+			sizes[index] = 0
+		}
+	}
+	return sizes
+}
+
+// readAvailableMemorySize returns zero on a system without /proc.
+func readAvailableMemorySize() int64 {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	memory, err := filesystem.Meminfo()
+	if err != nil || memory.MemAvailableBytes == nil {
+		return 0
+	}
+	return int64(*memory.MemAvailableBytes)
+}
+
+// reserveHeap makes size bytes of free heap resident, and collects garbage only when they are used up.
+// In a virtual machine the first access to a page costs more than the work that fills it; see
+// journal/generator-speed.md.
+func reserveHeap(ctx context.Context, size int64) {
+	// The scavenger keeps as much memory as was in use when the last collection ended, which from
+	// here on is always the whole reservation.
+	debug.SetGCPercent(-1)
+	touchPages(make([]byte, size))
+	runtime.GC()
+	// The runtime keeps the heap a few percent below its limit, which also covers its own tables.
+	go adjustMemoryLimit(ctx, size+size/10)
+}
+
+func touchPages(memory []byte) {
+	adviseHugePages(memory)
+	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
+		memory[offset] = 1
+	}
+}
+
+// adjustMemoryLimit holds the memory limit at minLimit, or above it if the live heap needs that.
+func adjustMemoryLimit(ctx context.Context, minLimit int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	for {
+		metrics.Read(samples)
+		liveSize, stackSize := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+		if limit := max(minLimit, minHeapGrowthFactor*liveSize+stackSize); limit != debug.SetMemoryLimit(-1) {
+			debug.SetMemoryLimit(limit)
+		}
+		if runclock.Sleep(ctx, heapCheckInterval) != nil {
+			return
+		}
+	}
+}
