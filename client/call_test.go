@@ -240,7 +240,16 @@ func TestSlowHandshakeCompletes(t *testing.T) {
 		dialer.isStalled.Store(true)
 		time.AfterFunc(8*time.Second, func() { dialer.isStalled.Store(false) })
 		f.joinWith(options, client.JoinOptions{})
-		requireEqual(t, "dial count", dialCount.Load(), 3)
+		requireEqual(t, "dial count of a first join", dialCount.Swap(0), 1)
+
+		dialer.isStalled.Store(true)
+		for dialCount.Load() == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(8 * time.Second)
+		dialer.isStalled.Store(false)
+		time.Sleep(5 * time.Second)
+		requireEqual(t, "dial count of a resume", dialCount.Load(), 3)
 	})
 }
 

@@ -6,11 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 
-	"github.com/coder/websocket"
+	"github.com/gobwas/ws"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/clock"
@@ -19,17 +18,12 @@ import (
 )
 
 const (
-	devicePath  = "/v1/device"
-	subprotocol = "rollcall.v1.proto"
-
 	// maxQueueSize bounds the bytes that wait to be written. It holds the current and the pending key
 	// for limits.MaxCallSize members twice over.
 	maxQueueSize = 2 * limits.MaxClientFrameSize
 	// A frame takes further messages up to these bounds, which are below the server's.
 	maxBatchSize         = 256 << 10
 	maxBatchMessageCount = 1024
-	// handshakeBufferSize replaces the HTTP transport's 4 KiB buffers, which outlive the handshake.
-	handshakeBufferSize = 512
 )
 
 var errQueueFull = fmt.Errorf("more than %d bytes wait to be written to the server", maxQueueSize)
@@ -37,7 +31,13 @@ var errQueueFull = fmt.Errorf("more than %d bytes wait to be written to the serv
 // frameBuffers keeps frame-sized buffers out of idle connections.
 var frameBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// connection is one WebSocket, from its dial on. One goroutine dials and then reads it. A second one
+func takeFrameBuffer() *bytes.Buffer {
+	buffer := frameBuffers.Get().(*bytes.Buffer)
+	buffer.Reset()
+	return buffer
+}
+
+// connection is one WebSocket, from its dial on. One goroutine dials it, and then one reads it. Another
 // exists only while there is something to write.
 type connection struct {
 	owner *connector
@@ -46,7 +46,7 @@ type connection struct {
 	close     context.CancelCauseFunc
 	startedAt clock.Time
 	// socket is set before the connection becomes the owner's active one.
-	socket *websocket.Conn
+	socket *webSocket
 
 	// isReached is set once the TCP connection exists, and isWelcomed once the server has sent a frame.
 	isReached, isWelcomed atomic.Bool
@@ -77,48 +77,41 @@ func (c *connection) dial() error {
 	if err != nil {
 		return fmt.Errorf("get token: %w", err)
 	}
-	transport := newTransport(*options)
-	transport.ReadBufferSize, transport.WriteBufferSize, transport.DisableKeepAlives = handshakeBufferSize, handshakeBufferSize, true
-	// The transport detaches its dials from the request's context, so c.ctx is applied here.
-	transport.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
-		dial := options.Dial
-		if dial == nil {
-			dial = (&net.Dialer{KeepAlive: -1}).DialContext
-		}
-		raw, err := dial(c.ctx, network, address)
-		if err == nil {
-			c.isReached.Store(true)
-			context.AfterFunc(c.ctx, func() { _ = raw.Close() })
-		}
-		return raw, err
-	}
-	if transport.TLSClientConfig != nil {
-		transport.TLSClientConfig.NextProtos = nil
-	}
-	httpClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	//nolint:bodyclose // websocket.Dial owns the response body.
-	c.socket, _, err = websocket.Dial(c.ctx, options.ServerURL+devicePath, &websocket.DialOptions{HTTPClient: httpClient, Subprotocols: []string{subprotocol}})
+	stream, err := dialWebSocket(c.ctx, options, c.dialTCP)
 	if err != nil {
 		return err
 	}
-	c.socket.SetReadLimit(limits.MaxServerFrameSize)
+	// A large frame on a slow link is not silence, so each read counts as an answer.
+	c.socket = newWebSocket(readerFunc(func(chunk []byte) (int, error) {
+		size, err := stream.Read(chunk)
+		c.unansweredAt.Store(0)
+		return size, err
+	}), stream)
 	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: options.DeviceID}}})
 	return nil
 }
 
+// dialTCP returns a connection that is closed when c.ctx ends, which interrupts all I/O on it.
+func (c *connection) dialTCP(_ context.Context, network, address string) (net.Conn, error) {
+	dial := c.owner.options.Dial
+	if dial == nil {
+		dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	raw, err := dial(c.ctx, network, address)
+	if err == nil {
+		c.isReached.Store(true)
+		context.AfterFunc(c.ctx, func() { _ = raw.Close() })
+	}
+	return raw, err
+}
+
 func (c *connection) readFrame() (*pb.ServerFrame, clock.Dating, error) {
-	_, reader, err := c.socket.Reader(context.Background())
-	if err != nil {
+	if err := c.socket.waitForInput(); err != nil {
 		return nil, clock.Dating{}, err
 	}
-	buffer := frameBuffers.Get().(*bytes.Buffer)
+	buffer := takeFrameBuffer()
 	defer frameBuffers.Put(buffer)
-	buffer.Reset()
-	// A large frame on a slow link is not silence, so each read counts as an answer.
-	if _, err := buffer.ReadFrom(readerFunc(func(chunk []byte) (int, error) {
-		c.unansweredAt.Store(0)
-		return reader.Read(chunk)
-	})); err != nil {
+	if err := c.socket.readMessage(buffer, limits.MaxServerFrameSize); err != nil {
 		return nil, clock.Dating{}, err
 	}
 	frame := new(pb.ServerFrame)
@@ -167,6 +160,7 @@ func (c *connection) flush() {
 }
 
 func (c *connection) runWriter() {
+	growStack[[writerStackSize]byte](false)
 	for {
 		frame, extendsLease := c.takeFrame()
 		if frame == nil {
@@ -181,7 +175,7 @@ func (c *connection) runWriter() {
 			return
 		}
 		// After a failed write the reader still gets the server's last Error, and then fails too.
-		if c.socket.Write(context.Background(), websocket.MessageBinary, encoded) != nil {
+		if c.socket.writeMessage(ws.OpBinary, encoded) != nil {
 			return
 		}
 	}

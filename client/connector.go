@@ -71,6 +71,8 @@ type connector struct {
 	previous *connection
 	// dials are the handshakes in progress, oldest first: at most two.
 	dials []*connection
+	// hasConnected is false while there can be no lease to lose, so a slow handshake needs no second one.
+	hasConnected bool
 	// lastErr is why the last connection or dial failed.
 	lastErr                error
 	dialAt, keepAliveAt    clock.Time
@@ -130,7 +132,11 @@ func drawKeepAliveTime(now clock.Time) clock.Time {
 
 func (c *connector) checkDials(now clock.Time) clock.Time {
 	if count := len(c.dials); count > 0 && c.dials[count-1].isReached.Load() {
-		if at := c.dials[count-1].startedAt.Add(handshakeSpacing); now < at {
+		spacing := handshakeSpacing
+		if !c.hasConnected {
+			spacing = handshakeTimeout
+		}
+		if at := c.dials[count-1].startedAt.Add(spacing); now < at {
 			return at
 		}
 	}
@@ -147,7 +153,7 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	dialled := &connection{owner: c, startedAt: now, echo: clock.NewEcho(now)}
 	dialled.ctx, dialled.close = context.WithCancelCause(c.ctx)
 	c.dials, c.dialAt = append(c.dials, dialled), now.Add(limits.RedialInterval-rand.N(limits.RedialInterval/2))
-	c.goroutines.Go(func() { c.runConnection(dialled) })
+	c.goroutines.Go(func() { c.runDial(dialled) })
 	return c.dialAt
 }
 
@@ -222,17 +228,24 @@ func (c *connector) getFailure() (isHealthy bool, err error) {
 	return true, nil
 }
 
-func (c *connector) runConnection(dialled *connection) {
+// runDial leaves the connection to a new goroutine, which frees the large stack of the TLS handshake.
+func (c *connector) runDial(dialled *connection) {
+	growStack[[dialStackSize]byte](false)
 	err := dialled.dial()
-	if err == nil {
-		if c.activateConnection(dialled) {
-			err = c.readFrames(dialled)
-		}
-		dialled.close(err)
-		_ = dialled.socket.CloseNow() // The TCP connection is closed already; this frees the buffers.
-	} else if dialled.ctx.Err() == nil {
+	if err == nil && c.activateConnection(dialled) {
+		c.goroutines.Go(func() {
+			growStack[[readerStackSize]byte](false)
+			c.endConnection(dialled, c.readFrames(dialled))
+		})
+		return
+	}
+	if err != nil && dialled.ctx.Err() == nil {
 		c.handler.handleDialError(err)
 	}
+	c.endConnection(dialled, err)
+}
+
+func (c *connector) endConnection(dialled *connection, err error) {
 	err = dialled.explainFailure(err)
 	dialled.close(err)
 	if wasActive := c.forgetConnection(dialled, err); wasActive && c.observer.ConnectionDown != nil {
@@ -250,6 +263,7 @@ func (c *connector) activateConnection(opened *connection) bool {
 	c.dials = removeElement(c.dials, opened)
 	c.cancelDials()
 	replaced := c.active
+	c.hasConnected = true
 	if replaced != nil && replaced.isWelcomed.Load() && c.previous == nil {
 		c.previous = replaced
 	} else if replaced != nil {

@@ -25,8 +25,12 @@ func NewServices(options Options) (*Services, error) {
 	if err := validateEndpoint(options); err != nil {
 		return nil, err
 	}
-	transport := newTransport(options)
-	transport.ForceAttemptHTTP2, transport.IdleConnTimeout = true, idleConnectionTimeout
+	transport := &http.Transport{
+		TLSClientConfig: options.TLSConfig.Clone(), DialContext: options.Dial, ForceAttemptHTTP2: true, IdleConnTimeout: idleConnectionTimeout,
+	}
+	if options.Dial == nil {
+		transport.Proxy = http.ProxyFromEnvironment
+	}
 	authorized := &authorizedClient{transport: transport, getToken: options.Token}
 	return &Services{
 		Rooms:     rollcallv1connect.NewRoomServiceClient(authorized, options.ServerURL),
@@ -37,14 +41,6 @@ func NewServices(options Options) (*Services, error) {
 
 // Close closes the idle connections.
 func (s *Services) Close() { s.transport.CloseIdleConnections() }
-
-func newTransport(options Options) *http.Transport {
-	transport := &http.Transport{TLSClientConfig: options.TLSConfig.Clone(), DialContext: options.Dial}
-	if options.Dial == nil {
-		transport.Proxy = http.ProxyFromEnvironment
-	}
-	return transport
-}
 
 // authorizedClient adds the bearer token to each request. It follows no redirect, so the token goes
 // to no other host.

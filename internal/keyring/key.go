@@ -3,8 +3,6 @@ package keyring
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -12,6 +10,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/kdf"
 	"github.com/rollcall/rollcall/internal/sframe"
 )
 
@@ -64,7 +63,7 @@ func (k Key) Decrypt(frame []byte) ([]byte, error) {
 
 func ratchetSecret(secret [32]byte, stepCount int) [32]byte {
 	for range stepCount {
-		secret = [32]byte(suite.RatchetKey(secret[:]))
+		suite.RatchetKey(secret[:])
 	}
 	return secret
 }
@@ -109,18 +108,19 @@ func (r *Ring) runAgreements(queue []*member) {
 			peer.agreement = agreementFailed
 			return
 		}
-		secret := requireValue(hkdf.Extract(sha256.New, shared[:], nil))
-		peer.sendKey = derivePairwiseKey(secret, r.options.RoomID, &r.options.ID, &peer.ID)
-		peer.receiveKey = derivePairwiseKey(secret, r.options.RoomID, &peer.ID, &r.options.ID)
+		secret := kdf.Extract(shared[:])
+		peer.sendKey = derivePairwiseKey(&secret, r.options.RoomID, &r.options.ID, &peer.ID)
+		peer.receiveKey = derivePairwiseKey(&secret, r.options.RoomID, &peer.ID, &r.options.ID)
 		peer.agreement = agreementComplete
 	})
 }
 
-func derivePairwiseKey(secret []byte, roomID string, senderID, recipientID *event.MembershipID) pairwiseKey {
+func derivePairwiseKey(secret *kdf.Key, roomID string, senderID, recipientID *event.MembershipID) pairwiseKey {
 	info := append(make([]byte, 0, 512), pairwiseLabel...)
 	info = append(binary.BigEndian.AppendUint16(info, uint16(len(roomID))), roomID...)
 	info = append(append(info, senderID[:]...), recipientID[:]...)
-	return pairwiseKey(requireValue(hkdf.Expand(sha256.New, secret, string(info), len(pairwiseKey{}))))
+	output := kdf.Expand(secret, info)
+	return pairwiseKey(output[:])
 }
 
 func (k *pairwiseKey) newCipher() cipher.AEAD {

@@ -2,7 +2,6 @@ package keyring
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
@@ -21,6 +20,8 @@ const (
 	departedRetention = 10 * time.Second
 	maxHeldKeyCount   = 8
 	replayWindowSize  = 64
+	// maxIdleCipherCount is how many ciphers stay cached although no frame has used them lately.
+	maxIdleCipherCount = 64
 
 	// requestSpacing is the least time between two requests to one sender that frames cause.
 	requestSpacing = time.Second
@@ -40,16 +41,16 @@ type heldKey struct {
 	expiresAt clock.Time
 	window    replayWindow
 	older     keyReference
+	// cipherSlot indexes receiver.ciphers, and is zero without a cached cipher.
+	cipherSlot int32
 }
 
-type cipherName struct {
-	sender event.MembershipID
-	index  Index
-}
-
+// cachedCipher belongs to the newest step of a held key under which a frame authenticated.
 type cachedCipher struct {
-	cipher *sframe.Cipher
+	cipher sframe.Cipher
+	index  Index
 	usedAt clock.Time
+	owner  keyReference
 }
 
 type awaitedSender struct {
@@ -61,9 +62,9 @@ type receiver struct {
 	// keys is a pool of list nodes without pointers. Element 0 is unused.
 	keys    []heldKey
 	freeKey keyReference
-	// ciphers has the keys under which a frame authenticated recently, so memory follows the senders
-	// that the application decrypts and not the size of the call.
-	ciphers map[cipherName]cachedCipher
+	// ciphers follows the senders that the application decrypts, and not the size of the call. Element
+	// 0 is unused.
+	ciphers []cachedCipher
 	// awaited has the senders that had no key, by ascending dueAt.
 	awaited   []awaitedSender
 	requested []uint32
@@ -71,7 +72,7 @@ type receiver struct {
 }
 
 func newReceiver() receiver {
-	return receiver{keys: make([]heldKey, 1), ciphers: map[cipherName]cachedCipher{}}
+	return receiver{keys: make([]heldKey, 1), ciphers: make([]cachedCipher, 1)}
 }
 
 // ReceiveKeys installs whole key records of limits.KeyRecordSize bytes, and calls observe, unless it
@@ -111,7 +112,7 @@ func (r *Ring) ReceiveKeys(now clock.Time, records []byte, observe func(Key)) {
 // reset a replay window.
 func (r *Ring) installKey(now clock.Time, source *member, index Index, secret *[32]byte) {
 	r.pruneKeys(now, source)
-	if index.GetGeneration() <= source.droppedGeneration || r.findKey(source, index) != nil {
+	if index.GetGeneration() <= source.droppedGeneration || r.findKey(source, index) != 0 {
 		return
 	}
 	installed := r.freeKey
@@ -133,13 +134,13 @@ func (r *Ring) installKey(now clock.Time, source *member, index Index, secret *[
 	r.pruneKeys(now, source)
 }
 
-func (r *Ring) findKey(source *member, index Index) *heldKey {
-	for reference := source.newestKey; reference != 0; reference = r.keys[reference].older {
-		if r.keys[reference].index.GetGeneration() == index.GetGeneration() {
-			return &r.keys[reference]
-		}
+// findKey returns zero if the generation of index is not held.
+func (r *Ring) findKey(source *member, index Index) keyReference {
+	reference := source.newestKey
+	for reference != 0 && r.keys[reference].index.GetGeneration() != index.GetGeneration() {
+		reference = r.keys[reference].older
 	}
-	return nil
+	return reference
 }
 
 // pruneKeys drops the newest key that has expired or exceeds maxHeldKeyCount, and all older ones.
@@ -157,8 +158,21 @@ func (r *Ring) dropKeys(source *member, link *keyReference) {
 		dropped := *link
 		source.droppedGeneration = max(source.droppedGeneration, r.keys[dropped].index.GetGeneration())
 		*link = r.keys[dropped].older
+		r.dropCipher(r.keys[dropped].cipherSlot)
 		r.keys[dropped], r.freeKey = heldKey{older: r.freeKey}, dropped
 	}
+}
+
+// dropCipher moves the last cipher into slot, unless that is zero.
+func (r *receiver) dropCipher(slot int32) {
+	if slot == 0 {
+		return
+	}
+	last := len(r.ciphers) - 1
+	r.keys[r.ciphers[last].owner].cipherSlot = slot
+	r.keys[r.ciphers[slot].owner].cipherSlot = 0
+	r.ciphers[slot] = r.ciphers[last]
+	r.ciphers = slices.Delete(r.ciphers, last, last+1)
 }
 
 // Decrypt returns the plaintext of a frame of senderID. Only a frame that authenticates changes the
@@ -177,33 +191,50 @@ func (r *Ring) Decrypt(now clock.Time, senderID event.MembershipID, frame []byte
 		return nil, ErrBlockedSender
 	}
 	r.pruneKeys(now, source)
-	held := r.findKey(source, index)
-	if held == nil && index.GetGeneration() > source.droppedGeneration && now >= source.requestedAt.Add(requestSpacing) {
+	reference := r.findKey(source, index)
+	held := &r.keys[reference]
+	if reference == 0 && index.GetGeneration() > source.droppedGeneration && now >= source.requestedAt.Add(requestSpacing) {
 		r.requestKeys(now, source)
 	}
-	if held == nil || index < held.index || index-held.index > maxLookAhead {
+	if reference == 0 || index < held.index || index-held.index > maxLookAhead {
 		return nil, ErrMissingKey
 	}
 	if !held.window.isUnseen(header.Counter) {
 		return nil, ErrReplay
 	}
 
-	// The held key stays one step behind the newest frame, for frames that were reordered.
-	name, keptIndex, keptSecret := cipherName{senderID, index}, held.index, held.secret
-	cipher := r.ciphers[name].cipher
-	if cipher == nil {
-		keptIndex = max(held.index, index-1)
-		keptSecret = ratchetSecret(held.secret, int(keptIndex-held.index))
-		secret := ratchetSecret(keptSecret, int(index-keptIndex))
-		cipher = suite.NewCipher(header.KeyID, secret[:])
+	var plaintext []byte
+	if cached := &r.ciphers[held.cipherSlot]; held.cipherSlot != 0 && cached.index == index {
+		cached.usedAt = now
+		plaintext, err = cached.cipher.Open(nil, source.ID[:], frame)
+	} else {
+		plaintext, err = r.openWithNewCipher(now, reference, index, source.ID[:], frame)
 	}
-	plaintext, err := cipher.Open(nil, source.ID[:], frame)
+	if err == nil {
+		held.window.markSeen(header.Counter)
+	}
+	return plaintext, err
+}
+
+// openWithNewCipher ratchets a held key to index, and keeps the result if frame authenticates.
+func (r *receiver) openWithNewCipher(now clock.Time, reference keyReference, index Index, metadata, frame []byte) ([]byte, error) {
+	// The held key stays one step behind the newest frame, for frames that were reordered.
+	held := &r.keys[reference]
+	keptIndex := max(held.index, index-1)
+	keptSecret := ratchetSecret(held.secret, int(keptIndex-held.index))
+	secret := ratchetSecret(keptSecret, int(index-keptIndex))
+	cipher := suite.NewCipher(uint64(index), secret[:])
+	plaintext, err := cipher.Open(nil, metadata, frame)
 	if err != nil {
 		return nil, err
 	}
 	held.index, held.secret = keptIndex, keptSecret
-	held.window.markSeen(header.Counter)
-	r.ciphers[name] = cachedCipher{cipher: cipher, usedAt: now}
+	if held.cipherSlot == 0 {
+		held.cipherSlot, r.ciphers = int32(len(r.ciphers)), append(r.ciphers, cachedCipher{})
+	}
+	if cached := &r.ciphers[held.cipherSlot]; index > cached.index {
+		*cached = cachedCipher{cipher: *cipher, index: index, usedAt: now, owner: reference}
+	}
 	return plaintext, nil
 }
 
@@ -272,7 +303,11 @@ func (r *Ring) sweepExpired(now clock.Time) {
 			r.freeMember(int32(slot))
 		}
 	}
-	maps.DeleteFunc(r.ciphers, func(_ cipherName, cached cachedCipher) bool { return cached.usedAt < r.sweptAt })
+	for slot := len(r.ciphers) - 1; slot > 0 && len(r.ciphers)-1 > maxIdleCipherCount; slot-- {
+		if r.ciphers[slot].usedAt < r.sweptAt {
+			r.dropCipher(int32(slot))
+		}
+	}
 	r.sweptAt = now
 }
 

@@ -4,6 +4,7 @@
 package sframe
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -12,8 +13,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash"
 	"slices"
+
+	"github.com/rollcall/rollcall/internal/kdf"
 )
 
 const (
@@ -39,20 +41,45 @@ const (
 	AES256GCMSHA512 Suite = 5
 )
 
-func (s Suite) getParameters() (newHash func() hash.Hash, hashSize, keySize int) {
+// getSizes returns the sizes of the suite's hash and of its AEAD key.
+func (s Suite) getSizes() (hashSize, keySize int) {
 	switch s {
 	case AES128GCMSHA256:
-		return sha256.New, sha256.Size, 16
+		return sha256.Size, 16
 	case AES256GCMSHA512:
-		return sha512.New, sha512.Size, 32
+		return sha512.Size, 32
 	}
 	panic(fmt.Sprintf("sframe: cipher suite is %d, expected 4 or 5", s))
 }
 
-// RatchetKey returns the base key of the step after baseKey (RFC 9605, section 5.1).
-func (s Suite) RatchetKey(baseKey []byte) []byte {
-	newHash, hashSize, _ := s.getParameters()
-	return requireValue(hkdf.Key(newHash, baseKey, nil, "SFrame 1.0 Ratchet", hashSize))
+// hashBlock has room for the output of either suite's hash.
+type hashBlock [sha512.Size]byte
+
+// extractSecret is HKDF-Extract without a salt.
+func (s Suite) extractSecret(baseKey []byte) (secret hashBlock) {
+	if s == AES256GCMSHA512 {
+		return hashBlock(requireValue(hkdf.Extract(sha512.New, bytes.Clone(baseKey), nil)))
+	}
+	*(*kdf.Key)(secret[:]) = kdf.Extract(baseKey)
+	return secret
+}
+
+// expandSecret is the first block of HKDF-Expand. Suite 5 copies the inputs, or they would be on the
+// heap for suite 4 too.
+func (s Suite) expandSecret(secret *hashBlock, info []byte) (output hashBlock) {
+	if s == AES256GCMSHA512 {
+		return hashBlock(requireValue(hkdf.Expand(sha512.New, bytes.Clone(secret[:]), string(info), len(output))))
+	}
+	*(*kdf.Key)(output[:]) = kdf.Expand((*kdf.Key)(secret[:]), info)
+	return output
+}
+
+// RatchetKey replaces baseKey, which has the size of the suite's hash, by that of the next step
+// (RFC 9605, section 5.1).
+func (s Suite) RatchetKey(baseKey []byte) {
+	hashSize, _ := s.getSizes()
+	next := s.expandSecret(new(s.extractSecret(baseKey)), []byte("SFrame 1.0 Ratchet"))
+	copy(baseKey[:hashSize], next[:])
 }
 
 // Cipher seals and opens the frames of one key ID. It is safe for concurrent use.
@@ -64,12 +91,14 @@ type Cipher struct {
 
 // NewCipher derives the key and salt of keyID from baseKey (RFC 9605, section 4.4.2).
 func (s Suite) NewCipher(keyID uint64, baseKey []byte) *Cipher {
-	newHash, _, keySize := s.getParameters()
-	secret := requireValue(hkdf.Extract(newHash, baseKey, nil))
-	suffix := string(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(nil, keyID), uint16(s)))
-	key := requireValue(hkdf.Expand(newHash, secret, "SFrame 1.0 Secret key "+suffix, keySize))
-	salt := requireValue(hkdf.Expand(newHash, secret, "SFrame 1.0 Secret salt "+suffix, nonceSize))
-	return &Cipher{aead: requireValue(cipher.NewGCM(requireValue(aes.NewCipher(key)))), keyID: keyID, salt: [nonceSize]byte(salt)}
+	_, keySize := s.getSizes()
+	secret := s.extractSecret(baseKey)
+	expandLabel := func(label string) hashBlock {
+		info := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), label...), keyID)
+		return s.expandSecret(&secret, binary.BigEndian.AppendUint16(info, uint16(s)))
+	}
+	key, salt := expandLabel("SFrame 1.0 Secret key "), expandLabel("SFrame 1.0 Secret salt ")
+	return &Cipher{aead: requireValue(cipher.NewGCM(requireValue(aes.NewCipher(key[:keySize])))), keyID: keyID, salt: [nonceSize]byte(salt[:])}
 }
 
 // Seal appends a frame to destination, which must not overlap plaintext. The frame authenticates

@@ -13,7 +13,7 @@ func sealFrame(key client.Key, stepCount int) sentFrame {
 	const suite = sframe.AES128GCMSHA256
 	secret, keyIndex := key.Secret[:], uint64(key.Index)+uint64(stepCount)
 	for range stepCount {
-		secret = suite.RatchetKey(secret)[:len(secret)]
+		suite.RatchetKey(secret)
 	}
 	data := suite.NewCipher(keyIndex, secret).Seal(nil, 0, key.Sender[:], []byte("media"))
 	return sentFrame{client.Frame{Sender: key.Sender, Data: data}, check.Frame{KeyIndex: keyIndex}}

@@ -1,0 +1,185 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha1" //nolint:gosec // RFC 6455 prescribes it for the handshake, where it protects nothing.
+	"crypto/tls"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+
+	"github.com/gobwas/ws"
+)
+
+const (
+	devicePath  = "/v1/device"
+	subprotocol = "rollcall.v1.proto"
+	// readBufferSize holds the answer to a keep-alive. Longer reads bypass the buffer.
+	readBufferSize = 128
+)
+
+type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// webSocket is the client's side of RFC 6455. It holds no buffer of a message's size, and has no
+// Close: whoever dialled closes the TCP connection. One goroutine reads while any other writes.
+type webSocket struct {
+	input        *bufio.Reader
+	headerBuffer [ws.MaxHeaderSize]byte
+	payload      io.LimitedReader
+
+	// writeMutex keeps a pong out of another message.
+	writeMutex sync.Mutex
+	output     io.Writer
+}
+
+// dialWebSocket opens the device WebSocket of options.ServerURL on a TCP connection from dial.
+func dialWebSocket(ctx context.Context, options *Options, dial dialFunc) (io.ReadWriter, error) {
+	target, err := url.Parse(options.ServerURL + devicePath)
+	if err != nil {
+		return nil, err
+	}
+	if options.Dial == nil {
+		if proxy, err := http.ProxyFromEnvironment(&http.Request{URL: target}); err != nil {
+			return nil, err
+		} else if proxy != nil {
+			return dialThroughProxy(ctx, target, proxy, options.TLSConfig, dial)
+		}
+	}
+	port := target.Port()
+	if port == "" {
+		port = map[string]string{"http": "80", "https": "443"}[target.Scheme]
+	}
+	stream, err := dial(ctx, "tcp", net.JoinHostPort(target.Hostname(), port))
+	if err != nil {
+		return nil, err
+	}
+	if target.Scheme == "https" {
+		stream = tls.Client(stream, prepareTLSConfig(options.TLSConfig, target.Hostname()))
+	}
+	unread, _, err := ws.Dialer{Protocols: []string{subprotocol}}.Upgrade(stream, target)
+	if err != nil {
+		return nil, fmt.Errorf("open WebSocket %s: %w", target.Redacted(), err)
+	}
+	if unread != nil {
+		return struct {
+			io.Reader
+			io.Writer
+		}{unread, stream}, nil
+	}
+	return stream, nil
+}
+
+// prepareTLSConfig returns a copy of config that names the server and offers HTTP/1.1 only.
+func prepareTLSConfig(config *tls.Config, hostname string) *tls.Config {
+	if config = config.Clone(); config == nil {
+		config = new(tls.Config)
+	}
+	if config.NextProtos = nil; config.ServerName == "" {
+		config.ServerName = hostname
+	}
+	return config
+}
+
+// dialThroughProxy leaves the handshake to net/http, which knows each kind of proxy. A direct dial
+// avoids it, because it costs three goroutines.
+func dialThroughProxy(ctx context.Context, target, proxy *url.URL, tlsConfig *tls.Config, dial dialFunc) (io.ReadWriter, error) {
+	const acceptSuffix = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"
+	key := base64.StdEncoding.EncodeToString([]byte(rand.Text()[:16]))
+	transport := &http.Transport{Proxy: http.ProxyURL(proxy), DialContext: dial, TLSClientConfig: prepareTLSConfig(tlsConfig, "")}
+	request := &http.Request{Method: http.MethodGet, URL: target, Header: http.Header{
+		"Connection": {"Upgrade"}, "Upgrade": {"websocket"},
+		"Sec-Websocket-Version": {"13"}, "Sec-Websocket-Key": {key}, "Sec-Websocket-Protocol": {subprotocol},
+	}}
+	response, err := transport.RoundTrip(request.WithContext(ctx)) //nolint:bodyclose // The caller closes the TCP connection.
+	if err != nil {
+		return nil, fmt.Errorf("open WebSocket %s through proxy %s: %w", target.Redacted(), proxy.Redacted(), err)
+	}
+	digest := sha1.Sum([]byte(key + acceptSuffix)) //nolint:gosec // See the import.
+	stream, isUpgraded := response.Body.(io.ReadWriter)
+	if !isUpgraded || response.Header.Get("Sec-Websocket-Accept") != base64.StdEncoding.EncodeToString(digest[:]) {
+		return nil, fmt.Errorf("open WebSocket %s: the response with status %d is no WebSocket upgrade", target.Redacted(), response.StatusCode)
+	}
+	return stream, nil
+}
+
+func newWebSocket(input io.Reader, output io.Writer) *webSocket {
+	return &webSocket{input: bufio.NewReaderSize(input, readBufferSize), output: output}
+}
+
+// waitForInput blocks until readMessage has something to read.
+func (s *webSocket) waitForInput() error {
+	_, err := s.input.Peek(1)
+	return err
+}
+
+// readMessage appends the next message to output, and answers pings meanwhile.
+func (s *webSocket) readMessage(output *bytes.Buffer, maxSize int) error {
+	for state := ws.StateClientSide; ; {
+		header, err := ws.ReadHeaderBuffer(s.input, s.headerBuffer[:])
+		if err != nil {
+			return err
+		}
+		if err := ws.CheckHeader(header, state); err != nil {
+			return fmt.Errorf("WebSocket protocol error: %w", err)
+		}
+		if header.OpCode.IsControl() {
+			if err := s.handleControl(header); err != nil {
+				return err
+			}
+			continue
+		}
+		if header.Length > int64(maxSize-output.Len()) {
+			return fmt.Errorf("a server frame exceeds the limit of %d bytes", maxSize)
+		}
+		if err := s.readPayload(header, output); err != nil || header.Fin {
+			return err
+		}
+		state = state.Set(ws.StateFragmented)
+	}
+}
+
+// readPayload grows output as bytes arrive, and not by the length that header claims.
+func (s *webSocket) readPayload(header ws.Header, output *bytes.Buffer) error {
+	s.payload = io.LimitedReader{R: s.input, N: header.Length}
+	if _, err := output.ReadFrom(&s.payload); err != nil || s.payload.N == 0 {
+		return err
+	}
+	return io.ErrUnexpectedEOF
+}
+
+func (s *webSocket) handleControl(header ws.Header) error {
+	var payload bytes.Buffer
+	if err := s.readPayload(header, &payload); err != nil {
+		return err
+	}
+	switch header.OpCode {
+	case ws.OpPing:
+		return s.writeMessage(ws.OpPong, payload.Bytes())
+	case ws.OpClose:
+		status, reason := ws.ParseCloseFrameData(payload.Bytes())
+		return fmt.Errorf("the server closed the WebSocket with status %d and reason %q", status, reason)
+	}
+	return nil
+}
+
+// writeMessage passes the header and a masked copy of payload to the connection in one write.
+func (s *webSocket) writeMessage(opCode ws.OpCode, payload []byte) error {
+	buffer := takeFrameBuffer()
+	defer frameBuffers.Put(buffer)
+	buffer.Grow(ws.MaxHeaderSize + len(payload))
+	header := ws.Header{Fin: true, OpCode: opCode, Length: int64(len(payload)), Masked: true, Mask: ws.NewMask()}
+	_ = ws.WriteHeaderBuffer(buffer, header, buffer.AvailableBuffer()[:ws.MaxHeaderSize]) // A bytes.Buffer never fails.
+	message := append(buffer.Bytes(), payload...)
+	ws.Cipher(message[buffer.Len():], header.Mask, 0)
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	_, err := s.output.Write(message)
+	return err
+}
