@@ -117,7 +117,7 @@ func (e *Engine) admitGuest(guest *origin, userID string) {
 		}
 	}
 	guest.request, guest.isPushing, guest.guestUntil = nil, false, 0
-	e.sendRefusal(guest.peer, r.id, err)
+	e.sendRefusal(guest.peer, r.id, userID, err)
 }
 
 func (e *Engine) observeEntrySummary(sender *origin, marks map[string][]stream.Mark, isAnswer bool) {
@@ -167,7 +167,7 @@ func (e *Engine) checkEntry(r *room) {
 	}
 }
 
-func (e *Engine) observeEntryRefusal(sender *origin, refusal *pb.Error) {
+func (e *Engine) observeEntryRefusal(sender *origin, refusal *pb.Error, refusedUserID string) {
 	r := sender.room
 	if r.entry.getUserFor(sender) == "" || len(r.entry.waiters) == 0 {
 		return
@@ -177,7 +177,7 @@ func (e *Engine) observeEntryRefusal(sender *origin, refusal *pb.Error) {
 		r.entry.announceAt = e.now
 		return
 	}
-	refusedUserID := r.entry.userID
+	// The entry may have moved on to another user since the summary that this answers.
 	err := apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "server %s refused the entry: %.500s", sender.peer.Name, refusal.Message)
 	if e.failWaiters(r, err, func(waiter entryWaiter) bool { return waiter.userID == refusedUserID }) {
 		r.entry.userID = r.entry.waiters[0].userID

@@ -108,7 +108,7 @@ func (in *inbound) handleRoomMessage(message *pb.ReplicationMessage) error {
 	case *pb.ReplicationMessage_Summary:
 		return in.handleSummary(roomID, body.Summary)
 	case *pb.ReplicationMessage_Refusal:
-		return in.withOrigin(roomID, func(o *origin) { e.handleRefusal(o, body.Refusal) })
+		return in.withOrigin(roomID, func(o *origin) { e.handleRefusal(o, body.Refusal, message.RefusedUserId) })
 	case *pb.ReplicationMessage_HistoryRequest:
 		cursors, err := in.decodeMarks(body.HistoryRequest.Cursors)
 		if err != nil {

@@ -57,7 +57,7 @@ func (e *Engine) replicateRoom(r *room) {
 		switch {
 		case remote.isPushing && !mayRead && enteringUserID == "":
 			remote.isPushing = false
-			e.sendRefusal(remote.peer, r.id, newNotResidentError(remote.peer.Name))
+			e.sendRefusal(remote.peer, r.id, "", newNotResidentError(remote.peer.Name))
 		case remote.isPushing && (isAnswer || remote.needsSummary || remote.needsAnswer):
 			if marks == nil {
 				marks = r.encodeMarks()
@@ -67,7 +67,7 @@ func (e *Engine) replicateRoom(r *room) {
 			// The refusal says that no pushes follow the summary, so no renewal applies to it.
 			remote.hasAskedForMarks = true
 			e.sendToPeer(remote.peer, newSummaryMessage(r.id, &pb.RoomSummary{Marks: r.encodeMarks(), NeedsAnswer: true}))
-			e.sendRefusal(remote.peer, r.id, newNotResidentError(remote.peer.Name))
+			e.sendRefusal(remote.peer, r.id, "", newNotResidentError(remote.peer.Name))
 		}
 		remote.needsSummary, remote.needsAnswer = false, false
 	}
@@ -116,8 +116,9 @@ func newNotResidentError(serverName string) error {
 	return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "server %s is not in the room", serverName)
 }
 
-func (e *Engine) sendRefusal(p *peer, roomID string, cause error) {
-	e.sendToPeer(p, &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_Refusal{Refusal: apierror.Encode(cause)}})
+// sendRefusal takes an empty enteringUserID unless the refusal concerns that user alone.
+func (e *Engine) sendRefusal(p *peer, roomID, enteringUserID string, cause error) {
+	e.sendToPeer(p, &pb.ReplicationMessage{RoomId: roomID, RefusedUserId: enteringUserID, Body: &pb.ReplicationMessage_Refusal{Refusal: apierror.Encode(cause)}})
 }
 
 func newEventsMessage(r *room, batch *pb.EventBatch) *pb.ReplicationMessage {
@@ -242,7 +243,7 @@ func (e *Engine) raiseStatedMark(sender *origin, pushed *event.Event) {
 	index := slices.IndexFunc(sender.stated, func(mark stream.Mark) bool { return mark.Stream == pushed.Stream })
 	if index < 0 {
 		if len(sender.stated) >= stream.MaxStreamsPerOrigin {
-			e.handleRefusal(sender, nil)
+			e.handleRefusal(sender, nil, "")
 			return
 		}
 		index, sender.stated = len(sender.stated), append(sender.stated, stream.Mark{Stream: pushed.Stream})

@@ -110,7 +110,7 @@ func (r *room) selectKnownMarks(marks map[string][]stream.Mark) map[string][]str
 func (e *Engine) handleUnknownRoom(p *peer, roomID string, summary *pb.RoomSummary, marks map[string][]stream.Mark) {
 	switch {
 	case summary.EnteringUserId != "" && summary.NeedsAnswer:
-		e.sendRefusal(p, roomID, newNotResidentError(e.self.Name))
+		e.sendRefusal(p, roomID, "", newNotResidentError(e.self.Name))
 	case summary.IsAnswer || len(marks[e.self.Name]) == 0:
 	case e.readiness.isRecovered:
 		e.requestLostRoom(p, roomID)
@@ -119,11 +119,15 @@ func (e *Engine) handleUnknownRoom(p *peer, roomID string, summary *pb.RoomSumma
 	}
 }
 
-// requestDeferredRooms asks for the rooms that the mirrors did not bring back.
+// requestDeferredRooms asks for the rooms that the mirrors did not bring back, and for another
+// summary of the others: the peer may have entered them while this server was down.
 func (e *Engine) requestDeferredRooms(p *peer) {
 	for _, roomID := range p.deferredRooms {
-		if e.findRoom(roomID) == nil {
+		if r := e.findRoom(roomID); r == nil {
 			e.requestLostRoom(p, roomID)
+		} else {
+			e.setAwaitingMarks(e.ensureOrigin(r, p.Name), true)
+			e.markDirty(r)
 		}
 	}
 	p.deferredRooms = nil
@@ -157,10 +161,10 @@ func (e *Engine) setAwaitingMarks(o *origin, isAwaiting bool) {
 }
 
 // handleRefusal records that the sender no longer pushes the room.
-func (e *Engine) handleRefusal(sender *origin, refusal *pb.Error) {
+func (e *Engine) handleRefusal(sender *origin, refusal *pb.Error, refusedUserID string) {
 	sender.hasStated, sender.stated = false, nil
 	e.detachOrigin(sender)
-	e.observeEntryRefusal(sender, refusal)
+	e.observeEntryRefusal(sender, refusal, refusedUserID)
 }
 
 // scheduleComparison follows a new event that this server did not just write. Its origin may have

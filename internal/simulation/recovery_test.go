@@ -268,3 +268,20 @@ func TestWipedServerGetsBackTheEventsOfAServerThatLeftTheRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestWipedServerMeetsAServerThatEnteredWhileItWasDown(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		b := f.join(serverB, "b")
+		f.Servers[serverB].CutPower()
+		c := f.join(serverC, "c")
+		time.Sleep(10 * time.Second)
+		f.Servers[serverA].CutPower()
+		f.requireNoError(errors.Join(f.Servers[serverB].WipeData(), f.Servers[serverB].Start()))
+		f.waitUntil(10*time.Second, func() error {
+			if roster, err := f.readRoster(b); !slices.Contains(roster, c.id) {
+				return errors.Join(err, fmt.Errorf("the roster of server B is %v, expected c in it", roster))
+			}
+			return nil
+		})
+	})
+}

@@ -205,3 +205,19 @@ func TestDeviceThatNeverReadsKeepsItsLease(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusalOfABannedEntrantFailsNoOtherUser(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		b := f.join(serverB, "b")
+		_, err := f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: "@banned:" + f.Servers[serverC].Name})
+		f.requireNoError(err)
+		time.Sleep(time.Second)
+		// Server A's refusal is late, so server C asks server B too. B's refusal comes while c is asked for.
+		f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[serverC].Name, memnet.Conditions{Latency: 850 * time.Millisecond})
+		f.Network.SetConditions(f.Servers[serverB].Name, f.Servers[serverC].Name, memnet.Conditions{Latency: 250 * time.Millisecond})
+		f.startDevice(deviceOptions{server: serverC, id: "banned"})
+		time.Sleep(100 * time.Millisecond)
+		c := f.startDevice(deviceOptions{server: serverC, id: "c"}).waitJoined()
+		f.waitUntil(10*time.Second, f.verifyCall(b, c))
+	})
+}

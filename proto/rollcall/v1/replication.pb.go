@@ -83,7 +83,9 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_RosterQuery
 	//	*ReplicationMessage_RosterReport
 	//	*ReplicationMessage_ParentRequest
-	Body          isReplicationMessage_Body `protobuf_oneof:"body"`
+	Body isReplicationMessage_Body `protobuf_oneof:"body"`
+	// With `refusal`: the `entering_user_id` of the summary that is refused, if any.
+	RefusedUserId string `protobuf:"bytes,13,opt,name=refused_user_id,json=refusedUserId,proto3" json:"refused_user_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *ReplicationMessage) GetParentRequest() *ParentRequest {
 		}
 	}
 	return nil
+}
+
+func (x *ReplicationMessage) GetRefusedUserId() string {
+	if x != nil {
+		return x.RefusedUserId
+	}
+	return ""
 }
 
 type isReplicationMessage_Body interface {
@@ -1097,7 +1106,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"O\n" +
 	"\x10ReplicationFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\x88\x05\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xb0\x05\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -1111,7 +1120,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\froster_query\x18\n" +
 	" \x01(\x04H\x00R\vrosterQuery\x12@\n" +
 	"\rroster_report\x18\v \x01(\v2\x19.rollcall.v1.RosterReportH\x00R\frosterReport\x12C\n" +
-	"\x0eparent_request\x18\f \x01(\v2\x1a.rollcall.v1.ParentRequestH\x00R\rparentRequestB\x06\n" +
+	"\x0eparent_request\x18\f \x01(\v2\x1a.rollcall.v1.ParentRequestH\x00R\rparentRequest\x12&\n" +
+	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
 	"\x04body\"w\n" +
 	"\n" +
 	"EventBatch\x120\n" +
