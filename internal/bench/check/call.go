@@ -52,6 +52,7 @@ type user struct {
 	// server is set while the user is known to be in the room.
 	server                            *roomServer
 	banRequestedAt, banAcknowledgedAt time.Duration
+	isBanMirrored                     bool
 }
 
 // receipt is an acknowledged event.
@@ -110,6 +111,7 @@ func (c *Call) RecordBanReceipt(now time.Duration, userID string, acknowledgemen
 	c.addReceipt(now, c.options.CreatorServer, acknowledgement, nil)
 	banned := c.getUser(userID)
 	banned.banAcknowledgedAt = min(banned.banAcknowledgedAt, now)
+	banned.isBanMirrored = acknowledgement.GetIsMirrored()
 	for _, m := range banned.memberships {
 		if m.leftAt.load() >= banned.banRequestedAt {
 			m.banAcknowledgedAt.storeMin(now)
@@ -184,6 +186,14 @@ func (c *Call) addMembership(m *membership) {
 	c.members.Store(new(append(members, m)))
 	c.memberships.Store(new(append(c.listMemberships(), m)))
 	c.membershipsByID.addLast(c.listMemberships())
+}
+
+// mayHaveLostBan reports whether m has no leave, and its ban may have been lost with the only disk
+// that had it. It needs c.mutex.
+func (c *Call) mayHaveLostBan(m *membership, now time.Duration) bool {
+	banned := c.getUser(m.device.userID)
+	loss, isFound := c.timeline.findDiskLoss(c.options.CreatorServer, banned.banRequestedAt)
+	return isFound && loss.start < now && !banned.isBanMirrored && m.leftAt.load() > now
 }
 
 // abortEntry notes the ban of a user whose join is not acknowledged. If that user was to be its first,

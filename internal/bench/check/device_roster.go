@@ -55,7 +55,13 @@ func (d *Device) addToRoster(now time.Duration, m *membership) {
 	}
 	d.counters.rosterChecks.Add(1)
 	if d.roster.dropped.contains(m.index) {
-		d.call.violations.add(RuleMemberReturned, now, m, "%v added %v again after its leave", own, m)
+		d.call.mutex.Lock()
+		if d.call.mayHaveLostBan(m, now) {
+			d.roster.dropped.remove(m.index)
+		} else {
+			d.call.violations.add(RuleMemberReturned, now, m, "%v added %v again after its leave", own, m)
+		}
+		d.call.mutex.Unlock()
 	} else {
 		d.checkRosterEntry(m, d.getCheckedInterval(now))
 	}

@@ -50,13 +50,13 @@ func (t *Timeline) hasConcurrentDiskLoss(server int, since time.Duration) bool {
 	return false
 }
 
-// isRolledBackWithoutMirrors reports whether loss is a rollback after which the server may reach no
-// mirror for long enough to learn what it has forgotten.
+// isRolledBackWithoutMirrors reports whether the downtime of loss has a rollback after which the server may
+// reach no mirror for long enough to learn what it has forgotten.
 func (t *Timeline) isRolledBackWithoutMirrors(server int, loss interval) bool {
-	isRollback := slices.ContainsFunc(t.faults, func(fault Fault) bool {
-		return fault.Kind == Rollback && fault.Start == loss.start && slices.Contains(fault.Servers, server)
-	})
 	downtime, _ := t.servers[server].down.findInterval(loss.start)
+	isRollback := slices.ContainsFunc(t.faults, func(fault Fault) bool {
+		return fault.Kind == Rollback && loss.start <= fault.Start && fault.Start < downtime.end && slices.Contains(fault.Servers, server)
+	})
 	return isRollback && !t.servers[server].mirrorConnected.covers(downtime.end, downtime.end+catchUpAllowance)
 }
 

@@ -144,3 +144,31 @@ func TestServerMayDropTheRosterOnlyIfItsUnacknowledgedUserIsBanned(t *testing.T)
 		}
 	}
 }
+
+func TestMemberMayReturnOnlyIfItsBanHadNoSecondCopy(t *testing.T) {
+	for isMirrored, expected := range map[bool][]Rule{false: nil, true: {RuleMemberReturned}} {
+		h := newHistory(t, newFault(Rollback, 21, 22, 0))
+		h.advanceTo(20)
+		receipt := h.newReceipt()
+		receipt.IsMirrored = isMirrored
+		h.RecordBanRequest(h.now, "bob")
+		h.RecordBanReceipt(h.now, "bob", receipt)
+		h.changeRosters(h.bob, banned, 0)
+		h.advanceTo(24)
+		h.changeRosters(h.bob, added, 0)
+		expectRules(t, h.finish(), expected...)
+	}
+}
+
+func TestJoinThatADiskMayHaveLostIsProtectedOnlyIfItsDeviceStays(t *testing.T) {
+	for stoppedAt, isProtected := range map[float64]bool{31.999: false, 32.001: true} {
+		h := newHistory(t, newFault(Rollback, 20.5, 21, 1), newFault(Partition, 15, 21.5, 1))
+		h.advanceTo(22)
+		h.bob.RecordConnect(h.now)
+		h.advanceTo(stoppedAt)
+		h.vanish(h.bob)
+		if actual := h.bob.current.Load().isProtected(h.timeline, toDuration(33)); actual != isProtected {
+			t.Errorf("after a stop at %v s, isProtected is %t, expected %t", stoppedAt, actual, isProtected)
+		}
+	}
+}

@@ -102,7 +102,7 @@ func (c *Call) addToServer(now time.Duration, server *roomServer, m *membership)
 	// cannot know of a heal before a link is up.
 	isSecondHand := !path.connected.covers(now-ghostLimit, now) && c.isShownElsewhere(m, server, now)
 	view := m.getView(server.slot)
-	if loss, isFound := c.timeline.findDiskLoss(server.number, view.changedAt); isFound && loss.start < now && isSecondHand {
+	if loss, isFound := c.timeline.findDiskLoss(server.number, view.changedAt); isFound && loss.start < now && (isSecondHand || c.mayHaveLostBan(m, now)) {
 		view.isDropped = false
 	}
 	switch {
