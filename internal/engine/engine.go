@@ -88,7 +88,10 @@ type Engine struct {
 	stopped chan struct{}
 	// readSlots and writeSlots admit API requests to mu, so that a keep-alive or a commit waits for a
 	// few of them and not for all. They are separate so that a ban does not queue behind reads.
-	readSlots, writeSlots chan struct{}
+	readSlots, writeSlots gate
+	// Devices queue in the same way, or the mutex would have thousands of waiters ahead of each peer
+	// message. Keep-alives have their own gate, so that none waits behind joins.
+	requestGate, keepAliveGate gate
 	// releasedNumber is the number of the last batch whose effects have run.
 	releasedNumber atomic.Uint64
 
@@ -138,6 +141,12 @@ type Engine struct {
 	nextRenewalAt, nextForwardingAt, nextUnloadAt clock.Time
 }
 
+// gate is a semaphore that admits its waiters in order.
+type gate chan struct{}
+
+func (g gate) enter() gate { g <- struct{}{}; return g }
+func (g gate) leave()      { <-g }
+
 // NewIncarnation draws the identifier of one run.
 func NewIncarnation() (incarnation event.Incarnation) {
 	rand.Read(incarnation[:])
@@ -150,9 +159,11 @@ func New(options Options) (*Engine, error) {
 	e := &Engine{
 		options:       options,
 		wakeup:        make(chan struct{}, 1),
+		requestGate:   make(gate, 1),
+		keepAliveGate: make(gate, 1),
 		stopped:       make(chan struct{}),
-		readSlots:     make(chan struct{}, maxQueuedReadCount),
-		writeSlots:    make(chan struct{}, maxQueuedWriteCount),
+		readSlots:     make(gate, maxQueuedReadCount),
+		writeSlots:    make(gate, maxQueuedWriteCount),
 		now:           options.Clock.Now(),
 		batch:         newBatch(1),
 		readiness:     readiness{changed: make(chan struct{})},
@@ -235,9 +246,8 @@ func (e *Engine) stage(change func() error) error {
 }
 
 // updateForRequest is update for an API request, whose cost can grow with its room.
-func (e *Engine) updateForRequest(slots chan struct{}, change func() error) error {
-	slots <- struct{}{}
-	defer func() { <-slots }()
+func (e *Engine) updateForRequest(slots gate, change func() error) error {
+	defer slots.enter().leave()
 	return e.update(change)
 }
 

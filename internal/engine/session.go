@@ -46,6 +46,7 @@ type session struct {
 // OpenSession implements gateway.Backend.
 func (e *Engine) OpenSession(userID, deviceID string, connection gateway.Connection) (gateway.Session, error) {
 	opened := &session{engine: e, userID: userID, deviceID: deviceID, connection: connection}
+	defer e.requestGate.enter().leave()
 	err := e.stage(func() error {
 		e.sessionCount++
 		opened.number = e.sessionCount
@@ -61,12 +62,18 @@ func (e *Engine) OpenSession(userID, deviceID string, connection gateway.Connect
 // Close implements gateway.Session.
 func (s *session) Close() {
 	e := s.engine
-	_ = e.update(func() error { // A stopped engine has closed the session already.
+	_ = s.update(func() error { // A stopped engine has closed the session already.
 		s.join = nil
 		e.unbindSession(s)
 		delete(e.sessions, s)
 		return nil
 	})
+}
+
+// update is Engine.update for a device's request.
+func (s *session) update(change func() error) error {
+	defer s.engine.requestGate.enter().leave()
+	return s.engine.update(change)
 }
 
 // HandleMessage implements gateway.Session.
@@ -77,11 +84,11 @@ func (s *session) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time)
 	case *pb.ClientMessage_Join:
 		return s.handleJoin(message.RequestId, body.Join, writtenAt)
 	case *pb.ClientMessage_Update:
-		return s.engine.update(func() error { return s.handleUpdate(message.RequestId, body.Update) })
+		return s.update(func() error { return s.handleUpdate(message.RequestId, body.Update) })
 	case *pb.ClientMessage_Leave:
 		return s.handleLeave(message.RequestId, body.Leave)
 	case *pb.ClientMessage_IdentityRequest:
-		return s.engine.update(func() error { return s.handleIdentityRequest(body.IdentityRequest) })
+		return s.update(func() error { return s.handleIdentityRequest(body.IdentityRequest) })
 	case *pb.ClientMessage_KeyBundle:
 		return s.routeKeys(func(endpoint *keyroute.Endpoint) error { return endpoint.RouteBundle(body.KeyBundle) })
 	case *pb.ClientMessage_KeyRequest:
@@ -114,6 +121,7 @@ var emptyDelta = encodeServerMessage(&pb.ServerMessage{Body: &pb.ServerMessage_D
 // waits for the seal only if the room has changes that are not released yet.
 func (s *session) handleKeepAlive(writtenAt clock.Time) error {
 	e := s.engine
+	defer e.keepAliveGate.enter().leave()
 	if err := e.lock(); err != nil {
 		return err
 	}
@@ -170,7 +178,7 @@ func (s *session) handleLeave(requestID uint32, leave *pb.Leave) error {
 		return newInvalidArgumentError(fmt.Errorf("public_key has %d bytes, expected %d", len(leave.PublicKey), event.PublicKeySize))
 	}
 	e, id := s.engine, event.ComputeMembershipID(leave.RoomId, s.userID, s.deviceID, leave.PublicKey)
-	return e.update(func() error {
+	return s.update(func() error {
 		if s.join != nil && s.join.id == id {
 			e.cancelJoin(s)
 		}

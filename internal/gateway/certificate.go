@@ -55,10 +55,14 @@ func newCertificateReloader(options Options) (*certificateReloader, error) {
 }
 
 func (r *certificateReloader) newTLSConfig() *tls.Config {
+	gate := newHandshakeGate()
 	return &tls.Config{
-		MinVersion:         tls.VersionTLS12,
-		GetCertificate:     func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.current.Load(), nil },
-		GetConfigForClient: newHandshakeGate().admitHandshake,
+		MinVersion: tls.VersionTLS12,
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			gate.endExchange(hello)
+			return r.current.Load(), nil
+		},
+		GetConfigForClient: gate.admitHandshake,
 		// Devices reconnect all at once only after a restart, which loses the ticket keys.
 		SessionTicketsDisabled: true,
 		// A frame of up to 16 KiB is then one record and one system call. A device can use nothing

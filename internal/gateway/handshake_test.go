@@ -10,14 +10,18 @@ import (
 func TestHandshakeSlotIsFreedByCompletionOrTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, start := newHandshakeGate(), time.Now()
+		hold := func(ctx context.Context) {
+			_, err := holdSlot(ctx, gate.slots, maxHandshakeSlotTime)
+			checkNoError(t, err)
+		}
 		first, completeFirst := context.WithCancel(t.Context())
-		checkNoError(t, gate.holdSlot(first))
+		hold(first)
 		for range maxHandshakeCount - 1 {
-			checkNoError(t, gate.holdSlot(t.Context()))
+			hold(t.Context())
 		}
 		time.AfterFunc(time.Millisecond, completeFirst)
 		for _, expected := range []time.Duration{time.Millisecond, maxHandshakeSlotTime} {
-			checkNoError(t, gate.holdSlot(t.Context()))
+			hold(t.Context())
 			if elapsed := time.Since(start); elapsed != expected {
 				t.Errorf("admitted after %v, expected %v", elapsed, expected)
 			}
