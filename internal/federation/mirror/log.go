@@ -130,5 +130,4 @@ func (m *Mirror) MarkDurable(index uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.log.durableCount = max(m.log.durableCount, min(index+1, m.log.current.RecordCount))
-	m.pushSignal.raise()
 }

@@ -183,6 +183,7 @@ func (m *Mirror) runTicks(ctx context.Context) error {
 	for {
 		m.mutex.Lock()
 		m.followDirectory()
+		m.requestPushes(false)
 		needed := m.listNeededPeers()
 		if len(m.waiters) > 0 {
 			m.notifySignal.raise()

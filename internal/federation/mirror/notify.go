@@ -25,6 +25,8 @@ func (m *Mirror) NotifyMirrored(index uint64, notify func(isMirrored bool)) {
 	m.waiters = append(m.waiters, waiter{index: index, deadline: deadline, notify: notify})
 	if index < m.mirroredCount || !slices.ContainsFunc(m.chosen, m.isReachable) {
 		m.notifySignal.raise()
+	} else {
+		m.requestPushes(true)
 	}
 }
 
