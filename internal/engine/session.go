@@ -144,7 +144,7 @@ func (s *session) handleKeepAlive(writtenAt clock.Time) error {
 		reply = r.encodeConfirmations()
 	}
 	e.mu.Unlock()
-	s.connection.Send(reply, 0)
+	s.connection.Send(reply, keyroute.MinFlushDelay)
 	return nil
 }
 
@@ -251,7 +251,7 @@ func (s *session) acknowledge(requestID uint32, eventID event.ID) {
 func (s *session) newReplier(requestID uint32) func(*pb.Receipt) {
 	return func(receipt *pb.Receipt) {
 		reply := &pb.Reply{RequestId: requestID, Result: &pb.Reply_Receipt{Receipt: receipt}}
-		s.connection.Send(encodeServerMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: reply}}), 0)
+		s.connection.Send(encodeServerMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: reply}}), keyroute.MinFlushDelay)
 	}
 }
 

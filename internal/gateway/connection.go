@@ -48,6 +48,7 @@ type closing struct {
 func (g *Gateway) newConnection(socket net.Conn, codec codec, openedAt clock.Time) *connection {
 	c := &connection{gateway: g, socket: socket, codec: codec, echo: clock.NewEcho(openedAt)}
 	c.initialize(c.writeBatch)
+	c.phase = g.flushPhase
 	return c
 }
 

@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -46,9 +47,10 @@ type Options struct {
 
 // Gateway serves one listener.
 type Gateway struct {
-	options  Options
-	metrics  *metrics
-	accounts *accountTable
+	flushPhase time.Duration
+	options    Options
+	metrics    *metrics
+	accounts   *accountTable
 	// certificate is nil for plain HTTP.
 	certificate *certificateReloader
 
@@ -72,6 +74,7 @@ func New(options Options) (*Gateway, error) {
 	}
 	g := &Gateway{
 		options:     options,
+		flushPhase:  time.Duration(time.Now().UnixNano()) % time.Second,
 		metrics:     newMetrics(options.Registerer),
 		accounts:    newAccountTable(options.Config.Limits),
 		connections: map[*connection]struct{}{},

@@ -40,6 +40,9 @@ type outbox struct {
 	// runWriter is the method value of writeDue, kept so that starting the goroutine allocates nothing.
 	runWriter func()
 
+	// phase is the gateway's offset of the flush times, so that servers do not all flush together.
+	phase time.Duration
+
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	// pending is nil while nothing is queued.
@@ -144,11 +147,11 @@ func (o *outbox) scheduleWrite(maxDelay time.Duration) {
 	}
 }
 
-// startTimer rounds the deadline down to a multiple of a quarter of maxDelay. The timers of many
+// startTimer rounds the deadline down to a multiple of maxDelay. The timers of many
 // connections then expire together, and share one thread wake-up, which costs more than a write.
 func (o *outbox) startTimer(maxDelay time.Duration) {
 	now := time.Now()
-	delay := maxDelay - time.Duration(now.Add(maxDelay).UnixNano())%max(maxDelay/4, 1)
+	delay := maxDelay - (time.Duration(now.UnixNano())+o.phase)%maxDelay
 	if deadline := now.Add(delay); o.timerDelay == 0 || deadline.Before(o.deadline) {
 		o.deadline = deadline
 		if o.timer == nil {

@@ -16,6 +16,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// welcomeDelay lets Welcome share a write with the snapshot of a pipelined Join.
+const welcomeDelay = 16 * time.Millisecond
+
 var frameBufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // errClosing ends the reader of a connection that something else began to close.
@@ -175,7 +178,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello) error {
 	r.userID = identity.UserID
 
 	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName}
-	r.Send(encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: welcome}}), 0)
+	r.Send(encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: welcome}}), welcomeDelay)
 	session, err := options.Backend.OpenSession(identity.UserID, hello.GetDeviceId(), r.connection)
 	if err != nil {
 		r.beginClose(reasonRefused, err)

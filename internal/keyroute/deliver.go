@@ -17,6 +17,9 @@ import (
 // bundles, so without it a requester could use up a sender's rate limit.
 const requestInterval = 50 * time.Millisecond
 
+// joinerDuration is how long the keys for a new member count as part of its join.
+const joinerDuration = 400 * time.Millisecond
+
 // deliver passes a validated bundle or request of author to its local targets. The caller holds
 // c.mutex for reading. canHold says whether a key may wait for a recipient that is not attached.
 func (c *Call) deliver(author *member, message *pb.KeyRouteMessage, now clock.Time, canHold bool) {
@@ -71,13 +74,14 @@ type queuing struct {
 	call     *Call
 	bundleID uint64
 	delay    time.Duration
+	now      clock.Time
 	// report is nil if no sender asked for one.
 	report                   *pendingReport
 	recipientCount, keyCount int
 }
 
 func (c *Call) beginQueuing(reports []reportAddress, delay time.Duration) queuing {
-	begun := queuing{call: c, bundleID: c.router.bundleCount.Add(1), delay: delay}
+	begun := queuing{call: c, bundleID: c.router.bundleCount.Add(1), delay: delay, now: c.router.options.Clock.Now()}
 	if len(reports) > 0 {
 		begun.report = &pendingReport{call: c, addresses: reports, delay: c.table.getFlushDelay()}
 	}
@@ -95,7 +99,12 @@ func (q *queuing) queueKeys(prefix uint64, records []byte) (isAttached bool) {
 	defer endpoint.mutex.Unlock()
 	if endpoint.lastBundleID != q.bundleID {
 		endpoint.lastBundleID = q.bundleID
-		keyCount := endpoint.connection.SendKeys(records, q.report != nil, q.delay)
+		delay := q.delay
+		if q.now.Sub(recipient.addedAt) < joinerDuration {
+			// The keys of every sender converge on one joiner, so a short wait batches them well.
+			delay = MinFlushDelay
+		}
+		keyCount := endpoint.connection.SendKeys(records, q.report != nil, delay)
 		if q.report != nil {
 			endpoint.awaitAcknowledgement(keyCount, q.report)
 		}

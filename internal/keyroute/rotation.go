@@ -13,7 +13,7 @@ import (
 const (
 	// A rotation is on no join's path, so its keys wait longer.
 	rotationDelayFactor = 4
-	maxRotationDelay    = 100 * time.Millisecond
+	maxRotationDelay    = maxFlushDelay
 	// rotationBatchDelay is the part of that wait that is spent in a rotationBatch, in calls large
 	// enough to wait so long.
 	rotationBatchDelay = 50 * time.Millisecond

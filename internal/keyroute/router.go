@@ -27,20 +27,23 @@ const (
 	// coalescingInterval is the least time between two flushes. An idle router sends at once.
 	coalescingInterval = 2 * time.Millisecond
 
-	// A device write costs about 15 µs of system time, so a delay in proportion to the call's size
-	// keeps the write rate of a call constant. A join crosses up to three such delays.
-	maxUnbatchedCallSize = 32
-	flushDelayPerMember  = 12500 * time.Nanosecond
-	maxFlushDelay        = 50 * time.Millisecond
+	// MinFlushDelay is long enough for a busy server to write to many devices in one wake-up, which
+	// costs more than a write does.
+	MinFlushDelay = 8 * time.Millisecond
+	maxFlushDelay = 128 * time.Millisecond
+	// flushDelayPerMember keeps the write rate of a call about constant as it grows.
+	flushDelayPerMember = 31250 * time.Nanosecond
 )
 
-// GetFlushDelay returns how long a message to a device may wait for others in a call of
-// memberCount members: 0 up to 32 members, 25 ms at 2,000, and at most 50 ms.
+// GetFlushDelay returns how long a message to a device may wait for others in a call of memberCount
+// members: 8 ms up to 256 members, and twice that for each doubling, to 64 ms at 2,000 and at most
+// 128 ms. Powers of two make the flushes of different calls coincide. A join crosses one such delay.
 func GetFlushDelay(memberCount int) time.Duration {
-	if memberCount <= maxUnbatchedCallSize {
-		return 0
+	delay := MinFlushDelay
+	for delay < min(time.Duration(memberCount)*flushDelayPerMember, maxFlushDelay) {
+		delay *= 2
 	}
-	return min(time.Duration(memberCount)*flushDelayPerMember, maxFlushDelay)
+	return delay
 }
 
 // Connection is the part of gateway.Connection that the router uses.

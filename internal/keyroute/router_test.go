@@ -298,7 +298,7 @@ func TestRateLimit(t *testing.T) {
 }
 
 func TestOnlyRotationsWaitLonger(t *testing.T) {
-	if GetFlushDelay(maxUnbatchedCallSize) != 0 || GetFlushDelay(2000) != 25*time.Millisecond || GetFlushDelay(limits.MaxCallSize) != maxFlushDelay {
+	if GetFlushDelay(256) != MinFlushDelay || GetFlushDelay(2000) != 64*time.Millisecond || GetFlushDelay(limits.MaxCallSize) != maxFlushDelay {
 		t.Error("GetFlushDelay differs from its documentation")
 	}
 	runCall(t, 2, 2000, func(c *testCall) {
