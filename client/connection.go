@@ -149,6 +149,13 @@ func (c *connection) sendKeepAlive(now clock.Time) {
 	c.flush()
 }
 
+// alignKeepAlive returns the last time up to at that is a multiple of keepAliveGrid on the server.
+func (c *connection) alignKeepAlive(at clock.Time) clock.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return at.Add(-c.echo.BoundPeerTime(at).Sub(0) % keepAliveGrid)
+}
+
 // flush starts the writer if it has work and is not running.
 func (c *connection) flush() {
 	c.mutex.Lock()

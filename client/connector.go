@@ -19,9 +19,10 @@ const (
 	never = keyring.Never
 
 	// keepAliveJitter shortens each interval at random, so that devices that reconnected together drift apart.
-	keepAliveJitter = 200 * time.Millisecond
-	// keepAliveGrid aligns the keep-alives of all calls on one clock, so that a process wakes once for many.
-	keepAliveGrid = 20 * time.Millisecond
+	keepAliveJitter = 100 * time.Millisecond
+	// keepAliveGrid aligns keep-alives on the server's clock. They then arrive in bursts, and the
+	// server wakes once for a burst instead of once for each.
+	keepAliveGrid = 100 * time.Millisecond
 	// silenceTimeout is how long a keep-alive may go unanswered before a second connection is dialled.
 	silenceTimeout = 2500 * time.Millisecond
 	// firstRedialJitter spreads the first dial after a connection is lost.
@@ -115,7 +116,7 @@ func (c *connector) checkConnection(now clock.Time) clock.Time {
 			}
 		}
 		if c.keepAliveAt = now.Add(limits.RedialInterval); isHealthy {
-			c.keepAliveAt = drawKeepAliveTime(now)
+			c.keepAliveAt = c.active.alignKeepAlive(drawKeepAliveTime(now))
 		}
 	}
 	if isHealthy {
@@ -126,8 +127,7 @@ func (c *connector) checkConnection(now clock.Time) clock.Time {
 }
 
 func drawKeepAliveTime(now clock.Time) clock.Time {
-	at := now.Add(limits.KeepAliveInterval - rand.N(keepAliveJitter-keepAliveGrid))
-	return at - at%clock.Time(0).Add(keepAliveGrid)
+	return now.Add(limits.KeepAliveInterval - rand.N(keepAliveJitter))
 }
 
 func (c *connector) checkDials(now clock.Time) clock.Time {

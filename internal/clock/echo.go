@@ -21,7 +21,7 @@ func NewEcho(openedAt Time) Echo { return Echo{openedAt: openedAt} }
 
 // CreateStamp returns the stamp of a message written at now.
 func (e *Echo) CreateStamp(now Time) *pb.Stamp {
-	return &pb.Stamp{SentAtUs: int64(now), NotBeforeUs: int64(e.boundPeerTime(now))}
+	return &pb.Stamp{SentAtUs: int64(now), NotBeforeUs: int64(e.BoundPeerTime(now))}
 }
 
 // ObserveStamp dates a message that was read at now, and keeps its sample if that gives a later
@@ -29,7 +29,7 @@ func (e *Echo) CreateStamp(now Time) *pb.Stamp {
 // behind a slow link in the other direction.
 func (e *Echo) ObserveStamp(stamp *pb.Stamp, now Time) Dating {
 	sentAt := Time(stamp.GetSentAtUs())
-	if sentAt > e.boundPeerTime(now) {
+	if sentAt > e.BoundPeerTime(now) {
 		e.peerTime, e.localTime = sentAt, now
 	}
 	dating := Dating{WrittenAt: min(max(Time(stamp.GetNotBeforeUs()), e.openedAt), now), PeerSentAt: sentAt}
@@ -45,7 +45,8 @@ func (e *Echo) ObserveStamp(stamp *pb.Stamp, now Time) Dating {
 	return dating
 }
 
-func (e *Echo) boundPeerTime(now Time) Time {
+// BoundPeerTime returns a lower bound of the peer's clock at now, or zero before the first sample.
+func (e *Echo) BoundPeerTime(now Time) Time {
 	if e.peerTime == 0 {
 		return 0
 	}
