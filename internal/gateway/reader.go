@@ -146,7 +146,7 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 		if len(messages) == 0 || messages[0].GetHello() == nil {
 			return apierror.New(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the first message must be Hello")
 		}
-		if err := r.openSession(ctx, messages[0].GetHello()); err != nil {
+		if err := r.openSession(ctx, messages[0].GetHello(), len(messages) > 1); err != nil {
 			return err
 		}
 		messages = messages[1:]
@@ -163,7 +163,7 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 	return nil
 }
 
-func (r *reader) openSession(ctx context.Context, hello *pb.Hello) error {
+func (r *reader) openSession(ctx context.Context, hello *pb.Hello, isPipelined bool) error {
 	options := &r.gateway.options
 	identity, err := options.Authenticator.AuthenticateUser(ctx, hello.GetToken())
 	if err != nil {
@@ -178,7 +178,11 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello) error {
 	r.userID = identity.UserID
 
 	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName}
-	r.Send(encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: welcome}}), welcomeDelay)
+	var delay time.Duration
+	if isPipelined {
+		delay = welcomeDelay
+	}
+	r.Send(encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: welcome}}), delay)
 	session, err := options.Backend.OpenSession(identity.UserID, hello.GetDeviceId(), r.connection)
 	if err != nil {
 		r.beginClose(reasonRefused, err)

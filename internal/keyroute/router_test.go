@@ -307,9 +307,11 @@ func TestOnlyRotationsWaitLonger(t *testing.T) {
 				t.Errorf("%s waits %v, expected %v", name, c.devices[1].getKeyDelay(), expected)
 			}
 		}
-		requireDelay("a joiner's bundle", 25*time.Millisecond, listMembers(2000)...)
+		requireDelay("a key for a joiner", MinFlushDelay, 1)
+		time.Sleep(joinerDuration)
+		requireDelay("a joiner's bundle", 64*time.Millisecond, listMembers(2000)...)
 		time.Sleep(joinDuration)
-		requireDelay("a key for a joiner", 25*time.Millisecond, 1)
+		requireDelay("a repeated key", 64*time.Millisecond, 1)
 		c.sendBundle(0, 0, listMembers(2000)...)
 		time.Sleep(rotationBatchDelay)
 		if total := rotationBatchDelay + c.devices[1].getKeyDelay(); total != maxRotationDelay {

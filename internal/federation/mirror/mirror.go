@@ -96,6 +96,9 @@ type Mirror struct {
 	held map[string]*heldLog
 	// acknowledged is what each peer last said that it has of the log. It outlives the link.
 	acknowledged map[string]recordCounts
+	// dueCount is how many records of the current segment are pushed at once. Those that no
+	// acknowledgement waits for go with the next tick, since a push costs more than its records do.
+	dueCount uint64
 	// mirroredCount is how many records of the current segment a mirror has acknowledged.
 	mirroredCount uint64
 	waiters       []waiter
@@ -183,7 +186,7 @@ func (m *Mirror) runTicks(ctx context.Context) error {
 	for {
 		m.mutex.Lock()
 		m.followDirectory()
-		m.requestPushes(false)
+		m.requestPushes()
 		needed := m.listNeededPeers()
 		if len(m.waiters) > 0 {
 			m.notifySignal.raise()

@@ -26,7 +26,7 @@ func (m *Mirror) NotifyMirrored(index uint64, notify func(isMirrored bool)) {
 	if index < m.mirroredCount || !slices.ContainsFunc(m.chosen, m.isReachable) {
 		m.notifySignal.raise()
 	} else {
-		m.requestPushes(true)
+		m.requestPushes()
 	}
 }
 

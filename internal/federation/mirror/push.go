@@ -33,9 +33,6 @@ type pushState struct {
 	inFlightSize      int
 	inFlightLane      federation.Lane
 	acknowledgedCount uint64
-	// dueCount is how many records of the current segment a current mirror must be sent now. The
-	// others wait for the next tick, since a push costs both servers more than its records do.
-	dueCount uint64
 	// isCurrent is set once the peer has acknowledged a complete copy.
 	isCurrent bool
 	// isStopped is set when the peer refuses pushes, or a record cannot be sent.
@@ -71,18 +68,10 @@ func (m *Mirror) runPushes(ctx context.Context) error {
 	}
 }
 
-// requestPushes makes every durable record due at the mirrors, or only at the first current one,
-// which is all that an acknowledgement needs. It needs m.mutex.
-func (m *Mirror) requestPushes(isOneEnough bool) {
+// requestPushes makes every durable record due. It needs m.mutex.
+func (m *Mirror) requestPushes() {
+	m.dueCount = m.log.durableCount
 	m.pushSignal.raise()
-	for _, name := range m.chosen {
-		if m.isReachable(name) {
-			state := &m.sessions[name].push
-			if state.dueCount = m.log.durableCount; isOneEnough && state.isCurrent {
-				return
-			}
-		}
-	}
 }
 
 // isReachable reports whether name is linked and accepts pushes. It needs m.mutex.
@@ -109,7 +98,7 @@ func (m *Mirror) pushChunk(s *session) error {
 	}
 	// Lanes can overtake each other, so a change of lane waits for the acknowledgements.
 	mustWait := len(state.inFlight) > 0 && lane != state.inFlightLane
-	isUpToDate := state.sentVersion == version && (missingCount == 0 || state.isCurrent && state.sent[m.options.Incarnation] >= state.dueCount)
+	isUpToDate := state.sentVersion == version && (missingCount == 0 || state.isCurrent && state.sent[m.options.Incarnation] >= m.dueCount)
 	m.mutex.Unlock()
 	if mustWait || isUpToDate {
 		return nil
