@@ -55,7 +55,7 @@ func (s *session) handleJoin(requestID uint32, message *pb.Join, writtenAt clock
 	}
 	request.id = event.ComputeMembershipID(message.RoomId, s.userID, s.deviceID, message.PublicKey)
 	e := s.engine
-	return s.update(func() error {
+	return s.engine.updateForRequest(s.engine.requestGate, func() error {
 		if s.membership != nil && s.membership.room.id != message.RoomId {
 			return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.id)
 		}

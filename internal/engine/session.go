@@ -62,18 +62,12 @@ func (e *Engine) OpenSession(userID, deviceID string, connection gateway.Connect
 // Close implements gateway.Session.
 func (s *session) Close() {
 	e := s.engine
-	_ = s.update(func() error { // A stopped engine has closed the session already.
+	_ = s.engine.updateForRequest(s.engine.requestGate, func() error { // A stopped engine has closed the session already.
 		s.join = nil
 		e.unbindSession(s)
 		delete(e.sessions, s)
 		return nil
 	})
-}
-
-// update is Engine.update for a device's request.
-func (s *session) update(change func() error) error {
-	defer s.engine.requestGate.enter().leave()
-	return s.engine.update(change)
 }
 
 // HandleMessage implements gateway.Session.
@@ -84,11 +78,11 @@ func (s *session) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time)
 	case *pb.ClientMessage_Join:
 		return s.handleJoin(message.RequestId, body.Join, writtenAt)
 	case *pb.ClientMessage_Update:
-		return s.update(func() error { return s.handleUpdate(message.RequestId, body.Update) })
+		return s.engine.updateForRequest(s.engine.requestGate, func() error { return s.handleUpdate(message.RequestId, body.Update) })
 	case *pb.ClientMessage_Leave:
 		return s.handleLeave(message.RequestId, body.Leave)
 	case *pb.ClientMessage_IdentityRequest:
-		return s.update(func() error { return s.handleIdentityRequest(body.IdentityRequest) })
+		return s.engine.updateForRequest(s.engine.requestGate, func() error { return s.handleIdentityRequest(body.IdentityRequest) })
 	case *pb.ClientMessage_KeyBundle:
 		return s.routeKeys(func(endpoint *keyroute.Endpoint) error { return endpoint.RouteBundle(body.KeyBundle) })
 	case *pb.ClientMessage_KeyRequest:
@@ -178,7 +172,7 @@ func (s *session) handleLeave(requestID uint32, leave *pb.Leave) error {
 		return newInvalidArgumentError(fmt.Errorf("public_key has %d bytes, expected %d", len(leave.PublicKey), event.PublicKeySize))
 	}
 	e, id := s.engine, event.ComputeMembershipID(leave.RoomId, s.userID, s.deviceID, leave.PublicKey)
-	return s.update(func() error {
+	return s.engine.updateForRequest(s.engine.requestGate, func() error {
 		if s.join != nil && s.join.id == id {
 			e.cancelJoin(s)
 		}
