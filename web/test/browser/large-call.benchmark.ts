@@ -2,6 +2,8 @@
 // rotation of every sender's key. Usage: npm run benchmark -- [SENDER_COUNT [RUN_COUNT]]
 
 import assert from "node:assert/strict";
+import { loadavg } from "node:os";
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import { launchBrowser, openPage, pageProblems } from "../support/browser.js";
@@ -69,13 +71,25 @@ try {
     go.sendCommand("leave", goSenderCount - 1);
     const duringRotation = await measureResponsiveness(page, rotationDurationMs);
     const newGenerations = await readGenerations(page);
-    console.log(JSON.stringify({ goSenderCount, joinMs, maxJoinDelayMs: duringJoin.maxDelayMs, duringRotation }));
-    assert.ok(
-      newGenerations.every((generation, index) => generation > (oldGenerations[index] ?? 0)),
-      "a sender did not rotate",
+    const hasRotated = newGenerations.every((generation, index) => generation > (oldGenerations[index] ?? 0));
+    // Unsent frames mean that the Go devices lacked the CPU time for their own rotation.
+    const load = {
+      unsentGoFrameCount: go.observations.splice(0).filter(({ type }) => type === "unsent").length,
+      loadAverage: loadavg()[0],
+    };
+    console.log(
+      JSON.stringify({
+        goSenderCount,
+        joinMs,
+        maxJoinDelayMs: duringJoin.maxDelayMs,
+        ...duringRotation,
+        hasRotated,
+        ...load,
+      }),
     );
-    assert.equal(duringRotation.leastDecryptedCount, goSenderCount - 1);
-    if (process.env.SHOT) await page.screenshot({ path: process.env.SHOT });
+    if (!hasRotated || duringRotation.leastDecryptedCount < goSenderCount - 1) process.exitCode = 1;
+    const directory = process.env.SCREENSHOT_DIRECTORY;
+    if (directory) await page.screenshot({ path: join(directory, "large-call-desktop.png") });
     await page.close();
     await sleep(rotationDurationMs);
   }

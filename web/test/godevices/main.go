@@ -2,7 +2,7 @@
 //
 // Its arguments are the configuration files of the servers, over which it spreads the devices. Each
 // device is a sender, and sends an empty frame at every interval. Each input line is a JSON command.
-// Each output line is a JSON observation by one of the first -observers devices.
+// Each output line is a JSON observation. Only the first -observers devices report what they receive.
 package main
 
 import (
@@ -44,7 +44,7 @@ type command struct {
 }
 
 type observation struct {
-	// Type is "ready", "added", "removed", "frame" or "safety_code".
+	// Type is "ready", "added", "removed", "frame", "unsent" or "safety_code".
 	Type       string `json:"type"`
 	Device     int    `json:"device"`
 	TimeMs     int64  `json:"timeMs"`
@@ -59,10 +59,11 @@ type observation struct {
 var outputMutex sync.Mutex
 
 func report(value observation) {
-	outputMutex.Lock()
-	defer outputMutex.Unlock()
 	value.TimeMs = time.Now().UnixMilli()
-	if err := json.NewEncoder(os.Stdout).Encode(value); err != nil {
+	outputMutex.Lock()
+	err := json.NewEncoder(os.Stdout).Encode(value)
+	outputMutex.Unlock()
+	if err != nil {
 		log.Fatal(err)
 	}
 }
@@ -99,7 +100,12 @@ func run(ctx context.Context) error {
 		go func() {
 			time.Sleep(*frameInterval * time.Duration(index) / time.Duration(len(calls)))
 			for range time.Tick(*frameInterval) {
-				_ = sendFrame(ctx, connection, call, "") // A muted or departed device sends nothing.
+				err := sendFrame(ctx, connection, call, "")
+				if call.GetState().Phase == client.Ended {
+					return
+				} else if err != nil {
+					report(observation{Type: "unsent", Device: index, Error: err.Error()})
+				}
 			}
 		}()
 	}

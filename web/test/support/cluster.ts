@@ -32,7 +32,7 @@ interface ClusterDescription {
 
 /** The JSON form of `observation` in test/godevices. */
 export interface Observation {
-  type: "ready" | "added" | "removed" | "frame" | "safety_code";
+  type: "ready" | "added" | "removed" | "frame" | "unsent" | "safety_code";
   device: number;
   timeMs: number;
   member: string;
