@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/rollcall/rollcall/internal/kdf"
 )
@@ -107,7 +108,9 @@ func (c *Cipher) Seal(destination []byte, counter uint64, metadata, plaintext []
 	start := len(destination)
 	destination = slices.Grow(destination, MaxHeaderSize+len(plaintext)+TagSize)
 	destination = Header{KeyID: c.keyID, Counter: counter}.Append(destination)
-	nonce, additionalData := c.buildInputs(counter, destination[start:], metadata)
+	scratch := inputBuffers.Get().(*inputBuffer)
+	defer inputBuffers.Put(scratch)
+	nonce, additionalData := c.buildInputs(scratch, counter, destination[start:], metadata)
 	return c.aead.Seal(destination, nonce, plaintext, additionalData)
 }
 
@@ -117,7 +120,9 @@ func (c *Cipher) Open(destination, metadata, frame []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	nonce, additionalData := c.buildInputs(header.Counter, frame[:headerSize], metadata)
+	scratch := inputBuffers.Get().(*inputBuffer)
+	defer inputBuffers.Put(scratch)
+	nonce, additionalData := c.buildInputs(scratch, header.Counter, frame[:headerSize], metadata)
 	plaintext, err := c.aead.Open(destination, nonce, frame[headerSize:], additionalData)
 	if err != nil || header.KeyID != c.keyID {
 		return nil, ErrAuthentication
@@ -125,9 +130,15 @@ func (c *Cipher) Open(destination, metadata, frame []byte) ([]byte, error) {
 	return plaintext, nil
 }
 
-// buildInputs returns the AEAD nonce and additional data, in one allocation.
-func (c *Cipher) buildInputs(counter uint64, header, metadata []byte) (nonce, additionalData []byte) {
-	inputs := slices.Concat(c.salt[:], header, metadata)
+// inputBuffer holds a nonce, a header and 32 bytes of metadata. On the stack it would escape through
+// cipher.AEAD.
+type inputBuffer [nonceSize + MaxHeaderSize + 32]byte
+
+var inputBuffers = sync.Pool{New: func() any { return new(inputBuffer) }}
+
+// buildInputs returns the AEAD nonce and additional data, in scratch if they fit.
+func (c *Cipher) buildInputs(scratch *inputBuffer, counter uint64, header, metadata []byte) (nonce, additionalData []byte) {
+	inputs := append(append(append(scratch[:0], c.salt[:]...), header...), metadata...)
 	binary.BigEndian.PutUint64(inputs[4:], binary.BigEndian.Uint64(inputs[4:])^counter)
 	return inputs[:nonceSize], inputs[nonceSize:]
 }

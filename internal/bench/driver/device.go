@@ -44,6 +44,9 @@ type device struct {
 
 	mutex        sync.Mutex // guards the fields below
 	membershipID client.MembershipID
+	// membershipCount grows whenever membershipID and the checker's membership change. It is also
+	// read without the mutex.
+	membershipCount atomic.Int32
 	// keys belongs to membershipID, and is nil unless hasKeyLog.
 	keys *keyLog
 	// earlierFrames were sent before the join, and wait for a key of their sender.
@@ -134,15 +137,18 @@ func (d *device) observeConnection() {
 }
 
 func (d *device) observeJoinRequest(id client.MembershipID, _ bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	d.record(func(now time.Duration) {
 		d.checker.RecordJoinRequest(now, convertID(id), d.call.Slots[d.Slot].IsSender)
 	})
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.hasKeyLog && id != d.membershipID {
+	if id == d.membershipID {
+		return
+	}
+	if d.membershipID = id; d.hasKeyLog {
 		d.keys = &keyLog{holder: id}
 	}
-	d.membershipID = id
+	d.membershipCount.Add(1)
 }
 
 func (d *device) observeSnapshot(client.MembershipID, int) {

@@ -103,25 +103,35 @@ func (l *frameLoop) sendFrame(sender *device) {
 
 	l.selectReceivers(sender)
 	for _, receiver := range l.receivers {
-		sdk := receiver.sdk.Load()
-		if sdk == nil {
-			continue
-		}
-		decrypted, err := sdk.Decrypt(encrypted)
-		switch now := c.driver.Clock.GetElapsed(); {
-		case err == nil && bytes.Equal(decrypted, plaintext[:]):
-			receiver.checker.RecordDecryption(now, frame.record, check.Decrypted)
-		case err == nil:
-			receiver.checker.RecordDecryption(now, frame.record, check.WrongPlaintext)
-		case receiver.isMember():
-			receiver.checker.RecordDecryption(now, frame.record, check.Undecryptable)
-		}
+		receiver.receiveFrame(frame, plaintext[:])
 	}
 	clear(l.receivers)
 	if departed := c.selectDeparture(sentAt, l.random); departed != nil {
 		if outcome, hasTried := departed.tryFrame(frame); hasTried {
 			c.checker.RecordProbe(convertID(departed.holder), frame.record, outcome)
 		}
+	}
+}
+
+// receiveFrame records nothing if the device rejoins meanwhile, because the outcome could then be
+// that of either membership.
+func (d *device) receiveFrame(frame sentFrame, plaintext []byte) {
+	sdk := d.sdk.Load()
+	if sdk == nil {
+		return
+	}
+	membershipCount := d.membershipCount.Load()
+	decrypted, err := sdk.Decrypt(frame.Frame)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch now := d.call.driver.Clock.GetElapsed(); {
+	case d.membershipCount.Load() != membershipCount:
+	case err == nil && bytes.Equal(decrypted, plaintext):
+		d.checker.RecordDecryption(now, frame.record, check.Decrypted)
+	case err == nil:
+		d.checker.RecordDecryption(now, frame.record, check.WrongPlaintext)
+	case d.isMember():
+		d.checker.RecordDecryption(now, frame.record, check.Undecryptable)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"runtime"
 	"runtime/pprof"
 	"time"
 
@@ -25,6 +26,7 @@ func profileSelf(ctx context.Context, task *assignment, clock *runclock.Clock) e
 		defer pprof.StopCPUProfile()
 		return runclock.Sleep(ctx, task.ProfileFor)
 	})
+	runtime.GC() // A heap profile shows the last collection, and a worker makes few.
 	return errors.Join(err, writeFile(task.ProfilePrefix+".heap.pprof", pprof.WriteHeapProfile))
 }
 

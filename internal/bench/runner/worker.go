@@ -59,11 +59,13 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	return nil
 }
 
-// networkEnvironment is a driver.Environment on TCP and the system's clock.
+// networkEnvironment is a driver.Environment on TCP and real time.
 type networkEnvironment struct {
 	federation *cluster.Federation
 	endpoints  []driver.Endpoint
 	addresses  []*net.TCPAddr
+	// clock is read without a system call. Unlike clock.System it stops during a suspend, as the run's does.
+	clock clock.Runtime
 }
 
 func newNetworkEnvironment(options cluster.Options) (*networkEnvironment, error) {
@@ -77,7 +79,7 @@ func newNetworkEnvironment(options cluster.Options) (*networkEnvironment, error)
 		TLSClientConfig: federation.NewTLSConfig(), DialContext: apiDialer.DialContext, DisableCompression: true,
 		MaxIdleConnsPerHost: 32, IdleConnTimeout: 2 * time.Second,
 	}}
-	e := &networkEnvironment{federation: federation}
+	e := &networkEnvironment{federation: federation, clock: clock.NewRuntime()}
 	for _, server := range federation.Servers {
 		address, err := net.ResolveTCPAddr("tcp", server.DeviceAddress)
 		if err != nil {
@@ -103,7 +105,22 @@ func (e *networkEnvironment) DialDevice(ctx context.Context, server int) (net.Co
 	if address.IP.IsLoopback() && address.IP.To4() != nil {
 		spreadSourceAddress(dialer)
 	}
-	return dialer.DialContext(ctx, "tcp", address.String())
+	socket, err := dialer.DialContext(ctx, "tcp", address.String())
+	if err != nil {
+		return nil, err
+	}
+	device := deviceSocket{socket.(*net.TCPConn)}
+	_ = device.SetLinger(0) // A failure only leaves a socket in TIME_WAIT.
+	return device, nil
 }
 
-func (e *networkEnvironment) GetDeviceClock() client.Clock { return clock.System{} }
+// deviceSocket is reset when the worker exits, so that a run leaves no socket in TIME_WAIT for each
+// device. Close is the usual orderly one.
+type deviceSocket struct{ *net.TCPConn }
+
+func (s deviceSocket) Close() error {
+	_ = s.SetLinger(-1) // It fails only if the socket is closed already, which Close reports.
+	return s.TCPConn.Close()
+}
+
+func (e *networkEnvironment) GetDeviceClock() client.Clock { return e.clock }
