@@ -67,3 +67,7 @@ The first test froze a Playwright page through the DevTools protocol, and the pa
 its pages to be visible. Its `noDefaults` option and turning off focus emulation changed nothing. The tests now open
 these tabs with raw protocol commands. A 100 ms timer in one ran 7 times in 55 s, while the worker's timers kept its
 lease and its frames going.
+
+Removing the timer worker made the tests fail, but removing `valid_until` at first did not fail the frozen page's
+test: the waking page read its backlog and rotated before its next frame was due. The test now sends a message from
+the `resume` event, and fails without the rule.

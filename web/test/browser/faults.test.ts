@@ -216,6 +216,12 @@ describe("a call of Chromium and Go clients", () => {
     const grace = await addHiddenParticipant(0, "grace");
     const heidi = await addHiddenParticipant(1, "heidi");
     const ivan = await addParticipant(2, "ivan");
+    // This runs on waking, before the page has read what its server sent meanwhile.
+    const sendOnResume = `document.addEventListener("resume", () => {
+      document.getElementById("message").value = "sent on waking";
+      document.getElementById("message-form").requestSubmit();
+    })`;
+    for (const { tab } of [grace, heidi]) await tab.evaluate(sendOnResume);
     const startMs = Date.now();
     await Promise.all([grace, heidi].map(({ tab }) => tab.setLifecycleState("frozen")));
     const frozenAtMs = Date.now();
@@ -241,6 +247,12 @@ describe("a call of Chromium and Go clients", () => {
     );
     assert.notEqual(getLastFrame(heidi).member, heidiFrame.member);
     assert.deepEqual(listFrames(heidiFrame.member).filter(isAfterFreeze), []);
+    for (const { tab } of [grace, heidi]) {
+      assert.match(
+        String(await tab.evaluate('document.getElementById("messages").textContent')),
+        /Not sent: the device is muted/,
+      );
+    }
     context.diagnostic(
       `decrypted ${resumeMs} ms after waking; removed after ${removalMs} ms, and back ${rejoinMs} ms after waking`,
     );
