@@ -38,7 +38,9 @@ func (c *Call) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 			return
 		}
 	}
-	c.queueBatch() // keeps each sender's keys in order
+	if c.mustFollowBatch(sender, targets) {
+		c.queueBatch()
+	}
 	var reports []reportAddress
 	if bundle.GetReportId() != 0 {
 		reports = append(reports, newReportAddress(sender, bundle.GetReportId()))

@@ -43,6 +43,7 @@ type rotationBatch struct {
 	slots        []rotationSlot
 	keyCount     int
 	reports      []reportAddress
+	senders      []*member
 }
 
 // rotationSlot is the keys of one recipient.
@@ -79,6 +80,7 @@ func (c *Call) batchBundle(sender *member, bundle *pb.KeyRouteMessage) {
 	if bundle.GetReportId() != 0 {
 		batch.reports = append(batch.reports, newReportAddress(sender, bundle.GetReportId()))
 	}
+	batch.senders = append(batch.senders, sender)
 	batch.keyCount += len(bundle.GetTargets())
 	isFull := batch.keyCount >= maxBatchedKeyCount
 	c.rotations.mutex.Unlock()
@@ -98,6 +100,18 @@ func (b *rotationBatch) getSlot(prefix uint64) *rotationSlot {
 	return &b.slots[index]
 }
 
+// mustFollowBatch reports whether the open batch may have an earlier key of sender for one of
+// targets. A join's bundles do not, so they leave the batch to fill. It needs c.mutex.
+func (c *Call) mustFollowBatch(sender *member, targets []uint64) bool {
+	c.rotations.mutex.Lock()
+	defer c.rotations.mutex.Unlock()
+	batch := c.rotations.batch
+	return batch != nil && slices.Contains(batch.senders, sender) && slices.ContainsFunc(targets, func(prefix uint64) bool {
+		_, isPresent := batch.slotByPrefix[prefix]
+		return isPresent
+	})
+}
+
 func (c *Call) expireBatch() {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
@@ -114,7 +128,7 @@ func (c *Call) queueBatch() {
 		return
 	}
 	c.rotations.batch = nil
-	queuing := c.beginQueuing(batch.reports, max(c.table.getRotationDelay()-rotationBatchDelay, 0))
+	queuing := c.beginQueuing(batch.reports, c.table.getRotationDelay()/2)
 	for _, slot := range batch.slots {
 		if !queuing.queueKeys(slot.prefix, slot.records) {
 			c.router.metrics.countDrops(dropRecipientAbsent, len(slot.records)/limits.KeyRecordSize)
@@ -122,6 +136,6 @@ func (c *Call) queueBatch() {
 	}
 	queuing.finish()
 	clear(batch.slotByPrefix)
-	batch.slots, batch.keyCount, batch.reports = batch.slots[:0], 0, nil
+	batch.slots, batch.keyCount, batch.reports, batch.senders = batch.slots[:0], 0, nil, nil
 	c.router.rotationBatches.Put(batch)
 }

@@ -314,8 +314,8 @@ func TestOnlyRotationsWaitLonger(t *testing.T) {
 		requireDelay("a repeated key", 64*time.Millisecond, 1)
 		c.sendBundle(0, 0, listMembers(2000)...)
 		time.Sleep(rotationBatchDelay)
-		if total := rotationBatchDelay + c.devices[1].getKeyDelay(); total != maxRotationDelay {
-			t.Errorf("a rotation waits %v, expected %v", total, maxRotationDelay)
+		if total := rotationBatchDelay + c.devices[1].getKeyDelay(); total != 114*time.Millisecond {
+			t.Errorf("a rotation waits %v, expected 114ms", total)
 		}
 	})
 }
@@ -329,7 +329,9 @@ func TestBatchedRotationKeepsOrderAndIsReported(t *testing.T) {
 		c.sendBundle(1, 8, listMembers(memberCount)...)
 		c.requireKeys(1)
 		c.sendBundle(2, 0, 1)
-		c.devices[1].Acknowledge(c.requireKeys(1, 0, 1, 2))
+		c.requireKeys(1, 2) // Another sender's key does not wait for the batch.
+		c.sendBundle(0, 0, 1)
+		c.devices[1].Acknowledge(c.requireKeys(1, 2, 0, 1, 0))
 		time.Sleep(rotationBatchDelay)
 		for member := 2; member < memberCount; member++ {
 			if member != 3 {
