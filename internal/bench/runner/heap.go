@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -14,8 +16,8 @@ import (
 )
 
 const (
-	// heapSizePerDevice and heapSizePerPair are about three times what stays live, so a worker
-	// collects once or twice while its devices join and rarely afterwards.
+	// heapSizePerDevice and heapSizePerPair are two to three times what stays live, so that
+	// collections are rare.
 	heapSizePerDevice = 160 << 10
 	heapSizePerPair   = 1280
 	// minReservedHeapSize is the least heap that is worth reserving.
@@ -74,9 +76,15 @@ func reserveHeap(ctx context.Context, size int64) {
 
 func touchPages(memory []byte) {
 	adviseHugePages(memory)
-	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
-		memory[offset] = 1
+	var touchers sync.WaitGroup
+	for share := range slices.Chunk(memory, divideRoundingUp(len(memory), runtime.GOMAXPROCS(0))) {
+		touchers.Go(func() {
+			for offset := 0; offset < len(share); offset += os.Getpagesize() {
+				share[offset] = 1
+			}
+		})
 	}
+	touchers.Wait()
 }
 
 // adjustMemoryLimit holds the memory limit at minLimit, or above it if the live heap needs that.
