@@ -331,7 +331,7 @@ func TestBatchedRotationKeepsOrderAndIsReported(t *testing.T) {
 		c.sendBundle(2, 0, 1)
 		c.requireKeys(1, 2) // Another sender's key does not wait for the batch.
 		c.sendBundle(0, 0, 1)
-		c.devices[1].Acknowledge(c.requireKeys(1, 2, 0, 1, 0))
+		c.devices[1].Acknowledge(c.requireKeys(1, 0, 1, 0))
 		time.Sleep(rotationBatchDelay)
 		for member := 2; member < memberCount; member++ {
 			if member != 3 {
