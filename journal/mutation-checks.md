@@ -19,7 +19,7 @@ what a missing fsync loses, so that test uses a lone server. A cut link is dropp
 held, so an old renewal arrives only if the delay grows in steps below that timeout. And an empty roster just
 after a start is inside the checker's 10 s allowance, so that test polls every 10 ms.
 
-The thirteen fixes in [simulation](simulation.md) were reverted in the same way. Twelve failed their regression
+The first thirteen fixes in [simulation](simulation.md) were reverted in the same way. Twelve failed their regression
 test. The pause of key requests did not, since the backlog sometimes drains in time without it, so it got a
 unit test in `internal/keyroute`.
 

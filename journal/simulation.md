@@ -17,7 +17,8 @@ and waits for the fsync. A simulated fsync therefore takes time only while the l
 
 ## Bugs in the product
 
-The first 2,000 seeds gave 35 failures, and seeds 2,001 to 5,000 gave 6 after those were fixed.
+The first 2,000 seeds gave 35 failures. After each round of fixes new seeds were run: 2,001 to 5,000 gave 6
+failures, and 5,001 to 11,000 gave 7.
 
 | Found by | Bug | Fix | Test |
 | --- | --- | --- | --- |
@@ -30,6 +31,7 @@ The first 2,000 seeds gave 35 failures, and seeds 2,001 to 5,000 gave 6 after th
 | Seed 1972 | A device that stopped reading before its first frame had nothing to echo, so punctual keep-alives counted as old. | A message is also dated from the one before it. | `TestDeviceThatNeverReadsKeepsItsLease` |
 | Seed 4245 | A wiped server discarded the summary of a server that had entered while it was down. The two never met. | It asks again after the restore. | `TestWipedServerMeetsAServerThatEnteredWhileItWasDown` |
 | Seed 4600 | A second refusal of a banned entrant was charged to the next waiting user. | A refusal names its user. | `TestRefusalOfABannedEntrantFailsNoOtherUser` |
+| Seeds 6795, 7819 | The grace period ended at exactly 5 s, so a device that could reach its server just in time had not dialled yet. | It is 6.5 s, which a start with a missing device now takes to become ready. | `TestDeviceThatCanReachItsServerAfterFiveSecondsKeepsItsMembership` |
 | Scripted | On a slow link the 2 s fetch timeout queued several copies of each history page: 2,862 of 4,023 events in 2 minutes. | One request per peer at a time. | `TestHealConvergesAheadOfHistoryWithoutActivity` |
 | Scripted | Behind a 3 s fsync, keep-alive replies came too late, and the call was muted. | An empty reply goes out after 1 s. | `TestSlowDiskShedsJoinsAndTheRunningCallLosesNothing` |
 | Scripted | Joins were shed only in the last second of each such fsync, so the disk never rested and renewals stayed stale. | Shedding goes on for twice the commit's duration. | The same |
@@ -48,6 +50,8 @@ These rules were narrowed, each with a test on both sides in `internal/bench/che
 | --- | --- | --- |
 | 196, 436, 823 and others | A wiped server serves within 10 s, with both mirrors unreachable. | It must not answer before it has caught up. |
 | 620, 1297, 3370, 2357 | A membership survives a rollback with no reachable copy of its join. | The server cannot tell that resume from one whose leave it also forgot. Re-creating the entry would risk P4. |
+| 6674, 7152 | The same after a wipe, when one mirror missed the join and the other is unreachable. | Waiting for both mirrors would let one dead server block a restore. |
+| 10952 | An unmirrored event survives a wipe, because an isolation delayed its receipt past the wipe. | It had one copy. |
 | 1583 | No second-hand addition at any instant after a heal. | Without the heal, P3 requires that addition, and a heal 1 ms ago cannot be known. |
 | 1623, 3235, 3555 | A removal stays final when its only reachable copy was lost. | P3 then requires agreement with servers that never saw it. |
 | 476, 788, 1306 | Decryption 10 s after a request, while no server of the room was reachable. | The join could not be made. |

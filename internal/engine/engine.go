@@ -190,7 +190,7 @@ func New(options Options) (*Engine, error) {
 		return nil, fmt.Errorf("load rooms: %w", err)
 	}
 	e.now = options.Clock.Now()
-	e.leases.GrantGrace(max(options.StartedAt.Add(limits.ResumeGrace), e.now.Add(limits.RecoveryTimeout)))
+	e.leases.GrantGrace(max(options.StartedAt.Add(resumeTimeout), e.now.Add(limits.RecoveryTimeout)))
 	return e, nil
 }
 

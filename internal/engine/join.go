@@ -14,6 +14,9 @@ import (
 )
 
 const (
+	// resumeTimeout is the grace period after a start or a stall. P6: a device that can reach the server
+	// only at the end of limits.ResumeGrace still needs its next dial and a handshake.
+	resumeTimeout = limits.ResumeGrace + limits.RedialInterval + 500*time.Millisecond
 	// While devices keep resuming after a start, each one extends the grace period by
 	// resumeGraceExtension, up to maxResumeGrace, so a slow reconnection storm evicts nobody.
 	resumeGraceExtension = 500 * time.Millisecond

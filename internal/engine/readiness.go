@@ -92,7 +92,7 @@ func (e *Engine) detectStall(gap time.Duration) {
 		return
 	}
 	e.options.Logger.Warn("the process was stalled", "duration", gap)
-	e.leases.GrantGrace(e.now.Add(limits.ResumeGrace))
+	e.leases.GrantGrace(e.now.Add(resumeTimeout))
 	if gap >= limits.LinkTimeout && e.readiness.isRecovered {
 		e.readiness.isReady = false
 		e.readiness.catchUpDeadline = e.now.Add(limits.RecoveryTimeout)

@@ -181,7 +181,7 @@ func TestRolledBackServerRecoversFromPeersAndRevivesNobody(t *testing.T) {
 		a.start()
 		devices[0].connect(true)
 		resumer.connect(true)
-		time.Sleep(limits.ResumeGrace - time.Second)
+		time.Sleep(resumeTimeout - time.Second)
 		if err := a.engine.CheckReady(); err == nil {
 			t.Error("the server is ready while a recovered entry has no keep-alive")
 		}
@@ -203,7 +203,7 @@ func TestServerRecoversARoomThatItsDiskNeverHad(t *testing.T) {
 		b.disk = backup
 		b.start()
 		devices[1].connect(true)
-		time.Sleep(limits.ResumeGrace + time.Second)
+		time.Sleep(resumeTimeout + time.Second)
 		f.expectRoster(roomID, abc[:2], "@u:a", "@u:b")
 		f.expectSameView(devices...)
 	})

@@ -285,3 +285,15 @@ func TestWipedServerMeetsAServerThatEnteredWhileItWasDown(t *testing.T) {
 		})
 	})
 }
+
+func TestDeviceThatCanReachItsServerAfterFiveSecondsKeepsItsMembership(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		f.Network.Cut(a.hostName, f.Servers[serverA].Name)
+		f.restartServer(serverA, nil)
+		time.Sleep(5 * time.Second)
+		f.Network.HealAll()
+		f.waitUntil(10*time.Second, f.verifyCall(a, b))
+		f.requireSameMembership(a)
+	})
+}
