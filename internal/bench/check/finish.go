@@ -145,6 +145,13 @@ func (c *Call) checkReceipts(now time.Duration, servers []int, states map[int]Fi
 
 // isLossExcused reports whether faults may have destroyed every copy of the event.
 func (c *Call) isLossExcused(r receipt) bool {
-	_, hasLostDisk := c.timeline.findDiskLoss(r.server, r.at)
+	// A receipt that arrives within a second of an isolation's end may have been written at its start.
+	writtenAt := r.at
+	for _, fault := range c.timeline.faults {
+		if fault.Kind == Isolate && slices.Contains(fault.Servers, r.server) && fault.End <= r.at && r.at < fault.End+time.Second {
+			writtenAt = min(writtenAt, fault.Start)
+		}
+	}
+	_, hasLostDisk := c.timeline.findDiskLoss(r.server, writtenAt)
 	return hasLostDisk && (!r.isMirrored || c.timeline.hasConcurrentDiskLoss(r.server, r.at))
 }

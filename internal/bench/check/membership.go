@@ -115,7 +115,7 @@ func (m *membership) findLapse(timeline *Timeline, now time.Duration) time.Durat
 	home := &timeline.servers[m.home]
 	gapStart := m.keepAliveDeliveredAt
 	if loss, isFound := timeline.findDiskLoss(m.home, gapStart); isFound {
-		if !m.isJoinMirrored || timeline.hasConcurrentDiskLoss(m.home, gapStart) || timeline.isRolledBackWithoutMirrors(m.home, loss) {
+		if !m.isJoinMirrored || timeline.hasConcurrentDiskLoss(m.home, gapStart) || timeline.mayAnswerWithoutJoin(m.home, m.requestedAt, gapStart, now) {
 			return min(loss.start, gapStart+keepAliveGapLimit)
 		}
 	}

@@ -50,14 +50,26 @@ func (t *Timeline) hasConcurrentDiskLoss(server int, since time.Duration) bool {
 	return false
 }
 
-// isRolledBackWithoutMirrors reports whether the downtime of loss has a rollback after which the server may
-// reach no mirror for long enough to learn what it has forgotten.
-func (t *Timeline) isRolledBackWithoutMirrors(server int, loss interval) bool {
-	downtime, _ := t.servers[server].down.findInterval(loss.start)
-	isRollback := slices.ContainsFunc(t.faults, func(fault Fault) bool {
-		return fault.Kind == Rollback && loss.start <= fault.Start && fault.Start < downtime.end && slices.Contains(fault.Servers, server)
+// mayAnswerWithoutJoin reports whether, after a disk loss between since and now, the server may serve
+// before it has reached a copy of a join. A rolled-back server waits for no mirror, and a wiped one for
+// either, which may be one that missed the join.
+func (t *Timeline) mayAnswerWithoutJoin(server int, requestedAt, since, now time.Duration) bool {
+	return slices.ContainsFunc(t.faults, func(fault Fault) bool {
+		if !fault.losesDisk() || fault.End <= since || fault.Start > now || !slices.Contains(fault.Servers, server) {
+			return false
+		}
+		downtime, _ := t.servers[server].down.findInterval(fault.Start)
+		hasOlderSource := fault.Kind == Rollback
+		for _, mirror := range t.servers[server].mirrors {
+			path := t.getPath(server, mirror)
+			if _, hasCaughtUp := path.settled.findFirst(requestedAt, downtime.start); !hasCaughtUp && !path.connected.covers(requestedAt, downtime.start-1) {
+				hasOlderSource = true
+			} else if path.connected.covers(downtime.end, downtime.end+catchUpAllowance) {
+				return false
+			}
+		}
+		return hasOlderSource
 	})
-	return isRollback && !t.servers[server].mirrorConnected.covers(downtime.end, downtime.end+catchUpAllowance)
 }
 
 // wasKilledSince reports whether the server's process ended between since and now.

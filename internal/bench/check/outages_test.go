@@ -59,6 +59,26 @@ func TestRollbackMayCostAMembershipOnlyWithoutMirrors(t *testing.T) {
 	}
 }
 
+func TestWipeMayCostAJoinOnlyIfOneMirrorMissedItAndTheOtherIsCutOff(t *testing.T) {
+	wipe, missed, cutOff := newFault(Wipe, 20, 21, 1), newFault(Partition, 5, 22, 0), newFault(Partition, 20, 40, 2)
+	for expected, schedules := range map[bool][][]Fault{true: {{wipe, missed, cutOff}}, false: {{wipe, missed}, {wipe, cutOff}}} {
+		for _, faults := range schedules {
+			if actual := newHistory(t, faults...).timeline.mayAnswerWithoutJoin(1, toDuration(15), toDuration(19), toDuration(25)); actual != expected {
+				t.Errorf("mayAnswerWithoutJoin is %t under %v, expected %t", actual, faults, expected)
+			}
+		}
+	}
+}
+
+func TestReceiptThatAnIsolationHeldPredatesAWipe(t *testing.T) {
+	for kind, expected := range map[FaultKind]bool{Isolate: true, Partition: false} {
+		h := newHistory(t, newFault(kind, 10, 30, 1), newFault(Wipe, 20, 21, 1))
+		if actual := h.isLossExcused(receipt{at: toDuration(30), server: 1}); actual != expected {
+			t.Errorf("after a fault of kind %s, isLossExcused is %t, expected %t", kind, actual, expected)
+		}
+	}
+}
+
 func TestKeepAliveCountsOnlyOnAConnectionToTheRunningProcess(t *testing.T) {
 	for hasReconnected, expected := range map[bool][]Rule{false: nil, true: {RuleWrongfulLeave}} {
 		h := newHistory(t, newFault(Kill, 21, 22, 1))
