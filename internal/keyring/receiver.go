@@ -117,7 +117,7 @@ func (r *Ring) installKey(now clock.Time, source *member, index Index, secret *[
 	}
 	installed := r.freeKey
 	if installed == 0 {
-		installed, r.keys = keyReference(len(r.keys)), append(r.keys, heldKey{})
+		installed, r.keys = keyReference(len(r.keys)), extendTable(r.keys)
 	}
 	r.freeKey = r.keys[installed].older
 
@@ -130,7 +130,7 @@ func (r *Ring) installKey(now clock.Time, source *member, index Index, secret *[
 	for older := *link; older != 0; older = r.keys[older].older {
 		r.keys[older].expiresAt = min(r.keys[older].expiresAt, supersededExpiry)
 	}
-	*link = installed
+	*link, source.pruneAt = installed, 0
 	r.pruneKeys(now, source)
 }
 
@@ -145,9 +145,13 @@ func (r *Ring) findKey(source *member, index Index) keyReference {
 
 // pruneKeys drops the newest key that has expired or exceeds maxHeldKeyCount, and all older ones.
 func (r *Ring) pruneKeys(now clock.Time, source *member) {
+	if now < source.pruneAt {
+		return
+	}
 	link := &source.newestKey
+	source.pruneAt = Never
 	for count := 0; *link != 0 && count < maxHeldKeyCount && now < r.keys[*link].expiresAt; count++ {
-		link = &r.keys[*link].older
+		source.pruneAt, link = min(source.pruneAt, r.keys[*link].expiresAt), &r.keys[*link].older
 	}
 	r.dropKeys(source, link)
 }

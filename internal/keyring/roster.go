@@ -55,6 +55,8 @@ type member struct {
 	// has left, and zero in a free slot.
 	expiresAt   clock.Time
 	requestedAt clock.Time
+	// pruneAt is a time before which pruneKeys drops nothing, so that it need not read the keys.
+	pruneAt clock.Time
 	// newestKey starts the list of received keys, in descending order of generation.
 	newestKey   keyReference
 	originIndex int32
@@ -260,8 +262,17 @@ func (r *roster) allocateSlot() int32 {
 		r.freeSlots = r.freeSlots[:count-1]
 		return slot
 	}
-	r.members = append(r.members, member{})
+	r.members = extendTable(r.members)
 	return int32(len(r.members) - 1)
+}
+
+// extendTable appends a zero element. It doubles a full table, whereas append adds a quarter to a
+// large one, and so copies it three times as often while a call fills.
+func extendTable[T any](table []T) []T {
+	if len(table) == cap(table) {
+		table = append(make([]T, 0, 2*len(table)+1), table...)
+	}
+	return append(table, *new(T))
 }
 
 // linkMember files a member under the handles in entry.
