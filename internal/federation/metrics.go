@@ -71,7 +71,6 @@ var (
 	dialMetric      = describeMetric("dials_total", "Dials for a link.", "peer", "path")
 	closeMetric     = describeMetric("link_closes_total", "Links that closed.", "peer", "reason")
 
-	versionMetric      = describeMetric("directory_version", "Version of the installed directory.")
 	handshakeMetric    = describeMetric("failed_handshakes_total", "Inbound connections that failed or were refused.")
 	relayCountMetric   = describeMetric("relay_connections", "Connections that this server forwards for others.")
 	relayedBytesMetric = describeMetric("relay_bytes_total", "Bytes that this server forwarded for others.")
@@ -84,7 +83,7 @@ type collector struct{ network *Network }
 func (collector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		requiredMetric, upMetric, relayedMetric, roundTripMetric, windowMetric, queueMetric, sentMetric, receivedMetric,
-		dropMetric, dialMetric, closeMetric, versionMetric, handshakeMetric, relayCountMetric, relayedBytesMetric,
+		dropMetric, dialMetric, closeMetric, handshakeMetric, relayCountMetric, relayedBytesMetric,
 	} {
 		descriptions <- description
 	}
@@ -110,7 +109,6 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	n.mutex.Unlock()
 
 	sink := metricSink(output)
-	sink.emitGauge(versionMetric, float64(current.GetVersion()))
 	sink.emitGauge(relayCountMetric, float64(relayCount))
 	sink.emitCounter(handshakeMetric, &n.counters.failedHandshakeCount)
 	sink.emitCounter(relayedBytesMetric, &n.counters.relayedSize)
