@@ -67,5 +67,7 @@ The mirror quota also became the setting `limits.mirror_quota_mib`.
   until one of them writes a control event.
 - A stream's digest is a sum of IDs. An origin that spends about 2^32 work on a generalised birthday
   search could hide a difference in its own call entries. This was not reproduced.
-- A server that itself exceeds 2,048 streams in a room, after 1,024 restarts with writes there, has its
-  links closed by its own summaries. Old streams need to be folded together. This was not reproduced.
+- Old streams are never merged, so a room takes writes from about 1,000 runs of one server. Past 2,048
+  streams the server's own summaries used to close its links. It now refuses new events at 2,000, and a
+  peer treats an oversized summary as a refusal of that room. Cutting the summary instead would have let
+  a renewal cover a stream whose leaves the peer lacks.

@@ -9,8 +9,12 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxPendingSize bounds the bytes of one origin's control events that are not attached to a graph.
-const maxPendingSize = 32 << 20
+const (
+	// maxPendingSize bounds the bytes of one origin's control events that are not attached to a graph.
+	maxPendingSize = 32 << 20
+	// maxOwnStreamCount reserves the last streams that peers accept for leaves, which are never refused.
+	maxOwnStreamCount = stream.MaxStreamsPerOrigin - 48
+)
 
 // eventSource is how an event reached this server.
 type eventSource uint8
@@ -29,6 +33,10 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 	body.CreatedAtMs = e.options.Clock.WallTime().UnixMilli()
 	if r != nil {
 		own := event.Stream{Origin: e.self.Name, Incarnation: e.self.incarnation, Class: event.GetClass(body)}
+		if len(r.own.streams) >= maxOwnStreamCount && r.own.streams.Find(own) == nil && body.GetCallLeave() == nil {
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED,
+				"restarts have given server %s %d event streams in room %s, which is the limit; use a new room", e.self.Name, len(r.own.streams), r.id)
+		}
 		body.RoomId = r.id
 		body.Sequence = r.own.streams.GetMark(own).Complete + 1
 		body.PreviousEvent = r.own.streams.FindPredecessor(own)

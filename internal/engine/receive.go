@@ -191,6 +191,11 @@ const marksPerWorkUnit = 32
 
 func (in *inbound) handleSummary(roomID string, summary *pb.RoomSummary) error {
 	marks, err := in.decodeMarks(summary.Marks)
+	if errors.Is(err, stream.ErrTooManyStreams) {
+		// An honest server can exceed the limit with the leaves that it owes. Its members in this room
+		// then expire, and the link goes on serving the other rooms.
+		return in.withOrigin(roomID, func(o *origin) { in.engine.handleRefusal(o, nil, "") })
+	}
 	if err != nil {
 		return err
 	}
@@ -248,6 +253,9 @@ func (in *inbound) handleEvents(roomID string, batch *pb.EventBatch) error {
 
 func (in *inbound) handleCheckpoint(roomID string, events []*event.Event, encodedMarks []*pb.StreamMark) error {
 	marksByOrigin, err := in.decodeMarks(encodedMarks)
+	if errors.Is(err, stream.ErrTooManyStreams) {
+		return nil // The summary that follows has the same marks; see handleSummary.
+	}
 	if err != nil {
 		return err
 	}

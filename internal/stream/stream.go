@@ -4,6 +4,7 @@ package stream
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/bits"
 
@@ -195,6 +196,9 @@ const (
 	maxSequence = 1 << 62
 )
 
+// ErrTooManyStreams is the error of marks that name more than MaxStreamsPerOrigin streams of an origin.
+var ErrTooManyStreams = errors.New("too many streams")
+
 // DecodeMarks validates untrusted marks, and groups them by origin.
 func DecodeMarks(encoded []*pb.StreamMark) (map[string][]Mark, error) {
 	marks := make(map[string][]Mark)
@@ -208,7 +212,7 @@ func DecodeMarks(encoded []*pb.StreamMark) (map[string][]Mark, error) {
 		case mark.Applied > maxSequence:
 			return nil, fmt.Errorf("mark %d: sequence %d is above the limit", index, mark.Applied)
 		case len(marks[source.Origin]) == MaxStreamsPerOrigin:
-			return nil, fmt.Errorf("mark %d: origin %.80q has more than %d streams", index, source.Origin, MaxStreamsPerOrigin)
+			return nil, fmt.Errorf("mark %d: origin %.80q has %w, limit is %d", index, source.Origin, ErrTooManyStreams, MaxStreamsPerOrigin)
 		}
 		if err := event.ValidateServerName(source.Origin); err != nil {
 			return nil, fmt.Errorf("mark %d: %w", index, err)
