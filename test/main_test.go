@@ -52,21 +52,21 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requireSuccess(t *testing.T, err error) {
+func requireSuccess(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func newStepContext(t *testing.T) context.Context {
+func newStepContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
 
 // waitUntil repeats check until it returns nil, and fails the test with its error after timeout.
-func waitUntil(t *testing.T, timeout time.Duration, check func() error) {
+func waitUntil(t testing.TB, timeout time.Duration, check func() error) {
 	t.Helper()
 	for deadline := time.Now().Add(timeout); ; time.Sleep(25 * time.Millisecond) {
 		err := check()
@@ -142,7 +142,7 @@ func (s shell) waitForOutput(expected string, arguments ...string) {
 	})
 }
 
-func readFile(t *testing.T, path string) string {
+func readFile(t testing.TB, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
 	requireSuccess(t, err)
@@ -150,7 +150,7 @@ func readFile(t *testing.T, path string) string {
 }
 
 // superviseProcess kills process at the end of the test, and prints its log if the test failed.
-func superviseProcess(t *testing.T, process *cluster.Process) {
+func superviseProcess(t testing.TB, process *cluster.Process) {
 	t.Cleanup(func() {
 		process.Kill()
 		if log, err := os.ReadFile(process.LogPath); err == nil && t.Failed() {
