@@ -207,6 +207,9 @@ func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
 		e.setParticipant(home, r.control.HasServer(home.peer.Name))
 		if home == r.own {
 			e.getWrites().SetRoomJoined(change.UserID, r.hash, isJoined)
+			if _, isKnown := e.roomCountBounds[change.UserID]; isKnown && isJoined {
+				e.roomCountBounds[change.UserID]++
+			}
 		}
 		mayExclude = mayExclude || wasJoined
 		e.admitEligible(home)

@@ -17,7 +17,7 @@ import (
 // event that it returns, which may be nil.
 func (e *Engine) commitRequest(ctx context.Context, change func() (*event.Event, error)) (*pb.Receipt, error) {
 	outcomes := make(chan outcome, 1)
-	err := e.updateForRequest(e.writeSlots, func() error {
+	err := e.updateForRequest(e.writeGate, func() error {
 		if err := e.requireReady(); err != nil {
 			return err
 		}

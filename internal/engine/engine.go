@@ -86,12 +86,12 @@ type Engine struct {
 	wakeup chan struct{}
 	// stopped is closed when err is set.
 	stopped chan struct{}
-	// readSlots and writeSlots admit API requests to mu, so that a keep-alive or a commit waits for a
+	// readGate and writeGate admit API requests to mu, so that a keep-alive or a commit waits for a
 	// few of them and not for all. They are separate so that a ban does not queue behind reads.
-	readSlots, writeSlots gate
+	readGate, writeGate gate
 	// Devices queue in the same way, or the mutex would have thousands of waiters ahead of each peer
 	// message. Keep-alives have their own gate, so that none waits behind joins.
-	requestGate, keepAliveGate gate
+	deviceGate, keepAliveGate gate
 	// releasedNumber is the number of the last batch whose effects have run.
 	releasedNumber atomic.Uint64
 
@@ -133,6 +133,8 @@ type Engine struct {
 	accessRules map[accessKey]*pb.AccessRule
 	// unjoinedLeaveCounts counts by user the leaves without a join since the last unloading of rooms.
 	unjoinedLeaveCounts map[string]int
+	// roomCountBounds has, for the users who joined a room since then, an upper bound of their rooms.
+	roomCountBounds map[string]int
 
 	watchers   map[*watcher]struct{}
 	queries    map[uint64]*rosterQuery
@@ -159,11 +161,11 @@ func New(options Options) (*Engine, error) {
 	e := &Engine{
 		options:       options,
 		wakeup:        make(chan struct{}, 1),
-		requestGate:   make(gate, 1),
+		deviceGate:    make(gate, 1),
 		keepAliveGate: make(gate, 1),
 		stopped:       make(chan struct{}),
-		readSlots:     make(gate, maxQueuedReadCount),
-		writeSlots:    make(gate, maxQueuedWriteCount),
+		readGate:      make(gate, maxQueuedReadCount),
+		writeGate:     make(gate, maxQueuedWriteCount),
 		now:           options.Clock.Now(),
 		batch:         newBatch(1),
 		readiness:     readiness{changed: make(chan struct{})},
@@ -180,6 +182,7 @@ func New(options Options) (*Engine, error) {
 		queries:       make(map[uint64]*rosterQuery),
 
 		unjoinedLeaveCounts: make(map[string]int),
+		roomCountBounds:     make(map[string]int),
 	}
 	e.self = e.ensurePeer(options.ServerName)
 	e.self.incarnation = options.Incarnation
@@ -245,16 +248,21 @@ func (e *Engine) stage(change func() error) error {
 	return change()
 }
 
-// updateForRequest is update for an API request, whose cost can grow with its room.
-func (e *Engine) updateForRequest(slots gate, change func() error) error {
-	defer slots.enter().leave()
+// updateForRequest is update for a request, which waits at admission before it waits for mu.
+func (e *Engine) updateForRequest(admission gate, change func() error) error {
+	defer admission.enter().leave()
 	return e.update(change)
+}
+
+// updateForDevice is update for a device's message other than a keep-alive.
+func (e *Engine) updateForDevice(change func() error) error {
+	return e.updateForRequest(e.deviceGate, change)
 }
 
 // await runs change under mu, and returns once all that it saw or wrote is durable.
 func (e *Engine) await(ctx context.Context, change func() error) error {
 	var released chan struct{}
-	err := e.updateForRequest(e.readSlots, func() error {
+	err := e.updateForRequest(e.readGate, func() error {
 		released = e.batch.released
 		return change()
 	})
@@ -318,6 +326,7 @@ func (e *Engine) runTimers() error {
 		e.nextUnloadAt = e.now.Add(idleTimeout / 4)
 		e.unloadIdleRooms()
 		clear(e.unjoinedLeaveCounts)
+		clear(e.roomCountBounds)
 	}
 	e.expireParkedJoins()
 	e.checkCatchUp()

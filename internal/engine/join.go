@@ -58,7 +58,7 @@ func (s *session) handleJoin(requestID uint32, message *pb.Join, writtenAt clock
 	}
 	request.id = event.ComputeMembershipID(message.RoomId, s.userID, s.deviceID, message.PublicKey)
 	e := s.engine
-	return s.engine.updateForRequest(s.engine.requestGate, func() error {
+	return s.engine.updateForDevice(func() error {
 		if s.membership != nil && s.membership.room.id != message.RoomId {
 			return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.id)
 		}
@@ -191,8 +191,13 @@ func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
 	return e.commitEvent(r, newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 }
 
+// checkRoomCount scans the user's rooms only if their number is unknown or may be at the limit.
 func (e *Engine) checkRoomCount(userID string) error {
+	if bound, isKnown := e.roomCountBounds[userID]; isKnown && bound < e.options.Limits.MaxRoomsPerUser {
+		return nil
+	}
 	roomCount, err := e.getStore().CountJoinedRooms(userID)
+	e.roomCountBounds[userID] = roomCount
 	if e.checkStore(err); roomCount >= e.options.Limits.MaxRoomsPerUser {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "user %s is in %d rooms, which is max_rooms_per_user", userID, roomCount)
 	}

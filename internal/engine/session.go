@@ -46,7 +46,7 @@ type session struct {
 // OpenSession implements gateway.Backend.
 func (e *Engine) OpenSession(userID, deviceID string, connection gateway.Connection) (gateway.Session, error) {
 	opened := &session{engine: e, userID: userID, deviceID: deviceID, connection: connection}
-	defer e.requestGate.enter().leave()
+	defer e.deviceGate.enter().leave()
 	err := e.stage(func() error {
 		e.sessionCount++
 		opened.number = e.sessionCount
@@ -62,7 +62,7 @@ func (e *Engine) OpenSession(userID, deviceID string, connection gateway.Connect
 // Close implements gateway.Session.
 func (s *session) Close() {
 	e := s.engine
-	_ = s.engine.updateForRequest(s.engine.requestGate, func() error { // A stopped engine has closed the session already.
+	_ = s.engine.updateForDevice(func() error { // A stopped engine has closed the session already.
 		s.join = nil
 		e.unbindSession(s)
 		delete(e.sessions, s)
@@ -78,11 +78,11 @@ func (s *session) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time)
 	case *pb.ClientMessage_Join:
 		return s.handleJoin(message.RequestId, body.Join, writtenAt)
 	case *pb.ClientMessage_Update:
-		return s.engine.updateForRequest(s.engine.requestGate, func() error { return s.handleUpdate(message.RequestId, body.Update) })
+		return s.engine.updateForDevice(func() error { return s.handleUpdate(message.RequestId, body.Update) })
 	case *pb.ClientMessage_Leave:
 		return s.handleLeave(message.RequestId, body.Leave)
 	case *pb.ClientMessage_IdentityRequest:
-		return s.engine.updateForRequest(s.engine.requestGate, func() error { return s.handleIdentityRequest(body.IdentityRequest) })
+		return s.engine.updateForDevice(func() error { return s.handleIdentityRequest(body.IdentityRequest) })
 	case *pb.ClientMessage_KeyBundle:
 		return s.routeKeys(func(endpoint *keyroute.Endpoint) error { return endpoint.RouteBundle(body.KeyBundle) })
 	case *pb.ClientMessage_KeyRequest:
@@ -172,7 +172,7 @@ func (s *session) handleLeave(requestID uint32, leave *pb.Leave) error {
 		return newInvalidArgumentError(fmt.Errorf("public_key has %d bytes, expected %d", len(leave.PublicKey), event.PublicKeySize))
 	}
 	e, id := s.engine, event.ComputeMembershipID(leave.RoomId, s.userID, s.deviceID, leave.PublicKey)
-	return s.engine.updateForRequest(s.engine.requestGate, func() error {
+	return s.engine.updateForDevice(func() error {
 		if s.join != nil && s.join.id == id {
 			e.cancelJoin(s)
 		}
