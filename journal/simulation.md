@@ -18,7 +18,8 @@ and waits for the fsync. A simulated fsync therefore takes time only while the l
 ## Bugs in the product
 
 The first 2,000 seeds gave 35 failures. After each round of fixes new seeds were run: 2,001 to 5,000 gave 6
-failures, and 5,001 to 11,000 gave 7.
+failures, and 5,001 to 11,000 gave 7. At commit 6c5f04d, seeds 1 to 8,000 pass. Every new range so far has
+found something, so more seeds probably will.
 
 | Found by | Bug | Fix | Test |
 | --- | --- | --- | --- |
