@@ -136,7 +136,7 @@ func (e *Engine) commit() {
 			duration := e.now.Sub(e.commitStartedAt)
 			e.options.Metrics.commitDuration.Observe(duration.Seconds())
 			if duration >= maxCommitDelay {
-				// Renewals wait for commits, so they are fresh enough for keys only while the disk rests.
+				// Renewals wait for commits, so they are fresh enough for keys only while the disk is idle.
 				e.shedUntil = e.now.Add(min(2*duration, maxShedDuration))
 			}
 			e.commitStartedAt = 0

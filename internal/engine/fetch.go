@@ -50,13 +50,13 @@ type historyFetch struct {
 
 // collectOffers notes what a summary has and this server lacks. It reports whether both have the
 // same events.
-func (e *Engine) collectOffers(sender *origin, marks map[string][]stream.Mark, isAnswer bool) (isLevel bool) {
+func (e *Engine) collectOffers(sender *origin, marks map[string][]stream.Mark, isAnswer bool) (hasSameEvents bool) {
 	r := sender.room
 	unmatchedCount := 0
 	for _, writer := range r.origins {
 		unmatchedCount += len(writer.streams)
 	}
-	isLevel = true
+	hasSameEvents = true
 	sender.dropMetOffers()
 	offerCount := 0
 	for _, originMarks := range marks {
@@ -66,7 +66,7 @@ func (e *Engine) collectOffers(sender *origin, marks map[string][]stream.Mark, i
 				unmatchedCount--
 				continue
 			}
-			isLevel = false
+			hasSameEvents = false
 			delay := fetchDelay
 			if theirs.Stream.Origin == e.self.Name || (isAnswer && ours.Applied < theirs.Complete && (theirs.Stream.Class == event.ClassControl || theirs.Stream.Origin == sender.peer.Name)) {
 				// Nothing is in flight: these are our own lost events, or the rest of a cut answer.
@@ -79,7 +79,7 @@ func (e *Engine) collectOffers(sender *origin, marks map[string][]stream.Mark, i
 		}
 	}
 	e.advanceFetch(r)
-	return isLevel && unmatchedCount == 0
+	return hasSameEvents && unmatchedCount == 0
 }
 
 func (e *Engine) addOffer(sender *origin, offer historyOffer, delay time.Duration) {

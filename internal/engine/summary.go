@@ -64,8 +64,8 @@ func (e *Engine) handleSummary(p *peer, roomID string, summary *pb.RoomSummary, 
 	if summary.NeedsAnswer {
 		e.handleRequest(sender, summary.EnteringUserId, marks)
 	}
-	isLevel := e.collectOffers(sender, marks, summary.IsAnswer)
-	if isLevel && !summary.IsAnswer && !summary.NeedsAnswer && sender.entries.IsFollowing() && summary.RosterDigest != r.roster.GetDigest() {
+	hasSameEvents := e.collectOffers(sender, marks, summary.IsAnswer)
+	if hasSameEvents && !summary.IsAnswer && !summary.NeedsAnswer && sender.entries.IsFollowing() && summary.RosterDigest != r.roster.GetDigest() {
 		e.options.Metrics.rosterDisagreements.Inc()
 	}
 	for _, renewal := range summary.ForwardedRenewals {

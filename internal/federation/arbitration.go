@@ -12,10 +12,10 @@ var (
 	errStopping = errors.New("server is stopping")
 )
 
-// settleCandidate decides whether the authenticated connection c becomes the link of its pair. The
+// arbitrateConnection decides whether the authenticated connection c becomes the link of its pair. The
 // server with the lower name is the arbiter: it alone decides, so both ends choose the same one of
 // any number of simultaneous connections.
-func (n *Network) settleCandidate(c *connection, guard *socketGuard) error {
+func (n *Network) arbitrateConnection(c *connection, guard *socketGuard) error {
 	if n.options.ServerName < c.peerHello.ServerName {
 		err := n.adoptConnection(c, guard, nil)
 		if err != nil {
@@ -39,7 +39,7 @@ func (n *Network) adoptConnection(c *connection, guard *socketGuard, verdict *pb
 	}
 	p := n.ensurePeer(c.peerHello.ServerName)
 	if verdict == nil {
-		if verdict = n.judgeCandidate(p, c); verdict == nil {
+		if verdict = n.computeVerdict(p, c); verdict == nil {
 			return errDuplicate
 		}
 		c.verdict = appendControl(nil, verdict)
@@ -63,8 +63,8 @@ func (n *Network) adoptConnection(c *connection, guard *socketGuard, verdict *pb
 	return nil
 }
 
-// judgeCandidate returns the arbiter's verdict on c, or nil if the open link stays as it is.
-func (n *Network) judgeCandidate(p *peer, c *connection) *pb.LinkVerdict {
+// computeVerdict returns the arbiter's verdict on c, or nil if the open link stays as it is.
+func (n *Network) computeVerdict(p *peer, c *connection) *pb.LinkVerdict {
 	current, hello := p.getOpenSession(), c.peerHello
 	if current != nil && hello.Incarnation == p.incarnation {
 		state := current.getState(n.options.Clock.Now())

@@ -9,10 +9,10 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// spreadDirectory exchanges directories with servers that have no link with this one; links do so by
+// propagateDirectory exchanges directories with servers that have no link with this one; links do so by
 // themselves. After a change it probes each of them once, one per tick. Otherwise it probes a random
 // one every directoryProbeInterval, which reaches servers that were down. The caller holds n.mutex.
-func (n *Network) spreadDirectory(current *directory.Directory, now clock.Time) {
+func (n *Network) propagateDirectory(current *directory.Directory, now clock.Time) {
 	isPeriodicProbeDue := now.Sub(n.lastDirectoryProbeAt) >= directoryProbeInterval
 	var candidates []*peer
 	for _, p := range n.peers {

@@ -90,9 +90,9 @@ func (n *Network) installDirectory(content []byte) error {
 	return nil
 }
 
-// greetAcceptor runs the dialer's half of the exchange of hellos and directories, and authenticates
+// runDialerHandshake runs the dialer's half of the exchange of hellos and directories, and authenticates
 // the server hello.PeerName.
-func (n *Network) greetAcceptor(c *connection, hello *pb.LinkHello) error {
+func (n *Network) runDialerHandshake(c *connection, hello *pb.LinkHello) error {
 	announced := n.options.Directory.Get()
 	c.relayName = hello.RelayName
 	if err := c.writeMessage(n.completeHello(c, hello, announced)); err != nil {
@@ -123,8 +123,8 @@ func (n *Network) greetAcceptor(c *connection, hello *pb.LinkHello) error {
 	return c.authenticate(n.options.Directory.Get(), n.options.ServerName)
 }
 
-// greetDialer runs the acceptor's half of that exchange, and authenticates the dialer.
-func (n *Network) greetDialer(ctx context.Context, c *connection) error {
+// runAcceptorHandshake runs the acceptor's half of that exchange, and authenticates the dialer.
+func (n *Network) runAcceptorHandshake(ctx context.Context, c *connection) error {
 	if err := n.readHello(c, maxSmallMessageSize); err != nil {
 		return err
 	}
@@ -194,7 +194,7 @@ func (n *Network) requestService(socket net.Conn, hello *pb.LinkHello) (*connect
 	if err != nil {
 		return nil, err
 	}
-	if err := n.greetAcceptor(c, hello); err != nil {
+	if err := n.runDialerHandshake(c, hello); err != nil {
 		return nil, err
 	}
 	_, err = c.readVerdict()
@@ -232,12 +232,12 @@ func (n *Network) serveSocket(ctx context.Context, socket net.Conn) error {
 	if err != nil {
 		return err
 	}
-	if err := n.greetDialer(ctx, c); err != nil {
+	if err := n.runAcceptorHandshake(ctx, c); err != nil {
 		return err
 	}
 	switch c.peerHello.Purpose {
 	case pb.LinkPurpose_LINK_PURPOSE_LINK:
-		return n.settleCandidate(c, guard)
+		return n.arbitrateConnection(c, guard)
 	case pb.LinkPurpose_LINK_PURPOSE_PROBE:
 		n.recordDirectoryVersion(c)
 		return c.writeMessage(&pb.LinkVerdict{})

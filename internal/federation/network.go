@@ -187,7 +187,7 @@ func (n *Network) runTimers(ctx context.Context) {
 			n.answerRelayQueries(p, now)
 			n.startDials(p, now)
 		}
-		n.spreadDirectory(current, now)
+		n.propagateDirectory(current, now)
 		n.mutex.Unlock()
 
 		previous = now

@@ -235,10 +235,10 @@ func (n *Network) dialLink(ctx context.Context, name, relayName string, endPendi
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := n.greetAcceptor(c, &pb.LinkHello{PeerName: name, Purpose: pb.LinkPurpose_LINK_PURPOSE_LINK, RelayName: relayName}); err != nil {
+	if err := n.runDialerHandshake(c, &pb.LinkHello{PeerName: name, Purpose: pb.LinkPurpose_LINK_PURPOSE_LINK, RelayName: relayName}); err != nil {
 		return err
 	}
-	return n.settleCandidate(c, guard)
+	return n.arbitrateConnection(c, guard)
 }
 
 // recordDialFailure keeps err for ListPeers, unless a direct link is up. It takes n.mutex.

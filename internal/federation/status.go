@@ -90,7 +90,7 @@ func (n *Network) Diagnose(ctx context.Context, name string) []*pb.DiagnosisStep
 			return "TLS 1.3, protocol " + protocolName, explainFailure(ctx, err)
 		}},
 		{"authentication", func() (string, error) {
-			err := n.greetAcceptor(c, &pb.LinkHello{PeerName: name, Purpose: pb.LinkPurpose_LINK_PURPOSE_PROBE})
+			err := n.runDialerHandshake(c, &pb.LinkHello{PeerName: name, Purpose: pb.LinkPurpose_LINK_PURPOSE_PROBE})
 			if err == nil {
 				_, err = c.readVerdict()
 			}

@@ -56,11 +56,11 @@ func (s *authState) checkAction(checked *action) error {
 		return s.checkJoin(checked)
 	case checked.membership == membershipLeave && checked.keyName == sender:
 		if s.senderMembership != membershipInvite && s.senderMembership != membershipJoin {
-			return forbid("%s cannot leave a room without being joined or invited", sender)
+			return newForbiddenError("%s cannot leave a room without being joined or invited", sender)
 		}
 		return nil
 	case s.senderMembership != membershipJoin:
-		return forbid("%s is not joined to the room", sender)
+		return newForbiddenError("%s is not joined to the room", sender)
 	}
 
 	switch checked.kind {
@@ -84,15 +84,15 @@ func (s *authState) checkAction(checked *action) error {
 func (s *authState) checkJoin(checked *action) error {
 	switch {
 	case checked.sender != checked.keyName:
-		return forbid("%s cannot join on behalf of %s", checked.sender, checked.keyName)
+		return newForbiddenError("%s cannot join on behalf of %s", checked.sender, checked.keyName)
 	case checked.followsCreate && checked.sender == s.creator:
 		return nil
 	case s.senderMembership == membershipBan:
-		return forbid("%s is banned from the room", checked.sender)
+		return newForbiddenError("%s is banned from the room", checked.sender)
 	case s.joinRule == pb.JoinRule_JOIN_RULE_PUBLIC, s.senderMembership == membershipInvite, s.senderMembership == membershipJoin:
 		return nil
 	default:
-		return forbid("the room is invite-only and %s is not invited", checked.sender)
+		return newForbiddenError("the room is invite-only and %s is not invited", checked.sender)
 	}
 }
 
@@ -102,9 +102,9 @@ func (s *authState) checkModeration(sender, target string, membership pb.RoomMem
 	case membershipInvite:
 		switch s.targetMembership {
 		case membershipJoin:
-			return forbid("%s is already joined to the room", target)
+			return newForbiddenError("%s is already joined to the room", target)
 		case membershipBan:
-			return forbid("%s is banned from the room", target)
+			return newForbiddenError("%s is banned from the room", target)
 		default:
 			return s.checkLevel(sender, "invite", s.getInviteLevel())
 		}
@@ -116,10 +116,10 @@ func (s *authState) checkModeration(sender, target string, membership pb.RoomMem
 	case membershipBan:
 		return cmp.Or(s.checkLevel(sender, "ban", s.getBanLevel()), s.checkRank(sender, target))
 	default:
-		return forbid("membership %d is unknown", membership)
+		return newForbiddenError("membership %d is unknown", membership)
 	}
 }
 
-func forbid(format string, arguments ...any) error {
+func newForbiddenError(format string, arguments ...any) error {
 	return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, format, arguments...)
 }

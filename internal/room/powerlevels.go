@@ -77,17 +77,17 @@ func (p powerLevels) getBanLevel() int64 {
 
 func (p powerLevels) checkLevel(sender, operation string, required int64) error {
 	if level := p.getUserLevel(sender); level < required {
-		return forbid("%s has power level %d and needs %d to %s", sender, level, required, operation)
+		return newForbiddenError("%s has power level %d and needs %d to %s", sender, level, required, operation)
 	}
 	return nil
 }
 
 func (p powerLevels) checkRank(sender, target string) error {
 	if target == p.creator {
-		return forbid("%s created the room, so no power level is higher than theirs", target)
+		return newForbiddenError("%s created the room, so no power level is higher than theirs", target)
 	}
 	if senderLevel, targetLevel := p.getUserLevel(sender), p.getUserLevel(target); senderLevel <= targetLevel {
-		return forbid("%s has power level %d, which is not above the level %d of %s", sender, senderLevel, targetLevel, target)
+		return newForbiddenError("%s has power level %d, which is not above the level %d of %s", sender, senderLevel, targetLevel, target)
 	}
 	return nil
 }
@@ -95,7 +95,7 @@ func (p powerLevels) checkRank(sender, target string) error {
 // checkReplacement checks the changes that sender makes by replacing p with next.
 func (p powerLevels) checkReplacement(sender string, next *pb.PowerLevels) error {
 	if _, isListed := next.Users[p.creator]; isListed {
-		return forbid("power levels must not list the room's creator %s", p.creator)
+		return newForbiddenError("power levels must not list the room's creator %s", p.creator)
 	}
 	senderLevel := p.getUserLevel(sender)
 	if p.content == nil {
@@ -122,11 +122,11 @@ func (p powerLevels) checkReplacement(sender string, next *pb.PowerLevels) error
 func checkChangedLevels(senderLevel int64, previous, next map[string]int64) error {
 	for _, name := range listChangedNames(previous, next) {
 		if level := next[name]; level < -maxLevel || level > maxLevel {
-			return forbid("power level %d of %.255q is outside %d to %d", level, name, int64(-maxLevel), int64(maxLevel))
+			return newForbiddenError("power level %d of %.255q is outside %d to %d", level, name, int64(-maxLevel), int64(maxLevel))
 		}
 		for _, levels := range [...]map[string]int64{previous, next} {
 			if level, isSet := levels[name]; isSet && level > senderLevel {
-				return forbid("the sender's power level %d is too low to change %.255q from or to %d", senderLevel, name, level)
+				return newForbiddenError("the sender's power level %d is too low to change %.255q from or to %d", senderLevel, name, level)
 			}
 		}
 	}

@@ -68,9 +68,9 @@ func (g *Graph) authorizeCurrent(checked *action) (authEvents, error) {
 	case isEmpty && checked.kind == kindCreate:
 		return authEvents{}, nil
 	case isEmpty:
-		return authEvents{}, forbid("room %s has no create event", g.roomID)
+		return authEvents{}, newForbiddenError("room %s has no create event", g.roomID)
 	case checked.kind == kindCreate:
-		return authEvents{}, forbid("room %s already has a create event", g.roomID)
+		return authEvents{}, newForbiddenError("room %s already has a create event", g.roomID)
 	default:
 		return g.authorizeAt(checked, g.heads, g.current)
 	}

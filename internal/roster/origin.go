@@ -79,7 +79,7 @@ func (o *Origin) ApplyEntry(applied *event.Event, isHistory bool) bool {
 	entry.Content, entry.EventID = content, applied.ID
 	if entry.Handle != 0 {
 		entry.isUpdated = true
-		o.roster.touch(entry)
+		o.roster.markDirty(entry)
 	}
 	return true
 }
@@ -195,7 +195,7 @@ func (o *Origin) setShown(entry *Entry, isShown bool, countChange int) {
 	entry.isShown = isShown
 	o.roster.shownCount += countChange
 	o.roster.digest ^= entry.ID.GetPrefix()
-	o.roster.touch(entry)
+	o.roster.markDirty(entry)
 }
 
 func (o *Origin) addHidden(entry *Entry) {

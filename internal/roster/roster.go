@@ -30,9 +30,9 @@ type Entry struct {
 	isShown bool
 	// isWithheld is set while a checkpoint says that the entry has left, but its leave is unfetched.
 	isWithheld bool
-	// isTouched is set while the entry is in Roster.touched, and isUpdated if Content changed since.
-	isTouched, isUpdated bool
-	hiddenReason         pb.LeaveReason
+	// isDirty is set while the entry is in Roster.dirtyEntries, and isUpdated if Content changed since.
+	isDirty, isUpdated bool
+	hiddenReason       pb.LeaveReason
 	// hiddenConfirmedAt is the last first-hand renewal that covered a hidden entry.
 	hiddenConfirmedAt clock.Time
 }
@@ -47,7 +47,7 @@ type ExclusionRule func(*Entry) pb.LeaveReason
 type Roster struct {
 	getExclusion ExclusionRule
 	origins      []*Origin
-	touched      []*Entry
+	dirtyEntries []*Entry
 	lastHandle   uint32
 	shownCount   int
 	digest       uint64
@@ -108,7 +108,7 @@ func (c Change) IsRemoval() bool { return c.LeaveReason != pb.LeaveReason_LEAVE_
 // TakeChanges returns the changes since the previous call, and assigns and revokes handles.
 func (r *Roster) TakeChanges() []Change {
 	var changes []Change
-	for _, entry := range r.touched {
+	for _, entry := range r.dirtyEntries {
 		switch {
 		case entry.isShown && entry.Handle == 0:
 			r.lastHandle++
@@ -120,18 +120,18 @@ func (r *Roster) TakeChanges() []Change {
 			changes = append(changes, Change{Entry: entry, Handle: entry.Handle, LeaveReason: entry.hiddenReason, ConfirmedAt: entry.hiddenConfirmedAt})
 			entry.Handle = 0
 		}
-		entry.isTouched, entry.isUpdated = false, false
+		entry.isDirty, entry.isUpdated = false, false
 	}
-	r.touched = nil
+	r.dirtyEntries = nil
 	return changes
 }
 
 // HasChanges reports whether TakeChanges may return anything.
-func (r *Roster) HasChanges() bool { return len(r.touched) > 0 }
+func (r *Roster) HasChanges() bool { return len(r.dirtyEntries) > 0 }
 
-func (r *Roster) touch(entry *Entry) {
-	if !entry.isTouched {
-		entry.isTouched = true
-		r.touched = append(r.touched, entry)
+func (r *Roster) markDirty(entry *Entry) {
+	if !entry.isDirty {
+		entry.isDirty = true
+		r.dirtyEntries = append(r.dirtyEntries, entry)
 	}
 }

@@ -79,7 +79,7 @@ func Run(ctx context.Context, options Options) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s})
 	authenticator := auth.New(auth.Options{ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, Clock: s.Clock, Logger: s.Logger})
-	front, err := gateway.New(gateway.Options{
+	deviceGateway, err := gateway.New(gateway.Options{
 		Config:        s.Config,
 		Backend:       s,
 		Rooms:         roomService{s},
@@ -101,7 +101,7 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("listen for devices: %w", err)
 	}
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
-	group.Go(func() error { return front.Serve(groupContext, limitConnections(listener)) })
+	group.Go(func() error { return deviceGateway.Serve(groupContext, limitConnections(listener)) })
 	group.Go(func() error { return s.supervise(groupContext) })
 	group.Go(func() error { return s.serveProfiles(groupContext) })
 	if s.Config.KeyFile != "" {

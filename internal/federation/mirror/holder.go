@@ -219,9 +219,9 @@ func (m *Mirror) addHeaders(owner string, inventory *pb.MirrorInventory) (err er
 	return nil
 }
 
-// distrustHeldLogs clears the completeness of the copies that their owners have not confirmed since
+// markHeldLogsIncomplete clears the completeness of the copies that their owners have not confirmed since
 // the start. A disk that lacks records of its own log was rolled back, and lacks theirs too.
-func (m *Mirror) distrustHeldLogs(batch *store.Batch) {
+func (m *Mirror) markHeldLogsIncomplete(batch *store.Batch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for owner, held := range m.held {

@@ -95,7 +95,7 @@ func (r *recovery) replayRun(run verifiedRun) error {
 	}
 	batch := r.options.Store.NewBatch()
 	batch.AppendLogRecords(store.OwnLog, &segment.stored, run.records...)
-	r.distrustHeldLogs(batch)
+	r.markHeldLogsIncomplete(batch)
 	if err := r.options.Store.Apply(batch); err != nil {
 		return err
 	}
