@@ -134,6 +134,36 @@ func TestInterruptRemovesTemporaryFiles(t *testing.T) {
 	}
 }
 
+func TestCallRunsOnSeveralHosts(t *testing.T) {
+	t.Parallel()
+	directory := createDirectory(t, map[string]string{"scenario.json": strings.Replace(testScenario, `"count": 4, "devices": 6`, `"count": 1, "devices": 12`, 1)})
+	start, basePort := time.Now().Add(7*time.Second), findFreePorts(7)
+	var hosts []*process
+	for index := range 3 {
+		hosts = append(hosts, startBench(t, directory, fmt.Sprintf("run scenario.json --hosts 127.0.0.1,127.0.0.1,127.0.0.1 --call-parts 2 "+
+			"--secret s --start %d --base-port %d --host-index %d --output out%[3]d", start.Unix(), basePort, index)))
+	}
+	for _, host := range hosts {
+		host.assertExit(0, "PASS")
+	}
+	merged, content := mergeReports(t, directory)
+	group := merged.Groups["meetings"]
+	if group.JoinToDecrypt.Count+group.AbandonedJoinCount != 12 || group.Frames.Decrypted == 0 || merged.Checks[check.P3] == 0 ||
+		group.DeviceBytesPerS == 0 || merged.Generator.ClockErrorBound.Count == 0 || !bytes.Contains(content, []byte("call0-part1")) {
+		t.Errorf("expected 12 joins, decrypted frames, checks, traffic and clock samples from two parts:\n%s", content)
+	}
+}
+
+// mergeReports merges the output of three hosts.
+func mergeReports(t *testing.T, directory string) (merged report.Report, content []byte) {
+	startBench(t, directory, "report out0 out1 out2 --report merged.json").assertExit(0, "PASS")
+	content, err := os.ReadFile(filepath.Join(directory, "merged.json"))
+	if err != nil || json.Unmarshal(content, &merged) != nil {
+		t.Fatalf("read the merged report: %v\n%s", err, content)
+	}
+	return merged, content
+}
+
 func TestSeveralHostsSurviveTheLossOfAServerHost(t *testing.T) {
 	t.Parallel()
 	directory := createDirectory(t, map[string]string{
@@ -158,12 +188,7 @@ func TestSeveralHostsSurviveTheLossOfAServerHost(t *testing.T) {
 		host.assertExit(0, "PASS")
 	}
 
-	startBench(t, directory, "report out0 out1 out2 --report merged.json").assertExit(0, "PASS")
-	content, err := os.ReadFile(filepath.Join(directory, "merged.json"))
-	var merged report.Report
-	if err != nil || json.Unmarshal(content, &merged) != nil {
-		t.Fatalf("read the merged report: %v\n%s", err, content)
-	}
+	merged, content := mergeReports(t, directory)
 	group := merged.Groups["meetings"]
 	if group.JoinToDecrypt.Count+group.AbandonedJoinCount != 24 || group.Frames.Decrypted == 0 || merged.Checks[check.P3] == 0 ||
 		len(merged.Servers) != 2 || merged.Servers[0].FederationBytesSent == 0 || !merged.Generator.Hosts[1].IsResumed {

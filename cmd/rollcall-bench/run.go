@@ -33,6 +33,7 @@ type runCommand struct {
 	ServerHosts    []int    `group:"Several machines" placeholder:"N" help:"Indexes of the hosts that run servers. Default: all."`
 	LoadHosts      []int    `group:"Several machines" placeholder:"N" help:"Indexes of the hosts that run devices. Default: all."`
 	BasePort       int      `group:"Several machines" default:"7000" help:"The first port. A run uses one for each host and two for each server."`
+	CallParts      int      `group:"Several machines" placeholder:"N" help:"Split the devices of each large call, or else of the largest, over this many load hosts. Default: by cost."`
 	ExternalFaults string   `group:"Several machines" placeholder:"FILE" help:"Tell the checker of faults that something else injects."`
 }
 
@@ -86,8 +87,8 @@ func (c *runCommand) buildOptions() (runner.Options, error) {
 
 func (c *runCommand) buildHosts() (*runner.Hosts, error) {
 	if len(c.Hosts) == 0 {
-		if c.HostIndex != nil || c.Start != "" || c.ExternalFaults != "" || len(c.ServerHosts)+len(c.LoadHosts) > 0 {
-			return nil, errors.New("--host-index, --start, --server-hosts, --load-hosts and --external-faults need --hosts")
+		if c.HostIndex != nil || c.Start != "" || c.ExternalFaults != "" || c.CallParts != 0 || len(c.ServerHosts)+len(c.LoadHosts) > 0 {
+			return nil, errors.New("--host-index, --start, --server-hosts, --load-hosts, --call-parts and --external-faults need --hosts")
 		}
 		return nil, nil
 	}
@@ -97,7 +98,7 @@ func (c *runCommand) buildHosts() (*runner.Hosts, error) {
 	start, err := parseStartTime(c.Start)
 	return &runner.Hosts{
 		Names: c.Hosts, Index: *c.HostIndex, ServerHosts: c.ServerHosts, LoadHosts: c.LoadHosts,
-		Start: start, Secret: c.Secret, BasePort: c.BasePort, ExternalFaultsPath: c.ExternalFaults,
+		Start: start, Secret: c.Secret, BasePort: c.BasePort, ExternalFaultsPath: c.ExternalFaults, PartCount: c.CallParts,
 	}, err
 }
 

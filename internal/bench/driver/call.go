@@ -10,7 +10,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -19,9 +18,13 @@ import (
 // call runs one call. One goroutine plays its script, and others send its frames.
 type call struct {
 	*plan.Call
-	driver  *Driver
-	script  *plan.Script
-	checker *check.Call
+	driver *Driver
+	script *plan.Script
+	// isLocal says for each slot whether its devices run in this process.
+	isLocal  []bool
+	recorder recorder
+	// checker is nil in a part of a split call.
+	checker *callChecker
 	// roomID and tokens, by user, are set by Prepare.
 	roomID string
 	tokens map[int]string
@@ -37,50 +40,57 @@ type call struct {
 	// members is the non-nil occupants, in no order. members[i].memberIndex is i.
 	members []*device
 	// departures is the key logs of departed memberships, oldest first.
-	departures []*keyLog
-	users      map[int]userState
+	departures  []*keyLog
+	bannedUsers map[int]bool
 	// deviceTime is the time in the measured window of every stay, as if current stays were to last.
 	deviceTime time.Duration
 }
 
-// userState says whether a user can read the room.
-type userState struct {
-	server              int
-	hasJoined, isBanned bool
-}
-
-func newCall(d *Driver, planned *plan.Call, timeline *check.Timeline) *call {
+func newCall(d *Driver, planned *plan.Call) *call {
+	script := d.Plan.BuildScript(planned)
 	return &call{
-		Call:   planned,
-		driver: d,
-		script: d.Plan.BuildScript(planned),
-		checker: check.NewCall(check.CallOptions{
-			Name:          fmt.Sprintf("%s call %d", planned.Group.Name, planned.Index),
-			Timeline:      timeline,
-			CreatorServer: planned.Servers[0],
-			MeasureFrom:   d.measureFrom,
-		}),
-		devices:   map[int]*device{},
-		occupants: make([]atomic.Pointer[device], len(planned.Slots)),
-		users:     map[int]userState{},
+		Call:        planned,
+		driver:      d,
+		script:      script,
+		isLocal:     d.Split.selectSlots(planned, script),
+		devices:     map[int]*device{},
+		occupants:   make([]atomic.Pointer[device], len(planned.Slots)),
+		bannedUsers: map[int]bool{},
 	}
 }
+
+func (c *call) getDevice(stepIndex int) plan.Device {
+	return c.script.Devices[c.script.Steps[stepIndex].Device]
+}
+
+func (c *call) getSlot(stepIndex int) plan.Slot { return c.Slots[c.getDevice(stepIndex).Slot] }
 
 func (c *call) formatLocalpart(user int) string { return fmt.Sprintf("call%d-user%d", c.Index, user) }
 
 func (c *call) formatCreatorLocalpart() string { return fmt.Sprintf("call%d-creator", c.Index) }
 
-func (c *call) formatUserID(server, user int) string {
-	return "@" + c.formatLocalpart(user) + ":" + c.driver.Environment.GetEndpoint(server).Name
+func (c *call) formatUserID(stepIndex int) string {
+	return "@" + c.formatLocalpart(c.getDevice(stepIndex).User) + ":" + c.driver.Environment.GetEndpoint(c.getSlot(stepIndex).Server).Name
+}
+
+func (c *call) formatDeviceID(stepIndex int) string {
+	return fmt.Sprintf("device%d", c.script.Steps[stepIndex].Device)
 }
 
 // prepare does the work that is no part of a join.
 func (c *call) prepare(ctx context.Context) (err error) {
 	c.tokens = map[int]string{}
 	for _, device := range c.script.Devices {
+		if !c.isLocal[device.Slot] {
+			continue
+		}
 		if c.tokens[device.User], err = c.driver.Environment.IssueToken(c.Slots[device.Slot].Server, c.formatLocalpart(device.User)); err != nil {
 			return err
 		}
+	}
+	if part := c.driver.part; part != nil {
+		c.roomID, err = part.joinChecker()
+		return err
 	}
 	return c.createRoom(ctx)
 }
@@ -119,6 +129,9 @@ func (c *call) start() {
 func (c *call) playScript() {
 	d := c.driver
 	for index, step := range c.script.Steps {
+		if !c.isLocal[c.getDevice(index).Slot] {
+			continue
+		}
 		if d.Clock.WaitUntil(d.ctx, step.At) != nil {
 			break
 		}
@@ -136,7 +149,7 @@ func (c *call) playScript() {
 func (c *call) playStep(index int) {
 	step := c.script.Steps[index]
 	if step.Operation == plan.OperationJoin {
-		device, err := startDevice(c, step, c.needsKeyLog(index))
+		device, err := startDevice(c, index, c.needsKeyLog(index))
 		if err != nil {
 			c.driver.recordError("start a device", err)
 			return
@@ -168,8 +181,11 @@ func (c *call) playStep(index int) {
 				other.retireKeyLog()
 			}
 		}
-		c.updateUser(device, func(user *userState) { user.isBanned = true })
-		c.driver.goroutines.Go(func() { c.banUser(device.userID) })
+		c.mutex.Lock()
+		c.bannedUsers[device.User] = true
+		c.mutex.Unlock()
+		c.recorder.addRecord(record{kind: recordBanScheduled, subject: index, at: step.At})
+		c.driver.goroutines.Go(func() { c.banUser(index) })
 	}
 }
 
@@ -177,14 +193,14 @@ func (c *call) playStep(index int) {
 // large call that takes gigabytes, so only devices whose user has a later step do.
 func (c *call) needsKeyLog(index int) bool {
 	const largeCallSize = 100
-	user := c.script.Devices[c.script.Steps[index].Device].User
+	user := c.getDevice(index).User
 	return len(c.Slots) <= largeCallSize || slices.ContainsFunc(c.script.Steps[index+1:], func(step plan.Step) bool {
 		return step.Operation != plan.OperationJoin && c.script.Devices[step.Device].User == user
 	})
 }
 
 // banUser acts as the room's creator, who is cut off with its server's other devices.
-func (c *call) banUser(userID string) {
+func (c *call) banUser(stepIndex int) {
 	d := c.driver
 	rooms, err := d.newRoomClient(c.Servers[0], c.formatCreatorLocalpart())
 	if err != nil {
@@ -194,13 +210,13 @@ func (c *call) banUser(userID string) {
 	isolations := d.schedule.ListIsolations(c.Servers[0])
 	for attempt := 0; d.Clock.WaitUntil(d.ctx, skipIntervals(isolations, d.Clock.GetElapsed())) == nil; attempt++ {
 		if attempt == 0 {
-			c.checker.RecordBanRequest(d.Clock.GetElapsed(), userID)
+			c.recorder.addRecord(record{kind: recordBanRequest, subject: stepIndex, at: d.Clock.GetElapsed()})
 		}
 		ctx, cancel := context.WithTimeout(d.ctx, apiTimeout)
-		response, err := rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: c.roomID, UserId: userID})
+		response, err := rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: c.roomID, UserId: c.formatUserID(stepIndex)})
 		cancel()
 		if err == nil {
-			c.checker.RecordBanReceipt(d.Clock.GetElapsed(), userID, response.GetReceipt())
+			c.recorder.addRecord(record{kind: recordBanReceipt, subject: stepIndex, at: d.Clock.GetElapsed(), receipt: response.GetReceipt()})
 			return
 		}
 		if !isRetryable(err) || runclock.Sleep(d.ctx, retryInterval) != nil {
@@ -210,13 +226,10 @@ func (c *call) banUser(userID string) {
 	}
 }
 
-func (c *call) updateUser(d *device, update func(*userState)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	user := c.users[d.User]
-	user.server = d.server
-	update(&user)
-	c.users[d.User] = user
+func (c *call) isBanned(user int) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.bannedUsers[user]
 }
 
 // addMember makes d a sender and receiver of frames, unless it has departed or is one already.

@@ -3,7 +3,6 @@ package driver
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,12 +24,12 @@ const (
 // device is one SDK instance, from a join step until it leaves, vanishes or crashes.
 type device struct {
 	plan.Device
-	call        *call
-	server      int
-	userID      string
+	call   *call
+	server int
+	// stepIndex is that of the join step, and identifies the device in records.
+	stepIndex   int
 	scheduledAt time.Duration
 	hasKeyLog   bool
-	checker     *check.Device
 	link        *accessLink
 	// sdk is nil until StartJoin returns, which may be after the first hooks.
 	sdk atomic.Pointer[client.Call]
@@ -55,21 +54,17 @@ type device struct {
 	recentFrames [recentFrameCount]sentFrame
 }
 
-func startDevice(c *call, step plan.Step, hasKeyLog bool) (*device, error) {
-	environment := c.driver.Environment
-	d := &device{Device: c.script.Devices[step.Device], call: c, scheduledAt: step.At, hasKeyLog: hasKeyLog}
-	d.server = c.Slots[d.Slot].Server
-	d.userID = c.formatUserID(d.server, d.User)
+func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
+	environment, step := c.driver.Environment, c.script.Steps[stepIndex]
+	d := &device{Device: c.getDevice(stepIndex), call: c, server: c.getSlot(stepIndex).Server, stepIndex: stepIndex, scheduledAt: step.At, hasKeyLog: hasKeyLog}
 	d.link = newAccessLink(c, d.server)
 	d.earlierFrames = c.selectEarlierFrames(step)
-	deviceID := fmt.Sprintf("device%d", step.Device)
-	d.checker = c.checker.AddDevice(d.userID, deviceID, d.server)
-	d.checker.RecordJoinScheduled(step.At)
+	d.recordAt(step.At, record{kind: recordJoinScheduled})
 
 	endpoint := environment.GetEndpoint(d.server)
 	sdkClient, err := client.New(client.Options{
 		ServerURL: endpoint.URL, TLSConfig: endpoint.TLSConfig, Dial: d.link.dial, Clock: environment.GetDeviceClock(),
-		Token: client.NewStaticToken(c.tokens[d.User]), UserID: d.userID, DeviceID: deviceID,
+		Token: client.NewStaticToken(c.tokens[d.User]), UserID: c.formatUserID(stepIndex), DeviceID: c.formatDeviceID(stepIndex),
 	})
 	if err != nil {
 		return nil, err
@@ -90,47 +85,50 @@ func (d *device) watchFirstJoin() {
 	if _, isRefusal := errors.AsType[*client.ServerError](err); !isRefusal {
 		return
 	}
-	d.record(d.checker.RecordJoinRefusal)
+	d.recordNow(record{kind: recordJoinRefusal})
 	d.call.removeMember(d)
-	isBanned := false
-	d.call.updateUser(d, func(user *userState) { isBanned = user.isBanned })
-	if !isBanned {
+	if !d.call.isBanned(d.User) {
 		d.call.driver.recordError("join", err)
 	}
 }
 
-// record passes the current time to a method of the checker.
-func (d *device) record(record func(now time.Duration)) {
+// recordNow records r at the current time, unless the device is silenced.
+func (d *device) recordNow(r record) {
 	if !d.isSilenced.Load() {
-		record(d.call.driver.Clock.GetElapsed())
+		d.recordAt(d.call.driver.Clock.GetElapsed(), r)
 	}
+}
+
+func (d *device) recordAt(at time.Duration, r record) {
+	r.subject, r.at = d.stepIndex, at
+	d.call.recorder.addRecord(r)
 }
 
 func (d *device) newObserver() *client.Observer {
 	return &client.Observer{
-		KeepAliveSent:    func() { d.record(d.checker.RecordKeepAlive) },
+		KeepAliveSent:    func() { d.recordNow(record{kind: recordKeepAlive}) },
 		ConnectionUp:     d.observeConnection,
-		ConnectionDown:   func(error) { d.record(d.checker.RecordDisconnect) },
+		ConnectionDown:   func(error) { d.recordNow(record{kind: recordDisconnect}) },
 		JoinSent:         d.observeJoinRequest,
 		SnapshotApplied:  d.observeSnapshot,
 		JoinAcknowledged: d.observeJoinReceipt,
 		LeaveAcknowledged: func(receipt client.Receipt) {
-			d.record(func(now time.Duration) { d.checker.RecordLeaveReceipt(now, convertReceipt(receipt)) })
+			d.recordNow(record{kind: recordLeaveReceipt, receipt: convertReceipt(receipt)})
 		},
 		MembershipEnded: d.observeMembershipEnd,
 		RosterChanged:   d.observeRosterChange,
 		KeyEncrypted: func(index client.KeyIndex, recipients []client.MembershipID) {
-			d.record(func(now time.Duration) { d.checker.RecordKeysEncrypted(now, uint64(index), convertIDs(recipients)) })
+			d.recordNow(record{kind: recordKeysEncrypted, keyIndex: uint64(index), memberships: convertIDs(recipients)})
 		},
 		KeyReceived: d.observeKey,
 		SenderKeyChanged: func(index client.KeyIndex) {
-			d.record(func(now time.Duration) { d.checker.RecordKeySwitch(now, uint64(index)) })
+			d.recordNow(record{kind: recordKeySwitch, keyIndex: uint64(index)})
 		},
 	}
 }
 
 func (d *device) observeConnection() {
-	d.record(d.checker.RecordConnect)
+	d.recordNow(record{kind: recordConnect})
 	if !d.hasConnected.Swap(true) {
 		d.measureJoinStage(func(group *GroupResult) *check.Histogram { return &group.JoinToConnection })
 	}
@@ -139,9 +137,7 @@ func (d *device) observeConnection() {
 func (d *device) observeJoinRequest(id client.MembershipID, _ bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.record(func(now time.Duration) {
-		d.checker.RecordJoinRequest(now, convertID(id), d.call.Slots[d.Slot].IsSender)
-	})
+	d.recordNow(record{kind: recordJoinRequest, membership: convertID(id)})
 	if id == d.membershipID {
 		return
 	}
@@ -152,12 +148,12 @@ func (d *device) observeJoinRequest(id client.MembershipID, _ bool) {
 }
 
 func (d *device) observeSnapshot(client.MembershipID, int) {
-	d.call.updateUser(d, func(user *userState) { user.hasJoined = true })
+	d.recordAt(d.call.driver.Clock.GetElapsed(), record{kind: recordSnapshot})
 	d.call.addMember(d)
 }
 
 func (d *device) observeJoinReceipt(receipt client.Receipt) {
-	d.record(func(now time.Duration) { d.checker.RecordJoinReceipt(now, convertReceipt(receipt)) })
+	d.recordNow(record{kind: recordJoinReceipt, receipt: convertReceipt(receipt)})
 	if !d.hasReceipt.Swap(true) {
 		d.measureJoinStage(func(group *GroupResult) *check.Histogram { return &group.JoinToReceipt })
 	}
@@ -171,7 +167,7 @@ func (d *device) measureJoinStage(selectStage func(*GroupResult) *check.Histogra
 }
 
 func (d *device) observeMembershipEnd(_ client.MembershipID, reason pb.LeaveReason) {
-	d.record(func(now time.Duration) { d.checker.RecordMembershipEnd(now, reason) })
+	d.recordNow(record{kind: recordMembershipEnd, reason: reason})
 	d.retireKeyLog()
 	// After an expired lease the SDK rejoins, and its frames count as withheld until it has.
 	if reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
@@ -182,16 +178,14 @@ func (d *device) observeMembershipEnd(_ client.MembershipID, reason pb.LeaveReas
 func (d *device) observeRosterChange(change client.RosterChange) {
 	switch change.Kind {
 	case client.MemberAdded:
-		d.record(func(now time.Duration) { d.checker.RecordRosterAddition(now, convertID(change.Member.ID)) })
+		d.recordNow(record{kind: recordRosterAddition, membership: convertID(change.Member.ID)})
 	case client.MemberRemoved:
-		d.record(func(now time.Duration) {
-			d.checker.RecordRosterRemoval(now, convertID(change.Member.ID), change.Reason)
-		})
+		d.recordNow(record{kind: recordRosterRemoval, membership: convertID(change.Member.ID), reason: change.Reason})
 	}
 }
 
 func (d *device) observeKey(key client.Key) {
-	d.record(func(now time.Duration) { d.checker.RecordKeyReceived(now, convertID(key.Sender), uint64(key.Index)) })
+	d.recordNow(record{kind: recordKeyReceived, membership: convertID(key.Sender), keyIndex: uint64(key.Index)})
 	d.keepKey(key)
 }
 
@@ -203,21 +197,21 @@ func (d *device) depart() {
 
 func (d *device) leave() {
 	d.depart()
-	d.record(d.checker.RecordLeaveRequest)
+	d.recordNow(record{kind: recordLeaveRequest})
 	driver := d.call.driver
 	driver.goroutines.Go(func() {
 		_, err := d.sdk.Load().Leave(driver.ctx)
 		if _, isRemoved := errors.AsType[*client.RemovedError](err); err != nil && !isRemoved && !errors.Is(err, context.Canceled) {
 			driver.recordError("leave", err)
 		}
-		d.record(d.checker.RecordStop)
+		d.recordNow(record{kind: recordStop})
 		d.stop()
 	})
 }
 
 func (d *device) vanish() {
 	d.depart()
-	d.record(d.checker.RecordVanish)
+	d.recordNow(record{kind: recordVanish})
 	d.isSilenced.Store(true)
 	d.link.freeze()
 	d.call.driver.goroutines.Go(d.stop)
@@ -225,7 +219,7 @@ func (d *device) vanish() {
 
 func (d *device) crash() {
 	d.depart()
-	d.record(d.checker.RecordStop)
+	d.recordNow(record{kind: recordStop})
 	d.isSilenced.Store(true)
 	d.link.disconnectUntil(never)
 	d.call.driver.goroutines.Go(d.stop)
@@ -238,7 +232,7 @@ func (d *device) interrupt(end time.Duration, applyToLink func(end time.Duration
 	// The mutex keeps the end of one interruption from being recorded after the start of the next.
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.record(d.checker.RecordInterruption)
+	d.recordNow(record{kind: recordInterruption})
 	applyToLink(end)
 	driver.goroutines.Go(func() {
 		if driver.Clock.WaitUntil(driver.ctx, end) != nil {
@@ -247,7 +241,7 @@ func (d *device) interrupt(end time.Duration, applyToLink func(end time.Duration
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		if d.link.getInterruptionEnd() <= end {
-			d.record(d.checker.RecordResumption)
+			d.recordNow(record{kind: recordResumption})
 		}
 	})
 }

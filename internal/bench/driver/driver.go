@@ -4,10 +4,12 @@
 // It reaches the servers only through an Environment and starts no process, so the same code runs
 // against real servers and inside testing/synctest. It injects only the device side of faults;
 // packages fault and netem cover servers and links. Use it in this order: New, Prepare, set the
-// clock's start, Run, Close.
+// clock's start, Run, Close. With Options.Split several drivers share one call, and the start is
+// set first.
 package driver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -67,6 +69,8 @@ type Options struct {
 	// ExternalFaults are faults besides the scenario's that something else injects. The checker is
 	// told of them.
 	ExternalFaults []fault.Interval
+	// Split, if set, applies to the only element of Calls.
+	Split *Split
 }
 
 // Driver runs a set of calls.
@@ -76,10 +80,13 @@ type Driver struct {
 	duration, measureFrom time.Duration
 	lastFaultEnd          time.Duration
 	calls                 []*call
+	// With a Split, one of these is set.
+	part      *part
+	collector *collector
 
-	// ctx ends at Close, which then waits for goroutines.
+	// ctx ends when the run fails, with the cause, or at Close, which then waits for goroutines.
 	ctx        context.Context
-	cancel     context.CancelFunc
+	fail       context.CancelCauseFunc
 	goroutines sync.WaitGroup
 
 	memberCount, pendingJoinCount, finishedCallCount atomic.Int64
@@ -115,35 +122,44 @@ func New(options Options) (*Driver, error) {
 	for _, group := range s.CallGroups {
 		d.result.getGroup(group.Name)
 	}
+	d.ctx, d.fail = context.WithCancelCause(context.Background())
 	for _, planned := range options.Calls {
-		d.calls = append(d.calls, newCall(d, planned, timeline))
+		c := newCall(d, planned)
+		switch {
+		case d.Split == nil:
+			c.checker = newCallChecker(c, timeline)
+			c.recorder = c.checker
+		case d.Split.isPart():
+			d.part = newPart(d)
+			c.recorder = d.part.writer
+		default:
+			c.checker = newCallChecker(c, timeline)
+			d.collector = newCollector(d, c.checker)
+			c.recorder = d.collector.writer
+		}
+		d.calls = append(d.calls, c)
 	}
-	d.ctx, d.cancel = context.WithCancel(context.Background())
 	return d, nil
 }
 
 // Prepare issues the tokens, creates the rooms and opens the roster streams, before time 0.
 func (d *Driver) Prepare(ctx context.Context) error {
-	if err := forEachCall(ctx, d.calls, (*call).prepare); err != nil {
-		return err
-	}
-	return d.startWatchers(ctx)
+	return d.runStage(ctx, func() error {
+		if err := forEachCall(d.ctx, d.calls, (*call).prepare); err != nil || d.part != nil {
+			return err
+		}
+		if d.collector != nil {
+			if err := d.collector.acceptParts(d.calls[0].roomID); err != nil {
+				return err
+			}
+		}
+		return d.startWatchers(d.ctx)
+	})
 }
 
 // Run plays the scripts, and returns after the final comparison. The devices stay until Close.
 func (d *Driver) Run(ctx context.Context) (*Result, error) {
-	defer context.AfterFunc(ctx, d.cancel)()
-	settledAt := d.lastFaultEnd + SettleTimeout
-	for _, c := range d.calls {
-		if steps := c.script.Steps; len(steps) > 0 {
-			settledAt = max(settledAt, steps[len(steps)-1].At+SettleTimeout)
-		}
-		c.start()
-	}
-	if err := d.Clock.WaitUntil(ctx, min(max(settledAt, d.duration), d.duration+SettleTimeout)); err != nil {
-		return nil, err
-	}
-	if err := d.finishCalls(ctx); err != nil {
+	if err := d.runStage(ctx, d.playCalls); err != nil {
 		return nil, err
 	}
 	result := &Result{}
@@ -151,9 +167,38 @@ func (d *Driver) Run(ctx context.Context) (*Result, error) {
 	return result, nil
 }
 
+// runStage stops the driver if ctx ends during stage. It prefers the error of a failed task to the
+// cancellation that this caused in stage.
+func (d *Driver) runStage(ctx context.Context, stage func() error) error {
+	defer context.AfterFunc(ctx, func() { d.fail(ctx.Err()) })()
+	err := stage()
+	if err != nil && ctx.Err() == nil {
+		return cmp.Or(context.Cause(d.ctx), err)
+	}
+	return err
+}
+
+func (d *Driver) playCalls() error {
+	settledAt := d.lastFaultEnd + SettleTimeout
+	for _, c := range d.calls {
+		if steps := c.script.Steps; len(steps) > 0 {
+			settledAt = max(settledAt, steps[len(steps)-1].At+SettleTimeout)
+		}
+		c.start()
+	}
+	if d.part != nil {
+		defer d.calls[0].addUsage()
+		return d.part.waitUntilJudged()
+	}
+	if err := d.Clock.WaitUntil(d.ctx, min(max(settledAt, d.duration), d.duration+SettleTimeout)); err != nil {
+		return err
+	}
+	return d.finishCalls(d.ctx)
+}
+
 // Close stops every device without a hang-up, and waits for all goroutines.
 func (d *Driver) Close() {
-	d.cancel()
+	d.fail(nil)
 	d.goroutines.Wait()
 }
 

@@ -33,6 +33,12 @@ func (d *Driver) finishCalls(ctx context.Context) error {
 		if now >= d.duration+SettleTimeout {
 			lateRoundCount++
 		}
+		if d.collector != nil {
+			// The checker knows which servers and users are in the room.
+			if err := d.collector.waitUntilMerged(ctx, now); err != nil {
+				return err
+			}
+		}
 		var mutex sync.Mutex
 		var unsettled []*call
 		err := forEachCall(ctx, unfinished, func(c *call, ctx context.Context) error {
@@ -47,8 +53,7 @@ func (d *Driver) finishCalls(ctx context.Context) error {
 			if err != nil {
 				d.recordError("final comparison", err)
 			}
-			c.finish(states)
-			return nil
+			return c.finish(states)
 		})
 		if err != nil || len(unsettled) == 0 {
 			return err
@@ -67,19 +72,31 @@ func (c *call) hasSilentDevice(since time.Duration) bool {
 	})
 }
 
-func (c *call) finish(states map[int]check.FinalState) {
+func (c *call) finish(states map[int]check.FinalState) error {
 	d := c.driver
-	report := c.checker.Finish(d.Clock.GetElapsed(), states)
+	now := d.Clock.GetElapsed()
+	if d.collector != nil {
+		if err := d.collector.releaseParts(now); err != nil {
+			return err
+		}
+	}
+	report := c.checker.Finish(now, states)
+	d.updateResult(func(result *Result) { result.getGroup(c.Group.Name).Check.Merge(report) })
+	c.addUsage()
+	d.finishedCallCount.Add(1)
+	return nil
+}
+
+// addUsage adds the traffic and the time of this process's devices to the result.
+func (c *call) addUsage() {
 	c.mutex.RLock()
 	deviceTime := c.deviceTime
 	c.mutex.RUnlock()
-	d.updateResult(func(result *Result) {
+	c.driver.updateResult(func(result *Result) {
 		group := result.getGroup(c.Group.Name)
-		group.Check.Merge(report)
 		group.DeviceByteCount += c.byteCount.Load()
 		group.DeviceSeconds += deviceTime.Seconds()
 	})
-	d.finishedCallCount.Add(1)
 }
 
 // readFinalStates reads all servers of the room at once. A server that fails has no state.
@@ -109,7 +126,7 @@ func (c *call) readFinalStates(ctx context.Context) (map[int]check.FinalState, e
 }
 
 func (c *call) readFinalState(ctx context.Context, server int) (state check.FinalState, err error) {
-	reader, hasReader := c.findReader(server)
+	reader, hasReader := c.checker.findReader(server)
 	if !hasReader {
 		return state, errors.New("no user of the server is known to be in the room")
 	}
@@ -138,21 +155,6 @@ func (c *call) readFinalState(ctx context.Context, server int) (state check.Fina
 			return state, nil
 		}
 	}
-}
-
-// findReader returns the localpart of a member of the room on server.
-func (c *call) findReader(server int) (localpart string, isFound bool) {
-	if server == c.Servers[0] {
-		return c.formatCreatorLocalpart(), true
-	}
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	for _, device := range c.script.Devices {
-		if user := c.users[device.User]; user.server == server && user.hasJoined && !user.isBanned {
-			return c.formatLocalpart(device.User), true
-		}
-	}
-	return "", false
 }
 
 // areEqual only decides whether to read again. The checker makes the judgement.

@@ -3,6 +3,7 @@ package driver
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -42,11 +43,15 @@ func (c *call) startFrames() {
 	}
 	var senderSlots []int
 	for index, slot := range c.Slots {
-		if slot.IsSender {
+		if slot.IsSender && c.isLocal[index] {
 			senderSlots = append(senderSlots, index)
 		}
 	}
-	random := c.driver.Plan.NewRandom("frames", c.Index)
+	purpose := "frames"
+	if part := c.driver.part; part != nil {
+		purpose = fmt.Sprintf("frames of part %d", part.PartIndex)
+	}
+	random := c.driver.Plan.NewRandom(purpose, c.Index)
 	for slots := range slices.Chunk(senderSlots, blockSize) {
 		loop := &frameLoop{call: c, slots: slots, random: rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))}
 		c.driver.goroutines.Go(loop.sendFrames)
@@ -89,7 +94,7 @@ func (l *frameLoop) sendFrame(sender *device) {
 	encryptedAt := c.driver.Clock.GetElapsed()
 	if err != nil {
 		if sender.isMember() {
-			sender.checker.RecordFrameWithheld(sentAt)
+			sender.recordAt(sentAt, record{kind: recordFrameWithheld})
 		}
 		return
 	}
@@ -98,7 +103,8 @@ func (l *frameLoop) sendFrame(sender *device) {
 		c.driver.recordError("parse a frame", err)
 		return
 	}
-	frame := sentFrame{encrypted, sender.checker.RecordFrameSent(sentAt, encryptedAt, uint64(keyIndex))}
+	frame := sentFrame{encrypted, check.Frame{Sender: convertID(encrypted.Sender), KeyIndex: uint64(keyIndex), SentAt: sentAt, EncryptedAt: encryptedAt}}
+	sender.recordAt(encryptedAt, record{kind: recordFrameSent, frame: frame.record})
 	sender.keepRecentFrame(frame)
 
 	l.selectReceivers(sender)
@@ -108,7 +114,7 @@ func (l *frameLoop) sendFrame(sender *device) {
 	clear(l.receivers)
 	if departed := c.selectDeparture(sentAt, l.random); departed != nil {
 		if outcome, hasTried := departed.tryFrame(frame); hasTried {
-			c.checker.RecordProbe(convertID(departed.holder), frame.record, outcome)
+			c.recordProbe(departed.holder, frame, outcome)
 		}
 	}
 }
@@ -127,11 +133,11 @@ func (d *device) receiveFrame(frame sentFrame, plaintext []byte) {
 	switch now := d.call.driver.Clock.GetElapsed(); {
 	case d.membershipCount.Load() != membershipCount:
 	case err == nil && bytes.Equal(decrypted, plaintext):
-		d.checker.RecordDecryption(now, frame.record, check.Decrypted)
+		d.recordAt(now, record{kind: recordDecryption, frame: frame.record, outcome: check.Decrypted})
 	case err == nil:
-		d.checker.RecordDecryption(now, frame.record, check.WrongPlaintext)
+		d.recordAt(now, record{kind: recordDecryption, frame: frame.record, outcome: check.WrongPlaintext})
 	case d.isMember():
-		d.checker.RecordDecryption(now, frame.record, check.Undecryptable)
+		d.recordAt(now, record{kind: recordDecryption, frame: frame.record, outcome: check.Undecryptable})
 	}
 }
 

@@ -78,8 +78,12 @@ func (d *device) keepKey(key client.Key) {
 		log.mutex.Unlock()
 	}
 	if earlier.Data != nil {
-		d.call.checker.RecordProbe(convertID(holder), earlier.record, tryKey(key, earlier))
+		d.call.recordProbe(holder, earlier, tryKey(key, earlier))
 	}
+}
+
+func (c *call) recordProbe(holder client.MembershipID, frame sentFrame, outcome check.Outcome) {
+	c.recorder.addRecord(record{kind: recordProbe, at: c.driver.Clock.GetElapsed(), membership: convertID(holder), frame: frame.record, outcome: outcome})
 }
 
 func tryKey(key client.Key, frame sentFrame) check.Outcome {

@@ -15,7 +15,10 @@ type Result struct {
 	Groups map[string]*GroupResult
 	// ScheduleLag is how late the steps began, and FrameLag how late the frames were sent.
 	ScheduleLag, FrameLag check.Histogram
-	WatchStreamBreakCount int64
+	// CheckerLag is how late the records of split calls were applied. ClockErrorBound is how far, at
+	// most, their parts' clocks were from the checker's.
+	CheckerLag, ClockErrorBound check.Histogram
+	WatchStreamBreakCount       int64
 	// ErrorCounts counts, by message, the operations that failed and were not retried.
 	ErrorCounts map[string]int64
 }
@@ -37,6 +40,8 @@ func (r *Result) Merge(other *Result) {
 	}
 	r.ScheduleLag.Merge(&other.ScheduleLag)
 	r.FrameLag.Merge(&other.FrameLag)
+	r.CheckerLag.Merge(&other.CheckerLag)
+	r.ClockErrorBound.Merge(&other.ClockErrorBound)
 	r.WatchStreamBreakCount += other.WatchStreamBreakCount
 	for message, count := range other.ErrorCounts {
 		r.countError(message, count)

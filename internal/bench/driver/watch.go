@@ -84,7 +84,7 @@ func (w *watcher) readStream(admin rollcallv1connect.AdminServiceClient, request
 		now := d.Clock.GetElapsed()
 		for _, change := range stream.Msg().GetChanges() {
 			if c := w.calls[change.GetRoomId()]; c != nil {
-				c.checker.RecordServerChange(now, w.server, parseID(change.GetMembershipId()), change.GetLeaveReason())
+				c.recorder.addRecord(record{kind: recordServerChange, subject: w.server, at: now, membership: parseID(change.GetMembershipId()), reason: change.GetLeaveReason()})
 			}
 		}
 	}
@@ -92,7 +92,7 @@ func (w *watcher) readStream(admin rollcallv1connect.AdminServiceClient, request
 		now := max(d.Clock.GetElapsed(), 0)
 		d.updateResult(func(result *Result) { result.WatchStreamBreakCount++ })
 		for _, c := range w.calls {
-			c.checker.RecordServerStreamBreak(now, w.server)
+			c.recorder.addRecord(record{kind: recordServerStreamBreak, subject: w.server, at: now})
 		}
 	}
 	return stream.Err()
@@ -111,6 +111,6 @@ func (w *watcher) recordSnapshot(response *pb.WatchRostersResponse) {
 		members[change.GetRoomId()] = append(members[change.GetRoomId()], parseID(change.GetMembershipId()))
 	}
 	for roomID, c := range w.calls {
-		c.checker.RecordServerSnapshot(now, w.server, members[roomID])
+		c.recorder.addRecord(record{kind: recordServerSnapshot, subject: w.server, at: now, memberships: members[roomID]})
 	}
 }

@@ -64,6 +64,8 @@ type Generator struct {
 	CPUS                  float64            `json:"cpu_s"`
 	ScheduleLag           check.Distribution `json:"schedule_lag_ms"`
 	FrameLag              check.Distribution `json:"frame_lag_ms"`
+	CheckerLag            check.Distribution `json:"checker_lag_ms"`
+	ClockErrorBound       check.Distribution `json:"clock_error_bound_ms"`
 	WatchStreamBreakCount int64              `json:"watch_stream_break_count"`
 	ErrorCounts           map[string]int64   `json:"error_counts"`
 	Hosts                 []Host             `json:"hosts"`
@@ -83,6 +85,8 @@ func (r *Result) BuildReport() *Report {
 		Generator: Generator{
 			ScheduleLag:           r.Load.ScheduleLag.Summarize(),
 			FrameLag:              r.Load.FrameLag.Summarize(),
+			CheckerLag:            r.Load.CheckerLag.Summarize(),
+			ClockErrorBound:       r.Load.ClockErrorBound.Summarize(),
 			WatchStreamBreakCount: r.Load.WatchStreamBreakCount,
 			ErrorCounts:           map[string]int64{},
 			Hosts:                 r.Hosts,

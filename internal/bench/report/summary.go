@@ -101,6 +101,9 @@ func (r *Report) writeCosts(output io.Writer) {
 	}
 	fmt.Fprintf(output, "Generator: %.2f cores; schedule lag p99 %.1f ms, max %.1f ms\n",
 		r.Generator.CPUS/r.MeasuredS, r.Generator.ScheduleLag.P99, r.Generator.ScheduleLag.Max)
+	if lag, bound := r.Generator.CheckerLag, r.Generator.ClockErrorBound; lag.Count+bound.Count > 0 {
+		fmt.Fprintf(output, "Split calls: checker lag max %.0f ms; clock error bound p50 %.1f ms, max %.1f ms\n", lag.Max, bound.P50, bound.Max)
+	}
 	for _, message := range slices.Sorted(maps.Keys(r.Generator.ErrorCounts)) {
 		fmt.Fprintf(output, "Error, %d times: %s\n", r.Generator.ErrorCounts[message], terminal.Escape(message))
 	}

@@ -30,12 +30,21 @@ type assignment struct {
 	Federation     cluster.Options
 	Links          []link
 	CallIndexes    []int
+	// Split is set for a process of a split call, which needs Start before it is ready. The checker
+	// inherits its host's listener as listenerDescriptor.
+	Split *driver.Split
+	Start time.Time
 	// HeapSize is how many bytes a worker makes resident before time 0. Zero leaves its heap to GOGC.
 	HeapSize int64
 	// ProfilePrefix begins the paths of the child's profiles. Empty means none.
 	ProfilePrefix         string
 	ProfileAt, ProfileFor time.Duration
 }
+
+// listenerDescriptor is the first file descriptor after the standard ones.
+const listenerDescriptor = 3
+
+func (a *assignment) isChecker() bool { return a.Split != nil && a.Split.CheckerAddress == "" }
 
 type childMessage struct {
 	Error           string `json:",omitempty"`
@@ -66,6 +75,9 @@ func RunChild(input io.Reader, output io.Writer) error {
 		return fmt.Errorf("read the assignment: %w", err)
 	}
 	parent := &parentConnection{started: make(chan struct{}), encoder: json.NewEncoder(output)}
+	if task.Split != nil {
+		parent.clock.SetStart(task.Start)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() {
@@ -81,7 +93,9 @@ func RunChild(input io.Reader, output io.Writer) error {
 	if err := decoder.Decode(&start); err != nil {
 		return fmt.Errorf("read the start time: %w", err)
 	}
-	parent.clock.SetStart(start)
+	if task.Split == nil {
+		parent.clock.SetStart(start)
+	}
 	close(parent.started)
 	if task.ProfilePrefix != "" {
 		go func() {
@@ -125,6 +139,14 @@ func (r *run) startChild(name string, environment []string, task assignment) (*c
 	c.command.Stderr = os.Stderr
 	// In its own process group, the child does not get the terminal's Ctrl-C.
 	c.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if task.isChecker() {
+		listenerFile, err := r.listener.File()
+		if err != nil {
+			return nil, err
+		}
+		defer listenerFile.Close()
+		c.command.ExtraFiles = []*os.File{listenerFile}
+	}
 	input, inputError := c.command.StdinPipe()
 	output, outputError := c.command.StdoutPipe()
 	if err := errors.Join(inputError, outputError); err != nil {

@@ -4,13 +4,13 @@ import (
 	"context"
 	"io"
 	"net"
-	"strconv"
 	"time"
 )
 
-// A load host listens on its completion port until it has made its final comparison. A server host
+// A load host listens on its host port until it has made its final comparison. A server host
 // keeps its servers until the ports of all load hosts are closed. No data crosses these connections,
-// and a host that was started again needs no earlier state to use them.
+// and a host that was started again needs no earlier state to use them. The checker of a split call
+// accepts its parts on the same port, before time 0.
 
 const (
 	completionDialTimeout = 5 * time.Second
@@ -18,10 +18,10 @@ const (
 	completionTimeout = 10 * time.Minute
 )
 
-// listenForCompletion opens this host's completion port. Closing the listener resets the
-// connections that wait in its backlog, so it never accepts any.
-func listenForCompletion(hosts *Hosts) (net.Listener, error) {
-	return net.Listen("tcp", ":"+strconv.Itoa(hosts.getCompletionPort(hosts.Index)))
+// listenOnHostPort opens this host's port. Closing the listener resets the connections that wait in
+// its backlog, so the coordinator never accepts any.
+func listenOnHostPort(hosts *Hosts) (*net.TCPListener, error) {
+	return net.ListenTCP("tcp", &net.TCPAddr{Port: hosts.getHostPort(hosts.Index)})
 }
 
 // waitForLoadHosts returns when every load host has finished or cannot be reached.
@@ -30,7 +30,7 @@ func waitForLoadHosts(ctx context.Context, hosts *Hosts) {
 	defer cancel()
 	dialer := net.Dialer{Timeout: completionDialTimeout}
 	for _, host := range hosts.LoadHosts {
-		connection, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(hosts.Names[host], strconv.Itoa(hosts.getCompletionPort(host))))
+		connection, err := dialer.DialContext(ctx, "tcp", hosts.getHostAddress(host))
 		if err != nil {
 			continue
 		}

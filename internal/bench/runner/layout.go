@@ -20,6 +20,8 @@ const (
 	exclusivePairCount = 500_000
 	// pairsPerDevice is how many pairs cost a worker as much as one device's connection and frames.
 	pairsPerDevice = 40
+	// rosterEntriesPerDevice is the same for the entries of the devices' rosters.
+	rosterEntriesPerDevice = 1500
 	// sharedWorkerThreadCount is the GOMAXPROCS of a worker with many calls.
 	sharedWorkerThreadCount = 4
 	// workerGCPercent applies during setup, and to a worker that reserves no heap.
@@ -42,7 +44,10 @@ type shard struct {
 
 func countPairs(call *plan.Call) int { return len(call.Slots) * call.CountSenders() }
 
-func estimateCost(call *plan.Call) int { return len(call.Slots) + countPairs(call)/pairsPerDevice }
+func estimateCost(call *plan.Call) int {
+	deviceCount := len(call.Slots)
+	return deviceCount + countPairs(call)/pairsPerDevice + deviceCount*deviceCount/rosterEntriesPerDevice
+}
 
 // estimateConnectionCount includes the connections that churn's vanished devices leave open.
 func estimateConnectionCount(call *plan.Call) int {
@@ -77,18 +82,6 @@ func splitCalls(calls []*plan.Call, shardCount int, getWeight func(*plan.Call) i
 		lightest.cost += call.weight
 	}
 	return shards
-}
-
-// selectHostCalls returns the calls that one of hosts.LoadHosts runs, and none for any other host.
-func selectHostCalls(calls []*plan.Call, hosts *Hosts) []*plan.Call {
-	if hosts == nil {
-		return calls
-	}
-	position := slices.Index(hosts.LoadHosts, hosts.Index)
-	if position < 0 {
-		return nil
-	}
-	return splitCalls(calls, len(hosts.LoadHosts), estimateCost)[position].calls
 }
 
 // assignWorkers splits a machine's calls over worker processes.

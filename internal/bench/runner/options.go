@@ -10,7 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -50,6 +52,8 @@ type Hosts struct {
 	BasePort int
 	// ExternalFaultsPath, if set, names the faults that something else injects.
 	ExternalFaultsPath string
+	// PartCount, if above zero, overrides the number of hosts over which a large call's devices are split.
+	PartCount int
 }
 
 // normalize validates h, and returns it with its defaults filled in.
@@ -74,6 +78,8 @@ func (h Hosts) normalize(serverCount int) (*Hosts, error) {
 		return nil, errors.New("the host list has an empty name")
 	case h.Secret == "":
 		return nil, errors.New("a run on several machines needs a secret")
+	case h.PartCount < 0:
+		return nil, fmt.Errorf("the part count is %d, expected at least 0", h.PartCount)
 	case h.Start.IsZero():
 		return nil, errors.New("a run on several machines needs a start time")
 	case h.BasePort < 1 || lastPort > 65535:
@@ -83,8 +89,12 @@ func (h Hosts) normalize(serverCount int) (*Hosts, error) {
 }
 
 // Every port of a run is distinct, so that several hosts can share a machine.
-func (h *Hosts) getCompletionPort(host int) int   { return h.BasePort + host }
+func (h *Hosts) getHostPort(host int) int         { return h.BasePort + host }
 func (h *Hosts) getDevicePort(server int) int     { return h.BasePort + len(h.Names) + 2*server }
 func (h *Hosts) getFederationPort(server int) int { return h.getDevicePort(server) + 1 }
+
+func (h *Hosts) getHostAddress(host int) string {
+	return net.JoinHostPort(h.Names[host], strconv.Itoa(h.getHostPort(host)))
+}
 
 func (h *Hosts) getServerHost(server int) int { return h.ServerHosts[server%len(h.ServerHosts)] }

@@ -59,11 +59,11 @@ func (r *run) formatStatus() string {
 		total.FinishedCallCount += progress.FinishedCallCount
 	}
 	parts := []string{fmt.Sprintf("%4.0f of %g s", now.Seconds(), r.plan.Scenario.Duration)}
-	if len(r.calls) > 0 {
+	if len(r.load.calls) > 0 {
 		parts = append(parts, fmt.Sprintf("%d devices in calls, %d joining", total.MemberCount, total.PendingJoinCount))
 	}
-	if now >= r.plan.Scenario.Duration.ToDuration() {
-		parts = append(parts, fmt.Sprintf("%d of %d calls compared", total.FinishedCallCount, len(r.calls)))
+	if now >= r.plan.Scenario.Duration.ToDuration() && r.load.partCount == 0 {
+		parts = append(parts, fmt.Sprintf("%d of %d calls compared", total.FinishedCallCount, len(r.load.calls)))
 	}
 	for _, f := range r.schedule.Faults {
 		if f.Start <= now && now < f.End {

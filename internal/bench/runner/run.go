@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -38,10 +39,12 @@ type run struct {
 	runID          string
 	isResumed      bool
 	plan           *plan.Plan
-	calls          []*plan.Call
+	load           hostLoad
 	schedule       *fault.Schedule
 	externalFaults []scenario.Fault
 
+	// listener is on the host port, in a run on several machines.
+	listener          *net.TCPListener
 	federationOptions cluster.Options
 	federation        *cluster.Federation
 	servers           []*localServer
@@ -80,16 +83,16 @@ func Run(ctx context.Context, options Options) (result *report.Result, err error
 }
 
 func (r *run) runAmongHosts() (*report.Result, error) {
-	if !time.Now().Before(r.Hosts.Start) && (!r.isResumed || len(r.calls) > 0) {
+	if !time.Now().Before(r.Hosts.Start) && (!r.isResumed || len(r.load.calls) > 0) {
 		return nil, fmt.Errorf("the start time %s has passed: only a host that runs no load can be started again, with the same data directory",
 			r.Hosts.Start.Format(time.RFC3339))
 	}
-	listener, err := listenForCompletion(r.Hosts)
-	if err != nil {
+	var err error
+	if r.listener, err = listenOnHostPort(r.Hosts); err != nil {
 		return nil, err
 	}
 	result, err := r.runLocalShare()
-	listener.Close()
+	r.listener.Close()
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +148,7 @@ func (r *run) startProcesses() error {
 	if err := r.startServers(); err != nil {
 		return err
 	}
-	r.display.printMessage("Creating %d rooms", len(r.calls))
+	r.display.printMessage("Creating %d rooms", len(r.load.calls))
 	if err := r.startWorkers(); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/atomicfile"
+	"github.com/rollcall/rollcall/internal/bench/driver"
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
@@ -51,8 +52,8 @@ func (r *run) loadPlan() error {
 			return err
 		}
 	}
-	r.calls = selectHostCalls(r.plan.Calls, r.Hosts)
-	return nil
+	r.load, err = selectHostLoad(r.plan.Calls, r.Hosts)
+	return err
 }
 
 func (r *run) loadHosts() (err error) {
@@ -70,7 +71,7 @@ func (r *run) loadHosts() (err error) {
 		}
 	}
 	h := r.Hosts
-	identity, err := json.Marshal([]any{s, h.Names, h.ServerHosts, h.LoadHosts, h.Start.UnixNano(), h.BasePort, h.Secret})
+	identity, err := json.Marshal([]any{s, h.Names, h.ServerHosts, h.LoadHosts, h.Start.UnixNano(), h.BasePort, h.PartCount, h.Secret})
 	digest := sha256.Sum256(identity)
 	r.runID = hex.EncodeToString(digest[:16])
 	// With the run's ID as the secret, a host whose options differ cannot even connect.
@@ -244,15 +245,18 @@ func (r *run) startServers() error {
 
 // startWorkers returns when the workers have created their rooms.
 func (r *run) startWorkers() error {
-	shares := assignWorkers(r.calls, runtime.NumCPU())
+	shares := assignWorkers(r.load.calls, runtime.NumCPU())
 	heapSizes := planHeapSizes(shares, readAvailableMemorySize())
 	for index, share := range shares {
-		task := assignment{HeapSize: heapSizes[index]}
+		name, task := fmt.Sprintf("worker%d", index), assignment{HeapSize: heapSizes[index]}
+		if r.load.partCount > 0 {
+			name = r.assignSplit(&task, share)
+		}
 		for _, call := range share.calls {
 			task.CallIndexes = append(task.CallIndexes, call.Index)
 		}
 		environment := []string{formatThreadCount(share.threadCount), fmt.Sprintf("GOGC=%d", workerGCPercent)}
-		worker, err := r.startChild(fmt.Sprintf("worker%d", index), environment, task)
+		worker, err := r.startChild(name, environment, task)
 		if err != nil {
 			return err
 		}
@@ -265,6 +269,20 @@ func (r *run) startWorkers() error {
 		}
 	}
 	return nil
+}
+
+// assignSplit reduces the task and the share of a whole call to this host's process of it, and
+// returns that process's name.
+func (r *run) assignSplit(task *assignment, share *shard) string {
+	load, callIndex := r.load, share.calls[0].Index
+	task.Start, task.Split = r.Hosts.Start, &driver.Split{PartCount: load.partCount, Secret: r.federationOptions.Secret}
+	if load.checkerHost == r.Hosts.Index {
+		task.HeapSize, share.deviceCount = 0, 0
+		return fmt.Sprintf("call%d-checker", callIndex)
+	}
+	task.Split.CheckerAddress, task.Split.PartIndex = r.Hosts.getHostAddress(load.checkerHost), load.partIndex
+	task.HeapSize, share.deviceCount = task.HeapSize/int64(load.partCount), share.deviceCount/load.partCount
+	return fmt.Sprintf("call%d-part%d", callIndex, load.partIndex)
 }
 
 func (r *run) getOutputPath(name string) string { return filepath.Join(r.OutputDirectory, name) }

@@ -2,8 +2,10 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
@@ -26,8 +28,15 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 		return err
 	}
 	options := driver.Options{
-		Plan: wholePlan, Environment: environment, Clock: &parent.clock,
+		Plan: wholePlan, Environment: environment, Clock: &parent.clock, Split: task.Split,
 		ExternalFaults: fault.NewSchedule(task.Scenario, task.ExternalFaults).Faults,
+	}
+	if task.isChecker() {
+		listenerFile := os.NewFile(listenerDescriptor, "listener")
+		task.Split.Listener, err = net.FileListener(listenerFile)
+		if err := errors.Join(err, listenerFile.Close()); err != nil {
+			return err
+		}
 	}
 	for _, index := range task.CallIndexes {
 		options.Calls = append(options.Calls, wholePlan.Calls[index])
