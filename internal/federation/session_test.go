@@ -69,6 +69,7 @@ func TestEventsPassBacklogOnCappedLink(t *testing.T) {
 	}{
 		{megabit, roundTrip / 2, 800 * time.Millisecond, 0.85},
 		{megabit / 4, roundTrip / 2, 3 * time.Second, 0.75},
+		{8_000, roundTrip / 2, 5 * time.Second, 0.75},
 		{10 * megabit, roundTrip / 2, 800 * time.Millisecond, 0.85},
 		// The round trip grows 20-fold as the backlog begins, and takes 5 s to be told from a queue.
 		{megabit, 400 * time.Millisecond, 2 * time.Second, 0.5},

@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// initialWindowSize drains in about half a second at 1 Mbit/s.
-	initialWindowSize = 64 << 10
-	minWindowSize     = 8 << 10
+	// initialWindowSize is sent before the path's rate is known. P1: it drains in 4.1 s at 64 kbit/s.
+	initialWindowSize = 32 << 10
+	// secondWindowSize follows once most of an initial window has arrived with little delay.
+	secondWindowSize = 256 << 10
+	minWindowSize    = 8 << 10
 	// maxWindowGain bounds the growth per round trip, because the burst allowance of a rate limiter
 	// looks like a fast path.
 	maxWindowGain = 4
@@ -36,7 +38,7 @@ const (
 
 	// A path that slows down under a large window holds events behind all of it. Past these bounds,
 	// a new connection is faster than waiting.
-	congestedFlightSize = 4 * initialWindowSize
+	congestedFlightSize = initialWindowSize + int64(laneCount)*laneReserve
 	congestedDelay      = 3 * time.Second
 	// acknowledgementTimeout bounds the probes that a peer leaves unanswered.
 	acknowledgementTimeout = time.Minute
@@ -161,6 +163,11 @@ func (w *sendWindow) resize(deliveredSize int64, queueDelay time.Duration, now c
 	case w.isDraining:
 	case queueDelay < targetDelay/2:
 		w.size = max(size, w.floorSize)
+		if deliveredSize < w.floorSize*3/4 {
+			w.size = w.floorSize // Traffic that fits it must not leave a larger window open for a new cap.
+		} else if gain == maxWindowGain && w.floorSize == initialWindowSize {
+			w.size = max(size, secondWindowSize)
+		}
 	case now.Sub(w.baselineAt) > max(baselineLifetime, baselineRoundTripCount*w.baseRoundTrip):
 		w.floorSize, w.isDraining = min(size, initialWindowSize), true
 	default:

@@ -147,7 +147,12 @@ func TestKeyThatDiesWithAServerIsSentAgain(t *testing.T) {
 }
 
 func TestLeavePassesAKeyBacklog(t *testing.T) {
-	const pairCount, bytesPerSecond = 60, 16_000
+	t.Run("64 kbit/s", func(t *testing.T) { simulateKeyBacklog(t, 8_000, 2*time.Minute) })
+	t.Run("128 kbit/s", func(t *testing.T) { simulateKeyBacklog(t, 16_000, time.Minute) })
+}
+
+func simulateKeyBacklog(t *testing.T, bytesPerSecond int, drainTimeout time.Duration) {
+	const pairCount = 60
 	simulateRoom(t, 2, func(f *fixture) {
 		var senders, receivers []*device
 		for index := range pairCount {
@@ -176,6 +181,6 @@ func TestLeavePassesAKeyBacklog(t *testing.T) {
 			return nil
 		})
 		f.requireNoError(errors.Join(firstLeaver.verifyLockout(senders...), secondLeaver.verifyLockout(senders...)))
-		f.waitUntil(time.Minute, func() error { return verifyMedia(senders, receivers) })
+		f.waitUntil(drainTimeout, func() error { return verifyMedia(senders, receivers) })
 	})
 }
