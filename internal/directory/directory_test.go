@@ -175,17 +175,15 @@ func TestHolderInstallsOnlyNewerPersistedVersions(t *testing.T) {
 		persisted = content
 		return diskErr
 	})
-	changed, cancel := holder.Subscribe()
-	defer cancel()
 
 	expectError(t, holder.Install(second.Encode()), diskErr, "save directory version 2")
-	if holder.Get() != first || len(changed) != 0 {
+	if holder.Get() != first {
 		t.Fatal("a version that was not persisted took effect")
 	}
 	diskErr = nil
 	expectError(t, holder.Install(second.Encode()), nil, "")
-	if holder.Get().GetVersion() != 2 || len(changed) != 1 || !bytes.Equal(persisted, second.Encode()) {
-		t.Fatal("version 2 was not installed, persisted and announced")
+	if holder.Get().GetVersion() != 2 || !bytes.Equal(persisted, second.Encode()) {
+		t.Fatal("version 2 was not installed and persisted")
 	}
 	expectError(t, holder.Install(append([]byte("\n"), second.Encode()...)), nil, "")
 	expectError(t, holder.Install(first.Encode()), ErrOutdated, "older")

@@ -3,7 +3,6 @@ package directory
 import (
 	"bytes"
 	"fmt"
-	"sync"
 	"sync/atomic"
 )
 
@@ -13,15 +12,12 @@ type Holder struct {
 	persist func(content []byte) error
 	// installSemaphore serializes Install. It is not a mutex, because persist waits for I/O.
 	installSemaphore chan struct{}
-
-	mutex       sync.Mutex // guards subscribers
-	subscribers map[chan struct{}]struct{}
 }
 
 // NewHolder returns a Holder that trusts the authority of initial. Install passes each newer file
 // to persist, which may be nil, before it takes effect.
 func NewHolder(initial *Directory, persist func(content []byte) error) *Holder {
-	holder := &Holder{persist: persist, installSemaphore: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{}}
+	holder := &Holder{persist: persist, installSemaphore: make(chan struct{}, 1)}
 	holder.current.Store(initial)
 	return holder
 }
@@ -55,31 +51,5 @@ func (h *Holder) Install(content []byte) error {
 		}
 	}
 	h.current.Store(next)
-	h.notifySubscribers()
 	return nil
-}
-
-// Subscribe returns a channel that receives a value after Get has changed. Changes that the
-// subscriber has not read yet are merged into one.
-func (h *Holder) Subscribe() (changed <-chan struct{}, cancel func()) {
-	subscriber := make(chan struct{}, 1)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.subscribers[subscriber] = struct{}{}
-	return subscriber, func() {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		delete(h.subscribers, subscriber)
-	}
-}
-
-func (h *Holder) notifySubscribers() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for subscriber := range h.subscribers {
-		select {
-		case subscriber <- struct{}{}:
-		default:
-		}
-	}
 }

@@ -124,13 +124,13 @@ func TestRefusedMessageKeepsTheConnection(t *testing.T) {
 func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 	runForEachSubprotocol(t, func(t *testing.T, subprotocol string) {
 		h := startHarness(t)
-		bystander := h.connect(subprotocol, "laptop")
+		otherDevice := h.connect(subprotocol, "laptop")
 		for _, messageType := range []websocket.MessageType{websocket.MessageText, websocket.MessageBinary} {
 			d := h.connect(subprotocol, "phone")
 			checkNoError(t, d.conn.Write(t.Context(), messageType, []byte("{\"\xff\xfe")))
 			d.checkClosed(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
 		}
-		bystander.checkKeepAlive()
+		otherDevice.checkKeepAlive()
 	})
 }
 
@@ -258,13 +258,13 @@ func TestLargeMessagesAreSplitIntoFramesWithKeysLast(t *testing.T) {
 func TestDeviceThatStopsReadingKeepsItsKeepAlives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := startHarness(t)
-		d, bystander := h.connect(binarySubprotocol, "phone"), h.connect(binarySubprotocol, "laptop")
+		d, otherDevice := h.connect(binarySubprotocol, "phone"), h.connect(binarySubprotocol, "laptop")
 		session, snapshot := h.getSession("phone"), encodeSnapshot(1<<20)
 		for range 100 {
 			session.Send(snapshot, 0)
 			time.Sleep(limits.KeepAliveInterval)
 			d.send(newKeepAlive())
-			bystander.checkKeepAlive()
+			otherDevice.checkKeepAlive()
 		}
 		synctest.Wait()
 		if messageCount, _, isClosed := session.getState(); messageCount != 100 || isClosed {
