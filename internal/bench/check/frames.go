@@ -57,11 +57,11 @@ func (c *Call) isCapped(sender, receiver *membership, at time.Duration) bool {
 // read before the encrypt call, and encryptedAt after it.
 func (d *Device) RecordFrameSent(now, encryptedAt time.Duration, keyIndex uint64) Frame {
 	c, sender := d.call, d.current.Load()
-	keys := lockKeys(sender)
+	keys := c.lockKeys(sender)
 	if keys == nil {
 		return Frame{KeyIndex: keyIndex, SentAt: now, EncryptedAt: encryptedAt}
 	}
-	defer keys.mutex.Unlock()
+	defer c.unlockKeys(sender, keys)
 	number, rank := splitKeyIndex(keyIndex)
 	used := c.touchGeneration(sender, keys, number, now)
 	if now > keys.switchedAt {
@@ -107,14 +107,14 @@ func (g *generation) addUse(frame stepUse) {
 // RecordFrameWithheld records that the SDK refused to encrypt a frame.
 func (d *Device) RecordFrameWithheld(now time.Duration) {
 	c, sender := d.call, d.current.Load()
-	keys := lockKeys(sender)
+	keys := c.lockKeys(sender)
 	if keys == nil {
 		return
 	}
 	if keys.current != nil && now >= keys.switchedAt {
 		keys.current.stoppedAt = min(keys.current.stoppedAt, now)
 	}
-	keys.mutex.Unlock()
+	c.unlockKeys(sender, keys)
 
 	var owed, owedAcrossCap *membership
 	if sender.isSettled(c.timeline, now) {

@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -52,7 +53,11 @@ type generation struct {
 // senderKeys is one sender's keys and who holds them. Receivers write their receipts here, so the
 // locks are spread over the senders, and a frame checks all its receivers under one of them.
 type senderKeys struct {
-	mutex       sync.Mutex
+	// mutex guards all fields but deferred. It is used through lockKeys and unlockKeys.
+	mutex sync.Mutex
+	// deferred is the receipts that found mutex locked, newest first.
+	deferred atomic.Pointer[deferredReceipt]
+
 	generations map[uint64]*generation
 	// active holds the generations that are not retired, newest last.
 	active []*generation
@@ -66,26 +71,14 @@ type senderKeys struct {
 	waiting []*membership
 }
 
-// lockKeys returns nil if m is nil or its keys are released.
-func lockKeys(m *membership) *senderKeys {
-	if m == nil {
-		return nil
-	}
-	keys := m.keys.Load()
-	if keys != nil {
-		keys.mutex.Lock()
-	}
-	return keys
-}
-
 // RecordKeysEncrypted records that the device encrypted a key for each of the recipients.
 func (d *Device) RecordKeysEncrypted(now time.Duration, keyIndex uint64, recipients []MembershipID) {
 	c, sender := d.call, d.current.Load()
-	keys := lockKeys(sender)
+	keys := c.lockKeys(sender)
 	if keys == nil {
 		return
 	}
-	defer keys.mutex.Unlock()
+	defer c.unlockKeys(sender, keys)
 	if c.isMeasured(now) {
 		d.counters.keyDeliveries.Add(int64(len(recipients)))
 	}
@@ -101,16 +94,14 @@ func (d *Device) RecordKeysEncrypted(now time.Duration, keyIndex uint64, recipie
 // RecordKeyReceived records that the device installed a key of the sender.
 func (d *Device) RecordKeyReceived(now time.Duration, senderID MembershipID, keyIndex uint64) {
 	c, receiver := d.call, d.current.Load()
-	sender := c.findMembership(senderID)
-	keys := lockKeys(sender)
-	if keys == nil {
-		return
+	if sender := c.findMembership(senderID); sender != nil && receiver != nil {
+		c.submitReceipt(sender, keyReceipt{receiver: receiver, at: now, keyIndex: keyIndex})
 	}
-	defer keys.mutex.Unlock()
-	if receiver == nil {
-		return
-	}
-	number, rank := splitKeyIndex(keyIndex)
+}
+
+func (c *Call) applyReceipt(sender *membership, keys *senderKeys, receipt keyReceipt) {
+	now, receiver := receipt.at, receipt.receiver
+	number, rank := splitKeyIndex(receipt.keyIndex)
 	held := c.touchGeneration(sender, keys, number, now).holders.getPointer(receiver.index)
 	held.encrypted.lowerTo(rank)
 	held.received.lowerTo(rank)
@@ -121,10 +112,10 @@ func (d *Device) RecordKeyReceived(now time.Duration, senderID MembershipID, key
 
 // RecordKeySwitch records that the device's frames use this key from now on.
 func (d *Device) RecordKeySwitch(now time.Duration, keyIndex uint64) {
-	sender := d.current.Load()
-	if keys := lockKeys(sender); keys != nil {
-		defer keys.mutex.Unlock()
-		d.call.switchKey(now, sender, keys, keyIndex)
+	c, sender := d.call, d.current.Load()
+	if keys := c.lockKeys(sender); keys != nil {
+		defer c.unlockKeys(sender, keys)
+		c.switchKey(now, sender, keys, keyIndex)
 	}
 }
 
@@ -207,7 +198,8 @@ func (c *Call) releaseKeys(sender *membership, usedUntil time.Duration) {
 		return
 	}
 	keys.mutex.Lock()
-	defer keys.mutex.Unlock()
+	defer c.unlockKeys(sender, keys)
+	c.applyDeferredReceipts(sender, keys)
 	for _, remaining := range keys.active {
 		remaining.stoppedAt = min(remaining.stoppedAt, usedUntil)
 		c.checkGeneration(sender, remaining)
