@@ -50,9 +50,9 @@ func TestPingIsAnswered(t *testing.T) {
 	if err := newWebSocket(bytes.NewReader(input), &output).readMessage(&message, 4); err != nil || message.String() != "data" {
 		t.Fatalf("got %q and error %v, expected data", message.String(), err)
 	}
-	pong := ws.MustReadFrame(&output)
-	if !pong.Header.Masked || pong.Header.OpCode != ws.OpPong || string(ws.UnmaskFrame(pong).Payload) != "ping" {
-		t.Errorf("got %+v, expected a masked pong", pong)
+	pong, err := ws.ReadFrame(&output)
+	if err != nil || !pong.Header.Masked || pong.Header.OpCode != ws.OpPong || string(ws.UnmaskFrame(pong).Payload) != "ping" {
+		t.Errorf("got %+v and error %v, expected a masked pong", pong, err)
 	}
 }
 

@@ -18,7 +18,7 @@ Chosen: at most two dials. The oldest gets 15 s; the other is replaced every sec
 has a TCP connection. The old connection gets keep-alives until the new one has delivered a frame.
 
 In the tests, a device that reads nothing for 50 s keeps its membership; a handshake that takes 8 s
-completes, with 3 dials in all; and a 3 s crash, power loss or cut loses no frame.
+completes, with 3 dials in all (1 for a first join; see generator-speed.md); and a 3 s crash, power loss or cut loses no frame.
 
 ## Keep-alives have their own lock
 

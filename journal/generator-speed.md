@@ -1,0 +1,74 @@
+# Making the SDK and the load generator cheap
+
+## Problem
+
+`peak.json` collapsed in its ramp at about 35,000 devices on a 32-vCPU virtual machine, with the workers taking over
+half of the CPU. The budgets were 35 µs a second for a settled device, 2 ms for a meeting join, and 7 cores for a hall
+of 2,000 senders at the end of its fill. Devices may share nothing, and no check may weaken. **None of the three budgets
+was met.**
+
+Other work kept the machine at a load average of 20 to 120 throughout, so variants ran side by side, once each. The
+figures are inflated, and differences under 15% are noise.
+
+## A settled device
+
+One worker with 9,657 devices and 4 threads, measured for 14 s after a ramp of 40 s. Each row includes those above it.
+
+| change | µs a second for each device | a ramp of 240 joins a second, in cores |
+| --- | --- | --- |
+| None | 247, with violations: it had not recovered from the ramp | 1.52 |
+| Heap made resident before time 0, on huge pages, collected by memory limit | 124 | 1.19 |
+| Frame rounds and keep-alives on 20 ms grids; the sleep's context reused | 103 | 1.15 |
+| SDK: gobwas/ws without `net/http`, stacks grown in one step, `internal/kdf`, cipher cache by slot | 72 | 1.00 |
+| The devices' clock read without a system call; pooled AEAD inputs | 64 (50 in a quieter run) | 1.17 |
+
+The fourth row's parts were not timed separately. Before it, HMAC state was about 30% of all bytes allocated, and `bufio`
+buffers were 14% of a worker's live heap. The cipher cache dropped a cipher after 3 to 6 idle seconds, so in a call of 50,
+where a device gets a given sender's frame every 6 s, it derived it again for many frames. It now keeps 64 idle ones.
+
+What remains, from a profile of the fourth row: frames 47% (six decryptions a second, nearly all cache misses), the Go
+scheduler 20%, and the keep-alive's write, read and timers 30%.
+
+A join still costs about 4 ms. Its floor here is about 1.6 ms of cryptography: 0.85 for TLS, 0.6 for the pairwise keys,
+and the device's own key pairs. System calls are another 0.8 ms.
+
+## The hall
+
+`join-storm`'s worker used 555 CPU-seconds before and 347 after the rows above, in separate runs, and 7.6 cores in the
+last 12 s of the fill without churn. X25519 is 56% of that. Under churn it needs more, and no run had the cores to show how many.
+
+**A lock convoy.** Join latency had a p99 of seconds while the worker was far from using its threads. My guesses were
+the garbage collector, false silences and resumes, and the Go scheduler's global queue. Counters showed no resume at all
+when the stalls began, but single frames that took 2 to 20 s to handle. A block profile showed why: in 28 s, receivers
+waited 4,750 s for the checker's per-sender locks. All receivers get the same keys in the same order, so one preempted
+holder queues them all, and each hand-over then costs a pass through the scheduler. A receipt that finds the lock taken is now
+left to the holder. The wait fell to 14 s, and in a hall of 1,200 under churn the join p99 from 3.2 to 1.6 s.
+
+It does not help a worker that is out of CPU: with 6 threads and 46 joins a second, the hall recovered later than before
+the change. There, late keys cause 50,000 to 70,000 key requests a second, which the key ring's rules prescribe.
+
+Two smaller changes went in on the evidence of a profile, without a timing of their own: `pruneAt` saves reading keys that
+cannot have expired (3% of the profile), and the ring's tables double (`growslice` was 6%).
+
+## Overload
+
+A slow handshake got a second dial after 3 s, and a new one every 3 s. Two overloaded runs of 9,657 devices ran out of
+file descriptors that way. A call that has never connected has no lease to lose, so it now leaves its one dial alone for
+15 s. A resume is unchanged, for P6.
+
+Device sockets that are open when a worker exits are now reset, so that they leave no `TIME_WAIT` entry. That was not measured.
+
+## What did not help, or was not built
+
+| idea | outcome |
+| --- | --- |
+| One or two threads for a shared worker | Both collapsed in a ramp of 320 joins a second that four threads passed. |
+| A 1 ms grid for the proxies | Not built: 60% of a proxy is `read` and `writev`, and only 12% the scheduler. |
+| A longer silence timeout after a false alarm | Not built: P6 caps it at 4 s, against 2.5 s now. |
+| GCM for sealed keys without allocation | Not built. `cipher.NewGCM` leaves 1.3 KB for each key, 60% of a hall's garbage and 9% of its CPU, but the only way around it is our own GHASH. |
+
+## Mistakes
+
+- An earlier trial of huge pages gained 2 to 4%, and was dropped. It did not touch the pages before the run, and its heaps were small.
+- A starved worker reported one violation of P7 on a device that had rejoined. The likely cause, not reproduced, is that the
+  checker looked up the device's membership after the decryption. The driver now skips a decryption that a rejoin overlaps.
