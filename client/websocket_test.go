@@ -50,7 +50,8 @@ func TestPingIsAnswered(t *testing.T) {
 	if err := newWebSocket(bytes.NewReader(input), &output).readMessage(&message, 4); err != nil || message.String() != "data" {
 		t.Fatalf("got %q and error %v, expected data", message.String(), err)
 	}
-	pong, err := ws.ReadFrame(&output)
+	header, err := ws.ReadHeader(&output)
+	pong := ws.Frame{Header: header, Payload: output.Bytes()}
 	if err != nil || !pong.Header.Masked || pong.Header.OpCode != ws.OpPong || string(ws.UnmaskFrame(pong).Payload) != "ping" {
 		t.Errorf("got %+v and error %v, expected a masked pong", pong, err)
 	}
