@@ -73,9 +73,9 @@ func (s *Split) selectSlots(planned *plan.Call, script *plan.Script) []bool {
 	return isLocal
 }
 
-func writeMessage(connection net.Conn, content []byte) error {
+func writeMessage(writer io.Writer, content []byte) error {
 	buffers := net.Buffers{binary.BigEndian.AppendUint32(nil, uint32(len(content))), content}
-	_, err := buffers.WriteTo(connection)
+	_, err := buffers.WriteTo(writer)
 	return err
 }
 
