@@ -10,7 +10,7 @@ having if the generator is not what it measures.
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |
-| Unit of sharding | Whole calls. A town hall has a process to itself. | By server, or by device: frames and 4 million key records for each rotation would cross processes. |
+| Unit of sharding | Whole calls. A town hall has a process to itself, or is split as the last section describes. | By server, or by device: frames and 4 million key records for each rotation would cross processes. |
 | Who plans | Every process derives the placement, and expands only its own calls from per-call random streams. | Shipping scripts from a coordinator needs a channel between machines, which a power cut breaks. |
 | Fault timing | Proxies and workers compute faults from the schedule and the start time. | Commands at run time make the real instant differ from the one that the checker assumes. |
 | Device faults | A `net.Conn` wrapper below TLS. | A proxy for devices doubles the sockets and the system calls. |
@@ -53,3 +53,29 @@ The CPU shares are more stable.
   the simulation showed the mismatch as violations of P2.
 - **Churn that selects once**, at its `at_s`, would cover a sixth of the town hall in `peak`, which is still filling
   then. A fraction now selects positions in the call, so later joiners and replacements churn too.
+
+## Splitting one call over machines
+
+A hall needs about 13 cores of SDK work and the machines have 8, so whole calls as the unit of sharding made the
+generator the limit. On several machines a large call is now split into parts, with one checker.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| Where the checks run | One process, fed by records. Whole calls use the same records without the encoding. | A checker in each part: P4 and P7 compare a sender's keys with the leaves and joins of devices in other parts, so the rules would need a second, distributed form. |
+| Order | By the greatest time in each stream so far, behind watermarks every 100 ms. | Sorting by a record's own time reorders one device's records, because a frame's time is read before `Encrypt`. |
+| Merge | One goroutine. The checker reads no clock, so lag changes no verdict. | Sharding by sender needs a barrier at every join and leave, and the measurements below did not call for it. |
+| Frames | Receivers and probes from the sender's part. | Forwarding delays a frame by a network hop, in which a late key could arrive and hide a violation. The price is that pairs across parts are checked by key index only. |
+| Clock | The parts follow the checker: bounds from 25 round trips, the midpoint if they are narrow, slewed at 1 ms/s. | One estimate at the start: a drift of 50 ppm is 16 ms by the end of `million`. Steps during the run could put a key switch before an earlier frame. |
+
+**Clock error and causality.** An effect in one process of a request in another, such as a roster addition after a join
+request, has crossed the network twice, through a server. A part's error is at most one crossing, so two parts differ by at most
+two. The order therefore holds if the servers are no nearer to the load hosts than these are to each other; otherwise the result
+is a false violation, not a hidden one. A key and a frame under it have no such chain, so P5's check by index is uncertain within the error.
+
+Measured on loopback, at a load average of about 50:
+
+- `BenchmarkMergeRotation` (2,000 senders in 6 parts): 11 bytes and about 850 ns for each key receipt, 70% of it in the checker
+  and mostly cache misses. At 450,000 receipts a second that is 0.4 cores.
+- 600 senders in 4 parts, with churn, kicks and 300 hang-ups: 2.2 million key deliveries, 37 CPU-seconds in each part
+  and 8 in the checker. Writing records was 2.4% of a part. The checker's lag peaked at 329 ms, and the clock bound at 0.1 ms.
+- `faults-short` with its largest call in 3 parts passed.
