@@ -78,4 +78,5 @@ Measured on loopback, at a load average of about 50:
   and mostly cache misses. At 450,000 receipts a second that is 0.4 cores.
 - 600 senders in 4 parts, with churn, kicks and 300 hang-ups: 2.2 million key deliveries, 37 CPU-seconds in each part
   and 8 in the checker. Writing records was 2.4% of a part. The checker's lag peaked at 329 ms, and the clock bound at 0.1 ms.
-- `faults-short` with its largest call in 3 parts passed.
+- `faults-short` with its largest call in 3 parts passed. A server stopped for over 20 s without a declared fault gave 360
+  violations of P5 in a call of 2 parts.

@@ -69,8 +69,12 @@ func (s *callSplit) countHosts() int {
 func planSplits(calls []*plan.Call, hostCount, forcedPartCount int) ([]*callSplit, error) {
 	var splits []*callSplit
 	otherCost := 0
-	for index, call := range slices.SortedStableFunc(slices.Values(calls), func(a, b *plan.Call) int { return cmp.Compare(estimateCost(b), estimateCost(a)) }) {
-		if cost := estimateCost(call); cost > maxWholeCallCost || forcedPartCount > 0 && index == 0 {
+	var forcedCall *plan.Call
+	if forcedPartCount > 0 && len(calls) > 0 {
+		forcedCall = slices.MaxFunc(calls, func(a, b *plan.Call) int { return cmp.Compare(estimateCost(a), estimateCost(b)) })
+	}
+	for _, call := range calls {
+		if cost := estimateCost(call); cost > maxWholeCallCost || call == forcedCall {
 			splits = append(splits, &callSplit{call, max(forcedPartCount, 1)})
 		} else {
 			otherCost += cost
