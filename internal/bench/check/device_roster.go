@@ -1,10 +1,14 @@
 package check
 
 import (
+	"maps"
 	"time"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// watchDelay is how much later than a device's change the same change may be seen on its server's stream.
+const watchDelay = time.Second
 
 // deviceRoster is a device's roster, at two bits for each membership.
 type deviceRoster struct {
@@ -94,7 +98,7 @@ func (d *Device) removeFromRoster(now time.Duration, m *membership, reason pb.Le
 
 // dateChange keeps the time of a change, unless no check can cover an earlier time anyway.
 func (d *Device) dateChange(m *membership, now time.Duration) {
-	if now <= max(m.requestedAt+agreementLimit, d.getCheckedInterval(now).start) {
+	if now+watchDelay <= max(m.requestedAt+agreementLimit, d.getCheckedInterval(now).start) {
 		return
 	}
 	if d.roster.changedAt == nil {
@@ -143,7 +147,7 @@ func (d *Device) checkRoster(now time.Duration) {
 	}
 	d.counters.rosterChecks.Add(checkCount)
 	d.roster.checkedUntil = now
-	d.roster.changedAt = nil
+	maps.DeleteFunc(d.roster.changedAt, func(_ int, at time.Duration) bool { return at+watchDelay <= now })
 }
 
 // checkRosterEntry checks the state in which the roster has held m up to the end of checked.
@@ -184,6 +188,9 @@ func (d *Device) findRosterViolation(m *membership, held interval) finding {
 	server := c.getServer(d.home)
 	view := m.getView(server.slot)
 	at := max(held.start, max(view.changedAt, m.requestedAt)+agreementLimit)
+	if changedAt, isDated := d.roster.changedAt[m.index]; isDated {
+		at = max(at, changedAt+watchDelay)
+	}
 	if server.isCheckable() && view.isPresent != isPresent && at < held.end {
 		return finding{RuleRostersDisagree, at, max(view.changedAt, m.requestedAt)}
 	}

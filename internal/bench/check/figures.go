@@ -52,7 +52,8 @@ func (c *Call) measureDisagreement(m *membership, holder, other *roomServer, now
 	if !isLeave(absence.removalReason) && isHomeConnected {
 		since = max(presence.firstAddedAt, since-catchUpAllowance)
 	}
-	c.extendConvergence(holder, other, interval{since, now}, now)
+	// A server owes nothing for a heal from before it entered the room.
+	c.extendConvergence(holder, other, interval{max(since, holder.enteredAt, other.enteredAt), now}, now)
 }
 
 // measureHeals adds one sample for each heal that concerned the call.

@@ -152,6 +152,5 @@ func (c *Call) isLossExcused(r receipt) bool {
 			writtenAt = min(writtenAt, fault.Start)
 		}
 	}
-	_, hasLostDisk := c.timeline.findDiskLoss(r.server, writtenAt)
-	return hasLostDisk && (!r.isMirrored || c.timeline.hasConcurrentDiskLoss(r.server, r.at))
+	return c.timeline.mayHaveLostEvent(r.server, writtenAt, r.isMirrored) || c.timeline.mayHaveLostEvent(r.server, r.at, r.isMirrored)
 }

@@ -27,7 +27,7 @@ func toDuration(seconds float64) time.Duration {
 }
 
 func newFault(kind FaultKind, start, end float64, servers ...int) Fault {
-	return Fault{Kind: kind, Start: toDuration(start), End: toDuration(end), Servers: servers}
+	return Fault{Kind: kind, Start: toDuration(start), End: toDuration(end), Servers: servers, Age: time.Hour}
 }
 
 func newKeyIndex(generation, step uint64) uint64 { return generation<<stepBitCount | step }

@@ -109,16 +109,22 @@ func (m *membership) isSettled(timeline *Timeline, at time.Duration) bool {
 		timeline.servers[m.home].reachableSettled.contains(at)
 }
 
-// findLapse returns when, without a further keep-alive, P6 stops protecting the membership. The
-// home server's downtime restarts the gap, if the device can reach the server 5 s after its return.
+// findLapse returns when, without a further keep-alive, P6 stops protecting the membership.
 func (m *membership) findLapse(timeline *Timeline, now time.Duration) time.Duration {
-	home := &timeline.servers[m.home]
-	gapStart := m.keepAliveDeliveredAt
-	if loss, isFound := timeline.findDiskLoss(m.home, gapStart); isFound {
-		if !m.isJoinMirrored || timeline.hasConcurrentDiskLoss(m.home, gapStart) || timeline.mayAnswerWithoutJoin(m.home, m.requestedAt, gapStart, now) {
-			return min(loss.start, gapStart+keepAliveGapLimit)
+	lapse := m.findGapEnd(timeline, now)
+	for _, loss := range timeline.listDiskLosses(m.home, min(m.joinAcknowledgedAt.load(), m.keepAliveDeliveredAt), now) {
+		if loss.End > m.keepAliveDeliveredAt && m.mayAnswerWithoutJoin(timeline, loss) {
+			return min(loss.Start, lapse)
 		}
 	}
+	return lapse
+}
+
+// findGapEnd returns when the keep-alive gap reaches its limit. The home server's downtime restarts
+// the gap, if the device can reach the server 5 s after its return.
+func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Duration {
+	home := &timeline.servers[m.home]
+	gapStart := m.keepAliveDeliveredAt
 	for _, downtime := range home.down {
 		if downtime.end <= gapStart {
 			continue

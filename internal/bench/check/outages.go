@@ -27,49 +27,90 @@ func (t *Timeline) assignMirrors(names []string) {
 
 // findDiskLoss returns the server's first wipe or rollback that ends after since.
 func (t *Timeline) findDiskLoss(server int, since time.Duration) (interval, bool) {
-	first := interval{never, never}
 	for _, loss := range t.servers[server].diskLosses {
-		if loss.end > since && loss.start < first.start {
-			first = loss
+		if loss.End > since {
+			return interval{loss.Start, loss.End}, true
 		}
 	}
-	return first, first.start != never
+	return interval{}, false
 }
 
-// hasConcurrentDiskLoss reports whether, after since, the server and another one lost their disks
-// too close together for either to restore its copies.
-func (t *Timeline) hasConcurrentDiskLoss(server int, since time.Duration) bool {
-	for _, loss := range t.servers[server].diskLosses {
-		for other := range t.servers {
-			otherLoss, isFound := t.findDiskLoss(other, loss.start-catchUpAllowance)
-			if isFound && other != server && loss.end > since && otherLoss.start < loss.end+catchUpAllowance {
-				return true
-			}
+// listDiskLosses returns the wipes and rollbacks, begun by now, that may have taken from the server's
+// disk what it had at writtenAt.
+func (t *Timeline) listDiskLosses(server int, writtenAt, now time.Duration) (losses []Fault) {
+	for _, fault := range t.servers[server].diskLosses {
+		isInCopy := fault.Kind == Rollback && writtenAt < fault.Start-fault.Age && len(losses) == 0
+		if writtenAt < fault.End && fault.Start <= now && !isInCopy {
+			losses = append(losses, fault)
 		}
 	}
-	return false
+	return losses
 }
 
-// mayAnswerWithoutJoin reports whether, after a disk loss between since and now, the server may serve
-// before it has reached a copy of a join. A rolled-back server waits for no mirror, and a wiped one for
-// either, which may be one that missed the join.
-func (t *Timeline) mayAnswerWithoutJoin(server int, requestedAt, since, now time.Duration) bool {
-	return slices.ContainsFunc(t.faults, func(fault Fault) bool {
-		if !fault.losesDisk() || fault.End <= since || fault.Start > now || !slices.Contains(fault.Servers, server) {
-			return false
-		}
-		downtime, _ := t.servers[server].down.findInterval(fault.Start)
-		hasOlderSource := fault.Kind == Rollback
+// hasCaughtUp reports whether the mirror must have, when the server's downtime ends, what the server
+// had at writtenAt.
+func (t *Timeline) hasCaughtUp(server, mirror int, writtenAt time.Duration, downtime interval) bool {
+	for _, loss := range t.listDiskLosses(mirror, always, t.getPath(server, mirror).connected.findSpanEnd(downtime.end, catchUpAllowance)-1) {
+		writtenAt = max(writtenAt, loss.End)
+	}
+	path := t.getPath(server, mirror)
+	at, isFound := path.settled.findFirst(writtenAt+replicationLimit, downtime.start)
+	return isFound && !path.capped.contains(at)
+}
+
+// hasLostDiskConcurrently reports whether the mirror lost its disk too close to the server's downtime
+// for either to restore the other's copy of what was written at writtenAt.
+func (t *Timeline) hasLostDiskConcurrently(server, mirror int, writtenAt time.Duration, downtime interval) bool {
+	connected := t.getPath(server, mirror).connected
+	return slices.ContainsFunc(t.servers[mirror].diskLosses, func(loss Fault) bool {
+		return writtenAt < loss.End && connected.findSpanEnd(min(loss.End, downtime.end), catchUpAllowance) > max(loss.Start, downtime.start)
+	})
+}
+
+// mayHaveLostEvent reports whether faults may have destroyed every copy of an event.
+func (t *Timeline) mayHaveLostEvent(server int, writtenAt time.Duration, isMirrored bool) bool {
+	return slices.ContainsFunc(t.listDiskLosses(server, writtenAt, never), func(loss Fault) bool {
+		downtime, _ := t.servers[server].down.findInterval(loss.Start)
+		mayBeLost := !isMirrored
 		for _, mirror := range t.servers[server].mirrors {
-			path := t.getPath(server, mirror)
-			if _, hasCaughtUp := path.settled.findFirst(requestedAt, downtime.start); !hasCaughtUp && !path.connected.covers(requestedAt, downtime.start-1) {
-				hasOlderSource = true
-			} else if path.connected.covers(downtime.end, downtime.end+catchUpAllowance) {
+			if t.hasCaughtUp(server, mirror, writtenAt, downtime) {
 				return false
 			}
+			mayBeLost = mayBeLost || t.hasLostDiskConcurrently(server, mirror, writtenAt, downtime)
 		}
-		return hasOlderSource
+		return mayBeLost
 	})
+}
+
+// mayAnswerWithoutJoin reports whether, after the loss, m's home server may serve before it has reached
+// a copy of m's join. A rolled-back server waits for nobody, and a wiped one for either mirror, which
+// may be one that missed the join. It needs Call.mutex.
+func (m *membership) mayAnswerWithoutJoin(t *Timeline, loss Fault) bool {
+	downtime, _ := t.servers[m.home].down.findInterval(loss.Start)
+	isConnectedAfterwards := func(holder int) bool {
+		return t.getPath(m.home, holder).connected.covers(downtime.end, downtime.end+catchUpAllowance)
+	}
+	for slot, view := range m.views {
+		holder := m.device.call.servers[slot]
+		_, hasLostDisk := t.findDiskLoss(holder.number, m.requestedAt)
+		if loss.Kind == Rollback && view.firstAddedAt < downtime.start && holder.isInRoom() && !hasLostDisk && isConnectedAfterwards(holder.number) {
+			return false
+		}
+	}
+	mirrors := t.servers[m.home].mirrors
+	isReceiptValid := m.isJoinMirrored && !slices.ContainsFunc(mirrors, func(mirror int) bool {
+		return t.hasLostDiskConcurrently(m.home, mirror, m.requestedAt, downtime)
+	})
+	hasOlderSource := loss.Kind == Rollback || len(mirrors) == 0
+	for _, mirror := range mirrors {
+		wasPushed := isReceiptValid && t.getPath(m.home, mirror).connected.covers(m.requestedAt, downtime.start-1)
+		if !wasPushed && !t.hasCaughtUp(m.home, mirror, m.joinAcknowledgedAt.load(), downtime) {
+			hasOlderSource = true
+		} else if isConnectedAfterwards(mirror) {
+			return false
+		}
+	}
+	return hasOlderSource
 }
 
 // wasKilledSince reports whether the server's process ended between since and now.
@@ -80,19 +121,20 @@ func (t *Timeline) wasKilledSince(server int, since, now time.Duration) bool {
 }
 
 // extendRestoreAllowances begins the allowance of a server without a database when it can reach a
-// mirror, since it must not answer before it has caught up. A rollback that follows a wipe may restore
-// the empty directory.
+// mirror, since it must not answer before it has caught up. That includes a rollback to a copy from
+// before the end of such an allowance.
 func (t *Timeline) extendRestoreAllowances() {
-	for _, fault := range t.faults {
-		for _, number := range fault.Servers {
-			isEarlierWipe := func(other Fault) bool {
-				return other.Kind == Wipe && other.Start <= fault.Start && slices.Contains(other.Servers, number)
-			}
-			if !fault.losesDisk() || !slices.ContainsFunc(t.faults, isEarlierWipe) {
+	for number := range t.servers {
+		server := &t.servers[number]
+		var restores []interval
+		for _, loss := range server.diskLosses {
+			copiedAt := loss.Start - loss.Age
+			hasNoDatabase := func(restore interval) bool { return restore.start <= copiedAt && copiedAt < restore.end }
+			if loss.Kind == Rollback && !slices.ContainsFunc(restores, hasNoDatabase) {
 				continue
 			}
-			server := &t.servers[number]
-			restoring := interval{fault.Start, server.mirrorConnected.findSpanEnd(fault.End, catchUpAllowance)}
+			restoring := interval{loss.Start, server.mirrorConnected.findSpanEnd(loss.End, catchUpAllowance)}
+			restores = append(restores, restoring)
 			server.reachableSettled.remove(restoring)
 			for other := range t.servers {
 				t.getPath(number, other).settled.remove(restoring)

@@ -63,7 +63,9 @@ func TestWipeMayCostAJoinOnlyIfOneMirrorMissedItAndTheOtherIsCutOff(t *testing.T
 	wipe, missed, cutOff := newFault(Wipe, 20, 21, 1), newFault(Partition, 5, 22, 0), newFault(Partition, 20, 40, 2)
 	for expected, schedules := range map[bool][][]Fault{true: {{wipe, missed, cutOff}}, false: {{wipe, missed}, {wipe, cutOff}}} {
 		for _, faults := range schedules {
-			if actual := newHistory(t, faults...).timeline.mayAnswerWithoutJoin(1, toDuration(15), toDuration(19), toDuration(25)); actual != expected {
+			h := newHistory(t, faults...)
+			h.advanceTo(15)
+			if actual := h.join("dave", 1).current.Load().mayAnswerWithoutJoin(h.timeline, wipe); actual != expected {
 				t.Errorf("mayAnswerWithoutJoin is %t under %v, expected %t", actual, faults, expected)
 			}
 		}
@@ -190,5 +192,87 @@ func TestJoinThatADiskMayHaveLostIsProtectedOnlyIfItsDeviceStays(t *testing.T) {
 		if actual := h.bob.current.Load().isProtected(h.timeline, toDuration(33)); actual != isProtected {
 			t.Errorf("after a stop at %v s, isProtected is %t, expected %t", stoppedAt, actual, isProtected)
 		}
+	}
+}
+
+func TestRollbackMayCostOnlyAJoinThatIsNewerThanItsCopy(t *testing.T) {
+	for age, expected := range map[float64][]Rule{20.001: nil, 19.999: {RuleWrongfulLeave}} {
+		rollback := newFault(Rollback, 20, 21, 1)
+		rollback.Age = toDuration(age)
+		h := newHistory(t, rollback, newFault(Partition, 15, 25, 1))
+		h.advanceTo(22)
+		h.bob.RecordConnect(h.now)
+		h.expireLease(h.bob)
+		expectRules(t, h.finish(), expected...)
+	}
+}
+
+func TestEventMayBeLostOnlyWithEveryCopy(t *testing.T) {
+	// Servers 1 and 2 are the mirrors of server 0, which acknowledges the event at 10 s.
+	wipe := func(start float64, servers ...int) Fault { return newFault(Wipe, start, start+1, servers...) }
+	for _, test := range []struct {
+		name                 string
+		faults               []Fault
+		isMirrored, expected bool
+	}{
+		{"a server that is no mirror loses its disk too", []Fault{wipe(11, 0, 3)}, true, false},
+		{"a mirror loses its disk before the other must have the event", []Fault{wipe(11, 0, 1)}, true, true},
+		{"a mirror loses its disk later", []Fault{wipe(16, 0, 1)}, true, false},
+		{"both mirrors lose their disks", []Fault{wipe(16, 0, 1, 2)}, true, true},
+		{"both lose them during a cut", []Fault{wipe(20, 0), wipe(50, 1, 2), newFault(Partition, 19, 60, 0)}, true, true},
+		{"unmirrored, and still cut off", []Fault{newFault(Partition, 5, 25, 0), wipe(20, 0)}, false, true},
+		{"unmirrored, and healed long before", []Fault{newFault(Partition, 5, 25, 0), wipe(40, 0)}, false, false},
+	} {
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: 4, Faults: test.faults})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := timeline.mayHaveLostEvent(0, toDuration(10), test.isMirrored); actual != test.expected {
+			t.Errorf("%s: mayHaveLostEvent is %t, expected %t", test.name, actual, test.expected)
+		}
+	}
+}
+
+func TestKillOfZeroLengthIsARestart(t *testing.T) {
+	for kind, isSettled := range map[FaultKind]bool{Kill: false, Pause: true} {
+		if actual := newHistory(t, newFault(kind, 20, 20, 1)).timeline.servers[1].reachableSettled.contains(toDuration(25)); actual != isSettled {
+			t.Errorf("5 s after a fault of kind %s, isSettled is %t, expected %t", kind, actual, isSettled)
+		}
+	}
+}
+
+func TestDeviceMayBeAheadOfItsServersStreamOnlyBriefly(t *testing.T) {
+	expireOnDeviceFirst := func(h *history, seconds float64) {
+		h.advanceTo(55)
+		h.alice.isListening = false
+		h.alice.RecordRosterRemoval(h.now, h.carol.id, entryExpired)
+		h.alice.RecordConnect(h.now + 1) // This checks its whole roster.
+		h.advanceTo(seconds)
+		h.alice.RecordConnect(h.now)
+		h.changeRosters(h.carol, entryExpired, 0, 1)
+		h.changeRosters(h.alice, entryExpired, 2)
+		h.changeRosters(h.bob, entryExpired, 2)
+		h.editFinalStates = func(states map[int]FinalState) { states[2] = states[0] }
+	}
+	runBoundaryTests(t, []boundaryTest{{
+		name: "expiry", faults: []Fault{newFault(Partition, 20, 200, 2)}, script: expireOnDeviceFirst,
+		allowed: 56, forbidden: 56.001, expected: []Rule{RuleRostersDisagree},
+	}})
+}
+
+func TestHealIsNotChargedWithALaterEntry(t *testing.T) {
+	timeline, err := NewTimeline(TimelineOptions{ServerCount: serverCount, Faults: []Fault{newFault(Kill, 5, 6, 0)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	call := NewCall(CallOptions{Timeline: timeline})
+	call.AddDevice("alice", "phone", 0).RecordJoinRequest(0, MembershipID{1}, true)
+	call.RecordServerChange(0, 0, MembershipID{1}, added)
+	entrant := call.AddDevice("dave", "phone", 2)
+	entrant.RecordJoinRequest(toDuration(20), MembershipID{2}, true)
+	entrant.RecordJoinReceipt(toDuration(20), nil)
+	call.RecordServerChange(toDuration(21), 2, MembershipID{1}, added)
+	if actual := call.heals[0].convergedAt; actual != toDuration(6) {
+		t.Errorf("the call converged at %v, expected 6 s", actual)
 	}
 }

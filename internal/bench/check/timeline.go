@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ type Fault struct {
 	From []int
 	// IsOneWay makes a Partition drop only what Servers send.
 	IsOneWay bool
+	// Age is how long before Start the copy of a Rollback was taken.
+	Age time.Duration
 	// RoundTrip and MbitPerSecond describe a SlowLink. Zero leaves either unchanged.
 	RoundTrip     time.Duration
 	MbitPerSecond float64
@@ -64,7 +67,8 @@ type serverTimeline struct {
 	// reachable is when the server is up and its devices are not cut off. reachableSettled leaves
 	// out the catch-up allowances.
 	reachable, reachableSettled intervalSet
-	diskLosses                  []interval
+	// diskLosses has its wipes and rollbacks, in the order of their starts.
+	diskLosses []Fault
 	// mirrorConnected is when it is connected to at least one of its mirrors.
 	mirrors         []int
 	mirrorConnected intervalSet
@@ -86,8 +90,16 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 		return nil, err
 	}
 	count := options.ServerCount
+	options.Faults = slices.Clone(options.Faults)
+	for index, fault := range options.Faults {
+		// A process that restarts at once has still lost its connections and its memory.
+		if fault.stopsServer() && fault.Kind != Pause {
+			options.Faults[index].End = max(fault.End, fault.Start+time.Microsecond)
+		}
+	}
+	slices.SortStableFunc(options.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	timeline := &Timeline{
-		faults:  slices.Clone(options.Faults),
+		faults:  options.Faults,
 		servers: make([]serverTimeline, count),
 		paths:   make([]pathTimeline, count*count),
 	}
@@ -97,7 +109,7 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 		if fault.losesDisk() {
 			for _, server := range fault.Servers {
 				losses := &timeline.servers[server].diskLosses
-				*losses = append(*losses, interval{fault.Start, fault.End})
+				*losses = append(*losses, fault)
 			}
 		}
 	}

@@ -111,7 +111,7 @@ func New(options Options) (*Driver, error) {
 		}
 		timelineOptions.Faults = append(timelineOptions.Faults, check.Fault{
 			Kind: check.FaultKind(f.Kind), Start: f.Start, End: f.End, Servers: f.Servers, From: f.From,
-			IsOneWay: f.IsOneWay, RoundTrip: f.RoundTrip.ToDuration(), MbitPerSecond: f.MegabitsPerSecond,
+			IsOneWay: f.IsOneWay, Age: f.Age.ToDuration(), RoundTrip: f.RoundTrip.ToDuration(), MbitPerSecond: f.MegabitsPerSecond,
 		})
 	}
 	timelineOptions.KeyMbitPerSecond = options.Plan.EstimateKeyBandwidth(cappedServers)
