@@ -50,12 +50,13 @@ func (t *Timeline) listDiskLosses(server int, writtenAt, now time.Duration) (los
 // hasCaughtUp reports whether the mirror must have, when the server's downtime ends, what the server
 // had at writtenAt.
 func (t *Timeline) hasCaughtUp(server, mirror int, writtenAt time.Duration, downtime interval) bool {
-	for _, loss := range t.listDiskLosses(mirror, always, t.getPath(server, mirror).connected.findSpanEnd(downtime.end, catchUpAllowance)-1) {
-		writtenAt = max(writtenAt, loss.End)
-	}
 	path := t.getPath(server, mirror)
-	at, isFound := path.settled.findFirst(writtenAt+replicationLimit, downtime.start)
-	return isFound && !path.capped.contains(at)
+	copiedAt, isFound := path.settled.findFirst(writtenAt+replicationLimit, downtime.start)
+	if !isFound || path.capped.contains(copiedAt) {
+		return false
+	}
+	losses := t.listDiskLosses(mirror, copiedAt, path.connected.findSpanEnd(downtime.end, catchUpAllowance)-1)
+	return len(losses) == 0 || t.hasCaughtUp(server, mirror, losses[0].End, downtime)
 }
 
 // hasLostDiskConcurrently reports whether the mirror lost its disk too close to the server's downtime

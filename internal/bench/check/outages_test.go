@@ -219,6 +219,7 @@ func TestEventMayBeLostOnlyWithEveryCopy(t *testing.T) {
 		{"a mirror loses its disk before the other must have the event", []Fault{wipe(11, 0, 1)}, true, true},
 		{"a mirror loses its disk later", []Fault{wipe(16, 0, 1)}, true, false},
 		{"both mirrors lose their disks", []Fault{wipe(16, 0, 1, 2)}, true, true},
+		{"both are rolled back", []Fault{wipe(16, 0), newFault(Rollback, 16, 17, 1, 2)}, true, true},
 		{"both lose them during a cut", []Fault{wipe(20, 0), wipe(50, 1, 2), newFault(Partition, 19, 60, 0)}, true, true},
 		{"unmirrored, and still cut off", []Fault{newFault(Partition, 5, 25, 0), wipe(20, 0)}, false, true},
 		{"unmirrored, and healed long before", []Fault{newFault(Partition, 5, 25, 0), wipe(40, 0)}, false, false},
