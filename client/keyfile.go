@@ -1,10 +1,7 @@
 package client
 
 import (
-	"bytes"
 	"crypto/ed25519"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
@@ -12,12 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+
+	"github.com/rollcall/rollcall/internal/keypem"
 )
 
-const (
-	pemType        = "PRIVATE KEY"
-	maxKeyFileSize = 4096
-)
+const maxKeyFileSize = 4096
 
 // LoadOrCreateIdentityKey returns the Ed25519 key in the PKCS #8 PEM file at path. If there is no
 // file, it creates one with mode 0600, and its directory. It refuses a file that others can read.
@@ -51,44 +47,19 @@ func loadIdentityKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	block, _ := pem.Decode(bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\uFEFF"))))
-	if block == nil || block.Type != pemType {
-		return nil, fmt.Errorf("the first %d bytes have no PEM block of type %q", maxKeyFileSize, pemType)
-	}
-	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
-	if err != nil {
-		return nil, err
-	}
-	key, isEd25519 := parsed.(ed25519.PrivateKey)
-	if !isEd25519 {
-		return nil, fmt.Errorf("key has type %T, expected Ed25519", parsed)
-	}
-	return key, nil
+	return keypem.Parse(content)
 }
 
-// createIdentityKey links a complete file into place, so that a crash leaves no partial key and two
-// processes that start together end up with the same one.
+// createIdentityKey accepts an existing file, so that two processes that start together use one key.
 func createIdentityKey(path string) error {
 	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return err
-	}
-	encoded, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	temporary, err := os.CreateTemp(filepath.Dir(path), ".identity-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(temporary.Name())
-	if err := errors.Join(pem.Encode(temporary, &pem.Block{Type: pemType, Bytes: encoded}), temporary.Sync(), temporary.Close()); err != nil {
-		return err
-	}
-	if err := os.Link(temporary.Name(), path); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := keypem.CreateFile(path, key); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil

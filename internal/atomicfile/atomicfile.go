@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // Create makes a new file at path. It fails with fs.ErrExist if there is one.
@@ -47,7 +48,8 @@ func installFile(path string, content io.Reader, mode fs.FileMode, install func(
 	if errors.Is(err, fs.ErrExist) {
 		err = fs.ErrExist // The original names the temporary file.
 	}
-	if err == nil {
+	// Windows cannot sync a directory that is open for reading.
+	if err == nil && runtime.GOOS != "windows" {
 		err = directory.Sync()
 	}
 	if err != nil {

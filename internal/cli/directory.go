@@ -3,13 +3,12 @@ package cli
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 
 	"github.com/rollcall/rollcall/internal/atomicfile"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/keypem"
 	"github.com/rollcall/rollcall/internal/terminal"
 	"github.com/rollcall/rollcall/internal/textfile"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -79,17 +78,9 @@ func readAuthorityKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the authority key: %w", err)
 	}
-	block, _ := pem.Decode(content)
-	if block == nil {
-		return nil, fmt.Errorf("%s: expected an Ed25519 private key in PEM", path)
-	}
-	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	key, err := keypem.Parse(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	key, ok := parsed.(ed25519.PrivateKey)
-	if !ok {
-		return nil, fmt.Errorf("%s: expected an Ed25519 private key, not %T", path, parsed)
 	}
 	return key, nil
 }
@@ -107,11 +98,7 @@ func createAuthority(keyPath, directoryPath string, servers ...directory.Server)
 	if err != nil {
 		return nil, err
 	}
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(authority)
-	if err != nil {
-		return nil, err
-	}
-	if err := atomicfile.Create(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600); err != nil {
+	if err := keypem.CreateFile(keyPath, authority); err != nil {
 		return nil, err
 	}
 	return created, atomicfile.Create(directoryPath, created.Encode(), 0o644)
