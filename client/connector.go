@@ -298,7 +298,7 @@ func (c *connector) readFrames(source *connection) error {
 		}
 		source.isHandlingFrame.Store(true)
 		if isFirst := !source.isWelcomed.Swap(true); isFirst || c.isSilent.Load() {
-			c.noteAnswer(source)
+			c.recordAnswer(source)
 		}
 		c.handler.handleFrame(source, frame, dating)
 		source.unansweredAt.Store(0)
@@ -306,8 +306,8 @@ func (c *connector) readFrames(source *connection) error {
 	}
 }
 
-// noteAnswer ends the search for a better connection once the active one has delivered a frame.
-func (c *connector) noteAnswer(source *connection) {
+// recordAnswer ends the search for a better connection once the active one has delivered a frame.
+func (c *connector) recordAnswer(source *connection) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if source != c.active {

@@ -11,14 +11,14 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
-// hall is a large call of senders, of which a sample runs real rings and stays to the end.
-type hall struct {
+// largeCall is a call of senders, of which a sample runs real rings and stays to the end.
+type largeCall struct {
 	*federation
 	sample, passive []*device
 }
 
-func newHall(t reporter, memberCount, sampleCount int, seed uint64) *hall {
-	h := &hall{federation: newFederation(t, 5, seed)}
+func newLargeCall(t reporter, memberCount, sampleCount int, seed uint64) *largeCall {
+	h := &largeCall{federation: newFederation(t, 5, seed)}
 	for index := range memberCount - sampleCount {
 		h.passive = append(h.passive, h.joinPassive(index%5))
 		h.advanceTime(time.Millisecond)
@@ -30,14 +30,14 @@ func newHall(t reporter, memberCount, sampleCount int, seed uint64) *hall {
 }
 
 // startMeasuring lets the first generation age, as in a call that has been running.
-func (h *hall) startMeasuring() {
+func (h *largeCall) startMeasuring() {
 	h.advanceTime(15 * time.Second)
 	h.exchangeFrames(100 * time.Millisecond)
 	h.deliveryCount = 0
 }
 
 // removeMembers spreads leaves evenly over duration.
-func (h *hall) removeMembers(count int, duration time.Duration, isByModerator bool) (departed []*device) {
+func (h *largeCall) removeMembers(count int, duration time.Duration, isByModerator bool) (departed []*device) {
 	departed, h.passive = h.passive[:count], h.passive[count:]
 	for _, leaver := range departed {
 		h.removeDevice(leaver, isByModerator)
@@ -47,7 +47,7 @@ func (h *hall) removeMembers(count int, duration time.Duration, isByModerator bo
 }
 
 // churnMembers replaces one member at Poisson intervals.
-func (h *hall) churnMembers(meanInterval, duration time.Duration) (departed []*device) {
+func (h *largeCall) churnMembers(meanInterval, duration time.Duration) (departed []*device) {
 	for end := h.now.Add(duration); h.now < end; {
 		departed = append(departed, h.removeMembers(1, 0, false)...)
 		h.passive = append(h.passive, h.joinPassive(len(departed)%5))
@@ -64,7 +64,7 @@ func getMaxLockoutTime(departed []*device) (longest time.Duration) {
 }
 
 func TestLeaveStormIsBatched(t *testing.T) {
-	h := newHall(t, 2000, 4, 1)
+	h := newLargeCall(t, 2000, 4, 1)
 	h.startMeasuring()
 	h.removeMembers(1500, 10*time.Second, false)
 	h.advanceTime(20 * time.Second)
@@ -73,7 +73,7 @@ func TestLeaveStormIsBatched(t *testing.T) {
 }
 
 func TestChurnStaysWithinDeviceBandwidth(t *testing.T) {
-	h := newHall(t, 2000, 2, 2)
+	h := newLargeCall(t, 2000, 2, 2)
 	h.startMeasuring()
 	start := h.now
 	h.churnMembers(900*time.Millisecond, 2*time.Minute)
@@ -84,7 +84,7 @@ func TestChurnStaysWithinDeviceBandwidth(t *testing.T) {
 }
 
 func TestBansRotatePromptlyAndAreBatched(t *testing.T) {
-	h := newHall(t, 500, 4, 3)
+	h := newLargeCall(t, 500, 4, 3)
 	h.startMeasuring()
 	departed := h.removeMembers(3, 1500*time.Millisecond, true)
 	h.advanceTime(5 * time.Second)
@@ -98,7 +98,7 @@ func TestBansRotatePromptlyAndAreBatched(t *testing.T) {
 }
 
 func TestLargeCallOutlastsRelayFailoverAtAnyMoment(t *testing.T) {
-	h := newHall(t, maxSmallCallSize+40, 3, 4)
+	h := newLargeCall(t, maxSmallCallSize+40, 3, 4)
 	h.startMeasuring()
 	for offset := time.Duration(0); offset < 14*time.Second; offset += 500 * time.Millisecond {
 		h.removeMembers(1, offset, false)
@@ -111,7 +111,7 @@ func TestLargeCallOutlastsRelayFailoverAtAnyMoment(t *testing.T) {
 }
 
 func TestLargeCallTranscript(t *testing.T) {
-	h := newHall(t, maxReportedCallSize+6, 1, 5)
+	h := newLargeCall(t, maxReportedCallSize+6, 1, 5)
 	recorded := h.sample[0].ring
 	recorded.isRecording = true
 	h.advanceTime(3 * time.Second)
@@ -164,13 +164,13 @@ func TestJoinerCannotReadTheLastFrameOfAnIdleSender(t *testing.T) {
 // rotates a fixed window after the first leave, on the same leaves. Deliveries are those of one
 // sender that stays. The fixed windows are computed, with a switch one round trip after the rotation.
 func BenchmarkRotationPolicy(b *testing.B) {
-	for name, run := range map[string]func(*hall) []*device{
-		"storm": func(h *hall) []*device { return h.removeMembers(1500, 10*time.Second, false) },
-		"churn": func(h *hall) []*device { return h.churnMembers(900*time.Millisecond, 2*time.Minute) },
+	for name, run := range map[string]func(*largeCall) []*device{
+		"storm": func(h *largeCall) []*device { return h.removeMembers(1500, 10*time.Second, false) },
+		"churn": func(h *largeCall) []*device { return h.churnMembers(900*time.Millisecond, 2*time.Minute) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				h := newHall(b, 2000, 20, 8)
+				h := newLargeCall(b, 2000, 20, 8)
 				h.startMeasuring()
 				departed := run(h)
 				h.advanceTime(15 * time.Second)
@@ -186,7 +186,7 @@ func BenchmarkRotationPolicy(b *testing.B) {
 	}
 }
 
-func (h *hall) countWindowDeliveries(departed []*device, window time.Duration) (count int) {
+func (h *largeCall) countWindowDeliveries(departed []*device, window time.Duration) (count int) {
 	var rotatedAt clock.Time
 	for _, leaver := range departed {
 		if leaver.leftAt > rotatedAt {
