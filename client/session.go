@@ -32,6 +32,8 @@ type membership struct {
 	identities        map[MembershipID]ed25519.PublicKey
 	unresolved        map[MembershipID]struct{}
 	identityRequestAt clock.Time
+	// departedPrefixes is reported by each resume. Its elements are never overwritten.
+	departedPrefixes []uint64
 
 	// isRequested is true once a Join was queued, so the server may know the membership.
 	isRejoin, isRequested, hasSnapshot bool
@@ -307,6 +309,7 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{
 			RoomId: c.roomID, PublicKey: own.publicKey[:], IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
 			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, IsRejoin: own.isRejoin,
+			DepartedPrefixes: own.departedPrefixes,
 		}}
 	case c.update != nil:
 		c.request.kind, message.Body = requestUpdate, &pb.ClientMessage_Update{Update: c.update.entry}

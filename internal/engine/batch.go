@@ -168,6 +168,7 @@ func (e *Engine) seal() {
 	if e.readiness.hasCaughtUp {
 		e.fireLeases()
 		e.endExcludedMemberships()
+		e.expireDepartures()
 	}
 	isRenewing := e.readiness.hasCaughtUp && !e.leases.HasOverdue(e.now)
 	if isRenewing {

@@ -130,7 +130,9 @@ type Engine struct {
 	// parkedJoins are resumes of memberships that recovery may still bring back. One whose
 	// connection has closed stays, void, because its keep-alives still count.
 	parkedJoins map[event.MembershipID]*joinRequest
-	accessRules map[accessKey]*pb.AccessRule
+	// reportedDepartures is nil once recovery is over.
+	reportedDepartures map[departure]bool
+	accessRules        map[accessKey]*pb.AccessRule
 	// unjoinedLeaveCounts counts by user the leaves without a join since the last unloading of rooms.
 	unjoinedLeaveCounts map[string]int
 	// roomCountBounds has, for the users who joined a room since then, an upper bound of their rooms.
@@ -181,6 +183,7 @@ func New(options Options) (*Engine, error) {
 		watchers:      make(map[*watcher]struct{}),
 		queries:       make(map[uint64]*rosterQuery),
 
+		reportedDepartures:  make(map[departure]bool),
 		unjoinedLeaveCounts: make(map[string]int),
 		roomCountBounds:     make(map[string]int),
 	}

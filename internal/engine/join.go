@@ -56,6 +56,9 @@ func (s *session) handleJoin(requestID uint32, message *pb.Join, writtenAt clock
 	if err := cmp.Or(event.ValidateRoomID(message.RoomId), event.ValidateCallEntry(request.newEntry())); err != nil {
 		return newInvalidArgumentError(err)
 	}
+	if err := validateDepartures(message); err != nil {
+		return err
+	}
 	request.id = event.ComputeMembershipID(message.RoomId, s.userID, s.deviceID, message.PublicKey)
 	e := s.engine
 	return s.engine.updateForDevice(func() error {
@@ -66,6 +69,7 @@ func (s *session) handleJoin(requestID uint32, message *pb.Join, writtenAt clock
 		e.unbindSession(s)
 		s.join = request
 		s.recordKeepAlive(writtenAt)
+		e.recordDepartures(message)
 		e.startJoin(request)
 		return nil
 	})

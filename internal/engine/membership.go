@@ -132,5 +132,9 @@ func (e *Engine) getOwnExclusion(m *membership) pb.LeaveReason {
 	if e.checkAccess(m.entry.UserID, m.entry.Content.DeviceId) != nil {
 		return pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED
 	}
-	return m.room.getExclusion(m.entry)
+	reason := m.room.getExclusion(m.entry)
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && e.reportedDepartures[departure{m.room.id, m.entry.ID.GetPrefix()}] {
+		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
+	}
+	return reason
 }

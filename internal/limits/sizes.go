@@ -29,4 +29,6 @@ const (
 	MaxControlParentCount = 64
 	// MaxPowerLevelCount bounds the users and event types of one power levels event.
 	MaxPowerLevelCount = 500
+	// MaxDepartureCount bounds the departed memberships that one resume reports.
+	MaxDepartureCount = 256
 )

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/memnet"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -294,6 +295,44 @@ func TestDeviceThatCanReachItsServerAfterFiveSecondsKeepsItsMembership(t *testin
 		time.Sleep(5 * time.Second)
 		f.Network.HealAll()
 		f.waitUntil(10*time.Second, f.verifyCall(a, b))
+		f.requireSameMembership(a)
+	})
+}
+
+func TestRollbackWithoutMirrorsRevivesNoMembershipThatADeviceSawEnd(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, absent := f.join(serverA, "a"), f.join(serverA, "absent")
+		f.waitUntil(10*time.Second, f.verifyCall(a, absent))
+		f.requireNoError(f.Servers[serverA].CopyData(0))
+		departedID := absent.GetMembershipID()
+		f.Network.Cut(absent.hostName, f.Servers[serverA].Name)
+		f.waitUntil(30*time.Second, f.verifyCall(a))
+		for _, mirror := range f.Servers[serverB:] {
+			mirror.CutPower()
+		}
+		f.restartServer(serverA, restoreFirstCopy)
+		f.Network.HealAll()
+		f.waitUntil(10*time.Second, f.verifyCall(a, absent))
+		if absent.GetMembershipID() == departedID {
+			f.Error("the membership whose lease had fired was resumed")
+		}
+		f.requireSameMembership(a)
+	})
+}
+
+func TestReportedDeparturesAreBoundedAndCountOnlyAfterAStart(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		a, reporter, join := f.join(serverA, "a"), f.connectRawDevice(serverA, "reporter"), f.newJoin(0)
+		reporter.request(join)
+		time.Sleep(10 * time.Second)
+		join.GetJoin().IsResume = true
+		for count, expected := range map[int]pb.ErrorCode{limits.MaxDepartureCount: 0, limits.MaxDepartureCount + 1: pb.ErrorCode_ERROR_CODE_TOO_LARGE} {
+			join.GetJoin().DepartedPrefixes = slices.Repeat([]uint64{a.GetMembershipID().GetPrefix()}, count)
+			if refusal := reporter.request(join); refusal.GetCode() != expected {
+				f.Errorf("a resume with %d departures got %v, expected %v", count, refusal, expected)
+			}
+		}
+		time.Sleep(time.Second)
 		f.requireSameMembership(a)
 	})
 }

@@ -31,6 +31,10 @@ export interface RosterRecord {
   identityFetch?: Deferred<Bytes> | undefined;
 }
 
+const maxDepartureCount = 256;
+const getServerName = ({ userId }: Member): string => userId.slice(userId.indexOf(":") + 1);
+const getPrefix = (id: MembershipId): bigint => BigInt(`0x${id.slice(0, 16)}`);
+
 /** The members as the application sees them, and their identities. */
 export class Roster {
   readonly #recordsById = new Map<MembershipId, RosterRecord>();
@@ -38,6 +42,8 @@ export class Roster {
   /** The members whose identities a pin or the application needs. */
   readonly #unverifiedRecords = new Set<RosterRecord>();
   #changes: RosterChange[] = [];
+  /** The removals that each resume reports, in case the home server has lost them with its disk. */
+  departedPrefixes: bigint[] = [];
 
   constructor(
     private readonly ownId: MembershipId,
@@ -69,7 +75,13 @@ export class Roster {
 
   removeMember(handle: number, reason: LeaveReason): void {
     const record = this.#recordsByHandle.get(handle);
-    if (record && record.member.id !== this.ownId) this.#removeRecord(record, reason);
+    if (!record || record.member.id === this.ownId) return;
+    this.#removeRecord(record, reason);
+    // A device that hung up never resumes, and other servers answer for their own members.
+    const own = this.getMember(this.ownId);
+    if (reason !== LeaveReason.HANG_UP && own && getServerName(own) === getServerName(record.member)) {
+      this.departedPrefixes = [...this.departedPrefixes.slice(1 - maxDepartureCount), getPrefix(record.member.id)];
+    }
   }
 
   /** Adds or updates a member, and returns whether it is blocked. */

@@ -248,8 +248,9 @@ export class Session implements TransportListener {
   #sendJoin(connection: Connection, membership: Membership): void {
     const createJoin = (): MessageBody => {
       membership.detach();
-      const flags = { isResume: membership.hasHadSnapshot, isRejoin: this.#isRejoin };
-      return { case: "join", value: { roomId: this.roomId, ...membership.credentials, ...this.entry, ...flags } };
+      const { departedPrefixes } = membership.roster;
+      const history = { isResume: membership.hasHadSnapshot, isRejoin: this.#isRejoin, departedPrefixes };
+      return { case: "join", value: { roomId: this.roomId, ...membership.credentials, ...this.entry, ...history } };
     };
     this.#sendRequest(connection, {
       createBody: createJoin,

@@ -345,9 +345,13 @@ type Join struct {
 	// membership and never joins the room.
 	IsResume bool `protobuf:"varint,7,opt,name=is_resume,json=isResume,proto3" json:"is_resume,omitempty"`
 	// Set on an automatic rejoin. It never joins the room, so it cannot undo a kick.
-	IsRejoin      bool `protobuf:"varint,8,opt,name=is_rejoin,json=isRejoin,proto3" json:"is_rejoin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRejoin bool `protobuf:"varint,8,opt,name=is_rejoin,json=isRejoin,proto3" json:"is_rejoin,omitempty"`
+	// On a resume: the first 8 bytes, big-endian, of the IDs of the last 256 memberships of this server
+	// that the device saw removed for another reason than HANG_UP. A server that has just started ends
+	// those that it still has, because its disk has lost their leaves.
+	DepartedPrefixes []uint64 `protobuf:"fixed64,9,rep,packed,name=departed_prefixes,json=departedPrefixes,proto3" json:"departed_prefixes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
@@ -434,6 +438,13 @@ func (x *Join) GetIsRejoin() bool {
 		return x.IsRejoin
 	}
 	return false
+}
+
+func (x *Join) GetDepartedPrefixes() []uint64 {
+	if x != nil {
+		return x.DepartedPrefixes
+	}
+	return nil
 }
 
 // Update changes the membership's entry.
@@ -1772,7 +1783,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x04body\":\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
-	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\x92\x02\n" +
+	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\xbf\x02\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -1782,7 +1793,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\tis_sender\x18\x05 \x01(\bR\bisSender\x12)\n" +
 	"\x10application_data\x18\x06 \x01(\fR\x0fapplicationData\x12\x1b\n" +
 	"\tis_resume\x18\a \x01(\bR\bisResume\x12\x1b\n" +
-	"\tis_rejoin\x18\b \x01(\bR\bisRejoin\"P\n" +
+	"\tis_rejoin\x18\b \x01(\bR\bisRejoin\x12+\n" +
+	"\x11departed_prefixes\x18\t \x03(\x06R\x10departedPrefixes\"P\n" +
 	"\x06Update\x12\x1b\n" +
 	"\tis_sender\x18\x01 \x01(\bR\bisSender\x12)\n" +
 	"\x10application_data\x18\x02 \x01(\fR\x0fapplicationData\"?\n" +

@@ -1,0 +1,25 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { create } from "@bufbuild/protobuf";
+
+import { MemberSchema } from "../../src/generated/rollcall/v1/device_pb.js";
+import { LeaveReason } from "../../src/generated/rollcall/v1/event_pb.js";
+import { Roster } from "../../src/roster.js";
+
+const formatId = (handle: number): string => handle.toString(16).padStart(16, "0").padEnd(64, "f");
+
+test("a resume reports the last 256 removals on the home server, except hang-ups", () => {
+  const roster = new Roster(formatId(1), () => undefined);
+  const addAndRemove = (handle: number, userId: string, reason: LeaveReason): void => {
+    roster.setMember(formatId(handle), create(MemberSchema, { handle, userId }));
+    roster.removeMember(handle, reason);
+  };
+  roster.setMember(formatId(1), create(MemberSchema, { handle: 1, userId: "@own:a.test" }));
+  addAndRemove(2, "@other:a.test", LeaveReason.HANG_UP);
+  addAndRemove(3, "@other:b.test", LeaveReason.LEASE_EXPIRED);
+  addAndRemove(4, "@other:a.test", LeaveReason.REMOVED_FROM_ROOM);
+  assert.deepEqual(roster.departedPrefixes, [4n]);
+  for (let handle = 5; handle < 5 + 256; handle++) addAndRemove(handle, "@other:a.test", LeaveReason.LEASE_EXPIRED);
+  assert.deepEqual([roster.departedPrefixes.length, roster.departedPrefixes[0]], [256, 5n]);
+});
