@@ -146,9 +146,11 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 // After a lapse, the home server has the catch-up allowance to say whether the membership survived.
 func (m *membership) getProtectedInterval(timeline *Timeline, now time.Duration) interval {
 	start, _ := timeline.getPath(m.home, m.home).settled.findFirst(m.lapseEndedAt+catchUpAllowance, never)
-	// A device that is gone before then never learns whether its join survived a disk loss.
-	if loss, isFound := timeline.findDiskLoss(m.home, m.requestedAt); isFound && loss.start <= m.lapseEndedAt && !m.device.isOnline(m.lapseEndedAt, start) {
-		start = never
+	// Only a device that is there by then learns whether its join survived a disk loss.
+	if loss, isFound := timeline.findDiskLoss(m.home, m.requestedAt); isFound && loss.start <= m.lapseEndedAt {
+		if start, _ = timeline.servers[m.home].reachableSettled.findFirst(start, never); !m.device.isOnline(m.lapseEndedAt, start) {
+			start = never
+		}
 	}
 	return interval{start, min(m.dismissedAt, m.leftAt.load(), m.findLapse(timeline, now))}
 }

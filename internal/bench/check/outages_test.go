@@ -277,3 +277,13 @@ func TestHealIsNotChargedWithALaterEntry(t *testing.T) {
 		t.Errorf("the call converged at %v, expected 6 s", actual)
 	}
 }
+
+func TestJoinThatADiskMayHaveLostIsProtectedOnlyAfterAnIsolation(t *testing.T) {
+	h := newHistory(t, newFault(Rollback, 20.5, 21, 1), newFault(Partition, 15, 21.5, 1), newFault(Isolate, 23, 26, 1))
+	h.advanceTo(22)
+	h.bob.RecordConnect(h.now)
+	h.advanceTo(40)
+	if actual := h.bob.current.Load().getProtectedInterval(h.timeline, h.now).start; actual != toDuration(36) {
+		t.Errorf("the protection begins at %v, expected 36 s", actual)
+	}
+}
