@@ -25,6 +25,8 @@ type Endpoint struct {
 	lastBundleID uint64
 	// unacknowledged is in ascending order of keyCount.
 	unacknowledged []unacknowledgedKey
+	// isSlow is set once the device has acknowledged a key after the timeout of its report.
+	isSlow bool
 	// expectedReports bounds the reports of each server to those that this device asked for.
 	expectedReports map[*peer]expectedReports
 	// reports (origin handles by report ID) and requesters (member handles) wait for the next flush.

@@ -27,13 +27,19 @@ type pendingReport struct {
 	// remainingCount is the recipients less those that are done. It is at most zero until start has
 	// added the recipients, so it falls to zero only once.
 	remainingCount atomic.Int32
-	isSent         atomic.Bool
+	// slowCount is how many of those have acknowledged an earlier key too late.
+	slowCount atomic.Int32
+	isSent    atomic.Bool
+	// recipientCount is set by start, and timeoutCount belongs to the goroutine of the timeouts.
+	recipientCount, timeoutCount int
 }
 
 // unacknowledgedKey is a key that the device covers by acknowledging keyCount.
 type unacknowledgedKey struct {
 	keyCount uint64
 	report   *pendingReport
+	// isSlow means that it counts in report.slowCount.
+	isSlow bool
 }
 
 // expectedReports is how many reports a server owes an endpoint, and that server's origin handle.
@@ -49,6 +55,7 @@ func newReportAddress(sender *member, reportID uint32) reportAddress {
 
 // start begins the timeout, after the keys of all recipientCount recipients are queued.
 func (p *pendingReport) start(recipientCount int) {
+	p.recipientCount = recipientCount
 	if p.remainingCount.Add(int32(recipientCount)) == 0 {
 		p.send()
 	} else {
@@ -56,8 +63,14 @@ func (p *pendingReport) start(recipientCount int) {
 	}
 }
 
+// expire gives up on a few recipients, which have probably vanished. It waits longer for many, or for
+// one that is known to be slow, because the sender's switch would cost them frames (P5).
 func (p *pendingReport) expire() {
-	if p.send() {
+	p.timeoutCount++
+	isSlow := p.slowCount.Load() > 0 || int(p.remainingCount.Load()) > max(1, p.recipientCount/10)
+	if isSlow && p.timeoutCount < maxTimeoutCount {
+		p.call.router.reportTimeouts.push(p)
+	} else if p.send() {
 		p.call.router.metrics.reportTimeouts.Inc()
 	}
 }
@@ -90,7 +103,10 @@ func (e *Endpoint) awaitAcknowledgement(keyCount uint64, report *pendingReport) 
 		e.unacknowledged = slices.DeleteFunc(e.unacknowledged, func(key unacknowledgedKey) bool { return key.report.isSent.Load() })
 		e.unacknowledged = slices.Grow(e.unacknowledged, len(e.unacknowledged))
 	}
-	e.unacknowledged = append(e.unacknowledged, unacknowledgedKey{keyCount, report})
+	if e.isSlow {
+		report.slowCount.Add(1)
+	}
+	e.unacknowledged = append(e.unacknowledged, unacknowledgedKey{keyCount, report, e.isSlow})
 }
 
 // Acknowledge records that the device has installed the first keyCount keys of its connection.
@@ -103,6 +119,9 @@ func (e *Endpoint) Acknowledge(keyCount uint64) {
 			break
 		}
 		coveredCount++
+		if e.isSlow = e.isSlow || key.report.isSent.Load(); key.isSlow {
+			key.report.slowCount.Add(-1)
+		}
 		if key.report.remainingCount.Add(-1) == 0 {
 			completed = append(completed, key.report)
 		}

@@ -23,6 +23,8 @@ import (
 const (
 	// AcknowledgementTimeout is how long a delivery report waits for a recipient.
 	AcknowledgementTimeout = 600 * time.Millisecond
+	// maxTimeoutCount is how many times as long it waits for recipients that are only slow.
+	maxTimeoutCount = 4
 
 	// coalescingInterval is the least time between two flushes. An idle router sends at once.
 	coalescingInterval = 2 * time.Millisecond

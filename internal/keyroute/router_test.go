@@ -212,6 +212,24 @@ func TestReportWaitsForEveryAttachedRecipient(t *testing.T) {
 	})
 }
 
+func TestReportWaitsLongerForManyRecipientsOrASlowOne(t *testing.T) {
+	runCall(t, 1, 4, func(c *testCall) {
+		requireTimeout := func(reportID uint32, expected time.Duration) {
+			time.Sleep(expected - 50*time.Millisecond)
+			c.requireReports(0, reportID)
+			time.Sleep(100 * time.Millisecond)
+			c.requireReports(0, reportID, 0)
+		}
+		c.sendBundle(0, 7, 1, 2)
+		requireTimeout(7, maxTimeoutCount*AcknowledgementTimeout)
+		c.sendBundle(0, 8, 3)
+		requireTimeout(8, AcknowledgementTimeout)
+		c.devices[3].Acknowledge(c.requireKeys(3, 0))
+		c.sendBundle(0, 9, 3)
+		requireTimeout(9, maxTimeoutCount*AcknowledgementTimeout)
+	})
+}
+
 func TestDetachedEndpointIsSentNothing(t *testing.T) {
 	runCall(t, 1, 2, func(c *testCall) {
 		c.sendBundle(0, 7, 1)
