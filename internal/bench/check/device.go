@@ -25,6 +25,7 @@ type Device struct {
 
 	// Call.mutex guards these.
 	isConnected, hasVanished bool
+	isLeaving                bool
 	connectedAt              time.Duration
 	// scheduledAt is the scheduled time of a join that is not requested yet, or never.
 	scheduledAt time.Duration
@@ -155,6 +156,10 @@ func (d *Device) RecordJoinRequest(now time.Duration, id MembershipID, isSender 
 			m.join.Store(newJoinProgress(d.scheduledAt, c.listMembers()))
 			d.scheduledAt = never
 		}
+		// The SDK can send a join before a hang-up that was requested just now has reached it.
+		if d.isLeaving {
+			m.dismiss(now, "hang-up requested")
+		}
 		c.addMembership(m)
 		d.current.Store(m)
 	})
@@ -203,13 +208,18 @@ func (d *Device) RecordJoinRefusal(now time.Duration) {
 // RecordLeaveRequest must precede the hang-up.
 func (d *Device) RecordLeaveRequest(now time.Duration) {
 	d.clearRoster(now)
-	d.updateMembership(func(_ *Call, m *membership) { m.dismiss(now, "hang-up requested") })
+	d.call.mutex.Lock()
+	defer d.call.mutex.Unlock()
+	d.isLeaving = true
+	if m := d.current.Load(); m != nil {
+		m.dismiss(now, "hang-up requested")
+	}
 }
 
 // RecordLeaveReceipt records the acknowledgement of the hang-up.
 func (d *Device) RecordLeaveReceipt(now time.Duration, acknowledgement *pb.Receipt) {
 	d.updateMembership(func(c *Call, m *membership) {
-		m.leaveAcknowledgedAt = min(m.leaveAcknowledgedAt, now)
+		m.leaveAcknowledgedAt, d.isLeaving = min(m.leaveAcknowledgedAt, now), false
 		c.addReceipt(now, m.home, acknowledgement, m)
 		c.recordLeave(now, m, m.home, pb.LeaveReason_LEAVE_REASON_HANG_UP)
 	})

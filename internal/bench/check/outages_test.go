@@ -287,3 +287,13 @@ func TestJoinThatADiskMayHaveLostIsProtectedOnlyAfterAnIsolation(t *testing.T) {
 		t.Errorf("the protection begins at %v, expected 36 s", actual)
 	}
 }
+
+func TestHangUpCoversAJoinThatOvertookIt(t *testing.T) {
+	h := newHistory(t)
+	dave := h.connect("dave", 0)
+	dave.RecordLeaveRequest(h.now)
+	h.requestJoin(dave)
+	h.changeRosters(dave, added)
+	h.changeRosters(dave, hangUp)
+	expectRules(t, h.finish())
+}

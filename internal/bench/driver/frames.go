@@ -119,8 +119,8 @@ func (l *frameLoop) sendFrame(sender *device) {
 	}
 }
 
-// receiveFrame records nothing if the device rejoins meanwhile, because the outcome could then be
-// that of either membership.
+// receiveFrame records only a wrong plaintext if the device rejoins meanwhile, because the outcome
+// could then be that of either membership.
 func (d *device) receiveFrame(frame sentFrame, plaintext []byte) {
 	sdk := d.sdk.Load()
 	if sdk == nil {
@@ -131,11 +131,11 @@ func (d *device) receiveFrame(frame sentFrame, plaintext []byte) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	switch now := d.call.driver.Clock.GetElapsed(); {
-	case d.membershipCount.Load() != membershipCount:
-	case err == nil && bytes.Equal(decrypted, plaintext):
-		d.recordAt(now, record{kind: recordDecryption, frame: frame.record, outcome: check.Decrypted})
-	case err == nil:
+	case err == nil && !bytes.Equal(decrypted, plaintext):
 		d.recordAt(now, record{kind: recordDecryption, frame: frame.record, outcome: check.WrongPlaintext})
+	case d.membershipCount.Load() != membershipCount:
+	case err == nil:
+		d.recordAt(now, record{kind: recordDecryption, frame: frame.record, outcome: check.Decrypted})
 	case d.isMember():
 		d.recordAt(now, record{kind: recordDecryption, frame: frame.record, outcome: check.Undecryptable})
 	}
