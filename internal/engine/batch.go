@@ -174,10 +174,12 @@ func (e *Engine) seal() {
 	if isRenewing {
 		e.creditRenewal(e.self, e.now)
 		e.checkReady()
+	} else if e.checkShortOutage() {
+		e.creditRenewal(e.self, e.now)
 	}
 	for _, dirty := range e.dirtyRooms {
 		dirty.isDirty, dirty.batchNumber = false, e.batch.number
-		if e.readiness.isReady {
+		if e.isServingDevices() {
 			e.publishRoster(dirty)
 		}
 		if e.readiness.isRecovered {
@@ -186,11 +188,11 @@ func (e *Engine) seal() {
 	}
 	clear(e.dirtyRooms)
 	e.dirtyRooms = e.dirtyRooms[:0]
+	e.applyWrites()
 	if isRenewing {
 		e.sendRenewals()
 	}
 	e.flushPeers()
-	e.applyWrites()
 }
 
 // encodeMessage encodes a message whose strings are valid UTF-8, which cannot fail.

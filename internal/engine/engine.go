@@ -133,6 +133,8 @@ type Engine struct {
 	// reportedDepartures is nil once recovery is over.
 	reportedDepartures map[departure]bool
 	accessRules        map[accessKey]*pb.AccessRule
+	// resumeBudget is how many more resumes get their snapshot in this tick. It may be negative.
+	resumeBudget int
 	// unjoinedLeaveCounts counts by user the leaves without a join since the last unloading of rooms.
 	unjoinedLeaveCounts map[string]int
 	// roomCountBounds has, for the users who joined a room since then, an upper bound of their rooms.
@@ -196,6 +198,7 @@ func New(options Options) (*Engine, error) {
 		return nil, fmt.Errorf("load rooms: %w", err)
 	}
 	e.now = options.Clock.Now()
+	e.readiness.outage.loadedAt = e.now
 	e.leases.GrantGrace(max(options.StartedAt.Add(resumeTimeout), e.now.Add(limits.RecoveryTimeout)))
 	return e, nil
 }
@@ -315,6 +318,7 @@ func (e *Engine) stop(cause error) {
 
 // runTimers does the work that only the passing of time causes. Leases and renewals are in seal.
 func (e *Engine) runTimers() error {
+	e.resumeBudget = min(e.resumeBudget+resumesPerTick, resumesPerTick)
 	e.expireOrigins()
 	for timed := range e.timedRooms {
 		if !e.runRoomTimers(timed) {
@@ -338,6 +342,9 @@ func (e *Engine) runTimers() error {
 
 // runRoomTimers reports whether the room still has a timer.
 func (e *Engine) runRoomTimers(r *room) bool {
+	if len(r.awaitingSnapshot) > 0 {
+		e.markDirty(r)
+	}
 	isAttaching := e.advanceGraph(r)
 	isEntering, isComparing, isProbing, isFetching := e.advanceEntry(r), e.advanceComparison(r), e.advanceProbe(r), e.advanceFetch(r)
 	return e.advanceForwardedRenewals(r) || isAttaching || isEntering || isComparing || isProbing || isFetching

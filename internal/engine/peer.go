@@ -31,7 +31,9 @@ const (
 // peer is what this server knows of one server across all rooms.
 type peer struct {
 	roster.Source
+	// incarnation and logIndex are from the last renewal.
 	incarnation event.Incarnation
+	logIndex    uint64
 	ledger      roster.Ledger
 	// detachedAsOf is the ConfirmedAt at which an outage last detached all of origins.
 	detachedAsOf clock.Time
@@ -107,6 +109,7 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 		p := e.ensurePeer(link.GetPeerName())
 		p.link, p.linkedAt, p.signedRenewalSentAt = link, e.now, 0
 		p.linkEpoch++
+		e.returnRenewal(p)
 		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.
 		for shared := range p.origins {
 			e.markDirty(shared.room)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -9,6 +10,10 @@ import (
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// resumesPerTick paces the snapshots after a restart. Each makes its device exchange keys with its
+// whole call, and 18,000 at once overflow the network queue that the links need too.
+const resumesPerTick = 800
 
 // publishedMember is an entry as devices have been told of it.
 type publishedMember struct {
@@ -62,7 +67,12 @@ func (e *Engine) publishRoster(r *room) {
 			}
 			for _, joiner := range out.joiners {
 				joiner.session.endpoint.Store(table.Attach(joiner.id, joiner.session.connection))
-				joiner.session.connection.Send(out.snapshot, 0)
+				// A resume's Reply follows at once, and can share the write.
+				var snapshotDelay time.Duration
+				if joiner.message.IsResume {
+					snapshotDelay = keyroute.MinFlushDelay
+				}
+				joiner.session.connection.Send(out.snapshot, snapshotDelay)
 			}
 			if out.delta != nil {
 				for _, subscriber := range subscribers {
@@ -118,12 +128,22 @@ func (r *room) buildDelta(changes []roster.Change, out *publication) *pb.RosterD
 
 // subscribeJoiners answers the joins whose entries are shown. The others wait for the next renewal.
 func (e *Engine) subscribeJoiners(r *room, out *publication) {
+	// The resumes of one room go together, so that their keys share frames.
+	hasBudget := e.resumeBudget > 0
 	r.awaitingSnapshot = slices.DeleteFunc(r.awaitingSnapshot, func(request *joinRequest) bool {
-		if !request.isVoid() && request.session.membership.entry.IsShown() {
-			out.joiners = append(out.joiners, request)
+		switch {
+		case request.isVoid():
 			return true
+		case !request.session.membership.entry.IsShown():
+			return false
+		case request.message.IsResume && !hasBudget:
+			e.markTimed(r)
+			return false
+		case request.message.IsResume:
+			e.resumeBudget--
 		}
-		return request.isVoid()
+		out.joiners = append(out.joiners, request)
+		return true
 	})
 	if len(r.awaitingSnapshot) == 0 {
 		r.awaitingSnapshot = nil

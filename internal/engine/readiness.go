@@ -32,6 +32,7 @@ type readiness struct {
 	// hasLostRooms is set when peers name rooms that neither the disk nor a mirror has. Nothing then
 	// tells how much is still to come, so the catch-up takes its full time.
 	hasLostRooms bool
+	outage       shortOutage
 	// changed is closed and replaced when isReady is set.
 	changed chan struct{}
 }
@@ -69,6 +70,7 @@ func (e *Engine) Replay(payload []byte) error {
 func (e *Engine) MarkRecovered() {
 	_ = e.update(func() error { // A stopped engine has nothing to recover.
 		e.readiness.isRecovered = true
+		e.noteRecoveredLog()
 		// An empty record places this run in the log, and gives every receipt an index to wait for.
 		e.getWrites()
 		e.getLogRecord(0)
@@ -94,7 +96,7 @@ func (e *Engine) detectStall(gap time.Duration) {
 	e.options.Logger.Warn("the process was stalled", "duration", gap)
 	e.leases.GrantGrace(e.now.Add(resumeTimeout))
 	if gap >= limits.LinkTimeout && e.readiness.isRecovered {
-		e.readiness.isReady = false
+		e.readiness.isReady, e.readiness.outage = false, shortOutage{}
 		e.readiness.catchUpDeadline = e.now.Add(limits.RecoveryTimeout)
 		e.expireOrigins()
 	}

@@ -82,6 +82,8 @@ func (in *inbound) handleMessage(message *pb.ReplicationMessage) error {
 			e.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(e.now.Sub(in.dating.ConvertTime(clock.Time(body.Renewal.AsOfUs))).Seconds())
 			return e.handleRenewal(p, body.Renewal, in.dating)
 		})
+	case *pb.ReplicationMessage_ReturnedRenewal:
+		return in.stage(func() error { e.handleReturnedRenewal(body.ReturnedRenewal, in.dating); return nil })
 	case *pb.ReplicationMessage_Announcement:
 		return in.handleRoomHash(body.Announcement, func(hash store.RoomHash) { e.handleAnnouncement(p, hash) })
 	case *pb.ReplicationMessage_Offer:

@@ -32,7 +32,7 @@ const (
 // signed one to every peer. A peer's first renewal is signed too, since it shows entries that the
 // peer can pass on only with a signature.
 func (e *Engine) sendRenewals() {
-	renewal := &pb.Renewal{AsOfUs: int64(e.now), Incarnation: e.self.incarnation[:]}
+	renewal := &pb.Renewal{AsOfUs: int64(e.now), Incarnation: e.self.incarnation[:], LogIndex: e.mirrorIndex}
 	recipients, isDue := e.busyPeers, e.now >= e.nextRenewalAt
 	if isDue {
 		e.nextRenewalAt, recipients = e.now.Add(limits.RenewalInterval-tickInterval), nil
@@ -72,7 +72,7 @@ func (e *Engine) handleRenewal(p *peer, renewal *pb.Renewal, dating clock.Dating
 	if count := len(renewal.UnreachableOrigins); count > directory.MaxServerCount {
 		return fmt.Errorf("renewal: %d unreachable origins, limit is %d", count, directory.MaxServerCount)
 	}
-	p.incarnation = event.Incarnation(renewal.Incarnation)
+	p.incarnation, p.logIndex = event.Incarnation(renewal.Incarnation), renewal.LogIndex
 	confirmedAt := dating.ConvertTime(clock.Time(renewal.AsOfUs))
 	if signed := renewal.SignedRenewal; signed.GetOrigin() == p.Name && proto.Size(signed) <= maxSignedRenewalSize {
 		p.ledger.RecordFirstHand(signed, confirmedAt)

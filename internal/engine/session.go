@@ -121,7 +121,7 @@ func (s *session) handleKeepAlive(writtenAt clock.Time) error {
 	}
 	s.recordKeepAlive(writtenAt)
 	reply := emptyDelta
-	if s.isSubscribed && e.readiness.isReady {
+	if s.isSubscribed && e.isServingDevices() {
 		r := s.membership.room
 		if r.isDirty || r.batchNumber > e.releasedNumber.Load() {
 			if !s.isAwaitingConfirmations {

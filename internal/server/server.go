@@ -37,6 +37,9 @@ import (
 // reopenInterval is the wait between two attempts to open a failing store.
 const reopenInterval = time.Second
 
+// maxAcceptDelay is how long a start may load its store before it accepts connections.
+const maxAcceptDelay = time.Second
+
 // Options configure a server. Those after Logger default to the operating system's.
 type Options struct {
 	Config  config.Config
@@ -95,13 +98,19 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	// The listener opens before the store does, so that devices' handshakes overlap with the loading.
 	listener, err := s.Listen(s.Config.Devices.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for devices: %w", err)
 	}
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
-	group.Go(func() error { return deviceGateway.Serve(groupContext, limitConnections(listener)) })
+	group.Go(func() error {
+		// Connections wait in the listener's queue, since their handshakes would take the cores from the loading.
+		select {
+		case <-s.loaded:
+		case <-time.After(maxAcceptDelay):
+		}
+		return deviceGateway.Serve(groupContext, limitConnections(listener))
+	})
 	group.Go(func() error { return s.supervise(groupContext) })
 	group.Go(func() error { return s.serveProfiles(groupContext) })
 	if s.Config.KeyFile != "" {

@@ -336,3 +336,20 @@ func TestReportedDeparturesAreBoundedAndCountOnlyAfterAStart(t *testing.T) {
 		f.requireSameMembership(a)
 	})
 }
+
+func TestShortCrashMutesNobodyWhileADeviceIsMissing(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b, missing := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverA, "missing")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b, missing))
+		missing.Close()
+		// Just before a keep-alive, the device's confirmations are at their oldest.
+		time.Sleep(3500 * time.Millisecond)
+		f.restartServer(serverA, func(*Server) error { time.Sleep(4 * time.Second); return nil })
+		f.requireThroughout(20*time.Second, func() error {
+			_, err := a.Encrypt(nil)
+			return err
+		})
+		f.waitUntil(time.Second, f.verifyCall(a, b))
+		f.requireSameMembership(a, b)
+	})
+}

@@ -83,6 +83,7 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_RosterQuery
 	//	*ReplicationMessage_RosterReport
 	//	*ReplicationMessage_ParentRequest
+	//	*ReplicationMessage_ReturnedRenewal
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
 	// With `refusal`: the `entering_user_id` of the summary that is refused, if any.
 	RefusedUserId string `protobuf:"bytes,13,opt,name=refused_user_id,json=refusedUserId,proto3" json:"refused_user_id,omitempty"`
@@ -233,6 +234,15 @@ func (x *ReplicationMessage) GetParentRequest() *ParentRequest {
 	return nil
 }
 
+func (x *ReplicationMessage) GetReturnedRenewal() *Renewal {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_ReturnedRenewal); ok {
+			return x.ReturnedRenewal
+		}
+	}
+	return nil
+}
+
 func (x *ReplicationMessage) GetRefusedUserId() string {
 	if x != nil {
 		return x.RefusedUserId
@@ -292,6 +302,12 @@ type ReplicationMessage_ParentRequest struct {
 	ParentRequest *ParentRequest `protobuf:"bytes,12,opt,name=parent_request,json=parentRequest,proto3,oneof"`
 }
 
+type ReplicationMessage_ReturnedRenewal struct {
+	// Sent when a link comes up: the receiver's own last renewal, with `as_of_us` on the sender's
+	// clock. It tells a restarted server how long it was down.
+	ReturnedRenewal *Renewal `protobuf:"bytes,14,opt,name=returned_renewal,json=returnedRenewal,proto3,oneof"`
+}
+
 func (*ReplicationMessage_Events) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Summary) isReplicationMessage_Body() {}
@@ -313,6 +329,8 @@ func (*ReplicationMessage_RosterQuery) isReplicationMessage_Body() {}
 func (*ReplicationMessage_RosterReport) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_ParentRequest) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_ReturnedRenewal) isReplicationMessage_Body() {}
 
 type EventBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -559,8 +577,10 @@ type Renewal struct {
 	SignedRenewal *SignedRenewal `protobuf:"bytes,3,opt,name=signed_renewal,json=signedRenewal,proto3" json:"signed_renewal,omitempty"`
 	// With `signed_renewal`: the servers whose renewals the sender lacks.
 	UnreachableOrigins []string `protobuf:"bytes,4,rep,name=unreachable_origins,json=unreachableOrigins,proto3" json:"unreachable_origins,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The index of the last record in the log of this incarnation.
+	LogIndex      uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Renewal) Reset() {
@@ -619,6 +639,13 @@ func (x *Renewal) GetUnreachableOrigins() []string {
 		return x.UnreachableOrigins
 	}
 	return nil
+}
+
+func (x *Renewal) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
 }
 
 // SignedRenewal proves that an incarnation was renewing `number` seconds after its start.
@@ -1106,7 +1133,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"O\n" +
 	"\x10ReplicationFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xb0\x05\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xf3\x05\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -1120,7 +1147,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\froster_query\x18\n" +
 	" \x01(\x04H\x00R\vrosterQuery\x12@\n" +
 	"\rroster_report\x18\v \x01(\v2\x19.rollcall.v1.RosterReportH\x00R\frosterReport\x12C\n" +
-	"\x0eparent_request\x18\f \x01(\v2\x1a.rollcall.v1.ParentRequestH\x00R\rparentRequest\x12&\n" +
+	"\x0eparent_request\x18\f \x01(\v2\x1a.rollcall.v1.ParentRequestH\x00R\rparentRequest\x12A\n" +
+	"\x10returned_renewal\x18\x0e \x01(\v2\x14.rollcall.v1.RenewalH\x00R\x0freturnedRenewal\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
 	"\x04body\"w\n" +
 	"\n" +
@@ -1143,12 +1171,13 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x10entering_user_id\x18\x03 \x01(\tR\x0eenteringUserId\x12L\n" +
 	"\x12forwarded_renewals\x18\x04 \x03(\v2\x1d.rollcall.v1.ForwardedRenewalR\x11forwardedRenewals\x12#\n" +
 	"\rroster_digest\x18\x05 \x01(\x06R\frosterDigest\x12\x1b\n" +
-	"\tis_answer\x18\x06 \x01(\bR\bisAnswer\"\xb9\x01\n" +
+	"\tis_answer\x18\x06 \x01(\bR\bisAnswer\"\xd6\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\bas_of_us\x18\x01 \x01(\x03R\x06asOfUs\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12A\n" +
 	"\x0esigned_renewal\x18\x03 \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\x12/\n" +
-	"\x13unreachable_origins\x18\x04 \x03(\tR\x12unreachableOrigins\"\x96\x01\n" +
+	"\x13unreachable_origins\x18\x04 \x03(\tR\x12unreachableOrigins\x12\x1b\n" +
+	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\"\x96\x01\n" +
 	"\rSignedRenewal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\x16\n" +
@@ -1226,20 +1255,21 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
 	11, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
 	10, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
-	15, // 10: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	3,  // 11: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	3,  // 12: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	7,  // 13: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	6,  // 14: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	6,  // 15: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	3,  // 16: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	15, // 17: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	13, // 18: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
+	15, // 11: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	3,  // 12: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	3,  // 13: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	7,  // 14: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	6,  // 15: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	6,  // 16: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	3,  // 17: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	15, // 18: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	13, // 19: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -1261,6 +1291,7 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_RosterQuery)(nil),
 		(*ReplicationMessage_RosterReport)(nil),
 		(*ReplicationMessage_ParentRequest)(nil),
+		(*ReplicationMessage_ReturnedRenewal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
