@@ -18,9 +18,10 @@ const (
 	// only at the end of limits.ResumeGrace still needs its next dial and a handshake.
 	resumeTimeout = limits.ResumeGrace + limits.RedialInterval + 500*time.Millisecond
 	// While devices keep resuming after a start, each one extends the grace period by
-	// resumeGraceExtension, up to maxResumeGrace, so a slow reconnection storm evicts nobody.
+	// resumeGraceExtension, up to maxResumeGrace, so a slow reconnection storm evicts nobody. P3: the
+	// server is ready within 10 s even so.
 	resumeGraceExtension = 500 * time.Millisecond
-	maxResumeGrace       = 3 * limits.ResumeGrace
+	maxResumeGrace       = 9 * time.Second
 	// lostJoinTimeout is how long after a start the resume of an unknown membership waits for a mirror
 	// or a peer that answers late. P6: six round trips of under 1 s. P5: the rejoin begins within 10 s.
 	lostJoinTimeout = 8 * time.Second
@@ -33,7 +34,9 @@ type joinRequest struct {
 	session   *session
 	requestID uint32
 	message   *pb.Join
-	id        event.MembershipID
+	// boundAt is when the request began to wait for its snapshot.
+	boundAt clock.Time
+	id      event.MembershipID
 }
 
 func (j *joinRequest) isVoid() bool { return j.session.join != j }
@@ -226,6 +229,7 @@ func (e *Engine) bindSession(m *membership, request *joinRequest) {
 	if !e.readiness.isReady {
 		e.leases.GrantGrace(min(e.now.Add(resumeGraceExtension), e.options.StartedAt.Add(maxResumeGrace)))
 	}
+	request.boundAt = e.now
 	m.room.awaitingSnapshot = append(m.room.awaitingSnapshot, request)
 	e.markDirty(m.room)
 }

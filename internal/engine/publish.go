@@ -11,9 +11,13 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// resumesPerTick paces the snapshots after a restart. Each makes its device exchange keys with its
-// whole call, and 18,000 at once overflow the network queue that the links need too.
-const resumesPerTick = 800
+const (
+	// resumesPerTick paces the snapshots after a restart. Each makes its device exchange keys with its
+	// whole call, and 18,000 at once overflow the network queue that the links need too.
+	resumesPerTick = 600
+	// maxResumeWait is how long a resume waits for the other local devices of its call.
+	maxResumeWait = 1500 * time.Millisecond
+)
 
 // publishedMember is an entry as devices have been told of it.
 type publishedMember struct {
@@ -126,17 +130,26 @@ func (r *room) buildDelta(changes []roster.Change, out *publication) *pb.RosterD
 	return delta
 }
 
+// isResumeDue reports whether the room's waiting resumes get their snapshots now. They go together,
+// so that their keys share frames: during a reconnection storm they wait briefly for the others.
+func (e *Engine) isResumeDue(r *room) bool {
+	if e.resumeBudget <= 0 || len(r.awaitingSnapshot) == 0 {
+		return false
+	}
+	isComplete := len(r.subscribers)+len(r.awaitingSnapshot) >= r.own.entries.CountEntries()
+	return e.readiness.isReady || isComplete || e.now.Sub(r.awaitingSnapshot[0].boundAt) >= maxResumeWait
+}
+
 // subscribeJoiners answers the joins whose entries are shown. The others wait for the next renewal.
 func (e *Engine) subscribeJoiners(r *room, out *publication) {
-	// The resumes of one room go together, so that their keys share frames.
-	hasBudget := e.resumeBudget > 0
+	isResumeDue := e.isResumeDue(r)
 	r.awaitingSnapshot = slices.DeleteFunc(r.awaitingSnapshot, func(request *joinRequest) bool {
 		switch {
 		case request.isVoid():
 			return true
 		case !request.session.membership.entry.IsShown():
 			return false
-		case request.message.IsResume && !hasBudget:
+		case request.message.IsResume && !isResumeDue:
 			e.markTimed(r)
 			return false
 		case request.message.IsResume:
