@@ -183,7 +183,7 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 	for _, removal := range delta.Removals {
 		if entry, isPresent := own.ring.GetMemberByHandle(removal.Handle); isPresent {
 			c.publishRemoval(entry, removal.Reason)
-			own.recordDeparture(entry, removal.Reason)
+			own.recordDeparture(entry)
 			own.profiles.deleteProfile(removal.Handle)
 			own.ring.ApplyDelta(now, keyring.Update{WrittenAt: dating.WrittenAt, Removals: []keyring.Removal{{
 				Handle: removal.Handle, IsByModerator: isByModerator(removal.Reason), ConfirmedAt: dating.ConvertTime(clock.Time(removal.ConfirmedAtUs)),

@@ -13,8 +13,9 @@ const maxReportedDepartureCount = 1 << 18
 //
 // A server that reaches no mirror cannot tell a rollback from a restart, and P6 makes it accept
 // resumes. A device that was disconnected when its leave was recorded would get its membership back,
-// and new keys with it, which P4 forbids. The other devices of the call hold the only reachable copy
-// of that leave, and report it when they resume. A false report costs its subject one rejoin.
+// and new keys with it, which P4 forbids. A short outage would even show a member that hung up. The
+// other devices of the call hold the only reachable copy of such a leave, and report it when they
+// resume. A false report costs its subject one rejoin.
 type departure struct {
 	roomID string
 	prefix uint64

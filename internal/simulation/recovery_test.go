@@ -353,3 +353,23 @@ func TestShortCrashMutesNobodyWhileADeviceIsMissing(t *testing.T) {
 		f.requireSameMembership(a, b)
 	})
 }
+
+func TestShortOutageRevivesNoHangUpThatWasLostWithTheDisk(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b, leaver := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverA, "leaver")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b, leaver))
+		time.Sleep(2 * time.Second)
+		f.cutServer(serverA)
+		time.Sleep(4 * time.Second)
+		leaver.hangUp()
+		time.Sleep(time.Second)
+		f.Servers[serverA].CutPower()
+		f.Network.HealAll()
+		f.requireNoError(errors.Join(f.Servers[serverA].WipeData(), f.Servers[serverA].Start()))
+		time.Sleep(10 * time.Second)
+		f.requireNoError(f.verifyCall(a, b)())
+		if count := a.countChanges(client.MemberAdded, "leaver"); count != 1 {
+			f.Errorf("a added the leaver %d times, expected once", count)
+		}
+	})
+}

@@ -77,9 +77,9 @@ export class Roster {
     const record = this.#recordsByHandle.get(handle);
     if (!record || record.member.id === this.ownId) return;
     this.#removeRecord(record, reason);
-    // A device that hung up never resumes, and other servers answer for their own members.
+    // Other servers answer for their own members.
     const own = this.getMember(this.ownId);
-    if (reason !== LeaveReason.HANG_UP && own && getServerName(own) === getServerName(record.member)) {
+    if (own && getServerName(own) === getServerName(record.member)) {
       this.departedPrefixes = [...this.departedPrefixes.slice(1 - maxDepartureCount), getPrefix(record.member.id)];
     }
   }

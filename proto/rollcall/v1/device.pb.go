@@ -347,8 +347,8 @@ type Join struct {
 	// Set on an automatic rejoin. It never joins the room, so it cannot undo a kick.
 	IsRejoin bool `protobuf:"varint,8,opt,name=is_rejoin,json=isRejoin,proto3" json:"is_rejoin,omitempty"`
 	// On a resume: the first 8 bytes, big-endian, of the IDs of the last 256 memberships of this server
-	// that the device saw removed for another reason than HANG_UP. A server that has just started ends
-	// those that it still has, because its disk has lost their leaves.
+	// that the device saw removed. A server that has just started ends those that it still has, because
+	// its disk has lost their leaves.
 	DepartedPrefixes []uint64 `protobuf:"fixed64,9,rep,packed,name=departed_prefixes,json=departedPrefixes,proto3" json:"departed_prefixes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

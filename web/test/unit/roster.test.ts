@@ -9,7 +9,7 @@ import { Roster } from "../../src/roster.js";
 
 const formatId = (handle: number): string => handle.toString(16).padStart(16, "0").padEnd(64, "f");
 
-test("a resume reports the last 256 removals on the home server, except hang-ups", () => {
+test("a resume reports the last 256 removals on the home server", () => {
   const roster = new Roster(formatId(1), () => undefined);
   const addAndRemove = (handle: number, userId: string, reason: LeaveReason): void => {
     roster.setMember(formatId(handle), create(MemberSchema, { handle, userId }));
@@ -19,7 +19,7 @@ test("a resume reports the last 256 removals on the home server, except hang-ups
   addAndRemove(2, "@other:a.test", LeaveReason.HANG_UP);
   addAndRemove(3, "@other:b.test", LeaveReason.LEASE_EXPIRED);
   addAndRemove(4, "@other:a.test", LeaveReason.REMOVED_FROM_ROOM);
-  assert.deepEqual(roster.departedPrefixes, [4n]);
+  assert.deepEqual(roster.departedPrefixes, [2n, 4n]);
   for (let handle = 5; handle < 5 + 256; handle++) addAndRemove(handle, "@other:a.test", LeaveReason.LEASE_EXPIRED);
   assert.deepEqual([roster.departedPrefixes.length, roster.departedPrefixes[0]], [256, 5n]);
 });

@@ -196,8 +196,8 @@ export type Join = Message<"rollcall.v1.Join"> & {
 
   /**
    * On a resume: the first 8 bytes, big-endian, of the IDs of the last 256 memberships of this server
-   * that the device saw removed for another reason than HANG_UP. A server that has just started ends
-   * those that it still has, because its disk has lost their leaves.
+   * that the device saw removed. A server that has just started ends those that it still has, because
+   * its disk has lost their leaves.
    *
    * @generated from field: repeated fixed64 departed_prefixes = 9;
    */
