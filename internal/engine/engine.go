@@ -320,7 +320,6 @@ func (e *Engine) stop(cause error) {
 func (e *Engine) runTimers() error {
 	e.resumeBudget = min(e.resumeBudget+resumesPerTick, resumesPerTick)
 	e.expireOrigins()
-	e.refreshEntries()
 	for timed := range e.timedRooms {
 		if !e.runRoomTimers(timed) {
 			delete(e.timedRooms, timed)

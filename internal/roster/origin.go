@@ -76,9 +76,8 @@ func (o *Origin) ApplyEntry(applied *event.Event, isHistory bool) bool {
 	} else if cmp.Or(cmp.Compare(content.Revision, entry.Content.Revision), applied.ID.Compare(entry.EventID)) <= 0 {
 		return false
 	}
-	isChanged := entry.Content.GetIsSender() != content.IsSender || string(entry.Content.GetApplicationData()) != string(content.ApplicationData)
 	entry.Content, entry.EventID = content, applied.ID
-	if entry.Handle != 0 && isChanged {
+	if entry.Handle != 0 {
 		entry.isUpdated = true
 		o.roster.markDirty(entry)
 	}
