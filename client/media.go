@@ -121,11 +121,9 @@ func (c *Call) pollKeys(now clock.Time) clock.Time {
 	effects := c.membership.ring.Poll(now)
 	for _, bundle := range effects.Bundles {
 		c.observeBundle(bundle)
-		// One message for each recipient.
-		for index, size := 0, len(bundle.Ciphertexts)/max(len(bundle.Recipients), 1); index < len(bundle.Recipients); index++ {
-			single := &pb.KeyBundle{KeyIndex: uint64(bundle.Index), Recipients: bundle.Recipients[index : index+1], Ciphertexts: bundle.Ciphertexts[index*size : (index+1)*size], ReportId: bundle.ReportID}
-			c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_KeyBundle{KeyBundle: single}})
-		}
+		c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_KeyBundle{KeyBundle: &pb.KeyBundle{
+			KeyIndex: uint64(bundle.Index), Recipients: bundle.Recipients, Ciphertexts: bundle.Ciphertexts, ReportId: bundle.ReportID,
+		}}})
 	}
 	if len(effects.RequestedSenders) > 0 {
 		c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_KeyRequest{KeyRequest: &pb.KeyRequest{Members: effects.RequestedSenders}}})
