@@ -40,7 +40,7 @@ const (
 	// maxSmallCallSize is the largest roster that rotates as soon as a holder leaves.
 	maxSmallCallSize = 128
 	// maxReportedCallSize is the largest roster that asks for delivery reports on every rotation.
-	maxReportedCallSize = limits.MaxCallSize
+	maxReportedCallSize = 1024
 
 	// Two prompt rotations are deliveryCost apart for each pair of a member and a sender. Counting at
 	// least minSenderCount senders protects the uplink of a lone broadcaster.
@@ -105,8 +105,12 @@ func (r *Ring) getSuccessorTime() clock.Time {
 
 // getBatchEndTime returns until when a frozen generation collects further leaves.
 func (r *Ring) getBatchEndTime(frozen *generation) clock.Time {
-	// A fixed window of 5 s from the first leave.
-	at := frozen.frozenUntil.Add(-limits.KeyValidity + 5*time.Second - frozen.scaleJitter(narrowJitter))
+	narrow := frozen.scaleJitter(narrowJitter)
+	earliest := frozen.frozenUntil.Add(-rotationLead - frozen.scaleJitter(wideJitter))
+	at := min(max(earliest, frozen.createdAt.Add(rotationPeriod)), frozen.frozenUntil.Add(-rotationLead-narrow))
+	if frozen.departedCount >= max(drainCount, r.GetMemberCount()/10) {
+		at = min(max(at, frozen.lastDepartureAt.Add(drainQuietTime+narrow)), frozen.frozenUntil.Add(-drainLead-narrow))
+	}
 	return at
 }
 
