@@ -154,11 +154,10 @@ func (e *Engine) commit() {
 	e.releasedNumber.Store(sealed.number)
 	close(sealed.released)
 	if len(sealed.receipts) > 0 {
-		e.options.Mirror.NotifyMirrored(mirrorIndex, func(isMirrored bool) {
-			for _, acknowledge := range sealed.receipts {
-				acknowledge(isMirrored)
-			}
-		})
+		e.options.Mirror.NotifyMirrored(mirrorIndex, func(bool) {})
+		for _, acknowledge := range sealed.receipts {
+			acknowledge(false)
+		}
 	}
 }
 
