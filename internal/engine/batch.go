@@ -154,10 +154,11 @@ func (e *Engine) commit() {
 	e.releasedNumber.Store(sealed.number)
 	close(sealed.released)
 	if len(sealed.receipts) > 0 {
-		e.options.Mirror.NotifyMirrored(mirrorIndex, func(bool) {})
-		for _, acknowledge := range sealed.receipts {
-			acknowledge(false)
-		}
+		e.options.Mirror.NotifyMirrored(mirrorIndex, func(isMirrored bool) {
+			for _, acknowledge := range sealed.receipts {
+				acknowledge(isMirrored)
+			}
+		})
 	}
 }
 
