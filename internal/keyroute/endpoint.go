@@ -2,6 +2,7 @@ package keyroute
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -15,6 +16,8 @@ import (
 type Endpoint struct {
 	call         *Call
 	membershipID event.MembershipID
+	// hasRequested is set by the first key request.
+	hasRequested atomic.Bool
 	connection   Connection
 
 	// mutex guards the fields below, and makes queuing a key atomic with recording its key count.
@@ -101,6 +104,7 @@ func (e *Endpoint) route(handles []uint32, ciphertexts []byte, kind pb.KeyRouteK
 			message.Ciphertexts = append(message.Ciphertexts, getCiphertext(ciphertexts, index)...)
 		}
 	}
+	isLaterRequest := !isBundle && e.hasRequested.Swap(true)
 	for _, part := range splitter.usedParts {
 		message := &part.message
 		message.Kind, message.RoomId, message.MembershipId = kind, call.roomID, e.membershipID[:]
@@ -108,9 +112,12 @@ func (e *Endpoint) route(handles []uint32, ciphertexts []byte, kind pb.KeyRouteK
 		if reportID != 0 {
 			e.expectReport(part.destination, part.origin)
 		}
-		if part.destination.isLocal {
+		switch {
+		case part.destination.isLocal:
 			call.deliver(author, message, now, false)
-		} else {
+		case isLaterRequest && now < clock.Time(part.destination.backloggedUntil.Load()):
+			router.metrics.countDrop(dropPeerBacklogged)
+		default:
 			part.destination.send(message)
 		}
 	}

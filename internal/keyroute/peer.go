@@ -49,10 +49,6 @@ type peer struct {
 
 // send appends message to the outbox. It does not retain message.
 func (p *peer) send(message *pb.KeyRouteMessage) {
-	if message.GetKind() == pb.KeyRouteKind_KEY_ROUTE_KIND_REQUEST && p.router.options.Clock.Now() < clock.Time(p.backloggedUntil.Load()) {
-		p.router.metrics.countDrop(dropPeerBacklogged)
-		return
-	}
 	size := proto.Size(message)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -86,7 +82,8 @@ func (p *peer) flush(clock.Time) {
 
 // ObservePeerDelay takes a lower bound of when a payload of peerName's key lane was written. While
 // payloads arrive late, requests to that peer are dropped: the missing keys are in its queue, and a
-// resend each second for each of them would only lengthen that queue. Devices ask again.
+// resend each second for each of them would only lengthen that queue. Devices ask again,
+// except after a resume, so an endpoint's first request always passes.
 func (r *Router) ObservePeerDelay(peerName string, writtenAt clock.Time) {
 	now := r.options.Clock.Now()
 	if age := now.Sub(writtenAt); age >= backlogAge {

@@ -275,15 +275,16 @@ func TestRequestsReachOnlySendersAndAreMerged(t *testing.T) {
 }
 
 func TestRequestsPauseWhileThePeersKeysArriveLate(t *testing.T) {
-	for age, expectedCount := range map[time.Duration]int{backlogAge - time.Microsecond: 2, backlogAge: 1} {
+	for age, expectedCount := range map[time.Duration]int{backlogAge - time.Microsecond: 3, backlogAge: 2} {
 		runCall(t, 2, 2, func(c *testCall) {
 			router := c.routers[1]
 			router.ObservePeerDelay(formatServerName(0), router.options.Clock.Now().Add(-age))
-			for range 2 {
+			// The first request is that of a resume, which nothing repeats.
+			for range 3 {
 				if err := c.devices[1].RouteRequest(&pb.KeyRequest{Members: []uint32{getHandle(1, 0)}}); err != nil {
 					t.Fatal(err)
 				}
-				time.Sleep(backlogAge)
+				time.Sleep(backlogAge / 2)
 			}
 			if _, requesters := c.devices[0].takeMessages(0); len(requesters) != expectedCount {
 				t.Errorf("after a payload of age %v the sender got %d requests, expected %d", age, len(requesters), expectedCount)

@@ -184,3 +184,24 @@ func simulateKeyBacklog(t *testing.T, bytesPerSecond int, drainTimeout time.Dura
 		f.waitUntil(drainTimeout, func() error { return verifyMedia(senders, receivers) })
 	})
 }
+
+func TestResumeGetsItsKeysAfterLateKeyTraffic(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		a, leaver := f.join(serverA, "a"), f.join(serverA, "leaver")
+		b := f.startDevice(deviceOptions{server: serverB, id: "b", isListener: true}).waitJoined()
+		f.waitUntil(10*time.Second, func() error { return verifyMedia([]*device{a}, []*device{b}) })
+		b.host.Crash()
+		f.Network.Cut(b.hostName, f.Servers[serverB].Name)
+		// The hang-up waits 2 s for the mirror, so the new key arrives late, and finds b without a connection.
+		f.Network.CutOneWay(f.Servers[serverA].Name, f.Servers[serverB].Name)
+		leaver.hangUp()
+		time.Sleep(100 * time.Millisecond)
+		f.Network.Heal(f.Servers[serverA].Name, f.Servers[serverB].Name)
+		time.Sleep(100 * time.Millisecond)
+		f.Network.HealAll()
+		time.Sleep(10 * time.Second)
+		if err := verifyMedia([]*device{a}, []*device{b}); err != nil {
+			f.Errorf("the first frame after the resume: %v", err)
+		}
+	})
+}
