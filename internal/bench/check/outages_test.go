@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestMirrorsFollowTheOrderOfNames(t *testing.T) {
@@ -296,4 +297,16 @@ func TestHangUpCoversAJoinThatOvertookIt(t *testing.T) {
 	h.changeRosters(dave, added)
 	h.changeRosters(dave, hangUp)
 	expectRules(t, h.finish())
+}
+
+func TestAbsenceFromASnapshotIsALeaveUnlessTheJoinWasLost(t *testing.T) {
+	for kind, expected := range map[FaultKind]time.Duration{Kill: toDuration(23), Rollback: never} {
+		h := newHistory(t, newFault(kind, 20, 21, 1), newFault(Partition, 15, 40, 1))
+		h.advanceTo(22)
+		h.vanish(h.bob)
+		h.RecordServerSnapshot(toDuration(23), 1, nil)
+		if actual := h.bob.current.Load().leftAt.load(); actual != expected {
+			t.Errorf("after a fault of kind %s, the leave is dated %v, expected %v", kind, actual, expected)
+		}
+	}
 }

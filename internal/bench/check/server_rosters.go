@@ -142,8 +142,10 @@ func (c *Call) removeFromServer(now time.Duration, server *roomServer, m *member
 		view.isDropped = true
 		c.recordLeave(now, m, server.number, reason)
 	case reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED:
-		// A snapshot gives no reason. For a membership that cannot resume, the reason is its leave.
-		if isHome && m.endedAt.load() <= now {
+		// A snapshot gives no reason. For a membership that cannot resume, the reason is its leave,
+		// unless the server has lost its join, which a late mirror can still bring back.
+		hasLostJoin := func(loss Fault) bool { return m.mayAnswerWithoutJoin(c.timeline, loss) }
+		if isHome && m.endedAt.load() <= now && !slices.ContainsFunc(c.timeline.listDiskLosses(m.home, m.requestedAt, now), hasLostJoin) {
 			m.leftAt.storeMin(now)
 		}
 	case c.timeline.getPath(m.home, server.number).settled.contains(now) && m.isProtected(c.timeline, now):
