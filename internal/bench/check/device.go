@@ -27,6 +27,8 @@ type Device struct {
 	isConnected, hasVanished bool
 	isLeaving                bool
 	connectedAt              time.Duration
+	// earlierInterruptions are those before the last.
+	earlierInterruptions intervalSet
 	// scheduledAt is the scheduled time of a join that is not requested yet, or never.
 	scheduledAt time.Duration
 	// unrejoined is the last membership for which a missing rejoin was reported.
@@ -80,6 +82,7 @@ func (d *Device) RecordInterruption(now time.Duration) {
 	d.changeAttachment(now, func() {
 		if d.resumedAt.load() != never {
 			d.checkRejoin(now)
+			d.earlierInterruptions.add(d.interruptedAt.load(), d.resumedAt.load())
 			d.interruptedAt.store(now)
 			d.resumedAt.store(never)
 		}

@@ -134,7 +134,7 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 		}
 		deadline := min(downtime.end+resumeLimit, now)
 		isIsolated := !home.reachable.contains(deadline) && !home.down.contains(deadline)
-		if isIsolated || !m.device.isOnline(deadline, deadline) {
+		if isIsolated || !m.device.isOnline(deadline, deadline) || m.device.earlierInterruptions.contains(deadline) {
 			return downtime.start
 		}
 		gapStart = downtime.end

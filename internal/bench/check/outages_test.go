@@ -310,3 +310,16 @@ func TestAbsenceFromASnapshotIsALeaveUnlessTheJoinWasLost(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterInterruptionDoesNotHideAMissedRestart(t *testing.T) {
+	for resumedAt, expected := range map[float64]bool{25.999: true, 26.001: false} {
+		h := newHistory(t, newFault(Kill, 20, 21, 1))
+		h.advanceTo(19)
+		h.bob.RecordInterruption(h.now)
+		h.bob.RecordResumption(toDuration(resumedAt))
+		h.bob.RecordInterruption(toDuration(28))
+		if actual := h.bob.current.Load().isProtected(h.timeline, toDuration(29)); actual != expected {
+			t.Errorf("after an interruption until %v s, isProtected is %t, expected %t", resumedAt, actual, expected)
+		}
+	}
+}
