@@ -62,15 +62,15 @@ These rules were narrowed, each with a test on both sides in `internal/bench/che
 The first version excused a wiped server whenever any two servers were unreachable, and a ghost for the whole
 10 s allowance. Both were too wide. It now uses the real mirrors, and 5 s.
 
-## Not fixed: a key backlog on a very slow link
+## A key backlog on a very slow link
 
 The backlog test was first written at 64 kbit/s, and failed. An event waits behind the link's initial window of
-64 KiB: 7.6 s there, 4.6 s at 100 kbit/s and 3.9 s at 128 kbit/s, which the test now uses.
+64 KiB: 7.6 s there, 4.6 s at 100 kbit/s and 3.9 s at 128 kbit/s, to which the test was moved.
 
 | Attempt | Result |
 | --- | --- |
 | A window of 24 KiB | Meets 5 s, but a 10 MB burst takes over 5 round trips, and one capped-link test reaches 920 ms of 800. |
 | 24 KiB, then up to 256 KiB | The burst recovers, but the leave is late again if the cap begins right after other traffic. |
 
-The window is unchanged. A link's rate is unknown for one round trip, so its first burst trades the slowest
+The [audit](promise-audit.md) later changed the window, and put the test back. A link's rate is unknown for one round trip, so its first burst trades the slowest
 supported link against a round trip for every large rotation.

@@ -1,0 +1,89 @@
+# Auditing the promises
+
+A review by a model that wrote none of the code under review. It read the checker against the promises, ran new
+scenarios on real processes, and wrote a recorder that shares nothing with the checker (`test/recorder_test.go`).
+The same model wrote the fixes, so nobody else has reviewed those.
+
+## The checker's excuses
+
+The [simulation](simulation.md) had narrowed seven rules.
+
+| Excuse | Verdict |
+| --- | --- |
+| A wiped server's allowance starts with a connected mirror | Kept: it must catch up before it answers. It also covered every rollback after any earlier wipe; now only a copy from during a restore. |
+| A rollback without mirrors may cost a membership | Too wide. It ignored the age of the copy, and servers of the room that had the join. Narrowed; the product passed. |
+| A second-hand addition within 5 s of a heal | Kept. It lies inside the 10 s allowance for a new path. |
+| A leave that a disk lost may return second-hand | Kept: the server has no trace of it. Devices stay strict. |
+| P5 waits while no server of the room is reachable | Kept. No join can be made. |
+| A keep-alive to a killed process is not delivered | Kept. A device that fails to redial is still caught. |
+| A server whose only entrant is banned drops the roster | Kept. It is not in the room. |
+
+Two older excuses were wider than P1: any unmirrored receipt, however long before the disk loss, and a disk
+loss on any second server, mirror or not. The checker now follows the copies. The driver also skipped a wrong
+plaintext during a rejoin.
+
+These false reports were removed, each with a test:
+
+| Report | Cause |
+| --- | --- |
+| 18 violations after a fault with `for_s` 0 | An empty outage was no restart. |
+| `rosters_disagree` at the instant of an expiry | A device was ahead of its server's stream. It may now be, by 1 s. |
+| `wrongful_leave` for a hang-up | The SDK sent its join between the record of the hang-up and the call. |
+| `wrongful_leave`, seed 60033 | Only a device's last interruption was remembered. |
+| `join_not_replicated`, seed 9858 | A lost join was protected again while its device was isolated. |
+| P4 after a leave that nobody had committed | A snapshot that lacked a lost join counted as a leave. |
+
+## Bugs in the product
+
+| Promise | Bug | Fix |
+| --- | --- | --- |
+| P4 | A lease fired, the server was rolled back and cut off, and the device resumed and got new keys: 697 P4 violations in 10 calls. | A resume reports the removals that its device saw: 0. One device was alone on its server, and its return still breaks P3 and P6. |
+| P3, P4 | The short-outage path showed a member whose unmirrored hang-up was lost. The returned renewal can be 26 s older than the crash. | Resumes report hang-ups too. |
+| P5 | After a pause, old key payloads looked like a backlog, so the one key request of a resume was dropped. | That request always passes. `faults-hall`, cut to 78 s in the simulation, failed 3 of 5 runs before and 0 of 3 after. |
+| P5 | 178 receivers lacked a key for one frame, in a run whose generator lagged by 705 ms. Delivery reports gave up after 600 ms. That cause is inferred. | Reports wait up to 2.4 s for many recipients, or for one known to be slow. |
+| P1 | At 64 kbit/s an event waited 7.6 s behind keys; `faults-disks` had 12 violations. | See below: 4.7 s, and 0. |
+
+Options for the first one that were not built: ending every old membership after a start without mirrors, which
+breaks P6 in each such restart; and noticing a copied directory by its inode, which misses disk snapshots.
+
+### The window
+
+Bytes sent before the first acknowledgement are in the queue whatever is learned later, so 5 s at 64 kbit/s
+allows under 40 KB. Replacing the link instead would resend every room's summary on the same slow path.
+
+| Burst on an idle link, 40 ms round trip | 30 KiB | 48 KiB | 250 KiB | 300 KiB | 1 MiB | 10 MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| First window 64 KiB | 20 ms | 20 ms | 61 ms | 61 ms | 101 ms | 181 ms |
+| 32 KiB, then 256 KiB | 21 ms | 61 ms | 61 ms | 101 ms | 100 ms | 181 ms |
+
+A smaller first window alone failed the test: ordinary joins had left it at 77 KB. It now grows only when three
+quarters of it are used. At 64 kbit/s the backlog takes about 105 s to drain, so that case of the test allows
+2 minutes, which is as many bytes as the minute of the unchanged case at 128 kbit/s.
+
+## Odd figures
+
+| Figure | Explanation |
+| --- | --- |
+| Heal to convergence of 65 s | A heal was charged with servers that entered the room later. Fixed; the maximum is now 7.8 s. |
+| 39 incomplete joins | In a simulated run of the same calls, every one was a device that churn removed before its server or its room was reachable again. |
+| Leave to lockout of 18.6 s, with no P4 violation | In the simulation, such a sample came from a muted sender that switched to a key under which it sent no frame. The figure overstates; not changed. |
+
+## Runs
+
+All on one shared machine with 32 cores. Load is the one-minute average at the start and the end.
+
+| Scenario | Seed | Load | Result |
+| --- | --- | --- | --- |
+| `faults-overlap` | 90417; 61873 | 65 to 23; 10 to 9 | Passed both |
+| `faults-disks` | 77213 twice; 2209 | 59 to 39; 69 to 28; 10 to 9 | 12 of P1; passed with the new window; passed |
+| `faults-hall` | 40961 twice | 30 to 44; 22 to 28 | 178 of P5; passed after the change to reports |
+| Two servers, extreme field values | 5521 three times | 65 to 32; 27 to 31; 22 to 26 | 18 and then 1 false reports; passed |
+| A lost leave | 31 twice | 59 to 64; 30 to 27 | 773 violations; 3 |
+
+The recorder passed with 266 receipts, and 61,150 attempts of kept keys on late frames. Of 1,400 random schedules,
+two gave false reports. Another 1,900 let several servers lose their disks, 1,500 of them with caps down to
+64 kbit/s, and 20 failed. Four were false reports that are fixed, and one is a join
+that waited for an unreachable room after a rollback. The rest were sorted by their fault lists, and not
+each traced: they appear to be the [known limits](../docs/failures.md#known-limits), or to lose every copy of a room.
+
+A simulation of 220 calls often hangs, because a simulated fsync holds one of Pebble's mutexes. Real time is not affected.
