@@ -31,7 +31,7 @@ These false reports were removed, each with a test:
 | `wrongful_leave` for a hang-up | The SDK sent its join between the record of the hang-up and the call. |
 | `wrongful_leave`, seed 60033 | Only a device's last interruption was remembered. |
 | `join_not_replicated`, seed 9858 | A lost join was protected again while its device was isolated. |
-| P4 after a leave that nobody had committed | A snapshot that lacked a lost join counted as a leave. |
+| P4 after a leave that nobody had committed | A snapshot that lacked a lost join counted as a leave. Removed only where no copy was reachable. |
 
 ## Bugs in the product
 
@@ -82,8 +82,9 @@ All on one shared machine with 32 cores. Load is the one-minute average at the s
 
 The recorder passed with 266 receipts, and 61,150 attempts of kept keys on late frames. Of 1,400 random schedules,
 two gave false reports. Another 1,900 let several servers lose their disks, 1,500 of them with caps down to
-64 kbit/s, and 20 failed. Four were false reports that are fixed, and one is a join
-that waited for an unreachable room after a rollback. The rest were sorted by their fault lists, and not
-each traced: they appear to be the [known limits](../docs/failures.md#known-limits), or to lose every copy of a room.
+64 kbit/s, and 20 failed. Three were false reports that are fixed. Two are false reports that remain: a join
+that waited for an unreachable room after a rollback, and a rolled-back server's first snapshot, taken for a leave,
+while a slow mirror was still returning the join. The rest were sorted by their fault lists, and not each traced:
+they appear to be the [known limits](../docs/failures.md#known-limits), or to lose every copy of a room.
 
 A simulation of 220 calls often hangs, because a simulated fsync holds one of Pebble's mutexes. Real time is not affected.
