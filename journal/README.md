@@ -1,0 +1,34 @@
+# Journal
+
+One file for each design decision, with the options that lost, their numbers and the wrong guesses.
+Figures here date from the decision; [docs/performance.md](../docs/performance.md) has the current ones.
+
+| Area | Entry | Decision |
+| --- | --- | --- |
+| Roster | [sticky-and-delayed-events](sticky-and-delayed-events.md) | What came from Matrix, and what changed |
+| | [renewals](renewals.md) | One renewal for each server, not a refresh event for each entry |
+| | [replication](replication.md) | Numbered streams, marks and checkpoints |
+| | [state-resolution](state-resolution.md) | Work in proportion to the fork |
+| | [commit-pipeline](commit-pipeline.md) | One mutex, and effects held back until the fsync |
+| Keys | [key-bundles](key-bundles.md) | Bundles, not one message for each recipient |
+| | [key-rotation](key-rotation.md) | Rotation by deadline, not by a fixed window |
+| | [sdk-memory](sdk-memory.md) | Key state for four million pairs |
+| Failures | [mirror-wait](mirror-wait.md) | An acknowledgement waits for one mirror |
+| | [mirror-recovery](mirror-recovery.md) | When a restore may end |
+| | [disk-failure](disk-failure.md) | A failed write is a crash of the engine |
+| | [relay-search](relay-search.md) | Finding a relay without a dial storm |
+| | [link-priority](link-priority.md) | Events ahead of keys on one connection |
+| | [sdk-reconnection](sdk-reconnection.md) | Reconnecting without losing the lease |
+| | [resume-storm](resume-storm.md) | 18,000 devices return at once |
+| Interfaces | [device-connections](device-connections.md) | The cost of an idle connection |
+| | [browser-client](browser-client.md) | The TypeScript SDK and the pages |
+| | [tokens](tokens.md), [directory-exchange](directory-exchange.md) | Who a user is, and who a server is |
+| | [local-federations](local-federations.md) | The demo's and the tests' server processes |
+| Speed | [baseline](baseline.md) | The commit that speed work is compared with |
+| | [server-speed](server-speed.md) | Queues, timers and wake-ups in the server |
+| | [generator-speed](generator-speed.md), [load-generator](load-generator.md) | The SDK's cost, and the generator's layout |
+| Checking | [checker](checker.md) | Promises judged from what clients observe |
+| | [simulation](simulation.md) | The real server on virtual time |
+| | [protocol-model](protocol-model.md) | Leases and key validity in Spin |
+| | [mutation-checks](mutation-checks.md) | Rules broken on purpose |
+| | [security-review](security-review.md), [promise-audit](promise-audit.md) | Reviews by models that wrote none of the code |
