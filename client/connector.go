@@ -115,8 +115,9 @@ func (c *connector) checkConnection(now clock.Time) clock.Time {
 				open.sendKeepAlive(now)
 			}
 		}
-		if c.keepAliveAt = now.Add(limits.RedialInterval); isHealthy {
-			c.keepAliveAt = c.active.alignKeepAlive(drawKeepAliveTime(now))
+		// Silence does not shorten the interval: its usual cause is an overloaded server or network.
+		if c.keepAliveAt = drawKeepAliveTime(now); isHealthy {
+			c.keepAliveAt = c.active.alignKeepAlive(c.keepAliveAt)
 		}
 	}
 	if isHealthy {

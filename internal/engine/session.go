@@ -115,6 +115,11 @@ var emptyDelta = encodeServerMessage(&pb.ServerMessage{Body: &pb.ServerMessage_D
 // waits for the seal only if the room has changes that are not released yet.
 func (s *session) handleKeepAlive(writtenAt clock.Time) error {
 	e := s.engine
+	if e.options.Clock.Now().Sub(writtenAt) >= limits.LeaseDelay {
+		// P6: after a pause, the keep-alives that can extend no lease must not delay those behind them.
+		s.connection.Send(emptyDelta, keyroute.MinFlushDelay)
+		return nil
+	}
 	defer e.keepAliveGate.enter().leave()
 	if err := e.lock(); err != nil {
 		return err
