@@ -16,6 +16,9 @@ Bundles win seven times on CPU and three times on peer traffic, although the sin
 client frame and were coalesced between servers. A bundle with one recipient is that other design, so
 both remain in the benchmark, and joins use it: a join into this call costs the 25 routers 18 to 26 ms of CPU in all.
 
+On separate machines, `leave-storm` (seed 7, one run each) took 2.99 server cores with bundles and 3.42 with single
+messages (commit 3ae3bd2), and 2.82 against 3.17 in the devices. Its one rotation of 500 senders is a small part of the run's cost.
+
 ## Reaching the target
 
 We guessed about 100 ns for each of the two map lookups and the queuing, so several million a second.
@@ -32,8 +35,8 @@ after every 25 senders instead of 50, to match one batch. The final 1.13 to 1.19
 benchmark polling every 10 ms instead of every 1 ms, which is no gain in the router. Checking the keys is
 about 14% of what is left, and garbage collection 11%.
 
-The batch spends half of a rotation's 100 ms delay, so it adds no latency. Any other bundle flushes it
-first, which keeps each sender's keys in order; during a join storm batches are therefore smaller.
+The batch spends half of a rotation's delay, so it adds no latency. A bundle that would overtake its sender's
+key in the batch flushes it first.
 
 A joiner's own first bundle is as large as a rotation but lies on the join's path, so bundles in a
 sender's first 2 s never take the longer delay.

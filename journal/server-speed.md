@@ -17,10 +17,8 @@ reliable timing of their own. Together with [the SDK's changes](generator-speed.
 | Each device had its own flush timer, and a wake-up costs more than a write. | Flushes share a grid of 8 to 128 ms, in powers of two by call size. Keys for a joiner use 8 ms. |
 | Keep-alives arrived evenly, one wake-up each. | The SDK aligns them to 100 ms on the server's clock. |
 | Each commit was pushed to both mirrors at once, with two more fsyncs. | Records that no receipt waits for go every 250 ms. |
-| A sender that leaves a rotation batch waiting delays a join behind it. | A join's keys bypass the batch. |
+| Each join's bundles flushed the open rotation batch, so batches stayed small under a join storm. | A bundle flushes it only if it holds an earlier key of that sender for one of the recipients. |
 | The busiest server of `peak` took 876 MiB, mostly idle connections. | `GOGC=50`: 710 MiB. |
-
-On separate machines, `peak`'s servers took 17.75 cores before the last rows and 16.3 after.
 
 ## What failed
 

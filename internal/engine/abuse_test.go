@@ -431,6 +431,25 @@ func TestKeepAliveDoesNotQueueBehindEveryRequest(t *testing.T) {
 	})
 }
 
+func TestKeepAliveOlderThanALeaseDoesNotQueue(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		_, devices := f.startCall(abc[:1])
+		defer f.servers["a"].engine.keepAliveGate.enter().leave()
+		results := make(chan error, 2)
+		for _, age := range []time.Duration{limits.LeaseDelay, limits.LeaseDelay - time.Second} {
+			go func() {
+				keepAlive := &pb.ClientMessage{Body: &pb.ClientMessage_KeepAlive{KeepAlive: &pb.KeepAlive{}}}
+				results <- devices[0].session.HandleMessage(keepAlive, f.clock.Now().Add(-age))
+			}()
+		}
+		time.Sleep(time.Millisecond)
+		if len(results) != 1 {
+			t.Fatalf("%d keep-alives passed the closed gate, expected only the older one", len(results))
+		}
+		must(0, <-results)
+	})
+}
+
 func TestWithheldParentsAreFetchedFromTheServerThatBuiltOnThem(t *testing.T) {
 	for name, withhold := range map[string]func(f *testFederation, roomID, otherRoomID string, blocker *forger){
 		"full quota": func(f *testFederation, roomID, otherRoomID string, blocker *forger) {
