@@ -188,11 +188,18 @@ func (d *Device) findRosterViolation(m *membership, held interval) finding {
 	server := c.getServer(d.home)
 	view := m.getView(server.slot)
 	at := max(held.start, max(view.changedAt, m.requestedAt)+agreementLimit)
+	if !server.isCheckable() || view.isPresent == isPresent || at >= held.end {
+		return finding{}
+	}
 	if changedAt, isDated := d.roster.changedAt[m.index]; isDated {
 		at = max(at, changedAt+watchDelay)
 	}
-	if server.isCheckable() && view.isPresent != isPresent && at < held.end {
+	if at < held.end {
 		return finding{RuleRostersDisagree, at, max(view.changedAt, m.requestedAt)}
+	}
+	// The device may be ahead of the stream, which then has to follow unless a fault intervenes.
+	if c.timeline.servers[d.home].reachableSettled.covers(held.start, at) {
+		view.changeDueAt = min(view.changeDueAt, at)
 	}
 	return finding{}
 }

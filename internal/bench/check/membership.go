@@ -50,6 +50,9 @@ type membership struct {
 	keepAliveDeliveredAt time.Duration
 	// lapseEndedAt is when keep-alives last resumed after a gap that may cost the membership.
 	lapseEndedAt time.Duration
+	// listedAtHomeAt is when the home server last added it or had it in a snapshot, and at first
+	// requestedAt. The join has survived every disk loss that ended by then.
+	listedAtHomeAt time.Duration
 	// views is indexed like Call.servers, and may be shorter.
 	views []serverView
 	// checkedUntil is the end of the interval over which views have been checked.
@@ -61,8 +64,10 @@ type membership struct {
 // serverView is a membership's state on one server's roster.
 type serverView struct {
 	firstAddedAt, changedAt time.Duration
-	removalReason           pb.LeaveReason
-	isPresent               bool
+	// changeDueAt is when the stream must show a change that one of the server's devices has made, or never.
+	changeDueAt   time.Duration
+	removalReason pb.LeaveReason
+	isPresent     bool
 	// isDropped is set once the server has removed it because of its leave.
 	isDropped bool
 	// isReported is set once the current state has counted as a violation.
@@ -73,7 +78,7 @@ func newMembership(device *Device, index int, id MembershipID, isSender bool, no
 	m := &membership{
 		index: index, home: device.home, device: device, requestedAt: now, id: id, isSender: isSender,
 		leaveAcknowledgedAt: never, dismissedAt: never, keepAliveDeliveredAt: now, lapseEndedAt: always,
-		checkedUntil: now, divergedAt: never,
+		listedAtHomeAt: now, checkedUntil: now, divergedAt: never,
 	}
 	for _, unset := range []*atomicTime{&m.settlesAt, &m.endedAt, &m.leftAt, &m.joinAcknowledgedAt, &m.banAcknowledgedAt} {
 		unset.store(never)
@@ -90,7 +95,7 @@ func (m *membership) String() string {
 
 func (m *membership) getView(slot int) *serverView {
 	for slot >= len(m.views) {
-		m.views = append(m.views, serverView{firstAddedAt: never, changedAt: always})
+		m.views = append(m.views, serverView{firstAddedAt: never, changedAt: always, changeDueAt: never})
 	}
 	return &m.views[slot]
 }
@@ -147,9 +152,13 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 func (m *membership) getProtectedInterval(timeline *Timeline, now time.Duration) interval {
 	start, _ := timeline.getPath(m.home, m.home).settled.findFirst(m.lapseEndedAt+catchUpAllowance, never)
 	// Only a device that is there by then learns whether its join survived a disk loss.
-	if loss, isFound := timeline.findDiskLoss(m.home, m.requestedAt); isFound && loss.start <= m.lapseEndedAt {
-		if start, _ = timeline.servers[m.home].reachableSettled.findFirst(start, never); !m.device.isOnline(m.lapseEndedAt, start) {
-			start = never
+	if loss, isFound := timeline.findDiskLoss(m.home, m.listedAtHomeAt); isFound && loss.start <= m.lapseEndedAt {
+		reachable := timeline.servers[m.home].reachableSettled
+		if start, _ = reachable.findFirst(start, never); !m.device.isOnline(m.lapseEndedAt, start) {
+			// An interruption restarts the allowance.
+			if start, isFound = reachable.findFirst(max(start, m.device.resumedAt.load()+catchUpAllowance), m.device.stoppedAt.load()); !isFound {
+				start = never
+			}
 		}
 	}
 	return interval{start, min(m.dismissedAt, m.leftAt.load(), m.findLapse(timeline, now))}

@@ -323,3 +323,85 @@ func TestLaterInterruptionDoesNotHideAMissedRestart(t *testing.T) {
 		}
 	}
 }
+
+func TestDeviceMayBeAheadOnlyOfAChangeThatItsServerMakes(t *testing.T) {
+	// Server 2 is cut off. Alice's device drops carol for 0.5 s, and server 0 does so at the given time.
+	expireAndRestore := func(h *history, seconds float64) {
+		h.advanceTo(40)
+		h.alice.RecordRosterRemoval(h.now, h.carol.id, entryExpired)
+		h.advanceTo(40.5)
+		h.alice.RecordRosterAddition(h.now, h.carol.id)
+		h.advanceTo(seconds)
+		h.RecordServerChange(h.now, 0, h.carol.id, entryExpired)
+		h.RecordServerChange(h.now, 0, h.carol.id, added)
+		h.advanceTo(45)
+	}
+	cut := newFault(Partition, 20, 200, 2)
+	runBoundaryTests(t, []boundaryTest{{
+		name: "brief removal", faults: []Fault{cut}, script: expireAndRestore,
+		allowed: 41, forbidden: 41.001, expected: []Rule{RuleRostersDisagree},
+	}})
+	h := newHistory(t, cut, newFault(Pause, 40.6, 43, 0))
+	expireAndRestore(h, 43)
+	expectRules(t, h.finish())
+}
+
+func TestDiskLossDelaysProtectionOnlyUntilTheJoinIsListedAgain(t *testing.T) {
+	for isListed, expected := range map[bool][]Rule{false: nil, true: {RuleWrongfulLeave}} {
+		h := newHistory(t, newFault(Rollback, 20.5, 21, 1), newFault(Partition, 15, 21.5, 1), newFault(Isolate, 25, 28, 1))
+		h.advanceTo(22)
+		h.bob.RecordConnect(h.now)
+		if isListed {
+			h.restoreStream(1)
+		}
+		h.advanceTo(35)
+		h.expireLease(h.bob)
+		expectRules(t, h.finish(), expected...)
+	}
+}
+
+func TestInterruptionAfterADiskLossOnlyDelaysProtection(t *testing.T) {
+	interruptAndExpire := func(h *history, seconds float64) {
+		h.advanceTo(22)
+		h.bob.RecordConnect(h.now)
+		h.advanceTo(25)
+		h.bob.RecordInterruption(h.now)
+		h.advanceTo(27)
+		h.bob.RecordResumption(h.now)
+		h.advanceTo(seconds)
+		h.expireLease(h.bob)
+	}
+	runBoundaryTests(t, []boundaryTest{{
+		name: "rollback", faults: []Fault{newFault(Rollback, 20.5, 21, 1), newFault(Partition, 15, 21.5, 1)}, script: interruptAndExpire,
+		allowed: 36.999, forbidden: 37, expected: []Rule{RuleWrongfulLeave},
+	}})
+}
+
+func TestAbsenceFromASnapshotIsALeaveIfTheJoinSurvivedTheDiskLoss(t *testing.T) {
+	for isListed, expected := range map[bool]time.Duration{false: never, true: toDuration(61)} {
+		h := newHistory(t, newFault(Rollback, 20, 21, 1), newFault(Partition, 15, 30, 1), newFault(Kill, 59, 60, 1))
+		h.advanceTo(35)
+		if isListed {
+			h.restoreStream(1)
+		}
+		h.advanceTo(38)
+		h.vanish(h.bob)
+		h.RecordServerSnapshot(toDuration(61), 1, nil)
+		if actual := h.bob.current.Load().leftAt.load(); actual != expected {
+			t.Errorf("with isListed %t, the leave is dated %v, expected %v", isListed, actual, expected)
+		}
+	}
+}
+
+func TestHangUpCoversNoJoinAfterItsReceipt(t *testing.T) {
+	h := newHistory(t)
+	h.bob.RecordLeaveRequest(h.now)
+	h.bob.RecordLeaveReceipt(h.now, h.newReceipt())
+	h.changeRosters(h.bob, hangUp)
+	h.advanceTo(1)
+	h.requestJoin(h.bob)
+	h.changeRosters(h.bob, added)
+	h.advanceTo(2)
+	h.changeRosters(h.bob, hangUp)
+	expectRules(t, h.finish(), RuleWrongfulLeave)
+}

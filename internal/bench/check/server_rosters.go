@@ -93,6 +93,9 @@ func (c *Call) findServerMember(now time.Duration, server int, id MembershipID) 
 }
 
 func (c *Call) addToServer(now time.Duration, server *roomServer, m *membership) {
+	if server.number == m.home {
+		m.listedAtHomeAt = now
+	}
 	if m.getView(server.slot).isPresent {
 		return
 	}
@@ -112,7 +115,7 @@ func (c *Call) addToServer(now time.Duration, server *roomServer, m *membership)
 		c.violations.add(RuleGhost, now, m,
 			"server %d added %v, whose leave was recorded at %v", server.number, m, seconds(leftAt))
 	}
-	view.isPresent, view.isReported = true, false
+	view.isPresent, view.isReported, view.changeDueAt = true, false, never
 	view.firstAddedAt, view.changedAt = min(view.firstAddedAt, now), now
 }
 
@@ -130,7 +133,7 @@ func (c *Call) isShownElsewhere(m *membership, server *roomServer, now time.Dura
 func (c *Call) removeFromServer(now time.Duration, server *roomServer, m *membership, reason pb.LeaveReason) {
 	view := m.getView(server.slot)
 	if view.isPresent {
-		view.isPresent, view.isReported, view.changedAt = false, false, now
+		view.isPresent, view.isReported, view.changedAt, view.changeDueAt = false, false, now, never
 	}
 	view.removalReason = reason
 	isHome := server.number == m.home
@@ -144,7 +147,7 @@ func (c *Call) removeFromServer(now time.Duration, server *roomServer, m *member
 	case reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED:
 		// A snapshot gives no reason. For a membership that cannot resume, the reason is its leave,
 		// unless the server has lost its join, which a late mirror can still bring back.
-		hasLostJoin := func(loss Fault) bool { return m.mayAnswerWithoutJoin(c.timeline, loss) }
+		hasLostJoin := func(loss Fault) bool { return loss.End > m.listedAtHomeAt && m.mayAnswerWithoutJoin(c.timeline, loss) }
 		if isHome && m.endedAt.load() <= now && !slices.ContainsFunc(c.timeline.listDiskLosses(m.home, m.requestedAt, now), hasLostJoin) {
 			m.leftAt.storeMin(now)
 		}
@@ -194,10 +197,16 @@ func (c *Call) checkViews(m *membership, now time.Duration) {
 	m.checkedUntil = now
 	hasPresence, hasAbsence := false, false
 	for _, server := range c.servers {
+		view := m.getView(server.slot)
 		if !server.isCheckable() {
+			view.changeDueAt = never
 			continue
 		}
-		view := m.getView(server.slot)
+		if dueAt := view.changeDueAt; dueAt < now {
+			view.changeDueAt = never
+			c.violations.add(RuleRostersDisagree, dueAt, m,
+				"a device of server %d added or removed %v at %v, and the server did not", server.number, m, seconds(dueAt-watchDelay))
+		}
 		hasPresence, hasAbsence = hasPresence || view.isPresent, hasAbsence || !view.isPresent
 		if view.isReported {
 			continue
