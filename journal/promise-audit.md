@@ -2,7 +2,8 @@
 
 A review by a model that wrote none of the code under review. It read the checker against the promises, ran new
 scenarios on real processes, and wrote a recorder that shares nothing with the checker (`test/recorder_test.go`).
-The same model wrote the fixes, so nobody else has reviewed those.
+The same model wrote the fixes. Another model [reviewed](#second-review) the six removed false reports and the first
+three product fixes; nobody else has reviewed the rest.
 
 ## The checker's excuses
 
@@ -88,3 +89,26 @@ while a slow mirror was still returning the join. The rest were sorted by their 
 they appear to be the [known limits](../docs/failures.md#known-limits), or to lose every copy of a room.
 
 A simulation of 220 calls often hangs, because a simulated fsync holds one of Pebble's mutexes. Real time is not affected.
+
+## Second review
+
+By a model that wrote none of these changes. Each narrowing has a two-sided test that failed before it.
+Random schedules 1 to 1,000 pass with the narrower rules; no scenario was run on real processes.
+
+| Removed report | Verdict |
+| --- | --- |
+| A fault with `for_s` 0 | Kept. A restart begins an allowance, however short it is. |
+| A device 1 s ahead | Too wide: it excused any wrong state under 1 s, even if the server never changed. The stream must now follow within that second. |
+| A join that overtook a hang-up | Kept. P6 does not protect a device that asked to leave, and P2 and P4 still apply. |
+| Earlier interruptions | Kept. It applies the existing rule to every interruption. That rule samples only the instant 5 s after the restart. |
+| A lost join during an isolation | Too wide: it covered joins that had survived, and one interruption ended the protection for good. Now it ends when the home server lists the member, and an interruption only restarts the 10 s. |
+| A snapshot without a lost join | Too wide: it covered every later snapshot, so a real leave could escape P4. Now only until the home server lists the member again. |
+
+The product was read and tested in the simulation, and not changed by this review.
+
+| Change | Finding |
+| --- | --- |
+| Old keep-alives skip the gate; none each second in silence | None. Pauses of 4 to 70 s cost no membership, with a device cut off until 4.99 s after each. |
+| The key request of a resume | None, by reading. The SDK sends it as one message, and each resume has a new endpoint. |
+| Resumes report departures | **Breaks P6.** Reports count before any check of the reporter. In the first 8 s after a plain restart, a user of that server who had never joined the room ended a live device's membership four times, given its IDs. So did a banned user. The threat model allowed this to members only, and once. |
+| The same | **Leaves a P4 gap.** A removal that a device learns from a snapshot is not reported. With the only witness reconnecting across the removal, a rollback without mirrors revived the membership, with keys, in 3 of 3 runs. |
