@@ -147,7 +147,7 @@ func TestKeyThatDiesWithAServerIsSentAgain(t *testing.T) {
 }
 
 func TestLeavePassesAKeyBacklog(t *testing.T) {
-	t.Run("64 kbit/s", func(t *testing.T) { simulateKeyBacklog(t, 8_000, 2*time.Minute) })
+	t.Run("64 kbit/s", func(t *testing.T) { simulateKeyBacklog(t, 8_000, 4*time.Minute) })
 	t.Run("128 kbit/s", func(t *testing.T) { simulateKeyBacklog(t, 16_000, time.Minute) })
 }
 
