@@ -103,6 +103,9 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("listen for devices: %w", err)
 	}
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
+	if s.Config.Devices.HasTLS() {
+		listener = skipAbandonedConnections(listener)
+	}
 	group.Go(func() error {
 		// Connections wait in the listener's queue, since their handshakes would take the cores from the loading.
 		select {
