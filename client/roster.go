@@ -159,6 +159,7 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 	for entry := range own.ring.ListMembers() {
 		if _, isListed := listed[entry.ID]; !isListed {
 			c.publishRemoval(entry, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
+			own.recordDeparture(entry)
 		}
 	}
 	for index, entry := range update.Members {
@@ -267,6 +268,7 @@ func (c *Call) publishEntry(entry keyring.Member, member *pb.Member) {
 		}
 		kind = MemberUpdated
 	}
+	c.membership.forgetDeparture(entry.ID)
 	c.publishChange(RosterChange{Kind: kind, Member: Member{
 		ID: entry.ID, UserID: member.UserId, DeviceID: member.DeviceId, IsSender: member.IsSender, ApplicationData: member.ApplicationData,
 	}})

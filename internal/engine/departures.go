@@ -29,8 +29,13 @@ func validateDepartures(join *pb.Join) error {
 }
 
 // recordDepartures has the next seal end the reported memberships, before it shows any roster.
-func (e *Engine) recordDepartures(join *pb.Join) {
+func (e *Engine) recordDepartures(userID string, join *pb.Join) {
 	if e.reportedDepartures == nil || !join.IsResume || len(join.DepartedPrefixes) == 0 {
+		return
+	}
+	// The disk may have lost the reporter's own join, so the right to join is all that can be demanded.
+	r := e.rooms[join.RoomId]
+	if r != nil && r.isResident() && r.authorizeJoin(userID) != nil {
 		return
 	}
 	for _, prefix := range join.DepartedPrefixes {
@@ -38,7 +43,7 @@ func (e *Engine) recordDepartures(join *pb.Join) {
 			e.reportedDepartures[departure{join.RoomId, prefix}] = true
 		}
 	}
-	if r := e.rooms[join.RoomId]; r != nil {
+	if r != nil {
 		r.mayExcludeOwn = true
 		e.markDirty(r)
 	}

@@ -106,12 +106,16 @@ func (e *Engine) askServer(r *room, p *peer) {
 	e.markDirty(r)
 }
 
+func (r *room) authorizeJoin(userID string) error {
+	return r.control.Authorize(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+}
+
 // admitGuest lets a server read the room if the user that it names may join.
 func (e *Engine) admitGuest(guest *origin, userID string) {
 	r := guest.room
 	err := newNotResidentError(e.self.Name)
 	if r.isResident() {
-		if err = r.control.Authorize(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")); err == nil {
+		if err = r.authorizeJoin(userID); err == nil {
 			guest.guestUntil = e.now.Add(guestDuration)
 			return
 		}

@@ -72,7 +72,7 @@ func (s *session) handleJoin(requestID uint32, message *pb.Join, writtenAt clock
 		e.unbindSession(s)
 		s.join = request
 		s.recordKeepAlive(writtenAt)
-		e.recordDepartures(message)
+		e.recordDepartures(s.userID, message)
 		e.startJoin(request)
 		return nil
 	})
@@ -170,7 +170,9 @@ func (e *Engine) createMembership(r *room, request *joinRequest) error {
 	if _, err := e.commitEvent(r, entry); err != nil {
 		return err
 	}
-	e.bindSession(e.memberships[request.id], request)
+	created := e.memberships[request.id]
+	created.isNew = true
+	e.bindSession(created, request)
 	return nil
 }
 

@@ -22,6 +22,8 @@ type membership struct {
 	lease *lease.Lease[*membership]
 	// session is nil while the device is disconnected.
 	session *session
+	// isNew is set if this run created the membership, so that no disk can have lost its leave.
+	isNew bool
 }
 
 // addMembership starts with an overdue lease. A join extends it at once; an entry from the disk, a
@@ -133,7 +135,7 @@ func (e *Engine) getOwnExclusion(m *membership) pb.LeaveReason {
 		return pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED
 	}
 	reason := m.room.getExclusion(m.entry)
-	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && e.reportedDepartures[departure{m.room.id, m.entry.ID.GetPrefix()}] {
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !m.isNew && e.reportedDepartures[departure{m.room.id, m.entry.ID.GetPrefix()}] {
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
 	}
 	return reason

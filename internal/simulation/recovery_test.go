@@ -320,6 +320,62 @@ func TestRollbackWithoutMirrorsRevivesNoMembershipThatADeviceSawEnd(t *testing.T
 	})
 }
 
+func TestRollbackWithoutMirrorsRevivesNoMembershipThatASnapshotLacked(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, absent := f.join(serverA, "a"), f.join(serverA, "absent")
+		f.waitUntil(10*time.Second, f.verifyCall(a, absent))
+		f.requireNoError(f.Servers[serverA].CopyData(0))
+		departedID := absent.GetMembershipID()
+		f.Network.Cut(absent.hostName, f.Servers[serverA].Name)
+		// The only witness is disconnected when the lease fires.
+		time.Sleep(14 * time.Second)
+		a.host.Crash()
+		f.Network.Cut(a.hostName, f.Servers[serverA].Name)
+		time.Sleep(8 * time.Second)
+		f.Network.Heal(a.hostName, f.Servers[serverA].Name)
+		f.waitUntil(30*time.Second, f.verifyCall(a))
+		time.Sleep(20 * time.Second)
+		for _, mirror := range f.Servers[serverB:] {
+			mirror.CutPower()
+		}
+		f.restartServer(serverA, restoreFirstCopy)
+		f.Network.HealAll()
+		f.waitUntil(10*time.Second, f.verifyCall(a, absent))
+		if absent.GetMembershipID() == departedID {
+			f.Error("the membership whose lease had fired was resumed")
+		}
+		f.requireSameMembership(a)
+	})
+}
+
+func TestFalseDepartureReportsCostOneRejoinAndNoneIfTheReporterIsBanned(t *testing.T) {
+	for isBanned, expectedCount := range map[bool]int{false: 1, true: 0} {
+		t.Run(fmt.Sprintf("isBanned=%t", isBanned), func(t *testing.T) {
+			simulateRoom(t, 3, func(f *fixture) {
+				a := f.join(serverA, "a")
+				if isBanned {
+					_, err := f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: "@reporter:" + f.Servers[serverA].Name})
+					f.requireNoError(err)
+				}
+				time.Sleep(5 * time.Second)
+				f.restartServer(serverA, nil)
+				time.Sleep(2 * time.Second)
+				reporter := f.connectRawDevice(serverA, "reporter")
+				for range 4 {
+					join := f.newJoin(7)
+					join.GetJoin().IsResume = true
+					join.GetJoin().DepartedPrefixes = []uint64{a.GetMembershipID().GetPrefix()}
+					f.requireNoError(reporter.send(join))
+					time.Sleep(1400 * time.Millisecond)
+				}
+				if reasons := a.getObservations().endReasons; len(reasons) != expectedCount {
+					f.Errorf("memberships ended with %v, expected %d", reasons, expectedCount)
+				}
+			})
+		})
+	}
+}
+
 func TestReportedDeparturesAreBoundedAndCountOnlyAfterAStart(t *testing.T) {
 	simulateRoom(t, 1, func(f *fixture) {
 		a, reporter, join := f.join(serverA, "a"), f.connectRawDevice(serverA, "reporter"), f.newJoin(0)

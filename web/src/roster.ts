@@ -77,11 +77,6 @@ export class Roster {
     const record = this.#recordsByHandle.get(handle);
     if (!record || record.member.id === this.ownId) return;
     this.#removeRecord(record, reason);
-    // Other servers answer for their own members.
-    const own = this.getMember(this.ownId);
-    if (own && getServerName(own) === getServerName(record.member)) {
-      this.departedPrefixes = [...this.departedPrefixes.slice(1 - maxDepartureCount), getPrefix(record.member.id)];
-    }
   }
 
   /** Adds or updates a member, and returns whether it is blocked. */
@@ -92,6 +87,9 @@ export class Roster {
     if (!record) {
       this.#recordsById.set(id, (record = { member, handle }));
       this.#changes.push({ kind: "added", member });
+      // A snapshot may have lacked the member only because a mirror had yet to return its join.
+      const prefix = getPrefix(id);
+      this.departedPrefixes = this.departedPrefixes.filter((departed) => departed !== prefix);
     } else if (record.member.isSender !== isSender || !areBytesEqual(record.member.applicationData, applicationData)) {
       this.#updateMember(record, member);
     }
@@ -143,6 +141,11 @@ export class Roster {
     this.#unverifiedRecords.delete(record);
     record.identityFetch?.reject(new Error(`membership ${record.member.id} left the roster`));
     this.#changes.push({ kind: "removed", member: record.member, reason });
+    // Other servers answer for their own members.
+    const own = this.getMember(this.ownId);
+    if (own && getServerName(own) === getServerName(record.member)) {
+      this.departedPrefixes = [...this.departedPrefixes.slice(1 - maxDepartureCount), getPrefix(record.member.id)];
+    }
   }
 }
 
