@@ -12,4 +12,19 @@ Its figures, from single runs on a shared 32-vCPU AMD EPYC machine that other wo
 | 30,000 settled devices | Servers 3.35 cores, generator 5.09. |
 | `peak` | It did not finish its ramp, here or on an idle machine of that size. |
 
-@COMPARISON@
+## Against commit 2704aeb
+
+Alternating runs on an otherwise idle 32-vCPU machine, three of each, all without a violation. The later commits change only
+recovery and the accept loop.
+
+| Figure | Baseline | 2704aeb |
+| --- | --- | --- |
+| `join-storm`: join p99, ms | 6,390; 1,098; 1,114 | 442; 440; 440 |
+| join p50, ms | 166; 89; 94 | 122; 123; 120 |
+| server cores | 6.73; 6.33; 6.53 | 4.47; 4.49; 4.26 |
+| generator cores | 8.81; 7.86; 8.07 | 6.08; 6.30; 5.91 |
+| `leave-storm`: key deliveries, thousands | 277; 275; 279 | 305; 309; 311 |
+| server cores | 2.68; 2.60; 2.51 | 2.14; 2.28; 2.04 |
+
+The host was contended during the baseline's first run. Two figures got worse. The median join is about 30 ms slower, which is
+the price of the [flush grid](server-speed.md). The leave storm takes 11% more deliveries; that was not traced.

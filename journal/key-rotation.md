@@ -32,6 +32,16 @@ On real processes, `leave-storm.json` (seed 3) took 249,500 deliveries, which is
 lockout of 11.2 s and no violation. An earlier run of it, with profiling on and a load average of 117 on 32
 cores, failed: processes stalled for seconds, P1, P3, P5 and P7 were reported, and it took 685,038.
 
+Commit c68938c builds the 5 s window into the SDK. `leave-storm`, seed 7, one run each on 13 machines:
+
+| Policy | Key deliveries | Lockout p50 / max | Bytes a second for each device | Server cores |
+| --- | --- | --- | --- | --- |
+| Window of 5 s | 2,828,779 | 4.2 / 5.1 s | 11,106 | 3.53 |
+| Deadline | 352,321 | 6.2 / 10.8 s | 2,654 | 2.99 |
+
+The window halves the lockout for eight times the deliveries, and misses the budget of 500,000. Neither it nor
+single key messages were run on `peak`.
+
 ## What each rule is for
 
 Each was removed or changed on purpose, and the named test failed.

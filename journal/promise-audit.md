@@ -113,3 +113,8 @@ The product was read and tested in the simulation, and not changed by this revie
 | The key request of a resume | None, by reading. The SDK sends it as one message, and each resume has a new endpoint. |
 | Resumes report departures | **Breaks P6.** Reports count before any check of the reporter. In the first 8 s after a plain restart, a user of that server who had never joined the room ended a live device's membership four times, given its IDs. So did a banned user. The threat model allowed this to members only, and once. |
 | The same | **Leaves a P4 gap.** A removal that a device learns from a snapshot is not reported. With the only witness reconnecting across the removal, a rollback without mirrors revived the membership, with keys, in 3 of 3 runs. |
+
+Both were then fixed by the author of the engine, with the review's reproductions as tests; nobody has reviewed that fix. A report
+counts only if its user may join the room, and never against a membership that this run created. Demanding a live membership
+of the reporter was rejected, since the rollback may have taken that too. Both SDKs report what a snapshot removes, and
+withdraw the report if the member is added again. `faults`, `faults-overlap`, `faults-disks` and `faults-hall` pass with that and the narrower checker.

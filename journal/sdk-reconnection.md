@@ -15,7 +15,7 @@ one is tested on virtual time against real servers in `client/call_test.go`.
 | Close the old connection at the new one's WebSocket upgrade | Until the device has read a frame it has no echo sample, so its keep-alives date from the connection's start and stop extending the lease. |
 
 Chosen: at most two dials. The oldest gets 15 s; the other is replaced every second, or every 3 s once it
-has a TCP connection. The old connection gets keep-alives until the new one has delivered a frame.
+has a TCP connection. The old connection gets keep-alives, [at the usual interval](resume-storm.md), until the new one has delivered a frame.
 
 In the tests, a device that reads nothing for 50 s keeps its membership; a handshake that takes 8 s
 completes, with 3 dials in all (1 for a first join; see generator-speed.md); and a 3 s crash, power loss or cut loses no frame.

@@ -74,3 +74,13 @@ The backlog test was first written at 64 kbit/s, and failed. An event waits behi
 
 The [audit](promise-audit.md) later changed the window, and put the test back. A link's rate is unknown for one round trip, so its first burst trades the slowest
 supported link against a round trip for every large rotation.
+
+## Two seeds that still fail
+
+Seeds 20001 to 22000 passed at commit 2704aeb. Seeds 30001 to 32000 at 21ef388 had two failures, which both commits show.
+Both look like false reports. Each would need another excuse in the checker, and none was added.
+
+| Seed | Report | Timeline |
+| --- | --- | --- |
+| 31902 | `event_not_durable` | A cut-off server acknowledged a hang-up as unmirrored, and was rolled back. The device had stopped reading, and read that receipt 27 s later, so the checker dates the event after the rollback. |
+| 30391 | `wrongful_leave` | A rollback 128 ms after a join's commit, with a round trip of 250 ms, destroyed it before any receipt. The device rejoined. Whether a mirror had the join was not traced. |

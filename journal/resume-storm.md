@@ -1,0 +1,45 @@
+# 18,000 devices return at once
+
+## Problem
+
+`peak-faults` kills the busiest server for 3 s, pauses one of 8,500 devices for 45 s, and cuts one of 15,000 off for 90 s.
+Each ends with all of a server's devices needing a snapshot or keys in the same few seconds. A sender is muted 14 s after its last
+confirmation, and a restarted server must be ready within 10 s. **`peak-faults` does not pass.**
+
+## What was built
+
+| Finding | Change |
+| --- | --- |
+| One missing device kept the server unready for the whole grace period, which muted all the others. | After a short outage, proven by a peer's copy of the last renewal, returning devices are served at once. |
+| 18,000 snapshots at once overflowed the network queue, and the links shared it. | Resumes are paced. |
+| Each resume made its whole call exchange keys again. | A call's local devices wait up to 1.5 s for each other and resume together. |
+| The storm outlasted the 6.5 s of grace. | Each resume extends it, up to 9 s. A longer one would break P2 and P3. |
+| After the pause **all** 8,457 leases fired. The SDK had sent a keep-alive each second while silent; the server took the 380,000 in turn, and reached the recent ones too late. | Keep-alives too old to extend a lease skip the mutex, and silence no longer shortens the interval. |
+| After the pause the accept queue held 32,000 dials that their devices had given up, and each got a key exchange. | A connection that its client has closed is dropped at accept. |
+
+## Runs
+
+On one machine over loopback, `busy-server` (a crash of 3 s and a cut of 90 s, 14,800 devices on the server) passes with no
+frame withheld, and so does `busy-pause`. `peak-faults` needs 46 machines, whose network is a tunnel in user space. A machine
+forwards about 50,000 packets a second there, and drops the rest. The busiest one dropped 210,000 to 770,000 in a run.
+
+| Seed | Variant | Violations | What happened |
+| --- | --- | --- | --- |
+| 601 | Accept queue of 4,096 | 11.6 million | The crash became a collapse of 100 s: 96,000 listen overflows, 406,000 TCP timeouts, links reset as silent. |
+| 602 | Accept queue of 32,768 | 1.7 million | The crash evicted nobody. The pause evicted everyone, and the heal overloaded its machine. |
+| 602 | The same, and 5 s instead of 3 and 2.5 s before a second dial | 3.0 million | No better; not kept. |
+| 801 | Accept queue of 32,768, and the keep-alive changes | 11.6 million | The crash evicted about 2,400 devices and collapsed for 150 s. The pause left 1,132 in the call. |
+@PF@
+
+P4 and P7 had no violation in any run: the failure costs availability and never confidentiality.
+
+## What is not solved
+
+A resume is about 20 packets, so 18,000 need 7 s of that network at best. It is too small for the target, but the collapse is
+ours. Once packets are lost, connections fall silent, devices dial second ones, leases fire, evicted devices rejoin, and each
+of those adds packets. The same run can go either way, as seeds 602 and 801 show.
+
+Not tried: a resume that sends the difference from the device's last roster and only the keys that it missed; pacing by a
+call's size, since a town hall's snapshot is 200 KB; and a silence timeout that grows, which P6's 5 s forbid as they stand.
+
+I first blamed the server's CPU, which was at 2.2 of 8 cores, and then its limit of open files.
