@@ -29,7 +29,6 @@ forwards about 50,000 packets a second there, and drops the rest. The busiest on
 | 602 | Accept queue of 32,768 | 1.7 million | The crash evicted nobody. The pause evicted everyone, and the heal overloaded its machine. |
 | 602 | The same, and 5 s instead of 3 and 2.5 s before a second dial | 3.0 million | No better; not kept. |
 | 801 | Accept queue of 32,768, and the keep-alive changes | 11.6 million | The crash evicted about 2,400 devices and collapsed for 150 s. The pause left 1,132 in the call. |
-@PF@
 
 P4 and P7 had no violation in any run: the failure costs availability and never confidentiality.
 
