@@ -114,7 +114,12 @@ func TestFloodingDeviceHarmsNoOtherAtItsAddress(t *testing.T) {
 			return time.Since(start)
 		}
 		time.Sleep(time.Second)
-		quietLatency := measureUpdate(neighbours[0], "quiet")
+		// A reply waits for the flush grid, so the reference is the worst latency over the grid's phases.
+		var quietLatency time.Duration
+		for offset := range 8 {
+			quietLatency = max(quietLatency, measureUpdate(neighbours[0], fmt.Sprint("quiet", offset)))
+			time.Sleep(200*time.Millisecond + time.Duration(offset)*time.Millisecond)
+		}
 
 		flooder := f.connectRawDevice(serverA, "flooder")
 		flood := slices.Repeat([]*pb.ClientMessage{{RequestId: 1, Body: &pb.ClientMessage_Update{Update: &pb.Update{}}}}, 200)
