@@ -29,6 +29,7 @@ forwards about 50,000 packets a second there, and drops the rest. The busiest on
 | 602 | Accept queue of 32,768 | 1.7 million | The crash evicted nobody. The pause evicted everyone, and the heal overloaded its machine. |
 | 602 | The same, and 5 s instead of 3 and 2.5 s before a second dial | 3.0 million | No better; not kept. |
 | 801 | Accept queue of 32,768, and the keep-alive changes | 11.6 million | The crash evicted about 2,400 devices and collapsed for 150 s. The pause left 1,132 in the call. |
+| 904 | All changes above (21ef388) | 154,000 | Nobody was evicted. The examples all date from 10 to 14 s after the restart, when keys and roster streams were still catching up. |
 
 P4 and P7 had no violation in any run: the failure costs availability and never confidentiality.
 
@@ -36,7 +37,7 @@ P4 and P7 had no violation in any run: the failure costs availability and never 
 
 A resume is about 20 packets, so 18,000 need 7 s of that network at best. It is too small for the target, but the collapse is
 ours. Once packets are lost, connections fall silent, devices dial second ones, leases fire, evicted devices rejoin, and each
-of those adds packets. The same run can go either way, as seeds 602 and 801 show.
+of those adds packets. The crash can go either way, as seeds 602 and 801 show, so one better run does not prove the collapse gone.
 
 Not tried: a resume that sends the difference from the device's last roster and only the keys that it missed; pacing by a
 call's size, since a town hall's snapshot is 200 KB; and a silence timeout that grows, which P6's 5 s forbid as they stand.

@@ -26,7 +26,8 @@ test("a resume reports the last 256 removals on the home server", () => {
 
 test("a member that a snapshot lacks is reported, unless it is added again", () => {
   const roster = new Roster(formatId(1), () => undefined);
-  const add = (handle: number): boolean => roster.setMember(formatId(handle), create(MemberSchema, { handle, userId: "@user:a.test" }));
+  const add = (handle: number): boolean =>
+    roster.setMember(formatId(handle), create(MemberSchema, { handle, userId: "@user:a.test" }));
   [1, 2, 3].forEach(add);
   roster.retainMembers(new Set([formatId(1)]));
   assert.deepEqual(roster.departedPrefixes, [2n, 3n]);
