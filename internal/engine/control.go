@@ -70,9 +70,11 @@ func newControlGraph(roomID string) *controlGraph {
 // replayControlGraph returns the graph of events, which may be in any order.
 func replayControlGraph(roomID string, events []*event.Event) *controlGraph {
 	graph := newControlGraph(roomID)
-	for _, replayed := range events {
-		graph.add(&pendingEvent{Event: replayed}, hasUnlimitedTime)
-	}
+	graph.Load(func() {
+		for _, replayed := range events {
+			graph.add(&pendingEvent{Event: replayed}, hasUnlimitedTime)
+		}
+	})
 	return graph
 }
 

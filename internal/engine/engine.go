@@ -28,6 +28,7 @@ import (
 	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/lease"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -110,6 +111,8 @@ type Engine struct {
 	readiness   readiness
 
 	rooms map[string]*room
+	// graphPages evicts the parts of the rooms' graphs that are not in use.
+	graphPages *paged.Cache
 	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
 	dirtyRooms []*room
 	timedRooms map[*room]struct{}
@@ -174,6 +177,7 @@ func New(options Options) (*Engine, error) {
 		batch:         newBatch(1),
 		readiness:     readiness{changed: make(chan struct{})},
 		rooms:         make(map[string]*room),
+		graphPages:    paged.NewCache(options.Store.GetPageFile(), int(pageIdleTimeout/tickInterval)),
 		timedRooms:    make(map[*room]struct{}),
 		searches:      make(map[store.RoomHash]*room),
 		peers:         make(map[string]*peer),
@@ -246,11 +250,12 @@ func (e *Engine) update(change func() error) error {
 }
 
 // stage is update for a caller that has more changes to make before it wakes the committer.
-func (e *Engine) stage(change func() error) error {
+func (e *Engine) stage(change func() error) (err error) {
 	if err := e.lock(); err != nil {
 		return err
 	}
 	defer e.mu.Unlock()
+	defer e.recoverPageError(&err)
 	return change()
 }
 
@@ -332,9 +337,10 @@ func (e *Engine) runTimers() error {
 	if e.now >= e.nextUnloadAt {
 		e.nextUnloadAt = e.now.Add(idleTimeout / 4)
 		e.unloadIdleRooms()
-		clear(e.unjoinedLeaveCounts)
-		clear(e.roomCountBounds)
+		// New maps, because a cleared map keeps the capacity of its largest burst.
+		e.unjoinedLeaveCounts, e.roomCountBounds = make(map[string]int), make(map[string]int)
 	}
+	e.graphPages.Sweep()
 	e.expireParkedJoins()
 	e.checkCatchUp()
 	return nil

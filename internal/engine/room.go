@@ -10,14 +10,19 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/keyroute"
+	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// idleTimeout is how long a room with an empty call stays in memory after its last use.
-const idleTimeout = time.Minute
+const (
+	// idleTimeout is how long a room with an empty call stays in memory after its last use.
+	idleTimeout = time.Minute
+	// pageIdleTimeout is the least time for which a page of a graph stays in memory after its last use.
+	pageIdleTimeout = 2 * time.Second
+)
 
 // room is a loaded room. It holds live state only; history stays in the store.
 type room struct {
@@ -146,6 +151,7 @@ func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph
 	r.roster = roster.New(r.getExclusion)
 	r.own = e.ensureOrigin(r, e.self.Name)
 	e.rooms[roomID] = r
+	control.EnablePaging(e.graphPages)
 	e.adoptPending(control)
 	for _, position := range stored.Positions {
 		writer := e.ensureOrigin(r, position.Stream.Origin)
@@ -279,4 +285,19 @@ func (e *Engine) unloadRoom(r *room) {
 		e.getWrites().SetRoomActive(r.id, false)
 	}
 	r.call.Close()
+	r.control.ReleasePages()
+	r.control = newControlGraph(r.id) // A request that outlives the room must not read released pages.
+}
+
+// recoverPageError is deferred under mu. It turns a graph's unreadable page into a failure of the
+// store, so the next Engine rebuilds the graph from its events.
+func (e *Engine) recoverPageError(result *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case *paged.ReadError:
+		e.checkStore(cause)
+		*result = e.err
+	default:
+		panic(cause)
+	}
 }

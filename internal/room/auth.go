@@ -36,8 +36,8 @@ func (g *Graph) checkRules(checked *action, auth authEvents) error {
 	rules := authState{
 		powerLevels:      g.getPowerLevels(auth[authPowerLevels]),
 		joinRule:         getContent[pb.JoinRule](g, auth[authJoinRules]),
-		senderMembership: g.nodes[auth[authSender]].getMembership(),
-		targetMembership: g.nodes[auth[authTarget]].getMembership(),
+		senderMembership: g.nodes.At(auth[authSender]).getMembership(),
+		targetMembership: g.nodes.At(auth[authTarget]).getMembership(),
 	}
 	return rules.checkAction(checked)
 }

@@ -138,7 +138,7 @@ func BenchmarkMemory(b *testing.B) {
 					graphs[i] = f.Graph
 				}
 				liveBytes = (readLiveBytes() - before) / int64(len(graphs))
-				b.ReportMetric(float64(liveBytes)/float64(len(graphs[0].nodes)), "B/event")
+				b.ReportMetric(float64(liveBytes)/float64(graphs[0].nodes.Len()), "B/event")
 			}
 			b.ReportMetric(float64(liveBytes), "B/room")
 		})

@@ -39,7 +39,7 @@ func (f *fork) listFullConflictedSet() []nodeIndex {
 	// Both other parts are reached only through an auth event that is not itself conflicted.
 	var boundary []nodeIndex
 	for _, index := range f.conflicted {
-		for _, auth := range f.graph.nodes[index].auth {
+		for _, auth := range f.graph.nodes.At(index).auth {
 			if auth != noNode && !slices.Contains(boundary[max(0, len(boundary)-len(authEvents{})):], auth) && !f.isConflicted(auth) {
 				boundary = append(boundary, auth)
 			}
@@ -70,7 +70,7 @@ func (f *fork) listSubgraph(boundary []nodeIndex) []nodeIndex {
 		visit(index)
 	}
 	for i := 0; i < len(reached); i++ {
-		for _, auth := range f.graph.nodes[reached[i]].auth {
+		for _, auth := range f.graph.nodes.At(reached[i]).auth {
 			visit(auth)
 		}
 	}
@@ -78,7 +78,7 @@ func (f *fork) listSubgraph(boundary []nodeIndex) []nodeIndex {
 	slices.Sort(reached)
 	var subgraph []nodeIndex
 	for _, index := range reached {
-		if slices.ContainsFunc(f.graph.nodes[index].auth[:], func(auth nodeIndex) bool {
+		if slices.ContainsFunc(f.graph.nodes.At(index).auth[:], func(auth nodeIndex) bool {
 			_, isInSubgraph := slices.BinarySearch(subgraph, auth)
 			return isInSubgraph || f.isConflicted(auth)
 		}) {
@@ -113,7 +113,7 @@ func (g *Graph) listAuthDifference(states []stateSet) []nodeIndex {
 	filter := g.createJoinFilter(states)
 	isConflicted := map[nodeIndex]bool{}
 	g.sets.release(g.sets.merge(states, func(index nodeIndex) {
-		if filter.matches(&g.nodes[index]) {
+		if filter.matches(g.nodes.At(index)) {
 			return
 		}
 		var mask uint64
@@ -144,7 +144,7 @@ func (g *Graph) listAuthDifference(states []stateSet) []nodeIndex {
 				candidates = append(candidates, index)
 			}
 		}
-		for _, auth := range g.nodes[index].auth {
+		for _, auth := range g.nodes.At(index).auth {
 			mark(auth, mask)
 		}
 	}
@@ -158,10 +158,10 @@ func (g *Graph) deleteAuthAncestors(candidates []nodeIndex, isRoot func(nodeInde
 		return nil
 	}
 	floor := candidates[len(candidates)-1]
-	isAncestor := make([]bool, len(g.nodes)-int(floor))
-	for index := nodeIndex(len(g.nodes) - 1); index > floor; index-- {
+	isAncestor := make([]bool, g.nodes.Len()-floor)
+	for index := g.nodes.Len() - 1; index > floor; index-- {
 		if isAncestor[index-floor] || isRoot(index) {
-			for _, auth := range g.nodes[index].auth {
+			for _, auth := range g.nodes.At(index).auth {
 				if auth >= floor {
 					isAncestor[auth-floor] = true
 				}

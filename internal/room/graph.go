@@ -5,7 +5,7 @@
 // authorised against the resolved state of its control parents, from which its auth events are
 // also computed. The room's state is the resolution of the states at all heads.
 //
-// A Graph does no I/O, retains no part of an event's encoding, and is not safe for concurrent use.
+// A Graph does no I/O of its own, retains no part of an event's encoding, and is not safe for concurrent use.
 package room
 
 import (
@@ -13,9 +13,11 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"strings"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/paged"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -47,16 +49,18 @@ type Change struct {
 
 // Graph is the control graph of one room and its resolved state.
 type Graph struct {
-	roomID string
-	seed   maphash.Seed
+	roomID  string
+	creator string
+	seed    maphash.Seed
 
-	// nodes is in insertion order, which is topological. nodes[0] is the create event.
-	nodes     []node
+	// nodes is in insertion order, which is topological. Node 0 is the create event.
+	nodes     paged.Array[nodeIndex, node]
 	nodesByID indexTable
 	// contents holds the variable-size contents that nodes refer to.
 	contents []any
 
-	keys       []stateKey
+	keys       paged.Array[keyIndex, stateKey]
+	keyNames   paged.Strings
 	keysByName indexTable
 
 	// heads lists the accepted events that have no accepted descendant, in no particular order.
@@ -73,15 +77,42 @@ type Graph struct {
 	current       stateSet
 	joinedCounts  map[string]int
 	removalCounts map[removalTarget]int
+	// isLoading is set inside Load, where current is stale.
+	isLoading bool
 }
 
 // NewGraph returns the empty graph of roomID. The first event to add is the create event.
 func NewGraph(roomID string) *Graph {
-	graph := &Graph{roomID: roomID, seed: maphash.MakeSeed(), joinedCounts: map[string]int{}}
+	graph := &Graph{roomID: roomID, seed: maphash.MakeSeed(), nodesByID: newIndexTable(), keysByName: newIndexTable(), joinedCounts: map[string]int{}}
 	for _, name := range [...]string{noKey: TypeCreate, powerLevelsKey: TypePowerLevels, joinRulesKey: TypeJoinRules} {
 		graph.internKey(name)
 	}
 	return graph
+}
+
+// pagedArray is a part of the graph that grows with the room's history.
+type pagedArray interface {
+	Attach(*paged.Cache)
+	Release()
+}
+
+func (g *Graph) listArrays() []pagedArray {
+	return []pagedArray{&g.nodes, &g.nodesByID, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks}
+}
+
+// EnablePaging lets cache evict the parts of the graph that are not in use. From then on any method
+// can panic with a *paged.ReadError, which leaves the graph unusable. The owner must call ReleasePages.
+func (g *Graph) EnablePaging(cache *paged.Cache) {
+	for _, array := range g.listArrays() {
+		array.Attach(cache)
+	}
+}
+
+// ReleasePages frees the graph's space in the page file. The graph is unusable afterwards.
+func (g *Graph) ReleasePages() {
+	for _, array := range g.listArrays() {
+		array.Release()
+	}
 }
 
 // Has reports whether the event was added, as accepted or as rejected.
@@ -122,11 +153,22 @@ func (g *Graph) Add(added *event.Event) (Result, error) {
 	return g.insert(added.ID, added.Body.CreatedAtMs, describeBody(added.Body), parents), nil
 }
 
+// Load runs addEvents, and resolves the heads once at its end. Resolving them after each Add would
+// take time quadratic in the length of a fork. Until then, no Result has changes and the resolved
+// state stays as it was.
+func (g *Graph) Load(addEvents func()) {
+	g.isLoading = true
+	addEvents()
+	if g.isLoading = false; len(g.heads) > 0 {
+		g.replaceCurrent(g.resolveEvents(g.heads))
+	}
+}
+
 // insert is Add below the wire format.
 func (g *Graph) insert(id event.ID, createdAtMs int64, added action, parents []nodeIndex) Result {
 	inserted := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership)}
 	if added.kind == kindCreate {
-		inserted.sender = g.internKey(added.sender)
+		inserted.sender, g.creator = g.internKey(added.sender), added.sender
 		g.heads = append(g.heads, g.appendNode(inserted))
 		return Result{Changes: []Change{{Type: TypeCreate}}}
 	}
@@ -151,24 +193,27 @@ func (g *Graph) insert(id event.ID, createdAtMs int64, added action, parents []n
 	if replaced := g.lookup(state, inserted.key); replaced != noNode {
 		state = g.sets.toggle(state, replaced)
 	}
-	inserted.state = g.sets.freeze(g.sets.toggle(state, nodeIndex(len(g.nodes))))
+	inserted.state = g.sets.freeze(g.sets.toggle(state, g.nodes.Len()))
 	index := g.appendNode(inserted)
 	g.linkNode(index)
 	if serverName := event.GetServerName(added.sender); added.membership == membershipJoin && !g.WasAdmitted(serverName) {
 		g.admittedServers = append(g.admittedServers, serverName)
 	}
 	g.replaceHeads(parents, index)
+	if g.isLoading {
+		return Result{}
+	}
 	return Result{Changes: g.replaceCurrent(g.resolveEvents(g.heads))}
 }
 
 // linkNode makes an accepted event the latest of its key, and maintains node.isIsolatedJoin.
 func (g *Graph) linkNode(index nodeIndex) {
-	linked := &g.nodes[index]
-	key := &g.keys[linked.key]
+	linked := g.nodes.At(index)
+	key := g.keys.At(linked.key)
 	linked.previousOfKey, key.latest = key.latest, index
 	linked.isIsolatedJoin = linked.getMembership() == membershipJoin && linked.previousOfKey == noNode && !linked.followsCreate
-	g.nodes[linked.previousOfKey].isIsolatedJoin = false
-	g.nodes[linked.auth[authSender]].isIsolatedJoin = false
+	g.nodes.At(linked.previousOfKey).isIsolatedJoin = false
+	g.nodes.At(linked.auth[authSender]).isIsolatedJoin = false
 }
 
 // replaceHeads makes head a head instead of its parents, looking through rejected parents.
@@ -176,47 +221,55 @@ func (g *Graph) replaceHeads(parents []nodeIndex, head nodeIndex) {
 	pending := append(make([]nodeIndex, 0, limits.MaxControlParentCount), parents...)
 	for i := 0; i < len(pending); i++ {
 		parent := pending[i]
-		g.nodes[parent].hasAcceptedDescendant = true
-		if g.nodes[parent].kind == kindRejected {
+		g.nodes.At(parent).hasAcceptedDescendant = true
+		if g.nodes.At(parent).kind == kindRejected {
 			pending = append(pending, g.rejectedParents[parent]...)
 			delete(g.rejectedParents, parent)
 		}
 	}
-	g.heads = slices.DeleteFunc(g.heads, func(index nodeIndex) bool { return g.nodes[index].hasAcceptedDescendant })
+	g.heads = slices.DeleteFunc(g.heads, func(index nodeIndex) bool { return g.nodes.At(index).hasAcceptedDescendant })
 	g.heads = append(g.heads, head)
 }
 
 // lookup returns the event of state that has key. It skips only events newer than the result.
 func (g *Graph) lookup(state stateSet, key keyIndex) nodeIndex {
-	index := g.keys[key].latest
+	index := g.keys.At(key).latest
 	for index != noNode && !g.sets.contains(state, index) {
-		index = g.nodes[index].previousOfKey
+		index = g.nodes.At(index).previousOfKey
 	}
 	return index
 }
 
+func (g *Graph) hashID(id event.ID) uint32   { return uint32(maphash.Comparable(g.seed, id)) }
+func (g *Graph) hashName(name string) uint32 { return uint32(maphash.String(g.seed, name)) }
+
 func (g *Graph) findNode(id event.ID) (nodeIndex, bool) {
-	index, isPresent := g.nodesByID.find(maphash.Comparable(g.seed, id), func(i uint32) bool { return g.nodes[i].id == id })
+	index, isPresent := g.nodesByID.find(g.hashID(id), func(i uint32) bool { return g.nodes.At(nodeIndex(i)).id == id })
 	return nodeIndex(index), isPresent
 }
 
 func (g *Graph) appendNode(appended node) nodeIndex {
-	g.nodes = append(g.nodes, appended)
-	g.nodesByID.extend(len(g.nodes), func(i uint32) uint64 { return maphash.Comparable(g.seed, g.nodes[i].id) })
-	return nodeIndex(len(g.nodes) - 1)
+	index := g.nodes.Append(appended)
+	g.nodesByID.insert(g.hashID(appended.id), uint32(index))
+	return index
 }
 
 // findKey returns noKey, which has no events, for an unknown name.
 func (g *Graph) findKey(name string) keyIndex {
-	index, _ := g.keysByName.find(maphash.String(g.seed, name), func(i uint32) bool { return g.keys[i].name == name })
+	index, _ := g.keysByName.find(g.hashName(name), func(i uint32) bool { return g.getKeyName(keyIndex(i)) == name })
 	return keyIndex(index)
 }
 
 func (g *Graph) internKey(name string) keyIndex {
-	if key := g.findKey(name); key != noKey {
-		return key
+	key := g.findKey(name)
+	if key == noKey {
+		key = g.keys.Append(stateKey{name: g.keyNames.Append(name)})
+		g.keysByName.insert(g.hashName(name), uint32(key))
 	}
-	g.keys = append(g.keys, stateKey{name: name})
-	g.keysByName.extend(len(g.keys), func(i uint32) uint64 { return maphash.String(g.seed, g.keys[i].name) })
-	return keyIndex(len(g.keys) - 1)
+	return key
 }
+
+// getKeyName returns a string that shares the memory of a page. Use copyKeyName for one that is retained.
+func (g *Graph) getKeyName(key keyIndex) string { return g.keyNames.Get(g.keys.At(key).name) }
+
+func (g *Graph) copyKeyName(key keyIndex) string { return strings.Clone(g.getKeyName(key)) }

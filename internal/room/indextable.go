@@ -1,39 +1,84 @@
 package room
 
-// indexTable is an insert-only hash table of the indexes of a slice that holds the keys. It takes
-// 5 to 11 bytes per element, where a Go map would store every key a second time.
+import "github.com/rollcall/rollcall/internal/paged"
+
+// indexTable is an insert-only hash table of the indexes of an array that holds the keys.
 type indexTable struct {
-	// slots holds index+1, or 0 when free. Its length is 0 or a power of two, at most 3/4 in use.
-	slots []uint32
+	// slots has a length that is a power of two, and is at most 3/4 in use.
+	slots     *paged.Array[uint32, indexSlot]
+	usedCount uint32
+	// cache is nil until Attach.
+	cache *paged.Cache
 }
 
-const minSlotCount = 8
+// indexSlot has the hash, so that neither probing nor growing reads the pages of other keys.
+type indexSlot struct {
+	hash uint32
+	// position is one more than the index, or 0 in a free slot.
+	position uint32
+}
+
+// minSlotCount fills one page.
+const minSlotCount = paged.PageSize / 8
+
+func newIndexTable() indexTable { return indexTable{slots: newSlots(minSlotCount)} }
+
+func newSlots(slotCount uint32) *paged.Array[uint32, indexSlot] {
+	slots := new(paged.Array[uint32, indexSlot])
+	slots.Grow(slotCount)
+	return slots
+}
 
 // find returns the index with the given hash for which isMatch holds, or 0 and false.
-func (t *indexTable) find(hash uint64, isMatch func(index uint32) bool) (uint32, bool) {
-	if len(t.slots) == 0 {
-		return 0, false
-	}
-	for mask := uint64(len(t.slots) - 1); t.slots[hash&mask] != 0; hash++ {
-		if index := t.slots[hash&mask] - 1; isMatch(index) {
-			return index, true
+func (t *indexTable) find(hash uint32, isMatch func(index uint32) bool) (uint32, bool) {
+	for probe := hash; ; probe++ {
+		slot := t.getSlot(probe)
+		if slot.position == 0 {
+			return 0, false
+		}
+		if slot.hash == hash && isMatch(slot.position-1) {
+			return slot.position - 1, true
 		}
 	}
-	return 0, false
 }
 
-// extend inserts the last index of a slice that has just grown to length by one element.
-func (t *indexTable) extend(length int, computeHash func(index uint32) uint64) {
-	first := length - 1
-	if length*4 > len(t.slots)*3 {
-		t.slots, first = make([]uint32, max(2*len(t.slots), minSlotCount)), 0
+// insert adds an index that the table does not have.
+func (t *indexTable) insert(hash, index uint32) {
+	if t.usedCount++; t.usedCount > t.slots.Len()/4*3 {
+		t.doubleSlots()
 	}
-	mask := uint64(len(t.slots) - 1)
-	for index := uint32(first); index < uint32(length); index++ {
-		hash := computeHash(index)
-		for t.slots[hash&mask] != 0 {
-			hash++
-		}
-		t.slots[hash&mask] = index + 1
-	}
+	t.storeSlot(indexSlot{hash: hash, position: index + 1})
 }
+
+func (t *indexTable) doubleSlots() {
+	previous := t.slots
+	t.slots = newSlots(2 * previous.Len())
+	if t.cache != nil {
+		t.slots.Attach(t.cache)
+	}
+	for i := range previous.Len() {
+		if slot := *previous.At(i); slot.position != 0 {
+			t.storeSlot(slot)
+		}
+	}
+	previous.Release()
+}
+
+func (t *indexTable) storeSlot(stored indexSlot) {
+	probe := stored.hash
+	for t.getSlot(probe).position != 0 {
+		probe++
+	}
+	*t.getSlot(probe) = stored
+}
+
+func (t *indexTable) getSlot(probe uint32) *indexSlot { return t.slots.At(probe & (t.slots.Len() - 1)) }
+
+// Attach and Release are those of a paged.Array.
+
+func (t *indexTable) Attach(cache *paged.Cache) {
+	t.cache = cache
+	t.slots.Attach(cache)
+}
+
+func (t *indexTable) Release() { t.slots.Release() }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/paged"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -45,7 +46,7 @@ const (
 // stateKey is a Matrix pair of event type and state key.
 type stateKey struct {
 	// name is the user ID for a member, formatRemovalKey for a removal, and otherwise the type.
-	name string
+	name paged.StringRef
 	// latest is the accepted event with the greatest index, and starts the list node.previousOfKey.
 	latest nodeIndex
 	// current is the event in the resolved state.
@@ -153,11 +154,11 @@ func describeBody(body *pb.Event) action {
 
 // describeNode returns the action of an accepted event.
 func (g *Graph) describeNode(index nodeIndex) action {
-	described := &g.nodes[index]
+	described := g.nodes.At(index)
 	return action{
 		kind:          described.kind,
-		sender:        g.keys[described.sender].name,
-		keyName:       g.keys[described.key].name,
+		sender:        g.getKeyName(described.sender),
+		keyName:       g.getKeyName(described.key),
 		membership:    described.getMembership(),
 		content:       getContent[any](g, index),
 		followsCreate: described.followsCreate,
@@ -166,8 +167,8 @@ func (g *Graph) describeNode(index nodeIndex) action {
 
 // getContent returns the content of an event, or the zero value when it has none.
 func getContent[Content any](g *Graph, index nodeIndex) (content Content) {
-	if index != noNode && g.nodes[index].content != 0 {
-		content = g.contents[g.nodes[index].content-1].(Content)
+	if index != noNode && g.nodes.At(index).content != 0 {
+		content = g.contents[g.nodes.At(index).content-1].(Content)
 	}
 	return content
 }

@@ -14,7 +14,7 @@ type rankedEvent struct {
 
 // compareRanked orders by rank, then timestamp, then event ID.
 func (g *Graph) compareRanked(a, b rankedEvent) int {
-	first, second := &g.nodes[a.index], &g.nodes[b.index]
+	first, second := g.nodes.At(a.index), g.nodes.At(b.index)
 	if order := cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(first.createdAtMs, second.createdAtMs)); order != 0 {
 		return order
 	}
@@ -33,13 +33,13 @@ func (g *Graph) orderByPower(events []nodeIndex) (powerEvents, otherEvents []nod
 	vertices := make([]vertex, len(events))
 	ready := newPriorityQueue(func(a, b *vertex) int { return g.compareRanked(a.rankedEvent, b.rankedEvent) })
 	for position, index := range slices.Backward(events) {
-		selected, source := &vertices[position], &g.nodes[index]
+		selected, source := &vertices[position], g.nodes.At(index)
 		if !source.isPowerEvent() && len(selected.dependents) == 0 {
 			otherEvents = append(otherEvents, index)
 			continue
 		}
 		selected.index = index
-		selected.rank = -g.getPowerLevels(source.auth[authPowerLevels]).getUserLevel(g.keys[source.sender].name)
+		selected.rank = -g.getPowerLevels(source.auth[authPowerLevels]).getUserLevel(g.getKeyName(source.sender))
 		for _, auth := range source.auth {
 			if authPosition, isPresent := slices.BinarySearch(events, auth); isPresent {
 				vertices[authPosition].dependents = append(vertices[authPosition].dependents, position)
@@ -75,8 +75,8 @@ type mainline struct {
 // findClosest returns the newest mainline event in the chain of the power levels at index.
 func (m *mainline) findClosest(index nodeIndex) nodeIndex {
 	var path []nodeIndex
-	for ; index != noNode; index = m.graph.nodes[index].auth[authPowerLevels] {
-		for ; m.cursor >= index; m.cursor = m.graph.nodes[m.cursor].auth[authPowerLevels] {
+	for ; index != noNode; index = m.graph.nodes.At(index).auth[authPowerLevels] {
+		for ; m.cursor >= index; m.cursor = m.graph.nodes.At(m.cursor).auth[authPowerLevels] {
 			m.closest[m.cursor] = m.cursor
 		}
 		if found, isCached := m.closest[index]; isCached {
@@ -98,7 +98,7 @@ func (g *Graph) orderByMainline(events []nodeIndex, powerLevels nodeIndex) []nod
 	for i, index := range events {
 		ranked[i].index = index
 		if powerLevels != noNode {
-			ranked[i].rank = int64(line.findClosest(g.nodes[index].auth[authPowerLevels]))
+			ranked[i].rank = int64(line.findClosest(g.nodes.At(index).auth[authPowerLevels]))
 		}
 	}
 	slices.SortFunc(ranked, g.compareRanked)

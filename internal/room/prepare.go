@@ -20,7 +20,7 @@ const maxParentAttemptCount = 128
 // GetHeads returns the heads of the graph, sorted. Of more than limits.MaxControlParentCount heads
 // it returns that many, so the parents of a control event should come from Prepare.
 func (g *Graph) GetHeads() []event.ID {
-	heads := g.rankHeads("", []nodeIndex{g.keys[powerLevelsKey].current, g.keys[joinRulesKey].current})
+	heads := g.rankHeads("", []nodeIndex{g.keys.At(powerLevelsKey).current, g.keys.At(joinRulesKey).current})
 	return g.listIDs(heads[:min(len(heads), limits.MaxControlParentCount)])
 }
 
@@ -54,7 +54,7 @@ func (g *Graph) Prepare(body *pb.Event) error {
 	for _, id := range g.listIDs(parents) {
 		body.ControlParents = append(body.ControlParents, id[:])
 	}
-	if previous := &g.nodes[replaced]; replaced != noNode && previous.createdAtMs < math.MaxInt64 {
+	if previous := g.nodes.At(replaced); replaced != noNode && previous.createdAtMs < math.MaxInt64 {
 		isLocal := g.getOrigin(replaced) == event.GetServerName(body.Sender)
 		if isLocal || previous.createdAtMs <= maxForeignTimestamp {
 			body.CreatedAtMs = max(body.CreatedAtMs, previous.createdAtMs+1)
@@ -64,7 +64,7 @@ func (g *Graph) Prepare(body *pb.Event) error {
 }
 
 func (g *Graph) authorizeCurrent(checked *action) (authEvents, error) {
-	switch isEmpty := len(g.nodes) == 0; {
+	switch isEmpty := g.nodes.Len() == 0; {
 	case isEmpty && checked.kind == kindCreate:
 		return authEvents{}, nil
 	case isEmpty:
@@ -108,7 +108,7 @@ func (g *Graph) rankHeads(serverName string, preferred []nodeIndex) []nodeIndex 
 	if len(g.heads) <= limits.MaxControlParentCount {
 		return g.heads
 	}
-	heads := slices.SortedFunc(slices.Values(g.heads), func(a, b nodeIndex) int { return g.nodes[a].id.Compare(g.nodes[b].id) })
+	heads := slices.SortedFunc(slices.Values(g.heads), func(a, b nodeIndex) int { return g.nodes.At(a).id.Compare(g.nodes.At(b).id) })
 	rankedCount := 0
 	for position, head := range heads {
 		if g.getOrigin(head) == serverName && rankedCount < limits.MaxControlParentCount/2 {
@@ -117,7 +117,7 @@ func (g *Graph) rankHeads(serverName string, preferred []nodeIndex) []nodeIndex 
 		}
 	}
 	for _, index := range preferred {
-		holder := slices.IndexFunc(heads, func(head nodeIndex) bool { return g.sets.contains(g.nodes[head].state, index) })
+		holder := slices.IndexFunc(heads, func(head nodeIndex) bool { return g.sets.contains(g.nodes.At(head).state, index) })
 		if holder >= rankedCount {
 			heads[rankedCount], heads[holder] = heads[holder], heads[rankedCount]
 			rankedCount++
@@ -129,7 +129,7 @@ func (g *Graph) rankHeads(serverName string, preferred []nodeIndex) []nodeIndex 
 // CountSiblingHeads returns how many heads of an event's origin are not among its parents.
 func (g *Graph) CountSiblingHeads(body *pb.Event) (headCount int) {
 	for _, head := range g.heads {
-		isHead := func(parent []byte) bool { return event.ID(parent) == g.nodes[head].id }
+		isHead := func(parent []byte) bool { return event.ID(parent) == g.nodes.At(head).id }
 		if g.getOrigin(head) == body.Origin && !slices.ContainsFunc(body.ControlParents, isHead) {
 			headCount++
 		}
@@ -138,13 +138,13 @@ func (g *Graph) CountSiblingHeads(body *pb.Event) (headCount int) {
 }
 
 func (g *Graph) getOrigin(index nodeIndex) string {
-	return event.GetServerName(g.keys[g.nodes[index].sender].name)
+	return event.GetServerName(g.getKeyName(g.nodes.At(index).sender))
 }
 
 func (g *Graph) listIDs(indexes []nodeIndex) []event.ID {
 	ids := make([]event.ID, len(indexes))
 	for i, index := range indexes {
-		ids[i] = g.nodes[index].id
+		ids[i] = g.nodes.At(index).id
 	}
 	slices.SortFunc(ids, event.ID.Compare)
 	return ids

@@ -105,7 +105,7 @@ func TestGraphAgreesWithReference(t *testing.T) {
 			if (rejection != nil) != expected.isRejected {
 				t.Fatalf("rejection is %v, expected isRejected = %t", rejection, expected.isRejected)
 			}
-			if actual := listStateIDs(g.Graph, g.nodes[len(g.nodes)-1].state); !slices.Equal(actual, expected.state.listIDs()) {
+			if actual := listStateIDs(g.Graph, g.nodes.At(g.nodes.Len()-1).state); !slices.Equal(actual, expected.state.listIDs()) {
 				t.Fatalf("state after the event is %v, expected %v", actual, expected.state.listIDs())
 			}
 			expectReferenceState(t, g.Graph, reference)
@@ -166,6 +166,26 @@ func TestDeliveryOrderDoesNotMatter(t *testing.T) {
 		}
 		if expected := slices.Sorted(maps.Keys(servers)); !slices.Equal(shuffled.ListServers(), expected) {
 			t.Fatalf("servers are %v, expected %v", shuffled.ListServers(), expected)
+		}
+	})
+}
+
+func TestLoadAgreesWithIncrementalResolution(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		g := drawGenerator(t)
+		for range 60 {
+			g.addEvent(g.generateEvent())
+		}
+		loaded := NewGraph(g.roomID)
+		loaded.Load(func() {
+			for _, added := range g.events {
+				_, err := loaded.Add(added)
+				expectError(t, err, "")
+			}
+		})
+		if !slices.Equal(listStateIDs(loaded, loaded.current), listStateIDs(g.Graph, g.current)) ||
+			!maps.Equal(loaded.joinedCounts, g.joinedCounts) || !maps.Equal(loaded.removalCounts, g.removalCounts) {
+			t.Fatalf("the state, the joined counts or the removals differ after Load")
 		}
 	})
 }

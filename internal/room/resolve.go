@@ -11,7 +11,7 @@ import (
 func (g *Graph) resolveEvents(events []nodeIndex) stateSet {
 	states := make([]stateSet, 0, limits.MaxControlParentCount)
 	for _, index := range events {
-		states = append(states, g.nodes[index].state)
+		states = append(states, g.nodes.At(index).state)
 	}
 	return g.resolveStates(states)
 }
@@ -31,7 +31,7 @@ func (g *Graph) resolveStates(states []stateSet) stateSet {
 	var conflicted []nodeIndex
 	representative := noNode
 	resolved := g.sets.merge(states, func(index nodeIndex) {
-		if filter.matches(&g.nodes[index]) {
+		if filter.matches(g.nodes.At(index)) {
 			representative = index
 		} else {
 			conflicted = append(conflicted, index)
@@ -47,13 +47,13 @@ func (g *Graph) resolveStates(states []stateSet) stateSet {
 	fork := newFork(g, slices.Clone(states), conflicted)
 	winners := g.replayEvents(fork.listFullConflictedSet())
 	for _, index := range conflicted {
-		if winners[g.nodes[index].key] != index && index != representative {
+		if winners[g.nodes.At(index).key] != index && index != representative {
 			resolved = g.sets.toggle(resolved, index)
 		}
 	}
-	if representative != noNode && winners[g.nodes[representative].key] != representative {
+	if representative != noNode && winners[g.nodes.At(representative).key] != representative {
 		g.sets.release(g.sets.merge(states, func(index nodeIndex) {
-			if filter.matches(&g.nodes[index]) {
+			if filter.matches(g.nodes.At(index)) {
 				resolved = g.sets.toggle(resolved, index)
 			}
 		}))
@@ -93,7 +93,7 @@ func (g *Graph) replayEvents(events []nodeIndex) map[keyIndex]nodeIndex {
 	partial := make(map[keyIndex]nodeIndex, len(events))
 	replay := func(ordered []nodeIndex) {
 		for _, index := range ordered {
-			replayed, checked := &g.nodes[index], g.describeNode(index)
+			replayed, checked := g.nodes.At(index), g.describeNode(index)
 			auth := replayed.auth
 			for role, key := range selectAuthKeys(&checked, replayed.sender, replayed.key) {
 				auth[role] = cmp.Or(partial[key], auth[role])

@@ -17,30 +17,25 @@ type removalTarget struct {
 }
 
 // GetCreator returns the sender of the create event, or "" for an empty graph.
-func (g *Graph) GetCreator() string {
-	if len(g.nodes) == 0 {
-		return ""
-	}
-	return g.keys[g.nodes[0].sender].name
-}
+func (g *Graph) GetCreator() string { return g.creator }
 
 // GetName returns the room's name, or "".
 func (g *Graph) GetName() string { return getContent[string](g, g.findCurrent(TypeName)) }
 
 // GetJoinRule returns the join rule. A room without a join rules event is invite-only.
 func (g *Graph) GetJoinRule() pb.JoinRule {
-	return cmp.Or(getContent[pb.JoinRule](g, g.keys[joinRulesKey].current), pb.JoinRule_JOIN_RULE_INVITE)
+	return cmp.Or(getContent[pb.JoinRule](g, g.keys.At(joinRulesKey).current), pb.JoinRule_JOIN_RULE_INVITE)
 }
 
 // GetPowerLevels returns a copy of the power levels, which is empty when the room has none.
 func (g *Graph) GetPowerLevels() *pb.PowerLevels {
-	return clonePowerLevels(getContent[*pb.PowerLevels](g, g.keys[powerLevelsKey].current))
+	return clonePowerLevels(getContent[*pb.PowerLevels](g, g.keys.At(powerLevelsKey).current))
 }
 
 // GetMembership returns the membership of userID, or UNSPECIFIED.
 func (g *Graph) GetMembership(userID string) pb.RoomMembership {
 	if index := g.findCurrent(userID); index != noNode {
-		return g.nodes[index].getMembership()
+		return g.nodes.At(index).getMembership()
 	}
 	return membershipNone
 }
@@ -48,10 +43,10 @@ func (g *Graph) GetMembership(userID string) pb.RoomMembership {
 // ListMembers returns every user who has a membership of any value, sorted by user ID.
 func (g *Graph) ListMembers() []*pb.RoomMember {
 	var members []*pb.RoomMember
-	for _, key := range g.keys {
-		if key.current != noNode && g.nodes[key.current].kind == kindMember {
+	for index := range g.keys.Len() {
+		if key := g.keys.At(index); key.current != noNode && g.nodes.At(key.current).kind == kindMember {
 			members = append(members, &pb.RoomMember{
-				UserId: key.name, Membership: g.nodes[key.current].getMembership(), Reason: getContent[string](g, key.current),
+				UserId: g.copyKeyName(index), Membership: g.nodes.At(key.current).getMembership(), Reason: getContent[string](g, key.current),
 			})
 		}
 	}
@@ -90,14 +85,14 @@ func (g *Graph) GetRemovedPrefixes(sender, userID string) []uint64 {
 	return nil
 }
 
-func (g *Graph) findCurrent(keyName string) nodeIndex { return g.keys[g.findKey(keyName)].current }
+func (g *Graph) findCurrent(keyName string) nodeIndex { return g.keys.At(g.findKey(keyName)).current }
 
 // replaceCurrent takes ownership of state as the resolved state, and returns the changes.
 func (g *Graph) replaceCurrent(state stateSet) []Change {
 	var changes []Change
 	g.sets.visitDifference(g.current, state, 0, func(index nodeIndex) {
-		keyIndex := g.nodes[index].key
-		key := &g.keys[keyIndex]
+		keyIndex := g.nodes.At(index).key
+		key := g.keys.At(keyIndex)
 		previous, current := key.current, g.lookup(state, keyIndex)
 		if previous == current {
 			return // The other event of this key was visited first.
@@ -105,10 +100,10 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 		key.current = current
 		g.countEvent(previous, -1)
 		g.countEvent(current, +1)
-		change := Change{Type: key.name, Previous: g.nodes[previous].getMembership(), Current: g.nodes[current].getMembership()}
-		switch g.nodes[index].kind {
+		change := Change{Type: g.copyKeyName(keyIndex), Previous: g.nodes.At(previous).getMembership(), Current: g.nodes.At(current).getMembership()}
+		switch g.nodes.At(index).kind {
 		case kindMember:
-			change.Type, change.UserID = TypeMember, key.name
+			change.Type, change.UserID = TypeMember, change.Type
 		case kindCallRemoval:
 			change.Type, change.UserID = TypeCallRemoval, getContent[*callRemoval](g, index).userID
 		}
@@ -121,9 +116,9 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 
 // countEvent updates the derived counts for an event that enters (+1) or leaves (-1) the state.
 func (g *Graph) countEvent(index nodeIndex, delta int) {
-	switch counted := &g.nodes[index]; {
+	switch counted := g.nodes.At(index); {
 	case counted.getMembership() == membershipJoin:
-		addCount(g.joinedCounts, event.GetServerName(g.keys[counted.key].name), delta)
+		addCount(g.joinedCounts, event.GetServerName(g.copyKeyName(counted.key)), delta)
 	case counted.kind == kindCallRemoval:
 		if g.removalCounts == nil {
 			g.removalCounts = map[removalTarget]int{}

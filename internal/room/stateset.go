@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/paged"
 )
 
 // stateSet is a room state, stored as the set of the indexes of its events: a persistent bitmap
@@ -42,12 +43,12 @@ func getWordIndex(index nodeIndex, height int) nodeIndex { return index >> (5 + 
 // setArena stores the blocks of all sets of one graph. Frozen blocks live as long as the graph.
 // The owner of a set with mutable blocks must freeze or release it.
 type setArena struct {
-	blocks []block
+	blocks paged.Array[stateSet, block]
 	// free lists released blocks.
 	free []stateSet
 }
 
-func (a *setArena) getBlock(set stateSet) *block { return &a.blocks[set&blockMask-1] }
+func (a *setArena) getBlock(set stateSet) *block { return a.blocks.At(set&blockMask - 1) }
 
 // loadBlock returns the root of set as a block of height, which is at least the height of set.
 func (a *setArena) loadBlock(set stateSet, height int) block {
@@ -63,8 +64,7 @@ func (a *setArena) allocateBlock(content block, height int) stateSet {
 		set, a.free = a.free[last], a.free[:last]
 		*a.getBlock(set) = content
 	} else {
-		a.blocks = append(a.blocks, content)
-		set = stateSet(len(a.blocks))
+		set = a.blocks.Append(content) + 1
 	}
 	return mutableFlag | stateSet(height)<<heightShift | set
 }

@@ -89,7 +89,7 @@ func (c vectorCase) run(t *testing.T) {
 			parents = append(parents, nodeIndex(slices.Index(names, name)))
 		}
 		expectError(t, graph.insert(id, source.Timestamp, source.convertToAction(graph.GetCreator()), parents).Rejection, "")
-		auth := slices.Compact(slices.Sorted(slices.Values(append(graph.nodes[index].auth[:], noNode))))[1:]
+		auth := slices.Compact(slices.Sorted(slices.Values(append(graph.nodes.At(nodeIndex(index)).auth[:], noNode))))[1:]
 		if expected := findIndexes(source.AuthEvents); !slices.Equal(auth, expected) {
 			t.Fatalf("auth events of %s are %v, expected %v", source.ID, auth, expected)
 		}

@@ -57,6 +57,7 @@ type Store struct {
 	db      *pebble.DB
 	options Options
 	failure *failure
+	pages   pageFile
 
 	// mutex guards isClosed, and orders operations.Add before the operations.Wait of Close.
 	mutex      sync.Mutex
@@ -89,7 +90,7 @@ func openStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(s.checkFormat(), s.removeCheckpoints()); err != nil {
+	if err := errors.Join(s.checkFormat(), s.removeCheckpoints(), s.pages.remove()); err != nil {
 		_ = s.Close() // err is the cause
 		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
 	}
@@ -98,6 +99,7 @@ func openStore(options Options) (*Store, error) {
 
 func openDatabase(options Options, mustBeNew bool) (*Store, error) {
 	s := &Store{options: options, failure: newFailure(options.Logger)}
+	s.pages.store = s
 	if err := makeDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create the store directory: %w", err)
 	}
@@ -204,6 +206,9 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.operations.Wait()
+	if s.pages.file != nil {
+		_ = s.pages.remove() // The next Open removes it otherwise.
+	}
 	err := s.db.Close()
 	return errors.Join(s.GetError(), err)
 }

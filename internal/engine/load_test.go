@@ -1,0 +1,100 @@
+package engine
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// controlHistory is the unsigned control events of a public room.
+type controlHistory struct {
+	roomID string
+	events []*event.Event
+}
+
+// newControlHistory also returns the only head.
+func newControlHistory() (*controlHistory, event.ID) {
+	const creator = "@creator:a"
+	h := &controlHistory{}
+	head := h.appendEvent(&pb.Event{Sender: creator, Content: &pb.Event_Create{Create: &pb.RoomCreate{RoomVersion: event.RoomVersion}}})
+	head = h.appendMember(creator, creator, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+	return h, h.appendEvent(&pb.Event{Sender: creator, Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC}}}, head)
+}
+
+func (h *controlHistory) appendEvent(body *pb.Event, parents ...event.ID) event.ID {
+	body.RoomId, body.Origin = h.roomID, event.GetServerName(body.Sender)
+	body.Incarnation, body.Sequence, body.CreatedAtMs = make([]byte, len(event.Incarnation{})), uint64(len(h.events)+1), int64(len(h.events))
+	for _, parent := range parents {
+		body.ControlParents = append(body.ControlParents, parent[:])
+	}
+	appended := must(event.Decode(&pb.SignedEvent{Body: encodeMessage(body)}))
+	h.roomID, h.events = appended.RoomID, append(h.events, appended)
+	return appended.ID
+}
+
+func (h *controlHistory) appendMember(sender, target string, membership pb.RoomMembership, parents ...event.ID) event.ID {
+	return h.appendEvent(newMemberEvent(sender, target, membership, ""), parents...)
+}
+
+// appendBranch has a user of serverName join at head and invite inviteCount others, one after another.
+// Each invite also names extraParents.
+func (h *controlHistory) appendBranch(serverName string, inviteCount int, head event.ID, extraParents ...event.ID) {
+	sender := "@sender:" + serverName
+	head = h.appendMember(sender, sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+	for i := range inviteCount {
+		head = h.appendMember(sender, fmt.Sprintf("@user%d:%s", i, serverName), pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, slices.Concat(extraParents, []event.ID{head})...)
+	}
+}
+
+func newForkedHistory(branchLength int) *controlHistory {
+	h, base := newControlHistory()
+	h.appendBranch("b", branchLength, base)
+	h.appendBranch("c", branchLength, base)
+	return h
+}
+
+// measureAllocatedSize is a measure of work that, unlike time, does not depend on the machine's load.
+// State resolution allocates for each event that it replays.
+func measureAllocatedSize(run func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestLoadOfALongForkIsLinear(t *testing.T) {
+	measureLoad := func(branchLength int) uint64 {
+		h := newForkedHistory(branchLength)
+		return measureAllocatedSize(func() {
+			if memberCount := len(replayControlGraph(h.roomID, h.events).ListMembers()); memberCount != 2*branchLength+3 {
+				t.Errorf("the room has %d members, expected %d", memberCount, 2*branchLength+3)
+			}
+		})
+	}
+	if shortSize, longSize := measureLoad(200), measureLoad(2000); longSize > 20*shortSize {
+		t.Errorf("a fork of 10 times the length allocated %d times the bytes, expected at most 20", longSize/shortSize)
+	}
+}
+
+func BenchmarkLoadFork(b *testing.B) {
+	for _, branchLength := range []int{500, 5000} {
+		b.Run(fmt.Sprintf("events=%d", 2*branchLength), func(b *testing.B) {
+			h := newForkedHistory(branchLength)
+			for b.Loop() {
+				replayControlGraph(h.roomID, h.events)
+			}
+		})
+		b.Run(fmt.Sprintf("merges=%d", 2*branchLength), func(b *testing.B) {
+			h, base := newControlHistory()
+			h.appendBranch("b", 2*branchLength, base, base)
+			for b.Loop() {
+				replayControlGraph(h.roomID, h.events)
+			}
+		})
+	}
+}

@@ -1,0 +1,120 @@
+package paged
+
+import (
+	"errors"
+	"fmt"
+	"hash/maphash"
+)
+
+// maxSweepPageCount bounds the pages that one sweep examines, and so its time to about 1 ms.
+const maxSweepPageCount = 2048
+
+var errChecksum = errors.New("the checksum does not match")
+
+// File holds evicted pages in numbered slots.
+type File interface {
+	// WritePage replaces the content of slot. It may retain page, which no longer changes.
+	WritePage(slot uint32, page *Page)
+	// ReadPage copies the content of slot to page.
+	ReadPage(slot uint32, page *Page) error
+}
+
+// ReadError is the panic value of an access to a page that the File has lost.
+type ReadError struct {
+	slot  uint32
+	cause error
+}
+
+func (e *ReadError) Error() string {
+	return fmt.Sprintf("read slot %d of the page file: %v", e.slot, e.cause)
+}
+
+func (e *ReadError) Unwrap() error { return e.cause }
+
+// Cache evicts the pages that were not used recently. It has no size limit, so a large working set
+// does not thrash.
+type Cache struct {
+	file           File
+	seed           maphash.Seed
+	idleSweepCount uint64
+	sweepCount     uint64
+	// queue has each resident page once, in ascending order of dueSweep.
+	queue     []queuedPage
+	slotCount uint32
+	freeSlots []uint32
+}
+
+type queuedPage struct {
+	table     *pageTable
+	pageIndex uint32
+	dueSweep  uint64
+}
+
+// NewCache returns a Cache that evicts a page one to two times idleSweepCount sweeps after its last use.
+func NewCache(file File, idleSweepCount int) *Cache {
+	return &Cache{file: file, seed: maphash.MakeSeed(), idleSweepCount: uint64(idleSweepCount)}
+}
+
+// Sweep evicts idle pages. It invalidates every pointer to an element of an attached array.
+func (c *Cache) Sweep() {
+	c.sweepCount++
+	for range maxSweepPageCount {
+		if len(c.queue) == 0 {
+			c.queue = nil
+			return
+		}
+		next := c.queue[0]
+		if next.dueSweep > c.sweepCount {
+			return
+		}
+		c.queue[0], c.queue = queuedPage{}, c.queue[1:]
+		if next.table.entries == nil {
+			continue // The array was released.
+		}
+		if entry := &next.table.entries[next.pageIndex]; entry.isUsed {
+			entry.isUsed = false
+			c.enqueuePage(next.table, next.pageIndex)
+		} else {
+			c.evictPage(entry)
+		}
+	}
+}
+
+func (c *Cache) enqueuePage(table *pageTable, pageIndex uint32) {
+	c.queue = append(c.queue, queuedPage{table: table, pageIndex: pageIndex, dueSweep: c.sweepCount + c.idleSweepCount})
+}
+
+// evictPage writes only a page whose checksum has changed, so an access need not declare a write.
+// The checksum has 64 bits and a random seed.
+func (c *Cache) evictPage(entry *pageEntry) {
+	checksum := maphash.Bytes(c.seed, entry.page[:])
+	isDirty := !entry.hasSlot || checksum != entry.checksum
+	if !entry.hasSlot {
+		entry.slot, entry.hasSlot = c.allocateSlot(), true
+	}
+	if isDirty {
+		c.file.WritePage(entry.slot, entry.page)
+	}
+	entry.page, entry.checksum = nil, checksum
+}
+
+func (c *Cache) allocateSlot() (slot uint32) {
+	if last := len(c.freeSlots) - 1; last >= 0 {
+		slot, c.freeSlots = c.freeSlots[last], c.freeSlots[:last]
+		return slot
+	}
+	c.slotCount++
+	return c.slotCount - 1
+}
+
+func (c *Cache) loadPage(entry *pageEntry) {
+	page := new(Page)
+	err := c.file.ReadPage(entry.slot, page)
+	if err == nil && maphash.Bytes(c.seed, page[:]) != entry.checksum {
+		err = errChecksum
+	}
+	if err != nil {
+		panic(&ReadError{slot: entry.slot, cause: err})
+	}
+	entry.page = page
+}

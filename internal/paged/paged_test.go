@@ -1,0 +1,143 @@
+package paged
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+type memoryFile struct {
+	pages                 map[uint32]*Page
+	readCount, writeCount int
+}
+
+func newMemoryFile() *memoryFile { return &memoryFile{pages: map[uint32]*Page{}} }
+
+func (f *memoryFile) WritePage(slot uint32, page *Page) {
+	f.pages[slot] = page
+	f.writeCount++
+}
+
+func (f *memoryFile) ReadPage(slot uint32, page *Page) error {
+	if f.readCount++; f.pages[slot] == nil {
+		return io.EOF
+	}
+	*page = *f.pages[slot]
+	return nil
+}
+
+func runSweeps(cache *Cache, sweepCount int) {
+	for range sweepCount {
+		cache.Sweep()
+	}
+}
+
+// element has a size that does not divide PageSize.
+type element [37]uint64
+
+func TestArraysAndStringsAgreeWithSlices(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		cache := NewCache(newMemoryFile(), 1)
+		var arrays [3]*Array[uint32, element]
+		var models [len(arrays)][]element
+		for i := range arrays {
+			arrays[i] = new(Array[uint32, element])
+			arrays[i].Attach(cache)
+		}
+		var texts Strings
+		texts.Attach(cache)
+		expectedTexts := map[StringRef]string{}
+		for step := range uint64(200) {
+			i, value := rapid.IntRange(0, len(arrays)-1).Draw(t, "array"), element{0: step, 36: step}
+			switch operation := rapid.SampledFrom([]string{"append", "append", "append", "write", "write", "sweep", "sweep", "text", "release"}).Draw(t, "operation"); {
+			case operation == "append":
+				arrays[i].Append(value)
+				models[i] = append(models[i], value)
+			case operation == "write" && len(models[i]) > 0:
+				index := rapid.Uint32Range(0, arrays[i].Len()-1).Draw(t, "index")
+				*arrays[i].At(index), models[i][index] = value, value
+			case operation == "sweep":
+				cache.Sweep()
+			case operation == "text":
+				text := strings.Repeat(string(rune('a'+step%26)), rapid.SampledFrom([]int{0, 1, 300, 512, PageSize}).Draw(t, "length"))
+				expectedTexts[texts.Append(text)] = text
+			case operation == "release":
+				arrays[i].Release()
+				arrays[i], models[i] = new(Array[uint32, element]), nil
+				arrays[i].Attach(cache)
+			}
+		}
+		for i, model := range models {
+			for index, expected := range model {
+				if actual := *arrays[i].At(uint32(index)); actual != expected {
+					t.Fatalf("element %d of array %d is %v, expected %v", index, i, actual, expected)
+				}
+			}
+		}
+		for ref, expected := range expectedTexts {
+			if actual := texts.Get(ref); actual != expected {
+				t.Fatalf("string %v is %q, expected %q", ref, actual, expected)
+			}
+		}
+	})
+}
+
+func TestOnlyIdlePagesAreEvictedAndOnlyChangedPagesAreWritten(t *testing.T) {
+	file := newMemoryFile()
+	cache := NewCache(file, 5)
+	expectCounts := func(readCount, writeCount int) {
+		t.Helper()
+		if file.readCount != readCount || file.writeCount != writeCount {
+			t.Fatalf("%d reads and %d writes, expected %d and %d", file.readCount, file.writeCount, readCount, writeCount)
+		}
+	}
+	var array Array[uint32, Page]
+	array.Grow(3)
+	array.Attach(cache)
+	for range 10 {
+		array.At(0)[0]++
+		runSweeps(cache, 4)
+	}
+	expectCounts(0, 2)
+	array.At(1)[0] = array.At(2)[0] + 1
+	runSweeps(cache, 10)
+	expectCounts(2, 4)
+}
+
+func TestReleasedSlotsAreReused(t *testing.T) {
+	file := newMemoryFile()
+	cache := NewCache(file, 1)
+	for range 5 {
+		var array Array[uint32, Page]
+		array.Attach(cache)
+		array.Grow(4)
+		runSweeps(cache, 2)
+		array.Release()
+	}
+	if len(file.pages) != 4 {
+		t.Errorf("the file has %d slots, expected 4", len(file.pages))
+	}
+}
+
+func TestLostOrCorruptPagePanicsWithReadError(t *testing.T) {
+	for expected, stored := range map[error]*Page{io.EOF: nil, errChecksum: {1}} {
+		t.Run(expected.Error(), func(t *testing.T) {
+			file := newMemoryFile()
+			cache := NewCache(file, 1)
+			var array Array[uint32, byte]
+			array.Attach(cache)
+			array.Append(2)
+			runSweeps(cache, 2)
+			file.pages[0] = stored
+			defer func() {
+				if err, isReadError := recover().(*ReadError); !isReadError || !errors.Is(err, expected) {
+					t.Errorf("the panic value is %v, expected a ReadError for %v", err, expected)
+				}
+			}()
+			array.At(0)
+		})
+	}
+}

@@ -1,0 +1,77 @@
+package room
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/paged"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+type memoryPageFile struct {
+	pages     map[uint32]*paged.Page
+	readCount int
+}
+
+func (f *memoryPageFile) WritePage(slot uint32, page *paged.Page) { f.pages[slot] = page }
+
+func (f *memoryPageFile) ReadPage(slot uint32, page *paged.Page) error {
+	*page = *f.pages[slot]
+	f.readCount++
+	return nil
+}
+
+// enablePaging returns the page file of graph, and a cache that evicts a page two sweeps after its use.
+func enablePaging(graph *Graph) (*memoryPageFile, *paged.Cache) {
+	file := &memoryPageFile{pages: map[uint32]*paged.Page{}}
+	cache := paged.NewCache(file, 1)
+	graph.EnablePaging(cache)
+	return file, cache
+}
+
+func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		g := drawGenerator(t)
+		pagedGraph := replayGraph(t, g.events)
+		file, cache := enablePaging(pagedGraph)
+		for range minSlotCount { // The table of IDs doubles once.
+			for range g.random.IntN(3) {
+				cache.Sweep()
+			}
+			added := g.generateEvent()
+			actual, err := pagedGraph.Add(added)
+			if expected := g.addEvent(added); err != nil || !slices.Equal(actual.Changes, expected.Changes) || (actual.Rejection == nil) != (expected.Rejection == nil) {
+				t.Fatalf("Add = %v, %v, expected %v", actual, err, expected)
+			}
+		}
+		isEqual := func(a, b *pb.RoomMember) bool { return proto.Equal(a, b) }
+		if file.readCount == 0 || !slices.Equal(pagedGraph.GetHeads(), g.GetHeads()) || !slices.EqualFunc(pagedGraph.ListMembers(), g.ListMembers(), isEqual) {
+			t.Fatalf("after %d page reads, the heads or the members differ", file.readCount)
+		}
+	})
+}
+
+func TestJoinReadsFewPagesOfAnEvictedGraph(t *testing.T) {
+	f := newFixture(t)
+	f.sendJoins(20_000, 10)
+	file, cache := enablePaging(f.Graph)
+	for range 20 {
+		cache.Sweep()
+	}
+	if f.send(join(outsider)); file.readCount == 0 || file.readCount > 40 {
+		t.Errorf("a join read %d of %d pages, expected 1 to 40", file.readCount, len(file.pages))
+	}
+	t.Logf("a join read %d of %d pages", file.readCount, len(file.pages))
+}
+
+func TestLongestKeyNameFitsInAPage(t *testing.T) {
+	userID := strings.Repeat("u", limits.MaxUserIDSize)
+	if size := len(formatRemovalKey(userID, userID)); size > paged.PageSize {
+		t.Errorf("a key name can have %d bytes, expected at most %d", size, paged.PageSize)
+	}
+}
