@@ -122,11 +122,11 @@ func (c *Call) pollKeys(now clock.Time) clock.Time {
 	for _, bundle := range effects.Bundles {
 		c.observeBundle(bundle)
 		c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_KeyBundle{KeyBundle: &pb.KeyBundle{
-			KeyIndex: uint64(bundle.Index), Recipients: bundle.Recipients, Ciphertexts: bundle.Ciphertexts, ReportId: bundle.ReportID,
+			KeyIndex: uint64(bundle.Index), Recipients: bundle.Recipients, Ciphertexts: bundle.Ciphertexts, ReportId: bundle.ReportID, CanDeferReport: bundle.CanDeferReport,
 		}}})
 	}
-	if len(effects.RequestedSenders) > 0 {
-		c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_KeyRequest{KeyRequest: &pb.KeyRequest{Members: effects.RequestedSenders}}})
+	for _, request := range effects.Requests {
+		c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_KeyRequest{KeyRequest: &pb.KeyRequest{Members: request.Handles, IsConditional: request.IsConditional}}})
 	}
 	if effects.NeedsKeepAlive && c.isSynchronized {
 		c.connector.requestKeepAlive(now)

@@ -159,9 +159,9 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	case *pb.ServerMessage_Delta:
 		return c.applyDelta(body.Delta, now, dating)
 	case *pb.ServerMessage_DeliveryReport:
-		c.membership.ring.HandleReport(body.DeliveryReport.ReportId, body.DeliveryReport.Origins)
+		c.membership.ring.HandleReport(body.DeliveryReport.ReportId, body.DeliveryReport.Origins, body.DeliveryReport.UnconfirmedMembers)
 	case *pb.ServerMessage_KeyRequest:
-		c.membership.ring.HandleRequest(body.KeyRequest.Members)
+		c.membership.ring.HandleRequest(keyring.Request{Handles: body.KeyRequest.Members, IsConditional: body.KeyRequest.IsConditional})
 	case *pb.ServerMessage_Identities:
 		c.applyIdentities(body.Identities, now)
 	}

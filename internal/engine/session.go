@@ -74,6 +74,9 @@ func (s *session) Close() {
 func (s *session) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time) error {
 	switch body := message.Body.(type) {
 	case *pb.ClientMessage_KeepAlive:
+		if endpoint := s.endpoint.Load(); endpoint != nil {
+			endpoint.ObserveKeepAlive()
+		}
 		return s.handleKeepAlive(writtenAt)
 	case *pb.ClientMessage_Join:
 		return s.handleJoin(message.RequestId, body.Join, writtenAt)

@@ -37,7 +37,9 @@ type federation struct {
 	devices []*device
 	frames  []sentFrame
 
-	deliveryCount, withheldCount, undecryptableCount, decryptedCount int
+	deliveryCount, requestCount, withheldCount, undecryptableCount, decryptedCount int
+	// keyDelay is the time that keys spend in queues.
+	keyDelay time.Duration
 	// isKeyLost drops a key between two devices.
 	isKeyLost func(source, target *device) bool
 }
@@ -129,6 +131,15 @@ func (f *federation) sendLossy(from, to *server, deliver func()) {
 				deliver()
 			}
 		})
+	}
+}
+
+// sendKeys is sendLossy after keyDelay.
+func (f *federation) sendKeys(from, to *server, deliver func()) {
+	if f.keyDelay == 0 {
+		f.sendLossy(from, to, deliver)
+	} else {
+		f.scheduleAction(f.keyDelay, func() { f.sendLossy(from, to, deliver) })
 	}
 }
 
@@ -284,23 +295,30 @@ func (f *federation) pollDevice(source *device) {
 	if !source.isAttached() {
 		return
 	}
-	for _, handle := range effects.RequestedSenders {
-		target := f.devices[handle-1]
-		f.sendLossy(source.home, target.home, func() {
-			if target.isAttached() && target.ring.hasSnapshot {
-				target.ring.handleRequest(f.now, source.Handle)
-				f.pollDevice(target)
-			}
-		})
+	for _, request := range effects.Requests {
+		f.routeRequest(source, request)
 	}
 	if effects.NeedsKeepAlive {
 		f.scheduleAction(time.Millisecond, func() { f.answerKeepAlive(source) })
 	}
 }
 
+func (f *federation) routeRequest(source *device, request Request) {
+	f.requestCount += len(request.Handles)
+	for _, handle := range request.Handles {
+		target := f.devices[handle-1]
+		f.sendLossy(source.home, target.home, func() {
+			if target.isAttached() && target.ring.hasSnapshot {
+				target.ring.handleRequest(f.now, source.Handle, request.IsConditional)
+				f.pollDevice(target)
+			}
+		})
+	}
+}
+
 func (f *federation) routeBundle(source *device, bundle Bundle) {
 	f.deliveryCount += len(bundle.Recipients)
-	isAddressed := make([]bool, len(f.servers))
+	isAddressed, unconfirmedHandles := make([]bool, len(f.servers)), make([][]uint32, len(f.servers))
 	for index, handle := range bundle.Recipients {
 		target := f.devices[handle-1]
 		target.heldGenerations[source] = max(target.heldGenerations[source], bundle.Index.GetGeneration())
@@ -309,12 +327,14 @@ func (f *federation) routeBundle(source *device, bundle Bundle) {
 			continue
 		}
 		record := encodeRecord(source.Handle, bundle, index)
-		f.sendLossy(source.home, target.home, func() {
+		f.sendKeys(source.home, target.home, func() {
 			if target.isAttached() && target.ring.hasSnapshot {
 				keys := target.ring.receiveKeys(f.now, record)
 				f.checkEarlierFrames(target, keys)
 				target.keys = append(target.keys, keys...)
 				f.pollDevice(target)
+			} else {
+				unconfirmedHandles[target.home.index] = append(unconfirmedHandles[target.home.index], handle)
 			}
 		})
 	}
@@ -322,10 +342,10 @@ func (f *federation) routeBundle(source *device, bundle Bundle) {
 		if bundle.ReportID == 0 || !isAddressed[peer.index] || !source.isAttached() {
 			continue
 		}
-		f.sendLossy(source.home, peer, func() {
+		f.sendKeys(source.home, peer, func() {
 			f.sendLossy(peer, source.home, func() {
 				if source.isAttached() {
-					source.ring.handleReport(f.now, bundle.ReportID, uint32(peer.index+1))
+					source.ring.handleReport(f.now, bundle.ReportID, uint32(peer.index+1), unconfirmedHandles[peer.index])
 					f.pollDevice(source)
 				}
 			})

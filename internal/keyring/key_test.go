@@ -57,7 +57,7 @@ func TestLowOrderPublicKeyGetsNoKey(t *testing.T) {
 func sealRecords(source *Ring, generations ...uint64) (records []byte) {
 	source.Poll(clock.Epoch)
 	for _, number := range generations {
-		bundle := source.sealBundle(&generation{index: Index(number << stepBitCount), secret: [32]byte{byte(number)}}, []*member{source.findByHandle(2)}, 0)
+		bundle := source.sealBundle(&generation{index: Index(number << stepBitCount), secret: [32]byte{byte(number)}}, []*member{source.findByHandle(2)}, false)
 		records = append(records, encodeRecord(1, bundle, 0)...)
 	}
 	return records
@@ -99,7 +99,7 @@ func TestKeyOfEarlierMembershipIsNotApplied(t *testing.T) {
 	f := newFederation(t, 1, 0)
 	receiver, earlier := f.joinDevice(0), f.joinDevice(0)
 	f.advanceTime(time.Second)
-	earlier.ring.HandleRequest([]uint32{receiver.Handle})
+	earlier.ring.HandleRequest(Request{Handles: []uint32{receiver.Handle}})
 	delayed := earlier.ring.Poll(f.now).Bundles[0]
 	f.removeDevice(earlier, false)
 	later := f.joinDevice(0)
@@ -152,7 +152,7 @@ func newRotation(ring *Ring, number uint64) (records []byte) {
 	for slot := 1; slot < len(ring.members); slot++ {
 		peer := ring.members[slot]
 		peer.sendKey = peer.receiveKey
-		records = append(records, encodeRecord(peer.Handle, ring.sealBundle(&generation{index: Index(number << stepBitCount), lane: 1}, []*member{&peer}, 0), 0)...)
+		records = append(records, encodeRecord(peer.Handle, ring.sealBundle(&generation{index: Index(number << stepBitCount), lane: 1}, []*member{&peer}, false), 0)...)
 	}
 	return records
 }

@@ -13,7 +13,6 @@ package keyring
 import (
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
@@ -55,6 +54,7 @@ type Ring struct {
 	roster
 	sender
 	receiver
+	requester
 }
 
 // New returns a Ring with an empty roster.
@@ -78,14 +78,23 @@ type Bundle struct {
 	Ciphertexts []byte
 	// ReportID is non-zero if the ring waits for delivery reports.
 	ReportID uint32
+	// CanDeferReport is true if the reports are not urgent.
+	CanDeferReport bool
+}
+
+// Request is a KeyRequest.
+type Request struct {
+	// Handles are the senders to ask, in ascending order, or the members that ask.
+	Handles []uint32
+	// IsConditional limits the answer to the keys that no delivery report has confirmed.
+	IsConditional bool
 }
 
 // Effects are the messages to send, in field order. They may be dropped while there is no
 // connection, because the next snapshot repeats them.
 type Effects struct {
-	Bundles []Bundle
-	// RequestedSenders are the handles for one KeyRequest, in ascending order.
-	RequestedSenders []uint32
+	Bundles  []Bundle
+	Requests []Request
 	// NeedsKeepAlive asks for a keep-alive now, because its reply carries fresher confirmations.
 	NeedsKeepAlive bool
 	// WakeAt is when to call Poll again if no input comes first. It is later than now, or Never.
@@ -96,8 +105,11 @@ type Effects struct {
 func (r *Ring) Poll(now clock.Time) Effects {
 	effects := Effects{WakeAt: Never}
 	if r.IsSender() {
-		r.advanceGenerations(now)
-		effects.Bundles = r.distributeKeys(now)
+		// A second round follows if the first finds that all members have the pending key already.
+		for isDue := true; isDue; isDue = now >= r.getSwitchTime(now) {
+			r.advanceGenerations(now)
+			effects.Bundles = append(effects.Bundles, r.distributeKeys(now)...)
+		}
 		if effects.NeedsKeepAlive = now >= r.getKeepAliveTime(now); effects.NeedsKeepAlive {
 			r.keepAliveAskedAt, r.hasStaleJoiner = now, false
 		}
@@ -108,8 +120,7 @@ func (r *Ring) Poll(now clock.Time) Effects {
 		}
 	}
 	effects.WakeAt = min(effects.WakeAt, r.retryMissingKeys(now))
-	slices.Sort(r.requested)
-	effects.RequestedSenders, r.requested = slices.Compact(r.requested), nil
+	effects.Requests = r.takeRequests()
 	r.sweepExpired(now)
 	return effects
 }

@@ -39,7 +39,7 @@ const (
 
 	// maxSmallCallSize is the largest roster that rotates as soon as a holder leaves.
 	maxSmallCallSize = 128
-	// maxReportedCallSize is the largest roster that asks for delivery reports on every rotation.
+	// maxReportedCallSize is the largest roster that asks for urgent delivery reports on every rotation.
 	maxReportedCallSize = 1024
 
 	// Two prompt rotations are deliveryCost apart for each pair of a member and a sender. Counting at
@@ -90,8 +90,8 @@ func (r *Ring) getSuccessorTime() clock.Time {
 		at = min(at, r.getBatchEndTime(newest))
 	}
 	spacing := time.Duration(r.GetMemberCount()) * time.Duration(max(r.senderCount, minSenderCount)) * deliveryCost
-	// A pending generation with reports is about to become current, and rotates then.
-	if newest.moderatedAt != 0 && (r.pending == nil || !newest.needsReports) {
+	// A pending generation with urgent reports is about to become current, and rotates then.
+	if newest.moderatedAt != 0 && (r.pending == nil || !newest.needsUrgentReports) {
 		at = min(at, max(newest.moderatedAt.Add(newest.scaleJitter(min(spacing/2, maxModerationJitter))), newest.createdAt.Add(spacing)))
 	}
 	if r.pending != nil {

@@ -130,7 +130,7 @@ func (m *validityModel) pollRing(t *rapid.T) {
 			m.holders[generation] = append(m.holders[generation], stays[index])
 		}
 		if bundle.ReportID != 0 && rapid.Bool().Draw(t, "report") {
-			m.ring.HandleReport(bundle.ReportID, []uint32{1, 2, 3, 4, 5})
+			m.ring.HandleReport(bundle.ReportID, []uint32{1, 2, 3, 4, 5}, nil)
 		}
 	}
 }
@@ -169,7 +169,7 @@ func TestNoInputEncryptsPastValidUntil(t *testing.T) {
 			m.applyDelta, m.applyDelta, m.applySnapshot, m.pollRing, m.pollRing,
 			func(t *rapid.T) { m.ring.ApplyDelta(m.now, Update{Confirmations: m.drawConfirmations(t)}) },
 			func(t *rapid.T) {
-				m.ring.HandleRequest([]uint32{rapid.Uint32Range(0, m.lastHandle).Draw(t, "requester")})
+				m.ring.HandleRequest(Request{[]uint32{rapid.Uint32Range(0, m.lastHandle).Draw(t, "requester")}, rapid.Bool().Draw(t, "isConditional")})
 			},
 			func(t *rapid.T) {
 				m.now = m.now.Add(time.Duration(rapid.IntRange(1, 20).Draw(t, "delay")) * switchMargin)

@@ -23,10 +23,6 @@ const (
 	// maxIdleCipherCount is how many ciphers stay cached although no frame has used them lately.
 	maxIdleCipherCount = 64
 
-	// requestSpacing is the least time between two requests to one sender that frames cause.
-	requestSpacing = time.Second
-	// keyArrivalTimeout is how long a sender may have no key before it is asked, and asked again.
-	keyArrivalTimeout = 3 * time.Second
 	// sweepInterval is how often expired keys are erased. They stop decrypting at their expiry.
 	sweepInterval = 3 * time.Second
 )
@@ -53,11 +49,6 @@ type cachedCipher struct {
 	owner  keyReference
 }
 
-type awaitedSender struct {
-	handle uint32
-	dueAt  clock.Time
-}
-
 type receiver struct {
 	// keys is a pool of list nodes without pointers. Element 0 is unused.
 	keys    []heldKey
@@ -65,10 +56,7 @@ type receiver struct {
 	// ciphers follows the senders that the application decrypts, and not the size of the call. Element
 	// 0 is unused.
 	ciphers []cachedCipher
-	// awaited has the senders that had no key, by ascending dueAt.
-	awaited   []awaitedSender
-	requested []uint32
-	sweptAt   clock.Time
+	sweptAt clock.Time
 }
 
 func newReceiver() receiver {
@@ -115,6 +103,7 @@ func (r *Ring) installKey(now clock.Time, source *member, index Index, secret *[
 	if index.GetGeneration() <= source.droppedGeneration || r.findKey(source, index) != 0 {
 		return
 	}
+	r.observeNewKey(now, source)
 	installed := r.freeKey
 	if installed == 0 {
 		installed, r.keys = keyReference(len(r.keys)), extendTable(r.keys)
@@ -197,7 +186,8 @@ func (r *Ring) Decrypt(now clock.Time, senderID event.MembershipID, frame []byte
 	r.pruneKeys(now, source)
 	reference := r.findKey(source, index)
 	held := &r.keys[reference]
-	if reference == 0 && index.GetGeneration() > source.droppedGeneration && now >= source.requestedAt.Add(requestSpacing) {
+	// Frames often overtake a first key, so only retryMissingKeys requests that.
+	if reference == 0 && index.GetGeneration() > source.droppedGeneration && !r.isKeyMissing(source) {
 		r.requestKeys(now, source)
 	}
 	if reference == 0 || index < held.index || index-held.index > maxLookAhead {
@@ -256,44 +246,6 @@ func (r *Ring) ExportReceiverKeys(now clock.Time) (keys []Key) {
 		}
 	}
 	return keys
-}
-
-func (r *Ring) requestKeys(now clock.Time, source *member) {
-	if source.IsSender && source.ID != r.options.ID {
-		source.requestedAt, r.requested = now, append(r.requested, source.Handle)
-	}
-}
-
-func (r *Ring) isKeyMissing(source *member) bool {
-	return source.IsSender && source.newestKey == 0 && source.ID != r.options.ID
-}
-
-func (r *Ring) awaitKey(now clock.Time, source *member) {
-	if r.isKeyMissing(source) && !source.isAwaited {
-		source.isAwaited, r.awaited = true, append(r.awaited, awaitedSender{source.Handle, now.Add(keyArrivalTimeout)})
-	}
-}
-
-// retryMissingKeys asks the senders whose first key is overdue, and returns when the next one is.
-func (r *Ring) retryMissingKeys(now clock.Time) clock.Time {
-	for ; len(r.awaited) > 0; r.awaited = r.awaited[1:] {
-		source := r.findByHandle(r.awaited[0].handle)
-		if source == nil {
-			continue
-		}
-		if r.isKeyMissing(source) {
-			if now < r.awaited[0].dueAt {
-				return r.awaited[0].dueAt
-			}
-			if r.origins[source.originIndex].isFresh(now) {
-				r.requestKeys(now, source)
-			}
-		}
-		source.isAwaited = false
-		r.awaitKey(now, source)
-	}
-	r.awaited = nil
-	return Never
 }
 
 func (r *Ring) sweepExpired(now clock.Time) {

@@ -49,20 +49,25 @@ type member struct {
 	sendKey, receiveKey pairwiseKey
 	// heldGenerations has, for each lane, the number of the last generation encrypted for the member.
 	heldGenerations [laneCount]uint64
+	delivery
 	// droppedGeneration is the highest generation of the member that the ring no longer accepts.
 	droppedGeneration uint64
 	// expiresAt is Never while the member is in the roster, the end of its keys' retention after it
 	// has left, and zero in a free slot.
-	expiresAt   clock.Time
-	requestedAt clock.Time
+	expiresAt clock.Time
+	// requestableAt is the end of the backoff after the latest of requestCount unanswered requests.
+	requestableAt clock.Time
+	// awaitedAt is when the handle entered requester.awaited, and zero while it is not there.
+	awaitedAt clock.Time
 	// pruneAt is a time before which pruneKeys drops nothing, so that it need not read the keys.
 	pruneAt clock.Time
 	// newestKey starts the list of received keys, in descending order of generation.
-	newestKey   keyReference
-	originIndex int32
-	agreement   agreementState
-	// isOwed and isAwaited are true while the handle is in origin.owedHandles and receiver.awaited.
-	isOwed, isAwaited bool
+	newestKey    keyReference
+	originIndex  int32
+	agreement    agreementState
+	requestCount uint8
+	// isOwed and isUnreported are true while the member is in origin.owedHandles and origin.unreportedHandles.
+	isOwed, isUnreported bool
 }
 
 func (m *member) isPresent() bool { return m.expiresAt == Never }
@@ -77,9 +82,11 @@ type origin struct {
 	// membership excepted.
 	holderCounts [laneCount]int32
 	// owed is what all members get, and owedHandles are the members that get both keys, as soon as
-	// the origin is fresh.
+	// the origin is fresh. Nobody gets a key whose delivery is confirmed.
 	owed        owedKeys
 	owedHandles []uint32
+	// unreportedHandles includes every member that has a report ID, so that a report need not scan the roster.
+	unreportedHandles []uint32
 	// isReportAwaited is true until a report says that the holders of the current generation have the
 	// pending one. awaitedReportID is zero until a bundle has asked for that report.
 	isReportAwaited bool
@@ -187,8 +194,8 @@ func (r *Ring) ApplyDelta(now clock.Time, delta Update) {
 	}
 }
 
-// ApplySnapshot replaces the roster. After the first snapshot it also repeats the ring's keys and
-// requests those of all senders, since either may have been lost with the previous connection.
+// ApplySnapshot replaces the roster. After the first snapshot it also repeats the ring's unconfirmed
+// keys and requests those of all senders, since either may have been lost with the previous connection.
 func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 	if r.hasSnapshot {
 		r.removeAbsentMembers(now, snapshot)
@@ -200,7 +207,7 @@ func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 	}
 	clear(r.slotsByHandle)
 	clear(r.originIndexes)
-	r.origins, r.requested, r.awaited = nil, nil, nil
+	r.origins, r.requester = nil, requester{}
 	for _, entry := range snapshot.Members {
 		if _, isPresent := r.GetMemberByID(entry.ID); isPresent {
 			slot := r.slotsByID[entry.ID]
@@ -210,7 +217,7 @@ func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 			r.addMember(now, entry)
 		}
 		if r.hasSnapshot {
-			r.requestKeys(now, r.findByHandle(entry.Handle))
+			r.requestUnconfirmedKeys(now, r.findByHandle(entry.Handle))
 		}
 	}
 	r.applyConfirmations(snapshot.Confirmations)
@@ -252,7 +259,7 @@ func (r *Ring) addMember(now clock.Time, entry Member) {
 	r.oweToMember(added)
 	if isReturning {
 		// The sender may have rotated meanwhile, without ever seeing this device leave.
-		r.requestKeys(now, added)
+		r.requestUnconfirmedKeys(now, added)
 	}
 }
 
@@ -279,7 +286,8 @@ func extendTable[T any](table []T) []T {
 func (r *Ring) linkMember(slot int32, entry Member) {
 	linked := &r.members[slot]
 	linked.Handle, linked.Origin, linked.originIndex = entry.Handle, entry.Origin, r.ensureOrigin(entry.Origin)
-	linked.isOwed, linked.isAwaited = false, false
+	linked.isOwed, linked.isUnreported, linked.reportIDs = false, false, [laneCount]uint32{}
+	linked.awaitedAt, linked.requestableAt, linked.requestCount = 0, 0, 0
 	r.slotsByHandle[entry.Handle] = slot
 	home := &r.origins[linked.originIndex]
 	home.memberCount++

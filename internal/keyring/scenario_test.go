@@ -145,17 +145,80 @@ var scenarios = map[string]func(t *testing.T, f call){
 		f.isKeyLost = nil
 		f.advanceTime(2 * time.Second)
 		deliveryCount := f.deliveryCount
-		f.a.ring.handleRequest(f.now, f.c.Handle)
+		f.a.ring.handleRequest(f.now, f.c.Handle, false)
 		f.pollDevice(f.a)
 		requireAtMost(t, "delivery count after a departed device's request", f.deliveryCount, deliveryCount)
 		f.requireRecovery()
 	},
 	"overdue-first-key": func(t *testing.T, f call) {
 		silent := f.joinPassive(1)
-		f.advanceTime(keyArrivalTimeout + 2*linkDelay)
-		if requestedAt := f.a.ring.findByHandle(silent.Handle).requestedAt; requestedAt == 0 {
+		f.advanceTime(minKeyArrivalTimeout + 2*linkDelay)
+		if f.a.ring.findByHandle(silent.Handle).requestCount == 0 {
 			t.Fatal("a sender whose key is overdue was not asked for it")
 		}
+	},
+	"crash-without-lost-keys": func(t *testing.T, f call) {
+		f.deliveryCount, f.servers[0].isDown = 0, true
+		f.advanceTime(time.Second)
+		f.restartServer(f.servers[0])
+		f.advanceTime(5 * time.Second)
+		requireAtMost(t, "delivery count", f.deliveryCount, 0)
+		f.requireNoLostFrame()
+	},
+	"resume-after-a-rotation": func(t *testing.T, f call) {
+		f.joinDevice(0)
+		f.advanceTime(time.Second)
+		f.a.isDetached = true
+		f.removeDevice(f.c, false)
+		f.advanceTime(time.Second)
+		f.deliveryCount = 0
+		f.sendSnapshot(f.a)
+		f.requireRecovery()
+		requireAtMost(t, "delivery count for 2 missed keys and a rotation for 2 members", f.deliveryCount, 4)
+	},
+	"lost-resume-request": func(t *testing.T, f call) {
+		f.b.isDetached = true
+		f.removeDevice(f.c, false)
+		f.advanceTime(time.Second)
+		f.a.isDetached = true
+		f.sendSnapshot(f.b)
+		f.advanceTime(time.Second)
+		f.sendSnapshot(f.a)
+		f.requireRecovery()
+	},
+	"resume-with-a-delivered-pending-key": func(t *testing.T, f call) {
+		unreachable := f.joinPassive(2)
+		f.advanceTime(time.Second)
+		f.removeDevice(f.c, false)
+		f.advanceTime(linkDelay)
+		f.setLinkCut(0, 2, true)
+		f.advanceTime(time.Second)
+		f.a.isDetached = true
+		f.dropEntry(f.servers[0], unreachable, false)
+		f.sendSnapshot(f.a)
+		if index, _ := f.a.ring.GetSenderIndex(); index.GetGeneration() == 1 {
+			t.Fatal("generation 1 is current, although every member has confirmed generation 2")
+		}
+		f.requireRecovery()
+	},
+	"request-backoff": func(t *testing.T, f call) {
+		f.isKeyLost = func(_, target *device) bool { return target == f.a }
+		f.removeDevice(f.c, false)
+		f.advanceTime(30 * time.Second)
+		requireAtMost(t, "request count", f.requestCount, 6)
+		f.isKeyLost = nil
+		f.advanceTime(requestSpacing << maxBackoffExponent)
+		f.requireRecovery()
+	},
+	"late-first-keys": func(t *testing.T, f call) {
+		for _, f.keyDelay = range []time.Duration{2 * time.Second, 3500 * time.Millisecond, 6 * time.Second} {
+			joiner := f.joinDevice(1)
+			f.advanceTime(f.keyDelay)
+			requireAtMost(t, "request count", int(f.a.ring.findByHandle(joiner.Handle).requestCount), 0)
+			f.advanceTime(settleTime)
+		}
+		f.keyDelay = 0
+		f.requireRecovery()
 	},
 	"partition-and-return": func(t *testing.T, f call) {
 		f.setLinkCut(0, 2, true)

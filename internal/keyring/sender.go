@@ -39,10 +39,10 @@ type generation struct {
 	// The remaining fields are inputs of the rotation policy only.
 	createdAt, lastDepartureAt clock.Time
 	// moderatedAt is the first removal of a holder by a moderator, or zero.
-	moderatedAt   clock.Time
-	departedCount int
-	jitter        uint16
-	needsReports  bool
+	moderatedAt        clock.Time
+	departedCount      int
+	jitter             uint16
+	needsUrgentReports bool
 }
 
 // getValidUntil returns zero for a nil generation.
@@ -160,14 +160,15 @@ func (r *Ring) freezeHolder(now clock.Time, holder *member, departed departure) 
 }
 
 func (r *Ring) advanceGenerations(now clock.Time) {
+	if r.switchIfDue(now); now >= r.getRotationTime(now) {
+		r.rotateGeneration(now)
+		r.switchIfDue(now)
+	}
+}
+
+func (r *Ring) switchIfDue(now clock.Time) {
 	if now >= r.getSwitchTime(now) {
 		r.switchToPending()
-	}
-	if now >= r.getRotationTime(now) {
-		r.rotateGeneration(now)
-		if now >= r.getSwitchTime(now) {
-			r.switchToPending()
-		}
 	}
 }
 
@@ -182,7 +183,7 @@ func (r *Ring) rotateGeneration(now clock.Time) {
 	}
 	if r.current != nil {
 		created.lane = 1 - r.current.lane
-		created.needsReports = r.GetMemberCount() <= maxReportedCallSize || cmp.Or(r.pending, r.current).moderatedAt != 0
+		created.needsUrgentReports = r.GetMemberCount() <= maxReportedCallSize || cmp.Or(r.pending, r.current).moderatedAt != 0
 		// Receivers drop a generation supersededRetention after they get a later one.
 		r.current.frozenUntil = min(r.current.frozenUntil, now.Add(limits.KeyValidity))
 	}
@@ -225,55 +226,47 @@ func (r *Ring) oweToMember(target *member) {
 	}
 }
 
-// HandleRequest answers a KeyRequest with the current and pending keys, for roster members only.
-func (r *Ring) HandleRequest(handles []uint32) {
-	for _, handle := range handles {
-		if requester := r.findByHandle(handle); requester != nil {
-			r.oweToMember(requester)
-		}
-	}
-}
-
-// HandleReport applies a DeliveryReport.
-func (r *Ring) HandleReport(reportID uint32, origins []uint32) {
-	for _, handle := range origins {
-		if index, isKnown := r.originIndexes[handle]; isKnown && reportID != 0 && r.origins[index].awaitedReportID == reportID {
-			r.origins[index].isReportAwaited = false
-		}
-	}
-}
-
-// isPendingDelivered reports whether a switch would interrupt nobody. A member without the current
-// key loses nothing by a switch, so neither joiners nor long-stale members delay it.
-func (r *Ring) isPendingDelivered() bool {
-	for index := range r.origins {
-		if r.origins[index].isReportAwaited && r.origins[index].holderCounts[r.current.lane] > 0 {
-			return false
-		}
-	}
-	return true
-}
-
-// distributeKeys encrypts the keys that are owed to members of fresh origins.
+// distributeKeys encrypts the unconfirmed keys that are owed to members of fresh origins.
 func (r *Ring) distributeKeys(now clock.Time) (bundles []Bundle) {
-	recipients := r.collectRecipients(now)
-	var currentRecipients []*member
-	for _, recipient := range recipients {
-		if recipient.isOwed || r.origins[recipient.originIndex].owed == owedBoth {
+	var currentRecipients, pendingRecipients []*member
+	// In a large call, a report for each sender's key to a joiner would double the cost of a join.
+	needsReports := r.GetMemberCount() <= maxSmallCallSize
+	for _, recipient := range r.collectRecipients(now) {
+		owed := r.origins[recipient.originIndex].owed
+		// A current key that has expired is still sent, because a later confirmation can extend it.
+		if r.current != nil && (recipient.isOwed || owed == owedBoth) && !r.current.isDeliveredTo(recipient) {
 			currentRecipients = append(currentRecipients, recipient)
 		}
-		recipient.isOwed = false
+		if r.pending != nil && !r.pending.isDeliveredTo(recipient) {
+			pendingRecipients = append(pendingRecipients, recipient)
+		}
+		recipient.isOwed, needsReports = false, needsReports || owed != owedNone
 	}
-	reportID := r.clearOwedOrigins(now)
-	// A current key that has expired is still sent, because a later confirmation can extend it.
-	if r.current != nil && len(currentRecipients) > 0 {
+	if len(currentRecipients) > 0 {
 		r.ratchetForJoiners(now, currentRecipients)
-		bundles = append(bundles, r.sealBundle(r.current, currentRecipients, 0))
+		bundles = append(bundles, r.sealBundle(r.current, currentRecipients, needsReports))
 	}
-	if r.pending != nil && len(recipients) > 0 {
-		bundles = append(bundles, r.sealBundle(r.pending, recipients, reportID))
+	var pendingReportID uint32
+	if len(pendingRecipients) > 0 {
+		bundle := r.sealBundle(r.pending, pendingRecipients, needsReports)
+		if r.awaitReports(pendingRecipients, bundle.ReportID) && r.pending.needsUrgentReports {
+			bundle.CanDeferReport = false
+		}
+		bundles, pendingReportID = append(bundles, bundle), bundle.ReportID
 	}
+	r.clearOwedOrigins(now, pendingReportID)
 	return bundles
+}
+
+// awaitReports makes the switch wait for reportID from each origin that is served as a whole and has a
+// holder of the current generation. It reports whether there is one.
+func (r *Ring) awaitReports(recipients []*member, reportID uint32) (isAwaited bool) {
+	for _, recipient := range recipients {
+		if home := &r.origins[recipient.originIndex]; home.owed != owedNone && home.isReportAwaited && home.holderCounts[r.current.lane] > 0 {
+			home.awaitedReportID, isAwaited = reportID, true
+		}
+	}
+	return isAwaited
 }
 
 // collectRecipients returns the members that are owed a key and may get one, by ascending handle,
@@ -313,26 +306,19 @@ func (r *Ring) collectRecipients(now clock.Time) (recipients []*member) {
 	return slices.Compact(recipients)
 }
 
-// clearOwedOrigins marks the fresh origins as served. It returns a new report ID if the pending key
-// goes to a whole origin whose report is awaited, and zero otherwise.
-func (r *Ring) clearOwedOrigins(now clock.Time) (reportID uint32) {
+// clearOwedOrigins marks the fresh origins as served. It ends the wait for those that awaitReports did
+// not give pendingReportID: a later joiner gets both keys together, and must not revive it.
+func (r *Ring) clearOwedOrigins(now clock.Time, pendingReportID uint32) {
 	for index := range r.origins {
 		served := &r.origins[index]
 		if !served.isFresh(now) {
 			continue
 		}
-		if r.pending != nil && served.owed != owedNone {
-			// A later joiner gets both keys together, and must not revive the wait.
-			served.isReportAwaited = served.isReportAwaited && served.holderCounts[r.current.lane] > 0
-			if served.isReportAwaited && r.pending.needsReports {
-				reportID = r.lastReportID + 1
-				served.awaitedReportID = reportID
-			}
+		if served.owed != owedNone {
+			served.isReportAwaited = pendingReportID != 0 && served.awaitedReportID == pendingReportID
 		}
 		served.owed, served.owedHandles = owedNone, served.owedHandles[:0]
 	}
-	r.lastReportID = max(r.lastReportID, reportID)
-	return reportID
 }
 
 // ratchetForJoiners advances the current key if a new holder could otherwise read frames older than
@@ -352,10 +338,14 @@ func (r *Ring) ratchetForJoiners(now clock.Time, recipients []*member) {
 
 // sealBundle is the only way for a key to leave the ring towards another member, and records each
 // recipient as a holder.
-func (r *Ring) sealBundle(sealed *generation, recipients []*member, reportID uint32) Bundle {
+func (r *Ring) sealBundle(sealed *generation, recipients []*member, needsReports bool) Bundle {
 	bundle := Bundle{
-		Index: sealed.index, ReportID: reportID,
+		Index: sealed.index, CanDeferReport: true,
 		Recipients: make([]uint32, 0, len(recipients)), Ciphertexts: make([]byte, 0, len(recipients)*limits.KeyCiphertextSize),
+	}
+	if needsReports {
+		r.lastReportID++
+		bundle.ReportID = r.lastReportID
 	}
 	var nonce keyNonce
 	nonce.setIndex(sealed.index)
@@ -363,8 +353,12 @@ func (r *Ring) sealBundle(sealed *generation, recipients []*member, reportID uin
 		if !sealed.isHeldBy(recipient) {
 			home := &r.origins[recipient.originIndex]
 			recipient.heldGenerations[sealed.lane] = sealed.index.GetGeneration()
+			recipient.reportIDs[sealed.lane], recipient.isConfirmed[sealed.lane] = 0, false
 			home.holderCounts[sealed.lane]++
 			sealed.confirmedAt = min(sealed.confirmedAt, home.confirmedAt)
+		}
+		if needsReports {
+			r.expectReport(recipient, sealed.lane, bundle.ReportID)
 		}
 		bundle.Recipients = append(bundle.Recipients, recipient.Handle)
 		bundle.Ciphertexts = recipient.sendKey.newCipher().Seal(bundle.Ciphertexts, nonce[:], sealed.secret[:], nil)

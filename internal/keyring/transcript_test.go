@@ -68,15 +68,15 @@ func (r *recordedRing) receiveKeys(now clock.Time, records []byte) (keys []Key) 
 	return keys
 }
 
-func (r *recordedRing) handleRequest(now clock.Time, handle uint32) {
-	if r.HandleRequest([]uint32{handle}); r.isRecording {
-		r.recordStep("request", now, object{"handles": []uint32{handle}})
+func (r *recordedRing) handleRequest(now clock.Time, handle uint32, isConditional bool) {
+	if r.HandleRequest(Request{[]uint32{handle}, isConditional}); r.isRecording {
+		r.recordStep("request", now, object{"handles": []uint32{handle}, "is_conditional": isConditional})
 	}
 }
 
-func (r *recordedRing) handleReport(now clock.Time, reportID, origin uint32) {
-	if r.HandleReport(reportID, []uint32{origin}); r.isRecording {
-		r.recordStep("report", now, object{"report_id": reportID, "origins": []uint32{origin}})
+func (r *recordedRing) handleReport(now clock.Time, reportID, origin uint32, unconfirmedHandles []uint32) {
+	if r.HandleReport(reportID, []uint32{origin}, unconfirmedHandles); r.isRecording {
+		r.recordStep("report", now, object{"report_id": reportID, "origins": []uint32{origin}, "unconfirmed": append([]uint32{}, unconfirmedHandles...)})
 	}
 }
 
@@ -95,10 +95,15 @@ func (r *recordedRing) pollRing(now clock.Time) Effects {
 	bundles := []object{}
 	for _, bundle := range effects.Bundles {
 		digest := sha256.Sum256(bundle.Ciphertexts)
-		bundles = append(bundles, object{"index": bundle.Index, "recipients": bundle.Recipients, "report_id": bundle.ReportID, "ciphertexts_sha256": hex.EncodeToString(digest[:])})
+		bundles = append(bundles, object{"index": bundle.Index, "recipients": bundle.Recipients, "report_id": bundle.ReportID,
+			"can_defer_report": bundle.CanDeferReport, "ciphertexts_sha256": hex.EncodeToString(digest[:])})
+	}
+	requests := []object{}
+	for _, request := range effects.Requests {
+		requests = append(requests, object{"handles": request.Handles, "is_conditional": request.IsConditional})
 	}
 	index, validUntil := r.GetSenderIndex()
-	expected := object{"bundles": bundles, "requested": append([]uint32{}, effects.RequestedSenders...),
+	expected := object{"bundles": bundles, "requests": requests,
 		"needs_keep_alive": effects.NeedsKeepAlive, "wake_at": effects.WakeAt, "index": index, "valid_until": validUntil}
 	if effects.WakeAt == Never {
 		expected["wake_at"] = nil

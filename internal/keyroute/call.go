@@ -41,6 +41,12 @@ type target struct {
 	isSender bool
 }
 
+// memberAddress names a member between servers.
+type memberAddress struct {
+	homeIndex int
+	prefix    uint64
+}
+
 // Call routes the keys of one room.
 type Call struct {
 	router *Router
@@ -62,6 +68,8 @@ type Table struct {
 	byID     map[event.MembershipID]*member
 	// localByPrefix has the members whose home is this server.
 	localByPrefix map[uint64]*member
+	// handlesByAddress resolves the members that a report names.
+	handlesByAddress map[memberAddress]uint32
 	// endpoints has every attached endpoint, also those whose membership is not in the roster.
 	endpoints map[event.MembershipID]*Endpoint
 	// released collects the held messages that the running Update has made routable.
@@ -71,11 +79,12 @@ type Table struct {
 func newCall(router *Router, roomID string) *Call {
 	call := &Call{router: router, roomID: roomID}
 	call.table = Table{
-		call:          call,
-		byHandle:      map[uint32]target{},
-		byID:          map[event.MembershipID]*member{},
-		localByPrefix: map[uint64]*member{},
-		endpoints:     map[event.MembershipID]*Endpoint{},
+		call:             call,
+		byHandle:         map[uint32]target{},
+		byID:             map[event.MembershipID]*member{},
+		localByPrefix:    map[uint64]*member{},
+		handlesByAddress: map[memberAddress]uint32{},
+		endpoints:        map[event.MembershipID]*Endpoint{},
 	}
 	return call
 }
@@ -122,6 +131,7 @@ func (t *Table) AddMember(entry Member) {
 	}
 	added.Member = entry
 	t.byHandle[entry.Handle] = target{member: added, home: added.home, prefix: added.prefix, origin: entry.Origin, isSender: entry.IsSender}
+	t.handlesByAddress[memberAddress{added.home.index, added.prefix}] = entry.Handle
 	if added.home.isLocal {
 		t.localByPrefix[added.prefix] = added
 		added.endpoint = t.endpoints[entry.MembershipID]
@@ -137,6 +147,7 @@ func (t *Table) RemoveMember(handle uint32) {
 	}
 	delete(t.byHandle, handle)
 	delete(t.byID, removed.MembershipID)
+	delete(t.handlesByAddress, memberAddress{removed.home.index, removed.prefix})
 	if t.localByPrefix[removed.prefix] == removed {
 		delete(t.localByPrefix, removed.prefix)
 	}
@@ -148,6 +159,7 @@ func (t *Table) Attach(membershipID event.MembershipID, connection Connection) *
 		t.detach(previous)
 	}
 	endpoint := &Endpoint{call: t.call, membershipID: membershipID, connection: connection}
+	endpoint.recordActivity()
 	t.endpoints[membershipID] = endpoint
 	if attached := t.byID[membershipID]; attached != nil && attached.home.isLocal {
 		attached.endpoint = endpoint

@@ -26,7 +26,7 @@ func (c *Call) deliver(author *member, message *pb.KeyRouteMessage, now clock.Ti
 	if message.GetKind() == pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE {
 		c.deliverBundle(author, message, now, canHold)
 	} else {
-		c.deliverRequest(author, message.GetTargets())
+		c.deliverRequest(author, message)
 	}
 }
 
@@ -43,22 +43,24 @@ func (c *Call) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 	}
 	var reports []reportAddress
 	if bundle.GetReportId() != 0 {
-		reports = append(reports, newReportAddress(sender, bundle.GetReportId()))
+		reports = append(reports, newReportAddress(sender, bundle, nil))
 	}
-	queuing, header := c.beginQueuing(reports, delay), encodeRecordHeader(sender, bundle)
+	queuing, header := c.beginQueuing(reports, len(targets), delay), encodeRecordHeader(sender, bundle)
 	record := append(make([]byte, 0, limits.KeyRecordSize), header[:]...)
 	for index, prefix := range targets {
 		ciphertext := getCiphertext(bundle.GetCiphertexts(), index)
-		switch {
-		case queuing.queueKeys(prefix, append(record, ciphertext...)):
-		case canHold && len(targets) < minRotationTargetCount:
+		if queuing.queueKeys(prefix, append(record, ciphertext...)) {
+			continue
+		}
+		queuing.report.addUnconfirmed(prefix)
+		if canHold && len(targets) < minRotationTargetCount {
 			// A peer can answer a join before this server has attached the joiner. The absent
 			// recipients of a large bundle have left instead.
 			c.hold(prefix, sender.home, &pb.KeyRouteMessage{
 				Kind: bundle.GetKind(), MembershipId: sender.MembershipID[:], KeyIndex: bundle.GetKeyIndex(),
 				Targets: []uint64{prefix}, Ciphertexts: ciphertext,
 			})
-		default:
+		} else {
 			c.router.metrics.countDrop(dropRecipientAbsent)
 		}
 	}
@@ -78,14 +80,14 @@ type queuing struct {
 	delay    time.Duration
 	now      clock.Time
 	// report is nil if no sender asked for one.
-	report                   *pendingReport
-	recipientCount, keyCount int
+	report   *pendingReport
+	keyCount int
 }
 
-func (c *Call) beginQueuing(reports []reportAddress, delay time.Duration) queuing {
+func (c *Call) beginQueuing(reports []reportAddress, targetCount int, delay time.Duration) queuing {
 	begun := queuing{call: c, bundleID: c.router.bundleCount.Add(1), delay: delay, now: c.router.options.Clock.Now()}
 	if len(reports) > 0 {
-		begun.report = &pendingReport{call: c, addresses: reports, delay: c.table.getFlushDelay()}
+		begun.report = newPendingReport(c, reports, targetCount, begun.now)
 	}
 	return begun
 }
@@ -106,11 +108,11 @@ func (q *queuing) queueKeys(prefix uint64, records []byte) (isAttached bool) {
 			// The keys of every sender converge on one joiner, so a short wait batches them well.
 			delay = MinFlushDelay
 		}
-		keyCount := endpoint.connection.SendKeys(records, q.report != nil, delay)
+		keyCount := endpoint.connection.SendKeys(records, q.report != nil && q.report.isUrgent, delay)
 		if q.report != nil {
 			endpoint.awaitAcknowledgement(keyCount, q.report)
 		}
-		q.recipientCount, q.keyCount = q.recipientCount+1, q.keyCount+len(records)/limits.KeyRecordSize
+		q.keyCount += len(records) / limits.KeyRecordSize
 	}
 	return true
 }
@@ -118,29 +120,37 @@ func (q *queuing) queueKeys(prefix uint64, records []byte) (isAttached bool) {
 func (q *queuing) finish() {
 	q.call.router.metrics.deliveredKeys.Add(float64(q.keyCount))
 	if q.report != nil {
-		q.report.start(q.recipientCount)
+		q.report.start()
 	}
 }
 
-func (c *Call) deliverRequest(requester *member, targets []uint64) {
+func (c *Call) deliverRequest(requester *member, request *pb.KeyRouteMessage) {
 	queuedCount := 0
-	for _, prefix := range targets {
-		if sender := c.table.localByPrefix[prefix]; sender != nil && sender.IsSender && sender.endpoint != nil {
-			sender.endpoint.queueRequest(requester.Handle, c.table.getFlushDelay())
+	for _, prefix := range request.GetTargets() {
+		sender := c.table.localByPrefix[prefix]
+		if sender != nil && sender.IsSender && sender.endpoint != nil && sender.endpoint.queueRequest(requester, request.GetIsConditional()) {
 			queuedCount++
 		}
 	}
 	c.router.metrics.keyRequests.Add(float64(queuedCount))
 }
 
-func (e *Endpoint) queueRequest(requester uint32, delay time.Duration) {
+// queueRequest skips a conditional request that the device would not answer. A device repeats its
+// unconfirmed keys on each connection, so the endpoint sees all of them. It needs Call.mutex.
+func (e *Endpoint) queueRequest(requester *member, isConditional bool) (isQueued bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.requesters == nil {
-		e.requesters = map[uint32]struct{}{}
+	if isConditional && !e.hasUnconfirmedKey.Load() && len(e.expectedReports[requester.home].reportIDs) == 0 {
+		return false
 	}
-	e.requesters[requester] = struct{}{}
-	e.scheduleFlush(delay)
+	if e.requesters == nil {
+		e.requesters = map[uint32]bool{}
+	}
+	if _, isMerged := e.requesters[requester.Handle]; !isMerged || !isConditional {
+		e.requesters[requester.Handle] = isConditional
+	}
+	e.scheduleFlush(e.call.table.getFlushDelay())
+	return true
 }
 
 // scheduleFlush needs e.mutex.
@@ -162,16 +172,20 @@ func (e *Endpoint) flush(now clock.Time) {
 	}
 	var frame pb.ServerFrame
 	for _, reportID := range slices.Sorted(maps.Keys(e.reports)) {
-		report := &pb.DeliveryReport{ReportId: reportID, Origins: e.reports[reportID]}
-		frame.Messages = append(frame.Messages, &pb.ServerMessage{Body: &pb.ServerMessage_DeliveryReport{DeliveryReport: report}})
+		frame.Messages = append(frame.Messages, &pb.ServerMessage{Body: &pb.ServerMessage_DeliveryReport{DeliveryReport: e.reports[reportID]}})
 	}
 	e.reports = nil
 	if len(e.requesters) > 0 {
 		if now.Sub(e.requestedAt) < requestInterval {
 			e.scheduleFlush(e.flushDelay)
 		} else {
-			request := &pb.KeyRequest{Members: slices.Sorted(maps.Keys(e.requesters))}
-			frame.Messages = append(frame.Messages, &pb.ServerMessage{Body: &pb.ServerMessage_KeyRequest{KeyRequest: request}})
+			for _, isConditional := range [...]bool{true, false} {
+				handles := slices.DeleteFunc(slices.Sorted(maps.Keys(e.requesters)), func(handle uint32) bool { return e.requesters[handle] != isConditional })
+				if len(handles) > 0 {
+					request := &pb.KeyRequest{Members: handles, IsConditional: isConditional}
+					frame.Messages = append(frame.Messages, &pb.ServerMessage{Body: &pb.ServerMessage_KeyRequest{KeyRequest: request}})
+				}
+			}
 			e.requesters, e.requestedAt = nil, now
 		}
 	}

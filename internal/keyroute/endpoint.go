@@ -16,9 +16,11 @@ import (
 type Endpoint struct {
 	call         *Call
 	membershipID event.MembershipID
-	// hasRequested is set by the first key request.
-	hasRequested atomic.Bool
 	connection   Connection
+	// activeAt is the clock.Time of the attachment, or of the latest keep-alive or acknowledgement.
+	activeAt atomic.Int64
+	// hasUnconfirmedKey is set once this device has sent a key that no report will confirm.
+	hasUnconfirmedKey atomic.Bool
 
 	// mutex guards the fields below, and makes queuing a key atomic with recording its key count.
 	mutex sync.Mutex
@@ -28,13 +30,12 @@ type Endpoint struct {
 	lastBundleID uint64
 	// unacknowledged is in ascending order of keyCount.
 	unacknowledged []unacknowledgedKey
-	// isSlow is set once the device has acknowledged a key after the timeout of its report.
-	isSlow bool
 	// expectedReports bounds the reports of each server to those that this device asked for.
 	expectedReports map[*peer]expectedReports
-	// reports (origin handles by report ID) and requesters (member handles) wait for the next flush.
-	reports       map[uint32][]uint32
-	requesters    map[uint32]struct{}
+	// reports (by report ID) and requesters wait for the next flush. requesters has, by member handle,
+	// whether all its requests were conditional.
+	reports       map[uint32]*pb.DeliveryReport
+	requesters    map[uint32]bool
 	requestedAt   clock.Time
 	flushDelay    time.Duration
 	isFlushQueued bool
@@ -43,10 +44,17 @@ type Endpoint struct {
 // RouteBundle sends each ciphertext of bundle to its recipient, and skips handles that are not in
 // the roster. It does not retain bundle.
 func (e *Endpoint) RouteBundle(bundle *pb.KeyBundle) error {
-	if err := validateBundleSize(len(bundle.GetRecipients()), len(bundle.GetCiphertexts())); err != nil {
-		return err
+	if bundle.GetReportId() == 0 {
+		e.hasUnconfirmedKey.Store(true)
 	}
-	return e.route(bundle.GetRecipients(), bundle.GetCiphertexts(), pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE, bundle.GetKeyIndex(), bundle.GetReportId())
+	err := validateBundleSize(len(bundle.GetRecipients()), len(bundle.GetCiphertexts()))
+	if err == nil {
+		err = e.route(bundle.GetRecipients(), bundle, nil)
+	}
+	if err != nil {
+		e.hasUnconfirmedKey.Store(true)
+	}
+	return err
 }
 
 // RouteRequest passes request to the senders that it lists, and skips every other handle.
@@ -54,7 +62,7 @@ func (e *Endpoint) RouteRequest(request *pb.KeyRequest) error {
 	if err := validateTargetCount(len(request.GetMembers())); err != nil {
 		return err
 	}
-	return e.route(request.GetMembers(), nil, pb.KeyRouteKind_KEY_ROUTE_KIND_REQUEST, 0, 0)
+	return e.route(request.GetMembers(), nil, request)
 }
 
 func validateTargetCount(targetCount int) error {
@@ -72,11 +80,14 @@ func validateBundleSize(recipientCount, ciphertextSize int) error {
 	return validateTargetCount(recipientCount)
 }
 
-// route splits a bundle or a request by the home server of its targets.
-func (e *Endpoint) route(handles []uint32, ciphertexts []byte, kind pb.KeyRouteKind, keyIndex uint64, reportID uint32) error {
+// route splits bundle or request, of which the other is nil, by the home servers of handles.
+func (e *Endpoint) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRequest) error {
 	call, router := e.call, e.call.router
 	now := router.options.Clock.Now()
-	isBundle := kind == pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE
+	kind, isBundle := pb.KeyRouteKind_KEY_ROUTE_KIND_REQUEST, bundle != nil
+	if isBundle {
+		kind = pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE
+	}
 	call.mutex.RLock()
 	defer call.mutex.RUnlock()
 	author := call.table.byID[e.membershipID]
@@ -101,21 +112,21 @@ func (e *Endpoint) route(handles []uint32, ciphertexts []byte, kind pb.KeyRouteK
 		message := &splitter.getPart(target.home, target.origin).message
 		message.Targets = append(message.Targets, target.prefix)
 		if isBundle {
-			message.Ciphertexts = append(message.Ciphertexts, getCiphertext(ciphertexts, index)...)
+			message.Ciphertexts = append(message.Ciphertexts, getCiphertext(bundle.GetCiphertexts(), index)...)
 		}
 	}
-	isLaterRequest := !isBundle && e.hasRequested.Swap(true)
 	for _, part := range splitter.usedParts {
 		message := &part.message
 		message.Kind, message.RoomId, message.MembershipId = kind, call.roomID, e.membershipID[:]
-		message.KeyIndex, message.ReportId = keyIndex, reportID
-		if reportID != 0 {
-			e.expectReport(part.destination, part.origin)
+		message.KeyIndex, message.ReportId = bundle.GetKeyIndex(), bundle.GetReportId()
+		message.CanDeferReport, message.IsConditional = bundle.GetCanDeferReport(), request.GetIsConditional()
+		if message.ReportId != 0 {
+			e.expectReport(part.destination, part.origin, message.ReportId)
 		}
 		switch {
 		case part.destination.isLocal:
 			call.deliver(author, message, now, false)
-		case isLaterRequest && now < clock.Time(part.destination.backloggedUntil.Load()):
+		case !isBundle && !message.IsConditional && now < clock.Time(part.destination.backloggedUntil.Load()):
 			router.metrics.countDrop(dropPeerBacklogged)
 		default:
 			part.destination.send(message)

@@ -36,11 +36,14 @@ type testCall struct {
 // testDevice records what its connection is sent.
 type testDevice struct {
 	*Endpoint
-	mutex    sync.Mutex
-	keys     []byte
-	keyCount uint64
-	keyDelay time.Duration
-	frames   []*pb.ServerFrame
+	mutex                       sync.Mutex
+	keys                        []byte
+	keyCount                    uint64
+	keyDelay                    time.Duration
+	frames                      []*pb.ServerFrame
+	acknowledgementRequestCount atomic.Int32
+	// unconfirmedHandles is what the reports of the last takeMessages listed.
+	unconfirmedHandles []uint32
 }
 
 func (d *testDevice) Send(encoded []byte, _ time.Duration) {
@@ -53,7 +56,10 @@ func (d *testDevice) Send(encoded []byte, _ time.Duration) {
 	d.frames = append(d.frames, frame)
 }
 
-func (d *testDevice) SendKeys(records []byte, _ bool, maxDelay time.Duration) uint64 {
+func (d *testDevice) SendKeys(records []byte, needsAcknowledgement bool, maxDelay time.Duration) uint64 {
+	if needsAcknowledgement {
+		d.acknowledgementRequestCount.Add(1)
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.keys, d.keyDelay = append(d.keys, records...), maxDelay
@@ -79,11 +85,13 @@ func (d *testDevice) takeKeys() (records []byte, keyCount uint64) {
 func (d *testDevice) takeMessages(reportID uint32) (origins, requesters []uint32) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.unconfirmedHandles = nil
 	for _, frame := range d.frames {
 		for _, message := range frame.GetMessages() {
 			requesters = append(requesters, message.GetKeyRequest().GetMembers()...)
 			if report := message.GetDeliveryReport(); report.GetReportId() == reportID {
 				origins = append(origins, report.GetOrigins()...)
+				d.unconfirmedHandles = append(d.unconfirmedHandles, report.GetUnconfirmedMembers()...)
 			}
 		}
 	}
@@ -224,6 +232,15 @@ func (c *testCall) requireReports(sender int, reportID uint32, expectedServers .
 	}
 	if origins, _ := c.devices[sender].takeMessages(reportID); !slices.Equal(origins, expected) {
 		c.t.Fatalf("member %d got reports for origins %v, expected %v", sender, origins, expected)
+	}
+}
+
+// requireUnconfirmed checks the reports that requireReports has just taken.
+func (c *testCall) requireUnconfirmed(sender int, expectedMembers ...int) {
+	c.t.Helper()
+	expected := c.makeBundle(sender, 0, expectedMembers...).GetRecipients()
+	if handles := slices.Sorted(slices.Values(c.devices[sender].unconfirmedHandles)); !slices.Equal(handles, expected) {
+		c.t.Fatalf("member %d got the unconfirmed handles %v, expected %v", sender, handles, expected)
 	}
 }
 

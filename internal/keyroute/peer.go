@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// targetPayloadSize is the size at which coalescing starts another payload.
-	targetPayloadSize = 64 << 10
+	// targetPayloadSize is the size at which coalescing starts another payload. A link of 64 kbit/s
+	// carries one within maxRequestPause, so the pause lasts as long as the backlog.
+	targetPayloadSize = 24 << 10
 	// maxOutboxSize bounds what waits for one peer between two flushes.
 	maxOutboxSize = 16 << 20
 	// maxPeerMessageSize fits a bundle for every member of the largest call.
@@ -82,8 +83,8 @@ func (p *peer) flush(clock.Time) {
 
 // ObservePeerDelay takes a lower bound of when a payload of peerName's key lane was written. While
 // payloads arrive late, requests to that peer are dropped: the missing keys are in its queue, and a
-// resend each second for each of them would only lengthen that queue. Devices ask again,
-// except after a resume, so an endpoint's first request always passes.
+// resend each second for each of them would only lengthen that queue. Devices ask again.
+// They do not repeat a conditional request, so that always passes.
 func (r *Router) ObservePeerDelay(peerName string, writtenAt clock.Time) {
 	now := r.options.Clock.Now()
 	if age := now.Sub(writtenAt); age >= backlogAge {
@@ -143,8 +144,8 @@ func (r *Router) receive(source *peer, message *pb.KeyRouteMessage) error {
 		r.metrics.countDrop(dropUnknownCall)
 		isBundle := message.GetKind() == pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE
 		if isBundle && message.GetReportId() != 0 && event.ValidateRoomID(message.GetRoomId()) == nil {
-			// No recipient is attached, so all of them count as done.
-			source.send(newReportMessage(message.GetRoomId(), message.GetMembershipId(), message.GetReportId()))
+			// No recipient is attached, so none is awaited.
+			source.send(newReportMessage(message.GetRoomId(), message.GetMembershipId(), message.GetReportId(), message.GetTargets()))
 		}
 		return nil
 	case message.GetKind() == pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT:
@@ -159,7 +160,7 @@ func (c *Call) receiveReport(source *peer, report *pb.KeyRouteMessage) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if endpoint := c.table.endpoints[event.MembershipID(report.GetMembershipId())]; endpoint != nil {
-		endpoint.queueReport(source, report.GetReportId(), c.table.getFlushDelay())
+		endpoint.queueReport(source, report.GetReportId(), report.GetTargets())
 	}
 }
 

@@ -3,166 +3,258 @@ package keyroute
 import (
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// A report makes its sender switch keys, so it waits for every recipient that is only slow (P5).
+// journal/key-repair.md has the cost in lockout time.
+const (
+	// silenceTimeout is how long after its last message a device counts as vanished.
+	silenceTimeout = 2*limits.KeepAliveInterval + time.Second
+	// acknowledgementTimeout is how long a report waits even for a silent device, which may still read.
+	acknowledgementTimeout = 600 * time.Millisecond
+	// reportTimeout ends the wait for a device that sends keep-alives and does not read. The key's
+	// predecessor has expired by then.
+	reportTimeout = limits.KeyValidity
+	// maxExpectedReportCount bounds the reports that an endpoint awaits from one server, lost ones included.
+	maxExpectedReportCount = 512
 )
 
 // reportAddress is a bundle whose sender asked for a report.
 type reportAddress struct {
 	reportID uint32
+	isUrgent bool
 	senderID event.MembershipID
 	// home is the sender's server, and endpoint its endpoint if that is this server.
 	home     *peer
 	endpoint *Endpoint
+	// unknownPrefixes are the targets of a batched bundle that are not in the roster. They are kept
+	// apart so that a peer cannot enlarge the reports to other servers.
+	unknownPrefixes []uint64
 }
 
 // pendingReport counts the acknowledgements of one bundle or rotationBatch on its destination server.
 type pendingReport struct {
 	call      *Call
 	addresses []reportAddress
-	delay     time.Duration
-	// remainingCount is the recipients less those that are done. It is at most zero until start has
-	// added the recipients, so it falls to zero only once.
+	queuedAt  clock.Time
+	// isUrgent asks for acknowledgements with the keys, instead of at the next keep-alive.
+	isUrgent bool
+	// recipients belongs to the queuing, and from start on to the goroutine of the timeouts.
+	recipients []*Endpoint
+	// remainingCount is the awaited recipients, plus one until start.
 	remainingCount atomic.Int32
-	// slowCount is how many of those have acknowledged an earlier key too late.
-	slowCount atomic.Int32
-	isSent    atomic.Bool
-	// recipientCount is set by start, and timeoutCount belongs to the goroutine of the timeouts.
-	recipientCount, timeoutCount int
+
+	mutex               sync.Mutex
+	unconfirmedPrefixes []uint64
 }
 
 // unacknowledgedKey is a key that the device covers by acknowledging keyCount.
 type unacknowledgedKey struct {
 	keyCount uint64
 	report   *pendingReport
-	// isSlow means that it counts in report.slowCount.
-	isSlow bool
 }
 
-// expectedReports is how many reports a server owes an endpoint, and that server's origin handle.
+// expectedReports is the reports that a server owes an endpoint, oldest first, and that server's origin
+// handle. A count would not do: a report for the device's previous connection would use it up.
 type expectedReports struct {
-	origin uint32
-	count  int
+	origin    uint32
+	reportIDs []uint32
 }
 
 // newReportAddress needs Call.mutex.
-func newReportAddress(sender *member, reportID uint32) reportAddress {
-	return reportAddress{reportID: reportID, senderID: sender.MembershipID, home: sender.home, endpoint: sender.endpoint}
+func newReportAddress(sender *member, bundle *pb.KeyRouteMessage, unknownPrefixes []uint64) reportAddress {
+	return reportAddress{
+		reportID: bundle.GetReportId(), isUrgent: !bundle.GetCanDeferReport(), unknownPrefixes: unknownPrefixes,
+		senderID: sender.MembershipID, home: sender.home, endpoint: sender.endpoint,
+	}
 }
 
-// start begins the timeout, after the keys of all recipientCount recipients are queued.
-func (p *pendingReport) start(recipientCount int) {
-	p.recipientCount = recipientCount
-	if p.remainingCount.Add(int32(recipientCount)) == 0 {
+func newPendingReport(call *Call, addresses []reportAddress, targetCount int, now clock.Time) *pendingReport {
+	report := &pendingReport{
+		call: call, addresses: addresses, queuedAt: now, recipients: make([]*Endpoint, 0, min(targetCount, len(call.table.endpoints))),
+		isUrgent: slices.ContainsFunc(addresses, func(address reportAddress) bool { return address.isUrgent }),
+	}
+	report.remainingCount.Store(1)
+	return report
+}
+
+// addUnconfirmed does nothing on a nil report.
+func (p *pendingReport) addUnconfirmed(prefix uint64) {
+	if p != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.unconfirmedPrefixes = append(p.unconfirmedPrefixes, prefix)
+	}
+}
+
+// start begins the timeout, after all keys are queued. It needs Call.mutex.
+func (p *pendingReport) start() {
+	if p.remainingCount.Add(-1) == 0 {
 		p.send()
 	} else {
 		p.call.router.reportTimeouts.push(p)
 	}
 }
 
-// expire gives up on a few recipients, which have probably vanished. It waits longer for many, or for
-// one that is known to be slow, because the sender's switch would cost them frames (P5).
-func (p *pendingReport) expire() {
-	p.timeoutCount++
-	isSlow := p.slowCount.Load() > 0 || int(p.remainingCount.Load()) > max(1, p.recipientCount/10)
-	if isSlow && p.timeoutCount < maxTimeoutCount {
-		p.call.router.reportTimeouts.push(p)
-	} else if p.send() {
-		p.call.router.metrics.reportTimeouts.Inc()
+// abandonSilentRecipients runs every acknowledgementTimeout until the report is sent.
+func (p *pendingReport) abandonSilentRecipients() {
+	if p.remainingCount.Load() == 0 {
+		return
+	}
+	router := p.call.router
+	now := router.options.Clock.Now()
+	p.recipients = slices.DeleteFunc(p.recipients, func(recipient *Endpoint) bool {
+		if now.Sub(clock.Time(recipient.activeAt.Load())) < silenceTimeout && now.Sub(p.queuedAt) < reportTimeout {
+			return false
+		}
+		completed := recipient.settleKeys(recipient.findKeyCount(p), false)
+		router.metrics.reportTimeouts.Add(float64(len(completed)))
+		p.call.sendReports(completed)
+		return true
+	})
+	router.reportTimeouts.push(p)
+}
+
+func (c *Call) sendReports(completed []*pendingReport) {
+	for _, report := range completed {
+		c.mutex.RLock()
+		report.send()
+		c.mutex.RUnlock()
 	}
 }
 
-// send sends the report unless it has been sent, and reports whether it did. The caller must hold no
-// Endpoint.mutex.
-func (p *pendingReport) send() bool {
-	if p.isSent.Swap(true) {
-		return false
-	}
+// send runs once, when no recipient remains. It needs Call.mutex, and no Endpoint.mutex may be held.
+func (p *pendingReport) send() {
 	for index := range p.addresses {
-		if address := &p.addresses[index]; address.home.isLocal {
-			address.endpoint.queueReport(address.home, address.reportID, p.delay)
+		address := &p.addresses[index]
+		unconfirmedPrefixes := slices.Concat(address.unknownPrefixes, p.unconfirmedPrefixes)
+		if address.home.isLocal {
+			address.endpoint.queueReport(address.home, address.reportID, unconfirmedPrefixes)
 		} else {
-			address.home.send(newReportMessage(p.call.roomID, address.senderID[:], address.reportID))
+			address.home.send(newReportMessage(p.call.roomID, address.senderID[:], address.reportID, unconfirmedPrefixes))
 		}
 	}
-	return true
 }
 
-func newReportMessage(roomID string, senderID []byte, reportID uint32) *pb.KeyRouteMessage {
-	return &pb.KeyRouteMessage{Kind: pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT, RoomId: roomID, MembershipId: senderID, ReportId: reportID}
+func newReportMessage(roomID string, senderID []byte, reportID uint32, unconfirmedPrefixes []uint64) *pb.KeyRouteMessage {
+	return &pb.KeyRouteMessage{Kind: pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT, RoomId: roomID, MembershipId: senderID, ReportId: reportID, Targets: unconfirmedPrefixes}
 }
 
 // awaitAcknowledgement needs e.mutex.
 func (e *Endpoint) awaitAcknowledgement(keyCount uint64, report *pendingReport) {
-	if len(e.unacknowledged) == cap(e.unacknowledged) {
-		// Dropping the keys that timed out before the list grows bounds it for a device that never
-		// acknowledges. Leaving it half empty keeps the scans linear in total.
-		e.unacknowledged = slices.DeleteFunc(e.unacknowledged, func(key unacknowledgedKey) bool { return key.report.isSent.Load() })
-		e.unacknowledged = slices.Grow(e.unacknowledged, len(e.unacknowledged))
-	}
-	if e.isSlow {
-		report.slowCount.Add(1)
-	}
-	e.unacknowledged = append(e.unacknowledged, unacknowledgedKey{keyCount, report, e.isSlow})
+	report.remainingCount.Add(1)
+	report.recipients = append(report.recipients, e)
+	e.unacknowledged = append(e.unacknowledged, unacknowledgedKey{keyCount, report})
 }
+
+// findKeyCount returns the key count that report awaits from the device, or zero.
+func (e *Endpoint) findKeyCount(report *pendingReport) uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, key := range e.unacknowledged {
+		if key.report == report {
+			return key.keyCount
+		}
+	}
+	return 0
+}
+
+// settleKeys ends the wait for the first keyCount keys of the connection, and returns the reports
+// that the caller must send.
+func (e *Endpoint) settleKeys(keyCount uint64, isAcknowledged bool) (completed []*pendingReport) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for len(e.unacknowledged) > 0 && e.unacknowledged[0].keyCount <= keyCount {
+		report := e.unacknowledged[0].report
+		e.unacknowledged[0].report, e.unacknowledged = nil, e.unacknowledged[1:]
+		if !isAcknowledged {
+			report.addUnconfirmed(e.membershipID.GetPrefix())
+		}
+		if report.remainingCount.Add(-1) == 0 {
+			completed = append(completed, report)
+		}
+	}
+	return completed
+}
+
+func (e *Endpoint) recordActivity() { e.activeAt.Store(int64(e.call.router.options.Clock.Now())) }
 
 // Acknowledge records that the device has installed the first keyCount keys of its connection.
 func (e *Endpoint) Acknowledge(keyCount uint64) {
-	var completed []*pendingReport
+	e.recordActivity()
+	e.call.sendReports(e.settleKeys(keyCount, true))
+}
+
+// ObserveKeepAlive records that the device has not vanished. If a report waits for the device, the
+// keep-alive's reply asks for an acknowledgement.
+func (e *Endpoint) ObserveKeepAlive() {
+	e.recordActivity()
 	e.mutex.Lock()
-	coveredCount := 0
-	for _, key := range e.unacknowledged {
-		if key.keyCount > keyCount {
-			break
-		}
-		coveredCount++
-		if e.isSlow = e.isSlow || key.report.isSent.Load(); key.isSlow {
-			key.report.slowCount.Add(-1)
-		}
-		if key.report.remainingCount.Add(-1) == 0 {
-			completed = append(completed, key.report)
-		}
-	}
-	e.unacknowledged = slices.Delete(e.unacknowledged, 0, coveredCount)
-	e.mutex.Unlock()
-	for _, report := range completed {
-		report.send()
+	defer e.mutex.Unlock()
+	if len(e.unacknowledged) > 0 {
+		e.connection.SendKeys(nil, true, maxFlushDelay)
 	}
 }
 
-// markDetached counts the endpoint's keys as done, and ends its use of the connection.
+// markDetached ends the wait for the endpoint's keys, and its use of the connection. It needs Call.mutex.
 func (e *Endpoint) markDetached() {
 	e.mutex.Lock()
 	e.isDetached = true
 	e.mutex.Unlock()
-	e.Acknowledge(math.MaxUint64)
+	for _, report := range e.settleKeys(math.MaxUint64, false) {
+		report.send()
+	}
 }
 
-func (e *Endpoint) expectReport(destination *peer, origin uint32) {
+func (e *Endpoint) expectReport(destination *peer, origin, reportID uint32) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.expectedReports == nil {
 		e.expectedReports = map[*peer]expectedReports{}
 	}
-	e.expectedReports[destination] = expectedReports{origin: origin, count: e.expectedReports[destination].count + 1}
+	reportIDs := e.expectedReports[destination].reportIDs
+	if len(reportIDs) == maxExpectedReportCount {
+		reportIDs = reportIDs[1:]
+		e.hasUnconfirmedKey.Store(true)
+	}
+	e.expectedReports[destination] = expectedReports{origin: origin, reportIDs: append(reportIDs, reportID)}
 }
 
-func (e *Endpoint) queueReport(destination *peer, reportID uint32, delay time.Duration) {
+// queueReport needs Call.mutex, and reorders unconfirmedPrefixes.
+func (e *Endpoint) queueReport(destination *peer, reportID uint32, unconfirmedPrefixes []uint64) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	expected := e.expectedReports[destination]
-	if expected.count == 0 {
+	index := slices.Index(expected.reportIDs, reportID)
+	if index < 0 {
 		e.call.router.metrics.countDrop(dropUnexpectedReport)
 		return
 	}
-	expected.count--
+	expected.reportIDs = slices.Delete(expected.reportIDs, index, index+1)
 	e.expectedReports[destination] = expected
 	if e.reports == nil {
-		e.reports = map[uint32][]uint32{}
+		e.reports = map[uint32]*pb.DeliveryReport{}
 	}
-	e.reports[reportID] = append(e.reports[reportID], expected.origin)
-	e.scheduleFlush(delay)
+	report := e.reports[reportID]
+	if report == nil {
+		report = &pb.DeliveryReport{ReportId: reportID}
+		e.reports[reportID] = report
+	}
+	report.Origins = append(report.Origins, expected.origin)
+	slices.Sort(unconfirmedPrefixes)
+	for _, prefix := range slices.Compact(unconfirmedPrefixes) {
+		if handle, isMember := e.call.table.handlesByAddress[memberAddress{destination.index, prefix}]; isMember {
+			report.UnconfirmedMembers = append(report.UnconfirmedMembers, handle)
+			e.hasUnconfirmedKey.Store(true)
+		}
+	}
+	e.scheduleFlush(e.call.table.getFlushDelay())
 }

@@ -51,6 +51,8 @@ type rotationSlot struct {
 	prefix       uint64
 	lastBundleID uint64
 	records      []byte
+	// isMember is true if the prefix was in the roster at the slot's first key.
+	isMember bool
 }
 
 // rotationBatcher has the open batch of a call.
@@ -71,14 +73,18 @@ func (c *Call) batchBundle(sender *member, bundle *pb.KeyRouteMessage) {
 		c.router.rotationTimeouts.push(c)
 	}
 	header, bundleID := encodeRecordHeader(sender, bundle), c.router.bundleCount.Add(1)
+	var unknownPrefixes []uint64
 	for index, prefix := range bundle.GetTargets() {
-		if slot := batch.getSlot(prefix); slot.lastBundleID != bundleID {
+		if slot := batch.getSlot(prefix, &c.table); slot.lastBundleID != bundleID {
 			slot.lastBundleID = bundleID
 			slot.records = append(append(slot.records, header[:]...), getCiphertext(bundle.GetCiphertexts(), index)...)
+			if !slot.isMember {
+				unknownPrefixes = append(unknownPrefixes, prefix)
+			}
 		}
 	}
 	if bundle.GetReportId() != 0 {
-		batch.reports = append(batch.reports, newReportAddress(sender, bundle.GetReportId()))
+		batch.reports = append(batch.reports, newReportAddress(sender, bundle, unknownPrefixes))
 	}
 	batch.senders = append(batch.senders, sender)
 	batch.keyCount += len(bundle.GetTargets())
@@ -89,13 +95,13 @@ func (c *Call) batchBundle(sender *member, bundle *pb.KeyRouteMessage) {
 	}
 }
 
-func (b *rotationBatch) getSlot(prefix uint64) *rotationSlot {
+func (b *rotationBatch) getSlot(prefix uint64, table *Table) *rotationSlot {
 	index, isPresent := b.slotByPrefix[prefix]
 	if !isPresent {
 		index = len(b.slots)
 		b.slotByPrefix[prefix] = index
 		b.slots = slices.Grow(b.slots, 1)[:index+1]
-		b.slots[index] = rotationSlot{prefix: prefix, records: b.slots[index].records[:0]}
+		b.slots[index] = rotationSlot{prefix: prefix, records: b.slots[index].records[:0], isMember: table.localByPrefix[prefix] != nil}
 	}
 	return &b.slots[index]
 }
@@ -128,10 +134,13 @@ func (c *Call) queueBatch() {
 		return
 	}
 	c.rotations.batch = nil
-	queuing := c.beginQueuing(batch.reports, c.table.getRotationDelay()/2)
+	queuing := c.beginQueuing(batch.reports, len(batch.slots), c.table.getRotationDelay()/2)
 	for _, slot := range batch.slots {
 		if !queuing.queueKeys(slot.prefix, slot.records) {
 			c.router.metrics.countDrops(dropRecipientAbsent, len(slot.records)/limits.KeyRecordSize)
+			if slot.isMember {
+				queuing.report.addUnconfirmed(slot.prefix)
+			}
 		}
 	}
 	queuing.finish()

@@ -21,11 +21,6 @@ import (
 )
 
 const (
-	// AcknowledgementTimeout is how long a delivery report waits for a recipient.
-	AcknowledgementTimeout = 600 * time.Millisecond
-	// maxTimeoutCount is how many times as long it waits for recipients that are only slow.
-	maxTimeoutCount = 4
-
 	// coalescingInterval is the least time between two flushes. An idle router sends at once.
 	coalescingInterval = 2 * time.Millisecond
 
@@ -94,7 +89,7 @@ func New(options Options) *Router {
 		calls:            map[string]*Call{},
 		peers:            map[string]*peer{},
 		flushes:          newFlushQueue(),
-		reportTimeouts:   newDelayQueue[*pendingReport](options.Clock, AcknowledgementTimeout),
+		reportTimeouts:   newDelayQueue[*pendingReport](options.Clock, acknowledgementTimeout),
 		rotationTimeouts: newDelayQueue[*Call](options.Clock, rotationBatchDelay),
 		holdTimeouts:     newDelayQueue[*heldMessage](options.Clock, holdTimeout),
 	}
@@ -103,7 +98,7 @@ func New(options Options) *Router {
 // Run flushes batches and fires timeouts until ctx ends.
 func (r *Router) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { r.reportTimeouts.run(ctx, (*pendingReport).expire) })
+	goroutines.Go(func() { r.reportTimeouts.run(ctx, (*pendingReport).abandonSilentRecipients) })
 	goroutines.Go(func() { r.holdTimeouts.run(ctx, (*heldMessage).expire) })
 	goroutines.Go(func() { r.rotationTimeouts.run(ctx, (*Call).expireBatch) })
 	r.flushes.run(ctx, r.options.Clock)

@@ -110,7 +110,7 @@ func TestPeerSpeaksOnlyForItsMembers(t *testing.T) {
 		c.requireKeys(0)
 
 		senderID := getMembershipID(0)
-		if err := c.routers[0].HandlePeerMessage(formatServerName(1), encodePeerMessage(newReportMessage(testRoomID, senderID[:], 7))); err != nil {
+		if err := c.routers[0].HandlePeerMessage(formatServerName(1), encodePeerMessage(newReportMessage(testRoomID, senderID[:], 7, nil))); err != nil {
 			t.Fatal(err)
 		}
 		c.requireReports(0, 7)
@@ -194,39 +194,111 @@ func TestReportWaitsForEveryAttachedRecipient(t *testing.T) {
 		earlierKeyCount := c.requireKeys(1, 8)
 		c.sendBundle(0, 7, 4, 1, 5, 9, 2, 3)
 		c.requireReports(0, 7, 3)
+		c.requireUnconfirmed(0, 3)
 		c.devices[9].Acknowledge(c.requireKeys(9, 0))
 		c.devices[1].Acknowledge(earlierKeyCount)
 		c.requireReports(0, 7)
 		c.devices[1].Acknowledge(c.requireKeys(1, 0))
 		c.requireReports(0, 7, 1)
+		c.requireUnconfirmed(0, 5)
 		c.devices[4].Detach()
 		c.requireReports(0, 7, 0)
+		c.requireUnconfirmed(0, 4)
 
-		time.Sleep(AcknowledgementTimeout - 50*time.Millisecond)
+		time.Sleep(silenceTimeout - 100*time.Millisecond)
 		c.requireReports(0, 7)
-		time.Sleep(timeoutResolution)
+		time.Sleep(acknowledgementTimeout)
 		c.requireReports(0, 7, 2)
+		c.requireUnconfirmed(0, 2)
 		c.devices[2].Acknowledge(c.requireKeys(2, 0))
 		time.Sleep(time.Second)
 		c.requireReports(0, 7)
 	})
 }
 
-func TestReportWaitsLongerForManyRecipientsOrASlowOne(t *testing.T) {
-	runCall(t, 1, 4, func(c *testCall) {
-		requireTimeout := func(reportID uint32, expected time.Duration) {
-			time.Sleep(expected - 50*time.Millisecond)
-			c.requireReports(0, reportID)
-			time.Sleep(100 * time.Millisecond)
-			c.requireReports(0, reportID, 0)
+func TestReportWaitsForADeviceThatSendsKeepAlives(t *testing.T) {
+	runCall(t, 1, 2, func(c *testCall) {
+		sendKeepAlives := func() {
+			for range 3 {
+				time.Sleep(limits.KeepAliveInterval)
+				c.devices[1].ObserveKeepAlive()
+			}
 		}
-		c.sendBundle(0, 7, 1, 2)
-		requireTimeout(7, maxTimeoutCount*AcknowledgementTimeout)
-		c.sendBundle(0, 8, 3)
-		requireTimeout(8, AcknowledgementTimeout)
-		c.devices[3].Acknowledge(c.requireKeys(3, 0))
-		c.sendBundle(0, 9, 3)
-		requireTimeout(9, maxTimeoutCount*AcknowledgementTimeout)
+		c.sendBundle(0, 7, 1)
+		sendKeepAlives()
+		c.requireReports(0, 7)
+		c.devices[1].Acknowledge(c.requireKeys(1, 0))
+		c.requireReports(0, 7, 0)
+		c.requireUnconfirmed(0)
+
+		c.sendBundle(0, 8, 1)
+		sendKeepAlives()
+		time.Sleep(reportTimeout + acknowledgementTimeout - 3*limits.KeepAliveInterval)
+		c.requireReports(0, 8, 0)
+		c.requireUnconfirmed(0, 1)
+
+		time.Sleep(silenceTimeout)
+		c.sendBundle(0, 9, 1)
+		time.Sleep(acknowledgementTimeout - 50*time.Millisecond)
+		c.requireReports(0, 9)
+		time.Sleep(100 * time.Millisecond)
+		c.requireReports(0, 9, 0)
+		c.requireUnconfirmed(0, 1)
+	})
+}
+
+func TestDeferredReportAsksForAnAcknowledgementAtTheNextKeepAlive(t *testing.T) {
+	runCall(t, 2, 2, func(c *testCall) {
+		requireRequestCount := func(expected int32) {
+			t.Helper()
+			if count := c.devices[1].acknowledgementRequestCount.Load(); count != expected {
+				t.Fatalf("the recipient was asked for %d acknowledgements, expected %d", count, expected)
+			}
+		}
+		bundle := c.makeBundle(0, 7, 1)
+		bundle.CanDeferReport = true
+		if err := c.devices[0].RouteBundle(bundle); err != nil {
+			t.Fatal(err)
+		}
+		c.requireReports(0, 7)
+		requireRequestCount(0)
+		c.devices[1].ObserveKeepAlive()
+		c.devices[1].Acknowledge(c.requireKeys(1, 0))
+		c.requireReports(0, 7, 1)
+		c.devices[1].ObserveKeepAlive()
+		requireRequestCount(1)
+	})
+}
+
+func TestConditionalRequestReachesOnlySendersWithUnconfirmedKeys(t *testing.T) {
+	const confirmed, awaited, unconfirmed, unreported = 0, 2, 4, 6
+	runCall(t, 2, 7, func(c *testCall) {
+		c.sendBundle(unconfirmed, 7, 1)
+		c.attach(1)
+		c.sendBundle(confirmed, 7, 1)
+		c.sendBundle(unreported, 0, 1)
+		c.devices[1].Acknowledge(c.requireKeys(1, confirmed, unreported))
+		c.sendBundle(awaited, 7, 1)
+		senders := []int{confirmed, awaited, unconfirmed, unreported}
+		if err := c.devices[1].RouteRequest(&pb.KeyRequest{Members: c.makeBundle(1, 0, senders...).GetRecipients(), IsConditional: true}); err != nil {
+			t.Fatal(err)
+		}
+		waitForFlushes()
+		for _, sender := range senders {
+			if _, requesters := c.devices[sender].takeMessages(0); (len(requesters) == 0) != (sender == confirmed) {
+				t.Errorf("member %d got the requesters %v", sender, requesters)
+			}
+		}
+	})
+}
+
+func TestReportForAnEarlierConnectionDisplacesNoOther(t *testing.T) {
+	runCall(t, 2, 2, func(c *testCall) {
+		c.sendBundle(0, 7, 1)
+		c.attach(0)
+		c.sendBundle(0, 8, 1)
+		c.devices[1].Acknowledge(c.requireKeys(1, 0, 0))
+		c.requireReports(0, 8, 1)
 	})
 }
 
@@ -241,10 +313,11 @@ func TestDetachedEndpointIsSentNothing(t *testing.T) {
 
 func TestDeviceThatNeverAcknowledgesUsesBoundedMemory(t *testing.T) {
 	runCall(t, 1, 2, func(c *testCall) {
-		for range 2000 {
+		for range 20_000 {
+			c.devices[1].ObserveKeepAlive()
 			c.sendBundle(0, 7, 1)
 		}
-		pendingCount := int(AcknowledgementTimeout / (4 * coalescingInterval))
+		pendingCount := int(reportTimeout / (4 * coalescingInterval))
 		if size := cap(c.devices[1].unacknowledged); size > 5*pendingCount {
 			t.Errorf("the list has room for %d keys, while %d are pending", size, pendingCount)
 		}
@@ -280,8 +353,9 @@ func TestRequestsPauseWhileThePeersKeysArriveLate(t *testing.T) {
 			router := c.routers[1]
 			router.ObservePeerDelay(formatServerName(0), router.options.Clock.Now().Add(-age))
 			// The first request is that of a resume, which nothing repeats.
-			for range 3 {
-				if err := c.devices[1].RouteRequest(&pb.KeyRequest{Members: []uint32{getHandle(1, 0)}}); err != nil {
+			c.sendBundle(0, 0, 1)
+			for index := range 3 {
+				if err := c.devices[1].RouteRequest(&pb.KeyRequest{Members: []uint32{getHandle(1, 0)}, IsConditional: index == 0}); err != nil {
 					t.Fatal(err)
 				}
 				time.Sleep(backlogAge / 2)
@@ -344,7 +418,8 @@ func TestBatchedRotationKeepsOrderAndIsReported(t *testing.T) {
 	runCall(t, 2, memberCount, func(c *testCall) {
 		time.Sleep(joinDuration + time.Second)
 		c.devices[3].Detach()
-		c.sendBundle(0, 7, append(listMembers(memberCount), 1)...)
+		c.addMember(0, memberCount+1, true) // Its home server does not list it.
+		c.sendBundle(0, 7, append(listMembers(memberCount), 1, memberCount+1)...)
 		c.sendBundle(1, 8, listMembers(memberCount)...)
 		c.requireKeys(1)
 		c.sendBundle(2, 0, 1)
@@ -358,7 +433,9 @@ func TestBatchedRotationKeepsOrderAndIsReported(t *testing.T) {
 			}
 		}
 		c.requireReports(0, 7, 1)
+		c.requireUnconfirmed(0, 3, memberCount+1)
 		c.requireReports(1, 8, 1)
+		c.requireUnconfirmed(1, 3)
 		c.devices[0].Acknowledge(c.requireKeys(0, 0, 1))
 		c.requireReports(0, 7, 0)
 		c.requireReports(1, 8, 0)
@@ -419,7 +496,7 @@ func TestConcurrentRotationIsDeliveredAndReported(t *testing.T) {
 func FuzzHandlePeerMessage(f *testing.F) {
 	senderID := getMembershipID(0)
 	f.Add(slices.Concat(encodePeerBundle(1, 0, 3), encodePeerBundle(2, 0)))
-	f.Add(encodePeerMessage(newReportMessage(testRoomID, senderID[:], 7)))
+	f.Add(encodePeerMessage(newReportMessage(testRoomID, senderID[:], 7, nil)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		runCall(t, 3, 4, func(c *testCall) {
 			_ = c.routers[0].HandlePeerMessage(formatServerName(1), payload)

@@ -146,8 +146,57 @@ func TestKeyThatDiesWithAServerIsSentAgain(t *testing.T) {
 	}
 }
 
+func TestRestartRepeatsNoConfirmedKey(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		var members []*device
+		for index := range 8 {
+			members = append(members, f.join(index%2, fmt.Sprint("member", index)))
+		}
+		countKeys := func() (keyCount int) {
+			for _, member := range members {
+				keyCount += len(member.getObservations().keys)
+			}
+			return keyCount
+		}
+		time.Sleep(5 * time.Second)
+		keyCount := countKeys()
+		f.restartServer(serverA, nil)
+		f.requireThroughout(20*time.Second, func() error { return verifyMedia(members, members) })
+		if repeatedCount := countKeys() - keyCount; repeatedCount > 0 {
+			f.Errorf("%d keys were delivered after the restart, expected 0", repeatedCount)
+		}
+	})
+}
+
+func TestSlowDeviceMissesNoFrameInARotation(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, 3 * time.Second, 5 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				// The device installs and acknowledges keys at its first frame after releaseAt, and reads all
+				// else at once, so it does not give up its connection as silent.
+				var releaseAt atomic.Int64
+				var queued pb.ServerFrame
+				slow := f.startDevice(deviceOptions{server: serverB, id: "slow", filterFrame: func(frame *pb.ServerFrame) bool {
+					queued.Keys, queued.AcknowledgeKeys = append(queued.Keys, frame.Keys...), queued.AcknowledgeKeys || frame.AcknowledgeKeys
+					if frame.Keys, frame.AcknowledgeKeys = nil, false; time.Now().UnixNano() >= releaseAt.Load() {
+						frame.Keys, frame.AcknowledgeKeys = queued.Keys, queued.AcknowledgeKeys
+						queued.Reset()
+					}
+					return true
+				}}).waitJoined()
+				a, leaver := f.join(serverA, "a"), f.join(serverA, "leaver")
+				f.waitUntil(10*time.Second, f.verifyCall(a, slow, leaver))
+				releaseAt.Store(time.Now().Add(delay).UnixNano())
+				leaver.hangUp()
+				f.requireThroughout(delay+5*time.Second, func() error { return verifyMedia([]*device{a}, []*device{slow}) })
+				f.requireNoError(leaver.verifyLockout(a))
+			})
+		})
+	}
+}
+
 func TestLeavePassesAKeyBacklog(t *testing.T) {
-	t.Run("64 kbit/s", func(t *testing.T) { simulateKeyBacklog(t, 8_000, 4*time.Minute) })
+	t.Run("64 kbit/s", func(t *testing.T) { simulateKeyBacklog(t, 8_000, 2*time.Minute) })
 	t.Run("128 kbit/s", func(t *testing.T) { simulateKeyBacklog(t, 16_000, time.Minute) })
 }
 
@@ -182,6 +231,7 @@ func simulateKeyBacklog(t *testing.T, bytesPerSecond int, drainTimeout time.Dura
 		})
 		f.requireNoError(errors.Join(firstLeaver.verifyLockout(senders...), secondLeaver.verifyLockout(senders...)))
 		f.waitUntil(drainTimeout, func() error { return verifyMedia(senders, receivers) })
+		f.Logf("all frames decrypt %v after the second leave", time.Since(leftAt))
 	})
 }
 

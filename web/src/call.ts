@@ -163,7 +163,7 @@ export class Call {
     try {
       return await membership.ring.receiver.decrypt(sender, data);
     } finally {
-      if (membership.ring.receiver.hasRequests) membership.schedulePoll(keyRequestDelay);
+      if (membership.ring.requester.hasRequests) membership.schedulePoll(keyRequestDelay);
     }
   }
 

@@ -152,11 +152,9 @@ export class Membership {
 
   poll(): void {
     if (this.#isStopped) return;
-    const { bundles, requestedHandles, needsKeepAlive, wakeAt } = this.ring.poll();
+    const { bundles, requests, needsKeepAlive, wakeAt } = this.ring.poll();
     for (const bundle of bundles) this.#sendBundle(bundle);
-    if (requestedHandles.length > 0) {
-      this.#attachment?.connection.send({ case: "keyRequest", value: { members: requestedHandles } });
-    }
+    for (const value of requests) this.#attachment?.connection.send({ case: "keyRequest", value });
     if (needsKeepAlive) this.options.sendKeepAlive();
     // An earlier timer is left to run: it costs one idle poll, and a new one costs a message to the worker.
     if (wakeAt < Infinity) this.schedulePoll(wakeAt - this.options.clock.getTime());

@@ -149,10 +149,10 @@ export class Session implements TransportListener {
         await this.#handleMembershipEnded(connection, body.value);
         break;
       case "deliveryReport":
-        attached?.ring.handleDeliveryReport(body.value.reportId, body.value.origins);
+        attached?.ring.handleDeliveryReport(body.value.reportId, body.value.origins, body.value.unconfirmedMembers);
         break;
       case "keyRequest":
-        attached?.ring.handleKeyRequest(body.value.members);
+        attached?.ring.handleKeyRequest(body.value);
         break;
       case "identities":
         await attached?.applyIdentities(body.value);

@@ -600,9 +600,11 @@ type KeyBundle struct {
 	// 48 bytes for each recipient, in the same order.
 	Ciphertexts []byte `protobuf:"bytes,3,opt,name=ciphertexts,proto3" json:"ciphertexts,omitempty"`
 	// Non-zero to ask for DeliveryReports, which repeat it.
-	ReportId      uint32 `protobuf:"varint,4,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReportId uint32 `protobuf:"varint,4,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
+	// The reports may wait for the recipients' next keep-alives, which saves messages.
+	CanDeferReport bool `protobuf:"varint,5,opt,name=can_defer_report,json=canDeferReport,proto3" json:"can_defer_report,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyBundle) Reset() {
@@ -663,11 +665,20 @@ func (x *KeyBundle) GetReportId() uint32 {
 	return 0
 }
 
+func (x *KeyBundle) GetCanDeferReport() bool {
+	if x != nil {
+		return x.CanDeferReport
+	}
+	return false
+}
+
 // KeyRequest asks senders for their current and pending keys. From the server, it lists the members
 // that ask.
 type KeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Members       []uint32               `protobuf:"varint,1,rep,packed,name=members,proto3" json:"members,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Members []uint32               `protobuf:"varint,1,rep,packed,name=members,proto3" json:"members,omitempty"`
+	// The requester still has every key that it has acknowledged, and needs only the others.
+	IsConditional bool `protobuf:"varint,2,opt,name=is_conditional,json=isConditional,proto3" json:"is_conditional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +718,13 @@ func (x *KeyRequest) GetMembers() []uint32 {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *KeyRequest) GetIsConditional() bool {
+	if x != nil {
+		return x.IsConditional
+	}
+	return false
 }
 
 // KeyAcknowledgement answers a frame that has `acknowledge_keys`, after its keys are installed.
@@ -1310,7 +1328,7 @@ type Confirmation struct {
 	Origin uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
 	// On the server's clock; convert it with the frame's stamp. Zero if the origin never confirmed.
 	ConfirmedAtUs int64 `protobuf:"varint,2,opt,name=confirmed_at_us,json=confirmedAtUs,proto3" json:"confirmed_at_us,omitempty"`
-	// Changes when keys for this origin may have been lost. Senders then send them again.
+	// Changes when keys for this origin may have been lost. Senders then repeat the unconfirmed ones.
 	LinkEpoch     uint32 `protobuf:"varint,3,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1598,14 +1616,17 @@ func (x *MembershipEnded) GetPublicKey() []byte {
 	return nil
 }
 
-// DeliveryReport says that each attached recipient of a bundle on these origins has acknowledged
-// its key, or has not done so within the acknowledgement timeout.
+// DeliveryReport says that each recipient of a bundle on these origins has acknowledged its key,
+// except `unconfirmed_members`.
 type DeliveryReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReportId      uint32                 `protobuf:"varint,1,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
-	Origins       []uint32               `protobuf:"varint,2,rep,packed,name=origins,proto3" json:"origins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ReportId uint32                 `protobuf:"varint,1,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
+	Origins  []uint32               `protobuf:"varint,2,rep,packed,name=origins,proto3" json:"origins,omitempty"`
+	// The handles of members that are no longer awaited: they have no connection, are silent, or have
+	// not acknowledged within the key validity. It may include members that were no recipients.
+	UnconfirmedMembers []uint32 `protobuf:"varint,3,rep,packed,name=unconfirmed_members,json=unconfirmedMembers,proto3" json:"unconfirmed_members,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DeliveryReport) Reset() {
@@ -1648,6 +1669,13 @@ func (x *DeliveryReport) GetReportId() uint32 {
 func (x *DeliveryReport) GetOrigins() []uint32 {
 	if x != nil {
 		return x.Origins
+	}
+	return nil
+}
+
+func (x *DeliveryReport) GetUnconfirmedMembers() []uint32 {
+	if x != nil {
+		return x.UnconfirmedMembers
 	}
 	return nil
 }
@@ -1802,17 +1830,19 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\"\v\n" +
-	"\tKeepAlive\"\x87\x01\n" +
+	"\tKeepAlive\"\xb1\x01\n" +
 	"\tKeyBundle\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\x04R\bkeyIndex\x12\x1e\n" +
 	"\n" +
 	"recipients\x18\x02 \x03(\rR\n" +
 	"recipients\x12 \n" +
 	"\vciphertexts\x18\x03 \x01(\fR\vciphertexts\x12\x1b\n" +
-	"\treport_id\x18\x04 \x01(\rR\breportId\"&\n" +
+	"\treport_id\x18\x04 \x01(\rR\breportId\x12(\n" +
+	"\x10can_defer_report\x18\x05 \x01(\bR\x0ecanDeferReport\"M\n" +
 	"\n" +
 	"KeyRequest\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\rR\amembers\"1\n" +
+	"\amembers\x18\x01 \x03(\rR\amembers\x12%\n" +
+	"\x0eis_conditional\x18\x02 \x01(\bR\risConditional\"1\n" +
 	"\x12KeyAcknowledgement\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\"+\n" +
 	"\x0fIdentityRequest\x12\x18\n" +
@@ -1874,10 +1904,11 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x0fMembershipEnded\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"G\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"x\n" +
 	"\x0eDeliveryReport\x12\x1b\n" +
 	"\treport_id\x18\x01 \x01(\rR\breportId\x12\x18\n" +
-	"\aorigins\x18\x02 \x03(\rR\aorigins\"K\n" +
+	"\aorigins\x18\x02 \x03(\rR\aorigins\x12/\n" +
+	"\x13unconfirmed_members\x18\x03 \x03(\rR\x12unconfirmedMembers\"K\n" +
 	"\fIdentityList\x12;\n" +
 	"\n" +
 	"identities\x18\x01 \x03(\v2\x1b.rollcall.v1.MemberIdentityR\n" +

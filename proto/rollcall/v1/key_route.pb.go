@@ -83,13 +83,18 @@ type KeyRouteMessage struct {
 	// on the writing server, or the sender that a REPORT is for.
 	MembershipId []byte `protobuf:"bytes,3,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
 	// Members of the reading server, each as the first 8 bytes of its membership ID, big-endian: the
-	// recipients of a BUNDLE, or the senders that a REQUEST asks.
+	// recipients of a BUNDLE, or the senders that a REQUEST asks. In a REPORT they are members of the
+	// writing server: DeliveryReport.unconfirmed_members.
 	Targets  []uint64 `protobuf:"fixed64,4,rep,packed,name=targets,proto3" json:"targets,omitempty"`
 	KeyIndex uint64   `protobuf:"varint,5,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
 	// 48 bytes for each target of a BUNDLE, in the same order.
 	Ciphertexts []byte `protobuf:"bytes,6,opt,name=ciphertexts,proto3" json:"ciphertexts,omitempty"`
 	// Non-zero in a BUNDLE that asks for a REPORT, and in that REPORT.
-	ReportId      uint32 `protobuf:"varint,7,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
+	ReportId uint32 `protobuf:"varint,7,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
+	// KeyBundle.can_defer_report of a BUNDLE.
+	CanDeferReport bool `protobuf:"varint,8,opt,name=can_defer_report,json=canDeferReport,proto3" json:"can_defer_report,omitempty"`
+	// KeyRequest.is_conditional of a REQUEST.
+	IsConditional bool `protobuf:"varint,9,opt,name=is_conditional,json=isConditional,proto3" json:"is_conditional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,11 +178,25 @@ func (x *KeyRouteMessage) GetReportId() uint32 {
 	return 0
 }
 
+func (x *KeyRouteMessage) GetCanDeferReport() bool {
+	if x != nil {
+		return x.CanDeferReport
+	}
+	return false
+}
+
+func (x *KeyRouteMessage) GetIsConditional() bool {
+	if x != nil {
+		return x.IsConditional
+	}
+	return false
+}
+
 var File_rollcall_v1_key_route_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_key_route_proto_rawDesc = "" +
 	"\n" +
-	"\x1brollcall/v1/key_route.proto\x12\vrollcall.v1\"\xf4\x01\n" +
+	"\x1brollcall/v1/key_route.proto\x12\vrollcall.v1\"\xc5\x02\n" +
 	"\x0fKeyRouteMessage\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.rollcall.v1.KeyRouteKindR\x04kind\x12\x17\n" +
 	"\aroom_id\x18\x02 \x01(\tR\x06roomId\x12#\n" +
@@ -185,7 +204,9 @@ const file_rollcall_v1_key_route_proto_rawDesc = "" +
 	"\atargets\x18\x04 \x03(\x06R\atargets\x12\x1b\n" +
 	"\tkey_index\x18\x05 \x01(\x04R\bkeyIndex\x12 \n" +
 	"\vciphertexts\x18\x06 \x01(\fR\vciphertexts\x12\x1b\n" +
-	"\treport_id\x18\a \x01(\rR\breportId*\x80\x01\n" +
+	"\treport_id\x18\a \x01(\rR\breportId\x12(\n" +
+	"\x10can_defer_report\x18\b \x01(\bR\x0ecanDeferReport\x12%\n" +
+	"\x0eis_conditional\x18\t \x01(\bR\risConditional*\x80\x01\n" +
 	"\fKeyRouteKind\x12\x1e\n" +
 	"\x1aKEY_ROUTE_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15KEY_ROUTE_KIND_BUNDLE\x10\x01\x12\x1a\n" +

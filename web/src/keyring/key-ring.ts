@@ -12,6 +12,7 @@ import type { MembershipId } from "../identity.js";
 import type { KeyIndex } from "./media-key.js";
 import { ciphertextSize, LocalKey } from "./pairwise.js";
 import { Receiver } from "./receiver.js";
+import { type KeyRequest, Requester } from "./requester.js";
 import { type BundlePlan, type Departure, Sender, type SenderEffects } from "./sender.js";
 import { Peer, PeerTable } from "./state.js";
 
@@ -45,7 +46,7 @@ export interface RosterUpdate {
 }
 
 export interface Effects extends SenderEffects {
-  readonly requestedHandles: number[];
+  readonly requests: KeyRequest[];
 }
 
 export class KeyRing {
@@ -53,11 +54,12 @@ export class KeyRing {
   readonly #local: LocalKey;
   readonly sender: Sender;
   readonly receiver: Receiver;
+  readonly requester = new Requester(this.#table);
 
   constructor(private readonly options: KeyRingOptions) {
     this.#local = new LocalKey(options.roomId, decodeHex(options.id), options.privateKey);
     this.sender = new Sender(this.#table, options.drawRandomBytes);
-    this.receiver = new Receiver(this.#table, options.getTime);
+    this.receiver = new Receiver(this.#table, this.requester, options.getTime);
   }
 
   get isSender(): boolean {
@@ -75,7 +77,7 @@ export class KeyRing {
 
     table.origins.clear();
     table.peersByHandle.clear();
-    this.receiver.forgetRequests();
+    this.requester.forgetRequests();
     for (const entry of entries.values()) {
       const peer = table.peersById.get(entry.id);
       if (peer) this.#indexPeer(peer, entry);
@@ -83,7 +85,7 @@ export class KeyRing {
     for (const generation of this.sender.listGenerations()) generation.regroupHolders();
     this.#applyEntries(now, snapshot);
 
-    if (!isFirstSnapshot) for (const peer of table.peersById.values()) this.receiver.requestKeys(now, peer);
+    if (!isFirstSnapshot) for (const peer of table.peersById.values()) this.requester.requestUnconfirmedKeys(now, peer);
     for (const origin of table.origins.values()) {
       origin.owed = "both";
       origin.isReportAwaited = true;
@@ -104,15 +106,25 @@ export class KeyRing {
     }
   }
 
-  handleKeyRequest(handles: readonly number[]): void {
-    for (const peer of this.#table.findPeers(handles)) this.#markOwed(peer);
+  handleKeyRequest({ members, isConditional }: KeyRequest): void {
+    for (const peer of this.#table.findPeers(members)) {
+      if (!isConditional) for (const generation of this.sender.listGenerations()) generation.forgetDelivery(peer);
+      this.#markOwed(peer);
+    }
   }
 
-  handleDeliveryReport(reportId: number, originNumbers: readonly number[]): void {
-    for (const number of originNumbers) {
-      const origin = this.#table.origins.get(number);
-      if (reportId !== 0 && origin?.awaitedReportId === reportId) origin.isReportAwaited = false;
+  handleDeliveryReport(
+    reportId: number,
+    originNumbers: readonly number[],
+    unconfirmedHandles: readonly number[],
+  ): void {
+    const origins = originNumbers.flatMap((number) => this.#table.origins.get(number) ?? []);
+    for (const generation of this.sender.listGenerations()) {
+      generation.applyReport(reportId, this.#table.findPeers(unconfirmedHandles), false);
+      for (const origin of origins) generation.applyReport(reportId, origin.peers, true);
     }
+    for (const origin of origins)
+      if (reportId !== 0 && origin.awaitedReportId === reportId) origin.isReportAwaited = false;
   }
 
   setBlocked(handle: number, isBlocked: boolean): void {
@@ -129,8 +141,9 @@ export class KeyRing {
   poll(): Effects {
     const now = this.options.getTime();
     const sending = this.isSender ? this.sender.poll(now) : { bundles: [], needsKeepAlive: false, wakeAt: Infinity };
-    const { requestedHandles, wakeAt } = this.receiver.poll(now);
-    return { ...sending, requestedHandles, wakeAt: Math.min(sending.wakeAt, wakeAt) };
+    this.receiver.forgetDepartedPeers(now);
+    const { requests, wakeAt } = this.requester.poll(now);
+    return { ...sending, requests, wakeAt: Math.min(sending.wakeAt, wakeAt) };
   }
 
   async encrypt(plaintext: Bytes): Promise<Bytes> {
@@ -162,7 +175,7 @@ export class KeyRing {
     peer.isSender = entry.isSender;
     if (peer !== table.self) {
       this.setBlocked(peer.handle, entry.isBlocked);
-      this.receiver.awaitFirstKey(now, peer);
+      this.requester.awaitFirstKey(now, peer);
     } else if (!peer.isSender) {
       this.sender.current = this.sender.pending = undefined;
     }
@@ -179,7 +192,7 @@ export class KeyRing {
     this.#indexPeer(peer, entry);
     if (peer.id === this.options.id) table.self = peer;
     else this.#markOwed(peer);
-    if (restoredPeer) this.receiver.requestKeys(now, peer);
+    if (restoredPeer) this.requester.requestUnconfirmedKeys(now, peer);
     return peer;
   }
 
@@ -193,6 +206,7 @@ export class KeyRing {
   #removePeer(now: number, peer: Peer, departure: Departure): void {
     this.sender.revokeHolder(now, peer, departure);
     this.receiver.handleRemoval(now, peer, departure.isModerated);
+    this.requester.forgetPeer(peer);
     peer.origin.peers.delete(peer);
     peer.origin.owedPeers.delete(peer);
     this.#table.peersById.delete(peer.id);
@@ -210,15 +224,16 @@ export interface Bundle {
   readonly recipients: number[];
   readonly ciphertexts: Bytes;
   readonly reportId: number;
+  readonly canDeferReport: boolean;
 }
 
 /** Encrypts a planned bundle. It leaves out recipients whose public keys are unusable. */
-export async function encryptBundle({ key, recipients, reportId }: BundlePlan): Promise<Bundle> {
+export async function encryptBundle({ key, recipients, reportId, canDeferReport }: BundlePlan): Promise<Bundle> {
   const results = await mapInBatches(recipients, ({ peer }) => peer.channel.encryptKey(key));
   const handles = recipients.filter((_, index) => results[index]).map(({ handle }) => handle);
   const ciphertexts = new Uint8Array(handles.length * ciphertextSize);
   results
     .filter((result) => result !== undefined)
     .forEach((result, index) => ciphertexts.set(result, index * ciphertextSize));
-  return { keyIndex: key.index, recipients: handles, ciphertexts, reportId };
+  return { keyIndex: key.index, recipients: handles, ciphertexts, reportId, canDeferReport };
 }

@@ -8,7 +8,7 @@ import type { Generation, PeerTable } from "./state.js";
 const deliveryAllowance = 5 * second;
 const switchMargin = 250 * millisecond;
 /** A call up to this size rotates after each leave, instead of collecting leaves. */
-const smallCallSize = 128;
+export const smallCallSize = 128;
 
 export interface SenderState {
   readonly table: PeerTable;
@@ -59,7 +59,7 @@ function getSuccessorTime({ table, pending }: SenderState, newest: Generation): 
   const isFrozen = newest.frozenUntil < Infinity;
   let time = newest.confirmedAt + 9 * second - newest.getJitter(2 * second);
   if (isFrozen) time = Math.min(time, getBatchEnd(newest, memberCount));
-  if (newest.moderatedAt !== undefined && (newest !== pending || !newest.needsReports)) {
+  if (newest.moderatedAt !== undefined && (newest !== pending || !newest.needsUrgentReports)) {
     const moderationTime = newest.moderatedAt + newest.getJitter(Math.min(spacing / 2, 2 * second));
     time = Math.min(time, Math.max(moderationTime, newest.createdAt + spacing));
   }

@@ -61,15 +61,17 @@ export class ReceivedKeys {
     return this.generations.find((generation) => generation.number === number);
   }
 
-  install(now: number, key: MediaKey): void {
+  /** Returns whether the generation is new. */
+  install(now: number, key: MediaKey): boolean {
     this.prune(now);
     const installed = new ReceivedGeneration(key);
-    if (installed.number <= this.droppedGeneration || this.findGeneration(installed.number)) return;
+    if (installed.number <= this.droppedGeneration || this.findGeneration(installed.number)) return false;
     this.generations = [...this.generations, installed].sort((left, right) => left.number - right.number);
     for (const generation of this.generations.slice(0, -1)) {
       generation.expiresAt = Math.min(generation.expiresAt, now + supersededRetention);
     }
     this.prune(now);
+    return true;
   }
 
   prune(now: number): void {

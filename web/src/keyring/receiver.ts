@@ -6,13 +6,12 @@ import type { MembershipId } from "../identity.js";
 import { decodeHeader } from "../sframe.js";
 import { getGeneration, type KeyIndex, MediaKey } from "./media-key.js";
 import { ciphertextSize } from "./pairwise.js";
+import type { Requester } from "./requester.js";
 import type { Peer, PeerTable } from "./state.js";
 
 export const keyRecordSize = 4 + 8 + ciphertextSize;
 /** How long the frames of a member that left still decrypt, since they may be in flight. */
 const departedRetention = 10 * second;
-const firstKeyTimeout = 3 * second;
-const requestInterval = second;
 
 interface KeyRecord {
   readonly peer: Peer;
@@ -26,23 +25,17 @@ export interface ReceivedKey {
   readonly secret: Bytes;
 }
 
-/** The other members' keys, and the requests for missing ones. */
+/** The other members' keys. */
 export class Receiver {
   /** Members that left and whose keys are kept, in the order of their `keptUntil`. */
   readonly #departedPeers = new Map<MembershipId, Peer>();
-  /** Senders with no key yet, and when to ask them, in that order. */
-  readonly #awaitedPeers = new Map<Peer, number>();
-  readonly #requestedHandles = new Set<number>();
   #keysProcessed = Promise.resolve();
 
   constructor(
     private readonly table: PeerTable,
+    private readonly requester: Requester,
     private readonly getTime: () => number,
   ) {}
-
-  get hasRequests(): boolean {
-    return this.#requestedHandles.size > 0;
-  }
 
   /** Returns the members whose frames are accepted, departed ones included: all of them, or the one with `id`. */
   listSenders(id?: MembershipId): Peer[] {
@@ -67,39 +60,11 @@ export class Receiver {
     return peer;
   }
 
-  awaitFirstKey(now: number, peer: Peer): void {
-    if (needsFirstKey(peer) && !this.#awaitedPeers.has(peer)) this.#awaitedPeers.set(peer, now + firstKeyTimeout);
-  }
-
-  requestKeys(now: number, peer: Peer): void {
-    if (!peer.isSender || peer === this.table.self) return;
-    this.#requestedHandles.add(peer.handle);
-    peer.requestedAt = now;
-  }
-
-  forgetRequests(): void {
-    this.#awaitedPeers.clear();
-    this.#requestedHandles.clear();
-  }
-
-  poll(now: number): { requestedHandles: number[]; wakeAt: number } {
+  forgetDepartedPeers(now: number): void {
     for (const peer of this.#departedPeers.values()) {
       if (now < peer.keptUntil) break;
       this.#departedPeers.delete(peer.id);
     }
-    let wakeAt = Infinity;
-    for (const [peer, dueAt] of this.#awaitedPeers) {
-      if (needsFirstKey(peer) && now < dueAt) {
-        wakeAt = dueAt;
-        break;
-      }
-      this.#awaitedPeers.delete(peer);
-      if (needsFirstKey(peer) && peer.origin.isFresh(now)) this.requestKeys(now, peer);
-      this.awaitFirstKey(now, peer);
-    }
-    const requestedHandles = [...this.#requestedHandles].sort((left, right) => left - right);
-    this.#requestedHandles.clear();
-    return { requestedHandles, wakeAt };
   }
 
   /**
@@ -132,8 +97,7 @@ export class Receiver {
     const now = this.getTime();
     const generation = peer.keys.findGeneration(number);
     if (generation) return generation.decrypt(header, peer.idBytes, frame);
-    const canRequest = peer.keptUntil === Infinity && now >= peer.requestedAt + requestInterval;
-    if (canRequest && number > peer.keys.droppedGeneration) this.requestKeys(now, peer);
+    if (peer.keptUntil === Infinity && number > peer.keys.droppedGeneration) this.requester.handleMissingKey(now, peer);
     throw new FrameError("missing-key");
   }
 
@@ -145,7 +109,7 @@ export class Receiver {
     records.forEach(({ peer, index }, recordIndex) => {
       const secret = secrets[recordIndex];
       if (!secret) return;
-      peer.keys.install(now, new MediaKey(index, Promise.resolve(secret)));
+      if (peer.keys.install(now, new MediaKey(index, Promise.resolve(secret)))) this.requester.observeNewKey(now, peer);
       onKey({ sender: peer.id, index, secret });
     });
   }
@@ -157,8 +121,4 @@ export class Receiver {
     peer.keys.prune(this.getTime());
     return peer;
   }
-}
-
-function needsFirstKey(peer: Peer): boolean {
-  return peer.keptUntil === Infinity && peer.isSender && peer.keys.generations.length === 0;
 }

@@ -2,14 +2,21 @@ import { type Bytes, decodeInteger } from "../bytes.js";
 import { second } from "../clock.js";
 import { FrameError } from "../errors.js";
 import { createKeyIndex, getStep, MediaKey, secretSize } from "./media-key.js";
-import { getRotationTime, getSwitchDeadline, getSwitchTime, getValidUntil, type SenderState } from "./policy.js";
+import {
+  getRotationTime,
+  getSwitchDeadline,
+  getSwitchTime,
+  getValidUntil,
+  type SenderState,
+  smallCallSize,
+} from "./policy.js";
 import { Generation, keyValidity, type Origin, type Peer, type PeerTable } from "./state.js";
 
 /** A joiner can read frames sent up to this long before it joined. */
 const ratchetInterval = second;
 /** From this step on, a generation is frozen, so it stays within the receivers' look-ahead. */
 const lastUnfrozenStep = 127;
-/** A larger call asks for delivery reports only after a moderator's removal. */
+/** A larger call asks for urgent delivery reports only after a moderator's removal. */
 const maxReportingCallSize = 1_024;
 const keepAliveAge = 5.5 * second;
 
@@ -18,6 +25,7 @@ export interface BundlePlan {
   readonly key: MediaKey;
   readonly recipients: readonly { readonly handle: number; readonly peer: Peer }[];
   readonly reportId: number;
+  readonly canDeferReport: boolean;
 }
 
 export interface Departure {
@@ -86,12 +94,12 @@ export class Sender implements SenderState {
   }
 
   poll(now: number): SenderEffects {
-    if (now >= getSwitchTime(this, now)) this.#switchGeneration();
-    if (now >= getRotationTime(this, now)) {
-      this.#rotateGeneration(now);
-      if (now >= getSwitchTime(this, now)) this.#switchGeneration();
-    }
-    const bundles = this.#planBundles(now);
+    const bundles: BundlePlan[] = [];
+    // A second round follows if the first finds that all members have the pending key already.
+    do {
+      this.#advanceGenerations(now);
+      bundles.push(...this.#planBundles(now));
+    } while (now >= getSwitchTime(this, now));
     const needsKeepAlive = now >= this.#getKeepAliveTime(now);
     if (needsKeepAlive) {
       this.#keepAliveAskedAt = now;
@@ -106,6 +114,13 @@ export class Sender implements SenderState {
     return { bundles, needsKeepAlive, wakeAt: Math.min(...times.filter((time) => time > now)) };
   }
 
+  #advanceGenerations(now: number): void {
+    if (now >= getSwitchTime(this, now)) this.#switchGeneration();
+    if (now < getRotationTime(this, now)) return;
+    this.#rotateGeneration(now);
+    if (now >= getSwitchTime(this, now)) this.#switchGeneration();
+  }
+
   #rotateGeneration(now: number): void {
     const random = this.drawRandomBytes(secretSize + 2);
     const key = new MediaKey(
@@ -117,7 +132,7 @@ export class Sender implements SenderState {
     if (this.current) {
       this.current.freeze(now);
       const isModerated = (this.pending ?? this.current).moderatedAt !== undefined;
-      generation.needsReports = this.table.peersById.size <= maxReportingCallSize || isModerated;
+      generation.needsUrgentReports = this.table.peersById.size <= maxReportingCallSize || isModerated;
     }
     this.pending = generation;
     for (const origin of this.table.origins.values()) {
@@ -136,37 +151,45 @@ export class Sender implements SenderState {
   #planBundles(now: number): BundlePlan[] {
     // A key for a member of a stale origin would move `validUntil` into the past.
     const origins = [...this.table.origins.values()].filter((origin) => origin.isFresh(now));
-    const reportId = this.#assignReportId(origins.filter((origin) => origin.owed !== "none"));
-    const currentRecipients = this.#listRecipients(origins, (origin) => origin.owed === "both");
-    const pendingRecipients = this.#listRecipients(origins, (origin) => origin.owed !== "none");
+    const recipients = this.#listRecipients(origins);
+    // In a large call, a report for each sender's key to a joiner would double the cost of a join.
+    const needsReports =
+      this.table.peersById.size <= smallCallSize || recipients.some((peer) => peer.origin.owed !== "none");
+    const drawReportId = () => (needsReports ? ++this.#lastReportId : 0);
+    const { current, pending } = this;
+    const bundles: BundlePlan[] = [];
+    const currentRecipients = recipients.filter(
+      (peer) =>
+        (peer.origin.owed === "both" || peer.origin.owedPeers.has(peer)) && !current?.confirmedHolders.has(peer),
+    );
+    if (current && currentRecipients.length > 0) {
+      ratchetForJoiners(current, currentRecipients, now);
+      bundles.push(planBundle(current, currentRecipients, drawReportId(), true));
+    }
+    const pendingRecipients = recipients.filter((peer) => pending && !pending.confirmedHolders.has(peer));
+    const awaitedOrigins = new Set(
+      pendingRecipients
+        .map((peer) => peer.origin)
+        .filter((origin) => origin.owed !== "none" && origin.isReportAwaited && current?.holdersByOrigin.has(origin)),
+    );
+    if (pending && pendingRecipients.length > 0) {
+      const reportId = drawReportId();
+      for (const origin of awaitedOrigins) origin.awaitedReportId = reportId;
+      bundles.push(
+        planBundle(pending, pendingRecipients, reportId, awaitedOrigins.size === 0 || !pending.needsUrgentReports),
+      );
+    }
     for (const origin of origins) {
+      if (origin.owed !== "none") origin.isReportAwaited = awaitedOrigins.has(origin);
       origin.owed = "none";
       origin.owedPeers.clear();
     }
-    const bundles: BundlePlan[] = [];
-    if (this.current && currentRecipients.length > 0) {
-      ratchetForJoiners(this.current, currentRecipients, now);
-      bundles.push(planBundle(this.current, currentRecipients, 0));
-    }
-    if (this.pending && pendingRecipients.length > 0)
-      bundles.push(planBundle(this.pending, pendingRecipients, reportId));
     return bundles;
   }
 
-  /** Returns the report ID of the pending bundle for `origins`, or 0 if no report is needed. */
-  #assignReportId(origins: Origin[]): number {
-    if (!this.pending) return 0;
-    for (const origin of origins) origin.isReportAwaited &&= this.current?.holdersByOrigin.has(origin) ?? false;
-    const awaitedOrigins = origins.filter((origin) => origin.isReportAwaited);
-    if (awaitedOrigins.length === 0 || !this.pending.needsReports) return 0;
-    this.#lastReportId++;
-    for (const origin of awaitedOrigins) origin.awaitedReportId = this.#lastReportId;
-    return this.#lastReportId;
-  }
-
-  #listRecipients(origins: Origin[], isEveryMemberOwed: (origin: Origin) => boolean): Peer[] {
+  #listRecipients(origins: Origin[]): Peer[] {
     return origins
-      .flatMap((origin) => [...(isEveryMemberOwed(origin) ? origin.peers : origin.owedPeers)])
+      .flatMap((origin) => [...(origin.owed === "none" ? origin.owedPeers : origin.peers)])
       .filter((peer) => !peer.isBlocked && peer !== this.table.self)
       .sort((left, right) => left.handle - right.handle);
   }
@@ -188,11 +211,17 @@ function ratchetForJoiners(generation: Generation, recipients: Peer[], now: numb
   if (getStep(generation.key.index) > lastUnfrozenStep) generation.freeze(now);
 }
 
-function planBundle(generation: Generation, recipients: Peer[], reportId: number): BundlePlan {
+function planBundle(generation: Generation, recipients: Peer[], reportId: number, canDeferReport: boolean): BundlePlan {
   for (const peer of recipients) {
+    if (reportId !== 0) generation.reportIds.set(peer, reportId);
     if (generation.hasHolder(peer)) continue;
     generation.addHolder(peer);
     generation.confirmedAt = Math.min(generation.confirmedAt, peer.origin.confirmedAt);
   }
-  return { key: generation.key, recipients: recipients.map((peer) => ({ handle: peer.handle, peer })), reportId };
+  return {
+    key: generation.key,
+    recipients: recipients.map((peer) => ({ handle: peer.handle, peer })),
+    reportId,
+    canDeferReport,
+  };
 }

@@ -35,7 +35,9 @@ export class Peer {
   handle = 0;
   isSender = false;
   isBlocked = false;
-  requestedAt = 0;
+  /** The end of the backoff after the latest of `requestCount` unanswered requests. */
+  requestableAt = 0;
+  requestCount = 0;
   /** When its keys stop decrypting. Finite exactly when it has left the roster. */
   keptUntil = Infinity;
   /** Resolves once every key record received so far from this member has been processed. */
@@ -60,9 +62,13 @@ export class Generation {
   moderatedAt: number | undefined;
   lastDepartureAt = 0;
   departedCount = 0;
-  needsReports = false;
+  needsUrgentReports = false;
   /** The roster members that this generation was encrypted for. No set is empty. */
   holdersByOrigin = new Map<Origin, Set<Peer>>();
+  /** The holders that have acknowledged it. */
+  readonly confirmedHolders = new Set<Peer>();
+  /** The report that will confirm each holder, if one will. */
+  readonly reportIds = new Map<Peer, number>();
 
   constructor(
     public key: MediaKey,
@@ -93,18 +99,33 @@ export class Generation {
     this.holdersByOrigin.set(peer.origin, (this.holdersByOrigin.get(peer.origin) ?? new Set<Peer>()).add(peer));
   }
 
+  forgetDelivery(peer: Peer): void {
+    this.confirmedHolders.delete(peer);
+    this.reportIds.delete(peer);
+  }
+
+  applyReport(reportId: number, peers: Iterable<Peer>, isConfirmed: boolean): void {
+    for (const peer of peers) {
+      if (this.reportIds.get(peer) !== reportId) continue;
+      this.reportIds.delete(peer);
+      if (isConfirmed) this.confirmedHolders.add(peer);
+    }
+  }
+
   /** Returns whether `peer` was a holder. */
   removeHolder(peer: Peer): boolean {
+    this.forgetDelivery(peer);
     const holders = this.holdersByOrigin.get(peer.origin);
     const wasHolder = holders?.delete(peer) ?? false;
     if (holders?.size === 0) this.holdersByOrigin.delete(peer.origin);
     return wasHolder;
   }
 
-  /** Indexes the holders again, after a snapshot has replaced their origins. */
+  /** Indexes the holders again, after a snapshot has replaced their origins and ended all reports. */
   regroupHolders(): void {
     const groups = [...this.holdersByOrigin.values()];
     this.holdersByOrigin.clear();
+    this.reportIds.clear();
     for (const holders of groups) for (const peer of holders) this.addHolder(peer);
   }
 }

@@ -102,9 +102,9 @@ test("no frame uses a key 14 s after the last confirmation of anyone who was sen
           fixture.applyDelta({ removals: [{ handle, isModerated, confirmedAt: 0 }] });
         }
       } else if (action === "request") {
-        fixture.ring.handleKeyRequest(handles);
+        fixture.ring.handleKeyRequest({ members: handles, isConditional: false });
       } else if (action === "report") {
-        fixture.ring.handleDeliveryReport(target, origins);
+        fixture.ring.handleDeliveryReport(target, origins, []);
       }
       for (const { key, recipients } of skipsPoll ? [] : fixture.ring.poll().bundles) {
         const earlier = recipientsByGeneration.get(getGeneration(key.index)) ?? [];

@@ -31,8 +31,8 @@ interface RosterStep {
 type Step = { now: number; random?: string; expected?: unknown } & (
   | RosterStep
   | { op: "keys"; records: string }
-  | { op: "request"; handles: number[] }
-  | { op: "report"; report_id: number; origins: number[] }
+  | { op: "request"; handles: number[]; is_conditional: boolean }
+  | { op: "report"; report_id: number; origins: number[]; unconfirmed: number[] }
   | { op: "block"; handle: number; is_blocked: boolean }
   | { op: "poll" }
   | { op: "encrypt"; plaintext: string }
@@ -81,13 +81,17 @@ async function describePoll(ring: KeyRing): Promise<object> {
   const effects = ring.poll();
   const bundles = await Promise.all(effects.bundles.map(encryptBundle));
   return {
-    bundles: bundles.map(({ keyIndex, recipients, reportId, ciphertexts }) => ({
+    bundles: bundles.map(({ keyIndex, recipients, reportId, canDeferReport, ciphertexts }) => ({
       index: Number(keyIndex),
       recipients,
       report_id: reportId,
+      can_defer_report: canDeferReport,
       ciphertexts_sha256: createHash("sha256").update(ciphertexts).digest("hex"),
     })),
-    requested: effects.requestedHandles,
+    requests: effects.requests.map(({ members, isConditional }) => ({
+      handles: members,
+      is_conditional: isConditional,
+    })),
     needs_keep_alive: effects.needsKeepAlive,
     wake_at: effects.wakeAt === Infinity ? null : effects.wakeAt,
     index: Number(ring.sender.current?.key.index ?? 0),
@@ -109,10 +113,10 @@ async function runStep(ring: KeyRing, step: Step): Promise<unknown> {
       return keys.map(({ sender, index, secret }) => ({ sender, index: Number(index), secret: encodeHex(secret) }));
     }
     case "request":
-      ring.handleKeyRequest(step.handles);
+      ring.handleKeyRequest({ members: step.handles, isConditional: step.is_conditional });
       return;
     case "report":
-      ring.handleDeliveryReport(step.report_id, step.origins);
+      ring.handleDeliveryReport(step.report_id, step.origins, step.unconfirmed);
       return;
     case "block":
       ring.setBlocked(step.handle, step.is_blocked);

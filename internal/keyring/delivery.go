@@ -1,0 +1,86 @@
+package keyring
+
+import "slices"
+
+// delivery is what the ring knows about the arrival of its keys at one member. Both fields are
+// indexed by lane, and refer to the generation in member.heldGenerations.
+type delivery struct {
+	// reportIDs has the report that will confirm the key, or zero.
+	reportIDs   [laneCount]uint32
+	isConfirmed [laneCount]bool
+}
+
+// isDeliveredTo reports whether holder has acknowledged the generation.
+func (g *generation) isDeliveredTo(holder *member) bool {
+	return g.isHeldBy(holder) && holder.isConfirmed[g.lane]
+}
+
+// HandleRequest answers a KeyRequest with the current and pending keys, for roster members only.
+func (r *Ring) HandleRequest(request Request) {
+	for _, handle := range request.Handles {
+		if source := r.findByHandle(handle); source != nil {
+			if !request.IsConditional {
+				source.delivery = delivery{}
+			}
+			r.oweToMember(source)
+		}
+	}
+}
+
+// expectReport records that the report with reportID confirms the key in lane for recipient.
+func (r *Ring) expectReport(recipient *member, lane int, reportID uint32) {
+	if recipient.reportIDs[lane] = reportID; !recipient.isUnreported {
+		home := &r.origins[recipient.originIndex]
+		recipient.isUnreported, home.unreportedHandles = true, append(home.unreportedHandles, recipient.Handle)
+	}
+}
+
+// HandleReport applies a DeliveryReport.
+func (r *Ring) HandleReport(reportID uint32, origins, unconfirmedHandles []uint32) {
+	if reportID == 0 {
+		return
+	}
+	for _, handle := range unconfirmedHandles {
+		if recipient := r.findByHandle(handle); recipient != nil {
+			recipient.applyReport(reportID, false)
+		}
+	}
+	for _, originHandle := range origins {
+		index, isKnown := r.originIndexes[originHandle]
+		if !isKnown {
+			continue
+		}
+		reporter := &r.origins[index]
+		if reporter.awaitedReportID == reportID {
+			reporter.isReportAwaited = false
+		}
+		reporter.unreportedHandles = slices.DeleteFunc(reporter.unreportedHandles, func(handle uint32) bool {
+			recipient := r.findByHandle(handle)
+			if recipient == nil || recipient.originIndex != index {
+				return true
+			}
+			recipient.applyReport(reportID, true)
+			recipient.isUnreported = recipient.reportIDs != [laneCount]uint32{}
+			return !recipient.isUnreported
+		})
+	}
+}
+
+func (d *delivery) applyReport(reportID uint32, isConfirmed bool) {
+	for lane := range laneCount {
+		if d.reportIDs[lane] == reportID {
+			d.reportIDs[lane], d.isConfirmed[lane] = 0, isConfirmed
+		}
+	}
+}
+
+// isPendingDelivered reports whether a switch would interrupt nobody. A member without the current
+// key loses nothing by a switch, so neither joiners nor long-stale members delay it.
+func (r *Ring) isPendingDelivered() bool {
+	for index := range r.origins {
+		if r.origins[index].isReportAwaited && r.origins[index].holderCounts[r.current.lane] > 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,120 @@
+package keyring
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+)
+
+// A missing key is more often late than lost, and a request for a late key adds to the load that
+// delays it. See journal/key-repair.md.
+const (
+	// requestSpacing is the time between the first two requests to one sender. It doubles up to
+	// maxBackoffExponent times, until a new generation arrives.
+	requestSpacing     = time.Second
+	maxBackoffExponent = 3
+
+	// A sender without a key is asked after twice the longest delay of a first key in the last
+	// delayRetention, within these bounds. P5: the upper one leaves 3 s for the answer.
+	minKeyArrivalTimeout = 3 * time.Second
+	maxKeyArrivalTimeout = 7 * time.Second
+	delayRetention       = 10 * time.Second
+)
+
+// requester decides which senders to ask for their keys.
+type requester struct {
+	// awaited has the handles of the senders that had no key, by ascending member.awaitedAt.
+	awaited []uint32
+	// requested and conditionallyRequested are the handles for the next Poll.
+	requested, conditionallyRequested []uint32
+	// raisedTimeout replaces minKeyArrivalTimeout before raisedUntil.
+	raisedTimeout time.Duration
+	raisedUntil   clock.Time
+}
+
+func (r *requester) getKeyArrivalTimeout(now clock.Time) time.Duration {
+	if now < r.raisedUntil {
+		return r.raisedTimeout
+	}
+	return minKeyArrivalTimeout
+}
+
+// observeNewKey runs before a generation of source is installed.
+func (r *requester) observeNewKey(now clock.Time, source *member) {
+	if source.newestKey == 0 && source.awaitedAt != 0 {
+		timeout := min(2*now.Sub(source.awaitedAt), maxKeyArrivalTimeout)
+		if source.requestCount > 0 {
+			// The key took more than a whole timeout, which restarted awaitedAt.
+			timeout = maxKeyArrivalTimeout
+		}
+		if timeout >= r.getKeyArrivalTimeout(now) {
+			r.raisedTimeout, r.raisedUntil = timeout, now.Add(delayRetention)
+		}
+	}
+	source.requestCount, source.requestableAt = 0, min(source.requestableAt, now.Add(requestSpacing))
+}
+
+func (r *Ring) isOtherSender(source *member) bool {
+	return source.IsSender && source.ID != r.options.ID
+}
+
+// requestKeys asks source for a key that is missing, unless the backoff forbids it.
+func (r *Ring) requestKeys(now clock.Time, source *member) {
+	if r.isOtherSender(source) && now >= source.requestableAt {
+		source.requestableAt = now.Add(requestSpacing << source.requestCount)
+		source.requestCount = min(source.requestCount+1, maxBackoffExponent)
+		r.requested = append(r.requested, source.Handle)
+	}
+}
+
+// requestUnconfirmedKeys asks source for the keys that it may have sent during an interruption.
+func (r *Ring) requestUnconfirmedKeys(now clock.Time, source *member) {
+	if r.isOtherSender(source) {
+		source.requestableAt = now.Add(requestSpacing)
+		r.conditionallyRequested = append(r.conditionallyRequested, source.Handle)
+	}
+}
+
+func (r *requester) takeRequests() (requests []Request) {
+	for _, request := range [...]Request{{r.conditionallyRequested, true}, {r.requested, false}} {
+		if len(request.Handles) > 0 {
+			slices.Sort(request.Handles)
+			requests = append(requests, Request{slices.Compact(request.Handles), request.IsConditional})
+		}
+	}
+	r.requested, r.conditionallyRequested = nil, nil
+	return requests
+}
+
+func (r *Ring) isKeyMissing(source *member) bool {
+	return source.newestKey == 0 && r.isOtherSender(source)
+}
+
+func (r *Ring) awaitKey(now clock.Time, source *member) {
+	if r.isKeyMissing(source) && source.awaitedAt == 0 {
+		source.awaitedAt, r.awaited = now, append(r.awaited, source.Handle)
+	}
+}
+
+// retryMissingKeys asks the senders whose first key is overdue, and returns when the next one is.
+func (r *Ring) retryMissingKeys(now clock.Time) clock.Time {
+	for ; len(r.awaited) > 0; r.awaited = r.awaited[1:] {
+		source := r.findByHandle(r.awaited[0])
+		if source == nil {
+			continue
+		}
+		if r.isKeyMissing(source) {
+			if dueAt := source.awaitedAt.Add(r.getKeyArrivalTimeout(now)); now < dueAt {
+				return dueAt
+			}
+			if r.origins[source.originIndex].isFresh(now) {
+				r.requestKeys(now, source)
+			}
+		}
+		source.awaitedAt = 0
+		r.awaitKey(now, source)
+	}
+	r.awaited = nil
+	return Never
+}

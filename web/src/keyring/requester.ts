@@ -1,0 +1,119 @@
+import { second } from "../clock.js";
+import type { Peer, PeerTable } from "./state.js";
+
+/** The time between the first two requests to one sender. It doubles until a new generation arrives. */
+const requestInterval = second;
+const maxBackoffExponent = 3;
+/** A sender without a key is asked after twice the longest recent delay of a first key, within these bounds. */
+const minKeyArrivalTimeout = 3 * second;
+const maxKeyArrivalTimeout = 7 * second;
+const delayRetention = 10 * second;
+
+export interface KeyRequest {
+  readonly members: number[];
+  /** Limits the answer to the keys that no delivery report has confirmed. */
+  readonly isConditional: boolean;
+}
+
+/** Decides which senders to ask for their keys. A request for a late key adds to the load that delays it. */
+export class Requester {
+  /** Senders with no key yet, and since when they are awaited, in that order. */
+  readonly #awaitedPeers = new Map<Peer, number>();
+  readonly #requestedHandles = new Set<number>();
+  readonly #conditionallyRequestedHandles = new Set<number>();
+  #raisedTimeout = 0;
+  #raisedUntil = 0;
+
+  constructor(private readonly table: PeerTable) {}
+
+  get hasRequests(): boolean {
+    return this.#requestedHandles.size + this.#conditionallyRequestedHandles.size > 0;
+  }
+
+  awaitFirstKey(now: number, peer: Peer): void {
+    if (needsFirstKey(peer) && !this.#awaitedPeers.has(peer)) this.#awaitedPeers.set(peer, now);
+  }
+
+  /** Frames often overtake a first key, so only `poll` requests that. */
+  handleMissingKey(now: number, peer: Peer): void {
+    if (!needsFirstKey(peer)) this.#requestKeys(now, peer);
+  }
+
+  /** Asks `peer` for the keys that it may have sent during an interruption. */
+  requestUnconfirmedKeys(now: number, peer: Peer): void {
+    if (!this.#isOtherSender(peer)) return;
+    peer.requestableAt = now + requestInterval;
+    this.#conditionallyRequestedHandles.add(peer.handle);
+  }
+
+  /** Runs after a generation of `peer` has been installed. */
+  observeNewKey(now: number, peer: Peer): void {
+    const awaitedAt = this.#awaitedPeers.get(peer);
+    if (awaitedAt !== undefined) {
+      this.#awaitedPeers.delete(peer);
+      // A requested key took more than a whole timeout, which restarted `awaitedAt`.
+      const timeout = Math.min(peer.requestCount > 0 ? Infinity : 2 * (now - awaitedAt), maxKeyArrivalTimeout);
+      if (timeout >= this.#getKeyArrivalTimeout(now)) {
+        this.#raisedTimeout = timeout;
+        this.#raisedUntil = now + delayRetention;
+      }
+    }
+    peer.requestCount = 0;
+    peer.requestableAt = Math.min(peer.requestableAt, now + requestInterval);
+  }
+
+  forgetPeer(peer: Peer): void {
+    this.#awaitedPeers.delete(peer);
+    peer.requestCount = peer.requestableAt = 0;
+  }
+
+  forgetRequests(): void {
+    for (const peer of this.table.peersById.values()) this.forgetPeer(peer);
+    this.#requestedHandles.clear();
+    this.#conditionallyRequestedHandles.clear();
+    this.#raisedUntil = 0;
+  }
+
+  poll(now: number): { requests: KeyRequest[]; wakeAt: number } {
+    let wakeAt = Infinity;
+    for (const [peer, awaitedAt] of this.#awaitedPeers) {
+      const dueAt = awaitedAt + this.#getKeyArrivalTimeout(now);
+      if (needsFirstKey(peer) && now < dueAt) {
+        wakeAt = dueAt;
+        break;
+      }
+      this.#awaitedPeers.delete(peer);
+      if (needsFirstKey(peer) && peer.origin.isFresh(now)) this.#requestKeys(now, peer);
+      this.awaitFirstKey(now, peer);
+    }
+    const requests = [
+      takeRequest(this.#conditionallyRequestedHandles, true),
+      takeRequest(this.#requestedHandles, false),
+    ];
+    return { requests: requests.filter(({ members }) => members.length > 0), wakeAt };
+  }
+
+  #requestKeys(now: number, peer: Peer): void {
+    if (!this.#isOtherSender(peer) || now < peer.requestableAt) return;
+    this.#requestedHandles.add(peer.handle);
+    peer.requestableAt = now + requestInterval * 2 ** Math.min(peer.requestCount++, maxBackoffExponent);
+  }
+
+  #isOtherSender(peer: Peer): boolean {
+    return peer.isSender && peer !== this.table.self;
+  }
+
+  #getKeyArrivalTimeout(now: number): number {
+    return now < this.#raisedUntil ? this.#raisedTimeout : minKeyArrivalTimeout;
+  }
+}
+
+function takeRequest(handles: Set<number>, isConditional: boolean): KeyRequest {
+  const members = [...handles].sort((left, right) => left - right);
+  handles.clear();
+  return { members, isConditional };
+}
+
+function needsFirstKey(peer: Peer): boolean {
+  return peer.keptUntil === Infinity && peer.isSender && peer.keys.generations.length === 0;
+}
