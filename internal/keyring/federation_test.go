@@ -37,7 +37,7 @@ type federation struct {
 	devices []*device
 	frames  []sentFrame
 
-	deliveryCount, requestCount, withheldCount, undecryptableCount, decryptedCount int
+	deliveryCount, requestCount, requestMessageCount, withheldCount, undecryptableCount, decryptedCount int
 	// keyDelay is the time that keys spend in queues.
 	keyDelay time.Duration
 	// isKeyLost drops a key between two devices.
@@ -304,6 +304,7 @@ func (f *federation) pollDevice(source *device) {
 }
 
 func (f *federation) routeRequest(source *device, request Request) {
+	f.requestMessageCount++
 	f.requestCount += len(request.Handles)
 	for _, handle := range request.Handles {
 		target := f.devices[handle-1]

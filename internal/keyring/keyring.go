@@ -119,8 +119,9 @@ func (r *Ring) Poll(now clock.Time) Effects {
 			}
 		}
 	}
-	effects.WakeAt = min(effects.WakeAt, r.retryMissingKeys(now))
-	effects.Requests = r.takeRequests()
+	retryAt := r.retryMissingKeys(now)
+	requests, requestAt := r.takeRequests(now)
+	effects.Requests, effects.WakeAt = requests, min(effects.WakeAt, retryAt, requestAt)
 	r.sweepExpired(now)
 	return effects
 }

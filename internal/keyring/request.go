@@ -14,6 +14,9 @@ const (
 	// maxBackoffExponent times, until a new generation arrives.
 	requestSpacing     = time.Second
 	maxBackoffExponent = 3
+	// requestBatchInterval is the least time between two unconditional requests. Between servers, a
+	// request for one sender is twice the size of a key, and each further sender adds 8 bytes.
+	requestBatchInterval = 200 * time.Millisecond
 
 	// A sender without a key is asked after twice the longest delay of a first key in the last
 	// delayRetention, within these bounds. P5: the upper one leaves 3 s for the answer.
@@ -26,8 +29,10 @@ const (
 type requester struct {
 	// awaited has the handles of the senders that had no key, by ascending member.awaitedAt.
 	awaited []uint32
-	// requested and conditionallyRequested are the handles for the next Poll.
+	// requested and conditionallyRequested are the handles for the next requests.
 	requested, conditionallyRequested []uint32
+	// requestedAt is when the last unconditional request was sent.
+	requestedAt clock.Time
 	// raisedTimeout replaces minKeyArrivalTimeout before raisedUntil.
 	raisedTimeout time.Duration
 	raisedUntil   clock.Time
@@ -76,15 +81,23 @@ func (r *Ring) requestUnconfirmedKeys(now clock.Time, source *member) {
 	}
 }
 
-func (r *requester) takeRequests() (requests []Request) {
-	for _, request := range [...]Request{{r.conditionallyRequested, true}, {r.requested, false}} {
-		if len(request.Handles) > 0 {
-			slices.Sort(request.Handles)
-			requests = append(requests, Request{slices.Compact(request.Handles), request.IsConditional})
-		}
+// takeRequests returns the requests that are due, and when the next one is.
+func (r *requester) takeRequests(now clock.Time) (requests []Request, wakeAt clock.Time) {
+	take := func(handles *[]uint32, isConditional bool) {
+		slices.Sort(*handles)
+		requests, *handles = append(requests, Request{slices.Compact(*handles), isConditional}), nil
 	}
-	r.requested, r.conditionallyRequested = nil, nil
-	return requests
+	if len(r.conditionallyRequested) > 0 {
+		take(&r.conditionallyRequested, true)
+	}
+	if len(r.requested) > 0 {
+		if dueAt := r.requestedAt.Add(requestBatchInterval); now < dueAt {
+			return requests, dueAt
+		}
+		take(&r.requested, false)
+		r.requestedAt = now
+	}
+	return requests, Never
 }
 
 func (r *Ring) isKeyMissing(source *member) bool {

@@ -210,6 +210,17 @@ var scenarios = map[string]func(t *testing.T, f call){
 		f.advanceTime(requestSpacing << maxBackoffExponent)
 		f.requireRecovery()
 	},
+	"batched-requests": func(t *testing.T, f call) {
+		for range 4 {
+			f.joinDevice(1)
+		}
+		f.advanceTime(time.Second)
+		f.isKeyLost = func(_, target *device) bool { return target == f.a && f.requestCount == 0 }
+		f.removeDevice(f.c, false)
+		f.advanceTime(1500 * time.Millisecond)
+		requireAtMost(t, "request message count for 5 lost keys", f.requestMessageCount, 2)
+		f.requireRecovery()
+	},
 	"late-first-keys": func(t *testing.T, f call) {
 		for _, f.keyDelay = range []time.Duration{2 * time.Second, 3500 * time.Millisecond, 6 * time.Second} {
 			joiner := f.joinDevice(1)

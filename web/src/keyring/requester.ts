@@ -1,9 +1,11 @@
-import { second } from "../clock.js";
+import { millisecond, second } from "../clock.js";
 import type { Peer, PeerTable } from "./state.js";
 
 /** The time between the first two requests to one sender. It doubles until a new generation arrives. */
 const requestInterval = second;
 const maxBackoffExponent = 3;
+/** The least time between two unconditional requests, so that one names many senders. */
+const requestBatchInterval = 200 * millisecond;
 /** A sender without a key is asked after twice the longest recent delay of a first key, within these bounds. */
 const minKeyArrivalTimeout = 3 * second;
 const maxKeyArrivalTimeout = 7 * second;
@@ -21,6 +23,7 @@ export class Requester {
   readonly #awaitedPeers = new Map<Peer, number>();
   readonly #requestedHandles = new Set<number>();
   readonly #conditionallyRequestedHandles = new Set<number>();
+  #requestedAt = 0;
   #raisedTimeout = 0;
   #raisedUntil = 0;
 
@@ -71,7 +74,7 @@ export class Requester {
     for (const peer of this.table.peersById.values()) this.forgetPeer(peer);
     this.#requestedHandles.clear();
     this.#conditionallyRequestedHandles.clear();
-    this.#raisedUntil = 0;
+    this.#requestedAt = this.#raisedUntil = 0;
   }
 
   poll(now: number): { requests: KeyRequest[]; wakeAt: number } {
@@ -86,11 +89,16 @@ export class Requester {
       if (needsFirstKey(peer) && peer.origin.isFresh(now)) this.#requestKeys(now, peer);
       this.awaitFirstKey(now, peer);
     }
-    const requests = [
-      takeRequest(this.#conditionallyRequestedHandles, true),
-      takeRequest(this.#requestedHandles, false),
-    ];
-    return { requests: requests.filter(({ members }) => members.length > 0), wakeAt };
+    const requests: KeyRequest[] = [];
+    if (this.#conditionallyRequestedHandles.size > 0)
+      requests.push(takeRequest(this.#conditionallyRequestedHandles, true));
+    if (this.#requestedHandles.size > 0) {
+      const dueAt = this.#requestedAt + requestBatchInterval;
+      if (now < dueAt) return { requests, wakeAt: Math.min(wakeAt, dueAt) };
+      requests.push(takeRequest(this.#requestedHandles, false));
+      this.#requestedAt = now;
+    }
+    return { requests, wakeAt };
   }
 
   #requestKeys(now: number, peer: Peer): void {
