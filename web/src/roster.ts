@@ -42,13 +42,18 @@ export class Roster {
   /** The members whose identities a pin or the application needs. */
   readonly #unverifiedRecords = new Set<RosterRecord>();
   #changes: RosterChange[] = [];
-  /** The removals that each resume reports, in case the home server has lost them with its disk. */
-  departedPrefixes: bigint[] = [];
+  /** The latest removals on the home server, oldest first. */
+  readonly #departedIds = new Set<MembershipId>();
 
   constructor(
     private readonly ownId: MembershipId,
     private readonly findPin: FindPin,
   ) {}
+
+  /** The removals that each resume reports, in case the home server has lost them with its disk. */
+  get departedPrefixes(): bigint[] {
+    return Array.from(this.#departedIds, getPrefix);
+  }
 
   getMember(id: MembershipId): Member | undefined {
     return this.#recordsById.get(id)?.member;
@@ -88,8 +93,7 @@ export class Roster {
       this.#recordsById.set(id, (record = { member, handle }));
       this.#changes.push({ kind: "added", member });
       // A snapshot may have lacked the member only because a mirror had yet to return its join.
-      const prefix = getPrefix(id);
-      this.departedPrefixes = this.departedPrefixes.filter((departed) => departed !== prefix);
+      this.#departedIds.delete(id);
     } else if (record.member.isSender !== isSender || !areBytesEqual(record.member.applicationData, applicationData)) {
       this.#updateMember(record, member);
     }
@@ -144,7 +148,9 @@ export class Roster {
     // Other servers answer for their own members.
     const own = this.getMember(this.ownId);
     if (own && getServerName(own) === getServerName(record.member)) {
-      this.departedPrefixes = [...this.departedPrefixes.slice(1 - maxDepartureCount), getPrefix(record.member.id)];
+      this.#departedIds.add(record.member.id);
+      const [oldestId] = this.#departedIds;
+      if (oldestId && this.#departedIds.size > maxDepartureCount) this.#departedIds.delete(oldestId);
     }
   }
 }

@@ -24,6 +24,14 @@ test("a resume reports the last 256 removals on the home server", () => {
   assert.deepEqual([roster.departedPrefixes.length, roster.departedPrefixes[0]], [256, 5n]);
 });
 
+test("adding a member does not compute its prefix", (context) => {
+  const roster = new Roster(formatId(1), () => undefined);
+  const message = create(MemberSchema, { handle: 1, userId: "@user:a.test" });
+  const convertToBigInt = context.mock.method(globalThis, "BigInt");
+  roster.setMember(formatId(1), message);
+  assert.equal(convertToBigInt.mock.callCount(), 0);
+});
+
 test("a member that a snapshot lacks is reported, unless it is added again", () => {
   const roster = new Roster(formatId(1), () => undefined);
   const add = (handle: number): boolean =>
