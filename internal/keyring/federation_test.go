@@ -38,6 +38,7 @@ type federation struct {
 	frames  []sentFrame
 
 	deliveryCount, requestCount, requestMessageCount, withheldCount, undecryptableCount, decryptedCount int
+	arePassiveMembersListeners                                                                          bool
 	// keyDelay is the time that keys spend in queues.
 	keyDelay time.Duration
 	// isKeyLost drops a key between two devices.
@@ -212,7 +213,7 @@ func (f *federation) publishChange(origin *server, apply func(peer *server)) {
 func (f *federation) joinPassive(serverIndex int) *device {
 	handle := uint32(len(f.devices) + 1)
 	joiner := &device{home: f.servers[serverIndex], joinedAt: f.now, heldGenerations: map[*device]uint64{}, lockedOutAt: map[*device]clock.Time{}}
-	joiner.Member = Member{Handle: handle, Origin: uint32(serverIndex + 1), IsSender: true}
+	joiner.Member = Member{Handle: handle, Origin: uint32(serverIndex + 1), IsSender: !f.arePassiveMembersListeners}
 	_, _ = f.random.Read(joiner.PublicKey[:])
 	_, _ = f.random.Read(joiner.ID[:])
 	f.devices = append(f.devices, joiner)
@@ -228,6 +229,7 @@ func (f *federation) joinPassive(serverIndex int) *device {
 
 func (f *federation) joinDevice(serverIndex int) *device {
 	joiner := f.joinPassive(serverIndex)
+	joiner.IsSender = true
 	options := Options{RoomID: testRoomID, FillRandom: func(secret []byte) {
 		_, _ = f.random.Read(secret)
 		joiner.ring.random = append(joiner.ring.random, secret...)

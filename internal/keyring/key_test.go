@@ -3,6 +3,7 @@ package keyring
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"testing"
@@ -144,6 +145,29 @@ func BenchmarkAdmitMember(b *testing.B) {
 		id := event.MembershipID{byte(handle), byte(handle >> 8), byte(handle >> 16)}
 		ring.ApplyDelta(clock.Epoch, Update{Members: []Member{{Handle: handle, Origin: 1, ID: id, PublicKey: [32]byte{9}}}})
 		ring.Poll(clock.Epoch)
+	}
+}
+
+// BenchmarkListenerRosterChange is what a leave and a join cost a listener.
+func BenchmarkListenerRosterChange(b *testing.B) {
+	for _, memberCount := range []uint32{100, 1000, 10_000} {
+		b.Run(fmt.Sprint(memberCount), func(b *testing.B) {
+			newEntry := func(handle uint32) Member {
+				return Member{Handle: handle, Origin: handle % 40, ID: event.MembershipID{byte(handle), byte(handle >> 8), byte(handle >> 16), byte(handle >> 24)}}
+			}
+			ring, now := New(Options{ID: newEntry(1).ID}), clock.Epoch
+			var snapshot Update
+			for handle := range memberCount {
+				snapshot.Members = append(snapshot.Members, newEntry(handle+1))
+			}
+			ring.ApplySnapshot(now, snapshot)
+			for handle := uint32(2); b.Loop(); handle++ {
+				// The roster is replaced every 10 s, so the sweeps of departed members are included.
+				now = now.Add(10 * time.Second / time.Duration(memberCount))
+				ring.ApplyDelta(now, Update{Removals: []Removal{{Handle: handle}}, Members: []Member{newEntry(handle + memberCount - 1)}})
+				ring.Poll(now)
+			}
+		})
 	}
 }
 

@@ -32,10 +32,12 @@ const (
 
 	// A call is draining once drainCount holders of a generation, and a tenth of the roster's size,
 	// have left. It rotates when no holder has left for drainQuietTime, or drainLead before
-	// valid_until, because an earlier generation would be frozen at once.
+	// valid_until, because an earlier generation would be frozen at once. That saves each device one key
+	// per sender, so a call of up to maxSmallCallSize senders keeps the whole rotationLead instead.
 	drainCount     = 100
 	drainQuietTime = 500 * time.Millisecond
-	drainLead      = 2500 * time.Millisecond
+	drainLead      = 2750 * time.Millisecond
+	drainJitter    = 500 * time.Millisecond
 
 	// maxSmallCallSize is the largest roster that rotates as soon as a holder leaves.
 	maxSmallCallSize = 128
@@ -105,11 +107,11 @@ func (r *Ring) getSuccessorTime() clock.Time {
 
 // getBatchEndTime returns until when a frozen generation collects further leaves.
 func (r *Ring) getBatchEndTime(frozen *generation) clock.Time {
-	narrow := frozen.scaleJitter(narrowJitter)
 	earliest := frozen.frozenUntil.Add(-rotationLead - frozen.scaleJitter(wideJitter))
-	at := min(max(earliest, frozen.createdAt.Add(rotationPeriod)), frozen.frozenUntil.Add(-rotationLead-narrow))
-	if frozen.departedCount >= max(drainCount, r.GetMemberCount()/10) {
-		at = min(max(at, frozen.lastDepartureAt.Add(drainQuietTime+narrow)), frozen.frozenUntil.Add(-drainLead-narrow))
+	at := min(max(earliest, frozen.createdAt.Add(rotationPeriod)), frozen.frozenUntil.Add(-rotationLead-frozen.scaleJitter(narrowJitter)))
+	if r.senderCount > maxSmallCallSize && frozen.departedCount >= max(drainCount, r.GetMemberCount()/10) {
+		jitter := frozen.scaleJitter(drainJitter)
+		at = min(max(at, frozen.lastDepartureAt.Add(drainQuietTime+jitter)), frozen.frozenUntil.Add(-drainLead-jitter))
 	}
 	return at
 }

@@ -11,14 +11,18 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
-// largeCall is a call of senders, of which a sample runs real rings and stays to the end.
+// largeCall is a call in which a sample of senders runs real rings and stays to the end.
 type largeCall struct {
 	*federation
 	sample, passive []*device
 }
 
 func newLargeCall(t reporter, memberCount, sampleCount int, seed uint64) *largeCall {
-	h := &largeCall{federation: newFederation(t, 5, seed)}
+	return fillCall(newFederation(t, 5, seed), memberCount, sampleCount)
+}
+
+func fillCall(f *federation, memberCount, sampleCount int) *largeCall {
+	h := &largeCall{federation: f}
 	for index := range memberCount - sampleCount {
 		h.passive = append(h.passive, h.joinPassive(index%5))
 		h.advanceTime(time.Millisecond)
@@ -70,6 +74,37 @@ func TestLeaveStormIsBatched(t *testing.T) {
 	h.advanceTime(20 * time.Second)
 	h.requireNoLostFrame()
 	requireAtMost(t, "deliveries of 500 senders", h.deliveryCount*500/len(h.sample), 500_000)
+}
+
+func TestDrainLeavesTimeForLateKeys(t *testing.T) {
+	for _, test := range []struct {
+		name         string
+		hasListeners bool
+		keyDelay     time.Duration
+	}{
+		{"drain-of-listeners", true, 4500 * time.Millisecond},
+		{"drain-of-senders", false, 2450 * time.Millisecond},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFederation(t, 5, 9)
+			f.arePassiveMembersListeners = test.hasListeners
+			h := fillCall(f, 330, 24)
+			h.sample[0].ring.isRecording = test.hasListeners
+			h.advanceTime(15 * time.Second)
+			h.keyDelay = test.keyDelay
+			// Frames of the recorded ring would only lengthen its transcript.
+			h.repeatAction(20*time.Millisecond, func() {
+				for _, source := range h.sample[2:] {
+					requireResult(t, h.sample[1], source, f, requireValue(source.ring.Encrypt(h.now, nil)), nil)
+				}
+			})
+			h.removeMembers(190, 13*time.Second, false)
+			h.advanceTime(15 * time.Second)
+			if test.hasListeners { // The transcript large-call has a drain of senders.
+				h.sample[0].ring.checkTranscript(t, test.name)
+			}
+		})
+	}
 }
 
 func TestChurnStaysWithinDeviceBandwidth(t *testing.T) {

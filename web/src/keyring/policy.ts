@@ -58,7 +58,7 @@ function getSuccessorTime({ table, pending }: SenderState, newest: Generation): 
   const spacing = memberCount * Math.max(table.senderCount, 100) * 4;
   const isFrozen = newest.frozenUntil < Infinity;
   let time = newest.confirmedAt + 9 * second - newest.getJitter(2 * second);
-  if (isFrozen) time = Math.min(time, getBatchEnd(newest, memberCount));
+  if (isFrozen) time = Math.min(time, getBatchEnd(newest, table));
   if (newest.moderatedAt !== undefined && (newest !== pending || !newest.needsUrgentReports)) {
     const moderationTime = newest.moderatedAt + newest.getJitter(Math.min(spacing / 2, 2 * second));
     time = Math.min(time, Math.max(moderationTime, newest.createdAt + spacing));
@@ -68,13 +68,14 @@ function getSuccessorTime({ table, pending }: SenderState, newest: Generation): 
 }
 
 /** Returns until when a large call collects leaves for one rotation. */
-function getBatchEnd(generation: Generation, memberCount: number): number {
+function getBatchEnd(generation: Generation, table: PeerTable): number {
   const { frozenUntil, createdAt, departedCount, lastDepartureAt } = generation;
-  const jitter = generation.getJitter(second);
   const latestSafeTime = frozenUntil - deliveryAllowance;
   const spreadTime = Math.max(latestSafeTime - generation.getJitter(5 * second), createdAt + 9 * second);
-  const time = Math.min(spreadTime, latestSafeTime - jitter);
-  const isDraining = departedCount >= Math.max(100, Math.floor(memberCount / 10));
-  if (!isDraining) return time;
-  return Math.min(Math.max(time, lastDepartureAt + 0.5 * second + jitter), frozenUntil - 2.5 * second - jitter);
+  const time = Math.min(spreadTime, latestSafeTime - generation.getJitter(second));
+  const isDraining = departedCount >= Math.max(100, Math.floor(table.peersById.size / 10));
+  // Waiting for the end of a drain saves each device one key per sender, and shortens the time for delivery.
+  if (!isDraining || table.senderCount <= smallCallSize) return time;
+  const jitter = generation.getJitter(0.5 * second);
+  return Math.min(Math.max(time, lastDepartureAt + 0.5 * second + jitter), frozenUntil - 2.75 * second - jitter);
 }
