@@ -15,14 +15,25 @@ import (
 type generator struct {
 	*rand.Rand
 	scenario.Scenario
-	// diskVictim is the only server that loses its disk, so that another copy of each event survives (P1).
+	profile Profile
+	// diskVictim is the only server that loses its disk under SingleDisk.
 	diskVictim int
 }
 
+// Profile selects the range of faults of a random scenario.
+type Profile string
+
+const (
+	// SingleDisk lets one server lose its disk, so that another copy of each mirrored event survives (P1).
+	SingleDisk Profile = "single-disk"
+	// MultiDisk lets any servers lose their disks, and caps links down to 64 kbit/s.
+	MultiDisk Profile = "multi-disk"
+)
+
 // GenerateScenario returns the random scenario of seed: a few calls on 3 to 6 servers, in which
 // every device action and every kind of fault may overlap.
-func GenerateScenario(seed int64) *scenario.Scenario {
-	g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}
+func GenerateScenario(seed int64, profile Profile) *scenario.Scenario {
+	g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), profile: profile}
 	g.Name, g.Seed, g.Duration = fmt.Sprintf("seed %d", seed), seed, g.drawSeconds(80, 160)
 	g.Servers = scenario.Servers{Count: 3 + g.IntN(4), ZipfExponent: g.Float64(), MaxDeviceCount: math.MaxInt32}
 	g.Network = scenario.Network{RoundTrip: selectOne[scenario.Milliseconds](g, 2, 40, 40, 120, 250), Jitter: 20}
@@ -113,14 +124,20 @@ func (g *generator) addFault() {
 			g.addCrashLoop(added)
 			return
 		}
-	case scenario.FaultWipe:
-		added.Servers = []int{g.diskVictim}
-	case scenario.FaultRollback:
-		added.Servers, added.Age = []int{g.diskVictim}, g.drawLength()
+	case scenario.FaultWipe, scenario.FaultRollback:
+		if g.profile == SingleDisk {
+			added.Servers = []int{g.diskVictim}
+		}
+		if added.Kind == scenario.FaultRollback {
+			added.Age = g.drawLength()
+		}
 	case scenario.FaultClockSkew:
 		added.Offset = selectOne[scenario.Milliseconds](g, -3_600_000, -300_000, -2_000, 2_000, 300_000, 3_600_000)
 	case scenario.FaultSlowLink:
 		added.RoundTrip, added.MegabitsPerSecond = selectOne[scenario.Milliseconds](g, 0, 400, 900, 1500, 4000), selectOne[float64](g, 0, 0, 1, 10)
+		if g.profile == MultiDisk && g.IntN(4) == 0 {
+			added.MegabitsPerSecond = selectOne(g, 0.064, 0.128)
+		}
 	}
 	g.Faults = append(g.Faults, added)
 }

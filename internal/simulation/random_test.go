@@ -8,19 +8,23 @@ import (
 )
 
 var (
-	firstSeed = flag.Int64("first-seed", 1, "first seed of TestRandomSchedules")
-	seedCount = flag.Int64("seed-count", 16, "number of seeds of TestRandomSchedules")
+	firstSeed = flag.Int64("first-seed", 1, "first seed of the random schedules")
+	seedCount = flag.Int64("seed-count", 16, "number of seeds of the random schedules")
 )
 
-func TestRandomSchedules(t *testing.T) {
+func TestRandomSchedules(t *testing.T) { simulateSeeds(t, SingleDisk) }
+
+func TestMultiDiskSchedules(t *testing.T) { simulateSeeds(t, MultiDisk) }
+
+func simulateSeeds(t *testing.T, profile Profile) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { simulateScenario(t, GenerateScenario(seed)) })
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { simulateScenario(t, GenerateScenario(seed, profile)) })
 	}
 }
 
 func TestSeedDeterminesScenario(t *testing.T) {
-	if !reflect.DeepEqual(GenerateScenario(1), GenerateScenario(1)) || reflect.DeepEqual(GenerateScenario(1).Faults, GenerateScenario(2).Faults) {
+	if !reflect.DeepEqual(GenerateScenario(1, SingleDisk), GenerateScenario(1, SingleDisk)) || reflect.DeepEqual(GenerateScenario(1, SingleDisk).Faults, GenerateScenario(2, SingleDisk).Faults) {
 		t.Error("expected equal scenarios for equal seeds, and different faults for different seeds")
 	}
 }
