@@ -62,6 +62,8 @@ type receipt struct {
 	eventID    string
 	isMirrored bool
 	subject    *membership // nil for a control event
+	// sightedAt is when a roster first showed the event before the receipt, or never.
+	sightedAt time.Duration
 }
 
 // NewCall returns the checker of a call whose room exists, or is about to be created.
@@ -81,7 +83,7 @@ func NewCall(options CallOptions) *Call {
 func (c *Call) RecordReceipt(now time.Duration, server int, acknowledgement *pb.Receipt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.addReceipt(now, server, acknowledgement, nil)
+	c.addReceipt(now, server, acknowledgement, nil, never)
 }
 
 // RecordBanRequest must precede the request.
@@ -108,7 +110,7 @@ func (c *Call) RecordBanRequest(now time.Duration, userID string) {
 func (c *Call) RecordBanReceipt(now time.Duration, userID string, acknowledgement *pb.Receipt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.addReceipt(now, c.options.CreatorServer, acknowledgement, nil)
+	c.addReceipt(now, c.options.CreatorServer, acknowledgement, nil, never)
 	banned := c.getUser(userID)
 	banned.banAcknowledgedAt = min(banned.banAcknowledgedAt, now)
 	banned.isBanMirrored = acknowledgement.GetIsMirrored()
@@ -137,9 +139,9 @@ func (c *Call) listRoomServers() []int {
 	return numbers
 }
 
-func (c *Call) addReceipt(now time.Duration, server int, acknowledgement *pb.Receipt, subject *membership) {
+func (c *Call) addReceipt(now time.Duration, server int, acknowledgement *pb.Receipt, subject *membership, sightedAt time.Duration) {
 	if eventID := acknowledgement.GetEventId(); len(eventID) > 0 {
-		c.receipts = append(c.receipts, receipt{now, server, string(eventID), acknowledgement.GetIsMirrored(), subject})
+		c.receipts = append(c.receipts, receipt{now, server, string(eventID), acknowledgement.GetIsMirrored(), subject, sightedAt})
 	}
 }
 

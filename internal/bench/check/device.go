@@ -124,6 +124,12 @@ func (d *Device) isOnline(start, end time.Duration) bool {
 	return end < d.stoppedAt.load() && (end < d.interruptedAt.load() || start >= d.resumedAt.load())
 }
 
+// wasInterrupted reports whether any interruption overlaps start to end. It needs Call.mutex.
+func (d *Device) wasInterrupted(start, end time.Duration) bool {
+	_, isFound := d.earlierInterruptions.findFirst(start, end)
+	return isFound || (d.interruptedAt.load() <= end && start < d.resumedAt.load())
+}
+
 // changeAttachment runs change under Call.mutex, and starts or ends the attachment accordingly.
 func (d *Device) changeAttachment(now time.Duration, change func()) {
 	d.mutex.Lock()
@@ -193,7 +199,7 @@ func (d *Device) RecordJoinReceipt(now time.Duration, acknowledgement *pb.Receip
 		m.joinAcknowledgedAt.storeMin(now)
 		m.settlesAt.storeMin(now + decryptabilityLimit)
 		m.isJoinMirrored = m.isJoinMirrored || acknowledgement.GetIsMirrored()
-		c.addReceipt(now, m.home, acknowledgement, m)
+		c.addReceipt(now, m.home, acknowledgement, m, m.firstListedAtHomeAt)
 		c.admitUser(m, now)
 	})
 }
@@ -223,7 +229,7 @@ func (d *Device) RecordLeaveRequest(now time.Duration) {
 func (d *Device) RecordLeaveReceipt(now time.Duration, acknowledgement *pb.Receipt) {
 	d.updateMembership(func(c *Call, m *membership) {
 		m.leaveAcknowledgedAt, d.isLeaving = min(m.leaveAcknowledgedAt, now), false
-		c.addReceipt(now, m.home, acknowledgement, m)
+		c.addReceipt(now, m.home, acknowledgement, m, m.leftAt.load())
 		c.recordLeave(now, m, m.home, pb.LeaveReason_LEAVE_REASON_HANG_UP)
 	})
 }
@@ -248,6 +254,7 @@ func (d *Device) RecordKeepAlive(now time.Duration) {
 		m.keepAliveSentAt.storeMax(now)
 		// A device may not have noticed yet that its connection died with the server's process.
 		if c.timeline.servers[m.home].reachable.contains(now) && !c.timeline.wasKilledSince(m.home, d.connectedAt, now) {
+			m.keepAliveAnsweredAt = m.findAnsweredKeepAlive(c.timeline)
 			m.keepAliveDeliveredAt = max(m.keepAliveDeliveredAt, now)
 			if hasLapsed {
 				m.lapseEndedAt = now

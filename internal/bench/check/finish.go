@@ -152,5 +152,9 @@ func (c *Call) isLossExcused(r receipt) bool {
 			writtenAt = min(writtenAt, fault.Start)
 		}
 	}
+	// A device that does not read gets its receipt late too.
+	if r.subject != nil && r.sightedAt < r.at && r.subject.device.wasInterrupted(r.sightedAt, r.at) {
+		writtenAt = min(writtenAt, r.sightedAt)
+	}
 	return c.timeline.mayHaveLostEvent(r.server, writtenAt, r.isMirrored) || c.timeline.mayHaveLostEvent(r.server, r.at, r.isMirrored)
 }

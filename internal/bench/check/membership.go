@@ -48,6 +48,10 @@ type membership struct {
 	dismissalCause string
 	// keepAliveDeliveredAt leaves out the keep-alives that a fault kept from the home server.
 	keepAliveDeliveredAt time.Duration
+	// keepAliveAnsweredAt is findAnsweredKeepAlive without the latest delivered keep-alive.
+	keepAliveAnsweredAt time.Duration
+	// firstListedAtHomeAt is when the home server first listed it, which is after the join's commit.
+	firstListedAtHomeAt time.Duration
 	// lapseEndedAt is when keep-alives last resumed after a gap that may cost the membership.
 	lapseEndedAt time.Duration
 	// listedAtHomeAt is when the home server last added it or had it in a snapshot, and at first
@@ -78,7 +82,7 @@ func newMembership(device *Device, index int, id MembershipID, isSender bool, no
 	m := &membership{
 		index: index, home: device.home, device: device, requestedAt: now, id: id, isSender: isSender,
 		leaveAcknowledgedAt: never, dismissedAt: never, keepAliveDeliveredAt: now, lapseEndedAt: always,
-		listedAtHomeAt: now, checkedUntil: now, divergedAt: never,
+		keepAliveAnsweredAt: now, firstListedAtHomeAt: never, listedAtHomeAt: now, checkedUntil: now, divergedAt: never,
 	}
 	for _, unset := range []*atomicTime{&m.settlesAt, &m.endedAt, &m.leftAt, &m.joinAcknowledgedAt, &m.banAcknowledgedAt} {
 		unset.store(never)
@@ -116,8 +120,11 @@ func (m *membership) isSettled(timeline *Timeline, at time.Duration) bool {
 
 // findLapse returns when, without a further keep-alive, P6 stops protecting the membership.
 func (m *membership) findLapse(timeline *Timeline, now time.Duration) time.Duration {
-	lapse := m.findGapEnd(timeline, now)
-	for _, loss := range timeline.listDiskLosses(m.home, min(m.joinAcknowledgedAt.load(), m.keepAliveDeliveredAt), now) {
+	lapse := min(m.findGapEnd(timeline, now), m.findUnprovenRestart(timeline, now))
+	// A copy that is newer than the request may still be older than the commit.
+	acknowledgedAt := m.joinAcknowledgedAt.load()
+	losses := timeline.listDiskLosses(m.home, min(acknowledgedAt, m.keepAliveDeliveredAt), now)
+	for _, loss := range append(losses, timeline.listDiskLosses(m.home, min(acknowledgedAt, m.firstListedAtHomeAt), now)...) {
 		if loss.End > m.keepAliveDeliveredAt && m.mayAnswerWithoutJoin(timeline, loss) {
 			return min(loss.Start, lapse)
 		}
@@ -125,8 +132,31 @@ func (m *membership) findLapse(timeline *Timeline, now time.Duration) time.Durat
 	return lapse
 }
 
+// findUnprovenRestart returns the start of the first downtime after which neither the device nor a mirror
+// can show the home server that it has lost no leave of the membership. P4 then takes priority over P6.
+func (m *membership) findUnprovenRestart(timeline *Timeline, now time.Duration) time.Duration {
+	for _, downtime := range timeline.servers[m.home].down {
+		isUndecided := downtime.start <= now && downtime.end > m.listedAtHomeAt
+		if isUndecided && downtime.end >= m.findAnsweredKeepAlive(timeline)+keepAliveGapLimit &&
+			timeline.wasKilledSince(m.home, downtime.start, downtime.end) && !timeline.canVerifyDisk(m.home, downtime) {
+			return downtime.start
+		}
+	}
+	return never
+}
+
+// findAnsweredKeepAlive returns the last keep-alive whose answer the device must have read.
+func (m *membership) findAnsweredKeepAlive(timeline *Timeline) time.Duration {
+	sentAt, answeredAt := m.keepAliveDeliveredAt, m.keepAliveDeliveredAt+connectedRoundTripMax
+	if timeline.servers[m.home].reachableSettled.covers(sentAt, answeredAt) && !m.device.wasInterrupted(sentAt, answeredAt) {
+		return sentAt
+	}
+	return m.keepAliveAnsweredAt
+}
+
 // findGapEnd returns when the keep-alive gap reaches its limit. The home server's downtime restarts
-// the gap, if the device can reach the server 5 s after its return.
+// the gap, if the device can reach the server 5 s after its return. A pause that is as short as a
+// delay on a connected path only extends the gap.
 func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Duration {
 	home := &timeline.servers[m.home]
 	gapStart := m.keepAliveDeliveredAt
@@ -136,6 +166,10 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 		}
 		if downtime.start >= gapStart+keepAliveGapLimit {
 			break
+		}
+		if length := downtime.end - downtime.start; length < connectedRoundTripMax && !timeline.wasKilledSince(m.home, downtime.start, downtime.end) {
+			gapStart += length
+			continue
 		}
 		deadline := min(downtime.end+resumeLimit, now)
 		isIsolated := !home.reachable.contains(deadline) && !home.down.contains(deadline)

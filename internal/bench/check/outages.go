@@ -121,22 +121,62 @@ func (t *Timeline) wasKilledSince(server int, since, now time.Duration) bool {
 	})
 }
 
+// hasCompleteCopy reports whether the server must have refilled the mirror, by the start of its
+// downtime, after each disk loss of that mirror.
+func (t *Timeline) hasCompleteCopy(server, mirror int, downtime interval) bool {
+	servedAt := t.getPath(server, mirror).connected.findSpanEnd(downtime.end, catchUpAllowance)
+	return !slices.ContainsFunc(t.servers[mirror].diskLosses, func(loss Fault) bool {
+		return loss.Start < servedAt && !t.hasCaughtUp(server, mirror, loss.End, downtime)
+	})
+}
+
+// canVerifyDisk reports whether, after the downtime, a mirror must show the server that its disk has
+// lost nothing, and none can show the opposite.
+func (t *Timeline) canVerifyDisk(server int, downtime interval) (canVerify bool) {
+	for _, mirror := range t.servers[server].mirrors {
+		path := t.getPath(server, mirror)
+		for _, loss := range t.servers[server].diskLosses {
+			if _, hasReplayed := path.settled.findFirst(loss.End, downtime.start); loss.End <= downtime.end && !hasReplayed {
+				return false
+			}
+		}
+		canVerify = canVerify || path.connected.covers(downtime.end, downtime.end+catchUpAllowance) && t.hasCompleteCopy(server, mirror, downtime)
+	}
+	return canVerify
+}
+
+// findRestoreEnd returns when a server without a database has had its allowance with a mirror that has
+// a complete copy, or with all its mirrors.
+func (t *Timeline) findRestoreEnd(number int, loss Fault) time.Duration {
+	server := &t.servers[number]
+	end, completeCount := server.allMirrorsConnected.findSpanEnd(loss.End, catchUpAllowance), 0
+	for _, mirror := range server.mirrors {
+		if t.hasCompleteCopy(number, mirror, interval{loss.Start, loss.End}) {
+			end = min(end, t.getPath(number, mirror).connected.findSpanEnd(loss.End, catchUpAllowance))
+			completeCount++
+		}
+	}
+	if completeCount == len(server.mirrors) {
+		return server.anyMirrorConnected.findSpanEnd(loss.End, catchUpAllowance)
+	}
+	return end
+}
+
 // extendRestoreAllowances begins the allowance of a server without a database when it can reach a
-// mirror, since it must not answer before it has caught up. That includes a rollback to a copy from
+// copy, since it must not answer before it has caught up. That includes a rollback to a copy from
 // before the end of such an allowance.
 func (t *Timeline) extendRestoreAllowances() {
-	for number := range t.servers {
-		server := &t.servers[number]
-		var restores []interval
-		for _, loss := range server.diskLosses {
+	restores := make([][]interval, len(t.servers))
+	for _, loss := range t.faults {
+		for _, number := range loss.Servers {
 			copiedAt := loss.Start - loss.Age
 			hasNoDatabase := func(restore interval) bool { return restore.start <= copiedAt && copiedAt < restore.end }
-			if loss.Kind == Rollback && !slices.ContainsFunc(restores, hasNoDatabase) {
+			if !loss.losesDisk() || loss.Kind == Rollback && !slices.ContainsFunc(restores[number], hasNoDatabase) {
 				continue
 			}
-			restoring := interval{loss.Start, server.mirrorConnected.findSpanEnd(loss.End, catchUpAllowance)}
-			restores = append(restores, restoring)
-			server.reachableSettled.remove(restoring)
+			restoring := interval{loss.Start, t.findRestoreEnd(number, loss)}
+			restores[number] = append(restores[number], restoring)
+			t.servers[number].reachableSettled.remove(restoring)
 			for other := range t.servers {
 				t.getPath(number, other).settled.remove(restoring)
 				t.getPath(other, number).settled.remove(restoring)

@@ -94,7 +94,7 @@ func (c *Call) findServerMember(now time.Duration, server int, id MembershipID) 
 
 func (c *Call) addToServer(now time.Duration, server *roomServer, m *membership) {
 	if server.number == m.home {
-		m.listedAtHomeAt = now
+		m.firstListedAtHomeAt, m.listedAtHomeAt = min(m.firstListedAtHomeAt, now), now
 	}
 	if m.getView(server.slot).isPresent {
 		return

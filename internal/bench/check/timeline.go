@@ -69,9 +69,9 @@ type serverTimeline struct {
 	reachable, reachableSettled intervalSet
 	// diskLosses has its wipes and rollbacks, in the order of their starts.
 	diskLosses []Fault
-	// mirrorConnected is when it is connected to at least one of its mirrors.
-	mirrors         []int
-	mirrorConnected intervalSet
+	mirrors    []int
+	// These are when it is connected to at least one of its mirrors, and to all of them.
+	anyMirrorConnected, allMirrorsConnected intervalSet
 }
 
 type pathTimeline struct {
@@ -203,8 +203,13 @@ func (b *timelineBuilder) addEpoch(epoch interval, network *topology) {
 	}
 	for index := range b.timeline.servers {
 		server := &b.timeline.servers[index]
-		if slices.ContainsFunc(server.mirrors, func(mirror int) bool { return b.routes[index*count+mirror].exists() }) {
-			server.mirrorConnected.add(epoch.start, epoch.end)
+		connected := slices.DeleteFunc(slices.Clone(server.mirrors), func(mirror int) bool { return !b.routes[index*count+mirror].exists() })
+		if len(connected) == 0 {
+			continue
+		}
+		server.anyMirrorConnected.add(epoch.start, epoch.end)
+		if len(connected) == len(server.mirrors) {
+			server.allMirrorsConnected.add(epoch.start, epoch.end)
 		}
 	}
 	b.addExpiries(epoch, network.computeReachability())

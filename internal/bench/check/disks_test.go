@@ -1,0 +1,129 @@
+package check
+
+import "testing"
+
+func TestLongOutageMayCostAMembershipOnlyIfNoMirrorCanVerifyTheDisk(t *testing.T) {
+	// The last answered keep-alive is that of 20 s.
+	kill := newFault(Kill, 22, 35, 1)
+	for _, test := range []struct {
+		name        string
+		faults      []Fault
+		isProtected bool
+	}{
+		{"wipe", []Fault{newFault(Wipe, 22, 35, 1)}, false},
+		{"shorter wipe", []Fault{newFault(Wipe, 22, 34.999, 1)}, true},
+		{"rollback", []Fault{newFault(Rollback, 22, 35, 1)}, false},
+		{"restart", []Fault{kill}, true},
+		{"restart with one mirror", []Fault{kill, newFault(Partition, 30, 50, 0)}, true},
+		{"restart without mirrors", []Fault{kill, newFault(Partition, 30, 50, 1)}, false},
+		{"shorter restart without mirrors", []Fault{newFault(Kill, 22, 34.999, 1), newFault(Partition, 30, 50, 1)}, true},
+		{"restart with one wiped mirror", []Fault{kill, newFault(Wipe, 30, 31, 0)}, true},
+		{"restart with two wiped mirrors", []Fault{kill, newFault(Wipe, 30, 31, 0, 2)}, false},
+		{"restart long after a wipe", []Fault{newFault(Wipe, 1, 2, 1), kill}, true},
+		{"pause without mirrors", []Fault{newFault(Pause, 22, 35, 1), newFault(Partition, 30, 50, 1)}, true},
+	} {
+		h := newHistory(t, test.faults...)
+		h.advanceTo(3)
+		h.bob.RecordConnect(h.now)
+		h.advanceTo(36)
+		h.bob.RecordConnect(h.now)
+		if actual := h.bob.current.Load().isProtected(h.timeline, toDuration(37)); actual != test.isProtected {
+			t.Errorf("%s: isProtected is %t, expected %t", test.name, actual, test.isProtected)
+		}
+	}
+}
+
+func TestMembershipThatSurvivesALongWipeIsProtectedAgain(t *testing.T) {
+	resumeAndExpire := func(h *history, seconds float64) {
+		h.advanceTo(41)
+		h.bob.RecordConnect(h.now)
+		h.restoreStream(1)
+		h.advanceTo(seconds)
+		h.expireLease(h.bob)
+	}
+	runBoundaryTests(t, []boundaryTest{{
+		name: "wipe", faults: []Fault{newFault(Wipe, 22, 40.5, 1)}, script: resumeAndExpire,
+		allowed: 50.999, forbidden: 51, expected: []Rule{RuleWrongfulLeave},
+	}})
+}
+
+func TestKeepAliveOfADeviceThatDoesNotReadIsNotAnswered(t *testing.T) {
+	for interruptedAt, expected := range map[float64]float64{12.5: 8, 13.5: 12} {
+		h := newHistory(t)
+		h.advanceTo(interruptedAt)
+		h.bob.RecordInterruption(h.now)
+		h.advanceTo(30)
+		if actual := h.bob.current.Load().findAnsweredKeepAlive(h.timeline); actual != toDuration(expected) {
+			t.Errorf("after an interruption at %v s, the last answered keep-alive is that of %v, expected %v s", interruptedAt, actual, expected)
+		}
+	}
+}
+
+func TestAllowanceAfterAWipeNeedsACompleteCopyOrEveryMirror(t *testing.T) {
+	// Servers 1 and 2 are the mirrors of server 0.
+	wipe, cut := newFault(Wipe, 40, 41, 0), newFault(Partition, 30, 70, 2)
+	for _, test := range []struct {
+		name      string
+		faults    []Fault
+		settledAt float64
+	}{
+		{"the reachable mirror is wiped too", []Fault{wipe, cut, newFault(Wipe, 40, 41, 1)}, 80},
+		{"it is rolled back too", []Fault{wipe, cut, newFault(Rollback, 40, 41, 1)}, 80},
+		{"it was wiped and refilled", []Fault{wipe, cut, newFault(Wipe, 10, 11, 1)}, 51},
+		{"it is wiped after the restore", []Fault{wipe, cut, newFault(Wipe, 52, 53, 1)}, 51},
+		{"the unreachable mirror is wiped too", []Fault{wipe, cut, newFault(Wipe, 40, 41, 2)}, 51},
+		{"both are wiped and reachable", []Fault{wipe, newFault(Wipe, 40, 41, 1, 2)}, 51},
+	} {
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: 5, Faults: test.faults})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if at, _ := timeline.servers[0].reachableSettled.findFirst(toDuration(40), never); at != toDuration(test.settledAt) {
+			t.Errorf("%s: server 0 is settled at %v, expected %v s", test.name, at, test.settledAt)
+		}
+	}
+}
+
+func TestRollbackMayCostAJoinThatWasRequestedBeforeItsCopyAndCommittedAfter(t *testing.T) {
+	rollback := newFault(Rollback, 20, 21, 1)
+	rollback.Age = toDuration(0.1)
+	commitAndExpire := func(h *history, seconds float64) {
+		h.advanceTo(19.5)
+		dave := h.connect("dave", 1)
+		dave.id = MembershipID{1}
+		dave.RecordJoinRequest(h.now, dave.id, true)
+		h.advanceTo(seconds)
+		h.changeRosters(dave, added, 1)
+		h.advanceTo(22)
+		dave.RecordConnect(h.now)
+		h.expireLease(dave)
+	}
+	runBoundaryTests(t, []boundaryTest{{
+		name: "no receipt", faults: []Fault{rollback}, script: commitAndExpire, allowed: 19.9, forbidden: 19.899, expected: []Rule{RuleWrongfulLeave},
+	}})
+}
+
+func TestReceiptThatADeviceReadLateIsDatedByItsSighting(t *testing.T) {
+	for _, test := range []struct {
+		sightedAt                           float64
+		isInterrupted, isMirrored, expected bool
+	}{{15, true, false, true}, {15, false, false, false}, {15, true, true, false}, {22, true, false, false}} {
+		h := newHistory(t, newFault(Partition, 10, 25, 1), newFault(Wipe, 20, 21, 1))
+		if test.isInterrupted {
+			h.bob.RecordInterruption(toDuration(12))
+		}
+		late := receipt{at: toDuration(40), server: 1, isMirrored: test.isMirrored, subject: h.bob.current.Load(), sightedAt: toDuration(test.sightedAt)}
+		if actual := h.isLossExcused(late); actual != test.expected {
+			t.Errorf("isLossExcused is %t for %+v", actual, test)
+		}
+	}
+}
+
+func TestPauseUnderASecondExtendsAGapOnlyByItsLength(t *testing.T) {
+	for pauseEnd, expected := range map[float64]float64{10.5: 15.5, 11: 26} {
+		h := newHistory(t, newFault(Pause, 10, pauseEnd, 1))
+		if actual := h.bob.current.Load().findGapEnd(h.timeline, toDuration(30)); actual != toDuration(expected) {
+			t.Errorf("with a pause until %v s, the gap ends at %v, expected %v s", pauseEnd, actual, expected)
+		}
+	}
+}
