@@ -38,6 +38,8 @@ type Call struct {
 	entry *pb.Update
 	// membership is nil until the user ID is known, and after Close.
 	membership *membership
+	// leftPrefixes names the last memberships whose leaves the device saw.
+	leftPrefixes []uint64
 	// connection is the newest one. Frames of any other are ignored.
 	connection *connection
 	// isSynchronized is true once connection has delivered a snapshot, whose handles the ring uses.

@@ -3,16 +3,57 @@ package client
 import (
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/keyring"
 	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// recordDeparture keeps a removal for the next resume, in case the home server loses it with its disk.
-// Other servers answer for their own members.
-func (m *membership) recordDeparture(removed keyring.Member) {
-	if own, _ := m.ring.GetMemberByID(m.id); own.Origin == removed.Origin {
-		excessCount := max(len(m.departedPrefixes)+1-limits.MaxDepartureCount, 0)
-		m.departedPrefixes = append(m.departedPrefixes[excessCount:], removed.ID.GetPrefix())
+// recordDeparture keeps a removal, in case a server loses it with its disk.
+func (c *Call) recordDeparture(removed Member, reason pb.LeaveReason) {
+	// Other servers answer for their own members.
+	isLocal := event.GetServerName(removed.UserID) == c.membership.serverName
+	if isLocal {
+		c.membership.departedPrefixes = appendDeparture(c.membership.departedPrefixes, removed.ID)
+	}
+	if isRecordedLeave(reason, isLocal) {
+		c.leftPrefixes = appendDeparture(c.leftPrefixes, removed.ID)
+	}
+}
+
+// appendDeparture keeps the last limits.MaxDepartureCount prefixes. It overwrites no element.
+func appendDeparture(prefixes []uint64, id MembershipID) []uint64 {
+	return append(prefixes[max(len(prefixes)+1-limits.MaxDepartureCount, 0):], id.GetPrefix())
+}
+
+// isRecordedLeave reports whether a removal proves that the member's home server committed its leave.
+// State resolution can undo a moderator's removal that has not reached that server.
+func isRecordedLeave(reason pb.LeaveReason, isLocal bool) bool {
+	switch reason {
+	case pb.LeaveReason_LEAVE_REASON_HANG_UP, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED,
+		pb.LeaveReason_LEAVE_REASON_REPLACED, pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED:
+		return true
+	case pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL, pb.LeaveReason_LEAVE_REASON_CALL_ENDED:
+		return isLocal
+	}
+	return false
+}
+
+// omitLeavers deletes, from two parallel slices, the members whose leaves the device saw. A server that
+// lost such a leave with its disk may list the member again.
+func (c *Call) omitLeavers(entries []keyring.Member, members []*pb.Member) ([]keyring.Member, []*pb.Member) {
+	for index := len(entries) - 1; index >= 0; index-- {
+		if slices.Contains(c.leftPrefixes, entries[index].ID.GetPrefix()) {
+			entries, members = slices.Delete(entries, index, index+1), slices.Delete(members, index, index+1)
+		}
+	}
+	return entries, members
+}
+
+// recordConfirmations keeps the time from which a resume counts its unconfirmed_ms.
+func (m *membership) recordConfirmations(update keyring.Update) {
+	if len(update.Confirmations) > 0 {
+		m.confirmedAt = max(m.confirmedAt, update.WrittenAt)
 	}
 }
 

@@ -145,6 +145,7 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 	if err != nil {
 		return fmt.Errorf("snapshot: %w", err)
 	}
+	update.Members, snapshot.Members = c.omitLeavers(update.Members, snapshot.Members)
 	listed := make(map[MembershipID]struct{}, len(update.Members))
 	var profiles profileTable
 	profiles.reserve(snapshot.Members)
@@ -159,13 +160,13 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 	for entry := range own.ring.ListMembers() {
 		if _, isListed := listed[entry.ID]; !isListed {
 			c.publishRemoval(entry, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
-			own.recordDeparture(entry)
 		}
 	}
 	for index, entry := range update.Members {
 		c.publishEntry(entry, snapshot.Members[index])
 	}
 	own.ring.ApplySnapshot(now, update)
+	own.recordConfirmations(update)
 	own.profiles, own.hasSnapshot, own.identityRequestAt, c.isSynchronized, c.lastRefusal = profiles, true, 0, true, nil
 	if c.observer.SnapshotApplied != nil {
 		c.observer.SnapshotApplied(own.id, len(update.Members))
@@ -184,13 +185,13 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 	for _, removal := range delta.Removals {
 		if entry, isPresent := own.ring.GetMemberByHandle(removal.Handle); isPresent {
 			c.publishRemoval(entry, removal.Reason)
-			own.recordDeparture(entry)
 			own.profiles.deleteProfile(removal.Handle)
 			own.ring.ApplyDelta(now, keyring.Update{WrittenAt: dating.WrittenAt, Removals: []keyring.Removal{{
 				Handle: removal.Handle, IsByModerator: isByModerator(removal.Reason), ConfirmedAt: dating.ConvertTime(clock.Time(removal.ConfirmedAtUs)),
 			}}})
 		}
 	}
+	update.Members, delta.Members = c.omitLeavers(update.Members, delta.Members)
 	addedCount := 0
 	for _, entry := range update.Members {
 		byHandle, _ := own.ring.GetMemberByHandle(entry.Handle)
@@ -210,6 +211,7 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 		own.profiles.setProfile(delta.Members[index])
 	}
 	own.ring.ApplyDelta(now, update)
+	own.recordConfirmations(update)
 	return nil
 }
 
@@ -276,5 +278,7 @@ func (c *Call) publishEntry(entry keyring.Member, member *pb.Member) {
 
 func (c *Call) publishRemoval(entry keyring.Member, reason pb.LeaveReason) {
 	delete(c.membership.identities, entry.ID)
-	c.publishChange(RosterChange{Kind: MemberRemoved, Member: c.membership.describeMember(entry), Reason: reason})
+	removed := c.membership.describeMember(entry)
+	c.recordDeparture(removed, reason)
+	c.publishChange(RosterChange{Kind: MemberRemoved, Member: removed, Reason: reason})
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	mathrand "math/rand/v2"
 	"time"
 
@@ -34,6 +35,9 @@ type membership struct {
 	identityRequestAt clock.Time
 	// departedPrefixes is reported by each resume. Its elements are never overwritten.
 	departedPrefixes []uint64
+	serverName       string
+	// confirmedAt dates the last snapshot or delta with a confirmation, and at first the key pair.
+	confirmedAt clock.Time
 
 	// isRequested is true once a Join was queued, so the server may know the membership.
 	isRejoin, isRequested, hasSnapshot bool
@@ -67,7 +71,10 @@ func (c *Call) newMembership(userID string) *membership {
 	publicKey := keyring.ComputePublicKey(options.PrivateKey)
 	options.ID = event.ComputeMembershipID(c.roomID, userID, c.client.options.DeviceID, publicKey[:])
 	signature := ed25519.Sign(c.client.options.IdentityKey, event.EncodeIdentityStatement(options.ID))
-	return &membership{id: options.ID, publicKey: publicKey, signature: signature, ring: keyring.New(options)}
+	return &membership{
+		id: options.ID, publicKey: publicKey, signature: signature, ring: keyring.New(options),
+		serverName: event.GetServerName(userID), confirmedAt: c.readClock(),
+	}
 }
 
 func (c *Call) handleConnect(opened *connection) {
@@ -309,7 +316,7 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{
 			RoomId: c.roomID, PublicKey: own.publicKey[:], IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
 			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, IsRejoin: own.isRejoin,
-			DepartedPrefixes: own.departedPrefixes,
+			DepartedPrefixes: own.departedPrefixes, UnconfirmedMs: uint32(min(max(now.Sub(own.confirmedAt).Milliseconds(), 0), math.MaxUint32)),
 		}}
 	case c.update != nil:
 		c.request.kind, message.Body = requestUpdate, &pb.ClientMessage_Update{Update: c.update.entry}

@@ -15,6 +15,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [sdk-memory](sdk-memory.md) | Key state for four million pairs |
 | Failures | [mirror-wait](mirror-wait.md) | An acknowledgement waits for one mirror |
 | | [mirror-recovery](mirror-recovery.md) | When a restore may end |
+| | [lost-leaves](lost-leaves.md) | Which memberships go on when a disk may have lost their leaves |
 | | [disk-failure](disk-failure.md) | A failed write is a crash of the engine |
 | | [relay-search](relay-search.md) | Finding a relay without a dial storm |
 | | [link-priority](link-priority.md) | Events ahead of keys on one connection |

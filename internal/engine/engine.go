@@ -25,6 +25,7 @@ import (
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/lease"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -51,6 +52,10 @@ type Mirror interface {
 	MarkDurable(index uint64)
 	// NotifyMirrored calls notify once a mirror has the records up to index, or none is reachable.
 	NotifyMirrored(index uint64, notify func(isMirrored bool))
+	// GetLogStatus reports whether the disk may have lost records of earlier runs.
+	GetLogStatus() mirror.LogStatus
+	// ClearLoss adds to batch that no live membership depends on lost records any more.
+	ClearLoss(batch *store.Batch)
 }
 
 // Limits are the operator's bounds on use.
@@ -343,6 +348,7 @@ func (e *Engine) runTimers() error {
 	e.graphPages.Sweep()
 	e.expireParkedJoins()
 	e.checkCatchUp()
+	e.decideResumes()
 	return nil
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -91,6 +92,8 @@ func must[Value any](value Value, err error) Value {
 type absentMirror struct{}
 
 func (absentMirror) Append(*store.Batch, []byte) uint64         { return 1 }
+func (absentMirror) GetLogStatus() mirror.LogStatus             { return mirror.LogUnverified }
+func (absentMirror) ClearLoss(*store.Batch)                     {}
 func (absentMirror) MarkDurable(uint64)                         {}
 func (absentMirror) NotifyMirrored(_ uint64, notify func(bool)) { notify(false) }
 

@@ -37,6 +37,8 @@ type joinRequest struct {
 	// boundAt is when the request began to wait for its snapshot.
 	boundAt clock.Time
 	id      event.MembershipID
+	// isLeaseProven is set if no earlier run can have fired the membership's lease.
+	isLeaseProven bool
 }
 
 func (j *joinRequest) isVoid() bool { return j.session.join != j }
@@ -64,6 +66,7 @@ func (s *session) handleJoin(requestID uint32, message *pb.Join, writtenAt clock
 	}
 	request.id = event.ComputeMembershipID(message.RoomId, s.userID, s.deviceID, message.PublicKey)
 	e := s.engine
+	request.isLeaseProven = e.isLeaseProven(message, writtenAt)
 	return s.engine.updateForDevice(func() error {
 		if s.membership != nil && s.membership.room.id != message.RoomId {
 			return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.id)
@@ -227,7 +230,7 @@ func (e *Engine) bindSession(m *membership, request *joinRequest) {
 		e.addEffect(func() { previous.connection.Close(errMoved) })
 	}
 	m.session, s.membership = s, m
-	m.lease.Extend(s.keepAliveAt)
+	e.recordResume(m, request)
 	if !e.readiness.isReady {
 		e.leases.GrantGrace(min(e.now.Add(resumeGraceExtension), e.options.StartedAt.Add(maxResumeGrace)))
 	}

@@ -2,11 +2,13 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/lease"
 	"github.com/rollcall/rollcall/internal/roster"
@@ -24,19 +26,31 @@ type membership struct {
 	session *session
 	// isNew is set if this run created the membership, so that no disk can have lost its leave.
 	isNew bool
+	// isAwaitingLogStatus is set once the membership is in readiness.awaitingLogStatus.
+	isAwaitingLogStatus bool
+	// keepAliveAt is the latest keep-alive on any connection.
+	keepAliveAt clock.Time
+}
+
+// recordKeepAlive extends the lease, unless the membership is unconfirmed (resume.go).
+func (m *membership) recordKeepAlive(writtenAt clock.Time) {
+	if m.keepAliveAt = max(m.keepAliveAt, writtenAt); !m.entry.IsUnconfirmed() {
+		m.lease.Extend(m.keepAliveAt)
+	}
 }
 
 // addMembership starts with an overdue lease. A join extends it at once; an entry from the disk, a
 // mirror or a peer keeps it until the device resumes, or else gets its leave.
 func (e *Engine) addMembership(r *room, entry *roster.Entry) {
 	added := &membership{room: r, entry: entry}
+	entry.SetUnconfirmed(true)
 	added.lease = e.leases.Add(added, 0)
 	e.memberships[entry.ID] = added
 	e.membershipsOf[entry.UserID] = append(e.membershipsOf[entry.UserID], added)
 	r.mayExcludeOwn = r.mayExcludeOwn || e.getOwnExclusion(added) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	if parked := e.parkedJoins[entry.ID]; parked != nil {
 		delete(e.parkedJoins, entry.ID)
-		added.lease.Extend(parked.session.keepAliveAt)
+		e.recordResume(added, parked)
 		if !parked.isVoid() {
 			e.bindSession(added, parked)
 		}
@@ -105,13 +119,13 @@ func (e *Engine) updateEntry(m *membership, isSender bool, applicationData []byt
 // fireLeases commits the leave of every silent device. No limit applies to it.
 func (e *Engine) fireLeases() {
 	for due, ok := e.leases.PopDue(e.now); ok; due, ok = e.leases.PopDue(e.now) {
-		reason := e.getOwnExclusion(due)
-		if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
-			reason = pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
-		}
-		e.options.Metrics.firedLeases.Inc()
-		e.endMembership(due, reason)
+		e.expireMembership(due)
 	}
+}
+
+func (e *Engine) expireMembership(expired *membership) {
+	e.options.Metrics.firedLeases.Inc()
+	e.endMembership(expired, cmp.Or(e.getOwnExclusion(expired), pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED))
 }
 
 // endExcludedMemberships makes a removal final: state resolution can undo a ban, but not a leave.

@@ -44,6 +44,10 @@ func (e *Engine) publishRoster(r *room) {
 	e.notifyWatchers(r, changes)
 	if delta := r.buildDelta(changes, out); len(r.subscribers) > 0 && len(delta.Removals)+len(delta.Members)+len(delta.Confirmations) > 0 {
 		out.delta = encodeServerMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: delta}})
+		if slices.ContainsFunc(changes, func(change roster.Change) bool { return change.HasNewOrigin }) {
+			// Only a snapshot can change a member's origin. Concatenated frames are one frame.
+			out.delta = append(out.delta, r.encodeSnapshot()...)
+		}
 	}
 	for _, waiting := range r.awaitingConfirmations {
 		if waiting.isAwaitingConfirmations = false; waiting.isSubscribed && waiting.membership.room == r {
@@ -103,7 +107,7 @@ func (r *room) buildDelta(changes []roster.Change, out *publication) *pb.RosterD
 		}
 		member := &pb.Member{
 			Handle:          change.Handle,
-			Origin:          entry.Origin.Handle,
+			Origin:          entry.GetOriginHandle(),
 			UserId:          entry.UserID,
 			DeviceId:        entry.Content.DeviceId,
 			PublicKey:       entry.Content.PublicKey,
@@ -147,7 +151,7 @@ func (e *Engine) subscribeJoiners(r *room, out *publication) {
 		switch {
 		case request.isVoid():
 			return true
-		case !request.session.membership.entry.IsShown():
+		case !request.session.membership.entry.IsShown() || request.session.membership.entry.IsUnconfirmed():
 			return false
 		case request.message.IsResume && !isResumeDue:
 			e.markTimed(r)

@@ -11,6 +11,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -33,6 +34,8 @@ type readiness struct {
 	// tells how much is still to come, so the catch-up takes its full time.
 	hasLostRooms bool
 	outage       shortOutage
+	// awaitingLogStatus has the resumed memberships that only the mirrors can confirm (resume.go).
+	awaitingLogStatus []*membership
 	// changed is closed and replaced when isReady is set.
 	changed chan struct{}
 }
@@ -83,6 +86,7 @@ func (e *Engine) MarkRecovered() {
 			e.requestDeferredRooms(p)
 		}
 		e.checkCatchUp()
+		e.decideResumes()
 		return nil
 	})
 }
@@ -135,6 +139,9 @@ func (e *Engine) checkReady() {
 		return
 	}
 	e.readiness.isReady = true
+	if e.options.Mirror.GetLogStatus() == mirror.LogUnverifiable {
+		e.options.Mirror.ClearLoss(e.getWrites())
+	}
 	close(e.readiness.changed)
 	e.readiness.changed = make(chan struct{})
 	e.options.Logger.Info("ready", "devices", len(e.memberships), "rooms", len(e.rooms))

@@ -153,7 +153,7 @@ func (s *session) handleKeepAlive(writtenAt clock.Time) error {
 func (s *session) recordKeepAlive(writtenAt clock.Time) {
 	s.keepAliveAt = max(s.keepAliveAt, writtenAt)
 	if s.membership != nil {
-		s.membership.lease.Extend(s.keepAliveAt)
+		s.membership.recordKeepAlive(s.keepAliveAt)
 	}
 }
 

@@ -77,10 +77,7 @@ func (o *Origin) ApplyEntry(applied *event.Event, isHistory bool) bool {
 		return false
 	}
 	entry.Content, entry.EventID = content, applied.ID
-	if entry.Handle != 0 {
-		entry.isUpdated = true
-		o.roster.markDirty(entry)
-	}
+	entry.markUpdated()
 	return true
 }
 
@@ -185,7 +182,9 @@ func (o *Origin) hide(entry *Entry, reason pb.LeaveReason) {
 		entry.hiddenReason = reason
 	}
 	if entry.isShown {
-		entry.hiddenConfirmedAt = o.GetConfirmedAt()
+		if !entry.isUnconfirmed {
+			entry.hiddenConfirmedAt = o.GetConfirmedAt()
+		}
 		o.addHidden(entry)
 		o.setShown(entry, false, -1)
 	}

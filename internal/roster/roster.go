@@ -10,6 +10,7 @@ package roster
 
 import (
 	"iter"
+	"math"
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
@@ -32,13 +33,42 @@ type Entry struct {
 	isWithheld bool
 	// isDirty is set while the entry is in Roster.dirtyEntries, and isUpdated if Content changed since.
 	isDirty, isUpdated bool
-	hiddenReason       pb.LeaveReason
+	// isUnconfirmed is the value of SetUnconfirmed, and wasUnconfirmed its value at the last Change.
+	isUnconfirmed, wasUnconfirmed bool
+	hiddenReason                  pb.LeaveReason
 	// hiddenConfirmedAt is the last first-hand renewal that covered a hidden entry.
 	hiddenConfirmedAt clock.Time
 }
 
 // IsShown reports whether the entry is in the roster.
 func (e *Entry) IsShown() bool { return e.isShown }
+
+// UnconfirmedOrigin is the origin handle of unconfirmed entries. No confirmation ever names it.
+const UnconfirmedOrigin = math.MaxUint32
+
+// IsUnconfirmed reports whether the confirmations of the entry's origin leave it out.
+func (e *Entry) IsUnconfirmed() bool { return e.isUnconfirmed }
+
+// SetUnconfirmed changes IsUnconfirmed, which is an update if the entry is shown.
+func (e *Entry) SetUnconfirmed(isUnconfirmed bool) {
+	e.isUnconfirmed = isUnconfirmed
+	e.markUpdated()
+}
+
+// GetOriginHandle returns the handle whose confirmations apply to the entry.
+func (e *Entry) GetOriginHandle() uint32 {
+	if e.isUnconfirmed {
+		return UnconfirmedOrigin
+	}
+	return e.Origin.Handle
+}
+
+func (e *Entry) markUpdated() {
+	if e.Handle != 0 {
+		e.isUpdated = true
+		e.Origin.roster.markDirty(e)
+	}
+}
 
 // ExclusionRule returns why the room's resolved state excludes an entry, or UNSPECIFIED.
 type ExclusionRule func(*Entry) pb.LeaveReason
@@ -97,6 +127,8 @@ type Change struct {
 	Handle uint32
 	// IsUpdate distinguishes new content from a new member.
 	IsUpdate bool
+	// HasNewOrigin is set for an update that changes the entry's GetOriginHandle.
+	HasNewOrigin bool
 	// LeaveReason is set for a removal, and ConfirmedAt is then the last renewal that covered it.
 	LeaveReason pb.LeaveReason
 	ConfirmedAt clock.Time
@@ -115,12 +147,12 @@ func (r *Roster) TakeChanges() []Change {
 			entry.Handle = r.lastHandle
 			changes = append(changes, Change{Entry: entry, Handle: entry.Handle})
 		case entry.isShown && entry.isUpdated:
-			changes = append(changes, Change{Entry: entry, Handle: entry.Handle, IsUpdate: true})
+			changes = append(changes, Change{Entry: entry, Handle: entry.Handle, IsUpdate: true, HasNewOrigin: entry.isUnconfirmed != entry.wasUnconfirmed})
 		case !entry.isShown && entry.Handle != 0:
 			changes = append(changes, Change{Entry: entry, Handle: entry.Handle, LeaveReason: entry.hiddenReason, ConfirmedAt: entry.hiddenConfirmedAt})
 			entry.Handle = 0
 		}
-		entry.isDirty, entry.isUpdated = false, false
+		entry.isDirty, entry.isUpdated, entry.wasUnconfirmed = false, false, entry.isUnconfirmed
 	}
 	r.dirtyEntries = nil
 	return changes

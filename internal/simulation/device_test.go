@@ -117,6 +117,19 @@ func (d *device) hangUp() client.Receipt {
 	return receipt
 }
 
+// disconnect closes the device's connection, and cuts it off from its home server.
+func (d *device) disconnect() {
+	d.host.Crash()
+	d.fixture.Network.Cut(d.hostName, d.fixture.Servers[d.server].Name)
+}
+
+func (d *device) verifyResumed() error {
+	if phase := d.GetState().Phase; phase != client.Joined {
+		return fmt.Errorf("device %s is in phase %v, expected %v", d.id, phase, client.Joined)
+	}
+	return nil
+}
+
 func (d *device) getObservations() observations {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

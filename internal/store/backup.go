@@ -141,7 +141,8 @@ func removeContents(options Options) error {
 	return errors.Join(err, syncDirectory(options.FS, options.Directory))
 }
 
-// unpackAndCheck also checks that this build can open the result.
+// unpackAndCheck also checks that this build can open the result, and marks it as NeedsRestore, since
+// it lacks the bans and leaves that followed the backup.
 func unpackAndCheck(options Options, input io.Reader) error {
 	if err := unpackArchive(options.FS, options.Directory, tar.NewReader(input)); err != nil {
 		return err
@@ -153,7 +154,10 @@ func unpackAndCheck(options Options, input io.Reader) error {
 	if err != nil {
 		return err
 	}
-	return restored.Close()
+	batch := restored.NewBatch()
+	_ = batch.batch.Set([]byte(needsRestoreKey), nil, nil)
+	batch.SetLogComplete(OwnLog, false)
+	return errors.Join(restored.applyAndSync(batch), restored.Close())
 }
 
 func unpackArchive(fileSystem vfs.FS, directory string, archive *tar.Reader) error {

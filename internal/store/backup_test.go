@@ -50,7 +50,7 @@ func TestBackupDuringWritesRestoresEveryEarlierRecord(t *testing.T) {
 	restored, err := Open(target)
 	requireNoError(t, err)
 	defer restored.Close()
-	requireNeedsRestore(t, restored, false)
+	requireNeedsRestore(t, restored, true)
 	if count := verifyTestRecords(t, restored, backupRecordSize).RecordCount; count < 1000 {
 		t.Errorf("the backup has %d records, expected at least 1000", count)
 	}

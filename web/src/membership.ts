@@ -1,6 +1,6 @@
 import { mapInBatches, TaskQueue } from "./batches.js";
 import type { Bytes } from "./bytes.js";
-import { type Clock, second, Timer } from "./clock.js";
+import { type Clock, millisecond, second, Timer } from "./clock.js";
 import type { Connection } from "./connection.js";
 import type { FrameDates } from "./dating.js";
 import type { IdentityList, Member, RosterDelta, RosterSnapshot } from "./generated/rollcall/v1/device_pb.js";
@@ -11,6 +11,7 @@ import type { BundlePlan } from "./keyring/sender.js";
 import { type FindPin, Roster } from "./roster.js";
 
 const identityRetryInterval = 2 * second;
+const maxUint32 = 2 ** 32 - 1;
 const unmoderatedReasons = [
   LeaveReason.HANG_UP,
   LeaveReason.LEASE_EXPIRED,
@@ -25,6 +26,7 @@ export interface MembershipOptions {
   readonly identityKey: CryptoKeyPair;
   readonly clock: Clock;
   readonly findPin: FindPin;
+  readonly leftIds: Set<MembershipId>;
   readonly sendKeepAlive: () => void;
   /** Runs after each poll, when the roster or the own key may have changed. */
   readonly onChange: () => void;
@@ -50,6 +52,8 @@ export class Membership {
   hasHadSnapshot = false;
   /** The connection on which the ring's handles are valid. Each snapshot makes a new object. */
   #attachment: { readonly connection: Connection } | undefined;
+  /** Dates the last snapshot or delta with a confirmation, and at first the key pair. */
+  #confirmedAt: number;
   #isStopped = false;
   #wakeAt = Infinity;
   readonly #wakeTimer: Timer;
@@ -66,7 +70,8 @@ export class Membership {
     const { roomId, clock } = options;
     const drawRandomBytes = (size: number) => crypto.getRandomValues(new Uint8Array(size));
     this.ring = new KeyRing({ roomId, id, privateKey, getTime: () => clock.getTime(), drawRandomBytes });
-    this.roster = new Roster(id, options.findPin);
+    this.roster = new Roster(id, options.findPin, options.leftIds);
+    this.#confirmedAt = clock.getTime();
     this.#wakeTimer = new Timer(clock, () => this.poll());
     this.#identityTimer = new Timer(clock, () => this.requestIdentities());
     this.#bundleQueue = new TaskQueue(options.onError);
@@ -83,6 +88,12 @@ export class Membership {
 
   isAttached(connection: Connection | undefined): boolean {
     return connection !== undefined && this.#attachment?.connection === connection;
+  }
+
+  /** Returns the `unconfirmedMs` of a Join. */
+  getUnconfirmedMs(): number {
+    const age = Math.floor((this.options.clock.getTime() - this.#confirmedAt) / millisecond);
+    return Math.min(age, maxUint32);
   }
 
   /** Invalidates the handles. It must precede each Join. */
@@ -186,6 +197,7 @@ export class Membership {
     { writtenAt, convertTime }: FrameDates,
   ): RosterUpdate {
     for (const { handle, reason } of removals) this.roster.removeMember(handle, reason);
+    if (confirmations.length > 0) this.#confirmedAt = Math.max(this.#confirmedAt, writtenAt);
     return {
       writtenAt,
       removals: removals.map(({ handle, reason, confirmedAtUs }) => ({
@@ -193,7 +205,9 @@ export class Membership {
         isModerated: !unmoderatedReasons.includes(reason),
         confirmedAt: convertTime(confirmedAtUs),
       })),
-      members: members.map((member) => ({ ...member, isBlocked: this.roster.setMember(member.id, member) })),
+      members: members
+        .filter(({ id }) => !this.roster.hasLeft(id))
+        .map((member) => ({ ...member, isBlocked: this.roster.setMember(member.id, member) })),
       confirmations: confirmations.map(({ origin, confirmedAtUs, linkEpoch }) => ({
         origin,
         linkEpoch,

@@ -32,6 +32,15 @@ export interface RosterRecord {
 }
 
 const maxDepartureCount = 256;
+/** These prove that the member's home server committed its leave. */
+const homeServerReasons = [
+  LeaveReason.HANG_UP,
+  LeaveReason.LEASE_EXPIRED,
+  LeaveReason.REPLACED,
+  LeaveReason.ACCESS_REVOKED,
+];
+/** State resolution can undo these until they reach the member's home server. */
+const moderatorReasons = [LeaveReason.REMOVED_FROM_ROOM, LeaveReason.REMOVED_FROM_CALL, LeaveReason.CALL_ENDED];
 const getServerName = ({ userId }: Member): string => userId.slice(userId.indexOf(":") + 1);
 const getPrefix = (id: MembershipId): bigint => BigInt(`0x${id.slice(0, 16)}`);
 
@@ -48,11 +57,18 @@ export class Roster {
   constructor(
     private readonly ownId: MembershipId,
     private readonly findPin: FindPin,
+    /** The last memberships whose leaves the device saw, oldest first. It outlives a rejoin. */
+    private readonly leftIds = new Set<MembershipId>(),
   ) {}
 
   /** The removals that each resume reports, in case the home server has lost them with its disk. */
   get departedPrefixes(): bigint[] {
     return Array.from(this.#departedIds, getPrefix);
+  }
+
+  /** A server that lost a leave with its disk may list the member again, and the device ignores that. */
+  hasLeft(id: MembershipId): boolean {
+    return this.leftIds.has(id);
   }
 
   getMember(id: MembershipId): Member | undefined {
@@ -147,12 +163,18 @@ export class Roster {
     this.#changes.push({ kind: "removed", member: record.member, reason });
     // Other servers answer for their own members.
     const own = this.getMember(this.ownId);
-    if (own && getServerName(own) === getServerName(record.member)) {
-      this.#departedIds.add(record.member.id);
-      const [oldestId] = this.#departedIds;
-      if (oldestId && this.#departedIds.size > maxDepartureCount) this.#departedIds.delete(oldestId);
+    const isLocal = own && getServerName(own) === getServerName(record.member);
+    if (isLocal) addDeparture(this.#departedIds, record.member.id);
+    if (homeServerReasons.includes(reason) || (isLocal && moderatorReasons.includes(reason))) {
+      addDeparture(this.leftIds, record.member.id);
     }
   }
+}
+
+/** Keeps the last `maxDepartureCount` IDs. */
+function addDeparture(ids: Set<MembershipId>, id: MembershipId): void {
+  const [oldestId] = ids.add(id);
+  if (oldestId && ids.size > maxDepartureCount) ids.delete(oldestId);
 }
 
 function settleIdentityFetch({ member, identityKey, identityFetch }: RosterRecord): void {

@@ -67,6 +67,7 @@ export class Session implements TransportListener {
   /** Whether any membership of this call has had a snapshot. */
   #hasJoined = false;
   #isRejoin = false;
+  readonly #leftIds = new Set<MembershipId>();
 
   constructor(
     private readonly device: Device,
@@ -238,6 +239,7 @@ export class Session implements TransportListener {
     return Membership.create({
       ...this.device,
       roomId: this.roomId,
+      leftIds: this.#leftIds,
       identityKey: await this.device.getIdentityKey(),
       sendKeepAlive: () => this.transport.sendKeepAlive(),
       onChange: () => this.listener.handleChange(),
@@ -249,7 +251,12 @@ export class Session implements TransportListener {
     const createJoin = (): MessageBody => {
       membership.detach();
       const { departedPrefixes } = membership.roster;
-      const history = { isResume: membership.hasHadSnapshot, isRejoin: this.#isRejoin, departedPrefixes };
+      const history = {
+        isResume: membership.hasHadSnapshot,
+        isRejoin: this.#isRejoin,
+        departedPrefixes,
+        unconfirmedMs: membership.getUnconfirmedMs(),
+      };
       return { case: "join", value: { roomId: this.roomId, ...membership.credentials, ...this.entry, ...history } };
     };
     this.#sendRequest(connection, {

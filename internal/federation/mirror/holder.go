@@ -44,6 +44,9 @@ type holderState struct {
 	isRefusalSent                   bool
 	// announced is the is_complete of the latest inventory, or nil before the first.
 	announced *bool
+	// wasComplete and wasConfirmed are the marks of the copy that the first inventory listed. A copy that
+	// the owner has refilled since says nothing about the owner's disk.
+	wasComplete, wasConfirmed bool
 }
 
 func (m *Mirror) handlePush(s *session, push *pb.MirrorPush) error {
@@ -189,8 +192,11 @@ func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {
 	defer m.mutex.Unlock()
 	for _, s := range m.sessions {
 		state, held := &s.holder, m.held[s.name]
-		isComplete := held != nil && held.isComplete && (held.isConfirmed || m.isRecovered())
-		if state.announced == nil || *state.announced != isComplete && state.appliedCount == 0 {
+		if state.announced == nil && held != nil {
+			state.wasComplete, state.wasConfirmed = held.isComplete, held.isConfirmed
+		}
+		isComplete := state.wasConfirmed || state.wasComplete && m.isRecovered()
+		if state.announced == nil || *state.announced != isComplete {
 			state.announced = &isComplete
 			inventory := &pb.MirrorInventory{IsComplete: isComplete}
 			if held != nil {
@@ -224,6 +230,12 @@ func (m *Mirror) addHeaders(owner string, inventory *pb.MirrorInventory) (err er
 func (m *Mirror) markHeldLogsIncomplete(batch *store.Batch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	for _, s := range m.sessions {
+		if s.holder.wasComplete {
+			s.holder.wasComplete = false
+			m.syncSignal.raise()
+		}
+	}
 	for owner, held := range m.held {
 		if held.isComplete && !held.isConfirmed {
 			held.isComplete = false

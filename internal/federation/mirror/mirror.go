@@ -104,6 +104,9 @@ type Mirror struct {
 	waiters       []waiter
 	// isPastTimeout is set limits.RecoveryTimeout after Run begins.
 	isPastTimeout bool
+	// hasLostRecords is set if the stored mark or an inventory shows that the disk lost records, and
+	// hasSeenCompleteCopy by the inventory of a complete copy.
+	hasLostRecords, hasSeenCompleteCopy bool
 	// fetchFailureCounts demotes peers that list records and do not serve them.
 	fetchFailureCounts map[string]int
 }
@@ -156,6 +159,7 @@ func (m *Mirror) load() (err error) {
 			m.held[owner] = newHeldLog(summary)
 		}
 	}
+	m.hasLostRecords = !summaries[store.OwnLog].IsComplete
 	return m.loadOwnLog(summaries[store.OwnLog])
 }
 

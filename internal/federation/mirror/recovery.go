@@ -72,6 +72,8 @@ func (m *Mirror) handleInventory(s *session, inventory *pb.MirrorInventory) erro
 		s.source.hasAnswered, s.source.segments = isReadable || !m.needsRestore, segments
 	}
 	s.source.isComplete = inventory.GetIsComplete()
+	m.hasLostRecords = m.hasLostRecords || !m.isDrained(s)
+	m.hasSeenCompleteCopy = m.hasSeenCompleteCopy || s.source.isComplete && isReadable && slices.Contains(m.chosen, s.name)
 	m.recoverySignal.raise()
 	return nil
 }
@@ -144,12 +146,13 @@ func (r *recovery) advance() error {
 		}
 	}
 	r.mutex.Lock()
-	hasMirror := len(r.chosen) > 0
+	// A restored backup is a source too.
+	hasSource := len(r.chosen) > 0 || len(r.log.earlier) > 0
 	r.fetchMissing(nil)
 	canFinish := !r.isRecovered() && r.canFinish()
 	r.releaseFormerMirrors()
 	r.mutex.Unlock()
-	if r.needsRestore && !hasMirror && !r.isRecovered() {
+	if r.needsRestore && !hasSource && !r.isRecovered() {
 		return ErrNoMirror
 	}
 	if canFinish {

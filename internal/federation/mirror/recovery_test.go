@@ -14,6 +14,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -259,4 +260,36 @@ func BenchmarkRestore(b *testing.B) {
 		f.restart("a")
 	}
 	f.requireReplayed("a", payloads...)
+}
+
+// restoreBackup returns a disk with a restored backup of the running server.
+func (f *testFederation) restoreBackup(name string) *vfs.MemFS {
+	var archive bytes.Buffer
+	requireNoError(f.t, f.servers[name].store.Backup(&archive))
+	disk := vfs.NewCrashableMem()
+	requireNoError(f.t, store.Restore(store.Options{Directory: "/store", FS: disk}, &archive))
+	return disk
+}
+
+func TestRestoredBackupWaitsForAMirror(t *testing.T) {
+	runFederation(t, 3, func(f *testFederation) {
+		f.commitMirrored("a", "join")
+		backup := f.restoreBackup("a")
+		f.commitMirrored("a", "ban")
+		f.crash("b", "c")
+		f.replaceDisk("a", backup)
+		f.start("a")
+		f.requireUnrecovered("a")
+		f.start("c")
+		f.waitRecovered("a")
+		f.requireReplayed("a", "ban")
+	})
+}
+
+func TestRestoredBackupOfALoneServerNeedsNoMirror(t *testing.T) {
+	runFederation(t, 1, func(f *testFederation) {
+		f.commit("a", "join")
+		f.replaceDisk("a", f.restoreBackup("a"))
+		requireDuration(t, "recovery", f.restart("a"), 0, limits.RecoveryTimeout)
+	})
 }

@@ -96,6 +96,9 @@ func (r *recovery) replayRun(run verifiedRun) error {
 	batch := r.options.Store.NewBatch()
 	batch.AppendLogRecords(store.OwnLog, &segment.stored, run.records...)
 	r.markHeldLogsIncomplete(batch)
+	if !r.isRecovered() {
+		batch.SetLogComplete(store.OwnLog, false)
+	}
 	if err := r.options.Store.Apply(batch); err != nil {
 		return err
 	}

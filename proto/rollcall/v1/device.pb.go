@@ -350,8 +350,12 @@ type Join struct {
 	// that the device saw removed. A server that has just started ends those that it still has, because
 	// its disk has lost their leaves.
 	DepartedPrefixes []uint64 `protobuf:"fixed64,9,rep,packed,name=departed_prefixes,json=departedPrefixes,proto3" json:"departed_prefixes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The age of the membership's last snapshot or delta with a confirmation, or of its key pair if it
+	// has had none. A server that may have lost leaves with its disk ends the membership if that was
+	// 16 s or more before its start, because the lease may have fired.
+	UnconfirmedMs uint32 `protobuf:"varint,10,opt,name=unconfirmed_ms,json=unconfirmedMs,proto3" json:"unconfirmed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
@@ -445,6 +449,13 @@ func (x *Join) GetDepartedPrefixes() []uint64 {
 		return x.DepartedPrefixes
 	}
 	return nil
+}
+
+func (x *Join) GetUnconfirmedMs() uint32 {
+	if x != nil {
+		return x.UnconfirmedMs
+	}
+	return 0
 }
 
 // Update changes the membership's entry.
@@ -1232,6 +1243,7 @@ type Member struct {
 	// Names the member in later messages. Non-zero, and valid until the next snapshot.
 	Handle uint32 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	// Names the member's home server in confirmations and reports. Valid until the next snapshot.
+	// After a restart, members that have yet to resume have an origin that is never confirmed.
 	Origin          uint32 `protobuf:"varint,2,opt,name=origin,proto3" json:"origin,omitempty"`
 	UserId          string `protobuf:"bytes,3,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
 	DeviceId        string `protobuf:"bytes,4,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
@@ -1811,7 +1823,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x04body\":\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
-	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\xbf\x02\n" +
+	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\xe6\x02\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -1822,7 +1834,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x10application_data\x18\x06 \x01(\fR\x0fapplicationData\x12\x1b\n" +
 	"\tis_resume\x18\a \x01(\bR\bisResume\x12\x1b\n" +
 	"\tis_rejoin\x18\b \x01(\bR\bisRejoin\x12+\n" +
-	"\x11departed_prefixes\x18\t \x03(\x06R\x10departedPrefixes\"P\n" +
+	"\x11departed_prefixes\x18\t \x03(\x06R\x10departedPrefixes\x12%\n" +
+	"\x0eunconfirmed_ms\x18\n" +
+	" \x01(\rR\runconfirmedMs\"P\n" +
 	"\x06Update\x12\x1b\n" +
 	"\tis_sender\x18\x01 \x01(\bR\bisSender\x12)\n" +
 	"\x10application_data\x18\x02 \x01(\fR\x0fapplicationData\"?\n" +

@@ -236,8 +236,8 @@ func (x *MirrorSegmentHeader) GetStartedAtUnixUs() int64 {
 type MirrorInventory struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Segments []*MirrorSegment       `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
-	// The owner once filled this copy, and the writer has no reason to think that it lost records
-	// since. False while the writer is itself recovering.
+	// The owner filled this copy before this link, and the writer has no reason to think that it lost
+	// records since. False while the writer is itself recovering.
 	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

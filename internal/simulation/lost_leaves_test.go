@@ -1,0 +1,139 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/memnet"
+)
+
+func TestLostLeaveWithoutAWitnessRevivesNoMembership(t *testing.T) {
+	recoveries := map[string]func(*fixture){
+		"wipe":     func(f *fixture) { f.restartServer(serverA, (*Server).WipeData) },
+		"rollback": func(f *fixture) { f.restartServer(serverA, restoreFirstCopy) },
+		"rollback without mirrors": func(f *fixture) {
+			f.restartServer(serverA, restoreFirstCopy)
+			f.Network.Heal("absent", f.Servers[serverA].Name)
+			time.Sleep(15 * time.Second)
+		},
+		"crash after the restore": func(f *fixture) {
+			f.restartServer(serverA, (*Server).WipeData)
+			for _, mirror := range f.Servers[serverB:] {
+				f.Network.Heal(mirror.Name, f.Servers[serverA].Name)
+			}
+			time.Sleep(4 * time.Second)
+			f.restartServer(serverA, nil)
+		},
+	}
+	for name, recoverServer := range recoveries {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 3, func(f *fixture) {
+				absent, b := f.join(serverA, "absent"), f.join(serverB, "b")
+				f.requireNoError(f.Servers[serverA].CopyData(0))
+				f.join(serverA, "leaver").hangUp()
+				f.waitUntil(10*time.Second, f.verifyCall(absent, b))
+				departedID := absent.GetMembershipID()
+				f.cutServer(serverA)
+				absent.disconnect()
+				time.Sleep(25 * time.Second)
+				if _, leaveCounts := f.countCallEvents(); leaveCounts["absent"] != 1 {
+					f.Fatalf("the device has %d leaves, expected 1", leaveCounts["absent"])
+				}
+				recoverServer(f)
+				f.Network.HealAll()
+				f.waitUntil(10*time.Second, f.verifyCall(absent, b))
+				if absent.GetMembershipID() == departedID {
+					f.Error("the membership whose lease had fired was resumed")
+				}
+				f.requireSameMembership(b)
+			})
+		})
+	}
+}
+
+func TestLongOutageWithAnIntactDiskEndsNoMembership(t *testing.T) {
+	preparations := map[string]func(*fixture){
+		"one mirror is down": func(f *fixture) { f.Servers[serverC].CutPower() },
+		"slow mirrors":       func(f *fixture) { f.degradeLinks(serverA, memnet.Conditions{Latency: 450 * time.Millisecond}) },
+		"earlier wipe":       func(f *fixture) { f.restartServer(serverA, (*Server).WipeData) },
+	}
+	for name, prepareOutage := range preparations {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 3, func(f *fixture) {
+				a, b := f.join(serverA, "a"), f.join(serverB, "b")
+				prepareOutage(f)
+				time.Sleep(10 * time.Second)
+				f.restartServer(serverA, func(*Server) error { time.Sleep(time.Minute); return nil })
+				f.waitUntil(10*time.Second, f.verifyCall(a, b))
+				f.requireSameMembership(a, b)
+			})
+		})
+	}
+}
+
+func TestShortOutageGivesNoKeyToAMemberThatHasNotResumed(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b, leaver := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverA, "leaver")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b, leaver))
+		f.cutServer(serverA)
+		a.disconnect()
+		leftAt := time.Now()
+		leaver.hangUp()
+		time.Sleep(time.Until(leftAt.Add(9 * time.Second)))
+		f.restartServer(serverA, (*Server).WipeData)
+		f.Network.HealAll()
+		f.waitUntil(6*time.Second, a.verifyResumed)
+		// No removal follows the confirmations of the short outage.
+		f.Servers[serverA].CutPower()
+		time.Sleep(time.Until(leftAt.Add(15 * time.Second)))
+		f.requireThroughout(15*time.Second, func() error { return leaver.verifyLockout(a, b) })
+		f.requireSameMembership(a, b)
+	})
+}
+
+func TestDeviceThatResumesLateInAShortOutageGetsKeysAndIsNeverRemoved(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b, late := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverA, "late")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b, late))
+		late.disconnect()
+		a.disconnect()
+		f.restartServer(serverA, func(*Server) error { time.Sleep(8 * time.Second); return nil })
+		f.Network.Heal(a.hostName, f.Servers[serverA].Name)
+		time.Sleep(4500 * time.Millisecond)
+		f.requireNoError(a.verifyResumed())
+		f.Network.HealAll()
+		f.waitUntil(3*time.Second, f.verifyCall(a, b, late))
+		f.requireThroughout(30*time.Second, f.verifyCall(a, b, late))
+		f.requireSameMembership(a, b, late)
+		if count := a.countChanges(client.MemberRemoved, "late"); count != 0 {
+			f.Errorf("a removed the late device %d times, expected 0", count)
+		}
+	})
+}
+
+func TestDeviceIgnoresALeaverThatItsWipedServerListsAgain(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		leaver, b, c := f.join(serverA, "leaver"), f.join(serverB, "b"), f.join(serverC, "c")
+		f.waitUntil(10*time.Second, f.verifyCall(leaver, b, c))
+		f.cutServer(serverC)
+		time.Sleep(4 * time.Second)
+		leaver.hangUp()
+		time.Sleep(time.Second)
+		f.Servers[serverA].CutPower()
+		f.restartServer(serverB, (*Server).WipeData)
+		f.Network.HealAll()
+		f.waitUntil(15*time.Second, func() error {
+			if roster, err := f.readRoster(b); !slices.Contains(roster, "leaver") {
+				return errors.Join(err, errors.New("server B does not list the leaver that server C lists"))
+			}
+			return nil
+		})
+		f.waitUntil(35*time.Second, f.verifyCall(b, c))
+		if count := b.countChanges(client.MemberAdded, "leaver"); count != 1 {
+			f.Errorf("b added the leaver %d times, expected once", count)
+		}
+	})
+}

@@ -1,0 +1,57 @@
+# Leaves that are lost with a disk
+
+**Problem.** A server commits a leave while no mirror is reachable, and then loses its disk or is rolled back.
+The [audit](promise-audit.md) left five such cases as known limits. Scripted tests
+(`internal/simulation/lost_leaves_test.go`) reproduced three, and the multi-disk schedules a fourth.
+
+## What no design can do
+
+Each row has two executions in which every participant that can act has the same state and gets the same messages.
+
+| One execution | The other | Conflict |
+| --- | --- | --- |
+| At time t, server A and its only device d are cut off from everyone. A removes d. A is rolled back to t, and everything heals. | A loses power at t, and starts at the same later time. | P4 forbids keys for d in the first. P5 and P6 demand them in the second. |
+| A is cut off, bans a user, and is rolled back to before the ban. | Nobody asked for a ban. | The user must be refused in the first, and admitted in the second. |
+| A and one mirror are wiped. The other mirror, which is unreachable, has a ban. | It has none. | Serving is wrong in the first. Waiting exceeds the catch-up allowance in both. |
+| B has lost A's leave, C never had it, and A is down. A device of B reports it. | The device lies. | Believing it lets a device hide another server's members. |
+
+The first row needs no unreachable mirror after the start, and a moderator can remove d a millisecond after t. So P4
+in every execution means ending every membership at every start, and P6 would then hold in no restart at all. The
+question is where to draw the line.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| End every old membership at every start | Not built; see above. |
+| End them after every wipe or detected rollback | Not built. A wipe of 5 s would make all devices rejoin, and all their calls rotate, although no lease can have fired. |
+| Show no leave before a mirror has it | Not built. The leaves that get lost are those committed without a mirror, and P2 does not let them wait. |
+| Judge by the server's last renewal, which a peer returns | Not built. The device may have been silent for 19 s by then. |
+| Also mirror other servers' leaves | Not built. It multiplies mirror traffic by the room's servers, and with three servers the one that missed the leave is the mirror. |
+| **The device states how long it was unconfirmed, and a mirror verifies the disk** | Chosen. Either is enough to keep the membership. |
+
+## The design
+
+1. A membership of an earlier run is **unconfirmed** until its device resumes. It is listed under an origin that has no
+   confirmation, so senders treat it like a member behind a cut. The path for short outages used to confirm it: in the test, a
+   leaver decrypted a frame 15 s after its hang-up.
+2. The resume confirms it if the device had a confirmation under 16 s before the start, or if a mirror with a complete copy has
+   nothing that the disk lacks. Otherwise the device rejoins. It is muted by then anyway, so this costs one leave and one join.
+3. A device ignores a membership whose leave it saw.
+4. A restored backup waits for a mirror, like a lost database. It is the one rollback that the server can know of by itself.
+5. A wiped server with a wiped mirror goes on waiting for the other one. The checker now expects that.
+
+Rule 2 gives up P6 in one case without any disk loss: a restart after that long an outage, with no mirror reachable for 8 s. That
+includes every such restart of a server that is alone in its directory. A device that lies about its confirmation gains
+nothing, since whoever may resume on that disk may also join on it.
+
+P4 can still break when no copy and no witness of a leave is reachable, and either the leave came within 16 s of the device's
+last confirmation and the server was back by then, or the disk was rolled back to a copy that has all that its mirrors have.
+
+## Wrong guesses
+
+| Guess | Counterexample |
+| --- | --- |
+| A mirror's first inventory says whether its copy is complete. | Seeds 722 and 1294: a mirror that restarted with the owner withheld its mark, and never sent it once a push had arrived. Devices rejoined after a plain restart. |
+| The server and the checker can use the same 15 s. | Seed 796: the server dates a first frame by the start of its handshake, so it sees a slightly greater age. |
+| A delta can move a member to its real origin. | Both SDKs ignore the origin in an update. The server sends a second snapshot, which earlier SDKs accept too. |
