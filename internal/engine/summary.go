@@ -173,8 +173,10 @@ func (e *Engine) scheduleComparison(writer *origin) {
 	r := writer.room
 	switch {
 	case writer == r.own:
-		// Peers do not count this server's renewals until it has stated the events that it had lost.
+		// The next renewal would cover a member whose leave was lost, unless the new marks precede it.
 		r.compareAt = e.now
+		e.advanceComparison(r)
+		return
 	case r.compareAt == 0 && len(r.origins) > 2:
 		r.compareAt = e.now.Add(comparisonInterval)
 	default:

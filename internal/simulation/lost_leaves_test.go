@@ -137,3 +137,23 @@ func TestDeviceIgnoresALeaverThatItsWipedServerListsAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaveFromALateMirrorPrecedesTheNextRenewal(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		leaver, b := f.join(serverA, "leaver"), f.join(serverB, "b")
+		f.waitUntil(10*time.Second, f.verifyCall(leaver, b))
+		f.cutServer(serverB)
+		leaver.hangUp()
+		f.waitUntil(40*time.Second, f.verifyCall(b))
+		f.Servers[serverC].CutPower()
+		f.restartServer(serverA, (*Server).WipeData)
+		f.Network.HealAll()
+		// Server A has restored the join from B, and waits for the leaver to resume.
+		time.Sleep(4500 * time.Millisecond)
+		f.requireNoError(f.Servers[serverC].Start())
+		time.Sleep(10 * time.Second)
+		if count := b.countChanges(client.MemberAdded, "leaver"); count != 1 {
+			f.Errorf("b added the leaver %d times, expected once", count)
+		}
+	})
+}
