@@ -26,7 +26,7 @@ type Profile string
 const (
 	// SingleDisk lets one server lose its disk, so that another copy of each mirrored event survives (P1).
 	SingleDisk Profile = "single-disk"
-	// MultiDisk lets any servers lose their disks, and caps links down to 64 kbit/s.
+	// MultiDisk lets any servers lose their disks, except a server and both its mirrors. It caps links down to 64 kbit/s.
 	MultiDisk Profile = "multi-disk"
 )
 
@@ -131,6 +131,9 @@ func (g *generator) addFault() {
 		if added.Kind == scenario.FaultRollback {
 			added.Age = g.drawLength()
 		}
+		if g.mayDestroyLog(added) {
+			added.Kind, added.Age = scenario.FaultKill, 0
+		}
 	case scenario.FaultClockSkew:
 		added.Offset = selectOne[scenario.Milliseconds](g, -3_600_000, -300_000, -2_000, 2_000, 300_000, 3_600_000)
 	case scenario.FaultSlowLink:
@@ -140,6 +143,24 @@ func (g *generator) addFault() {
 		}
 	}
 	g.Faults = append(g.Faults, added)
+}
+
+// mayDestroyLog reports whether, with added, a server and both its mirrors lose their disks. No promise
+// covers that server's rooms and users then.
+func (g *generator) mayDestroyLog(added scenario.Fault) bool {
+	count := g.Servers.Count
+	losesDisk := make([]bool, count)
+	for _, fault := range append(slices.Clone(g.Faults), added) {
+		for _, server := range fault.Servers {
+			losesDisk[server] = losesDisk[server] || fault.Kind == scenario.FaultWipe || fault.Kind == scenario.FaultRollback
+		}
+	}
+	for server := range count {
+		if losesDisk[server] && losesDisk[(server+1)%count] && losesDisk[(server+2)%count] {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *generator) addCrashLoop(kill scenario.Fault) {

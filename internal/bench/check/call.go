@@ -173,7 +173,7 @@ func (c *Call) addMembership(m *membership) {
 		c.abortEntry(m.home)
 	}
 	for _, server := range c.servers {
-		if at, isFound := c.timeline.getPath(m.home, server.number).settled.findFirst(now+decryptabilityLimit, never); isFound && server.isInRoom() {
+		if at, isFound := c.timeline.getPath(m.home, server.number).settled.findFirst(now+decryptabilityLimit, never); isFound && server.isInRoom() && !server.mayHaveLostRoom(c.timeline, at) {
 			m.settlesAt.storeMin(at)
 		}
 	}

@@ -127,3 +127,31 @@ func TestPauseUnderASecondExtendsAGapOnlyByItsLength(t *testing.T) {
 		}
 	}
 }
+
+func TestJoinCannotSettleOnAServerThatMayHaveLostTheRoom(t *testing.T) {
+	rollback, cut := newFault(Rollback, 20, 21, 1), newFault(Partition, 15, 60, 1)
+	recentRollback := rollback
+	recentRollback.Age = toDuration(10)
+	for _, test := range []struct {
+		name      string
+		faults    []Fault
+		hasRoster bool
+		settlesAt float64
+	}{
+		{"no copy is reachable", []Fault{rollback, cut}, false, 70},
+		{"it has shown a roster since", []Fault{rollback, cut}, true, 35},
+		{"the copy is newer than its entry", []Fault{recentRollback, cut}, false, 35},
+		{"another server of the room is reachable", []Fault{rollback}, false, 35},
+	} {
+		h := newHistory(t, test.faults...)
+		h.advanceTo(25)
+		if test.hasRoster {
+			h.restoreStream(1)
+		}
+		dave := h.connect("dave", 1)
+		dave.RecordJoinRequest(h.now, MembershipID{1}, true)
+		if actual := dave.current.Load().settlesAt.load(); actual != toDuration(test.settlesAt) {
+			t.Errorf("%s: the join settles at %v, expected %v s", test.name, actual, test.settlesAt)
+		}
+	}
+}

@@ -114,6 +114,19 @@ func (m *membership) mayAnswerWithoutJoin(t *Timeline, loss Fault) bool {
 	return hasOlderSource
 }
 
+// mayHaveLostRoom reports whether a disk loss by now may have taken the server's entry into the room,
+// with no mirror at hand that must have it.
+func (s *roomServer) mayHaveLostRoom(t *Timeline, now time.Duration) bool {
+	return slices.ContainsFunc(t.listDiskLosses(s.number, s.enteredAt, now), func(loss Fault) bool {
+		downtime, _ := t.servers[s.number].down.findInterval(loss.Start)
+		canRestore := func(mirror int) bool {
+			_, isSettled := t.getPath(s.number, mirror).settled.findFirst(downtime.end, now+1)
+			return isSettled && t.hasCaughtUp(s.number, mirror, s.enteredAt, downtime)
+		}
+		return loss.End > s.listedAt && !slices.ContainsFunc(t.servers[s.number].mirrors, canRestore)
+	})
+}
+
 // wasKilledSince reports whether the server's process ended between since and now.
 func (t *Timeline) wasKilledSince(server int, since, now time.Duration) bool {
 	return slices.ContainsFunc(t.faults, func(fault Fault) bool {

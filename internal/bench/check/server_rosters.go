@@ -14,6 +14,8 @@ type roomServer struct {
 	// userCount counts its users that have an acknowledged join and are not banned.
 	userCount int
 	enteredAt time.Duration
+	// listedAt is when it last added a member, or had one in a snapshot.
+	listedAt time.Duration
 	// hasExited is set from the ban of its last user until it enters again.
 	hasExited bool
 	// streamBrokeAt is never while its roster is observed.
@@ -93,6 +95,7 @@ func (c *Call) findServerMember(now time.Duration, server int, id MembershipID) 
 }
 
 func (c *Call) addToServer(now time.Duration, server *roomServer, m *membership) {
+	server.listedAt = now
 	if server.number == m.home {
 		m.firstListedAtHomeAt, m.listedAtHomeAt = min(m.firstListedAtHomeAt, now), now
 	}
