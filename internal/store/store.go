@@ -19,11 +19,16 @@ import (
 
 const (
 	// cacheSize bounds the block cache and the memtables together, because Pebble reserves
-	// memtables from the cache.
-	cacheSize = 32 << 20
+	// memtables from the cache: the open one, and one that it keeps for reuse.
+	cacheSize = 2*memTableSize + blockCacheSize
+	// blockCacheSize is small because reads are scattered over the whole history, and the operating
+	// system caches the tables. journal/flat-memory.md has the cost of other sizes.
+	blockCacheSize = 2 << 20
 	// memTableSize also bounds each write-ahead log, and so the replay after a crash.
-	memTableSize     = 8 << 20
-	maxMemTableCount = 4
+	memTableSize     = 4 << 20
+	maxMemTableCount = 8
+	// l0CompactionThreshold is twice Pebble's default, so that small memtables do not add compactions.
+	l0CompactionThreshold = 8
 	// maxOpenFileCount leaves the process's descriptors to device connections.
 	maxOpenFileCount = 256
 	bloomBitsPerKey  = 10
@@ -111,6 +116,7 @@ func openDatabase(options Options, mustBeNew bool) (*Store, error) {
 		CacheSize:                   cacheSize,
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: maxMemTableCount,
+		L0CompactionThreshold:       l0CompactionThreshold,
 		MaxOpenFiles:                maxOpenFileCount,
 		// No compaction succeeds on a failed store, so a writer that waited for one would never return.
 		L0StopWritesThreshold: 1 << 30,
