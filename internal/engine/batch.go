@@ -179,6 +179,7 @@ func (e *Engine) seal() {
 	}
 	for _, dirty := range e.dirtyRooms {
 		dirty.isDirty, dirty.batchNumber = false, e.batch.number
+		e.saveGraphSnapshot(dirty)
 		if e.isServingDevices() {
 			e.publishRoster(dirty)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -67,11 +68,15 @@ func newControlGraph(roomID string) *controlGraph {
 	return &controlGraph{Graph: roomgraph.NewGraph(roomID)}
 }
 
-// replayControlGraph returns the graph of events, which may be in any order.
-func replayControlGraph(roomID string, events []*event.Event) *controlGraph {
-	graph := newControlGraph(roomID)
+// loadControlGraph returns the graph of a room's control events, which may be in any order.
+func loadControlGraph(roomID string, stored store.Room) *controlGraph {
+	restored, err := roomgraph.RestoreGraph(roomID, stored.GraphSnapshot, stored.ControlEvents)
+	if err != nil {
+		restored = roomgraph.NewGraph(roomID) // Most rooms have no snapshot, which only saves time.
+	}
+	graph := &controlGraph{Graph: restored}
 	graph.Load(func() {
-		for _, replayed := range events {
+		for _, replayed := range stored.ControlEvents {
 			graph.add(&pendingEvent{Event: replayed}, hasUnlimitedTime)
 		}
 	})

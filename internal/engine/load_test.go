@@ -5,8 +5,10 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -71,7 +73,7 @@ func TestLoadOfALongForkIsLinear(t *testing.T) {
 	measureLoad := func(branchLength int) uint64 {
 		h := newForkedHistory(branchLength)
 		return measureAllocatedSize(func() {
-			if memberCount := len(replayControlGraph(h.roomID, h.events).ListMembers()); memberCount != 2*branchLength+3 {
+			if memberCount := len(loadControlGraph(h.roomID, store.Room{ControlEvents: h.events}).ListMembers()); memberCount != 2*branchLength+3 {
 				t.Errorf("the room has %d members, expected %d", memberCount, 2*branchLength+3)
 			}
 		})
@@ -81,19 +83,48 @@ func TestLoadOfALongForkIsLinear(t *testing.T) {
 	}
 }
 
+func TestLoadOfRepeatedMergesWithAnOldEventIsLinear(t *testing.T) {
+	runFederation(t, []string{"a", "m"}, func(f *testFederation) {
+		roomID, _ := f.startCall([]string{"a", "m"})
+		f.muteServer("m")
+		a, writer := f.servers["a"], f.servers["m"].newForger(roomID)
+		const eventCount = 1500
+		oldHead, expectedCount := a.listHeads(roomID)[0], a.countMembers(roomID)+eventCount
+		arrivalSize := measureAllocatedSize(func() {
+			for head := oldHead; writer.sequence < eventCount; time.Sleep(10 * time.Millisecond) {
+				invite := newMemberEvent("@u:m", fmt.Sprintf("@user%d:m", writer.sequence), pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
+				merge := writer.signEvent(invite, head, oldHead)
+				must(0, f.injectEvents("m", "a", roomID, merge))
+				head = merge.ID
+			}
+		})
+		a.crash()
+		loadSize := measureAllocatedSize(a.start)
+		if memberCount := a.countMembers(roomID); memberCount != expectedCount {
+			t.Errorf("the room has %d members, expected %d", memberCount, expectedCount)
+		}
+		// An event replays 750 others on average when it arrives. A load may repeat 128 of those.
+		if loadSize > arrivalSize/4 {
+			t.Errorf("the restart allocated %d bytes, expected at most a quarter of the %d at arrival", loadSize, arrivalSize)
+		}
+	})
+}
+
 func BenchmarkLoadFork(b *testing.B) {
 	for _, branchLength := range []int{500, 5000} {
 		b.Run(fmt.Sprintf("events=%d", 2*branchLength), func(b *testing.B) {
 			h := newForkedHistory(branchLength)
 			for b.Loop() {
-				replayControlGraph(h.roomID, h.events)
+				loadControlGraph(h.roomID, store.Room{ControlEvents: h.events})
 			}
 		})
 		b.Run(fmt.Sprintf("merges=%d", 2*branchLength), func(b *testing.B) {
 			h, base := newControlHistory()
 			h.appendBranch("b", 2*branchLength, base, base)
+			stored := store.Room{ControlEvents: h.events}
+			stored.GraphSnapshot = loadControlGraph(h.roomID, stored).TakeSnapshot()
 			for b.Loop() {
-				replayControlGraph(h.roomID, h.events)
+				loadControlGraph(h.roomID, stored)
 			}
 		})
 	}

@@ -110,7 +110,7 @@ func (e *Engine) findRoom(roomID string) *room {
 		if e.checkStore(err); len(stored.Positions) == 0 {
 			return nil
 		}
-		found = e.addRoom(roomID, stored, replayControlGraph(roomID, stored.ControlEvents))
+		found = e.addRoom(roomID, stored, loadControlGraph(roomID, stored))
 		e.getWrites().SetRoomActive(roomID, true)
 	}
 	found.usedAt = e.now
@@ -136,7 +136,7 @@ func (e *Engine) loadActiveRooms() error {
 	for _, roomID := range roomIDs {
 		group.Go(func() error {
 			stored, err := e.options.Store.ReadRoom(store.HashRoomID(roomID))
-			control := replayControlGraph(roomID, stored.ControlEvents)
+			control := loadControlGraph(roomID, stored)
 			e.mu.Lock()
 			defer e.mu.Unlock()
 			e.addRoom(roomID, stored, control)
@@ -167,6 +167,13 @@ func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph
 	e.awaitRenewal(r.own)
 	e.markDirty(r)
 	return r
+}
+
+// saveGraphSnapshot keeps the time of the room's next load linear in its graph.
+func (e *Engine) saveGraphSnapshot(r *room) {
+	if r.control.NeedsSnapshot() {
+		e.getWrites().PutGraphSnapshot(r.hash, r.control.TakeSnapshot())
+	}
 }
 
 // getExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because

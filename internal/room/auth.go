@@ -23,13 +23,15 @@ func selectAuthKeys(checked *action, sender, key keyIndex) [len(authEvents{})]ke
 // authorizeAt checks a new event against state, the resolution of parents, and returns its auth
 // events. It sets checked.followsCreate.
 func (g *Graph) authorizeAt(checked *action, parents []nodeIndex, state stateSet) (authEvents, error) {
-	checked.followsCreate = slices.Max(parents) == noNode
+	checked.followsCreate = isCreateOnly(parents)
 	var auth authEvents
 	for role, key := range selectAuthKeys(checked, g.findKey(checked.sender), g.findKey(checked.keyName)) {
 		auth[role] = g.lookup(state, key)
 	}
 	return auth, g.checkRules(checked, auth)
 }
+
+func isCreateOnly(parents []nodeIndex) bool { return len(parents) > 0 && slices.Max(parents) == noNode }
 
 // checkRules applies the auth rules of Matrix room version 12.
 func (g *Graph) checkRules(checked *action, auth authEvents) error {

@@ -34,6 +34,15 @@ func (f *fixture) sendJoins(count, lag int) {
 	f.sendConcurrently(count, lag, func(i int) *pb.Event { return join(formatUserID(i)) })
 }
 
+func (f *fixture) sendJoinsAndBans(count, lag int) {
+	f.sendConcurrently(count, lag, func(i int) *pb.Event {
+		if i%20 == 19 {
+			return ban(moderator, formatUserID(i/2))
+		}
+		return join(formatUserID(i))
+	})
+}
+
 // sendChain adds a linear fork, in which every banInterval-th event bans an earlier user.
 func (f *fixture) sendChain(parents []event.ID, firstUser, count, banInterval int) {
 	for i := range count {
@@ -76,12 +85,7 @@ func BenchmarkJoins(b *testing.B) {
 
 func BenchmarkJoinsAndBans(b *testing.B) {
 	f := newFixture(b)
-	f.sendConcurrently(10_000, 40, func(i int) *pb.Event {
-		if i%20 == 19 {
-			return ban(moderator, formatUserID(i/2))
-		}
-		return join(formatUserID(i))
-	})
+	f.sendJoinsAndBans(10_000, 40)
 	measureTail(b, f, 0)
 }
 

@@ -75,6 +75,7 @@ func (f *fork) listSubgraph(boundary []nodeIndex) []nodeIndex {
 		}
 	}
 
+	f.graph.totalCost += replayCost * int64(len(reached))
 	slices.Sort(reached)
 	var subgraph []nodeIndex
 	for _, index := range reached {
@@ -148,6 +149,7 @@ func (g *Graph) listAuthDifference(states []stateSet) []nodeIndex {
 			mark(auth, mask)
 		}
 	}
+	g.totalCost += replayCost * int64(len(masks))
 	return g.deleteAuthAncestors(candidates, isUnconflicted)
 }
 
@@ -159,6 +161,7 @@ func (g *Graph) deleteAuthAncestors(candidates []nodeIndex, isRoot func(nodeInde
 	}
 	floor := candidates[len(candidates)-1]
 	isAncestor := make([]bool, g.nodes.Len()-floor)
+	g.totalCost += int64(len(isAncestor))
 	for index := g.nodes.Len() - 1; index > floor; index-- {
 		if isAncestor[index-floor] || isRoot(index) {
 			for _, auth := range g.nodes.At(index).auth {

@@ -79,6 +79,10 @@ type Graph struct {
 	removalCounts map[removalTarget]int
 	// isLoading is set inside Load, where current is stale.
 	isLoading bool
+
+	// totalCost counts the visits to nodes whose number is not bounded for each event. loadCost is the
+	// part of it that a load would repeat, since the last snapshot.
+	totalCost, loadCost int64
 }
 
 // NewGraph returns the empty graph of roomID. The first event to add is the create event.
@@ -142,15 +146,22 @@ func (g *Graph) Add(added *event.Event) (Result, error) {
 	if g.Has(added.ID) {
 		return Result{}, nil
 	}
-	parents := make([]nodeIndex, 0, limits.MaxControlParentCount)
-	for _, id := range added.Body.ControlParents {
+	parents, err := g.appendParents(make([]nodeIndex, 0, limits.MaxControlParentCount), added)
+	if err != nil {
+		return Result{}, err
+	}
+	return g.insert(added.ID, added.Body.CreatedAtMs, describeBody(added.Body), parents), nil
+}
+
+func (g *Graph) appendParents(parents []nodeIndex, child *event.Event) ([]nodeIndex, error) {
+	for _, id := range child.Body.ControlParents {
 		parent, isPresent := g.findNode(event.ID(id))
 		if !isPresent {
-			return Result{}, fmt.Errorf("%w: %s of event %s", ErrMissingParent, event.ID(id), added.ID)
+			return nil, fmt.Errorf("%w: %s of event %s", ErrMissingParent, event.ID(id), child.ID)
 		}
 		parents = append(parents, parent)
 	}
-	return g.insert(added.ID, added.Body.CreatedAtMs, describeBody(added.Body), parents), nil
+	return parents, nil
 }
 
 // Load runs addEvents, and resolves the heads once at its end. Resolving them after each Add would
@@ -159,51 +170,81 @@ func (g *Graph) Add(added *event.Event) (Result, error) {
 func (g *Graph) Load(addEvents func()) {
 	g.isLoading = true
 	addEvents()
-	if g.isLoading = false; len(g.heads) > 0 {
-		g.replaceCurrent(g.resolveEvents(g.heads))
+	g.isLoading = false
+	g.resolveHeads()
+}
+
+func (g *Graph) resolveHeads() []Change {
+	if g.isLoading || len(g.heads) == 0 {
+		return nil
 	}
+	return g.replaceCurrent(g.resolveEvents(g.heads))
+}
+
+// outcome is what the state at an event's parents determines.
+type outcome struct {
+	isRejected bool
+	auth       authEvents
+	// state is the frozen state after the event.
+	state stateSet
 }
 
 // insert is Add below the wire format.
 func (g *Graph) insert(id event.ID, createdAtMs int64, added action, parents []nodeIndex) Result {
-	inserted := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership)}
 	if added.kind == kindCreate {
-		inserted.sender, g.creator = g.internKey(added.sender), added.sender
-		g.heads = append(g.heads, g.appendNode(inserted))
+		g.appendEvent(id, createdAtMs, &added, nil, outcome{})
 		return Result{Changes: []Change{{Type: TypeCreate}}}
 	}
+	previousCost := g.totalCost
+	result, rejection := g.computeOutcome(&added, parents)
+	g.loadCost += g.totalCost - previousCost
+	if g.appendEvent(id, createdAtMs, &added, parents, result); rejection != nil {
+		return Result{Rejection: rejection}
+	}
+	return Result{Changes: g.resolveHeads()}
+}
 
+// computeOutcome authorises the event that is appended next. The error is its rejection.
+func (g *Graph) computeOutcome(added *action, parents []nodeIndex) (outcome, error) {
 	state := g.resolveEvents(parents)
-	auth, rejection := g.authorizeAt(&added, parents, state)
+	auth, rejection := g.authorizeAt(added, parents, state)
 	if rejection != nil {
+		return outcome{isRejected: true, state: g.sets.freeze(state)}, rejection
+	}
+	if replaced := g.lookup(state, g.findKey(added.keyName)); replaced != noNode {
+		state = g.sets.toggle(state, replaced)
+	}
+	return outcome{auth: auth, state: g.sets.freeze(g.sets.toggle(state, g.nodes.Len()))}, nil
+}
+
+// appendEvent updates everything but the resolved state.
+func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, parents []nodeIndex, result outcome) {
+	appended := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership)}
+	if added.kind == kindCreate {
+		appended.sender, g.creator = g.internKey(added.sender), added.sender
+		g.heads = append(g.heads, g.appendNode(appended))
+		return
+	}
+	if result.isRejected {
 		if g.rejectedParents == nil {
 			g.rejectedParents = map[nodeIndex][]nodeIndex{}
 		}
-		index := g.appendNode(node{id: id, kind: kindRejected, state: g.sets.freeze(state)})
-		g.rejectedParents[index] = slices.Clone(parents)
-		return Result{Rejection: rejection}
+		g.rejectedParents[g.appendNode(node{id: id, kind: kindRejected, state: result.state})] = slices.Clone(parents)
+		return
 	}
 
-	inserted.sender, inserted.key = g.internKey(added.sender), g.internKey(added.keyName)
-	inserted.auth, inserted.followsCreate = auth, added.followsCreate
+	appended.sender, appended.key = g.internKey(added.sender), g.internKey(added.keyName)
+	appended.auth, appended.state, appended.followsCreate = result.auth, result.state, added.followsCreate
 	if added.content != nil {
 		g.contents = append(g.contents, added.content)
-		inserted.content = uint32(len(g.contents))
+		appended.content = uint32(len(g.contents))
 	}
-	if replaced := g.lookup(state, inserted.key); replaced != noNode {
-		state = g.sets.toggle(state, replaced)
-	}
-	inserted.state = g.sets.freeze(g.sets.toggle(state, g.nodes.Len()))
-	index := g.appendNode(inserted)
+	index := g.appendNode(appended)
 	g.linkNode(index)
 	if serverName := event.GetServerName(added.sender); added.membership == membershipJoin && !g.WasAdmitted(serverName) {
 		g.admittedServers = append(g.admittedServers, serverName)
 	}
 	g.replaceHeads(parents, index)
-	if g.isLoading {
-		return Result{}
-	}
-	return Result{Changes: g.replaceCurrent(g.resolveEvents(g.heads))}
 }
 
 // linkNode makes an accepted event the latest of its key, and maintains node.isIsolatedJoin.
@@ -236,6 +277,7 @@ func (g *Graph) lookup(state stateSet, key keyIndex) nodeIndex {
 	index := g.keys.At(key).latest
 	for index != noNode && !g.sets.contains(state, index) {
 		index = g.nodes.At(index).previousOfKey
+		g.totalCost++
 	}
 	return index
 }

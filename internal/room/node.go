@@ -76,7 +76,7 @@ const (
 	authTarget
 )
 
-// node is what the graph retains of an event: 80 bytes with no pointer.
+// node is what the graph retains of an event: 88 bytes with no pointer.
 type node struct {
 	id          event.ID
 	createdAtMs int64

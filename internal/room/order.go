@@ -101,6 +101,7 @@ func (g *Graph) orderByMainline(events []nodeIndex, powerLevels nodeIndex) []nod
 			ranked[i].rank = int64(line.findClosest(g.nodes.At(index).auth[authPowerLevels]))
 		}
 	}
+	g.totalCost += replayCost * int64(len(line.closest))
 	slices.SortFunc(ranked, g.compareRanked)
 	for i := range ranked {
 		events[i] = ranked[i].index

@@ -31,6 +31,7 @@ func (g *Graph) resolveStates(states []stateSet) stateSet {
 	var conflicted []nodeIndex
 	representative := noNode
 	resolved := g.sets.merge(states, func(index nodeIndex) {
+		g.totalCost++
 		if filter.matches(g.nodes.At(index)) {
 			representative = index
 		} else {
@@ -90,6 +91,7 @@ func (f *joinFilter) matches(candidate *node) bool {
 // replayEvents runs the iterative auth checks over the full conflicted set, starting from an empty
 // state, and returns the resulting event of each key.
 func (g *Graph) replayEvents(events []nodeIndex) map[keyIndex]nodeIndex {
+	g.totalCost += replayCost * int64(len(events))
 	partial := make(map[keyIndex]nodeIndex, len(events))
 	replay := func(ordered []nodeIndex) {
 		for _, index := range ordered {

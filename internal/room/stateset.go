@@ -25,8 +25,9 @@ const (
 	heightShift          = 28
 	blockMask   stateSet = 1<<heightShift - 1
 
-	fanout   = 8
-	wordBits = 32
+	maxHeight = 7
+	fanout    = 8
+	wordBits  = 32
 )
 
 // block holds 256 bits in a leaf, and otherwise 8 stateSet references.

@@ -22,6 +22,7 @@ const (
 	prefixPosition = 's' // room hash, stream: storedPosition
 	prefixLive     = 'l' // room hash, membership ID: SignedEvent of the live entry
 	prefixLeave    = 't' // room hash, membership ID: reason, event ID
+	prefixSnapshot = 'g' // room hash: snapshot of the control graph
 	prefixActive   = 'a' // room ID: nothing
 	prefixJoined   = 'u' // local user ID, zero byte, room hash: nothing
 	prefixAccess   = 'x' // user ID, zero byte, device ID: AccessRule

@@ -15,6 +15,8 @@ type Room struct {
 	Positions     []*stream.Position
 	ControlEvents []*event.Event
 	LiveEntries   []*event.Event
+	// GraphSnapshot is the last value of PutGraphSnapshot, or nil.
+	GraphSnapshot []byte
 }
 
 // storedPosition is the value of a position row, in big-endian order.
@@ -63,8 +65,16 @@ func (s *Store) ReadRoom(room RoomHash) (stored Room, err error) {
 	if stored.ControlEvents, err = s.readEvents(append(encodeRoomKey(prefixEvent, room), byte(event.ClassControl))); err != nil {
 		return Room{}, err
 	}
+	if stored.GraphSnapshot, err = s.getRow(encodeRoomKey(prefixSnapshot, room)); err != nil {
+		return Room{}, err
+	}
 	stored.LiveEntries, err = s.readEvents(encodeRoomKey(prefixLive, room))
 	return stored, err
+}
+
+// PutGraphSnapshot stores derived data that shortens the next load of a room.
+func (b *Batch) PutGraphSnapshot(room RoomHash, snapshot []byte) {
+	b.putRow(encodeRoomKey(prefixSnapshot, room), snapshot)
 }
 
 func encodeMembershipKey(prefix byte, room RoomHash, id event.MembershipID) []byte {

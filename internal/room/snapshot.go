@@ -1,0 +1,168 @@
+package room
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
+)
+
+// An event that merges a long fork costs time in proportion to the fork, and a graph can consist of
+// such events. A snapshot records what those resolutions gave, so that a load need not repeat them. It
+// never becomes wrong, because the outcome of an event depends only on the event's ancestors.
+//
+// The encoding has little-endian words of 32 bits:
+//
+//	header      snapshotVersion, the number of nodes
+//	each node   the event ID, the state, 1 if it is rejected, the auth events
+//	each block  its words
+
+const (
+	// snapshotVersion must change with the encoding, the auth rules or state resolution.
+	snapshotVersion = 1
+
+	wordSize           = 4
+	snapshotHeaderSize = 2 * wordSize
+	snapshotNodeSize   = len(event.ID{}) + (2+len(authEvents{}))*wordSize
+	snapshotBlockSize  = fanout * wordSize
+
+	// replayCost is the cost of replaying one event, in units of one visit to a node.
+	replayCost = 32
+	// maxLoadCostPerEvent is about 50 µs. A room whose forks are short stays far below it.
+	maxLoadCostPerEvent = 128 * replayCost
+)
+
+var errMalformedSnapshot = errors.New("malformed graph snapshot")
+
+// NeedsSnapshot reports whether adding the events since the last snapshot again would take more than
+// linear time. Taking a snapshot costs far less than those events did.
+func (g *Graph) NeedsSnapshot() bool { return g.loadCost > maxLoadCostPerEvent*int64(g.nodes.Len()) }
+
+// TakeSnapshot returns the input of RestoreGraph.
+func (g *Graph) TakeSnapshot() []byte {
+	g.loadCost = 0
+	encoded := make([]byte, 0, snapshotHeaderSize+int(g.nodes.Len())*snapshotNodeSize+int(g.sets.blocks.Len())*snapshotBlockSize)
+	encoded = appendWords(encoded, snapshotVersion, uint32(g.nodes.Len()))
+	for index := range g.nodes.Len() {
+		source, rejectedFlag := g.nodes.At(index), uint32(0)
+		if source.kind == kindRejected {
+			rejectedFlag = 1
+		}
+		encoded = appendWords(append(encoded, source.id[:]...), uint32(source.state), rejectedFlag)
+		encoded = appendWords(encoded, source.auth[:]...)
+	}
+	for index := range g.sets.blocks.Len() {
+		encoded = appendWords(encoded, g.sets.blocks.At(index)[:]...)
+	}
+	return encoded
+}
+
+// RestoreGraph returns the graph that snapshot was taken of. events must include its events, in any order.
+func RestoreGraph(roomID string, snapshot []byte, events []*event.Event) (*Graph, error) {
+	if len(snapshot) < snapshotHeaderSize {
+		return nil, errMalformedSnapshot
+	}
+	var header [2]uint32
+	body := readWords(snapshot, header[:])
+	nodesSize := int64(header[1]) * int64(snapshotNodeSize)
+	if header[0] != snapshotVersion || nodesSize > int64(len(body)) || len(body[nodesSize:])%snapshotBlockSize != 0 {
+		return nil, errMalformedSnapshot
+	}
+
+	g := NewGraph(roomID)
+	for encoded := range slices.Chunk(body[nodesSize:], snapshotBlockSize) {
+		readWords(encoded, g.sets.blocks.At(g.sets.blocks.Append(block{}))[:])
+	}
+	eventsByID := make(map[event.ID]*event.Event, len(events))
+	for _, listed := range events {
+		eventsByID[listed.ID] = listed
+	}
+	positions := make([]blockPosition, g.sets.blocks.Len())
+	for encoded := range slices.Chunk(body[:nodesSize], snapshotNodeSize) {
+		id, result := decodeNode(encoded)
+		if eventsByID[id] == nil || !g.restoreNode(eventsByID[id], result) || !g.validateState(result.state, maxHeight, 0, positions) {
+			return nil, fmt.Errorf("%w: event %s is absent or inconsistent", errMalformedSnapshot, id)
+		}
+	}
+	for index, position := range positions {
+		if position.set == 0 {
+			g.sets.free = append(g.sets.free, stateSet(index+1))
+		}
+	}
+	g.resolveHeads()
+	return g, nil
+}
+
+func decodeNode(encoded []byte) (id event.ID, result outcome) {
+	var fields [2]uint32
+	readWords(readWords(encoded[len(id):], fields[:]), result.auth[:])
+	result.state, result.isRejected = stateSet(fields[0]), fields[1] != 0
+	return event.ID(encoded), result
+}
+
+// restoreNode appends an event with a known outcome, and reports whether it fits the graph.
+func (g *Graph) restoreNode(restored *event.Event, result outcome) bool {
+	parents, err := g.appendParents(nil, restored)
+	if err != nil || g.Has(restored.ID) {
+		return false
+	}
+	described := describeBody(restored.Body)
+	described.followsCreate = isCreateOnly(parents)
+	for role, key := range selectAuthKeys(&described, g.findKey(described.sender), g.findKey(described.keyName)) {
+		if auth := result.auth[role]; auth != noNode && (auth >= g.nodes.Len() || key == noKey || g.nodes.At(auth).key != key) {
+			return false
+		}
+	}
+	g.appendEvent(restored.ID, restored.Body.CreatedAtMs, &described, parents, result)
+	return true
+}
+
+// blockPosition is where a block is in every trie that shares it. It is zero for an unused block.
+type blockPosition struct {
+	set    stateSet
+	offset nodeIndex
+}
+
+// validateState reports whether set is a frozen trie of accepted events, and records its blocks in
+// positions. It reads a shared block only once.
+func (g *Graph) validateState(set stateSet, heightLimit int, offset nodeIndex, positions []blockPosition) bool {
+	if set == 0 {
+		return true
+	}
+	blockIndex, height := set&blockMask-1, set.getHeight()
+	if set.isMutable() || height > heightLimit || blockIndex >= g.sets.blocks.Len() {
+		return false
+	}
+	if positions[blockIndex].set != 0 {
+		return positions[blockIndex] == blockPosition{set, offset}
+	}
+	positions[blockIndex] = blockPosition{set, offset}
+	isValid := true
+	for i, word := range g.sets.getBlock(set) {
+		if wordOffset := offset + nodeIndex(i)*getSpan(height); height > 0 {
+			isValid = isValid && g.validateState(stateSet(word), height-1, wordOffset, positions)
+		} else {
+			visitBits(word, wordOffset, func(index nodeIndex) {
+				isValid = isValid && index < g.nodes.Len() && g.nodes.At(index).key != noKey
+			})
+		}
+	}
+	return isValid
+}
+
+func appendWords[Word ~uint32](encoded []byte, words ...Word) []byte {
+	for _, word := range words {
+		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(word))
+	}
+	return encoded
+}
+
+// readWords fills words and returns the rest of encoded.
+func readWords[Word ~uint32](encoded []byte, words []Word) []byte {
+	for i := range words {
+		words[i] = Word(binary.LittleEndian.Uint32(encoded[i*wordSize:]))
+	}
+	return encoded[len(words)*wordSize:]
+}

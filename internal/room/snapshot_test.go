@@ -1,0 +1,78 @@
+package room
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func expectEqualGraphs(t failer, actual, expected *Graph) {
+	t.Helper()
+	if !slices.Equal(actual.heads, expected.heads) || !slices.Equal(listStateIDs(actual, actual.current), listStateIDs(expected, expected.current)) ||
+		!maps.Equal(actual.joinedCounts, expected.joinedCounts) || !maps.Equal(actual.removalCounts, expected.removalCounts) ||
+		!slices.Equal(actual.admittedServers, expected.admittedServers) || !reflect.DeepEqual(actual.rejectedParents, expected.rejectedParents) {
+		t.Fatalf("the heads, the state or a derived field differs")
+	}
+	for index := range expected.nodes.Len() {
+		actualNode, expectedNode := *actual.nodes.At(index), *expected.nodes.At(index)
+		hasEqualState := slices.Equal(listStateIDs(actual, actualNode.state), listStateIDs(expected, expectedNode.state))
+		if actualNode.state = expectedNode.state; !hasEqualState || actualNode != expectedNode {
+			t.Fatalf("node %d is %+v, expected %+v; hasEqualState = %t", index, actualNode, expectedNode, hasEqualState)
+		}
+	}
+}
+
+func TestRestoredGraphEqualsTheOriginalAndGrowsAlike(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		g := drawGenerator(t)
+		restored := replayGraph(t, g.events)
+		for range 3 {
+			for range 20 {
+				added := g.generateEvent()
+				g.addEvent(added)
+				_, err := restored.Add(added)
+				expectError(t, err, "")
+			}
+			var err error
+			restored, err = RestoreGraph(g.roomID, restored.TakeSnapshot(), g.events)
+			expectError(t, err, "")
+			expectEqualGraphs(t, restored, g.Graph)
+		}
+	})
+}
+
+func TestShortForksNeedNoSnapshot(t *testing.T) {
+	f := newFixture(t)
+	if f.sendJoinsAndBans(2000, 40); f.NeedsSnapshot() {
+		t.Errorf("loadCost is %d for %d events, which needs a snapshot", f.loadCost, f.nodes.Len())
+	}
+}
+
+func TestSnapshotOfAnAbsentEventIsRefused(t *testing.T) {
+	f := newFixture(t)
+	if _, err := RestoreGraph(f.roomID, f.TakeSnapshot(), f.events[:3]); !errors.Is(err, errMalformedSnapshot) {
+		t.Errorf("RestoreGraph = %v, expected %v", err, errMalformedSnapshot)
+	}
+}
+
+func FuzzRestoreGraph(f *testing.F) {
+	g := newGenerator(f, 1, 5, 3)
+	for range 20 {
+		g.addEvent(g.generateEvent())
+	}
+	f.Add(g.TakeSnapshot())
+	f.Fuzz(func(t *testing.T, snapshot []byte) {
+		restored, err := RestoreGraph(g.roomID, snapshot, g.events)
+		if err != nil {
+			return
+		}
+		if !bytes.Equal(restored.TakeSnapshot()[:snapshotHeaderSize], snapshot[:snapshotHeaderSize]) {
+			t.Error("the restored graph has another version or number of nodes")
+		}
+	})
+}
