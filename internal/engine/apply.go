@@ -5,16 +5,11 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
-	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-const (
-	// maxPendingSize bounds the bytes of one origin's control events that are not attached to a graph.
-	maxPendingSize = 32 << 20
-	// maxOwnStreamCount reserves the last streams that peers accept for leaves, which are never refused.
-	maxOwnStreamCount = stream.MaxStreamsPerOrigin - 48
-)
+// maxPendingSize bounds the bytes of one origin's control events that are not attached to a graph.
+const maxPendingSize = 32 << 20
 
 // eventSource is how an event reached this server.
 type eventSource uint8
@@ -32,12 +27,8 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 	body.Origin, body.Incarnation, body.Sequence = e.self.Name, e.self.incarnation[:], 1
 	body.CreatedAtMs = e.options.Clock.WallTime().UnixMilli()
 	if r != nil {
-		own := event.Stream{Origin: e.self.Name, Incarnation: e.self.incarnation, Class: event.GetClass(body)}
-		if len(r.own.streams) >= maxOwnStreamCount && r.own.streams.Find(own) == nil && body.GetCallLeave() == nil {
-			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED,
-				"restarts have given server %s %d event streams in room %s, which is the limit; use a new room", e.self.Name, len(r.own.streams), r.id)
-		}
-		body.RoomId = r.id
+		own := r.own.streams.SelectStream(event.Stream{Origin: e.self.Name, Incarnation: e.self.incarnation, Class: event.GetClass(body)})
+		body.RoomId, body.Incarnation = r.id, own.Incarnation[:]
 		body.Sequence = r.own.streams.GetMark(own).Complete + 1
 		body.PreviousEvent = r.own.streams.FindPredecessor(own)
 		if err := setControlParents(r, body); err != nil {
@@ -93,7 +84,8 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 		return false
 	}
 	position := writer.streams.Ensure(applied.Stream)
-	isNew := sequence > position.Highest || !e.isStored(r, applied)
+	isNextControl := applied.Stream.Class == event.ClassControl && sequence > position.Complete
+	isNew := sequence > position.Highest || isNextControl || !e.isStored(r, applied)
 	isHistory := source != fromCheckpoint && position.Complete < sequence && sequence <= position.Applied
 	if isNew && !isHistory {
 		// A renewal that preceded the event says nothing about it.
@@ -103,13 +95,22 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 		e.applyContent(writer, applied, source, isHistory)
 		e.storeEvent(r, applied, source)
 	}
-	position.Record(applied, isNew)
+	if position.Record(applied, isNew); position.IsDigestStale() {
+		if position.Hashed == mark.Complete {
+			e.hashNextSequence(r, position)
+		} else {
+			e.markTimed(r)
+		}
+	}
 	if isNew || position.Complete != mark.Complete {
 		e.getWrites().PutPosition(r.hash, position)
 		e.awaitRenewal(writer)
 	}
 	if mark.Complete < mark.Applied && writer.streams.IsComplete() {
-		writer.entries.EndCheckpoint()
+		if writer.entries.EndCheckpoint(); !e.isCovered(writer) {
+			// The history has an event that the checkpoint's digest did not cover.
+			e.detachOrigin(writer)
+		}
 	}
 	if isNew && source != fromLocal {
 		e.scheduleComparison(writer)
@@ -125,7 +126,7 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 func (e *Engine) isWithinQuota(writer *origin, candidate *event.Event) bool {
 	control := writer.room.control
 	switch {
-	case len(writer.streams) >= stream.MaxStreamsPerOrigin && writer.streams.Find(candidate.Stream) == nil:
+	case !writer.streams.HasCapacityFor(candidate.Stream):
 		return false
 	case candidate.Stream.Class == event.ClassControl:
 		return writer.peer.pendingSize < maxPendingSize || control.canAttach(candidate) || control.isAwaited(candidate)

@@ -357,7 +357,7 @@ func (e *Engine) runRoomTimers(r *room) bool {
 	if len(r.awaitingSnapshot) > 0 {
 		e.markDirty(r)
 	}
-	isAttaching := e.advanceGraph(r)
+	isHashing, isAttaching := e.advanceDigests(r), e.advanceGraph(r)
 	isEntering, isComparing, isProbing, isFetching := e.advanceEntry(r), e.advanceComparison(r), e.advanceProbe(r), e.advanceFetch(r)
-	return e.advanceForwardedRenewals(r) || isAttaching || isEntering || isComparing || isProbing || isFetching
+	return e.advanceForwardedRenewals(r) || isHashing || isAttaching || isEntering || isComparing || isProbing || isFetching
 }

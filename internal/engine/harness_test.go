@@ -19,6 +19,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/gateway"
@@ -98,11 +99,13 @@ func (absentMirror) MarkDurable(uint64)                         {}
 func (absentMirror) NotifyMirrored(_ uint64, notify func(bool)) { notify(false) }
 
 // start runs the server on its disk and connects it to every running server.
-func (s *testServer) start() {
+func (s *testServer) start() { s.startIncarnation(NewIncarnation()) }
+
+func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 	f := s.federation
 	opened := must(store.Open(store.Options{Directory: "/data", FS: s.disk}))
 	s.engine = must(New(Options{
-		ServerName: s.name, Incarnation: NewIncarnation(), StartedAt: f.clock.Now(), Directory: f.holder, Store: opened,
+		ServerName: s.name, Incarnation: incarnation, StartedAt: f.clock.Now(), Directory: f.holder, Store: opened,
 		GetSigningKey: func() ed25519.PrivateKey { return s.key },
 		Mirror:        absentMirror{},
 		Router:        keyroute.New(keyroute.Options{ServerName: s.name, Clock: f.clock, SendToPeer: func(string, []byte) bool { return false }}),

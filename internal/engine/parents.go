@@ -86,6 +86,12 @@ func (e *Engine) applyAwaited(writer *origin, awaited *event.Event, source event
 	}
 	e.applyContent(writer, awaited, source, false)
 	e.storeEvent(r, awaited, source)
+	if writer.streams.HasCapacityFor(awaited.Stream) {
+		position := writer.streams.Ensure(awaited.Stream)
+		position.RecordOutOfOrder(awaited)
+		e.getWrites().PutPosition(r.hash, position)
+		e.markTimed(r)
+	}
 	if e.batch.recordSize >= maxLogRecordSize {
 		e.applyWrites()
 	}

@@ -104,6 +104,7 @@ func (e *Engine) creditRenewal(p *peer, confirmedAt clock.Time) {
 	for o := range awaiting {
 		previous := o.entries.GetConfirmedAt()
 		if !e.isCovered(o) || !o.entries.Follow(e.now) {
+			e.scheduleAudit(o)
 			continue
 		}
 		delete(p.detached, o)

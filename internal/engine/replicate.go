@@ -248,8 +248,7 @@ func (e *Engine) raiseStatedMark(sender *origin, pushed *event.Event) {
 		}
 		index, sender.stated = len(sender.stated), append(sender.stated, stream.Mark{Stream: pushed.Stream})
 	}
-	mark := &sender.stated[index]
-	mark.Complete, mark.Applied = max(mark.Complete, sequence), max(mark.Applied, sequence)
+	sender.stated[index].Advance(pushed)
 	if sender.streams.GetMark(pushed.Stream).Applied < sequence {
 		e.detachOrigin(sender)
 		sender.dropMetOffers()
@@ -271,8 +270,7 @@ func (e *Engine) applyCheckpoint(sender *origin, marks []stream.Mark, liveIDs ma
 	}
 	e.detachOrigin(sender)
 	for _, mark := range marks {
-		position := sender.streams.Ensure(mark.Stream)
-		position.Applied = max(position.Applied, mark.Complete)
+		sender.streams.Ensure(mark.Stream).ApplyCheckpoint(mark)
 	}
 	// Without a gap, the events have overtaken the checkpoint and are exact.
 	if !sender.streams.IsComplete() {

@@ -156,7 +156,9 @@ func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph
 	for _, position := range stored.Positions {
 		writer := e.ensureOrigin(r, position.Stream.Origin)
 		position.Stream.Origin = writer.peer.Name // Shares the string.
-		writer.streams = append(writer.streams, position)
+		if writer.streams = append(writer.streams, position); position.IsDigestStale() {
+			e.markTimed(r)
+		}
 	}
 	for _, serverName := range control.ListServers() {
 		e.setParticipant(e.ensureOrigin(r, serverName), true)

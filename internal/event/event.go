@@ -32,7 +32,8 @@ const (
 	ClassCall
 )
 
-// Stream is a sequence of events of one room that one run of one server numbered from 1.
+// Stream is a sequence of events of one room that one server numbered from 1. Incarnation is the run
+// that began it.
 type Stream struct {
 	Origin      string
 	Incarnation Incarnation

@@ -197,7 +197,7 @@ func TestDiagnoseNamesTheFailingStep(t *testing.T) {
 		"other protocol": {func(f *testFederation) {
 			local, _ := f.servers[1].loadIdentity()
 			config := local.config.Clone()
-			config.NextProtos = []string{"rollcall-federation/2"}
+			config.NextProtos = []string{"rollcall-federation/1"}
 			f.servers[1].identity.Store(&identity{local.publicKey, config})
 		}, "TLS handshake", "no application protocol"},
 	} {

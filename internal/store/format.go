@@ -10,7 +10,7 @@ import (
 )
 
 // FormatVersion is the newest layout of keys and values that this build understands.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // ErrNewerFormat means that a newer build wrote the store.
 var ErrNewerFormat = errors.New("the store was written by a newer version of rollcall")
@@ -37,6 +37,10 @@ func (s *Store) checkFormat() error {
 	}
 	if version > FormatVersion {
 		return fmt.Errorf("%w: its format version is %d, and this build reads up to %d", ErrNewerFormat, version, FormatVersion)
+	}
+	if version < FormatVersion {
+		// Rows of format 1 stay readable; see decodePosition.
+		return s.writeFormat(false)
 	}
 	return nil
 }

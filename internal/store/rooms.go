@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -25,17 +26,30 @@ type storedPosition struct {
 	TipCreatedAtMs    int64
 	Tip               event.ID
 	Digest            stream.Digest
+	Hashed            uint64
 }
+
+// A position row of format 1 has no Hashed, and its digest is of another kind.
+const (
+	positionDigestOffset = 3*8 + len(event.ID{})
+	format1PositionSize  = positionDigestOffset + len(stream.Digest{})
+	positionSize         = format1PositionSize + 8
+)
 
 // PutPosition stores a room's progress in one stream.
 func (b *Batch) PutPosition(room RoomHash, position *stream.Position) {
-	value := binary.BigEndian.AppendUint64(make([]byte, 0, 96), position.Complete)
+	value := binary.BigEndian.AppendUint64(make([]byte, 0, positionSize), position.Complete)
 	value = binary.BigEndian.AppendUint64(value, position.Highest)
 	value = binary.BigEndian.AppendUint64(value, uint64(position.TipCreatedAtMs))
-	b.putRow(encodeStreamKey(prefixPosition, room, position.Stream), append(append(value, position.Tip[:]...), position.Digest[:]...))
+	value = append(append(value, position.Tip[:]...), position.Digest[:]...)
+	b.putRow(encodeStreamKey(prefixPosition, room, position.Stream), binary.BigEndian.AppendUint64(value, position.Hashed))
 }
 
 func decodePosition(streamKey, value []byte) (*stream.Position, error) {
+	if len(value) == format1PositionSize {
+		// The position has a stale digest, which the engine computes from the events.
+		value = slices.Concat(value[:positionDigestOffset], make([]byte, positionSize-positionDigestOffset))
+	}
 	var stored storedPosition
 	if _, err := binary.Decode(value, binary.BigEndian, &stored); err != nil {
 		return nil, err
@@ -47,7 +61,7 @@ func decodePosition(streamKey, value []byte) (*stream.Position, error) {
 	return &stream.Position{
 		Stream:   event.Stream{Class: event.Class(streamKey[0]), Origin: string(streamKey[1:originEnd]), Incarnation: event.Incarnation(streamKey[originEnd+1:])},
 		Complete: stored.Complete, Applied: stored.Complete, Highest: stored.Highest,
-		Tip: stored.Tip, TipCreatedAtMs: stored.TipCreatedAtMs, Digest: stored.Digest,
+		Tip: stored.Tip, TipCreatedAtMs: stored.TipCreatedAtMs, Digest: stored.Digest, Hashed: stored.Hashed,
 	}, nil
 }
 

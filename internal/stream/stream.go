@@ -3,25 +3,24 @@
 package stream
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/bits"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Digest is the sum of a set of event IDs modulo 2^256, so it does not depend on their order.
-type Digest [32]byte
+// Digest is a SHA-256 hash chain over the IDs of a stream's events, ordered by sequence number and
+// then by ID. It is zero for an empty stream, and where it is unknown.
+type Digest [sha256.Size]byte
 
-func (d *Digest) add(id event.ID) {
-	var carry uint64
-	for offset := 0; offset < len(d); offset += 8 {
-		var sum uint64
-		sum, carry = bits.Add64(binary.LittleEndian.Uint64(d[offset:]), binary.LittleEndian.Uint64(id[offset:]), carry)
-		binary.LittleEndian.PutUint64(d[offset:], sum)
-	}
+func (d *Digest) appendID(id event.ID) {
+	var input [len(d) + len(id)]byte
+	copy(input[copy(input[:], d[:]):], id[:])
+	*d = sha256.Sum256(input[:])
 }
 
 // Position is a server's progress in one stream. Complete is at most Applied and at most Highest.
@@ -38,32 +37,82 @@ type Position struct {
 	Tip event.ID
 	// TipCreatedAtMs orders an origin's incarnations when a new one names its predecessor.
 	TipCreatedAtMs int64
-	// Digest covers every stored event.
+	// Digest covers the events up to Hashed, which is at most Complete.
 	Digest Digest
+	Hashed uint64
+	// checkpointDigest is the origin's digest at Applied, while that is beyond Complete, or nil.
+	checkpointDigest *Digest
 }
 
-// Record accounts for an event whose sequence number is at most Applied+1.
+// Record accounts for an event whose sequence number is at most Applied+1. It leaves the digest stale
+// if the store may have other events with that number.
 func (p *Position) Record(recorded *event.Event, isNew bool) {
 	sequence := recorded.Body.Sequence
-	if isNew {
-		p.Digest.add(recorded.ID)
+	switch {
+	case sequence > p.Highest && sequence == p.Hashed+1:
+		p.ExtendDigest(recorded.ID)
+	case isNew && sequence <= p.Complete:
+		p.RecordOutOfOrder(recorded)
+		p.checkpointDigest = nil
+	case sequence > p.Applied && p.checkpointDigest != nil:
+		p.checkpointDigest.appendID(recorded.ID)
 	}
 	if sequence == p.Complete+1 || (sequence == p.Complete && recorded.ID.Compare(p.Tip) > 0) {
 		p.Complete, p.Tip, p.TipCreatedAtMs = sequence, recorded.ID, recorded.Body.CreatedAtMs
 	}
-	p.Applied, p.Highest = max(p.Applied, sequence), max(p.Highest, sequence)
+	if p.Applied, p.Highest = max(p.Applied, sequence), max(p.Highest, sequence); p.Applied == p.Complete {
+		p.checkpointDigest = nil
+	}
+}
+
+// RecordOutOfOrder accounts for a new event that is stored without advancing the stream.
+func (p *Position) RecordOutOfOrder(recorded *event.Event) {
+	sequence := recorded.Body.Sequence
+	if p.Highest = max(p.Highest, sequence); sequence <= p.Hashed {
+		p.Digest, p.Hashed = Digest{}, 0
+	}
+}
+
+// ApplyCheckpoint skips to the origin's mark.
+func (p *Position) ApplyCheckpoint(mark Mark) {
+	if mark.Complete > p.Complete && mark.Complete >= p.Applied {
+		p.Applied, p.checkpointDigest = mark.Complete, &mark.Digest
+	}
+}
+
+// IsDigestStale reports whether the digest needs ExtendDigest to reach Complete.
+func (p *Position) IsDigestStale() bool { return p.Hashed < p.Complete }
+
+// ExtendDigest takes the IDs of all events with the sequence number Hashed+1, and sorts them.
+func (p *Position) ExtendDigest(ids ...event.ID) {
+	slices.SortFunc(ids, event.ID.Compare)
+	for _, id := range ids {
+		p.Digest.appendID(id)
+	}
+	p.Hashed++
+}
+
+// getAppliedDigest returns the digest at Applied, or zero if it is unknown.
+func (p *Position) getAppliedDigest() Digest {
+	switch {
+	case p.checkpointDigest != nil:
+		return *p.checkpointDigest
+	case p.Hashed == p.Applied:
+		return p.Digest
+	}
+	return Digest{}
 }
 
 // GetMark returns what a peer is told of p.
 func (p *Position) GetMark() Mark {
 	mark := Mark{Stream: p.Stream, Complete: p.Complete, Applied: p.Applied}
-	if p.Highest == p.Complete {
+	if !p.IsDigestStale() {
 		mark.Digest = p.Digest
 	}
 	return mark
 }
 
-// Set is the positions in the streams of one origin in one room: two for each of its incarnations.
+// Set is the positions in the streams of one origin in one room.
 type Set []*Position
 
 // Find returns the position in a stream, or nil.
@@ -75,6 +124,11 @@ func (s Set) Find(stream event.Stream) *Position {
 		}
 	}
 	return nil
+}
+
+// HasCapacityFor reports whether Ensure would keep the set within MaxStreamsPerOrigin.
+func (s Set) HasCapacityFor(stream event.Stream) bool {
+	return len(s) < MaxStreamsPerOrigin || s.Find(stream) != nil
 }
 
 // Ensure returns the position in a stream, which it adds if needed.
@@ -93,6 +147,21 @@ func (s Set) GetMark(stream event.Stream) Mark {
 		return position.GetMark()
 	}
 	return Mark{Stream: stream}
+}
+
+// SelectStream returns the stream for the origin's next event, given the stream of its present run.
+// Once the set has ReuseThreshold streams of that class, a run continues one of them, which its random
+// incarnation selects. If a lost run continued the same one, the stream forks; see IsCoveredBy.
+func (s Set) SelectStream(current event.Stream) event.Stream {
+	if len(s) < ReuseThreshold || s.Find(current) != nil {
+		return current
+	}
+	candidates := slices.DeleteFunc(slices.Clone(s), func(position *Position) bool { return position.Stream.Class != current.Class })
+	// The other class can be far above the threshold, after rollbacks or in a store of format 1.
+	if len(candidates) == 0 || (len(candidates) < ReuseThreshold && len(s) < MaxStreamsPerOrigin/2) {
+		return current
+	}
+	return candidates[binary.BigEndian.Uint64(current.Incarnation[:])%uint64(len(candidates))].Stream
 }
 
 // FindPredecessor returns the ID of the event that the next event of stream follows, or nil.
@@ -136,24 +205,52 @@ func (s Set) HasApplied(marks []Mark) bool {
 }
 
 // IsCoveredBy reports whether a renewal of the origin's incarnation current, which has stated marks,
-// covers the set. The set must have all that the origin stated. It must also have nothing more of
-// earlier incarnations, because an origin restored from an old disk holds no lease for a join that
-// it has forgotten.
+// covers the set. The set must have all that the origin stated. It must also have no other call event
+// in the streams of earlier incarnations, because an origin restored from an old disk holds no lease
+// for a join that it has forgotten. Such an origin may have continued one of those streams with
+// sequence numbers that it had already used, so there the digests must match too.
 func (s Set) IsCoveredBy(stated []Mark, current event.Incarnation) bool {
 	for _, position := range s {
-		if position.Stream.Incarnation != current && position.Applied > FindMark(stated, position.Stream).Applied {
+		if position.Stream.Incarnation == current || position.Applied == 0 {
+			continue
+		}
+		mark := FindMark(stated, position.Stream)
+		if position.Applied > mark.Applied && position.Stream.Class == event.ClassControl {
+			// It needs no lease, and often arrives from a third server ahead of its push.
+			continue
+		}
+		if position.Applied != mark.Applied || mark.Digest == (Digest{}) || position.getAppliedDigest() != mark.Digest {
 			return false
 		}
 	}
 	return s.HasApplied(stated)
 }
 
+// ConflictsWith reports whether any of marks conflicts with the set's own.
+func (s Set) ConflictsWith(marks []Mark) bool {
+	return slices.ContainsFunc(marks, func(mark Mark) bool { return s.GetMark(mark.Stream).ConflictsWith(mark) })
+}
+
 // Mark is a peer's statement of its Position.
 type Mark struct {
 	Stream            event.Stream
 	Complete, Applied uint64
-	// Digest is zero when the peer stores events beyond Complete.
+	// Digest covers the events up to Complete. It is zero while the peer computes it again.
 	Digest Digest
+}
+
+// Advance moves an origin's mark in its own stream to an event that it pushed.
+func (m *Mark) Advance(pushed *event.Event) {
+	sequence := pushed.Body.Sequence
+	switch {
+	case sequence <= m.Complete:
+		return
+	case sequence == m.Complete+1 && (m.Complete == 0 || m.Digest != Digest{}):
+		m.Digest.appendID(pushed.ID)
+	default:
+		m.Digest = Digest{}
+	}
+	m.Complete, m.Applied = sequence, max(m.Applied, sequence)
 }
 
 // ConflictsWith reports whether two servers hold different events under the same numbers.
@@ -163,9 +260,9 @@ func (m Mark) ConflictsWith(other Mark) bool {
 
 // FindMark returns the mark of stream in marks, which is at zero if there is none.
 func FindMark(marks []Mark, stream event.Stream) Mark {
-	for _, mark := range marks {
-		if mark.Stream == stream {
-			return mark
+	for index := range marks {
+		if mark := &marks[index]; mark.Stream.Incarnation == stream.Incarnation && mark.Stream == stream {
+			return *mark
 		}
 	}
 	return Mark{Stream: stream}
@@ -189,8 +286,9 @@ func (m Mark) Encode() *pb.StreamMark {
 }
 
 const (
-	// MaxStreamsPerOrigin bounds a Set. It allows a server to restart 1,024 times while it writes
-	// to one room in each run.
+	// ReuseThreshold is the number of streams of one class from which an origin adds no more.
+	ReuseThreshold = 64
+	// MaxStreamsPerOrigin bounds the Set of an origin that ignores ReuseThreshold.
 	MaxStreamsPerOrigin = 2048
 	// maxSequence keeps arithmetic on a peer's sequence numbers from overflowing.
 	maxSequence = 1 << 62

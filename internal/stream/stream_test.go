@@ -15,8 +15,75 @@ var (
 	newStream = event.Stream{Origin: "a", Incarnation: event.Incarnation{2}, Class: event.ClassCall}
 )
 
+func createEvent(sequence uint64, variant byte) *event.Event {
+	return &event.Event{ID: sha256.Sum256([]byte{byte(sequence), variant}), Body: &pb.Event{Sequence: sequence}}
+}
+
 func record(set *Set, stream event.Stream, sequence uint64, variant byte) {
-	set.Ensure(stream).Record(&event.Event{ID: sha256.Sum256([]byte{byte(sequence), variant}), Body: &pb.Event{Sequence: sequence}}, true)
+	set.Ensure(stream).Record(createEvent(sequence, variant), true)
+}
+
+// createBranch returns a set with eventCount events in oldStream.
+func createBranch(eventCount uint64, variant byte) (set Set) {
+	for index := range eventCount {
+		record(&set, oldStream, index+1, variant)
+	}
+	return set
+}
+
+func TestDigestSeparatesIDsWithEqualSums(t *testing.T) {
+	computeDigest := func(ids ...event.ID) Digest {
+		var position Position
+		var expected Digest
+		for index, id := range ids {
+			position.Record(&event.Event{ID: id, Body: &pb.Event{Sequence: uint64(index + 1)}}, true)
+			expected = sha256.Sum256(append(expected[:], id[:]...))
+		}
+		if position.GetMark().Digest != expected {
+			t.Errorf("digest is %x, expected the hash chain %x", position.Digest, expected)
+		}
+		return position.Digest
+	}
+	if computeDigest(event.ID{1}, event.ID{6}) == computeDigest(event.ID{2}, event.ID{5}) {
+		t.Error("different IDs have the same digest")
+	}
+}
+
+func TestRenewalDoesNotCoverAnotherBranch(t *testing.T) {
+	var checkpointed Set
+	checkpointed.Ensure(oldStream).ApplyCheckpoint(createBranch(2, 'x').GetMark(oldStream))
+	record(&checkpointed, oldStream, 3, 'x')
+	for name, set := range map[string]Set{"complete": createBranch(3, 'x'), "checkpointed": checkpointed} {
+		for variant, expected := range map[byte]bool{'x': true, 'y': false} {
+			stated := createBranch(2, variant).GetMark(oldStream)
+			stated.Advance(createEvent(3, 'x'))
+			if actual := set.IsCoveredBy([]Mark{stated}, newStream.Incarnation); actual != expected {
+				t.Errorf("%s set, stated branch %c: IsCoveredBy is %t", name, variant, actual)
+			}
+		}
+	}
+}
+
+func TestSelectStreamContinuesAStreamFromTheThresholdOn(t *testing.T) {
+	for _, test := range []struct {
+		callCount, controlCount int
+		isContinued             bool
+	}{
+		{ReuseThreshold - 1, ReuseThreshold, false},
+		{ReuseThreshold, 1, true},
+		{1, MaxStreamsPerOrigin - 1, true},
+		{0, MaxStreamsPerOrigin - 1, false},
+	} {
+		var set Set
+		for class, count := range map[event.Class]int{event.ClassCall: test.callCount, event.ClassControl: test.controlCount} {
+			for index := range count {
+				set.Ensure(event.Stream{Origin: "a", Class: class, Incarnation: event.Incarnation{0, byte(index), byte(index >> 8)}})
+			}
+		}
+		if selected := set.SelectStream(newStream); (selected != newStream) != test.isContinued || selected.Class != event.ClassCall {
+			t.Errorf("%+v: selected stream is %+v", test, selected)
+		}
+	}
 }
 
 func TestDigestExposesTwoEventsUnderOneNumberUntilBothAreHeld(t *testing.T) {
@@ -28,6 +95,11 @@ func TestDigestExposesTwoEventsUnderOneNumberUntilBothAreHeld(t *testing.T) {
 	}
 	record(&first, oldStream, 1, 'y')
 	record(&second, oldStream, 1, 'x')
+	if mark := first.GetMark(oldStream); !first[0].IsDigestStale() || mark.Digest != (Digest{}) {
+		t.Errorf("mark is %+v, expected no digest until it is computed again", mark)
+	}
+	first[0].ExtendDigest(createEvent(1, 'x').ID, createEvent(1, 'y').ID)
+	second[0].ExtendDigest(createEvent(1, 'y').ID, createEvent(1, 'x').ID)
 	if *first[0] != *second[0] {
 		t.Errorf("positions with the same events differ: %+v and %+v", first[0], second[0])
 	}
@@ -47,7 +119,7 @@ func TestRenewalCoversOnlyStatedMarks(t *testing.T) {
 		"the origin forgot an event":        {1, 1, false},
 		"a present event overtook its push": {2, 0, true},
 	} {
-		stated := []Mark{{Stream: oldStream, Applied: test.oldMark}, {Stream: newStream, Applied: test.newMark}}
+		stated := []Mark{createBranch(test.oldMark, 0).GetMark(oldStream), {Stream: newStream, Applied: test.newMark}}
 		if actual := set.IsCoveredBy(stated, newStream.Incarnation); actual != test.expected {
 			t.Errorf("%s: IsCoveredBy is %t", name, actual)
 		}

@@ -396,8 +396,9 @@ type StreamMark struct {
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Set when a checkpoint took the roster beyond `sequence`.
 	CheckpointSequence uint64 `protobuf:"varint,5,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
-	// The sum of the stored events' IDs, which exposes two events under one number. Empty while
-	// events beyond `sequence` are stored.
+	// A hash chain over the IDs of the events up to `sequence`, ordered by sequence number and then by
+	// ID. It starts at 32 zero bytes, and each step is SHA-256(digest, ID). It exposes two events under
+	// one number. Empty while the sender computes it again.
 	Digest        []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

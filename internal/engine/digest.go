@@ -1,0 +1,59 @@
+package engine
+
+import (
+	"crypto/sha256"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/stream"
+)
+
+// A digest follows the events that arrive in order. After a second event under one sequence number,
+// and for a position of store format 1, it is computed again from the store.
+
+// hashNextSequence extends the digest of position by the stored events of one sequence number.
+func (e *Engine) hashNextSequence(r *room, position *stream.Position) {
+	events, _, err := e.getStore().ReadStream(r.hash, position.Stream, position.Hashed, 1)
+	if e.checkStore(err); e.err != nil {
+		return
+	}
+	ids := make([]event.ID, len(events))
+	for index, signed := range events {
+		ids[index] = sha256.Sum256(signed.Body)
+	}
+	position.ExtendDigest(ids...)
+}
+
+// advanceDigests spends up to tickAttachTime on stale digests, and reports whether any remain.
+func (e *Engine) advanceDigests(r *room) bool {
+	hasTime := e.limitHoldTime(tickAttachTime)
+	for _, writer := range r.origins {
+		for _, position := range writer.streams {
+			if !position.IsDigestStale() {
+				continue
+			}
+			for position.IsDigestStale() {
+				if !hasTime() || e.err != nil {
+					return true
+				}
+				e.hashNextSequence(r, position)
+			}
+			e.getWrites().PutPosition(r.hash, position)
+			e.awaitRenewal(writer)
+			e.scheduleComparison(writer)
+		}
+	}
+	return false
+}
+
+// scheduleAudit exchanges summaries with an origin whose stated digests conflict with this server's.
+// Each side then fetches the other's branch of the stream.
+func (e *Engine) scheduleAudit(o *origin) {
+	if !o.streams.ConflictsWith(o.stated) {
+		return
+	}
+	o.needsAnswer = true
+	if r := o.room; r.compareAt == 0 {
+		r.compareAt = e.now.Add(comparisonInterval)
+		e.markTimed(r)
+	}
+}

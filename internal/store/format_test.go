@@ -1,0 +1,33 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/stream"
+)
+
+func TestFormat1PositionsOpenWithStaleDigests(t *testing.T) {
+	fileSystem, room := vfs.NewMem(), HashRoomID("room")
+	expected := stream.Position{Stream: event.Stream{Origin: "a"}, Complete: 3, Applied: 3, Highest: 4, TipCreatedAtMs: 5, Tip: event.ID{6}}
+	row := slices.Concat([]byte{7: 3, 15: 4, 23: 5}, expected.Tip[:], bytes.Repeat([]byte{7}, 32))
+	s := openTestStore(t, fileSystem)
+	requireNoError(t, s.db.Set([]byte(formatVersionKey), []byte("1"), nil))
+	requireNoError(t, s.db.Set(encodeStreamKey(prefixPosition, room, expected.Stream), row, nil))
+	requireNoError(t, s.Close())
+
+	s = openTestStore(t, fileSystem)
+	stored, err := s.ReadRoom(room)
+	if requireNoError(t, err); len(stored.Positions) != 1 || *stored.Positions[0] != expected {
+		t.Errorf("positions are %+v, expected %+v", stored.Positions, expected)
+	}
+	if version, _, _ := s.readMetadata(formatVersionKey); string(version) != strconv.Itoa(FormatVersion) {
+		t.Errorf("format version is %s, expected %d", version, FormatVersion)
+	}
+	requireNeedsRestore(t, s, true)
+}
