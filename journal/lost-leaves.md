@@ -52,6 +52,6 @@ last confirmation and the server was back by then, or the disk was rolled back t
 
 | Guess | Counterexample |
 | --- | --- |
-| A mirror's first inventory says whether its copy is complete. | Seeds 722 and 1294: a mirror that restarted with the owner withheld its mark, and never sent it once a push had arrived. Devices rejoined after a plain restart. |
-| The server and the checker can use the same 15 s. | Seed 796: the server dates a first frame by the start of its handshake, so it sees a slightly greater age. |
-| A delta can move a member to its real origin. | Both SDKs ignore the origin in an update. The server sends a second snapshot, which earlier SDKs accept too. |
+| A mirror's first inventory says whether its copy is complete. | In two random schedules, a mirror that restarted with the owner withheld its mark, and never sent it once a push had arrived. Devices rejoined after a plain restart. |
+| The server and the checker can use the same 15 s. | One schedule fell between them. The server dates a first frame by the start of its handshake, so it sees a slightly greater age. |
+| A delta can move a member to its real origin. | Both SDKs ignore the origin in an update. The server sends a second snapshot, which earlier SDKs accept too. At first it sent one for each late resume; they now share one. |

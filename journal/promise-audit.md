@@ -87,7 +87,7 @@ two gave false reports. Another 1,900 let several servers lose their disks, 1,50
 64 kbit/s, and 20 failed. Three were false reports that are fixed. Two are false reports that remain: a join
 that waited for an unreachable room after a rollback, and a rolled-back server's first snapshot, taken for a leave,
 while a slow mirror was still returning the join. The rest were sorted by their fault lists, and not each traced:
-they appear to be the [known limits](../docs/failures.md#known-limits), or to lose every copy of a room.
+they appeared to be [lost leaves](lost-leaves.md), or to lose every copy of a room. [Later runs](simulation.md#several-disks) traced such schedules.
 
 A simulation of 220 calls often hangs, because a simulated fsync holds one of Pebble's mutexes. Real time is not affected.
 

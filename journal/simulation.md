@@ -75,12 +75,22 @@ The backlog test was first written at 64 kbit/s, and failed. An event waits behi
 The [audit](promise-audit.md) later changed the window, and put the test back. A link's rate is unknown for one round trip, so its first burst trades the slowest
 supported link against a round trip for every large rotation.
 
-## Two seeds that still fail
+## Several disks
 
-Seeds 20001 to 22000 passed at commit 2704aeb. Seeds 30001 to 32000 at 21ef388 had two failures, which both commits show.
-Both look like false reports. Each would need another excuse in the checker, and none was added.
+Seeds 20001 to 22000 passed at commit 2704aeb, and 2 of seeds 30001 to 32000 failed at 21ef388. The audit's multi-disk generator
+had not been kept, so `TestMultiDiskSchedules` is a new one. Against a5ba353, 11 of its first 1,500 seeds failed. After
+[lost leaves](lost-leaves.md) were fixed, a variant that turns a third of all faults into disk losses failed 15 of 800.
 
-| Seed | Report | Timeline |
+| Schedules | Cause | Change |
 | --- | --- | --- |
-| 31902 | `event_not_durable` | A cut-off server acknowledged a hang-up as unmirrored, and was rolled back. The device had stopped reading, and read that receipt 27 s later, so the checker dates the event after the rollback. |
-| 30391 | `wrongful_leave` | A rollback 128 ms after a join's commit, with a round trip of 250 ms, destroyed it before any receipt. The device rejoined. Whether a mirror had the join was not traced. |
+| 1 of the 11 | An isolated server fired a lease and was wiped. The device resumed. | Product: [lost leaves](lost-leaves.md). |
+| 1 of the 11 | Two servers lost a hang-up, and a device listed the member again. | The same. |
+| 1 of the 15 | A late mirror returned a leave, which made the server ready. It renewed at once, and stated the leave only at its next tick, so a peer showed a ghost for 1.1 s. | Product: the marks precede the renewal. |
+| 8 of the 11 | A server and a mirror lost their disks, and the other mirror was unreachable. | Checker: the allowance begins with a mirror that has a copy, or with all mirrors. |
+| 1 of the 11 | A pause of 0.7 s restarted the gap of a device that was silent for 20 s. A short enough pause cannot be detected. | Checker: a pause under 1 s extends the gap by its length. |
+| 4 of the 15 | A device rejoined on a server that had lost the room, and could reach no other. | Checker: such a server does not count as one of the room. |
+| 10 of the 15 | A server and both its mirrors lost their disks, and its users were no longer in their rooms. These were sorted by their faults and errors. | Generator: it no longer draws that. |
+| Seed 30391 | The rollback's copy was taken between a join's request and its commit, and no mirror had the join. The checker dated the join by its request. | Checker: also by its first sighting. |
+| Seed 31902 | A stalled device read an unmirrored receipt 27 s late, after the rollback that destroyed the event. | Checker: that receipt is dated by the event's first sighting. |
+
+Each change to the checker has a test on both sides in `internal/bench/check/disks_test.go`.

@@ -16,7 +16,8 @@ import (
 // That shows the missing devices a little longer, which is safe if their entries are unexpired on
 // other servers too, and if the log has lost no leave. A peer's copy of the server's last renewal
 // proves both up to that renewal, and each resume reports the later leaves (departures.go). The
-// server still issues no renewal, accepts no join and answers no request.
+// missing devices get no keys (resume.go). The server still issues no renewal, accepts no join and
+// answers no request.
 type shortOutage struct {
 	// loadedAt is when the wait for the mirrors began.
 	loadedAt clock.Time

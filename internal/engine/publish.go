@@ -44,10 +44,6 @@ func (e *Engine) publishRoster(r *room) {
 	e.notifyWatchers(r, changes)
 	if delta := r.buildDelta(changes, out); len(r.subscribers) > 0 && len(delta.Removals)+len(delta.Members)+len(delta.Confirmations) > 0 {
 		out.delta = encodeServerMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: delta}})
-		if slices.ContainsFunc(changes, func(change roster.Change) bool { return change.HasNewOrigin }) {
-			// Only a snapshot can change a member's origin. Concatenated frames are one frame.
-			out.delta = append(out.delta, r.encodeSnapshot()...)
-		}
 	}
 	for _, waiting := range r.awaitingConfirmations {
 		if waiting.isAwaitingConfirmations = false; waiting.isSubscribed && waiting.membership.room == r {
@@ -169,12 +165,18 @@ func (e *Engine) subscribeJoiners(r *room, out *publication) {
 		return
 	}
 	out.snapshot = r.encodeSnapshot()
+	hasNewOrigin := false
 	for _, request := range out.joiners {
 		s := request.session
+		hasNewOrigin = s.membership.entry.TakeOriginChange() || hasNewOrigin
 		s.join, s.isSubscribed = nil, true
 		// Appending leaves alone the elements that earlier effects hold.
 		r.subscribers = append(r.subscribers, s.connection)
 		s.acknowledge(request.requestID, s.membership.entry.EventID)
+	}
+	if hasNewOrigin {
+		// Only a snapshot tells earlier subscribers of a member's new origin. Concatenated frames are one frame.
+		out.delta = append(out.delta, out.snapshot...)
 	}
 }
 

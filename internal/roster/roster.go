@@ -33,9 +33,9 @@ type Entry struct {
 	isWithheld bool
 	// isDirty is set while the entry is in Roster.dirtyEntries, and isUpdated if Content changed since.
 	isDirty, isUpdated bool
-	// isUnconfirmed is the value of SetUnconfirmed, and wasUnconfirmed its value at the last Change.
-	isUnconfirmed, wasUnconfirmed bool
-	hiddenReason                  pb.LeaveReason
+	// isUnconfirmed is the value of SetUnconfirmed, and hasNewOrigin that of TakeOriginChange.
+	isUnconfirmed, hasNewOrigin bool
+	hiddenReason                pb.LeaveReason
 	// hiddenConfirmedAt is the last first-hand renewal that covered a hidden entry.
 	hiddenConfirmedAt clock.Time
 }
@@ -51,8 +51,14 @@ func (e *Entry) IsUnconfirmed() bool { return e.isUnconfirmed }
 
 // SetUnconfirmed changes IsUnconfirmed, which is an update if the entry is shown.
 func (e *Entry) SetUnconfirmed(isUnconfirmed bool) {
-	e.isUnconfirmed = isUnconfirmed
+	e.isUnconfirmed, e.hasNewOrigin = isUnconfirmed, e.Handle != 0
 	e.markUpdated()
+}
+
+// TakeOriginChange reports, once, that GetOriginHandle has changed since the entry was added.
+func (e *Entry) TakeOriginChange() (hasNewOrigin bool) {
+	hasNewOrigin, e.hasNewOrigin = e.hasNewOrigin, false
+	return hasNewOrigin
 }
 
 // GetOriginHandle returns the handle whose confirmations apply to the entry.
@@ -127,8 +133,6 @@ type Change struct {
 	Handle uint32
 	// IsUpdate distinguishes new content from a new member.
 	IsUpdate bool
-	// HasNewOrigin is set for an update that changes the entry's GetOriginHandle.
-	HasNewOrigin bool
 	// LeaveReason is set for a removal, and ConfirmedAt is then the last renewal that covered it.
 	LeaveReason pb.LeaveReason
 	ConfirmedAt clock.Time
@@ -147,12 +151,12 @@ func (r *Roster) TakeChanges() []Change {
 			entry.Handle = r.lastHandle
 			changes = append(changes, Change{Entry: entry, Handle: entry.Handle})
 		case entry.isShown && entry.isUpdated:
-			changes = append(changes, Change{Entry: entry, Handle: entry.Handle, IsUpdate: true, HasNewOrigin: entry.isUnconfirmed != entry.wasUnconfirmed})
+			changes = append(changes, Change{Entry: entry, Handle: entry.Handle, IsUpdate: true})
 		case !entry.isShown && entry.Handle != 0:
 			changes = append(changes, Change{Entry: entry, Handle: entry.Handle, LeaveReason: entry.hiddenReason, ConfirmedAt: entry.hiddenConfirmedAt})
 			entry.Handle = 0
 		}
-		entry.isDirty, entry.isUpdated, entry.wasUnconfirmed = false, false, entry.isUnconfirmed
+		entry.isDirty, entry.isUpdated = false, false
 	}
 	r.dirtyEntries = nil
 	return changes

@@ -2,12 +2,15 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/memnet"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 func TestLostLeaveWithoutAWitnessRevivesNoMembership(t *testing.T) {
@@ -154,6 +157,39 @@ func TestLeaveFromALateMirrorPrecedesTheNextRenewal(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if count := b.countChanges(client.MemberAdded, "leaver"); count != 1 {
 			f.Errorf("b added the leaver %d times, expected once", count)
+		}
+	})
+}
+
+func TestLateResumesShareOneSnapshotForTheEarlierDevices(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		var snapshotCount atomic.Int32
+		countSnapshots := func(frame *pb.ServerFrame) bool {
+			for _, message := range frame.Messages {
+				if message.GetSnapshot() != nil {
+					snapshotCount.Add(1)
+				}
+			}
+			return true
+		}
+		members := []*device{f.startDevice(deviceOptions{id: "a", filterFrame: countSnapshots}).waitJoined(), f.join(serverB, "b")}
+		for index := range 10 {
+			members = append(members, f.join(serverA, fmt.Sprint("late", index)))
+		}
+		f.waitUntil(10*time.Second, f.verifyCall(members...))
+		for _, late := range members[2:] {
+			late.disconnect()
+			time.Sleep(70 * time.Millisecond)
+		}
+		f.Servers[serverA].Crash()
+		f.requireNoError(f.Servers[serverA].Start())
+		time.Sleep(4500 * time.Millisecond)
+		snapshotCount.Store(0)
+		f.Network.HealAll()
+		f.waitUntil(5*time.Second, f.verifyCall(members...))
+		time.Sleep(time.Second)
+		if count := snapshotCount.Load(); count != 1 {
+			f.Errorf("10 late resumes gave the first device %d snapshots, expected 1", count)
 		}
 	})
 }
