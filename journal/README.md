@@ -11,6 +11,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [state-resolution](state-resolution.md) | Work in proportion to the fork |
 | | [commit-pipeline](commit-pipeline.md) | One mutex, and effects held back until the fsync |
 | Keys | [key-bundles](key-bundles.md) | Bundles, not one message for each recipient |
+| | [key-repair](key-repair.md) | Only unconfirmed keys are repeated; reports wait for slow devices |
 | | [key-rotation](key-rotation.md) | Rotation by deadline, not by a fixed window |
 | | [sdk-memory](sdk-memory.md) | Key state for four million pairs |
 | Failures | [mirror-wait](mirror-wait.md) | An acknowledgement waits for one mirror |

@@ -57,8 +57,16 @@ Each was removed or changed on purpose, and the named test failed.
 | No detection of a draining call | `TestLeaveStormIsBatched` |
 
 The last two rows are the conflict above: no single lead passes both. So the lead is 5 s, and falls to
-2.5 s only while a tenth of the call has left and leaves keep arriving. The price: a relay failover in the
-last seconds of a mass hang-up can cost a receiver about 2 s of frames.
+2.75 s only while a tenth of a call of over 128 senders has left and leaves keep arriving. The price: a relay
+failover in the last seconds of such a mass hang-up can cost a receiver about 2 s of frames.
+
+That lead was first 2.5 to 3.5 s, in every draining call. `broadcast` (10,000 devices, 100 senders) then had 22,315 violations of P5
+on an overloaded generator. Postponing saves each device one key per sender, which is 6 KB there, so a call of few senders now keeps
+the 5 s. With many senders the jitter was halved, to a lead of 2.75 to 3.25 s: the modelled storm went from 767 to 758 deliveries.
+By calculation, a lead of 3.5 s would make every sender of `leave-storm` rotate twice, for about 550,000.
+
+I suspected that a listener's work for each leave grew with the call. `BenchmarkListenerRosterChange` gives 0.4, 0.5 and 0.8 µs
+for a leave and a join at 100, 1,000 and 10,000 members. No step depends on the size; the rise is probably cache misses.
 
 ## Corrections to the first design
 
@@ -75,7 +83,7 @@ last seconds of a mass hang-up can cost a receiver about 2 s of frames.
 - **A restarted server may state older confirmations than before.** Taking them at face value would mute
   the call, so a generation's confirmation only falls when it gains a holder.
 - **An idle receiver can fall behind any look-ahead bound.** A generation is therefore retired at step 128.
-- **Reports up to 1,024 members**, not only after bans: otherwise a ban that finds an unreported pending
+- **Urgent reports up to 1,024 members**, not only after bans: otherwise a ban that finds an unreported pending
   generation waits up to 5 s for it.
 
 ## Not solved
