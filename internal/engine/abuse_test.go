@@ -20,6 +20,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -196,11 +197,12 @@ func TestHeadsOfOneOriginAreBoundedAndHonestServersConverge(t *testing.T) {
 		for _, target := range []*testServer{a, b} {
 			flooder := f.servers["m"].newForger(roomID)
 			must(0, f.injectEvents("m", target.name, roomID, flooder.signJoins(300, heads...)...))
-			if count := target.countMembers(roomID) - countBefore; count != maxOriginHeadCount {
-				t.Errorf("%d concurrent events entered the graph of %s, expected %d", count, target.name, maxOriginHeadCount)
+			if count := target.countMembers(roomID) - countBefore; count != roomgraph.MaxOriginHeadCount {
+				t.Errorf("%d concurrent events entered the graph of %s, expected %d", count, target.name, roomgraph.MaxOriginHeadCount)
 			}
 		}
 		time.Sleep(5 * time.Second)
+		f.expectSameGraph(roomID, abm[:2], countBefore+roomgraph.MaxOriginHeadCount)
 		for _, user := range []string{"v", "w"} {
 			for _, server := range []*testServer{a, b} {
 				server.join(user, roomID)

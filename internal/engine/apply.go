@@ -59,6 +59,9 @@ func setControlParents(r *room, body *pb.Event) error {
 // commitEvent authorises, signs and applies an event of a local user, and queues it for the peers.
 func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 	signed, err := e.signEvent(r, body)
+	if err == nil && signed.Stream.Class == event.ClassControl {
+		err = r.control.usage.checkLocalEvent(signed)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -121,12 +124,12 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 	return isNew
 }
 
-// isWithinQuota bounds the memory that one origin can fill. A control event that another origin
+// isWithinQuota bounds the memory and the graph that one origin can fill. A control event that another origin
 // waits for is always taken, here or by applyAwaited, so a quota never blocks an honest server's events.
 func (e *Engine) isWithinQuota(writer *origin, candidate *event.Event) bool {
 	control := writer.room.control
 	switch {
-	case !writer.streams.HasCapacityFor(candidate.Stream):
+	case !writer.streams.HasCapacityFor(candidate.Stream) || control.usage.isRefused(candidate.Stream):
 		return false
 	case candidate.Stream.Class == event.ClassControl:
 		return writer.peer.pendingSize < maxPendingSize || control.canAttach(candidate) || control.isAwaited(candidate)
@@ -178,7 +181,7 @@ func (e *Engine) applyContent(writer *origin, applied *event.Event, source event
 			hasTime = hasUnlimitedTime
 		}
 		e.applyStateChanges(r, r.control.add(&pendingEvent{Event: applied, chargedPeer: writer.peer, isRequired: source == fromLocal}, hasTime))
-		if len(r.control.ready) > 0 {
+		if r.control.hasWork() {
 			e.markTimed(r)
 		}
 	}

@@ -1,20 +1,18 @@
 package engine
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/limits"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
-	// maxOriginHeadCount bounds the heads of one origin, since each head slows every later event of the
-	// room. An honest origin has one, because its events name its own heads first.
-	maxOriginHeadCount = limits.MaxControlParentCount
 	// maxAttachTime is how long one hold of the mutex attaches peers' events. Each later tick spends
 	// tickAttachTime on the rest.
 	maxAttachTime  = 100 * time.Millisecond
@@ -22,7 +20,7 @@ const (
 )
 
 // controlGraph is a room's graph, and the stored control events that are not attached to it yet.
-// Such an event waits for a parent, is ready for its turn, or is in excess of its origin's heads.
+// Such an event waits for a parent, or is ready for its turn.
 type controlGraph struct {
 	*roomgraph.Graph
 	// unattached has them all. It and pending are nil when empty.
@@ -33,6 +31,12 @@ type controlGraph struct {
 	// exclusions counts what the authorised bans, kicks and removals among them exclude. They apply at
 	// once, or an origin could suspend a ban by withholding one of the ban's parents.
 	exclusions map[exclusion]int
+
+	usage quotaUsage
+	// loadedSuspendedCount is usage.suspendedCount when the graph was built.
+	loadedSuspendedCount int
+	// findStored returns a stored event or nil. Those of suspended origins are read when a child needs them.
+	findStored func(event.ID) *event.Event
 }
 
 // pendingEvent is charged to the quota of its origin until it is attached.
@@ -40,9 +44,8 @@ type pendingEvent struct {
 	*event.Event
 	chargedPeer   *peer
 	missingParent event.ID
-	// isRequired exempts an event that is local, or that another origin builds on, from the bound on heads.
+	// isRequired marks an event that is local, or that another origin builds on. No quota refuses its parents.
 	isRequired bool
-	isExcess   bool
 	// isExcluding is set while the event is counted in exclusions.
 	isExcluding bool
 }
@@ -70,27 +73,55 @@ func newControlGraph(roomID string) *controlGraph {
 
 // loadControlGraph returns the graph of a room's control events, which may be in any order.
 func loadControlGraph(roomID string, stored store.Room) *controlGraph {
-	restored, err := roomgraph.RestoreGraph(roomID, stored.GraphSnapshot, stored.ControlEvents)
-	if err != nil {
-		restored = roomgraph.NewGraph(roomID) // Most rooms have no snapshot, which only saves time.
+	graph, suspended := newControlGraph(roomID), make(map[event.ID]*event.Event)
+	for _, loaded := range stored.ControlEvents {
+		graph.usage.chargeEvent(loaded)
 	}
-	graph := &controlGraph{Graph: restored}
+	for _, loaded := range stored.ControlEvents {
+		if graph.usage.isRefused(loaded.Stream) && loaded.Body.GetCreate() == nil {
+			suspended[loaded.ID] = loaded
+		}
+	}
+	graph.loadedSuspendedCount, graph.findStored = graph.usage.suspendedCount, func(id event.ID) *event.Event { return suspended[id] }
+	// Most rooms have no snapshot, which only saves time.
+	if snapshot, isCurrent := bytes.CutPrefix(stored.GraphSnapshot, graph.encodeSnapshotPrefix()); isCurrent {
+		if restored, err := roomgraph.RestoreGraph(roomID, snapshot, stored.ControlEvents); err == nil {
+			graph.Graph = restored
+		}
+	}
 	graph.Load(func() {
-		for _, replayed := range stored.ControlEvents {
-			graph.add(&pendingEvent{Event: replayed}, hasUnlimitedTime)
+		for _, loaded := range stored.ControlEvents {
+			if suspended[loaded.ID] == nil && !graph.Has(loaded.ID) {
+				graph.insert(&pendingEvent{Event: loaded}, hasUnlimitedTime)
+			}
 		}
 	})
 	return graph
+}
+
+// TakeSnapshot returns a snapshot that is valid until the next suspension, which removes events.
+func (g *controlGraph) TakeSnapshot() []byte {
+	return append(g.encodeSnapshotPrefix(), g.Graph.TakeSnapshot()...)
+}
+
+func (g *controlGraph) encodeSnapshotPrefix() []byte {
+	return binary.AppendUvarint(nil, uint64(g.loadedSuspendedCount))
 }
 
 func hasUnlimitedTime() bool { return true }
 
 // add attaches an event and, while hasTime holds, all that waited for it. It returns the changes of
 // the resolved state, and a change of TypeCallRemoval if exclusions changed.
-func (g *controlGraph) add(added *pendingEvent, hasTime func() bool) (changes []roomgraph.Change) {
+func (g *controlGraph) add(added *pendingEvent, hasTime func() bool) []roomgraph.Change {
 	if g.Has(added.ID) || g.unattached[added.ID] != nil {
 		return nil
 	}
+	g.usage.chargeEvent(added.Event)
+	return g.insert(added, hasTime)
+}
+
+// insert is add for an event that is new and counted in usage.
+func (g *controlGraph) insert(added *pendingEvent, hasTime func() bool) (changes []roomgraph.Change) {
 	added.adjustCharge(1)
 	if added.isRequired || hasTime() {
 		changes = g.attach(added, nil)
@@ -98,14 +129,24 @@ func (g *controlGraph) add(added *pendingEvent, hasTime func() bool) (changes []
 		g.ready = append(g.ready, added)
 	}
 	if !g.Has(added.ID) {
-		if g.unattached == nil {
-			g.unattached = make(map[event.ID]*pendingEvent)
-		}
-		g.unattached[added.ID] = added
+		g.addUnattached(added)
 		changes = g.updateExclusions(added, changes)
 	}
 	return g.attachReady(hasTime, changes)
 }
+
+func (g *controlGraph) addUnattached(added *pendingEvent) {
+	if g.unattached == nil {
+		g.unattached = make(map[event.ID]*pendingEvent)
+	}
+	g.unattached[added.ID] = added
+}
+
+// isStale reports whether the graph has events of an origin that has been suspended since.
+func (g *controlGraph) isStale() bool { return g.loadedSuspendedCount < g.usage.suspendedCount }
+
+// hasWork reports whether the graph needs advanceGraph.
+func (g *controlGraph) hasWork() bool { return len(g.ready) > 0 || g.isStale() }
 
 // attachReady appends to changes, as attach and updateExclusions do.
 func (g *controlGraph) attachReady(hasTime func() bool, changes []roomgraph.Change) []roomgraph.Change {
@@ -132,14 +173,11 @@ func mayRevokePermission(change roomgraph.Change) bool {
 	return change.Type == roomgraph.TypePowerLevels || change.Previous == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
 }
 
-// attach adds an event to the graph, unless it lacks a parent or is in excess.
+// attach adds an event to the graph, unless it lacks a parent.
 func (g *controlGraph) attach(next *pendingEvent, changes []roomgraph.Change) []roomgraph.Change {
 	next.isRequired = next.isRequired || g.isAwaited(next.Event)
 	if missing := g.FindMissingParents(next.Event); len(missing) > 0 {
 		g.awaitParent(next, missing[0])
-		return changes
-	}
-	if next.isExcess = !next.isRequired && g.CountSiblingHeads(next.Body) >= maxOriginHeadCount; next.isExcess {
 		return changes
 	}
 	// Add fails only for a foreign event or a missing parent.
@@ -153,7 +191,7 @@ func (g *controlGraph) attach(next *pendingEvent, changes []roomgraph.Change) []
 
 // canAttach reports whether add would attach candidate at once.
 func (g *controlGraph) canAttach(candidate *event.Event) bool {
-	return len(g.ready) == 0 && len(g.FindMissingParents(candidate)) == 0 && g.CountSiblingHeads(candidate.Body) < maxOriginHeadCount
+	return len(g.ready) == 0 && len(g.FindMissingParents(candidate)) == 0
 }
 
 // isAwaited reports whether an event of another origin waits for parent, directly or not.
@@ -167,10 +205,15 @@ func (g *controlGraph) awaitParent(child *pendingEvent, parentID event.ID) {
 		g.pending = make(map[event.ID][]*pendingEvent)
 	}
 	child.missingParent, g.pending[parentID] = parentID, append(g.pending[parentID], child)
-	for parent := g.unattached[parentID]; parent != nil && !parent.isRequired && child.isRequiring(parent.Event); {
-		if parent.isRequired = true; parent.isExcess {
-			parent.isExcess, g.ready = false, append(g.ready, parent)
+	if g.loadedSuspendedCount > 0 && g.unattached[parentID] == nil {
+		if stored := g.findStored(parentID); stored != nil {
+			restored := &pendingEvent{Event: stored}
+			g.addUnattached(restored)
+			g.ready = append(g.ready, restored)
 		}
+	}
+	for parent := g.unattached[parentID]; parent != nil && !parent.isRequired && child.isRequiring(parent.Event); {
+		parent.isRequired = true
 		child, parent = parent, g.unattached[parent.missingParent]
 	}
 }
@@ -207,7 +250,7 @@ func (g *controlGraph) updateExclusions(updated *pendingEvent, changes []roomgra
 // getExclusion returns why a moderator's event ends a membership of a joined user, or UNSPECIFIED.
 func (g *controlGraph) getExclusion(userID string, id event.MembershipID) pb.LeaveReason {
 	switch {
-	case g.exclusions[exclusion{userID: userID}] > 0:
+	case g.exclusions[exclusion{userID: userID}] > 0 || g.usage.isSuspended(event.GetServerName(userID)):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	case g.exclusions[exclusion{isRemoval: true, prefix: id.GetPrefix()}] > 0:
 		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
@@ -217,9 +260,16 @@ func (g *controlGraph) getExclusion(userID string, id event.MembershipID) pb.Lea
 	return g.GetRemovalReason(userID, id)
 }
 
-// adoptPending charges the unattached events of a graph that was just loaded, and checks their
-// authorisation against its final state.
-func (e *Engine) adoptPending(graph *controlGraph) {
+// adoptGraph takes the graph that was just built for r. It charges the unattached events in place of
+// those of the room's previous graph, and checks their authorisation against the final state.
+func (e *Engine) adoptGraph(r *room) {
+	graph := r.control
+	graph.EnablePaging(e.graphPages)
+	graph.findStored = func(id event.ID) *event.Event { return e.findControlEvent(r, id) }
+	for chargedPeer, size := range e.unloadedCharges[r.hash] {
+		chargedPeer.pendingSize -= size
+	}
+	delete(e.unloadedCharges, r.hash)
 	for _, loaded := range graph.unattached {
 		loaded.chargedPeer = e.ensurePeer(loaded.Stream.Origin)
 		loaded.adjustCharge(1)
@@ -227,10 +277,17 @@ func (e *Engine) adoptPending(graph *controlGraph) {
 	}
 }
 
-// releasePending returns the quota of a graph that is being unloaded.
-func (e *Engine) releasePending(graph *controlGraph) {
-	for _, released := range graph.unattached {
-		released.adjustCharge(-1)
+// closeGraph releases a graph of r. Its unattached events stay charged, because they stay stored.
+func (e *Engine) closeGraph(r *room, graph *controlGraph) {
+	graph.ReleasePages()
+	charges := make(map[*peer]int)
+	for _, unloaded := range graph.unattached {
+		if unloaded.chargedPeer != nil {
+			charges[unloaded.chargedPeer] += len(unloaded.Signed.Body)
+		}
+	}
+	if len(charges) > 0 {
+		e.unloadedCharges[r.hash] = charges
 	}
 }
 
@@ -239,13 +296,16 @@ func (e *Engine) limitHoldTime(limit time.Duration) func() bool {
 	return func() bool { return e.options.Clock.Now().Sub(e.now) < limit }
 }
 
-// advanceGraph attaches the events that an earlier hold had no time for, and reports whether any remain.
+// advanceGraph does the work that an earlier hold had no time for, and reports whether any remains.
 func (e *Engine) advanceGraph(r *room) bool {
-	if len(r.control.ready) == 0 {
+	if !r.control.hasWork() {
 		return false
+	}
+	if r.control.isStale() {
+		e.rebuildGraph(r)
 	}
 	e.applyStateChanges(r, r.control.attachReady(e.limitHoldTime(tickAttachTime), nil))
 	e.markDirty(r)
 	e.checkEntry(r)
-	return len(r.control.ready) > 0
+	return r.control.hasWork()
 }

@@ -118,6 +118,8 @@ type Engine struct {
 	rooms map[string]*room
 	// graphPages evicts the parts of the rooms' graphs that are not in use.
 	graphPages *paged.Cache
+	// unloadedCharges is the part of each peer's pendingSize that unloaded rooms account for.
+	unloadedCharges map[store.RoomHash]map[*peer]int
 	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
 	dirtyRooms []*room
 	timedRooms map[*room]struct{}
@@ -196,6 +198,7 @@ func New(options Options) (*Engine, error) {
 
 		reportedDepartures:  make(map[departure]bool),
 		unjoinedLeaveCounts: make(map[string]int),
+		unloadedCharges:     make(map[store.RoomHash]map[*peer]int),
 		roomCountBounds:     make(map[string]int),
 	}
 	e.self = e.ensurePeer(options.ServerName)

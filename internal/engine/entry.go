@@ -144,12 +144,12 @@ func (e *Engine) observeEntrySummary(sender *origin, marks map[string][]stream.M
 // checkEntry resumes the waiters once the control graph has reached the resident's marks.
 func (e *Engine) checkEntry(r *room) {
 	entry := r.entry
-	if entry == nil || entry.target == nil || len(r.control.ready) > 0 {
+	if entry == nil || entry.target == nil || r.control.hasWork() {
 		return
 	}
 	for _, marks := range entry.target {
 		for _, mark := range marks {
-			if mark.Stream.Class == event.ClassControl && r.getMark(mark.Stream).Complete < mark.Complete {
+			if mark.Stream.Class == event.ClassControl && r.getMark(mark.Stream).Complete < mark.Complete && !r.control.usage.isRefused(mark.Stream) {
 				return
 			}
 		}

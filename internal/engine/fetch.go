@@ -66,7 +66,9 @@ func (e *Engine) collectOffers(sender *origin, marks map[string][]stream.Mark, i
 				unmatchedCount--
 				continue
 			}
-			hasSameEvents = false
+			if hasSameEvents = false; r.control.usage.isRefused(theirs.Stream) {
+				continue
+			}
 			delay := fetchDelay
 			if theirs.Stream.Origin == e.self.Name || (isAnswer && ours.Applied < theirs.Complete && (theirs.Stream.Class == event.ClassControl || theirs.Stream.Origin == sender.peer.Name)) {
 				// Nothing is in flight: these are our own lost events, or the rest of a cut answer.
@@ -97,6 +99,9 @@ func (e *Engine) addOffer(sender *origin, offer historyOffer, delay time.Duratio
 
 // getCursor returns the sequence number after which to fetch, and whether anything is left.
 func (r *room) getCursor(offer historyOffer) (uint64, bool) {
+	if r.control.usage.isRefused(offer.stream) {
+		return 0, false
+	}
 	if offer.isAudit {
 		return offer.cursor, offer.cursor < offer.target
 	}

@@ -57,8 +57,8 @@ func (e *Engine) serveParents(reader *origin, request *pb.ParentRequest) {
 			return
 		}
 		isVisited[id] = true
-		found, err := e.getStore().ReadControlEvent(r.hash, id)
-		if e.checkStore(err); err != nil {
+		found := e.findControlEvent(r, id)
+		if found == nil {
 			return
 		}
 		if size += len(found.Signed.Body); childOrigin == "" || childOrigin == found.Stream.Origin {
@@ -75,6 +75,12 @@ func (e *Engine) serveParents(reader *origin, request *pb.ParentRequest) {
 		reader.peer.chargeWork(len(batch.Events))
 		e.sendToPeer(reader.peer, newEventsMessage(r, batch))
 	}
+}
+
+func (e *Engine) findControlEvent(r *room, id event.ID) *event.Event {
+	found, err := e.getStore().FindControlEvent(r.hash, id)
+	e.checkStore(err)
+	return found
 }
 
 // applyAwaited takes a control event that has no position in its stream yet, if another origin waits

@@ -143,6 +143,10 @@ func (e *Engine) sendControlEvents(recipient *origin, marks map[string][]stream.
 	}
 	var cursors []stream.Mark
 	for _, writer := range slices.SortedFunc(slices.Values(r.origins), func(a, b *origin) int { return cmp.Compare(getRank(b), getRank(a)) }) {
+		if r.control.usage.isSuspended(writer.peer.Name) && len(marks[writer.peer.Name]) > 0 {
+			// The recipient would refuse them, or else fetches them after the summary.
+			continue
+		}
 		for _, position := range writer.streams {
 			if mark := stream.FindMark(marks[writer.peer.Name], position.Stream); position.Stream.Class == event.ClassControl && mark.Complete < position.Complete {
 				cursors = append(cursors, mark)

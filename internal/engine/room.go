@@ -151,8 +151,7 @@ func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph
 	r.roster = roster.New(r.getExclusion)
 	r.own = e.ensureOrigin(r, e.self.Name)
 	e.rooms[roomID] = r
-	control.EnablePaging(e.graphPages)
-	e.adoptPending(control)
+	e.adoptGraph(r)
 	for _, position := range stored.Positions {
 		writer := e.ensureOrigin(r, position.Stream.Origin)
 		position.Stream.Origin = writer.peer.Name // Shares the string.
@@ -288,13 +287,13 @@ func (e *Engine) unloadRoom(r *room) {
 		delete(o.peer.awaitingRenewal, o)
 		delete(o.peer.detached, o)
 	}
-	e.releasePending(r.control)
+	e.closeGraph(r, r.control)
 	delete(e.rooms, r.id)
-	if r.isCreated() {
+	// A room with charges is loaded at the next start, which restores them.
+	if r.isCreated() && e.unloadedCharges[r.hash] == nil {
 		e.getWrites().SetRoomActive(r.id, false)
 	}
 	r.call.Close()
-	r.control.ReleasePages()
 	r.control = newControlGraph(r.id) // A request that outlives the room must not read released pages.
 }
 

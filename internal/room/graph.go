@@ -3,7 +3,7 @@
 //
 // Every answer of a Graph is a pure function of the set of events added to it. An event is
 // authorised against the resolved state of its control parents, from which its auth events are
-// also computed. The room's state is the resolution of the states at all heads.
+// also computed. The room's state is the resolution of the states at the heads that heads.go selects.
 //
 // A Graph does no I/O of its own, retains no part of an event's encoding, and is not safe for concurrent use.
 package room
@@ -63,8 +63,12 @@ type Graph struct {
 	keyNames   paged.Strings
 	keysByName indexTable
 
-	// heads lists the accepted events that have no accepted descendant, in no particular order.
-	heads []nodeIndex
+	// heads lists the accepted events that have no accepted descendant and are not surplus, in no
+	// particular order.
+	heads   []nodeIndex
+	origins []originHeads
+	// maxOriginHeadCount is MaxOriginHeadCount, except in tests.
+	maxOriginHeadCount int
 	// rejectedParents holds the parents of each rejected event until it has an accepted descendant.
 	rejectedParents map[nodeIndex][]nodeIndex
 
@@ -88,6 +92,7 @@ type Graph struct {
 // NewGraph returns the empty graph of roomID. The first event to add is the create event.
 func NewGraph(roomID string) *Graph {
 	graph := &Graph{roomID: roomID, seed: maphash.MakeSeed(), nodesByID: newIndexTable(), keysByName: newIndexTable(), joinedCounts: map[string]int{}}
+	graph.maxOriginHeadCount = MaxOriginHeadCount
 	for _, name := range [...]string{noKey: TypeCreate, powerLevelsKey: TypePowerLevels, joinRulesKey: TypeJoinRules} {
 		graph.internKey(name)
 	}
@@ -178,7 +183,7 @@ func (g *Graph) resolveHeads() []Change {
 	if g.isLoading || len(g.heads) == 0 {
 		return nil
 	}
-	return g.replaceCurrent(g.resolveEvents(g.heads))
+	return g.replaceCurrent(g.resolveEvents(g.listResolvedHeads()))
 }
 
 // outcome is what the state at an event's parents determines.
@@ -225,11 +230,14 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 		g.heads = append(g.heads, g.appendNode(appended))
 		return
 	}
+	for _, parent := range parents {
+		appended.depth = max(appended.depth, g.nodes.At(parent).depth+1)
+	}
 	if result.isRejected {
 		if g.rejectedParents == nil {
 			g.rejectedParents = map[nodeIndex][]nodeIndex{}
 		}
-		g.rejectedParents[g.appendNode(node{id: id, kind: kindRejected, state: result.state})] = slices.Clone(parents)
+		g.rejectedParents[g.appendNode(node{id: id, kind: kindRejected, depth: appended.depth, state: result.state})] = slices.Clone(parents)
 		return
 	}
 
@@ -245,6 +253,7 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 		g.admittedServers = append(g.admittedServers, serverName)
 	}
 	g.replaceHeads(parents, index)
+	g.selectHeads(event.GetServerName(added.sender), index)
 }
 
 // linkNode makes an accepted event the latest of its key, and maintains node.isIsolatedJoin.

@@ -127,7 +127,8 @@ func TestDeepAuthChainResolves(t *testing.T) {
 func TestHonestEventIsValidAtAnyHeadCount(t *testing.T) {
 	for _, headCount := range []int{limits.MaxControlParentCount, limits.MaxControlParentCount + 1, 500} {
 		f := newFixture(t)
-		base := f.events[3].ID // Before the moderator's join, so the flood's states lack it.
+		f.maxOriginHeadCount = headCount // As if several servers wrote the heads.
+		base := f.events[3].ID           // Before the moderator's join, so the flood's states lack it.
 		banned := f.send(ban(moderator, member))
 		for i := range headCount - 1 {
 			f.sendAt(join(fmt.Sprintf("@flood%d:d", i)), base)

@@ -87,6 +87,8 @@ type node struct {
 	// sender is the sender's member key.
 	sender, key   keyIndex
 	previousOfKey nodeIndex
+	// depth is the length of the longest path to the create event.
+	depth uint32
 	// content is one more than an index into Graph.contents, or 0.
 	content    uint32
 	kind       eventKind

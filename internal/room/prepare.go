@@ -72,7 +72,7 @@ func (g *Graph) authorizeCurrent(checked *action) (authEvents, error) {
 	case checked.kind == kindCreate:
 		return authEvents{}, newForbiddenError("room %s already has a create event", g.roomID)
 	default:
-		return g.authorizeAt(checked, g.heads, g.current)
+		return g.authorizeAt(checked, g.listResolvedHeads(), g.current)
 	}
 }
 
@@ -101,40 +101,38 @@ func (g *Graph) selectParents(prepared *action, preferred []nodeIndex) ([]nodeIn
 	return parents, nil
 }
 
-// rankHeads returns all heads. If one event cannot name them all, it orders them: first those of
-// serverName, so that its own heads never accumulate, then for each preferred event a head whose state
-// holds it, and then the others in an order set by their IDs.
+// rankHeads returns the resolved heads. If one event cannot name them all, it orders them: first the
+// deepest event of serverName or a head that holds it, so that its events form one chain; then its
+// heads, so that they never accumulate; then for each preferred event a head whose state holds it; and
+// then the others in an order set by their IDs.
 func (g *Graph) rankHeads(serverName string, preferred []nodeIndex) []nodeIndex {
-	if len(g.heads) <= limits.MaxControlParentCount {
-		return g.heads
+	heads := g.listResolvedHeads()
+	if len(heads) <= limits.MaxControlParentCount {
+		return heads
 	}
-	heads := slices.SortedFunc(slices.Values(g.heads), func(a, b nodeIndex) int { return g.nodes.At(a).id.Compare(g.nodes.At(b).id) })
+	heads = slices.SortedFunc(slices.Values(heads), g.compareIDs)
 	rankedCount := 0
+	rankNext := func(position int) {
+		if position >= rankedCount {
+			heads[rankedCount], heads[position] = heads[position], heads[rankedCount]
+			rankedCount++
+		}
+	}
+	if own := g.findOrigin(serverName); own != nil {
+		if g.findHolder(heads, own.deepest) < 0 {
+			heads = append(heads, own.deepest)
+		}
+		rankNext(g.findHolder(heads, own.deepest))
+	}
 	for position, head := range heads {
 		if g.getOrigin(head) == serverName && rankedCount < limits.MaxControlParentCount/2 {
-			heads[rankedCount], heads[position] = head, heads[rankedCount]
-			rankedCount++
+			rankNext(position)
 		}
 	}
 	for _, index := range preferred {
-		holder := slices.IndexFunc(heads, func(head nodeIndex) bool { return g.sets.contains(g.nodes.At(head).state, index) })
-		if holder >= rankedCount {
-			heads[rankedCount], heads[holder] = heads[holder], heads[rankedCount]
-			rankedCount++
-		}
+		rankNext(g.findHolder(heads, index))
 	}
 	return heads
-}
-
-// CountSiblingHeads returns how many heads of an event's origin are not among its parents.
-func (g *Graph) CountSiblingHeads(body *pb.Event) (headCount int) {
-	for _, head := range g.heads {
-		isHead := func(parent []byte) bool { return event.ID(parent) == g.nodes.At(head).id }
-		if g.getOrigin(head) == body.Origin && !slices.ContainsFunc(body.ControlParents, isHead) {
-			headCount++
-		}
-	}
-	return headCount
 }
 
 func (g *Graph) getOrigin(index nodeIndex) string {

@@ -63,10 +63,10 @@ func (b *Batch) PutEvent(room RoomHash, stored *event.Event) {
 	}
 }
 
-// ReadControlEvent returns a control event that the log has.
-func (s *Store) ReadControlEvent(room RoomHash, id event.ID) (*event.Event, error) {
+// FindControlEvent returns a control event, or nil if the log lacks it.
+func (s *Store) FindControlEvent(room RoomHash, id event.ID) (*event.Event, error) {
 	key, err := s.getRow(append(encodeRoomKey(prefixControl, room), id[:]...))
-	if err != nil {
+	if key == nil {
 		return nil, err
 	}
 	value, err := s.getRow(key)

@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// An origin whose control events in a room exceed its quota is suspended there. The graph then has
+// only those of its events that other origins built on, its call entries are excluded, and its further
+// control events are refused. More events never undo a suspension, and the stored ones prove it to
+// every peer, so honest servers agree whichever events each of them received.
+
+// controlQuota counts one unit for each started KiB of an event.
+type controlQuota int
+
+const controlUnitSize = 1 << 10
+
+// originControlQuota is the quota of one origin in one room. All servers must use the same value, and
+// only tests change it.
+var originControlQuota controlQuota = 1 << 17
+
+// An honest server stops well below its quota, since a restored disk may not know all that it wrote.
+// Moderation has a reserve, and one user gets a small share of the rest.
+func (q controlQuota) getModerationLimit() int { return int(q) / 8 * 7 }
+func (q controlQuota) getOrdinaryLimit() int   { return int(q) / 2 }
+func (q controlQuota) getUserLimit() int       { return int(q) / 64 }
+
+// getUserCountingStart is the usage from which users are counted, which spares ordinary rooms the memory.
+func (q controlQuota) getUserCountingStart() int { return int(q) / 8 }
+
+func countControlUnits(counted *event.Event) int {
+	return (len(counted.Signed.Body) + controlUnitSize - 1) / controlUnitSize
+}
+
+// quotaUsage is the units that the stored control events of one room use.
+type quotaUsage struct {
+	originUnitCounts map[string]int
+	// userUnitCounts is nil until an origin reaches getUserCountingStart.
+	userUnitCounts map[string]int
+	suspendedCount int
+}
+
+func (u *quotaUsage) chargeEvent(charged *event.Event) {
+	origin, unitCount := charged.Stream.Origin, countControlUnits(charged)
+	if u.isSuspended(origin) {
+		return
+	}
+	if u.originUnitCounts == nil {
+		u.originUnitCounts = make(map[string]int)
+	}
+	u.originUnitCounts[origin] += unitCount
+	switch total := u.originUnitCounts[origin]; {
+	case total > int(originControlQuota):
+		u.suspendedCount++
+	case total > originControlQuota.getUserCountingStart() && total <= originControlQuota.getOrdinaryLimit():
+		if u.userUnitCounts == nil {
+			u.userUnitCounts = make(map[string]int)
+		}
+		u.userUnitCounts[charged.Body.Sender] += unitCount
+	}
+}
+
+func (u *quotaUsage) isSuspended(serverName string) bool {
+	return u.suspendedCount > 0 && u.originUnitCounts[serverName] > int(originControlQuota)
+}
+
+// isRefused reports whether a stream is no longer replicated.
+func (u *quotaUsage) isRefused(checked event.Stream) bool {
+	return checked.Class == event.ClassControl && u.isSuspended(checked.Origin)
+}
+
+// checkLocalEvent refuses a control event of this server that would exceed one of its own limits.
+func (u *quotaUsage) checkLocalEvent(checked *event.Event) error {
+	body, unitCount := checked.Body, countControlUnits(checked)
+	writer, usedCount, limit := body.Origin, u.originUnitCounts[body.Origin], originControlQuota.getOrdinaryLimit()
+	if isModerationOrLeave(body) {
+		limit = originControlQuota.getModerationLimit()
+	} else if userCount := u.userUnitCounts[body.Sender]; userCount+unitCount > originControlQuota.getUserLimit() {
+		writer, usedCount, limit = body.Sender, userCount, originControlQuota.getUserLimit()
+	}
+	if usedCount+unitCount <= limit {
+		return nil
+	}
+	return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED,
+		"%s has written %d KiB of control events to room %s, and the limit for this event is %d KiB; use a new room", writer, usedCount, checked.RoomID, limit)
+}
+
+// isModerationOrLeave selects the events that a user without power cannot repeat.
+func isModerationOrLeave(body *pb.Event) bool {
+	if removal := body.GetCallRemoval(); removal != nil {
+		return removal.UserId != body.Sender
+	}
+	return body.GetPowerLevels() != nil || body.GetJoinRules() != nil || body.GetMember().GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE
+}
+
+// rebuildGraph follows a suspension, because events cannot be removed from a graph. It costs as much
+// as loading the room, once for each suspended origin.
+func (e *Engine) rebuildGraph(r *room) {
+	stored, err := e.getStore().ReadRoom(r.hash)
+	if e.checkStore(err); e.err != nil {
+		return
+	}
+	previous := r.control
+	r.control = loadControlGraph(r.id, stored)
+	changes := []roomgraph.Change{{Type: roomgraph.TypeCallRemoval}}
+	for _, member := range append(previous.ListMembers(), r.control.ListMembers()...) {
+		if before, after := previous.GetMembership(member.UserId), r.control.GetMembership(member.UserId); before != after {
+			changes = append(changes, roomgraph.Change{Type: roomgraph.TypeMember, UserID: member.UserId, Previous: before, Current: after})
+		}
+	}
+	for _, writer := range r.origins {
+		if r.control.usage.isSuspended(writer.peer.Name) {
+			e.options.Logger.Warn("server exceeded its quota of control events and is suspended in the room", "peer", writer.peer.Name, "room", r.id)
+		}
+	}
+	e.closeGraph(r, previous)
+	e.adoptGraph(r)
+	e.applyStateChanges(r, changes)
+}

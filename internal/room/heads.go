@@ -1,0 +1,127 @@
+package room
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+	"strings"
+)
+
+// Each head slows every later event, so only some heads of an origin are resolved: those with the
+// lowest IDs. The others are surplus, and take their turn as the resolved ones get descendants.
+
+// MaxOriginHeadCount bounds the resolved heads of one origin. An honest origin has one head. All
+// servers must use the same value.
+const MaxOriginHeadCount = 64
+
+// originHeads is what the selection of heads knows of one server's accepted events.
+type originHeads struct {
+	name string
+	// deepest has the greatest depth, and then ID. All other events of an honest server are its ancestors.
+	deepest nodeIndex
+	// surplus is nil unless the origin has surplus heads.
+	surplus *surplusHeap
+}
+
+// surplusHeap has the lowest ID first. Elements after the first may have ceased to be heads.
+type surplusHeap struct {
+	graph   *Graph
+	indexes []nodeIndex
+}
+
+func (h *surplusHeap) Len() int       { return len(h.indexes) }
+func (h *surplusHeap) Swap(i, j int)  { h.indexes[i], h.indexes[j] = h.indexes[j], h.indexes[i] }
+func (h *surplusHeap) Push(index any) { h.indexes = append(h.indexes, index.(nodeIndex)) }
+
+func (h *surplusHeap) Less(i, j int) bool { return h.graph.compareIDs(h.indexes[i], h.indexes[j]) < 0 }
+
+func (h *surplusHeap) Pop() any {
+	last := h.indexes[len(h.indexes)-1]
+	h.indexes = h.indexes[:len(h.indexes)-1]
+	return last
+}
+
+// skipToHead removes elements until the first is a head, and reports whether there is one.
+func (h *surplusHeap) skipToHead() bool {
+	for h.Len() > 0 && h.graph.nodes.At(h.indexes[0]).hasAcceptedDescendant {
+		heap.Pop(h)
+	}
+	return h.Len() > 0
+}
+
+func (g *Graph) compareIDs(a, b nodeIndex) int { return g.nodes.At(a).id.Compare(g.nodes.At(b).id) }
+
+func (g *Graph) findOrigin(serverName string) *originHeads {
+	for index := range g.origins {
+		if g.origins[index].name == serverName {
+			return &g.origins[index]
+		}
+	}
+	return nil
+}
+
+// selectHeads follows the insertion of an accepted event into g.heads.
+func (g *Graph) selectHeads(serverName string, added nodeIndex) {
+	writer := g.findOrigin(serverName)
+	if writer == nil {
+		g.origins = append(g.origins, originHeads{name: strings.Clone(serverName), deepest: added})
+	} else if a, b := g.nodes.At(added), g.nodes.At(writer.deepest); cmp.Or(cmp.Compare(a.depth, b.depth), a.id.Compare(b.id)) > 0 {
+		writer.deepest = added
+	}
+	for index := range g.origins {
+		if origin := &g.origins[index]; origin.surplus != nil || (origin == writer && len(g.heads) > g.maxOriginHeadCount) {
+			g.selectOriginHeads(origin, added)
+		}
+	}
+}
+
+// selectOriginHeads relies on the selection having been right before added, which can displace only
+// the selected head with the greatest ID.
+func (g *Graph) selectOriginHeads(origin *originHeads, added nodeIndex) {
+	if origin.surplus == nil {
+		origin.surplus = &surplusHeap{graph: g}
+	}
+	selectedCount, greatest := 0, noNode
+	for _, head := range g.heads {
+		if g.getOrigin(head) != origin.name {
+			continue
+		}
+		if selectedCount++; head != added && (greatest == noNode || g.compareIDs(head, greatest) > 0) {
+			greatest = head
+		}
+	}
+	g.heads = slices.DeleteFunc(g.heads, func(head nodeIndex) bool {
+		if head != greatest && (head != added || g.getOrigin(head) != origin.name) {
+			return false
+		}
+		heap.Push(origin.surplus, head)
+		selectedCount--
+		return true
+	})
+	for ; selectedCount < g.maxOriginHeadCount && origin.surplus.skipToHead(); selectedCount++ {
+		g.heads = append(g.heads, heap.Pop(origin.surplus).(nodeIndex))
+	}
+	if !origin.surplus.skipToHead() {
+		origin.surplus = nil
+	}
+}
+
+// listResolvedHeads returns the events whose states resolve to the room's state. A surplus head must
+// not hide the events below it, such as a ban, so the deepest event of each other origin counts too.
+func (g *Graph) listResolvedHeads() []nodeIndex {
+	if !slices.ContainsFunc(g.origins, func(origin originHeads) bool { return origin.surplus != nil }) {
+		return g.heads
+	}
+	heads := slices.Clone(g.heads)
+	for _, origin := range g.origins {
+		if origin.surplus == nil && g.findHolder(g.heads, origin.deepest) < 0 {
+			heads = append(heads, origin.deepest)
+		}
+	}
+	return heads
+}
+
+// findHolder returns the position of the first of heads whose state has an event, or -1.
+func (g *Graph) findHolder(heads []nodeIndex, held nodeIndex) int {
+	return slices.IndexFunc(heads, func(head nodeIndex) bool { return g.sets.contains(g.nodes.At(head).state, held) })
+}
