@@ -92,5 +92,6 @@ had not been kept, so `TestMultiDiskSchedules` is a new one. Against a5ba353, 11
 | 10 of the 15 | A server and both its mirrors lost their disks, and its users were no longer in their rooms. These were sorted by their faults and errors. | Generator: it no longer draws that. |
 | Seed 30391 | The rollback's copy was taken between a join's request and its commit, and no mirror had the join. The checker dated the join by its request. | Checker: also by its first sighting. |
 | Seed 31902 | A stalled device read an unmirrored receipt 27 s late, after the rollback that destroyed the event. | Checker: that receipt is dated by the event's first sighting. |
+| Seed 71989 | A rollback took an unacknowledged join and its room. A slow mirror returned the join 16 s after the start, with an overdue lease, and the device rejoined. | Checker: such a join is protected once its server lists it again. |
 
 Each change to the checker has a test on both sides in `internal/bench/check/disks_test.go`.

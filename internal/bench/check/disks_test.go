@@ -155,3 +155,22 @@ func TestJoinCannotSettleOnAServerThatMayHaveLostTheRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestUnacknowledgedJoinThatADiskLostIsProtectedOnlyOnceItIsListedAgain(t *testing.T) {
+	for _, isListed := range []bool{false, true} {
+		h := newHistory(t, newFault(Rollback, 20, 21, 1), newFault(Partition, 15, 60, 1))
+		h.advanceTo(19)
+		dave := h.connect("dave", 1)
+		dave.id, dave.nextKeepAliveAt = MembershipID{1}, toDuration(23)
+		dave.RecordJoinRequest(h.now, dave.id, true)
+		h.advanceTo(22)
+		dave.RecordConnect(h.now)
+		if isListed {
+			h.changeRosters(dave, added, 1)
+		}
+		h.advanceTo(40)
+		if actual := dave.current.Load().isProtected(h.timeline, h.now); actual != isListed {
+			t.Errorf("with isListed %t, isProtected is %t", isListed, actual)
+		}
+	}
+}

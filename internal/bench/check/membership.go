@@ -194,6 +194,10 @@ func (m *membership) getProtectedInterval(timeline *Timeline, now time.Duration)
 				start = never
 			}
 		}
+		// Without a receipt the device may repeat its join, which waits for a server of the room.
+		if m.joinAcknowledgedAt.load() == never {
+			start = never
+		}
 	}
 	return interval{start, min(m.dismissedAt, m.leftAt.load(), m.findLapse(timeline, now))}
 }
