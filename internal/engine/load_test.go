@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -108,6 +109,45 @@ func TestLoadOfRepeatedMergesWithAnOldEventIsLinear(t *testing.T) {
 			t.Errorf("the restart allocated %d bytes, expected at most a quarter of the %d at arrival", loadSize, arrivalSize)
 		}
 	})
+}
+
+// BenchmarkJoinOfAPagedGraph includes the reads and the sweeps, but not the background writes.
+func BenchmarkJoinOfAPagedGraph(b *testing.B) {
+	for name, sweepCount := range map[string]int{"resident": 0, "evicted": 4} {
+		b.Run(name, func(b *testing.B) {
+			opened := must(store.Open(store.Options{Directory: b.TempDir()}))
+			defer opened.Close()
+			cache := paged.NewCache(opened.GetPageFile(), 1)
+			const roomCount, joinCount = 200, 80
+			h, head := newControlHistory()
+			for i := range joinCount {
+				userID := fmt.Sprintf("@user%d:a", i)
+				head = h.appendMember(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+			}
+			for b.Loop() {
+				var graphs [roomCount]*controlGraph
+				for i := range graphs {
+					graphs[i] = newControlGraph(h.roomID)
+					graphs[i].EnablePaging(cache)
+				}
+				for _, added := range h.events {
+					for _, graph := range graphs {
+						must(graph.Add(added))
+					}
+					for range sweepCount {
+						cache.Sweep()
+					}
+					b.StopTimer()
+					time.Sleep(20 * time.Millisecond) // The writes finish, so the reads reach the file.
+					b.StartTimer()
+				}
+				for _, graph := range graphs {
+					graph.ReleasePages()
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*roomCount*len(h.events)), "ns/event")
+		})
+	}
 }
 
 func BenchmarkLoadFork(b *testing.B) {
