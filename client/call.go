@@ -28,6 +28,7 @@ type JoinOptions struct {
 // concurrent use.
 type Call struct {
 	client    *Client
+	clock     clock.Clock
 	roomID    string
 	observer  Observer
 	connector *connector
@@ -91,7 +92,7 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	if err := cmp.Or(event.ValidateRoomID(roomID), err); err != nil {
 		return nil, err
 	}
-	call := &Call{client: c, roomID: roomID, entry: entry}
+	call := &Call{client: c, clock: c.options.Clock, roomID: roomID, entry: entry}
 	if options.Observer != nil {
 		call.observer = *options.Observer
 	}
@@ -102,7 +103,7 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	c.mutex.Lock()
 	c.calls = append(c.calls, call)
 	c.mutex.Unlock()
-	call.connector.goroutines.Go(call.connector.run)
+	call.connector.runChecks()
 	return call, nil
 }
 
@@ -286,7 +287,7 @@ func (c *Call) endCall(cause error) {
 	c.client.calls = removeElement(c.client.calls, c)
 }
 
-func (c *Call) readClock() clock.Time { return c.client.options.Clock.Now() }
+func (c *Call) readClock() clock.Time { return c.clock.Now() }
 
 // removeElement returns a copy of list without element.
 func removeElement[T comparable](list []T, element T) []T {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -27,6 +28,8 @@ const (
 )
 
 var errQueueFull = fmt.Errorf("more than %d bytes wait to be written to the server", maxQueueSize)
+
+var keepAliveMessage = &pb.ClientMessage{Body: &pb.ClientMessage_KeepAlive{KeepAlive: &pb.KeepAlive{}}}
 
 // frameBuffers keeps frame-sized buffers out of idle connections.
 var frameBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -45,7 +48,8 @@ type connection struct {
 	// close ends the dial or the connection, and never blocks.
 	close     context.CancelCauseFunc
 	startedAt clock.Time
-	// socket is set before the connection becomes the owner's active one.
+	// raw and socket are set before the connection becomes the owner's active one.
+	raw    net.Conn
 	socket *webSocket
 
 	// isReached is set once the TCP connection exists, and isWelcomed once the server has sent a frame.
@@ -62,7 +66,10 @@ type connection struct {
 	queuedSize int
 	// isKeepAliveDue puts a keep-alive into the next frame, however long the queue is.
 	isKeepAliveDue bool
-	isWriting      bool
+	// acknowledgement, if set, goes with the next keep-alive, or with the next frame if isAcknowledgementDue.
+	acknowledgement      *pb.KeyAcknowledgement
+	isAcknowledgementDue bool
+	isWriting            bool
 }
 
 type queuedMessage struct {
@@ -95,10 +102,11 @@ func (c *connection) dial() error {
 func (c *connection) dialTCP(_ context.Context, network, address string) (net.Conn, error) {
 	dial := c.owner.options.Dial
 	if dial == nil {
-		dial = (&net.Dialer{KeepAlive: -1}).DialContext
+		dial = tcp.Dial
 	}
 	raw, err := dial(c.ctx, network, address)
 	if err == nil {
+		c.raw = raw
 		c.isReached.Store(true)
 		context.AfterFunc(c.ctx, func() { _ = raw.Close() })
 	}
@@ -118,7 +126,7 @@ func (c *connection) readFrame() (*pb.ServerFrame, clock.Dating, error) {
 	if err := proto.Unmarshal(buffer.Bytes(), frame); err != nil {
 		return nil, clock.Dating{}, fmt.Errorf("decode server frame: %w", err)
 	}
-	now := c.owner.options.Clock.Now()
+	now := c.owner.clock.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return frame, c.echo.ObserveStamp(frame.Stamp, now), nil
@@ -141,6 +149,18 @@ func (c *connection) enqueue(message *pb.ClientMessage) {
 	c.queue, c.queuedSize = append(c.queue, queuedMessage{message, size}), c.queuedSize+size
 }
 
+// acknowledgeKeys reports that the first keyCount keys are installed.
+func (c *connection) acknowledgeKeys(keyCount uint64, isDue bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.acknowledgement, c.isAcknowledgementDue = &pb.KeyAcknowledgement{KeyCount: keyCount}, c.isAcknowledgementDue || isDue
+}
+
+// hasOutput needs c.mutex.
+func (c *connection) hasOutput() bool {
+	return c.isKeepAliveDue || c.isAcknowledgementDue || len(c.queue) > 0
+}
+
 func (c *connection) sendKeepAlive(now clock.Time) {
 	c.unansweredAt.CompareAndSwap(0, int64(now))
 	c.mutex.Lock()
@@ -160,7 +180,7 @@ func (c *connection) alignKeepAlive(at clock.Time) clock.Time {
 func (c *connection) flush() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isWriting && (c.isKeepAliveDue || len(c.queue) > 0) && c.ctx.Err() == nil {
+	if !c.isWriting && c.hasOutput() && c.ctx.Err() == nil {
 		c.isWriting = true
 		c.owner.goroutines.Go(c.runWriter)
 	}
@@ -192,19 +212,23 @@ func (c *connection) runWriter() {
 func (c *connection) takeFrame() (frame *pb.ClientFrame, extendsLease bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isKeepAliveDue && len(c.queue) == 0 {
+	if !c.hasOutput() {
 		c.isWriting, c.queue = false, nil
 		return nil, false
 	}
-	frame = &pb.ClientFrame{Stamp: c.echo.CreateStamp(c.owner.options.Clock.Now())}
+	frame = &pb.ClientFrame{Stamp: c.echo.CreateStamp(c.owner.clock.Now())}
 	for size := 0; len(c.queue) > 0 && len(frame.Messages) < maxBatchMessageCount && size < maxBatchSize; c.queue = c.queue[1:] {
 		next := c.queue[0]
 		frame.Messages = append(frame.Messages, next.message)
 		size, c.queuedSize = size+next.size, c.queuedSize-next.size
 		extendsLease = extendsLease || next.message.GetJoin() != nil
 	}
+	if c.acknowledgement != nil && (c.isAcknowledgementDue || c.isKeepAliveDue) {
+		frame.Messages = append(frame.Messages, &pb.ClientMessage{Body: &pb.ClientMessage_KeyAcknowledgement{KeyAcknowledgement: c.acknowledgement}})
+		c.acknowledgement, c.isAcknowledgementDue = nil, false
+	}
 	if c.isKeepAliveDue {
-		frame.Messages = append(frame.Messages, &pb.ClientMessage{Body: &pb.ClientMessage_KeepAlive{KeepAlive: &pb.KeepAlive{}}})
+		frame.Messages = append(frame.Messages, keepAliveMessage)
 		c.isKeepAliveDue, extendsLease = false, true
 	}
 	return frame, extendsLease
@@ -217,6 +241,15 @@ func (c *connection) getSilenceTime() clock.Time {
 		return never
 	}
 	return unansweredAt.Add(silenceTimeout)
+}
+
+// checkSilence reports whether an answer is overdue. One that waits in the socket is not: it is then this
+// process that is late, and another connection would only add to its work.
+func (c *connection) checkSilence(now clock.Time) bool {
+	if now >= c.getSilenceTime() && tcp.HasInput(c.raw) {
+		c.unansweredAt.Store(0)
+	}
+	return now >= c.getSilenceTime()
 }
 
 // explainFailure prefers the reason for which the connection was closed to the I/O error that followed.

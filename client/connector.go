@@ -51,15 +51,16 @@ type connectionHandler interface {
 }
 
 // connector keeps one call connected: it dials, sends keep-alives, detects silence and runs the
-// call's timer. Its goroutine takes no lock that cryptography or the application can hold, so neither
+// call's timer. Its checks take no lock that cryptography or the application can hold, so neither
 // delays a keep-alive.
 type connector struct {
 	options  *Options
+	clock    clock.Clock
 	observer *Observer
 	handler  connectionHandler
 	ctx      context.Context
-	stop     context.CancelFunc
-	// goroutines counts the connector's goroutine, the readers, the writers and the timer.
+	cancel   context.CancelFunc
+	// goroutines counts the dials, the readers, the writers and the timer.
 	goroutines sync.WaitGroup
 	// isSilent is true while active has not answered in time.
 	isSilent atomic.Bool
@@ -75,36 +76,44 @@ type connector struct {
 	// hasConnected is false while there can be no lease to lose, so a slow handshake needs no second one.
 	hasConnected bool
 	// lastErr is why the last connection or dial failed.
-	lastErr                error
-	dialAt, keepAliveAt    clock.Time
-	timerAt, sleepingUntil clock.Time
-	isTimerRunning         bool
-	interruptSleep         context.CancelFunc
+	lastErr                   error
+	dialAt, keepAliveAt       clock.Time
+	timerAt, sleepingUntil    clock.Time
+	isTimerRunning, isStopped bool
+	// timer calls runChecks at sleepingUntil.
+	timer clock.Timer
 }
 
 func newConnector(options *Options, observer *Observer, handler connectionHandler) *connector {
-	ctx, stop := context.WithCancel(context.Background())
-	return &connector{options: options, observer: observer, handler: handler, ctx: ctx, stop: stop, timerAt: never, interruptSleep: func() {}}
+	c := &connector{options: options, clock: options.Clock, observer: observer, handler: handler, timerAt: never, sleepingUntil: never}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.timer = clock.NewTimer(options.Clock, c.runChecks)
+	return c
 }
 
-func (c *connector) run() {
-	var sleepContext context.Context
-	for c.ctx.Err() == nil {
-		c.mutex.Lock()
-		if sleepContext == nil || sleepContext.Err() != nil {
-			sleepContext, c.interruptSleep = context.WithCancel(c.ctx)
-		}
-		now := c.options.Clock.Now()
-		wakeAt := min(c.checkConnection(now), c.checkTimer(now))
-		c.sleepingUntil = wakeAt
-		c.mutex.Unlock()
-		_ = c.options.Clock.Sleep(sleepContext, wakeAt.Sub(now)) // An error is an interrupt or the end of c.ctx.
+// stop closes every connection. No goroutine is added to c.goroutines afterwards, except by one of them.
+func (c *connector) stop() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isStopped, c.sleepingUntil = true, 0
+	c.timer.Stop()
+	c.cancel()
+}
+
+// runChecks starts what is due, and sets the timer for its next run.
+func (c *connector) runChecks() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isStopped {
+		now := c.clock.Now()
+		c.sleepingUntil = min(c.checkConnection(now), c.checkTimer(now))
+		c.timer.Reset(c.sleepingUntil.Sub(now))
 	}
 }
 
 // checkConnection sends the keep-alive and starts the dial that are due, and returns when to check again.
 func (c *connector) checkConnection(now clock.Time) clock.Time {
-	isSilent := c.active != nil && now >= c.active.getSilenceTime()
+	isSilent := c.active != nil && c.active.checkSilence(now)
 	if c.isSilent.Swap(isSilent) != isSilent {
 		c.timerAt, c.keepAliveAt = now, min(c.keepAliveAt, now.Add(limits.RedialInterval))
 	}
@@ -187,7 +196,7 @@ func (c *connector) checkTimer(now clock.Time) clock.Time {
 func (c *connector) wakeBy(at clock.Time) {
 	if at < c.sleepingUntil {
 		c.sleepingUntil = at
-		c.interruptSleep()
+		c.timer.Reset(at.Sub(c.clock.Now()))
 	}
 }
 
@@ -270,7 +279,7 @@ func (c *connector) activateConnection(opened *connection) bool {
 	} else if replaced != nil {
 		replaced.close(errSilent)
 	}
-	now := c.options.Clock.Now()
+	now := c.clock.Now()
 	opened.unansweredAt.Store(int64(now))
 	c.isSilent.Store(false)
 	// The call's Join extends the lease, so the first keep-alive can wait.
@@ -326,7 +335,7 @@ func (c *connector) recordAnswer(source *connection) {
 func (c *connector) forgetConnection(ended *connection, cause error) (wasActive bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := c.options.Clock.Now()
+	now := c.clock.Now()
 	if remaining := removeElement(c.dials, ended); len(remaining) < len(c.dials) {
 		c.dials, c.lastErr, c.timerAt = remaining, cause, now
 	}

@@ -134,8 +134,8 @@ func (c *Call) applyFrame(frame *pb.ServerFrame, now clock.Time, dating clock.Da
 	if c.keyCount += uint64(len(frame.Keys) / limits.KeyRecordSize); c.isSynchronized && len(frame.Keys) > 0 {
 		c.membership.ring.ReceiveKeys(now, frame.Keys, c.observer.KeyReceived)
 	}
-	if frame.AcknowledgeKeys {
-		c.connection.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_KeyAcknowledgement{KeyAcknowledgement: &pb.KeyAcknowledgement{KeyCount: c.keyCount}}})
+	if frame.AcknowledgeKeys || len(frame.Keys) > 0 {
+		c.connection.acknowledgeKeys(c.keyCount, frame.AcknowledgeKeys)
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ func newOfflineCall(t testing.TB) *Call {
 	if err != nil {
 		t.Fatal(err)
 	}
-	call := &Call{client: device, roomID: event.FormatRoomID(event.ID{}, "a.test"), entry: &pb.Update{IsSender: true}}
+	call := &Call{client: device, clock: device.options.Clock, roomID: event.FormatRoomID(event.ID{}, "a.test"), entry: &pb.Update{IsSender: true}}
 	call.connector, call.membership = newConnector(&device.options, &call.observer, call), call.newMembership("@own:a.test")
 	opened := &connection{owner: call.connector, isWriting: true}
 	opened.ctx, opened.close = context.WithCancelCause(t.Context())

@@ -4,14 +4,13 @@ import (
 	"context"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rollcall/rollcall/internal/governor"
 	"github.com/rollcall/rollcall/internal/server"
 )
-
-// serverGCPercent is below Go's 100 because most of a server's heap is idle connections, which stay live.
-const serverGCPercent = 50
 
 type serveCommand struct{ configFlag }
 
@@ -22,13 +21,13 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 	}
 	// Certificate renewal hooks send SIGHUP to mean "reload", which the server does by itself.
 	signal.Ignore(syscall.SIGHUP)
+	group, ctx := errgroup.WithContext(ctx)
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(serverGCPercent)
+		group.Go(func() error { governor.AdjustHeap(ctx); return nil })
 	}
-	return server.Run(ctx, server.Options{
-		Config:  loaded,
-		Secrets: secrets,
-		Version: console.getVersion(),
-		Logger:  loaded.Log.NewLogger(console.Stderr),
+	group.Go(func() error { return governor.AdjustThreads(ctx) })
+	group.Go(func() error {
+		return server.Run(ctx, server.Options{Config: loaded, Secrets: secrets, Version: console.getVersion(), Logger: loaded.Log.NewLogger(console.Stderr)})
 	})
+	return group.Wait()
 }

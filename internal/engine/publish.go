@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -15,6 +13,8 @@ const (
 	// resumesPerTick paces the snapshots after a restart. Each makes its device exchange keys with its
 	// whole call, and 18,000 at once overflow the network queue that the links need too.
 	resumesPerTick = 600
+	// minDeltaDelay lets the entry of a joiner wait for its key, which then takes both to a device.
+	minDeltaDelay = 32 * time.Millisecond
 	// maxResumeWait is how long a resume waits for the other local devices of its call.
 	maxResumeWait = 1500 * time.Millisecond
 )
@@ -42,8 +42,8 @@ func (e *Engine) publishRoster(r *room) {
 	out := &publication{}
 	changes := r.roster.TakeChanges()
 	e.notifyWatchers(r, changes)
-	if delta := r.buildDelta(changes, out); len(r.subscribers) > 0 && len(delta.Removals)+len(delta.Members)+len(delta.Confirmations) > 0 {
-		out.delta = encodeServerMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: delta}})
+	if delta := r.buildDelta(changes, out); len(r.subscribers) > 0 && len(delta) > 0 {
+		out.delta = encodeDelta(delta)
 	}
 	for _, waiting := range r.awaitingConfirmations {
 		if waiting.isAwaitingConfirmations = false; waiting.isSubscribed && waiting.membership.room == r {
@@ -59,7 +59,7 @@ func (e *Engine) publishRoster(r *room) {
 		return
 	}
 
-	call, delay := r.call, keyroute.GetFlushDelay(r.roster.Len())
+	call, delay := r.call, max(keyroute.GetFlushDelay(r.roster.Len()), minDeltaDelay)
 	e.addEffect(func() {
 		// Under the router's lock, no key precedes its sender's entry and no answer finds a handle missing.
 		call.Update(func(table *keyroute.Table) {
@@ -90,8 +90,8 @@ func (e *Engine) publishRoster(r *room) {
 	})
 }
 
-// buildDelta records the changes as published, and returns them for devices.
-func (r *room) buildDelta(changes []roster.Change, out *publication) *pb.RosterDelta {
+// buildDelta records the changes as published, and returns them as an encoded RosterDelta.
+func (r *room) buildDelta(changes []roster.Change, out *publication) []byte {
 	delta := &pb.RosterDelta{}
 	for _, change := range changes {
 		entry := change.Entry
@@ -121,13 +121,14 @@ func (r *room) buildDelta(changes []roster.Change, out *publication) *pb.RosterD
 		// Senders need a fresh confirmation before they encrypt a key for the new member.
 		r.origins[entry.Origin.Handle-1].needsConfirmation = true
 	}
+	encoded := encodeMessage(delta)
 	for _, o := range r.origins {
 		if o.needsConfirmation && o.entries.CountShown() > 0 {
-			delta.Confirmations = append(delta.Confirmations, o.newConfirmation())
+			encoded = o.appendConfirmation(encoded, deltaConfirmationsField)
 		}
 		o.needsConfirmation = false
 	}
-	return delta
+	return encoded
 }
 
 // isResumeDue reports whether the room's waiting resumes get their snapshots now. They go together,
@@ -178,46 +179,4 @@ func (e *Engine) subscribeJoiners(r *room, out *publication) {
 		// Only a snapshot tells earlier subscribers of a member's new origin. Concatenated frames are one frame.
 		out.delta = append(out.delta, out.snapshot...)
 	}
-}
-
-func (o *origin) newConfirmation() *pb.Confirmation {
-	return &pb.Confirmation{Origin: o.entries.Handle, ConfirmedAtUs: int64(o.entries.GetConfirmedAt()), LinkEpoch: o.publishedEpoch}
-}
-
-func (r *room) listConfirmations() []*pb.Confirmation {
-	confirmations := make([]*pb.Confirmation, 0, len(r.origins))
-	for _, o := range r.origins {
-		if o.entries.CountShown() > 0 {
-			confirmations = append(confirmations, o.newConfirmation())
-		}
-	}
-	return confirmations
-}
-
-// encodeConfirmations returns the answer to a keep-alive.
-func (r *room) encodeConfirmations() []byte {
-	return encodeServerMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{Confirmations: r.listConfirmations()}}})
-}
-
-// The field numbers that wrap a RosterSnapshot into a ServerFrame.
-const (
-	serverFrameMessagesField   protowire.Number = 2
-	serverMessageSnapshotField protowire.Number = 3
-)
-
-// encodeSnapshot copies the members' cached encodings, so a joiner costs no encoding per member.
-func (r *room) encodeSnapshot() []byte {
-	confirmations := encodeMessage(&pb.RosterSnapshot{Confirmations: r.listConfirmations()})
-	snapshotSize := len(confirmations)
-	for _, member := range r.published {
-		snapshotSize += len(member.snapshotField)
-	}
-	messageSize := protowire.SizeTag(serverMessageSnapshotField) + protowire.SizeBytes(snapshotSize)
-	frame := make([]byte, 0, protowire.SizeTag(serverFrameMessagesField)+protowire.SizeBytes(messageSize))
-	frame = protowire.AppendVarint(protowire.AppendTag(frame, serverFrameMessagesField, protowire.BytesType), uint64(messageSize))
-	frame = protowire.AppendVarint(protowire.AppendTag(frame, serverMessageSnapshotField, protowire.BytesType), uint64(snapshotSize))
-	for _, member := range r.published {
-		frame = append(frame, member.snapshotField...)
-	}
-	return append(frame, confirmations...)
 }

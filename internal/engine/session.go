@@ -146,7 +146,8 @@ func (s *session) handleKeepAlive(writtenAt clock.Time) error {
 		reply = r.encodeConfirmations()
 	}
 	e.mu.Unlock()
-	s.connection.Send(reply, keyroute.MinFlushDelay)
+	// Without a delay the write finds the connection still in the processor's caches.
+	s.connection.Send(reply, 0)
 	return nil
 }
 

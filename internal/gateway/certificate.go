@@ -54,14 +54,10 @@ func newCertificateReloader(options Options) (*certificateReloader, error) {
 	return r, nil
 }
 
-func (r *certificateReloader) newTLSConfig() *tls.Config {
-	gate := newHandshakeGate()
+func (r *certificateReloader) newTLSConfig(gate handshakeGate) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS12,
-		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			gate.endExchange(hello)
-			return r.current.Load(), nil
-		},
+		MinVersion:         tls.VersionTLS12,
+		GetCertificate:     func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.current.Load(), nil },
 		GetConfigForClient: gate.admitHandshake,
 		// Devices reconnect all at once only after a restart, which loses the ticket keys.
 		SessionTicketsDisabled: true,

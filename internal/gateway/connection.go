@@ -31,9 +31,13 @@ type connection struct {
 	socket  net.Conn
 	codec   codec
 
-	// echoMutex guards echo, which the reader and the writer share.
-	echoMutex sync.Mutex
-	echo      clock.Echo
+	// timingMutex guards the next three fields.
+	timingMutex sync.Mutex
+	echo        clock.Echo
+	// lastFrameAt is zero before Hello. Only a connection that is nearly idle after it has a read deadline,
+	// because moving one costs as much as handling a keep-alive.
+	lastFrameAt     clock.Time
+	hasReadDeadline bool
 
 	// closing is nil until the first beginClose.
 	closing atomic.Pointer[closing]
@@ -122,6 +126,27 @@ func (c *connection) run(ctx context.Context) {
 	closing.timer.Stop()
 	c.gateway.metrics.closes.WithLabelValues(string(closing.reason)).Inc()
 	c.gateway.options.Logger.Debug("device connection closed", "user_id", r.userID, "reason", closing.reason, "error", err)
+}
+
+// observeFrame returns a lower bound of when the device wrote the frame with stamp.
+func (c *connection) observeFrame(stamp *pb.Stamp, now clock.Time) clock.Time {
+	c.timingMutex.Lock()
+	defer c.timingMutex.Unlock()
+	if c.hasReadDeadline || c.lastFrameAt == 0 {
+		_ = c.socket.SetReadDeadline(time.Time{}) // It fails on a closed socket, as the next read does.
+	}
+	c.lastFrameAt, c.hasReadDeadline = now, false
+	return c.echo.ObserveStamp(stamp, now).WrittenAt
+}
+
+// checkIdleTime must run at least every idleCheckInterval.
+func (c *connection) checkIdleTime(now clock.Time) {
+	c.timingMutex.Lock()
+	defer c.timingMutex.Unlock()
+	if remaining := c.lastFrameAt.Add(idleTimeout).Sub(now); c.lastFrameAt != 0 && !c.hasReadDeadline && remaining < 2*idleCheckInterval {
+		// A check that a pause has delayed leaves time to read what arrived meanwhile.
+		c.hasReadDeadline = c.socket.SetReadDeadline(time.Now().Add(max(remaining, idleCheckInterval))) == nil
+	}
 }
 
 // Close implements Connection.

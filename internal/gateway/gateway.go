@@ -11,13 +11,16 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/clock"
@@ -34,6 +37,8 @@ type Options struct {
 	Rooms         rollcallv1connect.RoomServiceHandler
 	Admin         rollcallv1connect.AdminServiceHandler
 	Authenticator *auth.Authenticator
+	// HandshakeGate, if set, delays TLS handshakes while the open connections need the CPU.
+	HandshakeGate *admission.Gate
 	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
 	CheckReady func() error
 	// Gatherer answers /metrics.
@@ -107,13 +112,18 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	serve := server.Serve
 	if g.certificate != nil {
-		server.TLSConfig = g.certificate.newTLSConfig()
+		server.TLSConfig = g.certificate.newTLSConfig(newHandshakeGate(g.options.HandshakeGate))
 		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
 		g.tasks.Go(func() { g.certificate.run(ctx) })
 	}
 	g.tasks.Go(func() {
 		for g.options.Clock.Sleep(ctx, idleTimeout) == nil {
 			g.accounts.removeIdle(g.options.Clock.Now())
+		}
+	})
+	g.tasks.Go(func() {
+		for g.options.Clock.Sleep(ctx, idleCheckInterval) == nil {
+			g.checkIdleTimes()
 		}
 	})
 
@@ -172,6 +182,16 @@ func (g *Gateway) finishTask(c *connection) {
 		g.metrics.connections.Dec()
 	}
 	g.tasks.Done()
+}
+
+func (g *Gateway) checkIdleTimes() {
+	g.mutex.Lock()
+	connections := slices.Collect(maps.Keys(g.connections))
+	g.mutex.Unlock()
+	now := g.options.Clock.Now()
+	for _, c := range connections {
+		c.checkIdleTime(now)
+	}
 }
 
 func (g *Gateway) closeConnections() {

@@ -2,17 +2,21 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/tcp"
 )
 
 func TestHandshakeSlotIsFreedByCompletionOrTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate, start := newHandshakeGate(), time.Now()
+		gate, start := newHandshakeGate(nil), time.Now()
 		hold := func(ctx context.Context) {
-			_, err := holdSlot(ctx, gate.slots, maxHandshakeSlotTime)
-			checkNoError(t, err)
+			checkNoError(t, gate.holdSlot(ctx))
 		}
 		first, completeFirst := context.WithCancel(t.Context())
 		hold(first)
@@ -27,4 +31,29 @@ func TestHandshakeSlotIsFreedByCompletionOrTimeout(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAbandonedConnectionGetsNoKeyExchange(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shows a close behind unread data")
+	}
+	listener, err := tcp.Listen("127.0.0.1:0")
+	checkNoError(t, err)
+	defer listener.Close()
+	dialled, err := tcp.Dial(t.Context(), "tcp", listener.Addr().String())
+	checkNoError(t, err)
+	accepted, err := listener.Accept()
+	checkNoError(t, err)
+	defer accepted.Close()
+	// The client writes its ClientHello, and gives up at its first read.
+	checkNoError(t, dialled.SetReadDeadline(time.Unix(1, 0)))
+	_ = tls.Client(dialled, &tls.Config{ServerName: "a.test"}).Handshake()
+	checkNoError(t, dialled.Close())
+	for !tcp.IsClosedByPeer(accepted) {
+		time.Sleep(time.Millisecond)
+	}
+	err = tls.Server(accepted, &tls.Config{GetConfigForClient: newHandshakeGate(nil).admitHandshake}).HandshakeContext(t.Context())
+	if !errors.Is(err, errAbandoned) {
+		t.Errorf("the handshake ended with %v, expected %v", err, errAbandoned)
+	}
 }

@@ -10,7 +10,8 @@ const (
 	// helloTimeout bounds each step before authentication: the TLS handshake, the HTTP header and Hello.
 	helloTimeout = 10 * time.Second
 	// idleTimeout bounds the wait for a frame. It exceeds limits.LeaseDelay, so it ends no live lease.
-	idleTimeout = time.Minute
+	idleTimeout       = time.Minute
+	idleCheckInterval = idleTimeout / 4
 	// closeTimeout is how long a closing connection has to take its last frames.
 	closeTimeout = time.Second
 

@@ -40,7 +40,7 @@ type reader struct {
 
 // serve processes input until it must stop, and returns the cause.
 func (r *reader) serve(ctx context.Context) error {
-	if err := r.extendDeadline(); err != nil {
+	if err := r.socket.SetReadDeadline(time.Now().Add(helloTimeout)); err != nil {
 		return err
 	}
 	for r.closing.Load() == nil {
@@ -69,10 +69,6 @@ func (r *reader) getTimeout() time.Duration {
 		return helloTimeout
 	}
 	return idleTimeout
-}
-
-func (r *reader) extendDeadline() error {
-	return r.socket.SetReadDeadline(time.Now().Add(r.getTimeout()))
 }
 
 // throttle charges for input after it was processed, so the first frame after a pause never waits,
@@ -129,17 +125,12 @@ func (r *reader) handleFragment(ctx context.Context, header ws.Header) (messageC
 	if err != nil {
 		return 0, err
 	}
-	if err := r.handleFrame(ctx, frame); err != nil {
-		return 0, err
-	}
-	return len(frame.GetMessages()), r.extendDeadline()
+	return len(frame.GetMessages()), r.handleFrame(ctx, frame)
 }
 
 func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 	now := r.gateway.options.Clock.Now()
-	r.echoMutex.Lock()
-	writtenAt := r.echo.ObserveStamp(frame.GetStamp(), now).WrittenAt
-	r.echoMutex.Unlock()
+	writtenAt := r.observeFrame(frame.GetStamp(), now)
 
 	messages := frame.GetMessages()
 	if r.session == nil {

@@ -80,9 +80,9 @@ func (c *connection) writeFrames(output *bufio.Writer, b *batch) error {
 
 func (c *connection) writeFrame(output *bufio.Writer, frame outboundFrame) error {
 	now := c.gateway.options.Clock.Now()
-	c.echoMutex.Lock()
+	c.timingMutex.Lock()
 	stamp := c.echo.CreateStamp(now)
-	c.echoMutex.Unlock()
+	c.timingMutex.Unlock()
 	frame.sentAt, frame.notBefore = stamp.GetSentAtUs(), stamp.GetNotBeforeUs()
 
 	size, err := c.codec.writeFrame(output, frame)

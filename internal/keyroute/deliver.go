@@ -32,11 +32,13 @@ func (c *Call) deliver(author *member, message *pb.KeyRouteMessage, now clock.Ti
 
 func (c *Call) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clock.Time, canHold bool) {
 	targets, delay := bundle.GetTargets(), c.table.getFlushDelay()
-	if c.isRotation(sender, len(targets), now) {
-		if delay = c.table.getRotationDelay(); delay >= rotationBatchDelay {
-			c.batchBundle(sender, bundle)
-			return
-		}
+	isRotation := c.isRotation(sender, len(targets), now)
+	if isRotation && c.table.getRotationDelay() >= rotationBatchDelay {
+		c.batchBundle(sender, bundle)
+		return
+	}
+	if isRotation || needsUrgentReport(bundle) {
+		delay = max(delay, smallRotationDelay)
 	}
 	if c.mustFollowBatch(sender, targets) {
 		c.queueBatch()
@@ -155,9 +157,9 @@ func (e *Endpoint) queueRequest(requester *member, isConditional bool) (isQueued
 
 // scheduleFlush needs e.mutex.
 func (e *Endpoint) scheduleFlush(delay time.Duration) {
-	e.flushDelay = delay
+	e.flushDelay = min(e.flushDelay, delay)
 	if !e.isFlushQueued {
-		e.isFlushQueued = true
+		e.isFlushQueued, e.flushDelay = true, delay
 		e.call.router.flushes.push(e)
 	}
 }

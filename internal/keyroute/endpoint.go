@@ -30,6 +30,8 @@ type Endpoint struct {
 	lastBundleID uint64
 	// unacknowledged is in ascending order of keyCount.
 	unacknowledged []unacknowledgedKey
+	// urgentReportID is the latest that the device waits for. It numbers its reports in ascending order.
+	urgentReportID uint32
 	// expectedReports bounds the reports of each server to those that this device asked for.
 	expectedReports map[*peer]expectedReports
 	// reports (by report ID) and requesters wait for the next flush. requesters has, by member handle,
@@ -121,7 +123,7 @@ func (e *Endpoint) route(handles []uint32, bundle *pb.KeyBundle, request *pb.Key
 		message.KeyIndex, message.ReportId = bundle.GetKeyIndex(), bundle.GetReportId()
 		message.CanDeferReport, message.IsConditional = bundle.GetCanDeferReport(), request.GetIsConditional()
 		if message.ReportId != 0 {
-			e.expectReport(part.destination, part.origin, message.ReportId)
+			e.expectReport(part.destination, part.origin, message)
 		}
 		switch {
 		case part.destination.isLocal:

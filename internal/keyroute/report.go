@@ -23,6 +23,8 @@ const (
 	// reportTimeout ends the wait for a device that sends keep-alives and does not read. The key's
 	// predecessor has expired by then.
 	reportTimeout = limits.KeyValidity
+	// deferredReportDelay lets a report that no switch waits for share a frame with other messages.
+	deferredReportDelay = time.Second
 	// maxExpectedReportCount bounds the reports that an endpoint awaits from one server, lost ones included.
 	maxExpectedReportCount = 512
 )
@@ -69,10 +71,15 @@ type expectedReports struct {
 	reportIDs []uint32
 }
 
+// needsUrgentReport reports whether the sender of bundle waits for its report to switch keys.
+func needsUrgentReport(bundle *pb.KeyRouteMessage) bool {
+	return bundle.GetReportId() != 0 && !bundle.GetCanDeferReport()
+}
+
 // newReportAddress needs Call.mutex.
 func newReportAddress(sender *member, bundle *pb.KeyRouteMessage, unknownPrefixes []uint64) reportAddress {
 	return reportAddress{
-		reportID: bundle.GetReportId(), isUrgent: !bundle.GetCanDeferReport(), unknownPrefixes: unknownPrefixes,
+		reportID: bundle.GetReportId(), isUrgent: needsUrgentReport(bundle), unknownPrefixes: unknownPrefixes,
 		senderID: sender.MembershipID, home: sender.home, endpoint: sender.endpoint,
 	}
 }
@@ -214,9 +221,13 @@ func (e *Endpoint) markDetached() {
 	}
 }
 
-func (e *Endpoint) expectReport(destination *peer, origin, reportID uint32) {
+func (e *Endpoint) expectReport(destination *peer, origin uint32, bundle *pb.KeyRouteMessage) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	reportID := bundle.GetReportId()
+	if needsUrgentReport(bundle) {
+		e.urgentReportID = reportID
+	}
 	if e.expectedReports == nil {
 		e.expectedReports = map[*peer]expectedReports{}
 	}
@@ -256,5 +267,9 @@ func (e *Endpoint) queueReport(destination *peer, reportID uint32, unconfirmedPr
 			e.hasUnconfirmedKey.Store(true)
 		}
 	}
-	e.scheduleFlush(e.call.table.getFlushDelay())
+	if reportID > e.urgentReportID {
+		e.scheduleFlush(deferredReportDelay)
+	} else {
+		e.scheduleFlush(max(e.call.table.getFlushDelay(), smallRotationDelay))
+	}
 }

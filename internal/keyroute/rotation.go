@@ -14,6 +14,8 @@ const (
 	// A rotation is on no join's path, so its keys wait longer.
 	rotationDelayFactor = 4
 	maxRotationDelay    = maxFlushDelay
+	// smallRotationDelay covers the spread in time of a small call's rotations, and of their reports.
+	smallRotationDelay = 64 * time.Millisecond
 	// rotationBatchDelay is the part of that wait that is spent in a rotationBatch, in calls large
 	// enough to wait so long.
 	rotationBatchDelay = 50 * time.Millisecond

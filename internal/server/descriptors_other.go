@@ -2,7 +2,7 @@
 
 package server
 
-import "net"
+import "github.com/rollcall/rollcall/internal/tcp"
 
 // limitConnections does nothing where sockets and files do not share a limit.
-func limitConnections(listener net.Listener) net.Listener { return listener }
+func limitConnections(*tcp.Listener) {}

@@ -4,10 +4,9 @@ package server
 
 import (
 	"math"
-	"net"
 	"syscall"
 
-	"golang.org/x/net/netutil"
+	"github.com/rollcall/rollcall/internal/tcp"
 )
 
 // reservedDescriptorCount is kept for the store, the links and the files that are reloaded.
@@ -15,11 +14,11 @@ const reservedDescriptorCount = 768
 
 // limitConnections stops accepting before clients use up the process's open files. Otherwise a
 // reconnection storm would fail the store, and with it every running call.
-func limitConnections(listener net.Listener) net.Listener {
+func limitConnections(listener *tcp.Listener) {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return listener
+		return
 	}
 	descriptorCount := int(min(limit.Cur, math.MaxInt32))
-	return netutil.LimitListener(listener, descriptorCount-min(reservedDescriptorCount, descriptorCount/2))
+	listener.SetLimit(descriptorCount - min(reservedDescriptorCount, descriptorCount/2))
 }

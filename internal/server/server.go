@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/atomicfile"
 	"github.com/rollcall/rollcall/internal/auth"
@@ -30,6 +32,7 @@ import (
 	"github.com/rollcall/rollcall/internal/engine"
 	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/pages"
+	"github.com/rollcall/rollcall/internal/tcp"
 	"github.com/rollcall/rollcall/internal/textfile"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -76,6 +79,15 @@ func Run(ctx context.Context, options Options) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	s := &server{Options: options, loaded: make(chan struct{})}
 	s.secrets.Store(options.Secrets)
+	// A gate waits for the operating system's poller, which another network does not use.
+	var handshakeGate *admission.Gate
+	if s.Listen == nil {
+		var err error
+		if handshakeGate, err = admission.NewGate(runtime.GOMAXPROCS(0), 0); err != nil {
+			return err
+		}
+		defer handshakeGate.Close()
+	}
 	if err := s.applyDefaults(); err != nil {
 		return err
 	}
@@ -88,6 +100,7 @@ func Run(ctx context.Context, options Options) error {
 		Rooms:         roomService{s},
 		Admin:         adminService{s},
 		Authenticator: authenticator,
+		HandshakeGate: handshakeGate,
 		CheckReady:    s.checkReady,
 		Gatherer:      prometheus.Gatherers{registry, prometheus.GathererFunc(s.gatherRunMetrics)},
 		Pages:         pages.NewHandler(),
@@ -103,8 +116,8 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("listen for devices: %w", err)
 	}
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
-	if s.Config.Devices.HasTLS() {
-		listener = skipAbandonedConnections(listener)
+	if sockets, isTCP := listener.(*tcp.Listener); isTCP {
+		limitConnections(sockets)
 	}
 	group.Go(func() error {
 		// Connections wait in the listener's queue, since their handshakes would take the cores from the loading.
@@ -112,7 +125,7 @@ func Run(ctx context.Context, options Options) error {
 		case <-s.loaded:
 		case <-time.After(maxAcceptDelay):
 		}
-		return deviceGateway.Serve(groupContext, limitConnections(listener))
+		return deviceGateway.Serve(groupContext, listener)
 	})
 	group.Go(func() error { return s.supervise(groupContext) })
 	group.Go(func() error { return s.serveProfiles(groupContext) })
@@ -136,13 +149,10 @@ func (s *server) applyDefaults() error {
 		s.Clock = newSystemClock(s.Config.Debug)
 	}
 	if s.Listen == nil {
-		// Links and devices have their own liveness checks, so TCP keep-alives would only add packets.
-		s.Listen = func(address string) (net.Listener, error) {
-			return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
-		}
+		s.Listen = tcp.Listen
 	}
 	if s.Dial == nil {
-		s.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+		s.Dial = tcp.Dial
 	}
 	if s.Directory == nil {
 		path := s.Config.Federation.DirectoryFile

@@ -135,6 +135,9 @@ func (c *call) playScript() {
 		if d.Clock.WaitUntil(d.ctx, step.At) != nil {
 			break
 		}
+		if step.Operation == plan.OperationJoin && d.JoinGate.Wait(d.ctx) != nil {
+			break
+		}
 		if lag := d.Clock.GetElapsed() - step.At; d.isMeasured(step.At) {
 			d.updateResult(func(result *Result) { result.ScheduleLag.Add(lag) })
 		}

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/plan"
@@ -69,6 +70,9 @@ type Options struct {
 	// ExternalFaults are faults besides the scenario's that something else injects. The checker is
 	// told of them.
 	ExternalFaults []fault.Interval
+	// JoinGate, if set, keeps new devices from taking the CPU of running ones, which in a deployment have
+	// their own. A wait at it counts as schedule lag and as join latency.
+	JoinGate *admission.Gate
 	// Split, if set, applies to the only element of Calls.
 	Split *Split
 }

@@ -2,12 +2,14 @@ package driver
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/fault"
@@ -147,6 +149,14 @@ func (c *accessConnection) Read(buffer []byte) (int, error) {
 	}
 	c.link.countBytes(size)
 	return size, err
+}
+
+// SyscallConn shows the SDK its socket, except while what has arrived there is held back.
+func (c *accessConnection) SyscallConn() (syscall.RawConn, error) {
+	if socket, isSocket := c.Conn.(syscall.Conn); isSocket && c.link.getReadDelay() == 0 {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (c *accessConnection) Write(data []byte) (int, error) {

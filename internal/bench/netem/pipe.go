@@ -79,8 +79,10 @@ func (p *pipe) writeTo(ctx context.Context, destination net.Conn) {
 		if !sleep(ctx, time.Until(deliverAt)) || !p.path.waitUntilUncut(ctx) {
 			return
 		}
-		buffers, isAtEnd := p.takeDueChunks()
-		_, _ = buffers.WriteTo(destination)
+		due, isAtEnd := p.takeDueChunks()
+		if len(due) > 0 {
+			_, _ = destination.Write(due)
+		}
 		if isAtEnd {
 			return
 		}
@@ -96,7 +98,7 @@ func (p *pipe) getNextDeliveryTime() (deliverAt time.Time, hasChunk bool) {
 	return p.chunks[0].deliverAt, true
 }
 
-func (p *pipe) takeDueChunks() (buffers net.Buffers, isAtEnd bool) {
+func (p *pipe) takeDueChunks() (due []byte, isAtEnd bool) {
 	defer notify(p.hasCapacity)
 	now := time.Now()
 	p.mutex.Lock()
@@ -104,14 +106,18 @@ func (p *pipe) takeDueChunks() (buffers net.Buffers, isAtEnd bool) {
 	for len(p.chunks) > 0 && !p.chunks[0].deliverAt.After(now) {
 		data := p.chunks[0].data
 		if len(data) == 0 {
-			return buffers, true
+			return due, true
 		}
-		buffers = append(buffers, data)
+		if due == nil {
+			due = data
+		} else {
+			due = append(due, data...)
+		}
 		p.inFlightSize -= len(data)
 		p.chunks[0] = chunk{}
 		p.chunks = p.chunks[1:]
 	}
-	return buffers, false
+	return due, false
 }
 
 func notify(signal chan<- struct{}) {

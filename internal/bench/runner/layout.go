@@ -28,7 +28,7 @@ const (
 	workerGCPercent = 200
 
 	linksPerProxy    = 400
-	proxyThreadCount = 2
+	proxyThreadCount = 1
 	// defaultServerThreadCount keeps dozens of servers on one machine from each running a scheduler
 	// and a garbage collector on every core.
 	defaultServerThreadCount = 4

@@ -11,6 +11,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/netem"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/tcp"
 )
 
 // runProxy gives each assigned link a loopback listener, which its server dials in place of the peer.
@@ -38,14 +39,14 @@ func runProxy(ctx context.Context, task *assignment, parent *parentConnection) e
 			listenConfig.Control, dialer.Control = limitSocketBuffer, limitSocketBuffer
 		}
 		emulated.DialTarget = func(ctx context.Context) (net.Conn, error) {
-			return dialer.DialContext(ctx, "tcp", federation.Servers[l.To].FederationAddress)
+			return tcp.DialWith(ctx, dialer, "tcp", federation.Servers[l.To].FederationAddress)
 		}
 		listener, err := listenConfig.Listen(ctx, "tcp", "127.0.0.1:0")
 		if err != nil {
 			return err
 		}
 		ready.LinkAddresses = append(ready.LinkAddresses, listener.Addr().String())
-		group.Go(func() error { return emulated.Serve(ctx, listener) })
+		group.Go(func() error { return emulated.Serve(ctx, tcp.NewListener(listener)) })
 	}
 	parent.sendMessage(ready)
 

@@ -9,13 +9,19 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/bench/driver"
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/governor"
+	"github.com/rollcall/rollcall/internal/tcp"
 )
+
+// maxBacklogTime is how far a worker may be behind with its running devices and still start another.
+const maxBacklogTime = 50 * time.Millisecond
 
 // runWorker drives the assigned calls. Their devices stay connected until the process exits.
 func runWorker(ctx context.Context, task *assignment, parent *parentConnection) error {
@@ -27,8 +33,13 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	if err != nil {
 		return err
 	}
+	joinGate, err := admission.NewGate(1, maxBacklogTime)
+	if err != nil {
+		return err
+	}
 	options := driver.Options{
-		Plan: wholePlan, Environment: environment, Clock: &parent.clock, Split: task.Split,
+		JoinGate: joinGate,
+		Plan:     wholePlan, Environment: environment, Clock: &parent.clock, Split: task.Split,
 		ExternalFaults: fault.NewSchedule(task.Scenario, task.ExternalFaults).Faults,
 	}
 	if task.isChecker() {
@@ -55,6 +66,13 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	}
 	parent.sendMessage(childMessage{IsReady: true})
 	<-parent.started
+	if len(task.CallIndexes) > 1 {
+		go func() {
+			if err := governor.AdjustThreads(ctx); err != nil {
+				parent.sendMessage(childMessage{Error: err.Error()})
+			}
+		}()
+	}
 	go func() {
 		for runclock.Sleep(ctx, sampleInterval/2) == nil {
 			parent.sendMessage(childMessage{Progress: new(callDriver.GetProgress())})
@@ -114,22 +132,22 @@ func (e *networkEnvironment) DialDevice(ctx context.Context, server int) (net.Co
 	if address.IP.IsLoopback() && address.IP.To4() != nil {
 		spreadSourceAddress(dialer)
 	}
-	socket, err := dialer.DialContext(ctx, "tcp", address.String())
+	socket, err := tcp.DialWith(ctx, dialer, "tcp", address.String())
 	if err != nil {
 		return nil, err
 	}
-	device := deviceSocket{socket.(*net.TCPConn)}
+	device := deviceSocket{socket.(*tcp.Conn)}
 	_ = device.SetLinger(0) // A failure only leaves a socket in TIME_WAIT.
 	return device, nil
 }
 
 // deviceSocket is reset when the worker exits, so that a run leaves no socket in TIME_WAIT for each
 // device. Close is the usual orderly one.
-type deviceSocket struct{ *net.TCPConn }
+type deviceSocket struct{ *tcp.Conn }
 
 func (s deviceSocket) Close() error {
 	_ = s.SetLinger(-1) // It fails only if the socket is closed already, which Close reports.
-	return s.TCPConn.Close()
+	return s.Conn.Close()
 }
 
 func (e *networkEnvironment) GetDeviceClock() client.Clock { return e.clock }

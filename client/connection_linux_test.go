@@ -1,0 +1,37 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/tcp"
+)
+
+func TestUnreadAnswerIsNotSilence(t *testing.T) {
+	listener, err := tcp.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	var opened connection
+	if opened.raw, err = tcp.Dial(t.Context(), "tcp", listener.Addr().String()); err != nil {
+		t.Fatal(err)
+	}
+	defer opened.raw.Close()
+	server, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	opened.unansweredAt.Store(int64(clock.Epoch))
+	if !opened.checkSilence(clock.Epoch.Add(silenceTimeout)) {
+		t.Error("a connection without an answer is not silent")
+	}
+	for _, err = server.Write([]byte{0}); err == nil && !tcp.HasInput(opened.raw); {
+		time.Sleep(time.Millisecond)
+	}
+	if opened.checkSilence(clock.Epoch.Add(silenceTimeout)) {
+		t.Error("a connection with an unread answer is silent")
+	}
+}

@@ -1,0 +1,33 @@
+package governor
+
+import (
+	"testing"
+	"time"
+)
+
+func TestThreadsFollowTheDelay(t *testing.T) {
+	policy := threadPolicy{count: 6, maxCount: 6}
+	for index, step := range []struct {
+		delay                     time.Duration
+		probeCount, expectedCount int
+	}{
+		{0, calmProbeCount - 1, 6}, {0, 1, 3}, {0, 10 * calmProbeCount, 1},
+		{highDelay, 1, 2}, {highDelay, 5, 6}, {0, 10 * calmProbeCount, 1}, {stormDelay, 1, 6},
+	} {
+		count := 0
+		for range step.probeCount {
+			count = policy.observeDelay(step.delay)
+		}
+		if count != step.expectedCount {
+			t.Fatalf("step %d: %d threads, expected %d", index, count, step.expectedCount)
+		}
+	}
+}
+
+func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
+	for liveSize, expected := range map[uint64]int{minGarbageSize / 4: 400, minGarbageSize: 100, 1 << 30: minGCPercent} {
+		if percent := computeGCPercent(liveSize); percent != expected {
+			t.Errorf("GOGC is %d for %d live bytes, expected %d", percent, liveSize, expected)
+		}
+	}
+}

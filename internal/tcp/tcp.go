@@ -1,0 +1,60 @@
+// Package tcp provides TCP connections that are cheap for a process with many small messages.
+//
+// On Linux their reads and writes bypass the Go runtime's handling of blocking system calls, which
+// wakes its monitor thread each time that an idle process gets a message. The sockets never block, so
+// that handling has nothing to do; see journal/thread-wake-ups.md. TCP keep-alives are off, because
+// every protocol here has its own liveness check.
+package tcp
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Listen listens on address.
+func Listen(address string) (net.Listener, error) {
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return NewListener(listener), nil
+}
+
+// Dial has the signature of net.Dialer.DialContext. network must be a TCP network.
+func Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	return DialWith(ctx, &net.Dialer{KeepAlive: -1}, network, address)
+}
+
+// DialWith is Dial with the settings of dialer. The result is a *Conn.
+func DialWith(ctx context.Context, dialer *net.Dialer, network, address string) (net.Conn, error) {
+	socket, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return newConn(socket), nil
+}
+
+// Conn is a TCP connection.
+type Conn struct {
+	*net.TCPConn
+	transfers
+	// slots is that of the Listener, until Close.
+	slots atomic.Pointer[semaphore.Weighted]
+}
+
+func newConn(socket net.Conn) *Conn {
+	c := &Conn{TCPConn: socket.(*net.TCPConn)}
+	c.initialize(c.TCPConn)
+	return c
+}
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	if slots := c.slots.Swap(nil); slots != nil {
+		defer slots.Release(1)
+	}
+	return c.TCPConn.Close()
+}

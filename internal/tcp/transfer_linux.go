@@ -1,0 +1,80 @@
+//go:build !386 && !race
+
+package tcp
+
+import (
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+type transfers struct {
+	raw           syscall.RawConn
+	input, output transfer
+}
+
+// transfer is the Read or the Write in progress. It is part of Conn so that neither allocates.
+type transfer struct {
+	systemCall uintptr
+	// attempt is the method value of callSystem.
+	attempt func(descriptor uintptr) bool
+
+	mutex  sync.Mutex // guards the fields below
+	buffer []byte
+	size   uintptr
+	errno  syscall.Errno
+}
+
+func (c *transfers) initialize(socket *net.TCPConn) {
+	c.raw, _ = socket.SyscallConn() // It fails only for a nil connection.
+	c.input.systemCall, c.input.attempt = syscall.SYS_RECVFROM, c.input.callSystem
+	c.output.systemCall, c.output.attempt = syscall.SYS_SENDTO, c.output.callSystem
+}
+
+// callSystem reports false if the socket is not ready.
+func (t *transfer) callSystem(descriptor uintptr) bool {
+	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
+		t.size, _, t.errno = syscall.RawSyscall6(t.systemCall, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)), syscall.MSG_NOSIGNAL, 0, 0)
+	}
+	return t.errno != syscall.EAGAIN
+}
+
+func (c *Conn) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	t := &c.input
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.buffer = buffer
+	size, err := c.finishTransfer(t, "read", c.raw.Read(t.attempt))
+	if size == 0 && err == nil {
+		err = io.EOF
+	}
+	return size, err
+}
+
+func (c *Conn) Write(buffer []byte) (writtenSize int, err error) {
+	t := &c.output
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for size := 0; writtenSize < len(buffer) && err == nil; writtenSize += size {
+		t.buffer = buffer[writtenSize:]
+		size, err = c.finishTransfer(t, "write", c.raw.Write(t.attempt))
+	}
+	return writtenSize, err
+}
+
+// finishTransfer returns the result of t. waitErr is a deadline or a close.
+func (c *Conn) finishTransfer(t *transfer, operation string, waitErr error) (int, error) {
+	t.buffer = nil
+	switch {
+	case waitErr != nil:
+		return 0, waitErr
+	case t.errno != 0:
+		return 0, &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: t.errno}
+	}
+	return int(t.size), nil
+}
