@@ -51,26 +51,39 @@ func TestHeadSelectionDoesNotDependOnDeliveryOrder(t *testing.T) {
 	})
 }
 
+// addFloodHeads adds count heads of server d.
+func (f *fixture) addFloodHeads(count int, parents []event.ID) {
+	for range count {
+		f.sendAt(join(fmt.Sprintf("@flood%d:d", len(f.events))), parents...)
+	}
+}
+
+// addLastRankedChild adds a head of server d whose ID is above that of nearly every other event.
+func (f *fixture) addLastRankedChild(parent event.ID) {
+	for i := 0; ; i++ {
+		if child := f.buildEvent(join(fmt.Sprintf("@child%d:d", i)), parent); child.ID.Compare(event.ID{0xff, 0xf0}) > 0 {
+			f.addEvent(child)
+			return
+		}
+	}
+}
+
 func TestSurplusHeadDoesNotHideABan(t *testing.T) {
 	f := newFixture(t)
 	base := f.GetHeads()
-	for i := range 1000 {
-		f.sendAt(join(fmt.Sprintf("@flood%d:d", i)), base...)
-	}
-	// A head with an ID in the top sixteenth stays surplus throughout the test.
-	addSurplusChild := func(parent event.ID) {
-		for i := 0; ; i++ {
-			if child := f.buildEvent(join(fmt.Sprintf("@cover%d:d", i)), parent); child.ID[0] >= 0xf0 {
-				f.addEvent(child)
-				return
-			}
-		}
-	}
-	addSurplusChild(f.sendAt(ban(moderator, member), base...))
+	f.addFloodHeads(MaxOriginHeadCount, base)
+	f.addLastRankedChild(f.sendAt(ban(moderator, member), base...))
 	f.expectMembership(member, membershipBan)
-	addSurplusChild(f.send(setName(moderator, "later")))
+}
+
+// The moderator's second event cannot name all 65 heads, and the last of them is above the ban.
+func TestSurplusHeadDoesNotHideABanBeforeALaterEvent(t *testing.T) {
+	f := newFixture(t)
+	base := f.GetHeads()
+	f.addLastRankedChild(f.sendAt(ban(moderator, member), base...))
+	f.addFloodHeads(MaxOriginHeadCount-1, base)
+	f.sendAt(join("@other:e"), base...)
+	f.send(setName(moderator, "later"))
+	f.addFloodHeads(MaxOriginHeadCount, base)
 	f.expectMembership(member, membershipBan)
-	if name := f.GetName(); name != "later" {
-		t.Errorf("name is %q, expected the one below the surplus head", name)
-	}
 }

@@ -81,10 +81,15 @@ func (g *Graph) authorizeCurrent(checked *action) (authEvents, error) {
 // removal stands only if the event is still valid.
 func (g *Graph) selectParents(prepared *action, preferred []nodeIndex) ([]nodeIndex, error) {
 	parents, attemptCount := g.rankHeads(event.GetServerName(prepared.sender), preferred), 0
+	// The first parent keeps the server's events in one chain, on which listResolvedHeads relies.
+	pinnedCount := 0
+	if g.findOrigin(event.GetServerName(prepared.sender)) != nil {
+		pinnedCount = 1
+	}
 	countExcess := func() int { return len(parents) - limits.MaxControlParentCount }
 	for runLength := countExcess(); runLength > 0; runLength /= 2 {
-		for end := len(parents); end > 0 && countExcess() > 0 && attemptCount < maxParentAttemptCount; attemptCount++ {
-			start := max(0, end-min(runLength, countExcess()))
+		for end := len(parents); end > pinnedCount && countExcess() > 0 && attemptCount < maxParentAttemptCount; attemptCount++ {
+			start := max(pinnedCount, end-min(runLength, countExcess()))
 			remaining := slices.Concat(parents[:start], parents[end:])
 			state := g.resolveEvents(remaining)
 			if _, err := g.authorizeAt(prepared, remaining, state); err == nil {

@@ -264,7 +264,7 @@ type Event struct {
 	Origin string `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The first 4 bytes, big-endian, of the public key that signed the event.
 	KeyId uint32 `protobuf:"fixed32,3,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
-	// 16 random bytes that the origin draws at every start.
+	// 16 random bytes that the origin drew at the start of the run that began the stream.
 	Incarnation []byte `protobuf:"bytes,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Counts from 1 per room, origin and incarnation, separately for control events and call entries.
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`

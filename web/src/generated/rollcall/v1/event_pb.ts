@@ -68,7 +68,7 @@ export type Event = Message<"rollcall.v1.Event"> & {
   keyId: number;
 
   /**
-   * 16 random bytes that the origin draws at every start.
+   * 16 random bytes that the origin drew at the start of the run that began the stream.
    *
    * @generated from field: bytes incarnation = 4;
    */
