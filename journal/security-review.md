@@ -31,7 +31,7 @@ No fault was found in token verification, link authentication, nonce use, key de
 | An origin could get 2,050 streams. Honest summaries then exceeded the limit of 2,048 and closed the links between honest servers | The limit holds for checkpoints and awaited events too |
 | One origin could take a roster past 20,000, which every SDK refuses (`roster`) | A cap that hides entries of the largest origin |
 | A device could write signed leaves of invented memberships outside its account's rate, using up its server's quota on every peer | 64 for each user in 15 s |
-| Heads were unbounded, and each one slows every later event | 64 for each origin; local events name their own heads first |
+| Heads were unbounded, and each one slows every later event | 64 for each origin are resolved; local events name their own heads first |
 | One parent released all its waiting descendants in one hold of the mutex | At most 100 ms, and 25 ms on each later tick |
 | A peer's quota counted messages, not their cost or size | Mutex time and bytes are charged; offers and forwarded renewals are bounded for each summary |
 | A keep-alive waited for 191 of 200 queued API reads | Requests queue outside the mutex |
@@ -48,8 +48,8 @@ The mirror quota also became the setting `limits.mirror_quota_mib`.
 ## Options that were rejected
 
 - Refusing an origin's events beyond a number of heads. A cascade of waiting events passes a check at
-  arrival, and a refusal leaves a gap that blocks whoever builds on a later event. Excess events are
-  stored instead, and attach when another origin needs them.
+  arrival, and a refusal leaves a gap that blocks whoever builds on a later event. Excess events
+  were stored instead, and attached when another origin needed them, until the second round replaced that.
 - Charging control events by the number of heads. Honest servers in the same room would pay too, and
   their renewals in every other room would wait.
 - Relying on audits for withheld parents. An audit needs equal marks, which the origin controls.
@@ -57,17 +57,29 @@ The mirror quota also became the setting `limits.mirror_quota_mib`.
   events no longer needed a stream.
 - The first fix for API requests had one queue, in which a ban would wait behind reads.
 
-## Still open
+## Second round
 
-- Inherent, and now in the threat model: events at old parents, retired signing keys, a server that
-  shows its users to some servers only, pins for one device ID, and the safety code's strength.
-- A server that is or was in a room can grow its graph at the rate limit until it is revoked, and a long
-  fork makes the room slow to load. The quota of waiting events covers loaded rooms only.
-- Excess heads are chosen by order of arrival, so honest servers can differ on that origin's events
-  until one of them writes a control event.
-- A stream's digest is a sum of IDs. An origin that spends about 2^32 work on a generalised birthday
-  search could hide a difference in its own call entries. This was not reproduced.
-- Old streams are never merged, so a room takes writes from about 1,000 runs of one server. Past 2,048
-  streams the server's own summaries used to close its links. It now refuses new events at 2,000, and a
-  peer treats an oversized summary as a refusal of that room. Cutting the summary instead would have let
-  a renewal cover a stream whose leaves the peer lacks.
+These findings stayed open at first. The model that fixed them is not the reviewer. See
+[stream-reuse](stream-reuse.md) and [graph-bounds](graph-bounds.md) for the options.
+
+| Finding | Fix | Tests |
+| --- | --- | --- |
+| A stream's digest was a sum of IDs, open to a generalised birthday search | A SHA-256 hash chain | `stream/stream_test.go` |
+| A room took writes from about 1,000 runs of one server | Runs continue old streams, and renewals compare digests | `engine/stream_limit_test.go` |
+| Excess heads were chosen by order of arrival | They are chosen by ID | `room/heads_test.go` |
+| A server could grow a room's graph until it was revoked | A quota for each origin and room | `engine/quota_test.go` |
+| The quota of waiting events covered loaded rooms only | Charges outlive an unload and a restart | `engine/quota_test.go` |
+| A long fork made a room slow to load | Heads are resolved once, and costly merges come from a snapshot | `engine/load_test.go` |
+
+## What remains
+
+All of it is in the threat model.
+
+- Inherent: events at old parents, retired signing keys, a server that shows its users to some servers
+  only, pins for one device ID, and the safety code's strength.
+- Call history grows on disk at the rate limit. No acknowledged event may be lost, and an honest room's
+  history has no bound either.
+- Two servers that collude can exceed the bounds, because an event that another server built on is never refused.
+- An origin that exhausts a bound on one server only keeps its own events from that server, until another
+  builds on them.
+- An unresolved head can hide a branch that an honest server forgot with its disk.
