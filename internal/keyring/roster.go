@@ -198,6 +198,7 @@ func (r *Ring) ApplyDelta(now clock.Time, delta Update) {
 // keys and requests those of all senders, since either may have been lost with the previous connection.
 func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 	if r.hasSnapshot {
+		r.forgetExpiredDeliveries(now)
 		r.removeAbsentMembers(now, snapshot)
 	} else {
 		// The spare capacity saves the first joiners after this one from copying the table.
@@ -223,6 +224,16 @@ func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 	r.applyConfirmations(snapshot.Confirmations)
 	r.oweToAllOrigins(owedBoth)
 	r.hasSnapshot = true
+}
+
+// forgetExpiredDeliveries makes every key unconfirmed after an outage in which other servers may have
+// expired this membership, since their devices then drop its keys.
+func (r *Ring) forgetExpiredDeliveries(now clock.Time) {
+	if r.ownSlot != noSlot && now >= r.getOwnOrigin().confirmedAt.Add(limits.EntryTTL) {
+		for slot := range r.members {
+			r.members[slot].delivery = delivery{}
+		}
+	}
 }
 
 func (r *Ring) removeAbsentMembers(now clock.Time, snapshot Update) {

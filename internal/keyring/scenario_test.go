@@ -127,6 +127,13 @@ var scenarios = map[string]func(t *testing.T, f call){
 		f.advanceTime(10 * time.Second)
 		f.requireNoLostFrame()
 	},
+	"outage-past-the-entry-ttl": func(t *testing.T, f call) {
+		f.servers[0].isDown = true
+		f.advanceTime(50 * time.Second)
+		f.restartServer(f.servers[0])
+		f.advanceTime(time.Second)
+		f.requireRecovery()
+	},
 	"restart-without-confirmations": func(t *testing.T, f call) {
 		f.servers[0].isDown, f.servers[2].isDown, f.c.leftAt = true, true, f.now
 		f.advanceTime(3 * time.Second)

@@ -255,3 +255,14 @@ func TestResumeGetsItsKeysAfterLateKeyTraffic(t *testing.T) {
 		}
 	})
 }
+
+func TestSenderRepeatsTheKeysThatReceiversDroppedDuringItsOutage(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b))
+		time.Sleep(5 * time.Second)
+		f.restartServer(serverA, func(*Server) error { time.Sleep(time.Minute); return nil })
+		f.waitUntil(10*time.Second, func() error { return f.verifyRosters(a, b) })
+		f.waitUntil(time.Second, f.verifyCall(a, b))
+	})
+}

@@ -18,6 +18,7 @@ import { Peer, PeerTable } from "./state.js";
 
 /** A moderator's removal may have taken this long to arrive. */
 const replicationAllowance = 5 * second;
+const entryTtl = 35 * second;
 
 export interface KeyRingOptions {
   readonly roomId: string;
@@ -71,6 +72,12 @@ export class KeyRing {
     const table = this.#table;
     const isFirstSnapshot = table.self === undefined;
     const entries = new Map(snapshot.members.map((entry) => [entry.id, entry]));
+    // Other servers may have expired this membership, and their devices then drop its keys.
+    if (table.self && now >= table.self.origin.confirmedAt + entryTtl) {
+      for (const generation of this.sender.listGenerations()) {
+        for (const peer of table.peersById.values()) generation.forgetDelivery(peer);
+      }
+    }
     // The snapshot does not say why a member is absent, so it may have been banned.
     const absence = { confirmedAt: 0, limit: snapshot.writtenAt - replicationAllowance, isModerated: false };
     for (const peer of table.peersById.values()) if (!entries.has(peer.id)) this.#removePeer(now, peer, absence);
