@@ -62,4 +62,9 @@ without Pebble and their in-memory disks, was 3.3, 3.6, 3.6 and 3.4 MB at minute
 ## What failed
 
 - The first baseline was built with cgo, so its heap profile showed nothing of Pebble.
-- Runs of real processes on a machine that other work saturated measured only their own backlog.
+- Runs of real processes on a machine that other work saturated gave no figure for minute 5. In the
+  last pair, with 4 servers, 1,300 devices and ten times the churn, both builds were starved for 150 s and
+  broke promises. They ended at 97, 81, 81 and 75 MiB before, and at 85, 70, 66 and 61 MiB after. Paging was
+  0.9% of the servers' CPU in the final profile. While starved, the busiest server peaked higher after the change in
+  three pairs of three, here at 181 against 135 MiB. Its one heap profile had TLS handshakes and memtables
+  on top, and no pages; the cause of the difference is not known.
