@@ -9,9 +9,9 @@ import (
 const (
 	serverFrameMessagesField   protowire.Number = 2
 	serverMessageSnapshotField protowire.Number = 3
-	serverMessageDeltaField protowire.Number = 4
+	serverMessageDeltaField    protowire.Number = 4
 	snapshotConfirmationsField protowire.Number = 2
-	deltaConfirmationsField protowire.Number = 3
+	deltaConfirmationsField    protowire.Number = 3
 )
 
 // appendConfirmation appends the origin's Confirmation, whose fields are numbered from 1, as field.

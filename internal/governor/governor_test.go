@@ -16,10 +16,19 @@ func TestThreadsFollowTheDelay(t *testing.T) {
 	} {
 		count := 0
 		for range step.probeCount {
-			count = policy.observeDelay(step.delay)
+			count = policy.observeDelay(step.delay, 0)
 		}
 		if count != step.expectedCount {
 			t.Fatalf("step %d: %d threads, expected %d", index, count, step.expectedCount)
+		}
+	}
+}
+
+func TestLargeHeapKeepsItsThreads(t *testing.T) {
+	policy := threadPolicy{count: 1, maxCount: 6}
+	for liveSize, expected := range map[uint64]int{heapSizePerThread - 1: 1, 2 * heapSizePerThread: 3, 1 << 40: 6} {
+		if count := policy.observeDelay(0, liveSize); count != expected {
+			t.Errorf("%d threads for %d live bytes, expected %d", count, liveSize, expected)
 		}
 	}
 }

@@ -21,10 +21,8 @@ const (
 
 // AdjustHeap sets GOGC from the size of the live heap until ctx ends.
 func AdjustHeap(ctx context.Context) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	for previous := 0; ; {
-		metrics.Read(samples)
-		if percent := computeGCPercent(samples[0].Value.Uint64() + samples[1].Value.Uint64()); percent != previous {
+		if percent := computeGCPercent(readLiveSize()); percent != previous {
 			previous = percent
 			debug.SetGCPercent(percent)
 		}
@@ -32,6 +30,13 @@ func AdjustHeap(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// readLiveSize returns the bytes of heap and stacks that the last collection marked.
+func readLiveSize() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() + samples[1].Value.Uint64()
 }
 
 func computeGCPercent(liveSize uint64) int {

@@ -18,6 +18,9 @@ const (
 	stormDelay = 100 * time.Millisecond
 	// calmProbeCount probes in a row below highDelay halve the threads.
 	calmProbeCount = 16
+	// heapSizePerThread keeps the threads that a garbage collection needs. On one thread, marking
+	// 150 MB delays all input for 400 ms, which a probe would report only afterwards.
+	heapSizePerThread = 32 << 20
 )
 
 // AdjustThreads keeps GOMAXPROCS at the least value that runs goroutines without delay, and at most at
@@ -36,14 +39,14 @@ func AdjustThreads(ctx context.Context) error {
 		if (clock.System{}).Sleep(ctx, probeInterval) != nil || probe.Wait(ctx) != nil {
 			return nil //nolint:nilerr // The end of ctx is a normal shutdown.
 		}
-		runtime.GOMAXPROCS(policy.observeDelay(time.Since(dueAt)))
+		runtime.GOMAXPROCS(policy.observeDelay(time.Since(dueAt), readLiveSize()))
 	}
 }
 
 type threadPolicy struct{ count, maxCount, calmCount int }
 
 // observeDelay returns the number of threads after a probe that waited for delay.
-func (p *threadPolicy) observeDelay(delay time.Duration) int {
+func (p *threadPolicy) observeDelay(delay time.Duration, liveSize uint64) int {
 	switch p.calmCount++; {
 	case delay >= stormDelay:
 		p.count, p.calmCount = p.maxCount, 0
@@ -52,5 +55,5 @@ func (p *threadPolicy) observeDelay(delay time.Duration) int {
 	case p.calmCount == calmProbeCount:
 		p.count, p.calmCount = (p.count+1)/2, 0
 	}
-	return p.count
+	return max(p.count, min(1+int(liveSize/heapSizePerThread), p.maxCount))
 }

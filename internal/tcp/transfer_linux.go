@@ -56,15 +56,19 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-func (c *Conn) Write(buffer []byte) (writtenSize int, err error) {
+func (c *Conn) Write(buffer []byte) (writtenSize int, _ error) {
 	t := &c.output
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for size := 0; writtenSize < len(buffer) && err == nil; writtenSize += size {
+	for writtenSize < len(buffer) {
 		t.buffer = buffer[writtenSize:]
-		size, err = c.finishTransfer(t, "write", c.raw.Write(t.attempt))
+		size, err := c.finishTransfer(t, "write", c.raw.Write(t.attempt))
+		if err != nil {
+			return writtenSize, err
+		}
+		writtenSize += size
 	}
-	return writtenSize, err
+	return writtenSize, nil
 }
 
 // finishTransfer returns the result of t. waitErr is a deadline or a close.

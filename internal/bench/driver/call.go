@@ -135,18 +135,27 @@ func (c *call) playScript() {
 		if d.Clock.WaitUntil(d.ctx, step.At) != nil {
 			break
 		}
-		if step.Operation == plan.OperationJoin && d.JoinGate.Wait(d.ctx) != nil {
-			break
-		}
+		isAdmitted := step.Operation != plan.OperationJoin || c.admitJoin(index)
 		if lag := d.Clock.GetElapsed() - step.At; d.isMeasured(step.At) {
 			d.updateResult(func(result *Result) { result.ScheduleLag.Add(lag) })
 		}
-		c.playStep(index)
+		if isAdmitted {
+			c.playStep(index)
+		}
 	}
 	<-d.ctx.Done()
 	for _, device := range c.devices {
 		device.stop()
 	}
+}
+
+// admitJoin reports false if the scenario ends during the wait. The join then counts as incomplete.
+func (c *call) admitJoin(index int) bool {
+	d := c.driver
+	c.recorder.addRecord(record{kind: recordJoinScheduled, subject: index, at: c.script.Steps[index].At})
+	ctx, cancel := context.WithTimeout(d.ctx, d.duration+time.Second-d.Clock.GetElapsed())
+	defer cancel()
+	return d.JoinGate.Wait(ctx) == nil
 }
 
 func (c *call) playStep(index int) {

@@ -59,7 +59,6 @@ func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
 	d := &device{Device: c.getDevice(stepIndex), call: c, server: c.getSlot(stepIndex).Server, stepIndex: stepIndex, scheduledAt: step.At, hasKeyLog: hasKeyLog}
 	d.link = newAccessLink(c, d.server)
 	d.earlierFrames = c.selectEarlierFrames(step)
-	d.recordAt(step.At, record{kind: recordJoinScheduled})
 
 	endpoint := environment.GetEndpoint(d.server)
 	sdkClient, err := client.New(client.Options{

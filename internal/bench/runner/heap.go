@@ -16,10 +16,11 @@ import (
 )
 
 const (
-	// heapSizePerDevice and heapSizePerPair are two to three times what stays live, so that
+	// These three are two to three times what stays live, so that
 	// collections are rare.
-	heapSizePerDevice = 160 << 10
-	heapSizePerPair   = 1280
+	heapSizePerDevice      = 160 << 10
+	heapSizePerPair        = 640
+	heapSizePerRosterEntry = 640
 	// minReservedHeapSize is the least heap that is worth reserving.
 	minReservedHeapSize = 64 << 20
 	// maxReservedPercent is the workers' share of the available memory. Servers and sockets need the rest.
@@ -35,7 +36,8 @@ func planHeapSizes(workers []*shard, availableSize int64) []int64 {
 	var totalSize int64
 	for index, worker := range workers {
 		for _, call := range worker.calls {
-			sizes[index] += int64(len(call.Slots))*heapSizePerDevice + int64(countPairs(call))*heapSizePerPair
+			deviceCount := int64(len(call.Slots))
+			sizes[index] += deviceCount*(heapSizePerDevice+deviceCount*heapSizePerRosterEntry) + int64(countPairs(call))*heapSizePerPair
 		}
 		totalSize += sizes[index]
 	}

@@ -22,8 +22,10 @@ const (
 	pairsPerDevice = 40
 	// rosterEntriesPerDevice is the same for the entries of the devices' rosters.
 	rosterEntriesPerDevice = 1500
-	// sharedWorkerThreadCount is the GOMAXPROCS of a worker with many calls.
+	// sharedWorkerThreadCount is the GOMAXPROCS of a worker with many calls, unless the file limit needs
+	// more workers than the cores do.
 	sharedWorkerThreadCount = 4
+	minWorkerThreadCount    = 2
 	// workerGCPercent applies during setup, and to a worker that reserves no heap.
 	workerGCPercent = 200
 
@@ -99,8 +101,9 @@ func assignWorkers(calls []*plan.Call, cpuCount int) []*shard {
 	}
 	// Enough workers for the file limit, and for all cores to be usable.
 	workerCount := max(divideRoundingUp(sharedConnectionCount, maxWorkerConnectionCount), divideRoundingUp(cpuCount, sharedWorkerThreadCount))
-	for _, shared := range splitCalls(sharedCalls, min(workerCount, len(sharedCalls)), estimateConnectionCount) {
-		shared.threadCount = min(cpuCount, max(sharedWorkerThreadCount, cpuCount/len(sharedCalls)))
+	workerCount = min(workerCount, len(sharedCalls))
+	for _, shared := range splitCalls(sharedCalls, workerCount, estimateConnectionCount) {
+		shared.threadCount = min(cpuCount, max(minWorkerThreadCount, divideRoundingUp(cpuCount, workerCount)))
 		shards = append(shards, shared)
 	}
 	return shards

@@ -16,7 +16,6 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/cluster"
-	"github.com/rollcall/rollcall/internal/governor"
 	"github.com/rollcall/rollcall/internal/tcp"
 )
 
@@ -66,13 +65,6 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	}
 	parent.sendMessage(childMessage{IsReady: true})
 	<-parent.started
-	if len(task.CallIndexes) > 1 {
-		go func() {
-			if err := governor.AdjustThreads(ctx); err != nil {
-				parent.sendMessage(childMessage{Error: err.Error()})
-			}
-		}()
-	}
 	go func() {
 		for runclock.Sleep(ctx, sampleInterval/2) == nil {
 			parent.sendMessage(childMessage{Progress: new(callDriver.GetProgress())})
