@@ -63,7 +63,8 @@ failover in the last seconds of such a mass hang-up can cost a receiver about 2 
 That lead was first 2.5 to 3.5 s, in every draining call. `broadcast` (10,000 devices, 100 senders) then had 22,315 violations of P5
 on an overloaded generator. Postponing saves each device one key per sender, which is 6 KB there, so a call of few senders now keeps
 the 5 s. With many senders the jitter was halved, to a lead of 2.75 to 3.25 s: the modelled storm went from 767 to 758 deliveries.
-By calculation, a lead of 3.5 s would make every sender of `leave-storm` rotate twice, for about 550,000.
+By calculation, a lead of 3.5 s would make every sender of `leave-storm` rotate twice, for about 550,000. On virtual time, one run of
+`leave-storm` took the floor of 249,500, with a longest lockout of 10.9 s and no violation.
 
 I suspected that a listener's work for each leave grew with the call. `BenchmarkListenerRosterChange` gives 0.4, 0.5 and 0.8 µs
 for a leave and a join at 100, 1,000 and 10,000 members. No step depends on the size; the rise is probably cache misses.

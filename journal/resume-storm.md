@@ -39,7 +39,7 @@ A resume is about 20 packets, so 18,000 need 7 s of that network at best. It is 
 ours. Once packets are lost, connections fall silent, devices dial second ones, leases fire, evicted devices rejoin, and each
 of those adds packets. The crash can go either way, as seeds 602 and 801 show, so one better run does not prove the collapse gone.
 
-Not tried: a resume that sends the difference from the device's last roster and only the keys that it missed; pacing by a
+Not tried: a resume that sends the difference from the device's last roster; pacing by a
 call's size, since a town hall's snapshot is 200 KB; and a silence timeout that grows, which P6's 5 s forbid as they stand.
 
 I first blamed the server's CPU, which was at 2.2 of 8 cores, and then its limit of open files.
