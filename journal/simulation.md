@@ -91,6 +91,7 @@ had not been kept, so `TestMultiDiskSchedules` is a new one. Against a5ba353, 11
 | 4 of the 15 | A device rejoined on a server that had lost the room, and could reach no other. | Checker: such a server does not count as one of the room. |
 | 10 of the 15 | A server and both its mirrors lost their disks, and its users were no longer in their rooms. These were sorted by their faults and errors. | Generator: it no longer draws that. |
 | Multi-disk seed 11150 | Receivers had dropped the keys of an expired sender, which returned and took them for delivered. They asked 3 s later. | Product: after 35 s without a confirmation, a sender repeats all its keys. |
+| Multi-disk seed 20445 | A home server lost the only copy of a hang-up. While it waited for that device, another restarted server added the member second-hand, as agreement with its peers requires. | Checker: that is no ghost within the allowance. |
 | Seed 30391 | The rollback's copy was taken between a join's request and its commit, and no mirror had the join. The checker dated the join by its request. | Checker: also by its first sighting. |
 | Seed 31902 | A stalled device read an unmirrored receipt 27 s late, after the rollback that destroyed the event. | Checker: that receipt is dated by the event's first sighting. |
 | Seed 71989 | A rollback took an unacknowledged join and its room. A slow mirror returned the join 16 s after the start, with an overdue lease, and the device rejoined. | Checker: such a join is protected once its server lists it again. |

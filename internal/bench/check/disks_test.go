@@ -174,3 +174,21 @@ func TestUnacknowledgedJoinThatADiskLostIsProtectedOnlyOnceItIsListedAgain(t *te
 		}
 	}
 }
+
+func TestSecondHandAdditionOfAMemberWhoseLeaveItsHomeServerLost(t *testing.T) {
+	// Server 0 is cut off when alice leaves, and starts again at 30 s. Server 1 still shows her.
+	addSecondHand := func(h *history, seconds float64) {
+		h.detachDevices()
+		h.advanceTo(21)
+		h.leave(h.alice, 0)
+		h.advanceTo(seconds)
+		h.changeRosters(h.alice, entryExpired, 2)
+		h.changeRosters(h.alice, added, 2)
+		h.changeRosters(h.alice, leaseExpired, 1, 2)
+	}
+	cut := newFault(Partition, 20, 30, 0)
+	runBoundaryTests(t, []boundaryTest{
+		{name: "wipe", faults: []Fault{cut, newFault(Wipe, 25, 30, 0)}, script: addSecondHand, allowed: 39.999, forbidden: 40, expected: []Rule{RuleGhost}},
+		{name: "restart", faults: []Fault{cut, newFault(Kill, 25, 30, 0)}, script: addSecondHand, allowed: 34.999, forbidden: 35, expected: []Rule{RuleGhost}},
+	})
+}

@@ -105,8 +105,11 @@ func (c *Call) addToServer(now time.Duration, server *roomServer, m *membership)
 	c.report.Checks[P3]++
 	leftAt, path := m.leftAt.load(), c.timeline.getPath(m.home, server.number)
 	// A server that cannot reach the home server must agree with one that missed the leave, and it
-	// cannot know of a heal before a link is up.
-	isSecondHand := !path.connected.covers(now-ghostLimit, now) && c.isShownElsewhere(m, server, now)
+	// cannot know of a heal before a link is up. A home server that lost the leave needs its allowance
+	// to find that the device is gone.
+	isRecoveringLeave := leftAt < now && !path.settled.contains(now) && c.timeline.mayHaveLostEvent(m.home, leftAt, false) &&
+		len(c.timeline.listDiskLosses(m.home, leftAt, now)) > 0
+	isSecondHand := (isRecoveringLeave || !path.connected.covers(now-ghostLimit, now)) && c.isShownElsewhere(m, server, now)
 	view := m.getView(server.slot)
 	if loss, isFound := c.timeline.findDiskLoss(server.number, view.changedAt); isFound && loss.start < now && (isSecondHand || c.mayHaveLostBan(m, now)) {
 		view.isDropped = false
