@@ -56,6 +56,7 @@ type Graph struct {
 	// nodes is in insertion order, which is topological. Node 0 is the create event.
 	nodes     paged.Array[nodeIndex, node]
 	nodesByID indexTable
+	parents   paged.Array[uint32, nodeIndex]
 	// contents holds the variable-size contents that nodes refer to.
 	contents []any
 
@@ -67,10 +68,10 @@ type Graph struct {
 	// particular order.
 	heads   []nodeIndex
 	origins []originHeads
+	// hiddenHeads is the result of listHiddenHeads at the last resolution.
+	hiddenHeads []nodeIndex
 	// maxOriginHeadCount is MaxOriginHeadCount, except in tests.
 	maxOriginHeadCount int
-	// rejectedParents holds the parents of each rejected event until it has an accepted descendant.
-	rejectedParents map[nodeIndex][]nodeIndex
 
 	// admittedServers lists the servers that have an accepted join, whether or not it still stands.
 	admittedServers []string
@@ -106,7 +107,7 @@ type pagedArray interface {
 }
 
 func (g *Graph) listArrays() []pagedArray {
-	return []pagedArray{&g.nodes, &g.nodesByID, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks}
+	return []pagedArray{&g.nodes, &g.nodesByID, &g.parents, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks}
 }
 
 // EnablePaging lets cache evict the parts of the graph that are not in use. From then on any method
@@ -183,6 +184,7 @@ func (g *Graph) resolveHeads() []Change {
 	if g.isLoading || len(g.heads) == 0 {
 		return nil
 	}
+	g.hiddenHeads = g.listHiddenHeads()
 	return g.replaceCurrent(g.resolveEvents(g.listResolvedHeads()))
 }
 
@@ -232,17 +234,15 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	}
 	for _, parent := range parents {
 		appended.depth = max(appended.depth, g.nodes.At(parent).depth+1)
+		g.parents.Append(parent)
 	}
-	if result.isRejected {
-		if g.rejectedParents == nil {
-			g.rejectedParents = map[nodeIndex][]nodeIndex{}
-		}
-		g.rejectedParents[g.appendNode(node{id: id, kind: kindRejected, depth: appended.depth, state: result.state})] = slices.Clone(parents)
+	if appended.parentsEnd = g.parents.Len(); result.isRejected {
+		g.appendNode(node{id: id, kind: kindRejected, depth: appended.depth, parentsEnd: appended.parentsEnd, state: result.state})
 		return
 	}
 
 	appended.sender, appended.key = g.internKey(added.sender), g.internKey(added.keyName)
-	appended.auth, appended.state, appended.followsCreate = result.auth, result.state, added.followsCreate
+	appended.auth, appended.state = result.auth, result.state
 	if added.content != nil {
 		g.contents = append(g.contents, added.content)
 		appended.content = uint32(len(g.contents))
@@ -261,7 +261,7 @@ func (g *Graph) linkNode(index nodeIndex) {
 	linked := g.nodes.At(index)
 	key := g.keys.At(linked.key)
 	linked.previousOfKey, key.latest = key.latest, index
-	linked.isIsolatedJoin = linked.getMembership() == membershipJoin && linked.previousOfKey == noNode && !linked.followsCreate
+	linked.isIsolatedJoin = linked.getMembership() == membershipJoin && linked.previousOfKey == noNode && !linked.followsCreate()
 	g.nodes.At(linked.previousOfKey).isIsolatedJoin = false
 	g.nodes.At(linked.auth[authSender]).isIsolatedJoin = false
 }
@@ -270,15 +270,22 @@ func (g *Graph) linkNode(index nodeIndex) {
 func (g *Graph) replaceHeads(parents []nodeIndex, head nodeIndex) {
 	pending := append(make([]nodeIndex, 0, limits.MaxControlParentCount), parents...)
 	for i := 0; i < len(pending); i++ {
-		parent := pending[i]
-		g.nodes.At(parent).hasAcceptedDescendant = true
-		if g.nodes.At(parent).kind == kindRejected {
-			pending = append(pending, g.rejectedParents[parent]...)
-			delete(g.rejectedParents, parent)
+		parent := g.nodes.At(pending[i])
+		if parent.kind == kindRejected && !parent.hasAcceptedDescendant {
+			pending = g.appendNodeParents(pending, pending[i])
 		}
+		parent.hasAcceptedDescendant = true
 	}
 	g.heads = slices.DeleteFunc(g.heads, func(index nodeIndex) bool { return g.nodes.At(index).hasAcceptedDescendant })
 	g.heads = append(g.heads, head)
+}
+
+// appendNodeParents appends the parents of child, which must not be the create event.
+func (g *Graph) appendNodeParents(parents []nodeIndex, child nodeIndex) []nodeIndex {
+	for index, end := g.nodes.At(child-1).parentsEnd, g.nodes.At(child).parentsEnd; index < end; index++ {
+		parents = append(parents, *g.parents.At(index))
+	}
+	return parents
 }
 
 // lookup returns the event of state that has key. It skips only events newer than the result.

@@ -108,8 +108,13 @@ func TestRejectedChainIsNoHeadAndAcceptsChildren(t *testing.T) {
 	if !slices.Equal(f.GetHeads(), base) {
 		t.Fatalf("heads are %v, expected %v", f.GetHeads(), base)
 	}
-	if child := f.sendAt(join(outsider), parent); !slices.Equal(f.GetHeads(), []event.ID{child}) || len(f.rejectedParents) != 0 {
+	if child := f.sendAt(join(outsider), parent); !slices.Equal(f.GetHeads(), []event.ID{child}) {
 		t.Fatalf("heads are %v, expected %v", f.GetHeads(), child)
+	}
+	for index := range f.nodes.Len() - 1 {
+		if !f.nodes.At(index).hasAcceptedDescendant {
+			t.Fatalf("node %d is not marked, so the next child would traverse it again", index)
+		}
 	}
 }
 
@@ -127,18 +132,17 @@ func TestDeepAuthChainResolves(t *testing.T) {
 func TestHonestEventIsValidAtAnyHeadCount(t *testing.T) {
 	for _, headCount := range []int{limits.MaxControlParentCount, limits.MaxControlParentCount + 1, 500} {
 		f := newFixture(t)
-		f.maxOriginHeadCount = headCount // As if several servers wrote the heads.
-		base := f.events[3].ID           // Before the moderator's join, so the flood's states lack it.
+		base := f.events[3].ID // Before the moderator's join, so the flood's states lack it.
 		banned := f.send(ban(moderator, member))
 		for i := range headCount - 1 {
-			f.sendAt(join(fmt.Sprintf("@flood%d:d", i)), base)
+			f.sendAt(join(fmt.Sprintf("@flood%d:d%d", i, i/MaxOriginHeadCount)), base)
 		}
-		f.sendAt(join(outsider), banned) // The honest events are now below a head of the flooding server.
+		f.sendAt(join(outsider), banned) // The honest events are now below a head of another server.
 		if len(f.heads) != headCount || len(f.GetHeads()) != limits.MaxControlParentCount || len(f.ListMembers()) != headCount+3 {
 			t.Fatalf("%d heads gave %d parents and %d members", len(f.heads), len(f.GetHeads()), len(f.ListMembers()))
 		}
-		f.send(ban(moderator, "@flood7:d"))
-		f.expectMembership("@flood7:d", membershipBan)
+		f.send(ban(moderator, "@flood7:d0"))
+		f.expectMembership("@flood7:d0", membershipBan)
 		f.expectMembership(member, membershipBan)
 	}
 }

@@ -17,7 +17,7 @@ const MaxOriginHeadCount = 64
 // originHeads is what the selection of heads knows of one server's accepted events.
 type originHeads struct {
 	name string
-	// deepest has the greatest depth, and then ID. All other events of an honest server are its ancestors.
+	// deepest is the greatest by compareDepths.
 	deepest nodeIndex
 	// surplus is nil unless the origin has surplus heads.
 	surplus *surplusHeap
@@ -51,6 +51,11 @@ func (h *surplusHeap) skipToHead() bool {
 
 func (g *Graph) compareIDs(a, b nodeIndex) int { return g.nodes.At(a).id.Compare(g.nodes.At(b).id) }
 
+// compareDepths orders events by depth and then by ID, so each follows its ancestors.
+func (g *Graph) compareDepths(a, b nodeIndex) int {
+	return cmp.Or(cmp.Compare(g.nodes.At(a).depth, g.nodes.At(b).depth), g.compareIDs(a, b))
+}
+
 func (g *Graph) findOrigin(serverName string) *originHeads {
 	for index := range g.origins {
 		if g.origins[index].name == serverName {
@@ -65,7 +70,7 @@ func (g *Graph) selectHeads(serverName string, added nodeIndex) {
 	writer := g.findOrigin(serverName)
 	if writer == nil {
 		g.origins = append(g.origins, originHeads{name: strings.Clone(serverName), deepest: added})
-	} else if a, b := g.nodes.At(added), g.nodes.At(writer.deepest); cmp.Or(cmp.Compare(a.depth, b.depth), a.id.Compare(b.id)) > 0 {
+	} else if g.compareDepths(added, writer.deepest) > 0 {
 		writer.deepest = added
 	}
 	for index := range g.origins {
@@ -106,19 +111,47 @@ func (g *Graph) selectOriginHeads(origin *originHeads, added nodeIndex) {
 	}
 }
 
-// listResolvedHeads returns the events whose states resolve to the room's state. A surplus head must
-// not hide the events below it, such as a ban, so the deepest event of each other origin counts too.
+// listResolvedHeads returns the events whose states resolve to the room's state.
 func (g *Graph) listResolvedHeads() []nodeIndex {
+	return append(slices.Clip(g.heads), g.hiddenHeads...)
+}
+
+// listHiddenHeads keeps a surplus head from hiding another origin's events, such as a ban. It returns
+// the deepest events that are ancestors of no resolved event, up to the head limit for each origin
+// without a surplus. While a surplus exists, it takes time in proportion to the graph.
+func (g *Graph) listHiddenHeads() (hiddenHeads []nodeIndex) {
 	if !slices.ContainsFunc(g.origins, func(origin originHeads) bool { return origin.surplus != nil }) {
-		return g.heads
+		return nil
 	}
-	heads := slices.Clone(g.heads)
-	for _, origin := range g.origins {
-		if origin.surplus == nil && g.findHolder(g.heads, origin.deepest) < 0 {
-			heads = append(heads, origin.deepest)
+	isResolved := make([]bool, g.nodes.Len())
+	isResolved[noNode] = true
+	g.markAncestors(isResolved, g.heads...)
+	var hidden []nodeIndex
+	for index := range g.nodes.Len() {
+		if !isResolved[index] && g.nodes.At(index).hasAcceptedDescendant && g.nodes.At(index).kind != kindRejected && g.findOrigin(g.getOrigin(index)).surplus == nil {
+			hidden = append(hidden, index)
 		}
 	}
-	return heads
+	slices.SortFunc(hidden, g.compareDepths)
+	headCounts := make(map[string]int)
+	for _, index := range slices.Backward(hidden) {
+		if serverName := g.getOrigin(index); !isResolved[index] && headCounts[serverName] < g.maxOriginHeadCount {
+			headCounts[serverName]++
+			hiddenHeads = append(hiddenHeads, index)
+			g.markAncestors(isResolved, index)
+		}
+	}
+	return hiddenHeads
+}
+
+// markAncestors sets isMarked for events and their ancestors. It stops at marked events.
+func (g *Graph) markAncestors(isMarked []bool, events ...nodeIndex) {
+	for pending := slices.Clone(events); len(pending) > 0; {
+		last := pending[len(pending)-1]
+		if pending = pending[:len(pending)-1]; !isMarked[last] {
+			isMarked[last], pending = true, g.appendNodeParents(pending, last)
+		}
+	}
 }
 
 // findHolder returns the position of the first of heads whose state has an event, or -1.

@@ -87,3 +87,30 @@ func TestSurplusHeadDoesNotHideABanBeforeALaterEvent(t *testing.T) {
 	f.addFloodHeads(MaxOriginHeadCount, base)
 	f.expectMembership(member, membershipBan)
 }
+
+// The moderator's server lost the ban with its disk, and then wrote a deeper branch.
+func TestSurplusHeadDoesNotHideABranchThatItsServerLost(t *testing.T) {
+	f := newFixture(t)
+	base := f.GetHeads()
+	f.addLastRankedChild(f.sendAt(ban(moderator, member), base...))
+	f.sendAt(setName(moderator, "second"), f.sendAt(setName(moderator, "first"), base...))
+	f.addFloodHeads(MaxOriginHeadCount, base)
+	f.expectMembership(member, membershipBan)
+}
+
+// Server e has more events below surplus heads than are resolved, and the shallowest is above the ban.
+func TestHiddenBranchesAreBoundedAndHideNoBan(t *testing.T) {
+	f := newFixture(t)
+	f.maxOriginHeadCount = 2
+	base := f.GetHeads()
+	f.addLastRankedChild(f.sendAt(join("@shallow:e"), f.sendAt(ban(moderator, member), base...)))
+	parent := f.sendAt(join("@second:e"), f.sendAt(join("@first:e"), base...))
+	for i := range 5 {
+		f.addLastRankedChild(f.sendAt(join(fmt.Sprintf("@deep%d:e", i)), parent))
+	}
+	f.addFloodHeads(f.maxOriginHeadCount, base)
+	f.expectMembership(member, membershipBan)
+	if count, expected := len(f.listResolvedHeads()), 2*f.maxOriginHeadCount+1; count != expected {
+		t.Errorf("%d events are resolved, expected %d", count, expected)
+	}
+}

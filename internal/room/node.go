@@ -63,7 +63,7 @@ const (
 	kindMember                       // the reason as a string, or no content
 	kindCallRemoval                  // *callRemoval
 	kindGeneric                      // a string: the room name
-	kindRejected                     // only node.id and node.state are set
+	kindRejected                     // only the ID, the state, the depth and the parents are set
 )
 
 // authEvents holds an event's auth events by role. An unused role is noNode.
@@ -89,12 +89,12 @@ type node struct {
 	previousOfKey nodeIndex
 	// depth is the length of the longest path to the create event.
 	depth uint32
+	// parentsEnd ends the event's range of Graph.parents, which begins at that of the previous node.
+	parentsEnd uint32
 	// content is one more than an index into Graph.contents, or 0.
-	content    uint32
-	kind       eventKind
-	membership uint8
-	// followsCreate means that the only parent is the create event.
-	followsCreate         bool
+	content               uint32
+	kind                  eventKind
+	membership            uint8
 	hasAcceptedDescendant bool
 	// isIsolatedJoin marks a join that is the only event of its key and no event's auth event. It
 	// cannot influence another event in a resolution.
@@ -102,6 +102,9 @@ type node struct {
 }
 
 func (n *node) getMembership() pb.RoomMembership { return pb.RoomMembership(n.membership) }
+
+// followsCreate reports whether the only parent is the create event.
+func (n *node) followsCreate() bool { return n.depth == 1 }
 
 // isPowerEvent reports whether the event can take a permission away from another user.
 func (n *node) isPowerEvent() bool {
@@ -163,7 +166,7 @@ func (g *Graph) describeNode(index nodeIndex) action {
 		keyName:       g.getKeyName(described.key),
 		membership:    described.getMembership(),
 		content:       getContent[any](g, index),
-		followsCreate: described.followsCreate,
+		followsCreate: described.followsCreate(),
 	}
 }
 

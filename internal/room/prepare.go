@@ -81,7 +81,7 @@ func (g *Graph) authorizeCurrent(checked *action) (authEvents, error) {
 // removal stands only if the event is still valid.
 func (g *Graph) selectParents(prepared *action, preferred []nodeIndex) ([]nodeIndex, error) {
 	parents, attemptCount := g.rankHeads(event.GetServerName(prepared.sender), preferred), 0
-	// The first parent keeps the server's events in one chain, on which listResolvedHeads relies.
+	// The first parent keeps the server's events in one chain, so that it stays within the head limit.
 	pinnedCount := 0
 	if g.findOrigin(event.GetServerName(prepared.sender)) != nil {
 		pinnedCount = 1

@@ -15,7 +15,8 @@ func expectEqualGraphs(t failer, actual, expected *Graph) {
 	t.Helper()
 	if !slices.Equal(actual.heads, expected.heads) || !slices.Equal(listStateIDs(actual, actual.current), listStateIDs(expected, expected.current)) ||
 		!maps.Equal(actual.joinedCounts, expected.joinedCounts) || !maps.Equal(actual.removalCounts, expected.removalCounts) ||
-		!slices.Equal(actual.admittedServers, expected.admittedServers) || !reflect.DeepEqual(actual.rejectedParents, expected.rejectedParents) {
+		!slices.Equal(actual.admittedServers, expected.admittedServers) || !reflect.DeepEqual(actual.parents, expected.parents) ||
+		!slices.Equal(actual.hiddenHeads, expected.hiddenHeads) {
 		t.Fatalf("the heads, the state or a derived field differs")
 	}
 	for index := range expected.nodes.Len() {
