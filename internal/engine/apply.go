@@ -60,7 +60,7 @@ func setControlParents(r *room, body *pb.Event) error {
 func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 	signed, err := e.signEvent(r, body)
 	if err == nil && signed.Stream.Class == event.ClassControl {
-		err = r.control.usage.checkLocalEvent(signed)
+		err = r.control.usage.checkLocalEvent(signed, r.control.GetCreator())
 	}
 	if err != nil {
 		return nil, err

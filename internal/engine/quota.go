@@ -22,8 +22,11 @@ const controlUnitSize = 1 << 10
 var originControlQuota controlQuota = 1 << 17
 
 // An honest server stops well below its quota, since a restored disk may not know all that it wrote.
-// Moderation has a reserve, and one user gets a small share of the rest.
-func (q controlQuota) getModerationLimit() int { return int(q) / 8 * 7 }
+// Moderation has a reserve, the last part of which is for the creator and for leaves. One user gets a
+// small share of each other part.
+func (q controlQuota) getReserveLimit() int    { return int(q) / 8 * 7 }
+func (q controlQuota) getModerationLimit() int { return int(q) / 4 * 3 }
+func (q controlQuota) getModeratorLimit() int  { return int(q) / 8 }
 func (q controlQuota) getOrdinaryLimit() int   { return int(q) / 2 }
 func (q controlQuota) getUserLimit() int       { return int(q) / 64 }
 
@@ -54,7 +57,7 @@ func (u *quotaUsage) chargeEvent(charged *event.Event) {
 	switch total := u.originUnitCounts[origin]; {
 	case total > int(originControlQuota):
 		u.suspendedCount++
-	case total > originControlQuota.getUserCountingStart() && total <= originControlQuota.getOrdinaryLimit():
+	case total > originControlQuota.getUserCountingStart() && total <= originControlQuota.getModerationLimit():
 		if u.userUnitCounts == nil {
 			u.userUnitCounts = make(map[string]int)
 		}
@@ -72,13 +75,12 @@ func (u *quotaUsage) isRefused(checked event.Stream) bool {
 }
 
 // checkLocalEvent refuses a control event of this server that would exceed one of its own limits.
-func (u *quotaUsage) checkLocalEvent(checked *event.Event) error {
+func (u *quotaUsage) checkLocalEvent(checked *event.Event, creator string) error {
 	body, unitCount := checked.Body, countControlUnits(checked)
-	writer, usedCount, limit := body.Origin, u.originUnitCounts[body.Origin], originControlQuota.getOrdinaryLimit()
-	if isModerationOrLeave(body) {
-		limit = originControlQuota.getModerationLimit()
-	} else if userCount := u.userUnitCounts[body.Sender]; userCount+unitCount > originControlQuota.getUserLimit() {
-		writer, usedCount, limit = body.Sender, userCount, originControlQuota.getUserLimit()
+	writer, usedCount := body.Origin, u.originUnitCounts[body.Origin]
+	limit, userLimit := originControlQuota.selectLimits(body, creator)
+	if userCount := u.userUnitCounts[body.Sender]; userCount+unitCount > userLimit {
+		writer, usedCount, limit = body.Sender, userCount, userLimit
 	}
 	if usedCount+unitCount <= limit {
 		return nil
@@ -87,12 +89,19 @@ func (u *quotaUsage) checkLocalEvent(checked *event.Event) error {
 		"%s has written %d KiB of control events to room %s, and the limit for this event is %d KiB; use a new room", writer, usedCount, checked.RoomID, limit)
 }
 
-// isModerationOrLeave selects the events that a user without power cannot repeat.
-func isModerationOrLeave(body *pb.Event) bool {
-	if removal := body.GetCallRemoval(); removal != nil {
-		return removal.UserId != body.Sender
+// selectLimits returns the usage of the server and of the sender up to which body may be written.
+func (q controlQuota) selectLimits(body *pb.Event, creator string) (serverLimit, userLimit int) {
+	member, removal := body.GetMember(), body.GetCallRemoval()
+	isLeaveOrBan := member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE
+	isModeration := isLeaveOrBan || body.GetPowerLevels() != nil || body.GetJoinRules() != nil || (removal != nil && removal.UserId != body.Sender)
+	switch {
+	case !isModeration:
+		return q.getOrdinaryLimit(), q.getUserLimit()
+	case body.Sender == creator || member.GetUserId() == body.Sender:
+		// Nobody outranks the creator, and a user cannot repeat a leave without a join or an invite.
+		return q.getReserveLimit(), q.getReserveLimit()
 	}
-	return body.GetPowerLevels() != nil || body.GetJoinRules() != nil || body.GetMember().GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE
+	return q.getModerationLimit(), q.getModeratorLimit()
 }
 
 // rebuildGraph follows a suspension, because events cannot be removed from a graph. It costs as much

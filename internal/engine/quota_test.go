@@ -180,6 +180,48 @@ func TestHonestServerStopsBelowItsQuota(t *testing.T) {
 	})
 }
 
+func TestModeratorsCannotUseUpTheReserveForModeration(t *testing.T) {
+	setTestControlQuota(t)
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		commitEvent := func(body *pb.Event) error {
+			return a.engine.update(func() error {
+				_, err := a.engine.commitEvent(a.engine.findRoom(roomID), body)
+				return err
+			})
+		}
+		banUser := func(sender, target string) error {
+			return commitEvent(newMemberEvent(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, ""))
+		}
+		var moderators []string
+		levels := &pb.PowerLevels{Users: make(map[string]int64)}
+		for index := range 8 {
+			userID := fmt.Sprintf("@moderator%d:a", index)
+			moderators, levels.Users[userID] = append(moderators, userID), 50
+			must(0, commitEvent(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
+		}
+		must(0, commitEvent(&pb.Event{Sender: "@owner:a", Content: &pb.Event_PowerLevels{PowerLevels: levels}}))
+
+		var actual []int
+		for _, moderator := range moderators {
+			for range testControlQuota {
+				_ = banUser(moderator, "@target:a") // The usage shows how many were refused.
+			}
+			actual = append(actual, inspectRoom(a, roomID, func(r *room) int { return r.control.usage.originUnitCounts["a"] }))
+		}
+		if expected := []int{128, 192, 256, 320, 384, 384, 384, 384}; !slices.Equal(actual, expected) {
+			t.Errorf("the moderators were refused at %v units, expected %v", actual, expected)
+		}
+		if err := banUser("@owner:a", moderators[0]); err != nil {
+			t.Errorf("the creator cannot ban a moderator: %v", err)
+		}
+		if err := commitEvent(newMemberEvent(moderators[1], moderators[1], pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "")); err != nil {
+			t.Errorf("a moderator cannot leave: %v", err)
+		}
+	})
+}
+
 func TestPendingQuotaCoversUnloadedRooms(t *testing.T) {
 	names := []string{"a", "m"}
 	runFederation(t, names, func(f *testFederation) {
