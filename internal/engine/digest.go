@@ -10,6 +10,10 @@ import (
 // A digest follows the events that arrive in order. After a second event under one sequence number,
 // and for a position of store format 1, it is computed again from the store.
 
+// tickHashTime is the time into a tick at which hashing stops. It exceeds tickAttachTime, so that a
+// backlog of either kind leaves time for the other.
+const tickHashTime = tickInterval / 3
+
 // hashNextSequence extends the digest of position by the stored events of one sequence number.
 func (e *Engine) hashNextSequence(r *room, position *stream.Position) {
 	events, _, err := e.getStore().ReadStream(r.hash, position.Stream, position.Hashed, 1)
@@ -23,10 +27,13 @@ func (e *Engine) hashNextSequence(r *room, position *stream.Position) {
 	position.ExtendDigest(ids...)
 }
 
-// advanceDigests spends up to tickAttachTime on stale digests, and reports whether any remain.
+// advanceDigests works on stale digests, and reports whether any remain. Origins take turns, because
+// one of them can keep its own digest stale.
 func (e *Engine) advanceDigests(r *room) bool {
-	hasTime := e.limitHoldTime(tickAttachTime)
-	for _, writer := range r.origins {
+	hasTime := e.limitHoldTime(tickHashTime)
+	for range r.origins {
+		r.hashingIndex = (r.hashingIndex + 1) % len(r.origins)
+		writer := r.origins[r.hashingIndex]
 		for _, position := range writer.streams {
 			if !position.IsDigestStale() {
 				continue

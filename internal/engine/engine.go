@@ -360,7 +360,7 @@ func (e *Engine) runRoomTimers(r *room) bool {
 	if len(r.awaitingSnapshot) > 0 {
 		e.markDirty(r)
 	}
-	isHashing, isAttaching := e.advanceDigests(r), e.advanceGraph(r)
+	isAttaching, isHashing := e.advanceGraph(r), e.advanceDigests(r)
 	isEntering, isComparing, isProbing, isFetching := e.advanceEntry(r), e.advanceComparison(r), e.advanceProbe(r), e.advanceFetch(r)
 	return e.advanceForwardedRenewals(r) || isHashing || isAttaching || isEntering || isComparing || isProbing || isFetching
 }

@@ -50,6 +50,8 @@ type room struct {
 	fetch historyFetch
 	// compareAt and probeAt are timers of summary.go, and zero when unset.
 	compareAt, probeAt clock.Time
+	// hashingIndex is the index in origins at which advanceDigests stopped.
+	hashingIndex int
 
 	isDirty bool
 	// mayExcludeOwn is set when the resolved state may exclude a local membership.
