@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"log/slog"
 	"maps"
 	"slices"
@@ -62,9 +63,11 @@ func runFederation(t *testing.T, names []string, test func(*testFederation)) {
 		f := &testFederation{t: t, clock: clock.NewRuntime(), servers: make(map[string]*testServer), links: make(map[[2]string]*testLink)}
 		var listed []directory.Server
 		for _, name := range names {
-			publicKey, key, _ := ed25519.GenerateKey(nil)
+			// The events in testdata are signed with these keys.
+			seed := sha256.Sum256([]byte(name))
+			key := ed25519.NewKeyFromSeed(seed[:])
 			f.servers[name] = &testServer{federation: f, name: name, key: key, disk: vfs.NewCrashableMem(), limits: testLimits}
-			listed = append(listed, directory.Server{Name: name, Address: name + ":1", CurrentKey: publicKey})
+			listed = append(listed, directory.Server{Name: name, Address: name + ":1", CurrentKey: key.Public().(ed25519.PublicKey)})
 		}
 		_, authority, _ := ed25519.GenerateKey(nil)
 		f.holder = directory.NewHolder(must(directory.Create(authority, listed...)), nil)

@@ -27,6 +27,22 @@ func (s *testServer) fillOwnStreams(roomID string, streamCount int) {
 	}))
 }
 
+func TestOwnStreamLimitDoesNotRefuseLeaves(t *testing.T) {
+	runFederation(t, []string{"a"}, func(f *testFederation) {
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		a.join("owner", roomID)
+		time.Sleep(time.Second)
+		a.crash()
+		a.start()
+		a.fillOwnStreams(roomID, stream.MaxStreamsPerOrigin)
+		time.Sleep(limits.LeaseDelay)
+		if status := a.engine.GetStatus(); status.Unready != nil || status.DeviceCount != 0 {
+			f.t.Errorf("status is %+v, expected a ready server without devices", status)
+		}
+	})
+}
+
 // restartWithStreamIndex starts a run that continues the stream at index, if it continues any.
 func (s *testServer) restartWithStreamIndex(index uint64) {
 	incarnation := NewIncarnation()
