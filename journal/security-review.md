@@ -71,15 +71,84 @@ These findings stayed open at first. The model that fixed them is not the review
 | The quota of waiting events covered loaded rooms only | Charges outlive an unload and a restart | `engine/quota_test.go` |
 | A long fork made a room slow to load | Heads are resolved once, and costly merges come from a snapshot | `engine/load_test.go` |
 
-## What remains
+## Third round
 
-All of it is in the threat model.
+Another model, which wrote none of the code, reviewed the changes since commit `a5ba353`, and fixed what it
+found. Nobody has reviewed those fixes. Each test below failed before its fix.
 
-- Inherent: events at old parents, retired signing keys, a server that shows its users to some servers
-  only, pins for one device ID, and the safety code's strength.
-- Call history grows on disk at the rate limit. No acknowledged event may be lost, and an honest room's
-  history has no bound either.
-- Two servers that collude can exceed the bounds, because an event that another server built on is never refused.
-- An origin that exhausts a bound on one server only keeps its own events from that server, until another
-  builds on them.
-- An unresolved head can hide a branch that an honest server forgot with its disk.
+| Finding, as the test showed it | Fix | Test |
+| --- | --- | --- |
+| A surplus head hid a ban, once the ban's server had lost its disk and written a deeper branch | The graph keeps each event's parents, and resolves every hidden branch | `TestSurplusHeadDoesNotHideABranchThatItsServerLost` |
+| One moderator could use up its server's reserve. The creator could then ban nobody, and no user of that server could leave the room | A share for each moderator, and a last part for the creator and for leaves | `TestModeratorsCannotUseUpTheReserveForModeration` |
+| An origin that forked its own long stream took each tick's time for hashing. Waiting events stayed out of the graph, and an honest origin's digest stayed stale, which stops its renewals | Attaching goes first, hashing has time of its own, and origins take turns | `TestStaleDigestOfOneOriginDelaysNoOtherWork` |
+
+The first fix has a price. Times are from a machine with a load average above 100, in a room of 20,000 events:
+
+| Measure | Before | After |
+| --- | --- | --- |
+| Bytes for each event with every page in memory, without forks and with 20 to 30 heads | 268 and 276 | 272 and 380 |
+| A control event while an origin has surplus heads at recent parents, three runs | 20 to 26 µs | 3.5 to 7.0 ms |
+| The same at the oldest parents, without and with bans in the room, one run | 3.3 and 12 ms | 8.9 and 45 ms |
+
+Two cheaper designs were rejected unbuilt. Each origin's list of branch tips has no bound that is independent of
+the order of arrival. The deepest event of each stream would add up to 64 old states for each honest server.
+
+### The second round's fixes
+
+The digest, stream reuse, the charge of waiting events and the snapshots close their findings. The choice of heads
+needed the fix above. The quota holds against one server, but not against two; see below.
+
+- `TestOwnStreamLimitRefusesJoins` went with the refusal, and its replacement demands more.
+- `TestOwnStreamLimitDoesNotRefuseLeaves` had no replacement in which a lease fires at the limit. It is back, and passes.
+- `TestHonestEventIsValidAtAnyHeadCount` kept its assertions, but under a head limit that no server uses. It now
+  spreads its heads over several servers.
+
+### The migration from store format 1
+
+Three processes of `a5ba353` wrote three rooms with calls and a ban, and each was killed and restarted once. On the
+same directories the present build showed identical rooms and histories, and the old build's three devices kept their
+memberships. A staggered upgrade, with a ban on one side and a join on the other, converged. A wiped server recovered
+from mirror records of the old build, and the old build refused the new format.
+
+The unit test covered one invented row. `TestDatabasesOfFormat1OpenWholeAndConverge` opens two backups of the old
+build, and fails if their digests are kept. Reading an event for the new digest took 16 µs, and hashing gets a third
+of each tick, so a long history delays its room once, by about 1 s for 20,000 events.
+
+### Read without a finding
+
+| Subject | Why it holds |
+| --- | --- |
+| `paged` and the page file | Pages hold user IDs, event IDs and indexes, which the database has too, and no key. The file has the mode of Pebble's files, in a directory of mode 0700. A read is checked against a checksum in memory, and a failure restarts the engine |
+| `tcp` | The pointer is converted inside the call of `RawSyscall6`, as `unsafe` requires. The descriptor is used only inside `RawConn` callbacks, and never blocks |
+| `admission`, the idle deadline | A gate decides nothing about access. Only a complete frame lifts the deadline, and a first frame without a valid token closes the connection |
+| Keep-alive decoding | It matches a whole last field, which counts towards the frame's limit |
+| Delivery reports and conditional requests | They change resends and the early switch, never `valid_until`, the holders or the ratchet. A server's report counts only for its own members |
+| Resumes after a lost disk | A false `unconfirmed_ms` gains a device what a join would. An unconfirmed member gets no key |
+| `IsCoveredBy` lets a control stream be ahead | It skips that stream's digest only until the origin has fetched its lost events. Leaves are in call streams, whose digests must match. `TestBanInAForkedControlStreamReachesAPeerThatIsAhead` has a ban in such a fork |
+
+## Inherent in the trust model
+
+The threat model states each, with the operator's remedy where there is one.
+
+- Events at old parents, retired signing keys, a server that shows its users to some servers only, pins for one
+  device ID, and the safety code's strength.
+- Call history grows on disk at the rate limit. A server speaks for its own users, so invented calls look like real
+  ones, and no acknowledged event may be lost.
+- An origin can keep its own events from one server until another builds on them. It could as well not send them,
+  and it affects no other origin's events.
+- 24 accounts can use up their server's share for joins in one room. Events are never deleted, so some number of
+  accounts fills any finite quota, and their own operator decides who has one.
+- A member or a server that withholds acknowledgements delays a switch of keys until the deadline of P4. It looks
+  like a slow device, for which P5 demands the wait.
+
+## Still open
+
+**Two colluding servers can exhaust an honest server's memory.** One signs a single event on top of the other's chain,
+and the chain arrives newest first, so each event is awaited and no quota refuses it. In a test on in-process servers,
+1,300 events put 195 MiB in memory, against a bound of 32 MiB and although their origin was suspended. The second
+server was not in the room. The events stay on disk, and each load of the room reads them again.
+
+Some excess is inherent, because P3 demands that an honest server's parents reach everyone, and nothing tells an honest
+server from an accomplice. Its effect on memory and on other rooms is not. A plain cap was rejected: a low one lets a
+single origin split a room between honest servers, and a safe one is the quota times the number of servers. A fix has to
+keep waiting events on disk, and load a room incrementally and outside the mutex.
