@@ -45,3 +45,17 @@ moderation. 24 accounts together can still use up its share for room joins in on
 Their charge now outlives the unloading of a room, and such a room is loaded at the next start. Exempting
 events that a third server relays would have let honest servers hold the same ones. It was rejected, since
 one origin could then fill 32 MiB of every server's memory once for each honest server.
+
+## Entry after a suspension
+
+The agreement test failed in about 1 of 10 runs. The first guess, an entry that waits for unreachable
+marks, was wrong: a trace showed that it ended too early. Streams are sent by incarnation after a
+restart, so an entrant could reach a suspended creator's quota before it had the join rules. It skipped
+that origin's marks, and answered `FORBIDDEN` from a graph of only the create event. Such a graph also
+counted as a current copy of an empty room, so a second join was refused without an entry.
+
+| Option | Result |
+| --- | --- |
+| Wait until no parent is missing | Not built: one withheld parent would block every entry |
+| Wait until an answer brings no progress | Not built: an answer in flight can precede the requested parents |
+| Wait for parents until the entry's timeout, then proceed if the graph authorises the join | Chosen. A withheld parent costs an entrant 6 s, and only in a room with a suspended origin |

@@ -154,6 +154,11 @@ func (e *Engine) checkEntry(r *room) {
 			}
 		}
 	}
+	// Marks do not cover a suspended origin, whose events are fetched by ID when they are parents. One
+	// may be withheld, so after entryTimeout it is enough that the graph authorises entry.userID.
+	if r.control.usage.suspendedCount > 0 && r.control.pending != nil && (e.now < entry.waiters[0].timeoutAt || r.authorizeJoin(entry.userID) != nil) {
+		return
+	}
 	waiters := entry.waiters
 	entry.waiters, entry.target, entry.announceAt = nil, nil, e.now.Add(announceInterval)
 	for _, waiter := range waiters {
@@ -214,6 +219,7 @@ func (e *Engine) endEntry(r *room) {
 
 // advanceEntry runs the entry's timers, and reports whether it goes on.
 func (e *Engine) advanceEntry(r *room) bool {
+	e.checkEntry(r)
 	entry := r.entry
 	if entry == nil {
 		return false

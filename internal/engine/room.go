@@ -192,9 +192,10 @@ func (r *room) getExclusion(entry *roster.Entry) pb.LeaveReason {
 func (r *room) isCreated() bool { return r.control.GetCreator() != "" }
 
 // isResident reports whether the server's copy of the control graph is current: peers keep it so,
-// or the room has no other server that could have changed it.
+// or the room has no other server that could have changed it. A graph without the creator's join
+// is incomplete.
 func (r *room) isResident() bool {
-	return r.own.isParticipant || (r.isCreated() && len(r.control.ListServers()) == 0)
+	return r.own.isParticipant || (r.control.WasAdmitted(event.GetServerName(r.id)) && len(r.control.ListServers()) == 0)
 }
 
 func (r *room) findOrigin(serverName string) *origin {
