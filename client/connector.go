@@ -80,14 +80,13 @@ type connector struct {
 	dialAt, keepAliveAt       clock.Time
 	timerAt, sleepingUntil    clock.Time
 	isTimerRunning, isStopped bool
-	// timer calls runChecks at sleepingUntil.
-	timer clock.Timer
+	// stopSleep cancels the runChecks at sleepingUntil.
+	stopSleep func()
 }
 
 func newConnector(options *Options, observer *Observer, handler connectionHandler) *connector {
-	c := &connector{options: options, clock: options.Clock, observer: observer, handler: handler, timerAt: never, sleepingUntil: never}
+	c := &connector{options: options, clock: options.Clock, observer: observer, handler: handler, timerAt: never, sleepingUntil: never, stopSleep: func() {}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.timer = clock.NewTimer(options.Clock, c.runChecks)
 	return c
 }
 
@@ -96,7 +95,7 @@ func (c *connector) stop() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isStopped, c.sleepingUntil = true, 0
-	c.timer.Stop()
+	c.stopSleep()
 	c.cancel()
 }
 
@@ -106,9 +105,14 @@ func (c *connector) runChecks() {
 	defer c.mutex.Unlock()
 	if !c.isStopped {
 		now := c.clock.Now()
-		c.sleepingUntil = min(c.checkConnection(now), c.checkTimer(now))
-		c.timer.Reset(c.sleepingUntil.Sub(now))
+		c.sleepUntil(now, min(c.checkConnection(now), c.checkTimer(now)))
 	}
+}
+
+// sleepUntil needs c.mutex. It starts a new timer, because resetting one makes the runtime scan all of them.
+func (c *connector) sleepUntil(now, at clock.Time) {
+	c.stopSleep()
+	c.sleepingUntil, c.stopSleep = at, clock.AfterFunc(c.clock, at.Sub(now), c.runChecks)
 }
 
 // checkConnection sends the keep-alive and starts the dial that are due, and returns when to check again.
@@ -195,8 +199,7 @@ func (c *connector) checkTimer(now clock.Time) clock.Time {
 // wakeBy needs c.mutex.
 func (c *connector) wakeBy(at clock.Time) {
 	if at < c.sleepingUntil {
-		c.sleepingUntil = at
-		c.timer.Reset(at.Sub(c.clock.Now()))
+		c.sleepUntil(c.clock.Now(), at)
 	}
 }
 

@@ -22,7 +22,7 @@ type runCommand struct {
 	Output        string  `placeholder:"DIR" help:"Keep the report, the mergeable result, the plot, server logs and profiles here."`
 	DataDirectory string  `placeholder:"DIR" help:"Keep the servers' data here instead of in a temporary directory."`
 	Rollcall      string  `placeholder:"PATH" help:"The server binary. Default: rollcall, beside this one."`
-	ServerThreads int     `placeholder:"N" help:"GOMAXPROCS of each server. Default: 4, or the number of cores if that is less."`
+	ServerThreads int     `placeholder:"N" help:"GOMAXPROCS of each server. Default: 8, or the number of cores if that is less."`
 	ProfileAt     float64 `placeholder:"SECONDS" help:"When the profiles begin."`
 	ProfileFor    float64 `placeholder:"SECONDS" help:"Take CPU profiles of this length, then heap profiles, of all processes. Needs --output."`
 

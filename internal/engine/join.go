@@ -18,10 +18,12 @@ const (
 	// only at the end of limits.ResumeGrace still needs its next dial and a handshake.
 	resumeTimeout = limits.ResumeGrace + limits.RedialInterval + 500*time.Millisecond
 	// While devices keep resuming after a start, each one extends the grace period by
-	// resumeGraceExtension, up to maxResumeGrace, so a slow reconnection storm evicts nobody. P3: the
-	// server is ready within 10 s even so.
+	// resumeGraceExtension, up to maxResumeGrace, which has the server ready within the 10 s of P3. Each
+	// also adds gracePerResume to that bound: a server that is too slow for thousands of returning devices
+	// is then ready late, instead of evicting them (P6).
 	resumeGraceExtension = 500 * time.Millisecond
 	maxResumeGrace       = 9 * time.Second
+	gracePerResume       = time.Millisecond
 	// lostJoinTimeout is how long after a start the resume of an unknown membership waits for a mirror
 	// or a peer that answers late. P6: six round trips of under 1 s. P5: the rejoin begins within 10 s.
 	lostJoinTimeout = 8 * time.Second
@@ -231,9 +233,6 @@ func (e *Engine) bindSession(m *membership, request *joinRequest) {
 	}
 	m.session, s.membership = s, m
 	e.recordResume(m, request)
-	if !e.readiness.isReady {
-		e.leases.GrantGrace(min(e.now.Add(resumeGraceExtension), e.options.StartedAt.Add(maxResumeGrace)))
-	}
 	request.boundAt = e.now
 	m.room.awaitingSnapshot = append(m.room.awaitingSnapshot, request)
 	e.markDirty(m.room)

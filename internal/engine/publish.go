@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// resumesPerTick paces the snapshots after a restart. Each makes its device exchange keys with its
-	// whole call, and 18,000 at once overflow the network queue that the links need too.
+	// resumesPerTick paces the snapshots after a restart. Each causes several more messages,
+	// and 18,000 at once overflow the network queue that the links need too.
 	resumesPerTick = 600
 	// minDeltaDelay lets the entry of a joiner wait for its key, which then takes both to a device.
 	minDeltaDelay = 32 * time.Millisecond

@@ -36,6 +36,8 @@ type readiness struct {
 	outage       shortOutage
 	// awaitingLogStatus has the resumed memberships that only the mirrors can confirm (resume.go).
 	awaitingLogStatus []*membership
+	// resumeCount counts the memberships of earlier runs whose devices have returned.
+	resumeCount int
 	// changed is closed and replaced when isReady is set.
 	changed chan struct{}
 }

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +41,9 @@ const reopenInterval = time.Second
 
 // maxAcceptDelay is how long a start may load its store before it accepts connections.
 const maxAcceptDelay = time.Second
+
+// handshakeGroupSize handshakes, about 200 ms of CPU time, alternate with the work of the open connections.
+const handshakeGroupSize = 256
 
 // Options configure a server. Those after Logger default to the operating system's.
 type Options struct {
@@ -83,7 +85,7 @@ func Run(ctx context.Context, options Options) error {
 	var handshakeGate *admission.Gate
 	if s.Listen == nil {
 		var err error
-		if handshakeGate, err = admission.NewGate(runtime.GOMAXPROCS(0), 0); err != nil {
+		if handshakeGate, err = admission.NewGate(handshakeGroupSize, 0); err != nil {
 			return err
 		}
 		defer handshakeGate.Close()

@@ -11,7 +11,7 @@ func TestHeapSizesFitTheAvailableMemory(t *testing.T) {
 	newWorker := func(listenerCount int) *shard {
 		return &shard{calls: []*plan.Call{{Slots: make([]plan.Slot, listenerCount)}}}
 	}
-	const fullSize = 10_000 * heapSizePerDevice
+	const fullSize = 10_000 * (heapSizePerDevice + 10_000*heapSizePerRosterEntry)
 	workers := []*shard{newWorker(10_000), newWorker(10_000), newWorker(100)}
 	if sizes := planHeapSizes(workers, 100*fullSize); !slices.Equal(sizes, []int64{fullSize, fullSize, 0}) {
 		t.Errorf("with ample memory the sizes are %v, expected %d twice and 0", sizes, fullSize)

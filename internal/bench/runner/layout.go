@@ -31,9 +31,8 @@ const (
 
 	linksPerProxy    = 400
 	proxyThreadCount = 1
-	// defaultServerThreadCount keeps dozens of servers on one machine from each running a scheduler
-	// and a garbage collector on every core.
-	defaultServerThreadCount = 4
+	// defaultServerThreadCount is the number of cores that the sizing guide gives the largest server.
+	defaultServerThreadCount = 8
 )
 
 // shard is a set of whole calls.
