@@ -57,6 +57,14 @@ func (g *forger) signJoins(count int, parents ...event.ID) (joins []*event.Event
 	return joins
 }
 
+// largeRemovalSize is the size of the content of signLargeRemoval.
+const largeRemovalSize = 8 * limits.MaxCallSize
+
+func (g *forger) signLargeRemoval(parents ...event.ID) *event.Event {
+	removal := &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{MembershipPrefixes: make([]uint64, limits.MaxCallSize)}}
+	return g.signEvent(&pb.Event{Sender: g.server.getUserID("u"), Content: removal}, parents...)
+}
+
 func inspectRoom[Result any](s *testServer, roomID string, inspect func(*room) Result) (result Result) {
 	_ = s.engine.stage(func() error { result = inspect(s.engine.findRoom(roomID)); return nil })
 	return result
@@ -219,9 +227,8 @@ func TestHeadsOfOneOriginAreBoundedAndHonestServersConverge(t *testing.T) {
 // fillPendingQuota has server m use up its quota of waiting control events on the target.
 func (f *testFederation) fillPendingQuota(target, roomID string) {
 	filler := f.servers["m"].newForger(roomID)
-	removal := &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{MembershipPrefixes: make([]uint64, limits.MaxCallSize)}}
-	for range maxPendingSize/(8*limits.MaxCallSize) + 1 {
-		must(0, f.injectEvents("m", target, roomID, filler.signEvent(&pb.Event{Sender: "@u:m", Content: removal}, event.ID{})))
+	for range maxPendingSize/largeRemovalSize + 1 {
+		must(0, f.injectEvents("m", target, roomID, filler.signLargeRemoval(event.ID{})))
 	}
 }
 

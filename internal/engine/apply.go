@@ -9,6 +9,7 @@ import (
 )
 
 // maxPendingSize bounds the bytes of one origin's control events that are not attached to a graph.
+// Beyond it only awaited events are taken, and only their headers stay in memory.
 const maxPendingSize = 32 << 20
 
 // eventSource is how an event reached this server.
@@ -125,7 +126,7 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 }
 
 // isWithinQuota bounds the memory and the graph that one origin can fill. A control event that another origin
-// waits for is always taken, here or by applyAwaited, so a quota never blocks an honest server's events.
+// waits for is taken up to the hard limit, here or by applyAwaited, so a quota never blocks an honest server's events.
 func (e *Engine) isWithinQuota(writer *origin, candidate *event.Event) bool {
 	control := writer.room.control
 	switch {
@@ -180,7 +181,7 @@ func (e *Engine) applyContent(writer *origin, applied *event.Event, source event
 		if source == fromMirror {
 			hasTime = hasUnlimitedTime
 		}
-		e.applyStateChanges(r, r.control.add(&pendingEvent{Event: applied, chargedPeer: writer.peer, isRequired: source == fromLocal}, hasTime))
+		e.applyStateChanges(r, r.control.add(&pendingEvent{Header: applied.GetHeader(), cached: applied, chargedPeer: writer.peer, isRequired: source == fromLocal}, hasTime))
 		if r.control.hasWork() {
 			e.markTimed(r)
 		}

@@ -35,16 +35,18 @@ type controlGraph struct {
 	usage quotaUsage
 	// loadedSuspendedCount is usage.suspendedCount when the graph was built.
 	loadedSuspendedCount int
-	// findStored returns a stored event or nil. Those of suspended origins are read when a child needs them.
+	// findStored returns a stored event or nil. It reads evicted events, and those of suspended origins.
 	findStored func(event.ID) *event.Event
 }
 
 // pendingEvent is charged to the quota of its origin until it is attached.
 type pendingEvent struct {
-	*event.Event
+	event.Header
+	// cached is nil if the event is only in the store.
+	cached        *event.Event
 	chargedPeer   *peer
 	missingParent event.ID
-	// isRequired marks an event that is local, or that another origin builds on. No quota refuses its parents.
+	// isRequired marks an event that is local, or that another origin builds on. Only the hard limit refuses its parents.
 	isRequired bool
 	// isExcluding is set while the event is counted in exclusions.
 	isExcluding bool
@@ -59,40 +61,54 @@ type exclusion struct {
 
 func (p *pendingEvent) adjustCharge(sign int) {
 	if p.chargedPeer != nil {
-		p.chargedPeer.pendingSize += sign * len(p.Signed.Body)
+		p.chargedPeer.pendingSize += sign * p.Size
 	}
 }
 
-func (p *pendingEvent) isRequiring(parent *event.Event) bool {
-	return p.isRequired || p.Stream.Origin != parent.Stream.Origin
+func (p *pendingEvent) isRequiring(parentOrigin string) bool {
+	return p.isRequired || p.Origin != parentOrigin
 }
 
 func newControlGraph(roomID string) *controlGraph {
 	return &controlGraph{Graph: roomgraph.NewGraph(roomID)}
 }
 
-// loadControlGraph returns the graph of a room's control events, which may be in any order.
-func loadControlGraph(roomID string, stored store.Room) *controlGraph {
-	graph, suspended := newControlGraph(roomID), make(map[event.ID]*event.Event)
+// loadControlGraph returns the graph of a room's control events, which may be in any order. readEvent
+// reads those of stored.ControlHeaders.
+func loadControlGraph(roomID string, stored store.Room, readEvent func(event.ID) *event.Event) *controlGraph {
+	graph, events := newControlGraph(roomID), make(map[event.ID]*event.Event, len(stored.ControlEvents))
+	headers := make([]event.Header, 0, len(stored.ControlEvents)+len(stored.ControlHeaders))
 	for _, loaded := range stored.ControlEvents {
-		graph.usage.chargeEvent(loaded)
+		events[loaded.ID], headers = loaded, append(headers, loaded.GetHeader())
 	}
-	for _, loaded := range stored.ControlEvents {
-		if graph.usage.isRefused(loaded.Stream) && loaded.Body.GetCreate() == nil {
-			suspended[loaded.ID] = loaded
+	headers = append(headers, stored.ControlHeaders...)
+	graph.findStored = func(id event.ID) *event.Event {
+		if found := events[id]; found != nil || len(stored.ControlHeaders) == 0 {
+			return found
+		}
+		return readEvent(id)
+	}
+	var createID event.ID
+	for _, header := range headers {
+		loaded := graph.findStored(header.ID)
+		if loaded == nil {
+			return graph // The store has failed.
+		}
+		if graph.usage.chargeEvent(loaded); loaded.Body.GetCreate() != nil {
+			createID = loaded.ID
 		}
 	}
-	graph.loadedSuspendedCount, graph.findStored = graph.usage.suspendedCount, func(id event.ID) *event.Event { return suspended[id] }
+	graph.loadedSuspendedCount = graph.usage.suspendedCount
 	// Most rooms have no snapshot, which only saves time.
 	if snapshot, isCurrent := bytes.CutPrefix(stored.GraphSnapshot, graph.encodeSnapshotPrefix()); isCurrent {
-		if restored, err := roomgraph.RestoreGraph(roomID, snapshot, stored.ControlEvents); err == nil {
+		if restored, err := roomgraph.RestoreGraph(roomID, snapshot, graph.findStored); err == nil {
 			graph.Graph = restored
 		}
 	}
 	graph.Load(func() {
-		for _, loaded := range stored.ControlEvents {
-			if suspended[loaded.ID] == nil && !graph.Has(loaded.ID) {
-				graph.insert(&pendingEvent{Event: loaded}, hasUnlimitedTime)
+		for _, header := range headers {
+			if (!graph.usage.isSuspended(header.Origin) || header.ID == createID) && !graph.Has(header.ID) {
+				graph.insert(&pendingEvent{Header: header, cached: events[header.ID]}, hasUnlimitedTime)
 			}
 		}
 	})
@@ -116,8 +132,28 @@ func (g *controlGraph) add(added *pendingEvent, hasTime func() bool) []roomgraph
 	if g.Has(added.ID) || g.unattached[added.ID] != nil {
 		return nil
 	}
-	g.usage.chargeEvent(added.Event)
-	return g.insert(added, hasTime)
+	g.usage.chargeEvent(added.cached)
+	changes := g.insert(added, hasTime)
+	g.updateCache(added)
+	return changes
+}
+
+// updateCache keeps an event that was just charged in memory, unless its origin's others fill maxPendingSize.
+func (g *controlGraph) updateCache(charged *pendingEvent) {
+	if charged.chargedPeer.pendingSize-charged.Size >= maxPendingSize {
+		g.setExcluding(charged, false, nil)
+		charged.cached = nil
+	} else {
+		charged.cached = g.readEvent(charged)
+	}
+}
+
+// readEvent returns nil only if the store has failed.
+func (g *controlGraph) readEvent(read *pendingEvent) *event.Event {
+	if read.cached != nil {
+		return read.cached
+	}
+	return g.findStored(read.ID)
 }
 
 // insert is add for an event that is new and counted in usage.
@@ -175,13 +211,17 @@ func mayRevokePermission(change roomgraph.Change) bool {
 
 // attach adds an event to the graph, unless it lacks a parent.
 func (g *controlGraph) attach(next *pendingEvent, changes []roomgraph.Change) []roomgraph.Change {
-	next.isRequired = next.isRequired || g.isAwaited(next.Event)
-	if missing := g.FindMissingParents(next.Event); len(missing) > 0 {
+	attached := g.readEvent(next)
+	if attached == nil {
+		return changes
+	}
+	next.isRequired = next.isRequired || g.isAwaited(attached)
+	if missing := g.FindMissingParents(attached); len(missing) > 0 {
 		g.awaitParent(next, missing[0])
 		return changes
 	}
 	// Add fails only for a foreign event or a missing parent.
-	result, _ := g.Add(next.Event)
+	result, _ := g.Add(attached)
 	next.adjustCharge(-1)
 	g.ready = append(g.ready, g.pending[next.ID]...)
 	delete(g.pending, next.ID)
@@ -196,7 +236,7 @@ func (g *controlGraph) canAttach(candidate *event.Event) bool {
 
 // isAwaited reports whether an event of another origin waits for parent, directly or not.
 func (g *controlGraph) isAwaited(parent *event.Event) bool {
-	isRequiring := func(child *pendingEvent) bool { return child.isRequiring(parent) }
+	isRequiring := func(child *pendingEvent) bool { return child.isRequiring(parent.Stream.Origin) }
 	return parent.Stream.Class == event.ClassControl && slices.ContainsFunc(g.pending[parent.ID], isRequiring)
 }
 
@@ -206,23 +246,34 @@ func (g *controlGraph) awaitParent(child *pendingEvent, parentID event.ID) {
 	}
 	child.missingParent, g.pending[parentID] = parentID, append(g.pending[parentID], child)
 	if g.loadedSuspendedCount > 0 && g.unattached[parentID] == nil {
-		if stored := g.findStored(parentID); stored != nil {
-			restored := &pendingEvent{Event: stored}
+		if stored := g.findStored(parentID); stored != nil && g.usage.isRefused(stored.Stream) {
+			restored := &pendingEvent{Header: stored.GetHeader()}
 			g.addUnattached(restored)
 			g.ready = append(g.ready, restored)
 		}
 	}
-	for parent := g.unattached[parentID]; parent != nil && !parent.isRequired && child.isRequiring(parent.Event); {
+	for parent := g.unattached[parentID]; parent != nil && !parent.isRequired && child.isRequiring(parent.Origin); {
 		parent.isRequired = true
 		child, parent = parent, g.unattached[parent.missingParent]
 	}
 }
 
-// updateExclusions counts an event in exclusions exactly while it is unattached and authorised.
+// updateExclusions counts an event in exclusions exactly while it is cached, unattached and authorised.
 func (g *controlGraph) updateExclusions(updated *pendingEvent, changes []roomgraph.Change) []roomgraph.Change {
-	member, removal := updated.Body.GetMember(), updated.Body.GetCallRemoval()
-	isKickOrBan := member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && member.UserId != updated.Body.Sender
-	isExcluding := (isKickOrBan || removal != nil) && g.unattached[updated.ID] != nil && g.Authorize(updated.Body) == nil
+	if updated.cached == nil {
+		return changes
+	}
+	body := updated.cached.Body
+	isModeration := isKickOrBan(body) || body.GetCallRemoval() != nil
+	return g.setExcluding(updated, isModeration && g.unattached[updated.ID] != nil && g.Authorize(body) == nil, changes)
+}
+
+func isKickOrBan(body *pb.Event) bool {
+	member := body.GetMember()
+	return member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && member.UserId != body.Sender
+}
+
+func (g *controlGraph) setExcluding(updated *pendingEvent, isExcluding bool, changes []roomgraph.Change) []roomgraph.Change {
 	if isExcluding == updated.isExcluding {
 		return changes
 	}
@@ -238,9 +289,11 @@ func (g *controlGraph) updateExclusions(updated *pendingEvent, changes []roomgra
 			delete(g.exclusions, key)
 		}
 	}
-	if isKickOrBan {
-		count(exclusion{userID: member.UserId})
+	body := updated.cached.Body
+	if isKickOrBan(body) {
+		count(exclusion{userID: body.GetMember().UserId})
 	}
+	removal := body.GetCallRemoval()
 	for _, prefix := range removal.GetMembershipPrefixes() {
 		count(exclusion{userID: removal.UserId, isRemoval: true, prefix: prefix})
 	}
@@ -265,16 +318,21 @@ func (g *controlGraph) getExclusion(userID string, id event.MembershipID) pb.Lea
 func (e *Engine) adoptGraph(r *room) {
 	graph := r.control
 	graph.EnablePaging(e.graphPages)
-	graph.findStored = func(id event.ID) *event.Event { return e.findControlEvent(r, id) }
+	graph.findStored = e.newEventReader(r.hash)
 	for chargedPeer, size := range e.unloadedCharges[r.hash] {
 		chargedPeer.pendingSize -= size
 	}
 	delete(e.unloadedCharges, r.hash)
 	for _, loaded := range graph.unattached {
-		loaded.chargedPeer = e.ensurePeer(loaded.Stream.Origin)
+		loaded.chargedPeer = e.ensurePeer(loaded.Origin)
 		loaded.adjustCharge(1)
+		graph.updateCache(loaded)
 		graph.updateExclusions(loaded, nil)
 	}
+}
+
+func (e *Engine) newEventReader(hash store.RoomHash) func(event.ID) *event.Event {
+	return func(id event.ID) *event.Event { return e.findControlEvent(hash, id) }
 }
 
 // closeGraph releases a graph of r. Its unattached events stay charged, because they stay stored.
@@ -283,7 +341,7 @@ func (e *Engine) closeGraph(r *room, graph *controlGraph) {
 	charges := make(map[*peer]int)
 	for _, unloaded := range graph.unattached {
 		if unloaded.chargedPeer != nil {
-			charges[unloaded.chargedPeer] += len(unloaded.Signed.Body)
+			charges[unloaded.chargedPeer] += unloaded.Size
 		}
 	}
 	if len(charges) > 0 {

@@ -74,7 +74,7 @@ func TestLoadOfALongForkIsLinear(t *testing.T) {
 	measureLoad := func(branchLength int) uint64 {
 		h := newForkedHistory(branchLength)
 		return measureAllocatedSize(func() {
-			if memberCount := len(loadControlGraph(h.roomID, store.Room{ControlEvents: h.events}).ListMembers()); memberCount != 2*branchLength+3 {
+			if memberCount := len(loadControlGraph(h.roomID, store.Room{ControlEvents: h.events}, nil).ListMembers()); memberCount != 2*branchLength+3 {
 				t.Errorf("the room has %d members, expected %d", memberCount, 2*branchLength+3)
 			}
 		})
@@ -155,16 +155,16 @@ func BenchmarkLoadFork(b *testing.B) {
 		b.Run(fmt.Sprintf("events=%d", 2*branchLength), func(b *testing.B) {
 			h := newForkedHistory(branchLength)
 			for b.Loop() {
-				loadControlGraph(h.roomID, store.Room{ControlEvents: h.events})
+				loadControlGraph(h.roomID, store.Room{ControlEvents: h.events}, nil)
 			}
 		})
 		b.Run(fmt.Sprintf("merges=%d", 2*branchLength), func(b *testing.B) {
 			h, base := newControlHistory()
 			h.appendBranch("b", 2*branchLength, base, base)
 			stored := store.Room{ControlEvents: h.events}
-			stored.GraphSnapshot = loadControlGraph(h.roomID, stored).TakeSnapshot()
+			stored.GraphSnapshot = loadControlGraph(h.roomID, stored, nil).TakeSnapshot()
 			for b.Loop() {
-				loadControlGraph(h.roomID, stored)
+				loadControlGraph(h.roomID, stored, nil)
 			}
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -21,7 +22,7 @@ func (e *Engine) requestMissingParents(sender *origin) {
 	if r.control.pending == nil || !e.readiness.isRecovered {
 		return
 	}
-	isBlocking := func(child *pendingEvent) bool { return child.isRequired || child.Stream.Origin == sender.peer.Name }
+	isBlocking := func(child *pendingEvent) bool { return child.isRequired || child.Origin == sender.peer.Name }
 	request := &pb.ParentRequest{}
 	for id, children := range r.control.pending {
 		if r.control.unattached[id] == nil && slices.ContainsFunc(children, isBlocking) {
@@ -57,7 +58,7 @@ func (e *Engine) serveParents(reader *origin, request *pb.ParentRequest) {
 			return
 		}
 		isVisited[id] = true
-		found := e.findControlEvent(r, id)
+		found := e.findControlEvent(r.hash, id)
 		if found == nil {
 			return
 		}
@@ -77,8 +78,8 @@ func (e *Engine) serveParents(reader *origin, request *pb.ParentRequest) {
 	}
 }
 
-func (e *Engine) findControlEvent(r *room, id event.ID) *event.Event {
-	found, err := e.getStore().FindControlEvent(r.hash, id)
+func (e *Engine) findControlEvent(hash store.RoomHash, id event.ID) *event.Event {
+	found, err := e.getStore().FindControlEvent(hash, id)
 	e.checkStore(err)
 	return found
 }
@@ -87,7 +88,7 @@ func (e *Engine) findControlEvent(r *room, id event.ID) *event.Event {
 // for it, and reports whether it did. The event is new once more when its stream reaches it.
 func (e *Engine) applyAwaited(writer *origin, awaited *event.Event, source eventSource) bool {
 	r := writer.room
-	if !r.control.isAwaited(awaited) || r.control.unattached[awaited.ID] != nil {
+	if !r.control.isAwaited(awaited) || r.control.unattached[awaited.ID] != nil || !r.control.usage.isWithinHardLimit(awaited) {
 		return false
 	}
 	e.applyContent(writer, awaited, source, false)

@@ -3,6 +3,7 @@ package engine
 import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -47,14 +48,13 @@ type quotaUsage struct {
 
 func (u *quotaUsage) chargeEvent(charged *event.Event) {
 	origin, unitCount := charged.Stream.Origin, countControlUnits(charged)
-	if u.isSuspended(origin) {
-		return
-	}
+	wasSuspended := u.isSuspended(origin)
 	if u.originUnitCounts == nil {
 		u.originUnitCounts = make(map[string]int)
 	}
 	u.originUnitCounts[origin] += unitCount
 	switch total := u.originUnitCounts[origin]; {
+	case wasSuspended:
 	case total > int(originControlQuota):
 		u.suspendedCount++
 	case total > originControlQuota.getUserCountingStart() && total <= originControlQuota.getModerationLimit():
@@ -67,6 +67,14 @@ func (u *quotaUsage) chargeEvent(charged *event.Event) {
 
 func (u *quotaUsage) isSuspended(serverName string) bool {
 	return u.suspendedCount > 0 && u.originUnitCounts[serverName] > int(originControlQuota)
+}
+
+// isWithinHardLimit bounds the events that are taken because another origin built on them. An honest
+// server takes at most the quota and one event unawaited, so one misbehaving origin cannot reach
+// that amount times the number of writers. Its own share stands for a receiver that wrote nothing.
+func (u *quotaUsage) isWithinHardLimit(awaited *event.Event) bool {
+	hardLimit := len(u.originUnitCounts) * (int(originControlQuota) + limits.MaxEventSize/controlUnitSize)
+	return u.originUnitCounts[awaited.Stream.Origin]+countControlUnits(awaited) <= hardLimit
 }
 
 // isRefused reports whether a stream is no longer replicated.
@@ -112,7 +120,7 @@ func (e *Engine) rebuildGraph(r *room) {
 		return
 	}
 	previous := r.control
-	r.control = loadControlGraph(r.id, stored)
+	r.control = loadControlGraph(r.id, stored, e.newEventReader(r.hash))
 	changes := []roomgraph.Change{{Type: roomgraph.TypeCallRemoval}}
 	for _, member := range append(previous.ListMembers(), r.control.ListMembers()...) {
 		if before, after := previous.GetMembership(member.UserId), r.control.GetMembership(member.UserId); before != after {

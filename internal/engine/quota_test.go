@@ -17,9 +17,9 @@ import (
 
 const testControlQuota = 512
 
-func setTestControlQuota(t *testing.T) {
+func setControlQuota(t *testing.T, quota controlQuota) {
 	previous := originControlQuota
-	originControlQuota = testControlQuota
+	originControlQuota = quota
 	t.Cleanup(func() { originControlQuota = previous })
 }
 
@@ -45,7 +45,7 @@ func (f *testFederation) expectSameGraph(roomID string, serverNames []string, ex
 }
 
 func TestOriginIsSuspendedJustAboveItsQuota(t *testing.T) {
-	setTestControlQuota(t)
+	setControlQuota(t, testControlQuota)
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, _ := f.startCall(abm)
 		f.muteServer("m")
@@ -72,7 +72,7 @@ func TestOriginIsSuspendedJustAboveItsQuota(t *testing.T) {
 
 // Each server is sent another chain, below the quota. Server a builds on its own during a partition.
 func TestServersAgreeOnASuspendedOriginWhicheverEventsTheyHold(t *testing.T) {
-	setTestControlQuota(t)
+	setControlQuota(t, testControlQuota)
 	for _, residents := range [][]string{abm, {"m", "a", "b"}} {
 		runFederation(t, []string{"a", "b", "c", "m"}, func(f *testFederation) {
 			roomID, devices := f.startCall(residents)
@@ -115,7 +115,7 @@ func TestServersAgreeOnASuspendedOriginWhicheverEventsTheyHold(t *testing.T) {
 
 // Server b holds the parent outside its graph when the event that builds on it arrives.
 func TestStoredEventOfASuspendedOriginAttachesForItsChild(t *testing.T) {
-	setTestControlQuota(t)
+	setControlQuota(t, testControlQuota)
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, _ := f.startCall(abm)
 		f.muteServer("m")
@@ -138,7 +138,7 @@ func TestStoredEventOfASuspendedOriginAttachesForItsChild(t *testing.T) {
 }
 
 func TestHonestServerStopsBelowItsQuota(t *testing.T) {
-	setTestControlQuota(t)
+	setControlQuota(t, testControlQuota)
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, _ := f.startCall(abc[:2])
 		a := f.servers["a"]
@@ -181,7 +181,7 @@ func TestHonestServerStopsBelowItsQuota(t *testing.T) {
 }
 
 func TestModeratorsCannotUseUpTheReserveForModeration(t *testing.T) {
-	setTestControlQuota(t)
+	setControlQuota(t, testControlQuota)
 	runFederation(t, abc[:1], func(f *testFederation) {
 		a := f.servers["a"]
 		roomID := a.createRoom()
@@ -259,6 +259,7 @@ func BenchmarkLoadAtTheQuota(b *testing.B) {
 		opened := must(store.Open(store.Options{Directory: b.TempDir()}))
 		h, parent := newControlHistory()
 		hash, storedCount := store.HashRoomID(h.roomID), 0
+		readEvent := func(id event.ID) *event.Event { return must(opened.FindControlEvent(hash, id)) }
 		for suspendedCount, addedCount := range []int{int(originControlQuota), 1} {
 			for range addedCount {
 				userID := fmt.Sprintf("@user%d:flooder", len(h.events))
@@ -274,7 +275,7 @@ func BenchmarkLoadAtTheQuota(b *testing.B) {
 			}
 			b.Run(fmt.Sprintf("%s/suspended=%d", shape, suspendedCount), func(b *testing.B) {
 				for b.Loop() {
-					if count := loadControlGraph(h.roomID, must(opened.ReadRoom(hash))).usage.suspendedCount; count != suspendedCount {
+					if count := loadControlGraph(h.roomID, must(opened.ReadRoom(hash)), readEvent).usage.suspendedCount; count != suspendedCount {
 						b.Fatalf("%d origins are suspended, expected %d", count, suspendedCount)
 					}
 				}

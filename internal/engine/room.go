@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"runtime"
 	"time"
 
@@ -108,11 +109,12 @@ type exchange struct {
 func (e *Engine) findRoom(roomID string) *room {
 	found := e.rooms[roomID]
 	if found == nil {
-		stored, err := e.getStore().ReadRoom(store.HashRoomID(roomID))
+		hash := store.HashRoomID(roomID)
+		stored, err := e.getStore().ReadRoom(hash)
 		if e.checkStore(err); len(stored.Positions) == 0 {
 			return nil
 		}
-		found = e.addRoom(roomID, stored, loadControlGraph(roomID, stored))
+		found = e.addRoom(roomID, stored, loadControlGraph(roomID, stored, e.newEventReader(hash)))
 		e.getWrites().SetRoomActive(roomID, true)
 	}
 	found.usedAt = e.now
@@ -137,8 +139,13 @@ func (e *Engine) loadActiveRooms() error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, roomID := range roomIDs {
 		group.Go(func() error {
-			stored, err := e.options.Store.ReadRoom(store.HashRoomID(roomID))
-			control := loadControlGraph(roomID, stored)
+			hash := store.HashRoomID(roomID)
+			stored, err := e.options.Store.ReadRoom(hash)
+			control := loadControlGraph(roomID, stored, func(id event.ID) *event.Event {
+				found, readErr := e.options.Store.FindControlEvent(hash, id)
+				err = cmp.Or(err, readErr)
+				return found
+			})
 			e.mu.Lock()
 			defer e.mu.Unlock()
 			e.addRoom(roomID, stored, control)

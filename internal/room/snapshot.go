@@ -59,8 +59,8 @@ func (g *Graph) TakeSnapshot() []byte {
 	return encoded
 }
 
-// RestoreGraph returns the graph that snapshot was taken of. events must include its events, in any order.
-func RestoreGraph(roomID string, snapshot []byte, events []*event.Event) (*Graph, error) {
+// RestoreGraph returns the graph that snapshot was taken of. findEvent returns nil for an unknown ID.
+func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *event.Event) (*Graph, error) {
 	if len(snapshot) < snapshotHeaderSize {
 		return nil, errMalformedSnapshot
 	}
@@ -75,14 +75,10 @@ func RestoreGraph(roomID string, snapshot []byte, events []*event.Event) (*Graph
 	for encoded := range slices.Chunk(body[nodesSize:], snapshotBlockSize) {
 		readWords(encoded, g.sets.blocks.At(g.sets.blocks.Append(block{}))[:])
 	}
-	eventsByID := make(map[event.ID]*event.Event, len(events))
-	for _, listed := range events {
-		eventsByID[listed.ID] = listed
-	}
 	positions := make([]blockPosition, g.sets.blocks.Len())
 	for encoded := range slices.Chunk(body[:nodesSize], snapshotNodeSize) {
 		id, result := decodeNode(encoded)
-		if eventsByID[id] == nil || !g.restoreNode(eventsByID[id], result) || !g.validateState(result.state, maxHeight, 0, positions) {
+		if found := findEvent(id); found == nil || !g.restoreNode(found, result) || !g.validateState(result.state, maxHeight, 0, positions) {
 			return nil, fmt.Errorf("%w: event %s is absent or inconsistent", errMalformedSnapshot, id)
 		}
 	}

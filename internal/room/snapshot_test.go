@@ -9,7 +9,17 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/rollcall/rollcall/internal/event"
 )
+
+func newEventFinder(events []*event.Event) func(event.ID) *event.Event {
+	eventsByID := make(map[event.ID]*event.Event)
+	for _, listed := range events {
+		eventsByID[listed.ID] = listed
+	}
+	return func(id event.ID) *event.Event { return eventsByID[id] }
+}
 
 func expectEqualGraphs(t failer, actual, expected *Graph) {
 	t.Helper()
@@ -40,7 +50,7 @@ func TestRestoredGraphEqualsTheOriginalAndGrowsAlike(t *testing.T) {
 				expectError(t, err, "")
 			}
 			var err error
-			restored, err = RestoreGraph(g.roomID, restored.TakeSnapshot(), g.events)
+			restored, err = RestoreGraph(g.roomID, restored.TakeSnapshot(), newEventFinder(g.events))
 			expectError(t, err, "")
 			expectEqualGraphs(t, restored, g.Graph)
 		}
@@ -56,7 +66,7 @@ func TestShortForksNeedNoSnapshot(t *testing.T) {
 
 func TestSnapshotOfAnAbsentEventIsRefused(t *testing.T) {
 	f := newFixture(t)
-	if _, err := RestoreGraph(f.roomID, f.TakeSnapshot(), f.events[:3]); !errors.Is(err, errMalformedSnapshot) {
+	if _, err := RestoreGraph(f.roomID, f.TakeSnapshot(), newEventFinder(f.events[:3])); !errors.Is(err, errMalformedSnapshot) {
 		t.Errorf("RestoreGraph = %v, expected %v", err, errMalformedSnapshot)
 	}
 }
@@ -68,7 +78,7 @@ func FuzzRestoreGraph(f *testing.F) {
 	}
 	f.Add(g.TakeSnapshot())
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		restored, err := RestoreGraph(g.roomID, snapshot, g.events)
+		restored, err := RestoreGraph(g.roomID, snapshot, newEventFinder(g.events))
 		if err != nil {
 			return
 		}

@@ -10,12 +10,17 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// maxLoadedOriginSize bounds the bodies of one origin's control events in a Room.
+const maxLoadedOriginSize = 32 << 20
+
 // Room is what a server loads to hold a room in memory. Its size does not depend on call history.
 type Room struct {
 	// Positions is empty for an unknown room.
-	Positions     []*stream.Position
-	ControlEvents []*event.Event
-	LiveEntries   []*event.Event
+	Positions []*stream.Position
+	// ControlEvents has about maxLoadedOriginSize bytes of each origin at most, and ControlHeaders the rest.
+	ControlEvents  []*event.Event
+	ControlHeaders []event.Header
+	LiveEntries    []*event.Event
 	// GraphSnapshot is the last value of PutGraphSnapshot, or nil.
 	GraphSnapshot []byte
 }
@@ -76,7 +81,7 @@ func (s *Store) ReadRoom(room RoomHash) (stored Room, err error) {
 	if err != nil || len(stored.Positions) == 0 {
 		return Room{}, err
 	}
-	if stored.ControlEvents, err = s.readEvents(append(encodeRoomKey(prefixEvent, room), byte(event.ClassControl))); err != nil {
+	if stored.ControlEvents, stored.ControlHeaders, err = s.readControlEvents(room); err != nil {
 		return Room{}, err
 	}
 	if stored.GraphSnapshot, err = s.getRow(encodeRoomKey(prefixSnapshot, room)); err != nil {
@@ -84,6 +89,24 @@ func (s *Store) ReadRoom(room RoomHash) (stored Room, err error) {
 	}
 	stored.LiveEntries, err = s.readEvents(encodeRoomKey(prefixLive, room))
 	return stored, err
+}
+
+func (s *Store) readControlEvents(room RoomHash) (events []*event.Event, headers []event.Header, err error) {
+	prefix, originSizes := append(encodeRoomKey(prefixEvent, room), byte(event.ClassControl)), make(map[string]int)
+	err = s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
+		decoded, err := decodeEvent(value)
+		if err != nil {
+			return false, err
+		}
+		if header := decoded.GetHeader(); originSizes[header.Origin] < maxLoadedOriginSize {
+			originSizes[header.Origin] += header.Size
+			events = append(events, decoded)
+		} else {
+			headers = append(headers, header)
+		}
+		return true, nil
+	})
+	return events, headers, err
 }
 
 // PutGraphSnapshot stores derived data that shortens the next load of a room.

@@ -1,0 +1,186 @@
+package engine
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// injectAwaitedChain has server n sign an event on top of chain, and send chain newest first.
+func (f *testFederation) injectAwaitedChain(target, roomID string, chain []*event.Event) {
+	must(0, f.injectEvents("n", target, roomID, f.servers["n"].newForger(roomID).signJoins(1, chain[len(chain)-1].ID)...))
+	for _, awaited := range slices.Backward(chain) {
+		must(0, f.injectEvents("n", target, roomID, awaited))
+	}
+}
+
+// measureGraphSize returns the heap bytes that a room's graph retained, and loads the graph again.
+func (s *testServer) measureGraphSize(roomID string) int {
+	readHeapSize := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // Empties each sync.Pool.
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	time.Sleep(time.Second)
+	return inspectRoom(s, roomID, func(r *room) int {
+		sizeBefore := readHeapSize()
+		s.engine.closeGraph(r, r.control)
+		r.control = newControlGraph(roomID)
+		defer s.engine.rebuildGraph(r)
+		return sizeBefore - readHeapSize()
+	})
+}
+
+// With the small quota, server m is suspended, and a load restores its events through their children.
+func TestAwaitedEventsStayWithinTheMemoryBound(t *testing.T) {
+	for _, isSuspended := range []bool{false, true} {
+		t.Run(map[bool]string{false: "within the quota", true: "suspended"}[isSuspended], func(t *testing.T) {
+			const chainSize, sizeLimit = 2 * maxPendingSize, 2*maxPendingSize + 8<<20 // Encoded and decoded.
+			if isSuspended {
+				setControlQuota(t, chainSize/controlUnitSize/2)
+			}
+			runFederation(t, []string{"a", "m", "n"}, func(f *testFederation) {
+				roomID, _ := f.startCall([]string{"a", "m"})
+				f.muteServer("m")
+				f.muteServer("n")
+				a, flooder := f.servers["a"], f.servers["m"].newForger(roomID)
+				memberCount, chain := a.countMembers(roomID), flooder.signJoins(1, a.listHeads(roomID)...)
+				for index := range chainSize / largeRemovalSize {
+					chain = append(chain, flooder.signLargeRemoval(chain[index].ID))
+				}
+				f.injectAwaitedChain("a", roomID, chain[1:])
+				for _, phase := range []string{"on arrival", "after a load"} {
+					size := a.measureGraphSize(roomID)
+					if t.Logf("%s: the graph retains %d KiB", phase, size>>10); size > sizeLimit {
+						t.Errorf("%s: expected at most %d KiB", phase, sizeLimit>>10)
+					}
+				}
+				loadedSize := 0
+				for _, loaded := range must(a.engine.options.Store.ReadRoom(store.HashRoomID(roomID))).ControlEvents {
+					loadedSize += len(loaded.Signed.Body)
+				}
+				if expected := maxPendingSize + limits.MaxEventSize; loadedSize > expected {
+					t.Errorf("a load holds %d bytes of events at once, expected at most %d", loadedSize, expected)
+				}
+
+				a.crash()
+				a.start()
+				time.Sleep(2 * limits.ResumeGrace)
+				f.muteServer("m")
+				f.muteServer("n")
+				must(0, f.injectEvents("n", "a", roomID, chain[0]))
+				if count := a.countMembers(roomID) - memberCount; count != 2 {
+					t.Errorf("%d members were added, expected the 2 at the ends of the chain", count)
+				}
+			})
+		})
+	}
+}
+
+func TestAwaitedEventsStopAtTheHardLimit(t *testing.T) {
+	setControlQuota(t, testControlQuota)
+	runFederation(t, []string{"a", "b", "m", "n"}, func(f *testFederation) {
+		roomID, _ := f.startCall(abm)
+		f.muteServer("m")
+		f.muteServer("n")
+		a, b := f.servers["a"], f.servers["b"]
+		b.join("banned", roomID)
+		for range 8 {
+			f.injectAwaitedChain("b", roomID, f.servers["m"].newForger(roomID).signChain(testControlQuota, b.listHeads(roomID)...))
+			// A load must not reset the count.
+			inspectRoom(b, roomID, func(r *room) error { b.engine.rebuildGraph(r); return nil })
+		}
+		time.Sleep(10 * time.Second)
+		stored := slices.DeleteFunc(b.listHistory(roomID), func(listed *event.Event) bool {
+			return listed.Stream.Origin != "m" || listed.Stream.Class != event.ClassControl
+		})
+		if expected := 4 * (testControlQuota + limits.MaxEventSize/controlUnitSize); len(stored) != expected {
+			t.Errorf("%d events of server m are stored, expected %d", len(stored), expected)
+		}
+		b.join("late", roomID)
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:b", ActionBan, ""))
+		time.Sleep(10 * time.Second)
+		f.expectRoster(roomID, abm[:2], "@late:b", "@u:a", "@u:b")
+		f.expectSameGraph(roomID, abm[:2], b.countMembers(roomID))
+	})
+}
+
+// Each honest server builds on another chain of a full quota during a partition.
+func TestOneOriginCannotReachTheHardLimit(t *testing.T) {
+	setControlQuota(t, testControlQuota)
+	names := []string{"a", "b", "c", "d", "m"}
+	runFederation(t, names, func(f *testFederation) {
+		roomID, _ := f.startCall(names)
+		f.muteServer("m")
+		honest, memberCount := names[:4], f.servers["a"].countMembers(roomID)
+		visitPairs := func(visit func(first, second string)) {
+			for index, first := range honest {
+				for _, second := range honest[:index] {
+					visit(first, second)
+				}
+			}
+		}
+		visitPairs(f.cut)
+		for _, name := range honest {
+			target := f.servers[name]
+			must(0, f.injectEvents("m", name, roomID, f.servers["m"].newForger(roomID).signChain(testControlQuota-1, target.listHeads(roomID)...)...))
+			target.join("late", roomID)
+		}
+		time.Sleep(time.Second)
+		visitPairs(f.connect)
+		time.Sleep(10 * time.Second)
+		f.expectSameGraph(roomID, honest, memberCount+len(honest)*testControlQuota)
+	})
+}
+
+func TestBanAppliesWhileTheHardLimitRefusesItsParent(t *testing.T) {
+	setControlQuota(t, testControlQuota)
+	runFederation(t, []string{"a", "b", "m", "n"}, func(f *testFederation) {
+		roomID, _ := f.startCall(abm)
+		otherRoomID, _ := f.startCall(abm[:2])
+		f.muteServer("m")
+		f.muteServer("n")
+		a, b, m := f.servers["a"], f.servers["b"], f.servers["m"]
+		b.join("banned", roomID)
+		f.injectAwaitedChain("b", roomID, m.newForger(roomID).signChain(8*testControlQuota, event.ID{}))
+		must(0, f.injectEvents("m", "a", roomID, m.newForger(roomID).signJoins(1, a.listHeads(roomID)...)...))
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:b", ActionBan, ""))
+		a.join("late", otherRoomID)
+		time.Sleep(10 * time.Second)
+		if inspectRoom(b, roomID, func(r *room) int { return r.findOrigin("a").peer.pendingSize }) == 0 {
+			t.Error("the ban is attached, expected it to wait for its parent")
+		}
+		f.expectRoster(roomID, abm[1:2], "@u:a", "@u:b")
+		f.expectRoster(otherRoomID, abm[:2], "@late:a", "@u:a", "@u:b")
+	})
+}
+
+// The ban follows more events of its origin than a load holds in memory.
+func TestWaitingBanAppliesAfterTheLoadOfALargeHistory(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		f.muteServer("a")
+		b, writer := f.servers["b"], f.servers["a"].newForger(roomID)
+		for range maxPendingSize/largeRemovalSize + 1 {
+			must(0, f.injectEvents("a", "b", roomID, writer.signLargeRemoval(b.listHeads(roomID)...)))
+		}
+		ban := newMemberEvent("@owner:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
+		must(0, f.injectEvents("a", "b", roomID, writer.signEvent(ban, event.ID{})))
+		reason := inspectRoom(b, roomID, func(r *room) pb.LeaveReason {
+			b.engine.rebuildGraph(r)
+			return r.control.getExclusion("@u:a", event.MembershipID{})
+		})
+		if reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
+			t.Errorf("the exclusion is %v, expected REMOVED_FROM_ROOM", reason)
+		}
+	})
+}
