@@ -35,5 +35,5 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [simulation](simulation.md) | The real server on virtual time |
 | | [protocol-model](protocol-model.md) | Leases and key validity in Spin |
 | | [mutation-checks](mutation-checks.md) | Rules broken on purpose |
-| | [stream-reuse](stream-reuse.md), [graph-bounds](graph-bounds.md) | Stream digests, and the bounds on one server's streams, heads and control events |
+| | [stream-reuse](stream-reuse.md), [graph-bounds](graph-bounds.md), [awaited-events](awaited-events.md) | Stream digests, and the bounds on one server's streams, heads and control events |
 | | [security-review](security-review.md), [promise-audit](promise-audit.md) | Reviews by models that wrote none of the code |

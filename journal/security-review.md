@@ -74,7 +74,7 @@ These findings stayed open at first. The model that fixed them is not the review
 ## Third round
 
 Another model, which wrote none of the code, reviewed the changes since commit `a5ba353`, and fixed what it
-found. Nobody has reviewed those fixes. Each test below failed before its fix.
+found. The fourth round checked those fixes. Each test below failed before its fix.
 
 | Finding, as the test showed it | Fix | Test |
 | --- | --- | --- |
@@ -96,7 +96,7 @@ the order of arrival. The deepest event of each stream would add up to 64 old st
 ### The second round's fixes
 
 The digest, stream reuse, the charge of waiting events and the snapshots close their findings. The choice of heads
-needed the fix above. The quota holds against one server, but not against two; see below.
+needed the fix above. The quota held against one server, but not against two; see the fourth round.
 
 - `TestOwnStreamLimitRefusesJoins` went with the refusal, and its replacement demands more.
 - `TestOwnStreamLimitDoesNotRefuseLeaves` had no replacement in which a lease fires at the limit. It is back, and passes.
@@ -126,6 +126,24 @@ of each tick, so a long history delays its room once, by about 1 s for 20,000 ev
 | Resumes after a lost disk | A false `unconfirmed_ms` gains a device what a join would. An unconfirmed member gets no key |
 | `IsCoveredBy` lets a control stream be ahead | It skips that stream's digest only until the origin has fetched its lost events. Leaves are in call streams, whose digests must match. `TestBanInAForkedControlStreamReachesAPeerThatIsAhead` has a ban in such a fork |
 
+## Fourth round
+
+The third round left one finding open: two colluding servers could store any number of events, and 1,300 of them put
+195 MiB of bodies in memory. A further model added a hard limit and moved excess bodies to disk; see
+[awaited-events](awaited-events.md). Nobody has reviewed that fix, and what it leaves is under "Still open".
+
+### The third round's fixes
+
+That model wrote none of them. It read each, and then broke it on purpose to see a test fail.
+
+| Fix | Reading | Mutations |
+| --- | --- | --- |
+| Hidden branches | Holds. The choice depends on depths and IDs only. A depth of 1 equals the removed `followsCreate`, since every other event needs a parent. A restore rebuilds the parents, so old snapshots stay valid | No hidden heads, and no limit on them: both fail |
+| The reserve for moderation | Holds. The auth rules refuse a repeated leave and a ban of oneself, so neither drains the last part | Moderators get the whole reserve: fails |
+| Stale digests | Holds within a room. Rooms share a tick in the order of a map, so an origin with stale digests in many rooms slows the hashing in others | Hashing first, and no turns: both fail |
+| The assertion on `rejectedParents` in `expectEqualGraphs` | Stricter. It compares the parents of every event | A restore with other parents: fails |
+| The one in `TestRejectedChainIsNoHeadAndAcceptsChildren` | Weaker. An empty map ruled out a second traversal, while a mark does so only if it is read | No marks: fails. Marks ignored: passed, and fails now that the test adds a second child |
+
 ## Inherent in the trust model
 
 The threat model states each, with the operator's remedy where there is one.
@@ -143,12 +161,14 @@ The threat model states each, with the operator's remedy where there is one.
 
 ## Still open
 
-**Two colluding servers can exhaust an honest server's memory.** One signs a single event on top of the other's chain,
-and the chain arrives newest first, so each event is awaited and no quota refuses it. In a test on in-process servers,
-1,300 events put 195 MiB in memory, against a bound of 32 MiB and although their origin was suspended. The second
-server was not in the room. The events stay on disk, and each load of the room reads them again.
+**The bound on a room's graph is finite, but can exceed a machine's memory.** Colluding servers can each store one quota
+for every server that wrote to the room. By the measured cost of a unit, a quota retains about 70 MiB of joins, or
+1.4 GiB of a moderator's removals, which one origin alone can write in a room that it created. With 25 writers that is
+1.7 or 36 GiB for each colluding server and room. A load takes time in proportion, under the mutex, and so does each
+control event while an origin has surplus heads. A lower limit would let one origin split a room. A fix has to page the
+contents of events and the index of removals, cap the page cache, and load a room outside the mutex.
 
-Some excess is inherent, because P3 demands that an honest server's parents reach everyone, and nothing tells an honest
-server from an accomplice. Its effect on memory and on other rooms is not. A plain cap was rejected: a low one lets a
-single origin split a room between honest servers, and a safe one is the quota times the number of servers. A fix has to
-keep waiting events on disk, and load a room incrementally and outside the mutex.
+**Two colluding servers can split a room that one of them is in.** This is the price of the hard limit. They fill it on
+one honest server, and have another build on a further event. The second server's later control events then wait on the
+first. Its bans still apply there, as `TestBanAppliesWhileTheHardLimitRefusesItsParent` shows. Nothing tells an honest server
+from an accomplice, and we found no limit of practical size that refuses only the accomplice's parents.

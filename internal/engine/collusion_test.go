@@ -97,7 +97,7 @@ func TestAwaitedEventsStopAtTheHardLimit(t *testing.T) {
 		for range 8 {
 			f.injectAwaitedChain("b", roomID, f.servers["m"].newForger(roomID).signChain(testControlQuota, b.listHeads(roomID)...))
 			// A load must not reset the count.
-			inspectRoom(b, roomID, func(r *room) error { b.engine.rebuildGraph(r); return nil })
+			must(0, b.engine.stage(func() error { b.engine.rebuildGraph(b.engine.findRoom(roomID)); return nil }))
 		}
 		time.Sleep(10 * time.Second)
 		stored := slices.DeleteFunc(b.listHistory(roomID), func(listed *event.Event) bool {

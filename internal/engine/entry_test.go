@@ -32,7 +32,7 @@ func (f *testFederation) suspendCreator() (roomID string) {
 }
 
 func TestEntrantWaitsForParentsOfASuspendedOrigin(t *testing.T) {
-	setTestControlQuota(t)
+	setControlQuota(t, testControlQuota)
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, b := f.suspendCreator(), f.servers["b"]
 		b.join("u", roomID)
@@ -49,7 +49,7 @@ func TestEntrantWaitsForParentsOfASuspendedOrigin(t *testing.T) {
 }
 
 func TestWithheldParentDelaysAnEntryAtMostUntilItsTimeout(t *testing.T) {
-	setTestControlQuota(t)
+	setControlQuota(t, testControlQuota)
 	runFederation(t, abm, func(f *testFederation) {
 		roomID := f.suspendCreator()
 		must(0, f.injectEvents("b", "a", roomID, f.servers["a"].newForger(roomID).signJoins(1, event.ID{1})...))

@@ -116,6 +116,12 @@ func TestRejectedChainIsNoHeadAndAcceptsChildren(t *testing.T) {
 			t.Fatalf("node %d is not marked, so the next child would traverse it again", index)
 		}
 	}
+	// A second traversal would set the mark again.
+	middle := f.nodes.Len() / 2
+	f.nodes.At(middle).hasAcceptedDescendant = false
+	if f.sendAt(join("@second:d"), parent); f.nodes.At(middle).hasAcceptedDescendant {
+		t.Fatal("the second child traversed the rejected chain again")
+	}
 }
 
 func TestDeepAuthChainResolves(t *testing.T) {
