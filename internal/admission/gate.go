@@ -62,6 +62,15 @@ func (g *Gate) Wait(ctx context.Context) error {
 	return nil
 }
 
+// Suspend makes callers wait until resume is called.
+func (g *Gate) Suspend() (resume func()) {
+	if g == nil {
+		return func() {}
+	}
+	g.turn <- struct{}{}
+	return func() { <-g.turn }
+}
+
 // waitForPoller makes the pipe readable and waits for the poller to report that, which it does in order
 // of readiness. The errors that it ignores mean that the Gate is closed.
 func (g *Gate) waitForPoller() {

@@ -110,6 +110,29 @@ func TestRestartIsReadyOnceEveryDeviceIsBack(t *testing.T) {
 	})
 }
 
+func TestSlowReconnectionStormEvictsNobody(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		const deviceCount = 500
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		var devices []*testDevice
+		for index := range deviceCount {
+			devices = append(devices, a.join(fmt.Sprint("u", index), roomID))
+		}
+		time.Sleep(time.Second)
+		a.crash()
+		a.start()
+		for _, device := range devices {
+			time.Sleep((maxResumeGrace + 300*time.Millisecond) / deviceCount)
+			device.connect(true)
+		}
+		time.Sleep(time.Second)
+		if roster, err := a.engine.GetRoster(context.Background(), roomID, "@u0:a"); len(roster.GetEntries()) != deviceCount {
+			t.Errorf("the roster has %d members and the error %v, expected %d", len(roster.GetEntries()), err, deviceCount)
+		}
+	})
+}
+
 func TestAcknowledgedJoinSurvivesPowerLoss(t *testing.T) {
 	runFederation(t, abc[:1], func(f *testFederation) {
 		a := f.servers["a"]

@@ -12,6 +12,9 @@ import (
 const (
 	// minGCPercent is below Go's 100 because most of a large heap is idle connections, which stay live.
 	minGCPercent = 50
+	// startGCPercent applies for startDuration, in which all devices reconnect and the heap only grows.
+	startGCPercent = 100
+	startDuration  = 10 * time.Second
 	// minGarbageSize keeps a small heap from being collected several times a second.
 	minGarbageSize = 48 << 20
 	// minHeapSize is the least size by which the runtime scales its heap goal.
@@ -21,8 +24,12 @@ const (
 
 // AdjustHeap sets GOGC from the size of the live heap until ctx ends.
 func AdjustHeap(ctx context.Context) {
-	for previous := 0; ; {
-		if percent := computeGCPercent(readLiveSize()); percent != previous {
+	for previous, startedAt := 0, time.Now(); ; {
+		percent := computeGCPercent(readLiveSize())
+		if time.Since(startedAt) < startDuration {
+			percent = max(percent, startGCPercent)
+		}
+		if percent != previous {
 			previous = percent
 			debug.SetGCPercent(percent)
 		}

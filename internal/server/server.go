@@ -39,8 +39,8 @@ import (
 // reopenInterval is the wait between two attempts to open a failing store.
 const reopenInterval = time.Second
 
-// maxAcceptDelay is how long a start may load its store before it accepts connections.
-const maxAcceptDelay = time.Second
+// maxHandshakeDelay is how long a start may load its store before it answers TLS handshakes.
+const maxHandshakeDelay = time.Second
 
 // handshakeGroupSize handshakes, about 200 ms of CPU time, alternate with the work of the open connections.
 const handshakeGroupSize = 256
@@ -121,14 +121,18 @@ func Run(ctx context.Context, options Options) error {
 	if sockets, isTCP := listener.(*tcp.Listener); isTCP {
 		limitConnections(sockets)
 	}
+	// Handshakes would take the cores from the loading. Connections are accepted meanwhile, because one
+	// that overflows the listener's queue costs its device seconds.
+	resumeHandshakes := handshakeGate.Suspend()
 	group.Go(func() error {
-		// Connections wait in the listener's queue, since their handshakes would take the cores from the loading.
+		defer resumeHandshakes()
 		select {
 		case <-s.loaded:
-		case <-time.After(maxAcceptDelay):
+		case <-time.After(maxHandshakeDelay):
 		}
-		return deviceGateway.Serve(groupContext, listener)
+		return nil
 	})
+	group.Go(func() error { return deviceGateway.Serve(groupContext, listener) })
 	group.Go(func() error { return s.supervise(groupContext) })
 	group.Go(func() error { return s.serveProfiles(groupContext) })
 	if s.Config.KeyFile != "" {
