@@ -28,25 +28,25 @@ question is where to draw the line.
 | Show no leave before a mirror has it | Not built. The leaves that get lost are those committed without a mirror, and P2 does not let them wait. |
 | Judge by the server's last renewal, which a peer returns | Not built. The device may have been silent for 19 s by then. |
 | Also mirror other servers' leaves | Not built. It multiplies mirror traffic by the room's servers, and with three servers the one that missed the leave is the mirror. |
-| **The device states how long it was unconfirmed, and a mirror verifies the disk** | Chosen. Either is enough to keep the membership. |
+| The device states how long it was unconfirmed, and a mirror must verify the disk | Built (d36825f), and reverted by the [audit](promise-audit.md). It broke P6 without any disk loss: after every outage of 12 to 16 s or more of a server that is alone, or whose mirrors do not answer. |
+| **The same, but only evidence of a loss ends a membership** | Chosen. An undetectable rollback can then break P4, which the checker reports. |
 
 ## The design
 
 1. A membership of an earlier run is **unconfirmed** until its device resumes. It is listed under an origin that has no
    confirmation, so senders treat it like a member behind a cut. The path for short outages used to confirm it: in the test, a
    leaver decrypted a frame 15 s after its hang-up.
-2. The resume confirms it if the device had a confirmation under 16 s before the start, or if a mirror with a complete copy has
-   nothing that the disk lacks. Otherwise the device rejoins. It is muted by then anyway, so this costs one leave and one join.
+2. The resume confirms it, unless the device had no confirmation in the 16 s before the start and the server has evidence of a
+   loss: no database, a restored backup, or an own event that only a mirror or a peer has. The device then rejoins. It is muted by
+   then anyway, so this costs one leave and one join. The server waits up to 8 s for a mirror with a complete copy.
 3. A device ignores a membership whose leave it saw.
 4. A restored backup waits for a mirror, like a lost database. It is the one rollback that the server can know of by itself.
 5. A wiped server with a wiped mirror goes on waiting for the other one. The checker now expects that.
 
-Rule 2 gives up P6 in one case without any disk loss: a restart after that long an outage, with no mirror reachable for 8 s. That
-includes every such restart of a server that is alone in its directory. A device that lies about its confirmation gains
-nothing, since whoever may resume on that disk may also join on it.
+A device that lies about its confirmation gains nothing, since whoever may resume on that disk may also join on it.
 
 P4 can still break when no copy and no witness of a leave is reachable, and either the leave came within 16 s of the device's
-last confirmation and the server was back by then, or the disk was rolled back to a copy that has all that its mirrors have.
+last confirmation and the server was back by then, or the disk was rolled back to a copy that has all that its reachable mirrors and peers have.
 
 ## Wrong guesses
 

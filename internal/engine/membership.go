@@ -118,6 +118,7 @@ func (e *Engine) updateEntry(m *membership, isSender bool, applicationData []byt
 
 // fireLeases commits the leave of every silent device. No limit applies to it.
 func (e *Engine) fireLeases() {
+	e.decideResumes()
 	for due, ok := e.leases.PopDue(e.now); ok; due, ok = e.leases.PopDue(e.now) {
 		e.expireMembership(due)
 	}

@@ -33,8 +33,10 @@ type readiness struct {
 	// hasLostRooms is set when peers name rooms that neither the disk nor a mirror has. Nothing then
 	// tells how much is still to come, so the catch-up takes its full time.
 	hasLostRooms bool
-	outage       shortOutage
-	// awaitingLogStatus has the resumed memberships that only the mirrors can confirm (resume.go).
+	// hasLostEvents is set when a peer or a mirror returns an own event that the disk lacks.
+	hasLostEvents bool
+	outage        shortOutage
+	// awaitingLogStatus has the resumed memberships that wait for evidence of a disk loss (resume.go).
 	awaitingLogStatus []*membership
 	// resumeCount counts the memberships of earlier runs whose devices have returned.
 	resumeCount int
@@ -141,7 +143,7 @@ func (e *Engine) checkReady() {
 		return
 	}
 	e.readiness.isReady = true
-	if e.options.Mirror.GetLogStatus() == mirror.LogUnverifiable {
+	if e.options.Mirror.GetLogStatus() == mirror.LogTruncated {
 		e.options.Mirror.ClearLoss(e.getWrites())
 	}
 	close(e.readiness.changed)

@@ -11,8 +11,8 @@ import (
 
 // This file decides which memberships of earlier runs go on. The disk may have lost their leaves, so
 // each is unconfirmed at first: its lease is overdue, and senders give it no key. Its device's resume
-// confirms it, unless its lease may have fired in a part of the log that is lost. The device then
-// rejoins as a new membership, because P4 takes priority over P6. See journal/lost-leaves.md.
+// confirms it, unless the server has evidence of a disk loss and the lease may have fired in the lost
+// part of the log. The device then rejoins as a new membership (P4). See journal/lost-leaves.md.
 
 // maxUnconfirmedDuration is how long after a device's last confirmation its lease is still running.
 // The confirmation may follow the last keep-alive by one interval.
@@ -28,7 +28,7 @@ func (e *Engine) recordResume(m *membership, request *joinRequest) {
 	}
 	switch {
 	case !m.entry.IsUnconfirmed():
-	case m.isNew || request.isLeaseProven || e.options.Mirror.GetLogStatus() == mirror.LogVerified:
+	case m.isNew || request.isLeaseProven || e.getLogStatus() == mirror.LogIntact:
 		e.confirmMembership(m)
 	case !m.isAwaitingLogStatus:
 		m.isAwaitingLogStatus = true
@@ -43,15 +43,28 @@ func (e *Engine) isLeaseProven(join *pb.Join, writtenAt clock.Time) bool {
 	return unconfirmedDuration-writtenAt.Sub(e.options.StartedAt) < maxUnconfirmedDuration
 }
 
-// decideResumes confirms or ends the memberships that wait for the mirrors. If none answers within
-// lostJoinTimeout, their leases fire.
+// getLogStatus adds the peers' evidence to the mirrors'. P6: a log that nobody has shown to be truncated
+// within lostJoinTimeout counts as intact.
+func (e *Engine) getLogStatus() mirror.LogStatus {
+	switch status := e.options.Mirror.GetLogStatus(); {
+	case e.readiness.hasLostEvents:
+		return mirror.LogTruncated
+	case status == mirror.LogUnverified && e.readiness.hasCaughtUp && !e.mayRecoverLostJoins():
+		return mirror.LogIntact
+	default:
+		return status
+	}
+}
+
+// decideResumes confirms or ends the memberships that wait for the log's status. Their leases are
+// overdue, so it must run before any lease fires.
 func (e *Engine) decideResumes() {
 	awaiting := e.readiness.awaitingLogStatus
 	if len(awaiting) == 0 {
 		return
 	}
-	status := e.options.Mirror.GetLogStatus()
-	if status == mirror.LogUnverified || (status == mirror.LogUnverifiable && !e.readiness.hasCaughtUp) {
+	status := e.getLogStatus()
+	if status == mirror.LogUnverified || (status == mirror.LogTruncated && !e.readiness.hasCaughtUp) {
 		e.leases.GrantGrace(min(e.now.Add(resumeGraceExtension), e.options.StartedAt.Add(lostJoinTimeout)))
 		return
 	}
@@ -59,7 +72,7 @@ func (e *Engine) decideResumes() {
 	for _, m := range awaiting {
 		switch {
 		case e.memberships[m.entry.ID] != m:
-		case status == mirror.LogVerified:
+		case status == mirror.LogIntact:
 			e.confirmMembership(m)
 		default:
 			e.expireMembership(m)

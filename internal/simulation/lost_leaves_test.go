@@ -14,13 +14,23 @@ import (
 )
 
 func TestLostLeaveWithoutAWitnessRevivesNoMembership(t *testing.T) {
+	const nonMirror = 3
 	recoveries := map[string]func(*fixture){
 		"wipe":     func(f *fixture) { f.restartServer(serverA, (*Server).WipeData) },
 		"rollback": func(f *fixture) { f.restartServer(serverA, restoreFirstCopy) },
-		"rollback without mirrors": func(f *fixture) {
+		"rollback that only a server of the room shows": func(f *fixture) {
 			f.restartServer(serverA, restoreFirstCopy)
 			f.Network.Heal("absent", f.Servers[serverA].Name)
+			f.Network.Heal(f.Servers[nonMirror].Name, f.Servers[serverA].Name)
+			for _, mirror := range f.Servers[serverB:nonMirror] {
+				f.Network.Cut(mirror.Name, f.Servers[nonMirror].Name)
+			}
 			time.Sleep(15 * time.Second)
+		},
+		"rollback that a mirror shows late": func(f *fixture) {
+			f.restartServer(serverA, restoreFirstCopy)
+			f.Network.Heal("absent", f.Servers[serverA].Name)
+			time.Sleep(6 * time.Second)
 		},
 		"crash after the restore": func(f *fixture) {
 			f.restartServer(serverA, (*Server).WipeData)
@@ -33,8 +43,8 @@ func TestLostLeaveWithoutAWitnessRevivesNoMembership(t *testing.T) {
 	}
 	for name, recoverServer := range recoveries {
 		t.Run(name, func(t *testing.T) {
-			simulateRoom(t, 3, func(f *fixture) {
-				absent, b := f.join(serverA, "absent"), f.join(serverB, "b")
+			simulateRoom(t, 4, func(f *fixture) {
+				absent, b := f.join(serverA, "absent"), f.join(nonMirror, "b")
 				f.requireNoError(f.Servers[serverA].CopyData(0))
 				f.join(serverA, "leaver").hangUp()
 				f.waitUntil(10*time.Second, f.verifyCall(absent, b))
@@ -71,6 +81,24 @@ func TestLongOutageWithAnIntactDiskEndsNoMembership(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				f.restartServer(serverA, func(*Server) error { time.Sleep(time.Minute); return nil })
 				f.waitUntil(10*time.Second, f.verifyCall(a, b))
+				f.requireSameMembership(a, b)
+			})
+		})
+	}
+}
+
+func TestLongOutageWithoutAMirrorEndsNoMembership(t *testing.T) {
+	for name, serverCount := range map[string]int{"lone server": 1, "both mirrors are down": 3} {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, serverCount, func(f *fixture) {
+				a, b := f.join(serverA, "a"), f.join(serverA, "b")
+				for _, mirror := range f.Servers[serverB:] {
+					mirror.CutPower()
+				}
+				time.Sleep(10 * time.Second)
+				f.restartServer(serverA, func(*Server) error { time.Sleep(time.Minute); return nil })
+				f.waitUntil(10*time.Second, f.verifyCall(a, b))
+				f.requireThroughout(30*time.Second, f.verifyCall(a, b))
 				f.requireSameMembership(a, b)
 			})
 		})

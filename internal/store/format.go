@@ -39,10 +39,24 @@ func (s *Store) checkFormat() error {
 		return fmt.Errorf("%w: its format version is %d, and this build reads up to %d", ErrNewerFormat, version, FormatVersion)
 	}
 	if version < FormatVersion {
-		// Rows of format 1 stay readable; see decodePosition.
-		return s.writeFormat(false)
+		return s.migrateFormat1()
 	}
 	return nil
+}
+
+// migrateFormat1 adds the mark of the own log, whose absence would count as evidence of a disk loss. The
+// other rows stay readable; see decodePosition.
+func (s *Store) migrateFormat1() error {
+	needsRestore, err := s.NeedsRestore()
+	if err != nil {
+		return err
+	}
+	b := s.NewBatch()
+	b.SetLogComplete(OwnLog, !needsRestore)
+	if err := s.Apply(b); err != nil {
+		return err
+	}
+	return s.writeFormat(false)
 }
 
 func (s *Store) writeFormat(needsRestore bool) error {

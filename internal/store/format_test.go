@@ -31,3 +31,20 @@ func TestFormat1PositionsOpenWithStaleDigests(t *testing.T) {
 	}
 	requireNeedsRestore(t, s, true)
 }
+
+func TestOwnLogOfFormat1IsCompleteUnlessItNeedsARestore(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		fileSystem := vfs.NewMem()
+		s := openTestStore(t, fileSystem)
+		if isRestored {
+			requireNoError(t, s.FinishRestore())
+		}
+		requireNoError(t, s.db.Set([]byte(formatVersionKey), []byte("1"), nil))
+		requireNoError(t, s.Close())
+
+		logs, err := openTestStore(t, fileSystem).ListLogs()
+		if requireNoError(t, err); logs[OwnLog].IsComplete != isRestored {
+			t.Errorf("with isRestored %t, IsComplete is %t", isRestored, !isRestored)
+		}
+	}
+}

@@ -2,7 +2,7 @@ package check
 
 import "testing"
 
-func TestLongOutageMayCostAMembershipOnlyIfNoMirrorCanVerifyTheDisk(t *testing.T) {
+func TestLongOutageMayCostAMembershipOnlyAfterADiskLoss(t *testing.T) {
 	// The last answered keep-alive is that of 20 s.
 	kill := newFault(Kill, 22, 35, 1)
 	for _, test := range []struct {
@@ -15,10 +15,10 @@ func TestLongOutageMayCostAMembershipOnlyIfNoMirrorCanVerifyTheDisk(t *testing.T
 		{"rollback", []Fault{newFault(Rollback, 22, 35, 1)}, false},
 		{"restart", []Fault{kill}, true},
 		{"restart with one mirror", []Fault{kill, newFault(Partition, 30, 50, 0)}, true},
-		{"restart without mirrors", []Fault{kill, newFault(Partition, 30, 50, 1)}, false},
+		{"restart without mirrors", []Fault{kill, newFault(Partition, 30, 50, 1)}, true},
 		{"shorter restart without mirrors", []Fault{newFault(Kill, 22, 34.999, 1), newFault(Partition, 30, 50, 1)}, true},
 		{"restart with one wiped mirror", []Fault{kill, newFault(Wipe, 30, 31, 0)}, true},
-		{"restart with two wiped mirrors", []Fault{kill, newFault(Wipe, 30, 31, 0, 2)}, false},
+		{"restart with two wiped mirrors", []Fault{kill, newFault(Wipe, 30, 31, 0, 2)}, true},
 		{"restart long after a wipe", []Fault{newFault(Wipe, 1, 2, 1), kill}, true},
 		{"pause without mirrors", []Fault{newFault(Pause, 22, 35, 1), newFault(Partition, 30, 50, 1)}, true},
 	} {

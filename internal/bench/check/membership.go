@@ -132,13 +132,13 @@ func (m *membership) findLapse(timeline *Timeline, now time.Duration) time.Durat
 	return lapse
 }
 
-// findUnprovenRestart returns the start of the first downtime after which neither the device nor a mirror
-// can show the home server that it has lost no leave of the membership. P4 then takes priority over P6.
+// findUnprovenRestart returns the start of the first downtime after which the home server finds that it
+// has lost a part of its log, in which the lease may have fired. P4 then takes priority over P6.
 func (m *membership) findUnprovenRestart(timeline *Timeline, now time.Duration) time.Duration {
 	for _, downtime := range timeline.servers[m.home].down {
 		isUndecided := downtime.start <= now && downtime.end > m.listedAtHomeAt
 		if isUndecided && downtime.end >= m.findAnsweredKeepAlive(timeline)+keepAliveGapLimit &&
-			timeline.wasKilledSince(m.home, downtime.start, downtime.end) && !timeline.canVerifyDisk(m.home, downtime) {
+			timeline.wasKilledSince(m.home, downtime.start, downtime.end) && timeline.mayFindDiskLoss(m.home, downtime) {
 			return downtime.start
 		}
 	}

@@ -143,19 +143,17 @@ func (t *Timeline) hasCompleteCopy(server, mirror int, downtime interval) bool {
 	})
 }
 
-// canVerifyDisk reports whether, after the downtime, a mirror must show the server that its disk has
-// lost nothing, and none can show the opposite.
-func (t *Timeline) canVerifyDisk(server int, downtime interval) (canVerify bool) {
+// mayFindDiskLoss reports whether, after the downtime, a mirror may show the server a wipe or rollback
+// that it has not recovered from yet.
+func (t *Timeline) mayFindDiskLoss(server int, downtime interval) bool {
 	for _, mirror := range t.servers[server].mirrors {
-		path := t.getPath(server, mirror)
 		for _, loss := range t.servers[server].diskLosses {
-			if _, hasReplayed := path.settled.findFirst(loss.End, downtime.start); loss.End <= downtime.end && !hasReplayed {
-				return false
+			if _, hasReplayed := t.getPath(server, mirror).settled.findFirst(loss.End, downtime.start); loss.End <= downtime.end && !hasReplayed {
+				return true
 			}
 		}
-		canVerify = canVerify || path.connected.covers(downtime.end, downtime.end+catchUpAllowance) && t.hasCompleteCopy(server, mirror, downtime)
 	}
-	return canVerify
+	return false
 }
 
 // findRestoreEnd returns when a server without a database has had its allowance with a mirror that has

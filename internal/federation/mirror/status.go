@@ -8,11 +8,12 @@ type LogStatus uint8
 const (
 	// LogUnverified means that no mirror with a complete copy has answered yet.
 	LogUnverified LogStatus = iota
-	// LogVerified means that one has, and that no mirror has listed a record that the disk lacks.
-	LogVerified
-	// LogUnverifiable means that the disk has lost records, which may include unmirrored ones, or that
-	// the server has no mirror.
-	LogUnverifiable
+	// LogIntact means that no record is known to be lost, and that such a mirror has answered or the
+	// server has no mirror.
+	LogIntact
+	// LogTruncated means that the disk has lost records. No mirror can supply those that were unmirrored,
+	// or tell whether there were any.
+	LogTruncated
 )
 
 // GetLogStatus returns the present status. A loss is remembered across restarts, until ClearLoss.
@@ -20,10 +21,10 @@ func (m *Mirror) GetLogStatus() LogStatus {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch {
-	case m.hasLostRecords || len(m.chosen) == 0:
-		return LogUnverifiable
-	case m.hasSeenCompleteCopy && m.isRecovered():
-		return LogVerified
+	case m.hasLostRecords:
+		return LogTruncated
+	case len(m.chosen) == 0 || m.hasSeenCompleteCopy && m.isRecovered():
+		return LogIntact
 	default:
 		return LogUnverified
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 func TestMirrorThatRestartsTooVerifiesTheLogUnlessItLostItsDisk(t *testing.T) {
-	for fault, expected := range map[string]LogStatus{"restart": LogVerified, "rollback": LogUnverified, "wipe": LogUnverified} {
+	for fault, expected := range map[string]LogStatus{"restart": LogIntact, "rollback": LogUnverified, "wipe": LogUnverified} {
 		runFederation(t, 4, func(f *testFederation) {
 			owner := f.servers["a"]
 			batch := owner.store.NewBatch()
