@@ -62,7 +62,8 @@ type receipt struct {
 	eventID    string
 	isMirrored bool
 	subject    *membership // nil for a control event
-	// sightedAt is when a roster first showed the event before the receipt, or never.
+	// sightedAt is when a roster first showed the event before the receipt, or never. It is no earlier
+	// than the connection that carried the receipt.
 	sightedAt time.Duration
 }
 

@@ -199,7 +199,7 @@ func (d *Device) RecordJoinReceipt(now time.Duration, acknowledgement *pb.Receip
 		m.joinAcknowledgedAt.storeMin(now)
 		m.settlesAt.storeMin(now + decryptabilityLimit)
 		m.isJoinMirrored = m.isJoinMirrored || acknowledgement.GetIsMirrored()
-		c.addReceipt(now, m.home, acknowledgement, m, m.firstListedAtHomeAt)
+		c.addReceipt(now, m.home, acknowledgement, m, max(m.firstListedAtHomeAt, d.connectedAt))
 		c.admitUser(m, now)
 	})
 }
@@ -229,7 +229,7 @@ func (d *Device) RecordLeaveRequest(now time.Duration) {
 func (d *Device) RecordLeaveReceipt(now time.Duration, acknowledgement *pb.Receipt) {
 	d.updateMembership(func(c *Call, m *membership) {
 		m.leaveAcknowledgedAt, d.isLeaving = min(m.leaveAcknowledgedAt, now), false
-		c.addReceipt(now, m.home, acknowledgement, m, m.leftAt.load())
+		c.addReceipt(now, m.home, acknowledgement, m, max(m.leftAt.load(), d.connectedAt))
 		c.recordLeave(now, m, m.home, pb.LeaveReason_LEAVE_REASON_HANG_UP)
 	})
 }

@@ -192,3 +192,24 @@ func TestSecondHandAdditionOfAMemberWhoseLeaveItsHomeServerLost(t *testing.T) {
 		{name: "restart", faults: []Fault{cut, newFault(Kill, 25, 30, 0)}, script: addSecondHand, allowed: 34.999, forbidden: 35, expected: []Rule{RuleGhost}},
 	})
 }
+
+func TestReceiptIsNotDatedBeforeItsConnection(t *testing.T) {
+	for _, hasReconnected := range []bool{false, true} {
+		h := newHistory(t, newFault(Partition, 10, 25, 1), newFault(Wipe, 20, 21, 1))
+		h.advanceTo(15)
+		h.bob.RecordInterruption(h.now)
+		h.bob.RecordLeaveRequest(h.now)
+		h.RecordServerChange(h.now, 1, h.bob.id, hangUp)
+		h.advanceTo(40)
+		h.bob.RecordResumption(h.now)
+		if hasReconnected {
+			h.bob.RecordConnect(h.now)
+		}
+		unmirrored := h.newReceipt()
+		unmirrored.IsMirrored = false
+		h.bob.RecordLeaveReceipt(h.now, unmirrored)
+		if isExcused := h.isLossExcused(h.receipts[len(h.receipts)-1]); isExcused == hasReconnected {
+			t.Errorf("with hasReconnected %t, isLossExcused is %t", hasReconnected, isExcused)
+		}
+	}
+}

@@ -156,10 +156,11 @@ func (m *membership) findAnsweredKeepAlive(timeline *Timeline) time.Duration {
 
 // findGapEnd returns when the keep-alive gap reaches its limit. The home server's downtime restarts
 // the gap, if the device can reach the server 5 s after its return. A pause that is as short as a
-// delay on a connected path only extends the gap.
+// delay on a connected path only extends the gap. A device that stops before it has connected to a
+// restarted server is protected only until it stops: no keep-alive of it ever reaches that process.
 func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Duration {
 	home := &timeline.servers[m.home]
-	gapStart := m.keepAliveDeliveredAt
+	gapStart, stoppedAt := m.keepAliveDeliveredAt, never
 	for _, downtime := range home.down {
 		if downtime.end <= gapStart {
 			continue
@@ -167,7 +168,9 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 		if downtime.start >= gapStart+keepAliveGapLimit {
 			break
 		}
-		if length := downtime.end - downtime.start; length < connectedRoundTripMax && !timeline.wasKilledSince(m.home, downtime.start, downtime.end) {
+		if timeline.wasKilledSince(m.home, downtime.start, downtime.end) {
+			stoppedAt = m.device.stoppedAt.load()
+		} else if length := downtime.end - downtime.start; length < connectedRoundTripMax {
 			gapStart += length
 			continue
 		}
@@ -178,7 +181,7 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 		}
 		gapStart = downtime.end
 	}
-	return gapStart + keepAliveGapLimit
+	return min(gapStart+keepAliveGapLimit, stoppedAt)
 }
 
 // getProtectedInterval returns the latest interval in which P6 entitles it to stay on the rosters.

@@ -405,3 +405,23 @@ func TestHangUpCoversNoJoinAfterItsReceipt(t *testing.T) {
 	h.changeRosters(h.bob, hangUp)
 	expectRules(t, h.finish(), RuleWrongfulLeave)
 }
+
+func TestDeviceThatStopsBeforeItsResumeIsProtectedUntilItStops(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		script         func(*history)
+		protectedUntil float64
+	}{
+		{"it vanishes", func(h *history) { h.vanish(h.bob) }, 55.3},
+		{"it vanishes after its resume", func(h *history) { h.bob.RecordConnect(h.now); h.vanish(h.bob) }, 70.3},
+		{"it is interrupted", func(h *history) { h.bob.RecordInterruption(h.now) }, 65},
+		{"it keeps dialling", func(*history) {}, 65},
+	} {
+		h := newHistory(t, newFault(Kill, 47, 50, 1))
+		h.advanceTo(55.3)
+		test.script(h)
+		if end := h.bob.current.Load().getProtectedInterval(h.timeline, toDuration(57.57)).end; end != toDuration(test.protectedUntil) {
+			t.Errorf("%s: the protection ends at %v, expected %v s", test.name, end, test.protectedUntil)
+		}
+	}
+}
