@@ -122,6 +122,7 @@ func isRetryable(err error) bool {
 }
 
 func (c *call) start() {
+	c.driver.scripts.Add(1)
 	c.driver.goroutines.Go(c.playScript)
 	c.startFrames()
 }
@@ -143,6 +144,7 @@ func (c *call) playScript() {
 			c.playStep(index)
 		}
 	}
+	d.scripts.Done()
 	<-d.ctx.Done()
 	for _, device := range c.devices {
 		device.stop()
@@ -153,7 +155,7 @@ func (c *call) playScript() {
 func (c *call) admitJoin(index int) bool {
 	d := c.driver
 	c.recorder.addRecord(record{kind: recordJoinScheduled, subject: index, at: c.script.Steps[index].At})
-	ctx, cancel := context.WithTimeout(d.ctx, d.duration+time.Second-d.Clock.GetElapsed())
+	ctx, cancel := context.WithTimeout(d.ctx, d.admissionDeadline-d.Clock.GetElapsed())
 	defer cancel()
 	return d.JoinGate.Wait(ctx) == nil
 }

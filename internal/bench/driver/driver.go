@@ -83,7 +83,9 @@ type Driver struct {
 	schedule              *fault.Schedule
 	duration, measureFrom time.Duration
 	lastFaultEnd          time.Duration
-	calls                 []*call
+	// admissionDeadline ends every wait at JoinGate.
+	admissionDeadline time.Duration
+	calls             []*call
 	// With a Split, one of these is set.
 	part      *part
 	collector *collector
@@ -92,6 +94,8 @@ type Driver struct {
 	ctx        context.Context
 	fail       context.CancelCauseFunc
 	goroutines sync.WaitGroup
+	// scripts counts the calls that have steps left.
+	scripts sync.WaitGroup
 
 	memberCount, pendingJoinCount, finishedCallCount atomic.Int64
 
@@ -182,21 +186,32 @@ func (d *Driver) runStage(ctx context.Context, stage func() error) error {
 	return err
 }
 
-func (d *Driver) playCalls() error {
+// computeFinishTime returns when the final comparison begins.
+func (d *Driver) computeFinishTime() time.Duration {
 	settledAt := d.lastFaultEnd + SettleTimeout
 	for _, c := range d.calls {
 		if steps := c.script.Steps; len(steps) > 0 {
 			settledAt = max(settledAt, steps[len(steps)-1].At+SettleTimeout)
 		}
+	}
+	return min(max(settledAt, d.duration), d.duration+SettleTimeout)
+}
+
+func (d *Driver) playCalls() error {
+	finishAt := d.computeFinishTime()
+	d.admissionDeadline = min(d.duration+time.Second, finishAt-time.Second)
+	for _, c := range d.calls {
 		c.start()
 	}
 	if d.part != nil {
 		defer d.calls[0].addUsage()
 		return d.part.waitUntilJudged()
 	}
-	if err := d.Clock.WaitUntil(d.ctx, min(max(settledAt, d.duration), d.duration+SettleTimeout)); err != nil {
+	if err := d.Clock.WaitUntil(d.ctx, finishAt); err != nil {
 		return err
 	}
+	// The checker counts only the joins that a script has reached.
+	d.scripts.Wait()
 	return d.finishCalls(d.ctx)
 }
 
