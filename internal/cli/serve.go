@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,11 +24,24 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 	signal.Ignore(syscall.SIGHUP)
 	group, ctx := errgroup.WithContext(ctx)
 	if os.Getenv("GOGC") == "" {
-		group.Go(func() error { governor.AdjustHeap(ctx); return nil })
+		group.Go(func() error { governor.AdjustHeap(ctx, newGarbagePolicy()); return nil })
 	}
 	group.Go(func() error { return governor.AdjustThreads(ctx) })
 	group.Go(func() error {
 		return server.Run(ctx, server.Options{Config: loaded, Secrets: secrets, Version: console.getVersion(), Logger: loaded.Log.NewLogger(console.Stderr)})
 	})
 	return group.Wait()
+}
+
+// newGarbagePolicy allows half of Go's default garbage, because most of a large heap is idle connections,
+// which stay live. It allows more in a small heap, and while all devices reconnect after the start.
+func newGarbagePolicy() governor.GarbagePolicy {
+	const minGarbageSize, reconnectionDuration = 48 << 20, 10 * time.Second
+	startedAt := time.Now()
+	return func(liveSize int64) int64 {
+		if time.Since(startedAt) < reconnectionDuration {
+			return max(liveSize, minGarbageSize)
+		}
+		return max(liveSize/2, minGarbageSize)
+	}
 }

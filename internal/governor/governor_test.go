@@ -1,6 +1,8 @@
 package governor
 
 import (
+	"context"
+	"runtime/debug"
 	"testing"
 	"time"
 )
@@ -26,17 +28,19 @@ func TestThreadsFollowTheDelay(t *testing.T) {
 
 func TestLargeHeapKeepsItsThreads(t *testing.T) {
 	policy := threadPolicy{count: 1, maxCount: 6}
-	for liveSize, expected := range map[uint64]int{heapSizePerThread - 1: 1, 2 * heapSizePerThread: 3, 1 << 40: 6} {
+	for liveSize, expected := range map[int64]int{heapSizePerThread - 1: 1, 2 * heapSizePerThread: 3, 1 << 40: 6} {
 		if count := policy.observeDelay(0, liveSize); count != expected {
 			t.Errorf("%d threads for %d live bytes, expected %d", count, liveSize, expected)
 		}
 	}
 }
 
-func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
-	for liveSize, expected := range map[uint64]int{minGarbageSize / 4: 400, minGarbageSize: 100, 1 << 30: minGCPercent} {
-		if percent := computeGCPercent(liveSize); percent != expected {
-			t.Errorf("GOGC is %d for %d live bytes, expected %d", percent, liveSize, expected)
-		}
+func TestGCPercentFollowsTheGarbageSize(t *testing.T) {
+	original := debug.SetGCPercent(100)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	AdjustHeap(ctx, func(liveSize int64) int64 { return 3 * liveSize })
+	if percent := debug.SetGCPercent(original); percent != 300 {
+		t.Errorf("GOGC is %d, expected 300", percent)
 	}
 }

@@ -46,7 +46,7 @@ func AdjustThreads(ctx context.Context) error {
 type threadPolicy struct{ count, maxCount, calmCount int }
 
 // observeDelay returns the number of threads after a probe that waited for delay.
-func (p *threadPolicy) observeDelay(delay time.Duration, liveSize uint64) int {
+func (p *threadPolicy) observeDelay(delay time.Duration, liveSize int64) int {
 	switch p.calmCount++; {
 	case delay >= stormDelay:
 		p.count, p.calmCount = p.maxCount, 0

@@ -5,14 +5,12 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/prometheus/procfs"
 
-	"github.com/rollcall/rollcall/internal/bench/runclock"
+	"github.com/rollcall/rollcall/internal/governor"
 )
 
 const (
@@ -25,9 +23,6 @@ const (
 	minReservedHeapSize = 64 << 20
 	// maxReservedPercent is the workers' share of the available memory. Servers and sockets need the rest.
 	maxReservedPercent = 50
-	// minHeapGrowthFactor bounds the collector's share of the CPU if the reserved heap is too small.
-	minHeapGrowthFactor = 2
-	heapCheckInterval   = 100 * time.Millisecond
 )
 
 // planHeapSizes returns the bytes that each worker reserves, which are zero for a small one.
@@ -67,13 +62,17 @@ func readAvailableMemorySize() int64 {
 // In a virtual machine the first access to a page costs more than the work that fills it; see
 // journal/generator-speed.md.
 func reserveHeap(ctx context.Context, size int64) {
-	// The scavenger keeps as much memory as was in use when the last collection ended, which from
-	// here on is always the whole reservation.
+	// The scavenger keeps the memory that was in use at the last collection, scaled by the change of the
+	// heap goal, so that goal must be the reservation already. The limit that sets it does not stay, since
+	// near a limit each allocation returns pages to the system.
 	debug.SetGCPercent(-1)
+	previousLimit := debug.SetMemoryLimit(size + size/10)
 	touchPages(make([]byte, size))
 	runtime.GC()
-	// The runtime keeps the heap a few percent below its limit, which also covers its own tables.
-	go adjustMemoryLimit(ctx, size+size/10)
+	policy := governor.GarbagePolicy(func(liveSize int64) int64 { return max(size-liveSize, liveSize/2) })
+	policy.Apply()
+	debug.SetMemoryLimit(previousLimit)
+	go governor.AdjustHeap(ctx, policy)
 }
 
 func touchPages(memory []byte) {
@@ -87,19 +86,4 @@ func touchPages(memory []byte) {
 		})
 	}
 	touchers.Wait()
-}
-
-// adjustMemoryLimit holds the memory limit at minLimit, or above it if the live heap needs that.
-func adjustMemoryLimit(ctx context.Context, minLimit int64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	for {
-		metrics.Read(samples)
-		liveSize, stackSize := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
-		if limit := max(minLimit, minHeapGrowthFactor*liveSize+stackSize); limit != debug.SetMemoryLimit(-1) {
-			debug.SetMemoryLimit(limit)
-		}
-		if runclock.Sleep(ctx, heapCheckInterval) != nil {
-			return
-		}
-	}
 }

@@ -1,0 +1,45 @@
+# New work waits behind open connections
+
+## Problem
+
+A federation that ran out of CPU did not recover when the load stopped. With 79,000 devices joining in 45 s on a machine that other work
+shared, 26,000 were still waiting at the end, and 600 after another 390 s. Over half of the generator's time, and a quarter of the servers', went into dials.
+
+The loop had three parts:
+
+1. Go runs timers at every scheduling point, but polls sockets only when a thread has nothing else to do, or from its monitor thread: 128 sockets every 10 ms. A busy
+   process therefore keeps sending keep-alives, and stops reading.
+2. The SDK took an unread answer for silence, and dialled every second. Each dial kept the process busy.
+3. The server checked for an abandoned connection at accept, before the wait for a handshake, and so ran key exchanges for dials that had ended during that wait. Its limit on
+   concurrent key exchanges freed a slot after 2 ms, so it limited nothing on a starved machine.
+
+## Decision
+
+- **`admission.Gate`** makes a pipe readable and waits for the poller to report it, and then yields. Whoever passes has queued behind all input that had
+  arrived. An idle process adds microseconds, and there is no threshold to tune. The server admits 256 TLS handshakes for each pass, and checks for a close afterwards.
+- **The SDK polls its socket before it declares silence.**
+- **A worker of the generator starts a device only after a pass of at most 50 ms.** Real devices do not share a CPU. The wait counts in the join's latency.
+
+## Options
+
+`peak` on one machine of 32 cores, which is too small for it, beside other work. One run each. The schedule has 131,000 devices in calls at 60 s.
+
+| Variant | Devices in calls at 60 s | Later |
+| --- | --- | --- |
+| None | 95,000 | 29,000 dialling, and growing |
+| Workers call `runtime.Gosched` before a join | 100,000 | Growing backlog. It returns at once when the backlog is in the sockets. |
+| The same under `SCHED_BATCH` | 108,000 | Context switches fell from 172,000 to 67,000 a second, which gained little. |
+| The gate in servers and workers, workers at nice 10 | 101,000 | 155,000 at 120 s, with under 200 dialling |
+| The same with [cheaper messages](thread-wake-ups.md) | 114,000 and 120,000 | Stuck at 175,000: the workers were dialling again |
+| The same without nice, under `SCHED_BATCH` | 110,000 | Growing backlog. The largest server lags before the workers do, so their gates stay open. |
+| With nice, the 50 ms bound and the SDK's poll (kept) | 117,000 | 188,000 at 150 s, with about 100 dialling |
+
+## Wrong guesses
+
+- One group of `GOMAXPROCS` handshakes for each pass protects running calls best, but a restart then readmits its devices too slowly; see [resume-storm](resume-storm.md).
+- Niceness did not keep other work out of these runs, because Linux schedules sessions as groups first.
+
+## What is not solved
+
+A server that is itself 2.5 s behind still gets a second dial from each device. Those handshakes now wait, but accepting them is not free. Nothing sheds the
+load of calls that are already running, so a machine that cannot carry those breaks the timing promises.
