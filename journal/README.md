@@ -24,12 +24,14 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [link-priority](link-priority.md) | Events ahead of keys on one connection |
 | | [sdk-reconnection](sdk-reconnection.md) | Reconnecting without losing the lease |
 | | [resume-storm](resume-storm.md) | 18,000 devices return at once |
+| | [overload](overload.md) | New work waits behind open connections |
 | Interfaces | [device-connections](device-connections.md) | The cost of an idle connection |
 | | [browser-client](browser-client.md) | The TypeScript SDK and the pages |
 | | [tokens](tokens.md), [directory-exchange](directory-exchange.md) | Who a user is, and who a server is |
 | | [local-federations](local-federations.md) | The demo's and the tests' server processes |
 | Speed | [baseline](baseline.md) | The commit that speed work is compared with |
 | | [server-speed](server-speed.md) | Queues, timers and wake-ups in the server |
+| | [thread-wake-ups](thread-wake-ups.md) | Threads that follow the load, and cheaper messages |
 | | [generator-speed](generator-speed.md), [load-generator](load-generator.md) | The SDK's cost, and the generator's layout |
 | Checking | [checker](checker.md) | Promises judged from what clients observe |
 | | [simulation](simulation.md) | The real server on virtual time |

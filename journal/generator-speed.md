@@ -72,3 +72,14 @@ Device sockets that are open when a worker exits are now reset, so that they lea
 - An earlier trial of huge pages gained 2 to 4%, and was dropped. It did not touch the pages before the run, and its heaps were small.
 - A starved worker reported one violation of P7 on a device that had rejoined. The likely cause, not reproduced, is that the
   checker looked up the device's membership after the decryption. The driver now skips a decryption that a rejoin overlaps.
+
+## The heap of a broadcast
+
+`broadcast` has 100 million roster entries, which the reservation did not count. One run each, on one machine, with the number of devices that
+were in the call when the schedule had 9,830:
+
+| Variant | Devices | The worker's largest cost |
+| --- | --- | --- |
+| 2.8 GB reserved | 7,745 | Page faults: 5.1 of 11.6 cores |
+| 640 bytes for each roster entry, collected by memory limit | 8,714 | Near its limit, the runtime returns pages inside each allocation: system calls were 5.7 of 13.5 cores |
+| The same, with `GOGC` set from the live heap (kept) | 9,333 | Applying roster changes |

@@ -3,7 +3,7 @@
 ## Problem
 
 A federation that ran out of CPU did not recover when the load stopped. With 79,000 devices joining in 45 s on a machine that other work
-shared, 26,000 were still waiting at the end, and 600 after another 390 s. Over half of the generator's time, and a quarter of the servers', went into dials.
+shared, 26,000 were still waiting at the end, and 600 after another 390 s. About half of the generator's time, and a quarter of the servers', went into dials.
 
 The loop had three parts:
 

@@ -43,3 +43,24 @@ Not tried: a resume that sends the difference from the device's last roster; pac
 call's size, since a town hall's snapshot is 200 KB; and a silence timeout that grows, which P6's 5 s forbid as they stand.
 
 I first blamed the server's CPU, which was at 2.2 of 8 cores, and then its limit of open files.
+
+## The crash alone, on one machine
+
+The scenario is `third-peak` without its halls, and with only the crash: 66,000 devices, 17,800 of them on the killed server. By now senders
+[repeat only unconfirmed keys](key-repair.md). Each row adds to the one above, and ran once, beside other work.
+
+| Variant | Ready after | Wrongful removals |
+| --- | --- | --- |
+| 4 threads, 64 handshakes for each pass of the [gate](overload.md) | 9.6 s | 6,936 |
+| 8 threads, and each resume adds 1 ms to the bound of the grace period | 10.5 s | 2 |
+| 256 handshakes for each pass | 9.9 s | 0 |
+| Connections are accepted while the store loads, and `GOGC` is 100 for the first 10 s; another seed | 7.5 s | 1, of a device that vanished while it waited |
+
+- I had written that a grace period beyond 9 s would break P2. It does not: the server issues no renewal meanwhile, so its entries expire elsewhere by
+  themselves. It breaks only P3's 10 s, and evicting 7,000 devices in order to be ready on time was the worse failure.
+- The last change came from sampling the accept queue. It overflowed from 0.1 s to 6 s, because nothing was accepted in the first second. A device
+  whose last handshake packet overflows believes that it is connected, and waits 3 s before it dials again.
+- A resume costs the server about 2.7 ms here: 0.85 for TLS, 0.5 for garbage collection, 0.45 for the scheduler, and the rest for its messages.
+
+`third-peak-faults` adds the two halls, whose devices then fill the machine. It failed with 364,000 violations and 8,141 wrongful removals before
+these changes, and with 488,000 and 54 after them; the server was ready after 11.9 s, and the generator was up to 5 s late.

@@ -36,3 +36,5 @@ reliable timing of their own. Together with [the SDK's changes](generator-speed.
 Server CPU is twice its target. The largest share is the kernel and the Go scheduler: a read, a write and usually a thread
 wake-up for each message of each connection. An event loop that serves many sockets in one system call would attack
 that, at the price of leaving `net/http` and `crypto/tls`'s blocking interface.
+
+[thread-wake-ups](thread-wake-ups.md) continues from here.

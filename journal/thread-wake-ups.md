@@ -14,7 +14,7 @@ virtual machine a load from a page that is not in the TLB takes 415 ns, or 350 n
 | Socket reads, socket writes and the clock use raw system calls (`internal/tcp`). | Profile only: the monitor thread was 9% of server time. |
 | A keep-alive is answered at once, while its connection is in the cache, and not 8 ms later. | Profile only |
 | Only a connection that has been idle for 30 s has a read deadline. | Profile only: moving deadlines and scanning the timer heap were 3%. |
-| Confirmations are encoded directly, and a keep-alive is not decoded. | Profile only: together about 5% |
+| Confirmations are encoded directly, and a keep-alive is not decoded. | Profile only: the two were 7% |
 | A small heap is collected after 48 MiB of garbage, not after half its size. | Profile only |
 | In a small call, an entry waits 32 ms for its key, a rotation's keys and reports wait 64 ms, and acknowledgements go with keep-alives. | The median lockout rose from 92 to 152 ms. Joins did not change. |
 | The SDK has a timer and no sleeping goroutine for each call. | That goroutine was 0.78 cores for 145,000 devices, and the timer is 0.34 for 186,000. |
@@ -35,7 +35,7 @@ The third row's tail was the garbage collector: on one thread it marked 147 MB i
 
 - **Resetting one timer for each call** made the runtime scan its whole timer heap, for 0.5 to 1.1 cores in the generator. Stopping it and starting another does not.
 - **Coalescing key messages between servers for 8 ms** instead of 2 gave 5.16 cores against 5.25, and added 10 to 20 ms to the median join.
-- **Fitting `peak` on 32 cores.** I estimated that 25% would do. The machine now holds 190,000 devices and not 95,000, but has nothing left for a hall.
+- **Fitting `peak` on 32 cores.** I estimated that 25% would do. The machine now holds 188,000 devices and not 95,000, but has nothing left for a hall.
 
 ## Not built
 
