@@ -21,15 +21,16 @@ func (f *testFederation) injectAwaitedChain(target, roomID string, chain []*even
 	}
 }
 
+func readHeapSize() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // Empties each sync.Pool.
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
 // measureGraphSize returns the heap bytes that a room's graph retained, and loads the graph again.
 func (s *testServer) measureGraphSize(roomID string) int {
-	readHeapSize := func() int {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC() // Empties each sync.Pool.
-		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc)
-	}
 	time.Sleep(time.Second)
 	return inspectRoom(s, roomID, func(r *room) int {
 		sizeBefore := readHeapSize()
@@ -181,6 +182,28 @@ func TestWaitingBanAppliesAfterTheLoadOfALargeHistory(t *testing.T) {
 		})
 		if reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
 			t.Errorf("the exclusion is %v, expected REMOVED_FROM_ROOM", reason)
+		}
+	})
+}
+
+func TestWaitingRemovalAppliesUntilItIsAttachedAndReplaced(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		f.muteServer("a")
+		a, b, removedID := f.servers["a"], f.servers["b"], event.MembershipID{1}
+		writer, parent := a.newForger(roomID), a.newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0]
+		signRemoval := func(parentID event.ID, prefixes ...uint64) *event.Event {
+			removal := &pb.CallRemoval{UserId: "@absent:b", MembershipPrefixes: prefixes}
+			return writer.signEvent(&pb.Event{Sender: "@owner:a", Content: &pb.Event_CallRemoval{CallRemoval: removal}}, parentID)
+		}
+		removal := signRemoval(parent.ID, removedID.GetPrefix())
+		replacement := signRemoval(removal.ID)
+		for index, injected := range []*event.Event{removal, parent, replacement} {
+			must(0, f.injectEvents("a", "b", roomID, injected))
+			reason := inspectRoom(b, roomID, func(r *room) pb.LeaveReason { return r.control.getExclusion("@absent:b", removedID) })
+			if isRemoved := reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL; isRemoved == (injected == replacement) {
+				t.Errorf("after event %d, isRemoved is %t, expected %t", index, isRemoved, !isRemoved)
+			}
 		}
 	})
 }

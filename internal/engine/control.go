@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/paged"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -28,9 +29,11 @@ type controlGraph struct {
 	// pending lists each event that waits for a parent under its missingParent.
 	pending map[event.ID][]*pendingEvent
 	ready   []*pendingEvent
-	// exclusions counts what the authorised bans, kicks and removals among them exclude. They apply at
-	// once, or an origin could suspend a ban by withholding one of the ban's parents.
-	exclusions map[exclusion]int
+	// excludingCount counts the authorised bans, kicks and removals among them. They apply at once, or an
+	// origin could suspend a ban by withholding one of the ban's parents.
+	excludingCount int
+	// exclusions counts those bans and kicks by user ID. The Graph indexes the removals.
+	exclusions map[string]int
 
 	usage quotaUsage
 	// loadedSuspendedCount is usage.suspendedCount when the graph was built.
@@ -48,15 +51,8 @@ type pendingEvent struct {
 	missingParent event.ID
 	// isRequired marks an event that is local, or that another origin builds on. Only the hard limit refuses its parents.
 	isRequired bool
-	// isExcluding is set while the event is counted in exclusions.
+	// isExcluding is set while the event is counted in excludingCount.
 	isExcluding bool
-}
-
-// exclusion is a user's removal from the room, or with isRemoval one membership's from the call.
-type exclusion struct {
-	userID    string
-	isRemoval bool
-	prefix    uint64
 }
 
 func (p *pendingEvent) adjustCharge(sign int) {
@@ -74,8 +70,8 @@ func newControlGraph(roomID string) *controlGraph {
 }
 
 // loadControlGraph returns the graph of a room's control events, which may be in any order. readEvent
-// reads those of stored.ControlHeaders.
-func loadControlGraph(roomID string, stored store.Room, readEvent func(event.ID) *event.Event) *controlGraph {
+// reads those of stored.ControlHeaders. With a nil cache, all pages stay in memory until adoptGraph.
+func loadControlGraph(roomID string, stored store.Room, readEvent func(event.ID) *event.Event, cache *paged.Cache) *controlGraph {
 	graph, events := newControlGraph(roomID), make(map[event.ID]*event.Event, len(stored.ControlEvents))
 	headers := make([]event.Header, 0, len(stored.ControlEvents)+len(stored.ControlHeaders))
 	for _, loaded := range stored.ControlEvents {
@@ -101,10 +97,11 @@ func loadControlGraph(roomID string, stored store.Room, readEvent func(event.ID)
 	graph.loadedSuspendedCount = graph.usage.suspendedCount
 	// Most rooms have no snapshot, which only saves time.
 	if snapshot, isCurrent := bytes.CutPrefix(stored.GraphSnapshot, graph.encodeSnapshotPrefix()); isCurrent {
-		if restored, err := roomgraph.RestoreGraph(roomID, snapshot, graph.findStored); err == nil {
+		if restored, err := roomgraph.RestoreGraph(roomID, snapshot, graph.findStored, cache); err == nil {
 			graph.Graph = restored
 		}
 	}
+	graph.EnablePaging(cache)
 	graph.Load(func() {
 		for _, header := range headers {
 			if (!graph.usage.isSuspended(header.Origin) || header.ID == createID) && !graph.Has(header.ID) {
@@ -188,10 +185,10 @@ func (g *controlGraph) hasWork() bool { return len(g.ready) > 0 || g.isStale() }
 func (g *controlGraph) attachReady(hasTime func() bool, changes []roomgraph.Change) []roomgraph.Change {
 	for len(g.ready) > 0 && hasTime() {
 		next := g.ready[0]
-		g.ready = g.ready[1:]
+		g.ready[0], g.ready = nil, g.ready[1:] // The array must not retain an event that is no longer charged.
 		changes = g.attach(next, changes)
 	}
-	if len(g.exclusions) > 0 && slices.ContainsFunc(changes, mayRevokePermission) {
+	if g.excludingCount > 0 && slices.ContainsFunc(changes, mayRevokePermission) {
 		for _, candidate := range g.unattached {
 			changes = g.updateExclusions(candidate, changes)
 		}
@@ -258,7 +255,7 @@ func (g *controlGraph) awaitParent(child *pendingEvent, parentID event.ID) {
 	}
 }
 
-// updateExclusions counts an event in exclusions exactly while it is cached, unattached and authorised.
+// updateExclusions counts an event in excludingCount exactly while it is cached, unattached and authorised.
 func (g *controlGraph) updateExclusions(updated *pendingEvent, changes []roomgraph.Change) []roomgraph.Change {
 	if updated.cached == nil {
 		return changes
@@ -278,37 +275,26 @@ func (g *controlGraph) setExcluding(updated *pendingEvent, isExcluding bool, cha
 		return changes
 	}
 	if g.exclusions == nil {
-		g.exclusions = make(map[exclusion]int)
+		g.exclusions = make(map[string]int)
 	}
 	delta := -1
 	if updated.isExcluding = isExcluding; isExcluding {
 		delta = 1
 	}
-	count := func(key exclusion) {
-		if g.exclusions[key] += delta; g.exclusions[key] == 0 {
-			delete(g.exclusions, key)
-		}
-	}
+	g.excludingCount += delta
 	body := updated.cached.Body
-	if isKickOrBan(body) {
-		count(exclusion{userID: body.GetMember().UserId})
-	}
-	removal := body.GetCallRemoval()
-	for _, prefix := range removal.GetMembershipPrefixes() {
-		count(exclusion{userID: removal.UserId, isRemoval: true, prefix: prefix})
+	if member := body.GetMember(); member == nil {
+		g.CountPendingRemoval(body.GetCallRemoval(), delta)
+	} else if g.exclusions[member.UserId] += delta; g.exclusions[member.UserId] == 0 {
+		delete(g.exclusions, member.UserId)
 	}
 	return append(changes, roomgraph.Change{Type: roomgraph.TypeCallRemoval})
 }
 
 // getExclusion returns why a moderator's event ends a membership of a joined user, or UNSPECIFIED.
 func (g *controlGraph) getExclusion(userID string, id event.MembershipID) pb.LeaveReason {
-	switch {
-	case g.exclusions[exclusion{userID: userID}] > 0 || g.usage.isSuspended(event.GetServerName(userID)):
+	if g.exclusions[userID] > 0 || g.usage.isSuspended(event.GetServerName(userID)) {
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
-	case g.exclusions[exclusion{isRemoval: true, prefix: id.GetPrefix()}] > 0:
-		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
-	case g.exclusions[exclusion{userID: userID, isRemoval: true, prefix: id.GetPrefix()}] > 0:
-		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
 	}
 	return g.GetRemovalReason(userID, id)
 }
@@ -318,6 +304,7 @@ func (g *controlGraph) getExclusion(userID string, id event.MembershipID) pb.Lea
 func (e *Engine) adoptGraph(r *room) {
 	graph := r.control
 	graph.EnablePaging(e.graphPages)
+	e.graphPages.Trim()
 	graph.findStored = e.newEventReader(r.hash)
 	for chargedPeer, size := range e.unloadedCharges[r.hash] {
 		chargedPeer.pendingSize -= size

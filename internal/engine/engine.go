@@ -184,7 +184,7 @@ func New(options Options) (*Engine, error) {
 		batch:         newBatch(1),
 		readiness:     readiness{changed: make(chan struct{})},
 		rooms:         make(map[string]*room),
-		graphPages:    paged.NewCache(options.Store.GetPageFile(), int(pageIdleTimeout/tickInterval)),
+		graphPages:    paged.NewCache(options.Store.GetPageFile(), int(pageIdleTimeout/tickInterval), maxGraphPageCount),
 		timedRooms:    make(map[*room]struct{}),
 		searches:      make(map[store.RoomHash]*room),
 		peers:         make(map[string]*peer),
@@ -349,6 +349,7 @@ func (e *Engine) runTimers() error {
 		e.unjoinedLeaveCounts, e.roomCountBounds = make(map[string]int), make(map[string]int)
 	}
 	e.graphPages.Sweep()
+	e.graphPages.Trim()
 	e.expireParkedJoins()
 	e.checkCatchUp()
 	e.decideResumes()

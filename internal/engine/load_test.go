@@ -20,8 +20,9 @@ type controlHistory struct {
 }
 
 // newControlHistory also returns the only head.
-func newControlHistory() (*controlHistory, event.ID) {
-	const creator = "@creator:a"
+func newControlHistory() (*controlHistory, event.ID) { return newControlHistoryOf("@creator:a") }
+
+func newControlHistoryOf(creator string) (*controlHistory, event.ID) {
 	h := &controlHistory{}
 	head := h.appendEvent(&pb.Event{Sender: creator, Content: &pb.Event_Create{Create: &pb.RoomCreate{RoomVersion: event.RoomVersion}}})
 	head = h.appendMember(creator, creator, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
@@ -74,7 +75,7 @@ func TestLoadOfALongForkIsLinear(t *testing.T) {
 	measureLoad := func(branchLength int) uint64 {
 		h := newForkedHistory(branchLength)
 		return measureAllocatedSize(func() {
-			if memberCount := len(loadControlGraph(h.roomID, store.Room{ControlEvents: h.events}, nil).ListMembers()); memberCount != 2*branchLength+3 {
+			if memberCount := len(loadControlGraph(h.roomID, store.Room{ControlEvents: h.events}, nil, nil).ListMembers()); memberCount != 2*branchLength+3 {
 				t.Errorf("the room has %d members, expected %d", memberCount, 2*branchLength+3)
 			}
 		})
@@ -117,7 +118,7 @@ func BenchmarkJoinOfAPagedGraph(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			opened := must(store.Open(store.Options{Directory: b.TempDir()}))
 			defer opened.Close()
-			cache := paged.NewCache(opened.GetPageFile(), 1)
+			cache := paged.NewCache(opened.GetPageFile(), 1, maxGraphPageCount)
 			const roomCount, joinCount = 200, 80
 			h, head := newControlHistory()
 			for i := range joinCount {
@@ -155,17 +156,56 @@ func BenchmarkLoadFork(b *testing.B) {
 		b.Run(fmt.Sprintf("events=%d", 2*branchLength), func(b *testing.B) {
 			h := newForkedHistory(branchLength)
 			for b.Loop() {
-				loadControlGraph(h.roomID, store.Room{ControlEvents: h.events}, nil)
+				loadControlGraph(h.roomID, store.Room{ControlEvents: h.events}, nil, nil)
 			}
 		})
 		b.Run(fmt.Sprintf("merges=%d", 2*branchLength), func(b *testing.B) {
 			h, base := newControlHistory()
 			h.appendBranch("b", 2*branchLength, base, base)
 			stored := store.Room{ControlEvents: h.events}
-			stored.GraphSnapshot = loadControlGraph(h.roomID, stored, nil).TakeSnapshot()
+			stored.GraphSnapshot = loadControlGraph(h.roomID, stored, nil, nil).TakeSnapshot()
 			for b.Loop() {
-				loadControlGraph(h.roomID, stored, nil)
+				loadControlGraph(h.roomID, stored, nil, nil)
 			}
 		})
+	}
+}
+
+// samplingPageFile records the largest heap size at every 65,536th page write.
+type samplingPageFile struct {
+	paged.File
+	writeCount, peakHeapSize int
+}
+
+func (f *samplingPageFile) WritePage(slot uint32, page *paged.Page) {
+	if f.writeCount++; f.writeCount%(1<<16) == 0 {
+		f.peakHeapSize = max(f.peakHeapSize, readHeapSize())
+	}
+	f.File.WritePage(slot, page)
+}
+
+func TestLoadStaysWithinThePageCap(t *testing.T) {
+	const eventCount, cacheSize = 200, 4 << 20 // The graph has 92 MiB of pages.
+	const sizeLimit = cacheSize + 44<<20       // Two write queues, and the page tables.
+	opened := must(store.Open(store.Options{Directory: t.TempDir()}))
+	defer opened.Close()
+	h, head := newControlHistory()
+	removedID := event.MembershipID{1}
+	for index := range eventCount {
+		body := newDistinctRemoval("@creator:a", index)
+		body.GetCallRemoval().MembershipPrefixes[0] = removedID.GetPrefix()
+		head = h.appendEvent(body, head)
+	}
+	file, initialSize := &samplingPageFile{File: opened.GetPageFile()}, readHeapSize()
+	graph := loadControlGraph(h.roomID, store.Room{ControlEvents: h.events}, nil, paged.NewCache(file, 1, cacheSize/paged.PageSize))
+	size := max(file.peakHeapSize, readHeapSize()) - initialSize
+	if t.Logf("the load added at most %d MiB", size>>20); size > sizeLimit {
+		t.Errorf("expected at most %d MiB", sizeLimit>>20)
+	}
+	for _, added := range h.events[len(h.events)-eventCount:] {
+		userID := added.Body.GetCallRemoval().UserId
+		if reason := graph.getExclusion(userID, removedID); reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL {
+			t.Fatalf("the exclusion of %s is %v, expected REMOVED_FROM_CALL", userID, reason)
+		}
 	}
 }

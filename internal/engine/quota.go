@@ -120,7 +120,7 @@ func (e *Engine) rebuildGraph(r *room) {
 		return
 	}
 	previous := r.control
-	r.control = loadControlGraph(r.id, stored, e.newEventReader(r.hash))
+	r.control = e.loadPagedGraph(r.id, stored)
 	changes := []roomgraph.Change{{Type: roomgraph.TypeCallRemoval}}
 	for _, member := range append(previous.ListMembers(), r.control.ListMembers()...) {
 		if before, after := previous.GetMembership(member.UserId), r.control.GetMembership(member.UserId); before != after {

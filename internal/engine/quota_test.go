@@ -275,7 +275,7 @@ func BenchmarkLoadAtTheQuota(b *testing.B) {
 			}
 			b.Run(fmt.Sprintf("%s/suspended=%d", shape, suspendedCount), func(b *testing.B) {
 				for b.Loop() {
-					if count := loadControlGraph(h.roomID, must(opened.ReadRoom(hash)), readEvent).usage.suspendedCount; count != suspendedCount {
+					if count := loadControlGraph(h.roomID, must(opened.ReadRoom(hash)), readEvent, nil).usage.suspendedCount; count != suspendedCount {
 						b.Fatalf("%d origins are suspended, expected %d", count, suspendedCount)
 					}
 				}

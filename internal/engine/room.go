@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"runtime"
 	"time"
 
@@ -23,6 +22,8 @@ const (
 	idleTimeout = time.Minute
 	// pageIdleTimeout is the least time for which a page of a graph stays in memory after its last use.
 	pageIdleTimeout = 2 * time.Second
+	// maxGraphPageCount caps the resident pages of all graphs at 256 MiB. It overrides pageIdleTimeout.
+	maxGraphPageCount = 256 << 20 / paged.PageSize
 )
 
 // room is a loaded room. It holds live state only; history stays in the store.
@@ -109,12 +110,11 @@ type exchange struct {
 func (e *Engine) findRoom(roomID string) *room {
 	found := e.rooms[roomID]
 	if found == nil {
-		hash := store.HashRoomID(roomID)
-		stored, err := e.getStore().ReadRoom(hash)
+		stored, err := e.getStore().ReadRoom(store.HashRoomID(roomID))
 		if e.checkStore(err); len(stored.Positions) == 0 {
 			return nil
 		}
-		found = e.addRoom(roomID, stored, loadControlGraph(roomID, stored, e.newEventReader(hash)))
+		found = e.addRoom(roomID, stored, e.loadPagedGraph(roomID, stored))
 		e.getWrites().SetRoomActive(roomID, true)
 	}
 	found.usedAt = e.now
@@ -138,21 +138,33 @@ func (e *Engine) loadActiveRooms() error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, roomID := range roomIDs {
-		group.Go(func() error {
-			hash := store.HashRoomID(roomID)
-			stored, err := e.options.Store.ReadRoom(hash)
-			control := loadControlGraph(roomID, stored, func(id event.ID) *event.Event {
-				found, readErr := e.options.Store.FindControlEvent(hash, id)
-				err = cmp.Or(err, readErr)
-				return found
-			})
-			e.mu.Lock()
-			defer e.mu.Unlock()
-			e.addRoom(roomID, stored, control)
-			return err
-		})
+		group.Go(func() error { return e.loadActiveRoom(roomID) })
 	}
 	return group.Wait()
+}
+
+// loadActiveRoom resolves a room outside mu, unless it is too large to load without the page cache.
+func (e *Engine) loadActiveRoom(roomID string) (err error) {
+	stored, err := e.options.Store.ReadRoom(store.HashRoomID(roomID))
+	if err != nil {
+		return err
+	}
+	var control *controlGraph
+	if len(stored.ControlHeaders) == 0 {
+		control = loadControlGraph(roomID, stored, nil, nil)
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	defer e.recoverPageError(&err)
+	if control == nil {
+		control = e.loadPagedGraph(roomID, stored)
+	}
+	e.addRoom(roomID, stored, control)
+	return e.err
+}
+
+func (e *Engine) loadPagedGraph(roomID string, stored store.Room) *controlGraph {
+	return loadControlGraph(roomID, stored, e.newEventReader(store.HashRoomID(roomID)), e.graphPages)
 }
 
 func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph) *room {

@@ -1,8 +1,8 @@
 // Package paged provides arrays whose unused pages move to a file and return on access.
 //
 // An array stays in memory until it is attached to a Cache. Pages are evicted only inside
-// Cache.Sweep, so a pointer to an element is valid until the next sweep. Nothing here is safe for
-// concurrent use, not even for reading.
+// Cache.Sweep and Cache.Trim, so a pointer to an element is valid until the next such call. Nothing
+// here is safe for concurrent use, not even for reading.
 package paged
 
 import "unsafe"

@@ -15,6 +15,8 @@ var errChecksum = errors.New("the checksum does not match")
 type File interface {
 	// WritePage replaces the content of slot. It may retain page, which no longer changes.
 	WritePage(slot uint32, page *Page)
+	// AwaitCapacity blocks while the File retains too many pages.
+	AwaitCapacity()
 	// ReadPage copies the content of slot to page.
 	ReadPage(slot uint32, page *Page) error
 }
@@ -31,14 +33,14 @@ func (e *ReadError) Error() string {
 
 func (e *ReadError) Unwrap() error { return e.cause }
 
-// Cache evicts the pages that were not used recently. It has no size limit, so a large working set
-// does not thrash.
+// Cache evicts the pages that were not used recently. Between calls of Trim it can exceed maxPageCount.
 type Cache struct {
 	file           File
 	seed           maphash.Seed
 	idleSweepCount uint64
 	sweepCount     uint64
-	// queue has each resident page once, in ascending order of dueSweep.
+	maxPageCount   int
+	// queue has each resident page once, in ascending order of dueSweep. It may also have released pages.
 	queue     []queuedPage
 	slotCount uint32
 	freeSlots []uint32
@@ -51,8 +53,8 @@ type queuedPage struct {
 }
 
 // NewCache returns a Cache that evicts a page one to two times idleSweepCount sweeps after its last use.
-func NewCache(file File, idleSweepCount int) *Cache {
-	return &Cache{file: file, seed: maphash.MakeSeed(), idleSweepCount: uint64(idleSweepCount)}
+func NewCache(file File, idleSweepCount, maxPageCount int) *Cache {
+	return &Cache{file: file, seed: maphash.MakeSeed(), idleSweepCount: uint64(idleSweepCount), maxPageCount: maxPageCount}
 }
 
 // Sweep evicts idle pages. It invalidates every pointer to an element of an attached array.
@@ -63,20 +65,40 @@ func (c *Cache) Sweep() {
 			c.queue = nil
 			return
 		}
-		next := c.queue[0]
-		if next.dueSweep > c.sweepCount {
+		if c.queue[0].dueSweep > c.sweepCount {
 			return
 		}
-		c.queue[0], c.queue = queuedPage{}, c.queue[1:]
-		if next.table.entries == nil {
-			continue // The array was released.
-		}
-		if entry := &next.table.entries[next.pageIndex]; entry.isUsed {
-			entry.isUsed = false
-			c.enqueuePage(next.table, next.pageIndex)
-		} else {
-			c.evictPage(entry)
-		}
+		c.examineFirstPage()
+	}
+}
+
+// Trim evicts pages until at most maxPageCount are resident, and invalidates pointers as Sweep does. It
+// does nothing on a nil Cache.
+func (c *Cache) Trim() {
+	if c != nil && len(c.queue) > c.maxPageCount {
+		c.evictExcessPages()
+	}
+}
+
+func (c *Cache) evictExcessPages() {
+	for len(c.queue) > c.maxPageCount {
+		c.examineFirstPage()
+	}
+	c.file.AwaitCapacity()
+}
+
+// examineFirstPage is one step of second-chance replacement.
+func (c *Cache) examineFirstPage() {
+	next := c.queue[0]
+	c.queue[0], c.queue = queuedPage{}, c.queue[1:]
+	if next.table.entries == nil {
+		return // The array was released.
+	}
+	if entry := &next.table.entries[next.pageIndex]; entry.isUsed {
+		entry.isUsed = false
+		c.enqueuePage(next.table, next.pageIndex)
+	} else {
+		c.evictPage(entry)
 	}
 }
 

@@ -21,6 +21,8 @@ func (f *memoryFile) WritePage(slot uint32, page *Page) {
 	f.writeCount++
 }
 
+func (f *memoryFile) AwaitCapacity() {}
+
 func (f *memoryFile) ReadPage(slot uint32, page *Page) error {
 	if f.readCount++; f.pages[slot] == nil {
 		return io.EOF
@@ -40,7 +42,7 @@ type element [37]uint64
 
 func TestArraysAndStringsAgreeWithSlices(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		cache := NewCache(newMemoryFile(), 1)
+		cache := NewCache(newMemoryFile(), 1, 4)
 		var arrays [3]*Array[uint32, element]
 		var models [len(arrays)][]element
 		for i := range arrays {
@@ -52,7 +54,7 @@ func TestArraysAndStringsAgreeWithSlices(t *testing.T) {
 		expectedTexts := map[StringRef]string{}
 		for step := range uint64(200) {
 			i, value := rapid.IntRange(0, len(arrays)-1).Draw(t, "array"), element{0: step, 36: step}
-			switch operation := rapid.SampledFrom([]string{"append", "append", "append", "write", "write", "sweep", "sweep", "text", "release"}).Draw(t, "operation"); {
+			switch operation := rapid.SampledFrom([]string{"append", "append", "append", "write", "write", "sweep", "sweep", "trim", "text", "release"}).Draw(t, "operation"); {
 			case operation == "append":
 				arrays[i].Append(value)
 				models[i] = append(models[i], value)
@@ -61,6 +63,8 @@ func TestArraysAndStringsAgreeWithSlices(t *testing.T) {
 				*arrays[i].At(index), models[i][index] = value, value
 			case operation == "sweep":
 				cache.Sweep()
+			case operation == "trim":
+				cache.Trim()
 			case operation == "text":
 				text := strings.Repeat(string(rune('a'+step%26)), rapid.SampledFrom([]int{0, 1, 300, 512, PageSize}).Draw(t, "length"))
 				expectedTexts[texts.Append(text)] = text
@@ -87,7 +91,7 @@ func TestArraysAndStringsAgreeWithSlices(t *testing.T) {
 
 func TestOnlyIdlePagesAreEvictedAndOnlyChangedPagesAreWritten(t *testing.T) {
 	file := newMemoryFile()
-	cache := NewCache(file, 5)
+	cache := NewCache(file, 5, 4)
 	expectCounts := func(readCount, writeCount int) {
 		t.Helper()
 		if file.readCount != readCount || file.writeCount != writeCount {
@@ -109,7 +113,7 @@ func TestOnlyIdlePagesAreEvictedAndOnlyChangedPagesAreWritten(t *testing.T) {
 
 func TestReleasedSlotsAreReused(t *testing.T) {
 	file := newMemoryFile()
-	cache := NewCache(file, 1)
+	cache := NewCache(file, 1, 4)
 	for range 5 {
 		var array Array[uint32, Page]
 		array.Attach(cache)
@@ -126,7 +130,7 @@ func TestLostOrCorruptPagePanicsWithReadError(t *testing.T) {
 	for expected, stored := range map[error]*Page{io.EOF: nil, errChecksum: {1}} {
 		t.Run(expected.Error(), func(t *testing.T) {
 			file := newMemoryFile()
-			cache := NewCache(file, 1)
+			cache := NewCache(file, 1, 4)
 			var array Array[uint32, byte]
 			array.Attach(cache)
 			array.Append(2)

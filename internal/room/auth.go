@@ -36,8 +36,8 @@ func isCreateOnly(parents []nodeIndex) bool { return len(parents) > 0 && slices.
 // checkRules applies the auth rules of Matrix room version 12.
 func (g *Graph) checkRules(checked *action, auth authEvents) error {
 	rules := authState{
-		powerLevels:      g.getPowerLevels(auth[authPowerLevels]),
-		joinRule:         getContent[pb.JoinRule](g, auth[authJoinRules]),
+		powerLevels:      g.selectPowerLevels(auth[authPowerLevels], checked),
+		joinRule:         g.readJoinRule(auth[authJoinRules]),
 		senderMembership: g.nodes.At(auth[authSender]).getMembership(),
 		targetMembership: g.nodes.At(auth[authTarget]).getMembership(),
 	}

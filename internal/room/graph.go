@@ -1,7 +1,7 @@
 // Package room holds one room's control graph. It applies the auth rules of Matrix room version 12
 // and state resolution v2.1 to Rollcall's control events.
 //
-// Every answer of a Graph is a pure function of the set of events added to it. An event is
+// Every answer of a Graph is a pure function of the events and pending removals added to it. An event is
 // authorised against the resolved state of its control parents, from which its auth events are
 // also computed. The room's state is the resolution of the states at the heads that heads.go selects.
 //
@@ -52,13 +52,15 @@ type Graph struct {
 	roomID  string
 	creator string
 	seed    maphash.Seed
+	// cache is nil until EnablePaging.
+	cache *paged.Cache
 
 	// nodes is in insertion order, which is topological. Node 0 is the create event.
 	nodes     paged.Array[nodeIndex, node]
 	nodesByID indexTable
 	parents   paged.Array[uint32, nodeIndex]
 	// contents holds the variable-size contents that nodes refer to.
-	contents []any
+	contents paged.Bytes
 
 	keys       paged.Array[keyIndex, stateKey]
 	keyNames   paged.Strings
@@ -79,9 +81,9 @@ type Graph struct {
 	sets setArena
 	// current is the resolution of heads. It owns its mutable blocks. The fields below, and
 	// stateKey.current, are derived from it.
-	current       stateSet
-	joinedCounts  map[string]int
-	removalCounts map[removalTarget]int
+	current      stateSet
+	joinedCounts map[string]int
+	removals     removalIndex
 	// isLoading is set inside Load, where current is stale.
 	isLoading bool
 
@@ -107,12 +109,17 @@ type pagedArray interface {
 }
 
 func (g *Graph) listArrays() []pagedArray {
-	return []pagedArray{&g.nodes, &g.nodesByID, &g.parents, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks}
+	return []pagedArray{&g.nodes, &g.nodesByID, &g.parents, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks, &g.contents, &g.removals}
 }
 
 // EnablePaging lets cache evict the parts of the graph that are not in use. From then on any method
 // can panic with a *paged.ReadError, which leaves the graph unusable. The owner must call ReleasePages.
+// It does nothing if cache is nil or paging is enabled.
 func (g *Graph) EnablePaging(cache *paged.Cache) {
+	if cache == nil || g.cache != nil {
+		return
+	}
+	g.cache = cache
 	for _, array := range g.listArrays() {
 		array.Attach(cache)
 	}
@@ -224,8 +231,9 @@ func (g *Graph) computeOutcome(added *action, parents []nodeIndex) (outcome, err
 	return outcome{auth: auth, state: g.sets.freeze(g.sets.toggle(state, g.nodes.Len()))}, nil
 }
 
-// appendEvent updates everything but the resolved state.
+// appendEvent updates everything but the resolved state. It invalidates pointers into pages.
 func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, parents []nodeIndex, result outcome) {
+	g.cache.Trim()
 	appended := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership)}
 	if added.kind == kindCreate {
 		appended.sender, g.creator = g.internKey(added.sender), added.sender
@@ -243,9 +251,9 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 
 	appended.sender, appended.key = g.internKey(added.sender), g.internKey(added.keyName)
 	appended.auth, appended.state = result.auth, result.state
-	if added.content != nil {
-		g.contents = append(g.contents, added.content)
-		appended.content = uint32(len(g.contents))
+	appended.content = g.storeContent(added.content)
+	if added.kind == kindCallRemoval {
+		g.internRemovedUser(added.getSubject()) // Key indexes must not depend on when the heads are resolved.
 	}
 	index := g.appendNode(appended)
 	g.linkNode(index)

@@ -1,7 +1,7 @@
 package room
 
 import (
-	"slices"
+	"cmp"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/paged"
@@ -76,7 +76,7 @@ const (
 	authTarget
 )
 
-// node is what the graph retains of an event: 88 bytes with no pointer.
+// node is what the graph retains of an event: 96 bytes with no pointer.
 type node struct {
 	id          event.ID
 	createdAtMs int64
@@ -91,8 +91,8 @@ type node struct {
 	depth uint32
 	// parentsEnd ends the event's range of Graph.parents, which begins at that of the previous node.
 	parentsEnd uint32
-	// content is one more than an index into Graph.contents, or 0.
-	content               uint32
+	// content is one more than an offset in Graph.contents, or 0.
+	content               int64
 	kind                  eventKind
 	membership            uint8
 	hasAcceptedDescendant bool
@@ -135,12 +135,12 @@ type action struct {
 	followsCreate bool
 }
 
-// describeBody returns the action of a control event. It shares only strings with body.
+// describeBody returns the action of a control event. Its content shares memory with body.
 func describeBody(body *pb.Event) action {
 	described := action{sender: body.Sender}
 	switch content := body.Content.(type) {
 	case *pb.Event_PowerLevels:
-		described.kind, described.keyName, described.content = kindPowerLevels, TypePowerLevels, clonePowerLevels(content.PowerLevels)
+		described.kind, described.keyName, described.content = kindPowerLevels, TypePowerLevels, cmp.Or(content.PowerLevels, &pb.PowerLevels{})
 	case *pb.Event_JoinRules:
 		described.kind, described.keyName, described.content = kindJoinRules, TypeJoinRules, content.JoinRules.GetJoinRule()
 	case *pb.Event_Name:
@@ -151,13 +151,13 @@ func describeBody(body *pb.Event) action {
 			described.content = reason
 		}
 	case *pb.Event_CallRemoval:
-		removal := &callRemoval{userID: content.CallRemoval.GetUserId(), prefixes: slices.Clone(content.CallRemoval.GetMembershipPrefixes())}
+		removal := &callRemoval{userID: content.CallRemoval.GetUserId(), prefixes: content.CallRemoval.GetMembershipPrefixes()}
 		described.kind, described.keyName, described.content = kindCallRemoval, formatRemovalKey(body.Sender, removal.userID), removal
 	}
 	return described
 }
 
-// describeNode returns the action of an accepted event.
+// describeNode returns the action of an accepted event, without its content.
 func (g *Graph) describeNode(index nodeIndex) action {
 	described := g.nodes.At(index)
 	return action{
@@ -165,15 +165,18 @@ func (g *Graph) describeNode(index nodeIndex) action {
 		sender:        g.getKeyName(described.sender),
 		keyName:       g.getKeyName(described.key),
 		membership:    described.getMembership(),
-		content:       getContent[any](g, index),
 		followsCreate: described.followsCreate(),
 	}
 }
 
-// getContent returns the content of an event, or the zero value when it has none.
-func getContent[Content any](g *Graph, index nodeIndex) (content Content) {
-	if index != noNode && g.nodes.At(index).content != 0 {
-		content = g.contents[g.nodes.At(index).content-1].(Content)
+// readAuthContent returns the part of an accepted event's content that the auth rules read.
+func (g *Graph) readAuthContent(index nodeIndex) any {
+	switch g.nodes.At(index).kind {
+	case kindPowerLevels:
+		return g.readPowerLevels(index)
+	case kindCallRemoval:
+		return &callRemoval{userID: g.readRemovedUser(index)}
+	default:
+		return nil
 	}
-	return content
 }

@@ -32,6 +32,9 @@ func (g *Graph) orderByPower(events []nodeIndex) (powerEvents, otherEvents []nod
 	}
 	vertices := make([]vertex, len(events))
 	ready := newPriorityQueue(func(a, b *vertex) int { return g.compareRanked(a.rankedEvent, b.rankedEvent) })
+	// Consecutive events often share their sender and power levels, and so their rank.
+	var ranked *node
+	var rank int64
 	for position, index := range slices.Backward(events) {
 		selected, source := &vertices[position], g.nodes.At(index)
 		if !source.isPowerEvent() && len(selected.dependents) == 0 {
@@ -39,7 +42,10 @@ func (g *Graph) orderByPower(events []nodeIndex) (powerEvents, otherEvents []nod
 			continue
 		}
 		selected.index = index
-		selected.rank = -g.getPowerLevels(source.auth[authPowerLevels]).getUserLevel(g.getKeyName(source.sender))
+		if ranked == nil || ranked.sender != source.sender || ranked.auth[authPowerLevels] != source.auth[authPowerLevels] {
+			ranked, rank = source, -g.readSenderLevel(source)
+		}
+		selected.rank = rank
 		for _, auth := range source.auth {
 			if authPosition, isPresent := slices.BinarySearch(events, auth); isPresent {
 				vertices[authPosition].dependents = append(vertices[authPosition].dependents, position)

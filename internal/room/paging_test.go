@@ -1,6 +1,7 @@
 package room
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +21,8 @@ type memoryPageFile struct {
 
 func (f *memoryPageFile) WritePage(slot uint32, page *paged.Page) { f.pages[slot] = page }
 
+func (f *memoryPageFile) AwaitCapacity() {}
+
 func (f *memoryPageFile) ReadPage(slot uint32, page *paged.Page) error {
 	*page = *f.pages[slot]
 	f.readCount++
@@ -27,9 +30,9 @@ func (f *memoryPageFile) ReadPage(slot uint32, page *paged.Page) error {
 }
 
 // enablePaging returns the page file of graph, and a cache that evicts a page two sweeps after its use.
-func enablePaging(graph *Graph) (*memoryPageFile, *paged.Cache) {
+func enablePaging(graph *Graph, maxPageCount int) (*memoryPageFile, *paged.Cache) {
 	file := &memoryPageFile{pages: map[uint32]*paged.Page{}}
-	cache := paged.NewCache(file, 1)
+	cache := paged.NewCache(file, 1, maxPageCount)
 	graph.EnablePaging(cache)
 	return file, cache
 }
@@ -38,7 +41,7 @@ func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		g := drawGenerator(t)
 		pagedGraph := replayGraph(t, g.events)
-		file, cache := enablePaging(pagedGraph)
+		file, cache := enablePaging(pagedGraph, rapid.SampledFrom([]int{0, 8, 1 << 20}).Draw(t, "maxPageCount"))
 		for range minSlotCount { // The table of IDs doubles once.
 			for range g.random.IntN(3) {
 				cache.Sweep()
@@ -48,6 +51,9 @@ func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
 			if expected := g.addEvent(added); err != nil || !slices.Equal(actual.Changes, expected.Changes) || (actual.Rejection == nil) != (expected.Rejection == nil) {
 				t.Fatalf("Add = %v, %v, expected %v", actual, err, expected)
 			}
+		}
+		if !maps.Equal(listRemovalCounts(pagedGraph), listRemovalCounts(g.Graph)) || !proto.Equal(pagedGraph.GetPowerLevels(), g.GetPowerLevels()) {
+			t.Fatalf("the removals or the power levels differ")
 		}
 		isEqual := func(a, b *pb.RoomMember) bool { return proto.Equal(a, b) }
 		if file.readCount == 0 || !slices.Equal(pagedGraph.GetHeads(), g.GetHeads()) || !slices.EqualFunc(pagedGraph.ListMembers(), g.ListMembers(), isEqual) {
@@ -59,7 +65,7 @@ func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
 func TestJoinReadsFewPagesOfAnEvictedGraph(t *testing.T) {
 	f := newFixture(t)
 	f.sendJoins(20_000, 10)
-	file, cache := enablePaging(f.Graph)
+	file, cache := enablePaging(f.Graph, 1<<20)
 	for range 20 {
 		cache.Sweep()
 	}

@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -27,16 +25,29 @@ type powerLevels struct {
 	content *pb.PowerLevels
 }
 
-func (g *Graph) getPowerLevels(index nodeIndex) powerLevels {
-	return powerLevels{creator: g.GetCreator(), content: getContent[*pb.PowerLevels](g, index)}
+// selectPowerLevels returns the part of the power levels at index that the auth rules read for checked.
+func (g *Graph) selectPowerLevels(index nodeIndex, checked *action) powerLevels {
+	selected := powerLevels{creator: g.creator}
+	if checked.kind == kindPowerLevels {
+		selected.content = g.readPowerLevels(index)
+	} else if checked.membership != membershipJoin {
+		selected.content = g.readPartialLevels(index, checked.sender, checked.getSubject())
+	}
+	return selected
 }
 
-// clonePowerLevels returns a deep copy without unknown fields.
-func clonePowerLevels(content *pb.PowerLevels) *pb.PowerLevels {
-	cloned := &pb.PowerLevels{}
-	proto.Merge(cloned, content)
-	cloned.ProtoReflect().SetUnknown(nil)
-	return cloned
+// getSubject returns the user ID or the event type whose level is compared with the sender's.
+func (a *action) getSubject() string {
+	if a.kind == kindCallRemoval {
+		return a.content.(*callRemoval).userID
+	}
+	return a.keyName
+}
+
+// readSenderLevel returns the level of an event's sender under the event's own auth events.
+func (g *Graph) readSenderLevel(source *node) int64 {
+	sender := g.getKeyName(source.sender)
+	return powerLevels{creator: g.creator, content: g.readPartialLevels(source.auth[authPowerLevels], sender)}.getUserLevel(sender)
 }
 
 func (p powerLevels) getUserLevel(userID string) int64 {

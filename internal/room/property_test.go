@@ -154,7 +154,7 @@ func TestDeliveryOrderDoesNotMatter(t *testing.T) {
 		}
 
 		if !slices.Equal(listStateIDs(shuffled, shuffled.current), listStateIDs(g.Graph, g.current)) ||
-			!slices.Equal(shuffled.GetHeads(), g.GetHeads()) || !maps.Equal(shuffled.removalCounts, g.removalCounts) {
+			!slices.Equal(shuffled.GetHeads(), g.GetHeads()) || !maps.Equal(listRemovalCounts(shuffled), listRemovalCounts(g.Graph)) {
 			t.Fatalf("the state, the heads or the removals depend on the order of delivery")
 		}
 		servers := map[string]bool{}
@@ -184,7 +184,7 @@ func TestLoadAgreesWithIncrementalResolution(t *testing.T) {
 			}
 		})
 		if !slices.Equal(listStateIDs(loaded, loaded.current), listStateIDs(g.Graph, g.current)) ||
-			!maps.Equal(loaded.joinedCounts, g.joinedCounts) || !maps.Equal(loaded.removalCounts, g.removalCounts) {
+			!maps.Equal(loaded.joinedCounts, g.joinedCounts) || !maps.Equal(listRemovalCounts(loaded), listRemovalCounts(g.Graph)) {
 			t.Fatalf("the state, the joined counts or the removals differ after Load")
 		}
 	})

@@ -101,9 +101,12 @@ func (g *Graph) replayEvents(events []nodeIndex) map[keyIndex]nodeIndex {
 				auth[role] = cmp.Or(partial[key], auth[role])
 			}
 			// An event is known to be valid under its own auth events.
-			if auth == replayed.auth || g.checkRules(&checked, auth) == nil {
-				partial[replayed.key] = index
+			if auth != replayed.auth {
+				if checked.content = g.readAuthContent(index); g.checkRules(&checked, auth) != nil {
+					continue
+				}
 			}
+			partial[replayed.key] = index
 		}
 	}
 	powerEvents, otherEvents := g.orderByPower(events)

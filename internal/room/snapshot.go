@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/paged"
 )
 
 // An event that merges a long fork costs time in proportion to the fork, and a graph can consist of
@@ -60,7 +61,8 @@ func (g *Graph) TakeSnapshot() []byte {
 }
 
 // RestoreGraph returns the graph that snapshot was taken of. findEvent returns nil for an unknown ID.
-func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *event.Event) (*Graph, error) {
+// cache is passed to EnablePaging.
+func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *event.Event, cache *paged.Cache) (*Graph, error) {
 	if len(snapshot) < snapshotHeaderSize {
 		return nil, errMalformedSnapshot
 	}
@@ -72,13 +74,16 @@ func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *even
 	}
 
 	g := NewGraph(roomID)
+	g.EnablePaging(cache)
 	for encoded := range slices.Chunk(body[nodesSize:], snapshotBlockSize) {
 		readWords(encoded, g.sets.blocks.At(g.sets.blocks.Append(block{}))[:])
+		cache.Trim()
 	}
 	positions := make([]blockPosition, g.sets.blocks.Len())
 	for encoded := range slices.Chunk(body[:nodesSize], snapshotNodeSize) {
 		id, result := decodeNode(encoded)
 		if found := findEvent(id); found == nil || !g.restoreNode(found, result) || !g.validateState(result.state, maxHeight, 0, positions) {
+			g.ReleasePages()
 			return nil, fmt.Errorf("%w: event %s is absent or inconsistent", errMalformedSnapshot, id)
 		}
 	}

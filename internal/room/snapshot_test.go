@@ -24,7 +24,7 @@ func newEventFinder(events []*event.Event) func(event.ID) *event.Event {
 func expectEqualGraphs(t failer, actual, expected *Graph) {
 	t.Helper()
 	if !slices.Equal(actual.heads, expected.heads) || !slices.Equal(listStateIDs(actual, actual.current), listStateIDs(expected, expected.current)) ||
-		!maps.Equal(actual.joinedCounts, expected.joinedCounts) || !maps.Equal(actual.removalCounts, expected.removalCounts) ||
+		!maps.Equal(actual.joinedCounts, expected.joinedCounts) || !maps.Equal(listRemovalCounts(actual), listRemovalCounts(expected)) ||
 		!slices.Equal(actual.admittedServers, expected.admittedServers) || !reflect.DeepEqual(actual.parents, expected.parents) ||
 		!slices.Equal(actual.hiddenHeads, expected.hiddenHeads) {
 		t.Fatalf("the heads, the state or a derived field differs")
@@ -50,7 +50,7 @@ func TestRestoredGraphEqualsTheOriginalAndGrowsAlike(t *testing.T) {
 				expectError(t, err, "")
 			}
 			var err error
-			restored, err = RestoreGraph(g.roomID, restored.TakeSnapshot(), newEventFinder(g.events))
+			restored, err = RestoreGraph(g.roomID, restored.TakeSnapshot(), newEventFinder(g.events), nil)
 			expectError(t, err, "")
 			expectEqualGraphs(t, restored, g.Graph)
 		}
@@ -66,7 +66,7 @@ func TestShortForksNeedNoSnapshot(t *testing.T) {
 
 func TestSnapshotOfAnAbsentEventIsRefused(t *testing.T) {
 	f := newFixture(t)
-	if _, err := RestoreGraph(f.roomID, f.TakeSnapshot(), newEventFinder(f.events[:3])); !errors.Is(err, errMalformedSnapshot) {
+	if _, err := RestoreGraph(f.roomID, f.TakeSnapshot(), newEventFinder(f.events[:3]), nil); !errors.Is(err, errMalformedSnapshot) {
 		t.Errorf("RestoreGraph = %v, expected %v", err, errMalformedSnapshot)
 	}
 }
@@ -78,7 +78,7 @@ func FuzzRestoreGraph(f *testing.F) {
 	}
 	f.Add(g.TakeSnapshot())
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		restored, err := RestoreGraph(g.roomID, snapshot, newEventFinder(g.events))
+		restored, err := RestoreGraph(g.roomID, snapshot, newEventFinder(g.events), nil)
 		if err != nil {
 			return
 		}

@@ -10,26 +10,20 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// removalTarget is one membership named by a CallRemoval. An empty userID matches every user.
-type removalTarget struct {
-	userID string
-	prefix uint64
-}
-
 // GetCreator returns the sender of the create event, or "" for an empty graph.
 func (g *Graph) GetCreator() string { return g.creator }
 
 // GetName returns the room's name, or "".
-func (g *Graph) GetName() string { return getContent[string](g, g.findCurrent(TypeName)) }
+func (g *Graph) GetName() string { return g.readText(g.findCurrent(TypeName)) }
 
 // GetJoinRule returns the join rule. A room without a join rules event is invite-only.
 func (g *Graph) GetJoinRule() pb.JoinRule {
-	return cmp.Or(getContent[pb.JoinRule](g, g.keys.At(joinRulesKey).current), pb.JoinRule_JOIN_RULE_INVITE)
+	return cmp.Or(g.readJoinRule(g.keys.At(joinRulesKey).current), pb.JoinRule_JOIN_RULE_INVITE)
 }
 
 // GetPowerLevels returns a copy of the power levels, which is empty when the room has none.
 func (g *Graph) GetPowerLevels() *pb.PowerLevels {
-	return clonePowerLevels(getContent[*pb.PowerLevels](g, g.keys.At(powerLevelsKey).current))
+	return cmp.Or(g.readPowerLevels(g.keys.At(powerLevelsKey).current), &pb.PowerLevels{})
 }
 
 // GetMembership returns the membership of userID, or UNSPECIFIED.
@@ -46,7 +40,7 @@ func (g *Graph) ListMembers() []*pb.RoomMember {
 	for index := range g.keys.Len() {
 		if key := g.keys.At(index); key.current != noNode && g.nodes.At(key.current).kind == kindMember {
 			members = append(members, &pb.RoomMember{
-				UserId: g.copyKeyName(index), Membership: g.nodes.At(key.current).getMembership(), Reason: getContent[string](g, key.current),
+				UserId: g.copyKeyName(index), Membership: g.nodes.At(key.current).getMembership(), Reason: g.readText(key.current),
 			})
 		}
 	}
@@ -67,22 +61,32 @@ func (g *Graph) ListServers() []string { return slices.Sorted(maps.Keys(g.joined
 // userID, or UNSPECIFIED when none covers it.
 func (g *Graph) GetRemovalReason(userID string, id event.MembershipID) pb.LeaveReason {
 	switch prefix := id.GetPrefix(); {
-	case g.removalCounts[removalTarget{"", prefix}] > 0:
+	case g.removals.contains(noKey, prefix):
 		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
-	case g.removalCounts[removalTarget{userID, prefix}] > 0:
+	case len(g.removals.runs) > 0 && g.removals.contains(g.findKey(userID), prefix):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
 	default:
 		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	}
 }
 
+// CountPendingRemoval makes GetRemovalReason start (delta +1) or stop (-1) to apply a removal that is
+// not in the graph yet.
+func (g *Graph) CountPendingRemoval(removal *pb.CallRemoval, delta int) {
+	g.removals.addCounts(g.internRemovedUser(removal.UserId), slices.Clone(removal.MembershipPrefixes), int32(delta))
+}
+
+func (g *Graph) internRemovedUser(userID string) keyIndex {
+	if userID == "" {
+		return noKey
+	}
+	return g.internKey(userID)
+}
+
 // GetRemovedPrefixes returns a copy of the prefixes of the CallRemoval that the next one by sender
 // for userID would replace.
 func (g *Graph) GetRemovedPrefixes(sender, userID string) []uint64 {
-	if removal := getContent[*callRemoval](g, g.findCurrent(formatRemovalKey(sender, userID))); removal != nil {
-		return slices.Clone(removal.prefixes)
-	}
-	return nil
+	return g.readRemovedPrefixes(g.findCurrent(formatRemovalKey(sender, userID)))
 }
 
 func (g *Graph) findCurrent(keyName string) nodeIndex { return g.keys.At(g.findKey(keyName)).current }
@@ -105,7 +109,7 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 		case kindMember:
 			change.Type, change.UserID = TypeMember, change.Type
 		case kindCallRemoval:
-			change.Type, change.UserID = TypeCallRemoval, getContent[*callRemoval](g, index).userID
+			change.Type, change.UserID = TypeCallRemoval, g.readRemovedUser(index)
 		}
 		changes = append(changes, change)
 	})
@@ -114,23 +118,18 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 	return changes
 }
 
-// countEvent updates the derived counts for an event that enters (+1) or leaves (-1) the state.
+// countEvent updates the derived counts for an event that enters (+1) or leaves (-1) the state. It
+// invalidates pointers into pages.
 func (g *Graph) countEvent(index nodeIndex, delta int) {
 	switch counted := g.nodes.At(index); {
 	case counted.getMembership() == membershipJoin:
 		addCount(g.joinedCounts, event.GetServerName(g.copyKeyName(counted.key)), delta)
 	case counted.kind == kindCallRemoval:
-		if g.removalCounts == nil {
-			g.removalCounts = map[removalTarget]int{}
-		}
-		removal := getContent[*callRemoval](g, index)
-		for _, prefix := range removal.prefixes {
-			addCount(g.removalCounts, removalTarget{removal.userID, prefix}, delta)
-		}
+		g.removals.addCounts(g.internRemovedUser(g.readRemovedUser(index)), g.readRemovedPrefixes(index), int32(delta))
 	}
 }
 
-func addCount[Key comparable](counts map[Key]int, key Key, delta int) {
+func addCount(counts map[string]int, key string, delta int) {
 	if counts[key] += delta; counts[key] == 0 {
 		delete(counts, key)
 	}

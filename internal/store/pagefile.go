@@ -13,6 +13,9 @@ import (
 // pageFileName is a name that Pebble ignores, so it is in no backup.
 const pageFileName = "graph-pages"
 
+// maxQueuedPageCount is the length of the write queue, 16 MiB, from which AwaitCapacity blocks.
+const maxQueuedPageCount = 16 << 20 / paged.PageSize
+
 // pageFile is a paged.File whose content lasts until Close. It is never synced. Writes run in the
 // background, and a page stays in memory until its write has succeeded.
 type pageFile struct {
@@ -25,6 +28,9 @@ type pageFile struct {
 	// queued is newer than writing, which does not change while it is not nil.
 	queued, writing map[uint32]*paged.Page
 	isWriterRunning bool
+	// hasWriterFailed is final. writerProgress signals it, and each replacement of queued.
+	hasWriterFailed bool
+	writerProgress  sync.Cond
 }
 
 // GetPageFile returns the file for the evicted pages of one paged.Cache. A failed write to it fails the store.
@@ -44,6 +50,14 @@ func (f *pageFile) WritePage(slot uint32, page *paged.Page) {
 	if !f.isWriterRunning && f.store.beginOperation() == nil {
 		f.isWriterRunning = true
 		go f.runWriter()
+	}
+}
+
+func (f *pageFile) AwaitCapacity() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for len(f.queued) >= maxQueuedPageCount && f.isWriterRunning && !f.hasWriterFailed {
+		f.writerProgress.Wait()
 	}
 }
 
@@ -67,6 +81,10 @@ func (f *pageFile) runWriter() {
 	for f.takeQueuedPages() {
 		if err := f.writePages(); err != nil {
 			f.store.failure.record(err)
+			f.mutex.Lock()
+			f.hasWriterFailed = true
+			f.mutex.Unlock()
+			f.writerProgress.Broadcast()
 			return
 		}
 	}
@@ -77,6 +95,7 @@ func (f *pageFile) takeQueuedPages() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.writing, f.queued = f.queued, nil
+	f.writerProgress.Broadcast()
 	f.isWriterRunning = f.writing != nil
 	return f.isWriterRunning
 }

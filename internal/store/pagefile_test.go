@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -62,6 +63,34 @@ func TestFailedPageWriteFailsTheStoreAndLosesNoPage(t *testing.T) {
 	expectPage(t, s.GetPageFile(), 1, paged.Page{2})
 	if err := s.Close(); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("Close = %v, expected ENOSPC", err)
+	}
+}
+
+func TestAwaitCapacityBlocksUntilTheWriterProgressesOrFails(t *testing.T) {
+	for _, writeErr := range []error{nil, syscall.ENOSPC} {
+		synctest.Test(t, func(t *testing.T) {
+			unblocked := make(chan struct{})
+			s := openTestStore(t, interceptPageWrites(func() error { <-unblocked; return writeErr }))
+			file, page := s.GetPageFile(), &paged.Page{1}
+			file.WritePage(maxQueuedPageCount, page)
+			synctest.Wait()
+			for slot := range uint32(maxQueuedPageCount) {
+				file.AwaitCapacity()
+				file.WritePage(slot, page)
+			}
+			var hasReturned atomic.Bool
+			go func() { file.AwaitCapacity(); hasReturned.Store(true) }()
+			if synctest.Wait(); hasReturned.Load() {
+				t.Error("AwaitCapacity returned with a full queue")
+			}
+			close(unblocked)
+			if synctest.Wait(); !hasReturned.Load() {
+				t.Errorf("AwaitCapacity still blocks after a write with error %v", writeErr)
+			}
+			if err := s.Close(); !errors.Is(err, writeErr) {
+				t.Errorf("Close = %v, expected %v", err, writeErr)
+			}
+		})
 	}
 }
 

@@ -10,14 +10,14 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxLoadedOriginSize bounds the bodies of one origin's control events in a Room.
-const maxLoadedOriginSize = 32 << 20
+// maxLoadedSize bounds the bodies of the control events in a Room.
+const maxLoadedSize = 32 << 20
 
 // Room is what a server loads to hold a room in memory. Its size does not depend on call history.
 type Room struct {
 	// Positions is empty for an unknown room.
 	Positions []*stream.Position
-	// ControlEvents has about maxLoadedOriginSize bytes of each origin at most, and ControlHeaders the rest.
+	// ControlEvents has about maxLoadedSize bytes at most, and ControlHeaders the rest.
 	ControlEvents  []*event.Event
 	ControlHeaders []event.Header
 	LiveEntries    []*event.Event
@@ -92,14 +92,14 @@ func (s *Store) ReadRoom(room RoomHash) (stored Room, err error) {
 }
 
 func (s *Store) readControlEvents(room RoomHash) (events []*event.Event, headers []event.Header, err error) {
-	prefix, originSizes := append(encodeRoomKey(prefixEvent, room), byte(event.ClassControl)), make(map[string]int)
+	prefix, loadedSize := append(encodeRoomKey(prefixEvent, room), byte(event.ClassControl)), 0
 	err = s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
 		decoded, err := decodeEvent(value)
 		if err != nil {
 			return false, err
 		}
-		if header := decoded.GetHeader(); originSizes[header.Origin] < maxLoadedOriginSize {
-			originSizes[header.Origin] += header.Size
+		if header := decoded.GetHeader(); loadedSize < maxLoadedSize {
+			loadedSize += header.Size
 			events = append(events, decoded)
 		} else {
 			headers = append(headers, header)

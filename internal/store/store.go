@@ -104,7 +104,7 @@ func openStore(options Options) (*Store, error) {
 
 func openDatabase(options Options, mustBeNew bool) (*Store, error) {
 	s := &Store{options: options, failure: newFailure(options.Logger)}
-	s.pages.store = s
+	s.pages.store, s.pages.writerProgress.L = s, &s.pages.mutex
 	if err := makeDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create the store directory: %w", err)
 	}
