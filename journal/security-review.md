@@ -130,7 +130,7 @@ of each tick, so a long history delays its room once, by about 1 s for 20,000 ev
 
 The third round left one finding open: two colluding servers could store any number of events, and 1,300 of them put
 195 MiB of bodies in memory. A further model added a hard limit and moved excess bodies to disk; see
-[awaited-events](awaited-events.md). Nobody has reviewed that fix, and what it leaves is under "Still open".
+[awaited-events](awaited-events.md). The fifth round checked that fix, and what it leaves is under "Still open".
 
 ### The third round's fixes
 
@@ -143,6 +143,24 @@ That model wrote none of them. It read each, and then broke it on purpose to see
 | Stale digests | Holds within a room. Rooms share a tick in the order of a map, so an origin with stale digests in many rooms slows the hashing in others | Hashing first, and no turns: both fail |
 | The assertion on `rejectedParents` in `expectEqualGraphs` | Stricter. It compares the parents of every event | A restore with other parents: fails |
 | The one in `TestRejectedChainIsNoHeadAndAcceptsChildren` | Weaker. An empty map ruled out a second traversal, while a mark does so only if it is read | No marks: fails. Marks ignored: passed, and fails now that the test adds a second child |
+
+## Fifth round
+
+A model that wrote none of the fourth round's fix read it, and broke it on purpose.
+
+| Part | Reading | Mutations |
+| --- | --- | --- |
+| The hard limit | Holds against one origin. An event is charged once, also when its stream reaches it later, and a load counts the same events. The limit counts the writers that the receiver knows, so it can refuse a parent until their events arrive | 100 times the limit, and two quotas: both fail |
+| Headers of waiting events | The body is dropped last, so nothing reads an event that is not stored yet. A waiting ban beyond its origin's 32 MiB does not apply, which the threat model omitted and now says | Bodies are kept: fails |
+| Loads | Store format 1 has the index by ID that they need | Waiting bodies are not read back: fails |
+
+It found one defect. The queue of ready events retained the bodies of attached ones, which are no longer charged, for as
+long as any event of the room waited. An origin could repeat that in each room.
+`TestWaitingRemovalsRetainOnlyTheirBodiesUntilAttached` showed 16 MiB for 50 events.
+
+The same model then paged event contents and the index of removals, and capped the page cache, also during a load; see
+[graph-contents](graph-contents.md). A quota of removals takes 111 MiB after a restart, down from 1,411 MiB. Nobody has
+reviewed that change.
 
 ## Inherent in the trust model
 
@@ -162,13 +180,19 @@ The threat model states each, with the operator's remedy where there is one.
 ## Still open
 
 **The bound on a room's graph is finite, but can exceed a machine's memory.** Colluding servers can each store one quota
-for every server that wrote to the room. By the measured cost of a unit, a quota retains about 70 MiB of joins, or
-1.4 GiB of a moderator's removals, which one origin alone can write in a room that it created. With 25 writers that is
-1.7 or 36 GiB for each colluding server and room. A load takes time in proportion, under the mutex, and so does each
-control event while an origin has surplus heads. A lower limit would let one origin split a room. A fix has to page the
-contents of events and the index of removals, cap the page cache, and load a room outside the mutex.
+for every server that wrote to the room. Pages are capped, but these parts still grow with the number of events:
+
+- A waiting event keeps 320 bytes. With 25 writers that is about 1 GiB for each colluding server and room. A load holds
+  a header for each event too. A fix has to move the index of waiting events into the store.
+- Page tables and the eviction queue keep 10 to 65 bytes for each unit.
+- A resolution of a long fork, a list of members and a snapshot each take memory in proportion to the graph while they run.
+- A load takes time in proportion, under the mutex: 7 to 13 s for a quota of removals. So does each control event while
+  an origin has surplus heads. A fix has to make every caller of `findRoom` wait for an asynchronous load.
+
+A lower limit would let one origin split a room.
 
 **Two colluding servers can split a room that one of them is in.** This is the price of the hard limit. They fill it on
 one honest server, and have another build on a further event. The second server's later control events then wait on the
 first. Its bans still apply there, as `TestBanAppliesWhileTheHardLimitRefusesItsParent` shows. Nothing tells an honest server
-from an accomplice, and we found no limit of practical size that refuses only the accomplice's parents.
+from an accomplice, and we found no limit of practical size that refuses only the accomplice's parents. The page cap does
+not make the limit unnecessary: nothing else bounds the four parts above, or the disk.
