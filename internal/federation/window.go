@@ -61,6 +61,8 @@ type probe struct {
 	sent   laneSizes
 	// ackedTotal is the number of bytes that were acknowledged at sentAt.
 	ackedTotal int64
+	// sendDuration is how long it took to send the bytes that were in flight at sentAt.
+	sendDuration time.Duration
 	// isBaseline means that this link had too little in flight to have delayed the probe.
 	isBaseline bool
 }
@@ -131,6 +133,7 @@ func (w *sendWindow) endBatch(now clock.Time) int64 {
 	w.probes = append(w.probes, probe{
 		sentAt: now, sent: w.sent, ackedTotal: w.acked.computeTotal(), isBaseline: flightSize <= laneReserve || isDrained,
 	})
+	w.probes[len(w.probes)-1].sendDuration = now.Sub(w.probes[0].sentAt)
 	w.unprobedSize, w.lastProbeAt = 0, now
 	return w.ackedProbeCount + int64(len(w.probes))
 }
@@ -149,7 +152,9 @@ func (w *sendWindow) observeAck(number int64, receivedAt, now clock.Time) error 
 	w.baseTransit, w.baseRoundTrip = min(w.baseTransit, transit), min(w.baseRoundTrip, roundTrip)
 	w.probes, w.ackedProbeCount, w.acked, w.lastAckAt, w.roundTrip = w.probes[index+1:], number, acked.sent, now, roundTrip
 
-	w.resize(w.acked.computeTotal()-acked.ackedTotal, min(transit-w.baseTransit, roundTrip), now)
+	// A queue on the return path releases acknowledgements together, faster than their bytes were sent.
+	deliveredSize := float64(w.acked.computeTotal()-acked.ackedTotal) * float64(roundTrip) / float64(max(roundTrip, acked.sendDuration))
+	w.resize(int64(deliveredSize), min(transit-w.baseTransit, roundTrip), now)
 	return nil
 }
 
