@@ -159,8 +159,31 @@ long as any event of the room waited. An origin could repeat that in each room.
 `TestWaitingRemovalsRetainOnlyTheirBodiesUntilAttached` showed 16 MiB for 50 events.
 
 The same model then paged event contents and the index of removals, and capped the page cache, also during a load; see
-[graph-contents](graph-contents.md). A quota of removals takes 111 MiB after a restart, down from 1,411 MiB. Nobody has
-reviewed that change.
+[graph-contents](graph-contents.md). A quota of removals takes 111 MiB after a restart, down from 1,411 MiB. The sixth
+round checked that change.
+
+## Sixth round
+
+A model that wrote none of the paging of contents read it, and broke it on purpose.
+
+| Part | Reading | Mutations |
+| --- | --- | --- |
+| Pointers into pages | No write follows a trim through an older pointer. Reads are safe, since a page's memory is never reused | A write after `countEvent`: fails. One after the trim of a restore, and a refused snapshot that keeps its pages: no test of the package restored with a cache, and two new ones fail |
+| Partial power levels | The rules read only the sender's and the subject's level | No subject, no target in a replay, and a rank reused across senders or levels: all fail |
+| Concurrent loads | Only the holder of the mutex uses the cache. Each thread can hold one room of 32 MiB of events outside the cap, which the docs omitted and now say | |
+| An unreadable page | Stops the engine, also during a start | No recovery in `loadActiveRoom`: the load tests passed, and a new one fails |
+| Changed assertions | As strict. They compare the summed runs by user ID, as they compared the map | |
+
+It found two defects, both when a page write fails during a load:
+
+- The cap no longer held. Evicted pages stayed in the write queue, and all 100 rooms of
+  `TestLoadStopsWhenEvictedPagesCannotBeWritten` were loaded. A trim now stops the engine once that queue is full.
+- Reads of the failed store can return `bad magic number`. The server took that for an operator's mistake and would exit,
+  instead of waiting for disk space. A failed load now returns the store's first error.
+
+The first version of that test passed without the fix, because those reads ended the load. It now has a second store.
+`expectEqualGraphs` compares the elements of `parents` instead of its pages, so that it accepts a paged graph. Nobody has
+reviewed these changes.
 
 ## Inherent in the trust model
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"runtime"
 	"time"
 
@@ -140,7 +141,11 @@ func (e *Engine) loadActiveRooms() error {
 	for _, roomID := range roomIDs {
 		group.Go(func() error { return e.loadActiveRoom(roomID) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		// Unlike e.err, the store's error wraps its cause, by which the caller recognises a full disk.
+		return cmp.Or(e.options.Store.GetError(), err)
+	}
+	return nil
 }
 
 // loadActiveRoom resolves a room outside mu, unless it is too large to load without the page cache.
@@ -155,6 +160,9 @@ func (e *Engine) loadActiveRoom(roomID string) (err error) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.err != nil {
+		return e.err
+	}
 	defer e.recoverPageError(&err)
 	if control == nil {
 		control = e.loadPagedGraph(roomID, stored)
@@ -319,12 +327,12 @@ func (e *Engine) unloadRoom(r *room) {
 	r.control = newControlGraph(r.id) // A request that outlives the room must not read released pages.
 }
 
-// recoverPageError is deferred under mu. It turns a graph's unreadable page into a failure of the
+// recoverPageError is deferred under mu. It turns a failure of the page file into a failure of the
 // store, so the next Engine rebuilds the graph from its events.
 func (e *Engine) recoverPageError(result *error) {
 	switch cause := recover().(type) {
 	case nil:
-	case *paged.ReadError:
+	case *paged.FileError:
 		e.checkStore(cause)
 		*result = e.err
 	default:

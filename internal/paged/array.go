@@ -23,7 +23,7 @@ type Array[Index ~uint32, Element any] struct {
 // Len returns the number of elements.
 func (a *Array[Index, Element]) Len() Index { return a.length }
 
-// At returns the element at index, for reading or writing. It panics with a *ReadError if the
+// At returns the element at index, for reading or writing. It panics with a *FileError if the
 // element's page cannot be read back.
 func (a *Array[Index, Element]) At(index Index) *Element {
 	if index >= a.length {

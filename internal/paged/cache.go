@@ -15,23 +15,17 @@ var errChecksum = errors.New("the checksum does not match")
 type File interface {
 	// WritePage replaces the content of slot. It may retain page, which no longer changes.
 	WritePage(slot uint32, page *Page)
-	// AwaitCapacity blocks while the File retains too many pages.
-	AwaitCapacity()
+	// AwaitCapacity blocks while the File retains too many pages. It fails if they cannot be written.
+	AwaitCapacity() error
 	// ReadPage copies the content of slot to page.
 	ReadPage(slot uint32, page *Page) error
 }
 
-// ReadError is the panic value of an access to a page that the File has lost.
-type ReadError struct {
-	slot  uint32
-	cause error
-}
+// FileError is the panic value of an access to a page that the File has lost, and of a Trim whose
+// pages the File cannot write.
+type FileError struct{ error }
 
-func (e *ReadError) Error() string {
-	return fmt.Sprintf("read slot %d of the page file: %v", e.slot, e.cause)
-}
-
-func (e *ReadError) Unwrap() error { return e.cause }
+func (e *FileError) Unwrap() error { return e.error }
 
 // Cache evicts the pages that were not used recently. Between calls of Trim it can exceed maxPageCount.
 type Cache struct {
@@ -84,7 +78,9 @@ func (c *Cache) evictExcessPages() {
 	for len(c.queue) > c.maxPageCount {
 		c.examineFirstPage()
 	}
-	c.file.AwaitCapacity()
+	if err := c.file.AwaitCapacity(); err != nil {
+		panic(&FileError{fmt.Errorf("write the page file: %w", err)})
+	}
 }
 
 // examineFirstPage is one step of second-chance replacement.
@@ -136,7 +132,7 @@ func (c *Cache) loadPage(entry *pageEntry) {
 		err = errChecksum
 	}
 	if err != nil {
-		panic(&ReadError{slot: entry.slot, cause: err})
+		panic(&FileError{fmt.Errorf("read slot %d of the page file: %w", entry.slot, err)})
 	}
 	entry.page = page
 }

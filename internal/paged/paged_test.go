@@ -21,7 +21,7 @@ func (f *memoryFile) WritePage(slot uint32, page *Page) {
 	f.writeCount++
 }
 
-func (f *memoryFile) AwaitCapacity() {}
+func (f *memoryFile) AwaitCapacity() error { return nil }
 
 func (f *memoryFile) ReadPage(slot uint32, page *Page) error {
 	if f.readCount++; f.pages[slot] == nil {
@@ -126,7 +126,7 @@ func TestReleasedSlotsAreReused(t *testing.T) {
 	}
 }
 
-func TestLostOrCorruptPagePanicsWithReadError(t *testing.T) {
+func TestLostOrCorruptPagePanicsWithFileError(t *testing.T) {
 	for expected, stored := range map[error]*Page{io.EOF: nil, errChecksum: {1}} {
 		t.Run(expected.Error(), func(t *testing.T) {
 			file := newMemoryFile()
@@ -137,8 +137,8 @@ func TestLostOrCorruptPagePanicsWithReadError(t *testing.T) {
 			runSweeps(cache, 2)
 			file.pages[0] = stored
 			defer func() {
-				if err, isReadError := recover().(*ReadError); !isReadError || !errors.Is(err, expected) {
-					t.Errorf("the panic value is %v, expected a ReadError for %v", err, expected)
+				if err, isFileError := recover().(*FileError); !isFileError || !errors.Is(err, expected) {
+					t.Errorf("the panic value is %v, expected a FileError for %v", err, expected)
 				}
 			}()
 			array.At(0)

@@ -113,7 +113,7 @@ func (g *Graph) listArrays() []pagedArray {
 }
 
 // EnablePaging lets cache evict the parts of the graph that are not in use. From then on any method
-// can panic with a *paged.ReadError, which leaves the graph unusable. The owner must call ReleasePages.
+// can panic with a *paged.FileError, which leaves the graph unusable. The owner must call ReleasePages.
 // It does nothing if cache is nil or paging is enabled.
 func (g *Graph) EnablePaging(cache *paged.Cache) {
 	if cache == nil || g.cache != nil {

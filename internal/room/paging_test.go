@@ -21,7 +21,7 @@ type memoryPageFile struct {
 
 func (f *memoryPageFile) WritePage(slot uint32, page *paged.Page) { f.pages[slot] = page }
 
-func (f *memoryPageFile) AwaitCapacity() {}
+func (f *memoryPageFile) AwaitCapacity() error { return nil }
 
 func (f *memoryPageFile) ReadPage(slot uint32, page *paged.Page) error {
 	*page = *f.pages[slot]
@@ -60,6 +60,32 @@ func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
 			t.Fatalf("after %d page reads, the heads or the members differ", file.readCount)
 		}
 	})
+}
+
+func TestGraphIsRestoredWhileEachTrimEvictsAllPages(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		g := drawGenerator(t)
+		for range 30 {
+			g.addEvent(g.generateEvent())
+		}
+		cache := paged.NewCache(&memoryPageFile{pages: map[uint32]*paged.Page{}}, 1, 0)
+		restored, err := RestoreGraph(g.roomID, g.TakeSnapshot(), newEventFinder(g.events), cache)
+		expectError(t, err, "")
+		expectEqualGraphs(t, restored, g.Graph)
+	})
+}
+
+func TestRefusedSnapshotReleasesItsPages(t *testing.T) {
+	f, file := newFixture(t), &memoryPageFile{pages: map[uint32]*paged.Page{}}
+	cache := paged.NewCache(file, 1, 1<<20)
+	_, err := RestoreGraph(f.roomID, f.TakeSnapshot(), newEventFinder(f.events[:3]), cache)
+	expectError(t, err, errMalformedSnapshot.Error())
+	for range 3 {
+		cache.Sweep()
+	}
+	if len(file.pages) > 0 {
+		t.Errorf("the cache evicted %d pages of the refused graph, expected 0", len(file.pages))
+	}
 }
 
 func TestJoinReadsFewPagesOfAnEvictedGraph(t *testing.T) {

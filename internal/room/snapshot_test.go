@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"maps"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -21,11 +20,18 @@ func newEventFinder(events []*event.Event) func(event.ID) *event.Event {
 	return func(id event.ID) *event.Event { return eventsByID[id] }
 }
 
+func listParents(graph *Graph) (parents []nodeIndex) {
+	for index := range graph.parents.Len() {
+		parents = append(parents, *graph.parents.At(index))
+	}
+	return parents
+}
+
 func expectEqualGraphs(t failer, actual, expected *Graph) {
 	t.Helper()
 	if !slices.Equal(actual.heads, expected.heads) || !slices.Equal(listStateIDs(actual, actual.current), listStateIDs(expected, expected.current)) ||
 		!maps.Equal(actual.joinedCounts, expected.joinedCounts) || !maps.Equal(listRemovalCounts(actual), listRemovalCounts(expected)) ||
-		!slices.Equal(actual.admittedServers, expected.admittedServers) || !reflect.DeepEqual(actual.parents, expected.parents) ||
+		!slices.Equal(actual.admittedServers, expected.admittedServers) || !slices.Equal(listParents(actual), listParents(expected)) ||
 		!slices.Equal(actual.hiddenHeads, expected.hiddenHeads) {
 		t.Fatalf("the heads, the state or a derived field differs")
 	}

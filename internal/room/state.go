@@ -57,8 +57,8 @@ func (g *Graph) WasAdmitted(name string) bool { return slices.Contains(g.admitte
 // ListServers returns the servers that have a joined user, sorted.
 func (g *Graph) ListServers() []string { return slices.Sorted(maps.Keys(g.joinedCounts)) }
 
-// GetRemovalReason returns why a CallRemoval of the resolved state ends the membership id of
-// userID, or UNSPECIFIED when none covers it.
+// GetRemovalReason returns why a CallRemoval that is pending or in the resolved state ends the
+// membership id of userID, or UNSPECIFIED when none covers it.
 func (g *Graph) GetRemovalReason(userID string, id event.MembershipID) pb.LeaveReason {
 	switch prefix := id.GetPrefix(); {
 	case g.removals.contains(noKey, prefix):

@@ -53,12 +53,16 @@ func (f *pageFile) WritePage(slot uint32, page *paged.Page) {
 	}
 }
 
-func (f *pageFile) AwaitCapacity() {
+func (f *pageFile) AwaitCapacity() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for len(f.queued) >= maxQueuedPageCount && f.isWriterRunning && !f.hasWriterFailed {
+	for len(f.queued) >= maxQueuedPageCount {
+		if !f.isWriterRunning || f.hasWriterFailed {
+			return f.store.GetError()
+		}
 		f.writerProgress.Wait()
 	}
+	return nil
 }
 
 func (f *pageFile) ReadPage(slot uint32, page *paged.Page) error {

@@ -75,11 +75,16 @@ func TestAwaitCapacityBlocksUntilTheWriterProgressesOrFails(t *testing.T) {
 			file.WritePage(maxQueuedPageCount, page)
 			synctest.Wait()
 			for slot := range uint32(maxQueuedPageCount) {
-				file.AwaitCapacity()
+				requireNoError(t, file.AwaitCapacity())
 				file.WritePage(slot, page)
 			}
 			var hasReturned atomic.Bool
-			go func() { file.AwaitCapacity(); hasReturned.Store(true) }()
+			go func() {
+				if err := file.AwaitCapacity(); !errors.Is(err, writeErr) {
+					t.Errorf("AwaitCapacity = %v, expected %v", err, writeErr)
+				}
+				hasReturned.Store(true)
+			}()
 			if synctest.Wait(); hasReturned.Load() {
 				t.Error("AwaitCapacity returned with a full queue")
 			}
