@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/governor"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -315,7 +315,7 @@ func (in *inbound) verifyEvents(roomID string, signed []*pb.SignedEvent) ([]*eve
 		return events, verifyChunk(0)
 	}
 	var group errgroup.Group
-	group.SetLimit(max(runtime.GOMAXPROCS(0)-1, 1))
+	group.SetLimit(max(governor.GetMaxThreadCount()-1, 1))
 	for start := 0; start < len(signed); start += eventChunkSize {
 		group.Go(func() error { return verifyChunk(start) })
 	}

@@ -23,8 +23,13 @@ const (
 	heapSizePerThread = 32 << 20
 )
 
+var maxThreadCount = runtime.GOMAXPROCS(0)
+
+// GetMaxThreadCount returns GOMAXPROCS as of the start of the process.
+func GetMaxThreadCount() int { return maxThreadCount }
+
 // AdjustThreads keeps GOMAXPROCS at the least value that runs goroutines without delay, and at most at
-// its present one, until ctx ends. With a spare thread, the runtime wakes it for each goroutine that
+// GetMaxThreadCount, until ctx ends. With a spare thread, the runtime wakes it for each goroutine that
 // becomes runnable, which costs more than handling a message; see journal/thread-wake-ups.md.
 func AdjustThreads(ctx context.Context) error {
 	probe, err := admission.NewGate(1, 0)
@@ -32,7 +37,7 @@ func AdjustThreads(ctx context.Context) error {
 		return err
 	}
 	defer probe.Close()
-	policy := threadPolicy{count: runtime.GOMAXPROCS(0), maxCount: runtime.GOMAXPROCS(0)}
+	policy := threadPolicy{count: maxThreadCount, maxCount: maxThreadCount}
 	defer runtime.GOMAXPROCS(policy.maxCount)
 	for {
 		dueAt := time.Now().Add(probeInterval)

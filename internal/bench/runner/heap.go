@@ -17,7 +17,7 @@ const (
 	// These three are two to three times what stays live, so that
 	// collections are rare.
 	heapSizePerDevice      = 160 << 10
-	heapSizePerPair        = 640
+	heapSizePerPair        = 2048
 	heapSizePerRosterEntry = 640
 	// minReservedHeapSize is the least heap that is worth reserving.
 	minReservedHeapSize = 64 << 20
