@@ -118,3 +118,67 @@ Both were then fixed by the author of the engine, with the review's reproduction
 counts only if its user may join the room, and never against a membership that this run created. Demanding a live membership
 of the reporter was rejected, since the rollback may have taken that too. Both SDKs report what a snapshot removes, and
 withdraw the report if the member is added again. `faults`, `faults-overlap`, `faults-disks` and `faults-hall` pass with that and the narrower checker.
+
+## Third review
+
+By a model that wrote none of the changes since a5ba353. It also wrote the fixes below, which nobody else has reviewed.
+
+### Claims that those changes touch
+
+| Claim | Finding |
+| --- | --- |
+| P6: a membership survives a restart | **Broken** after a long outage without a mirror. The first start on a database of format 1 also counted as a disk loss. Both are [fixed](lost-leaves.md). |
+| P4: a lost leave revives nobody | Holds in the scripted wipes and detected rollbacks. In a simulated rollback of a lone server it does not, and the checker reports P3, P4 and P6. |
+| P1: 5 s on a link of 64 kbit/s | **Broken**; see [the window](#acknowledgements-that-arrive-together). |
+| P2 and P3 through restarts, wipes and rollbacks | No finding. |
+| P5 with slow devices, and in a call that empties | No finding. |
+| A join that the generator never starts is incomplete | **Broken.** The final comparison could begin 1 s before the wait at the gate ended, and 2 of 3 joins were then counted nowhere. Fixed. A delayed join did count from its scheduled time. It also delays its call's later steps, which shows as schedule lag. |
+| The SDK's timer and silence check | No finding, by reading. |
+| A reconnection storm evicts nobody | By reading: the grace period ends 500 ms after the last resume, but an SDK's dials can be 3 s apart, so the last devices can still lose their memberships. Not changed: a longer wait delays readiness past 10 s whenever one device is gone. |
+
+### Changes to the checker and the tests
+
+| Change | Verdict |
+| --- | --- |
+| No P6 after a long outage without a mirror | Too wide. Now only after a wipe or a rollback. |
+| A late receipt is dated by its event's sighting | Too wide: it excused a receipt that the server issued after the loss. Now no earlier than the receipt's connection. |
+| A wiped server's allowance needs a complete copy | Kept. It must catch up before it answers. |
+| A rollback between a request and its commit | Kept. The copy precedes both the receipt and the sighting. |
+| A pause under 1 s only extends a gap | Kept. It excuses only a device that was silent for 15 s while its server was up. |
+| A server that lost its room | Kept. No copy is reachable, and it ends with the server's next listing. |
+| A lost join without a receipt | Kept. Nothing was acknowledged, and P5 still times the join. |
+| A second-hand addition while a leave is recovered | Kept. It lies inside the allowance. |
+| A restored backup needs a mirror | Kept. That is stricter. |
+| Four tests of `keyroute` | Kept. They caught 5 of 5 mutations of the timeouts and of the pause in requests. |
+
+One report was false. A server was down from 47 to 50 s, a device vanished at 55.3 s before it had reconnected, and
+its lease fired at 57.6 s. The device kept its membership for as long as it ran. It is now protected until it stops; one
+that has connected, is still dialling, or is only interrupted stays protected.
+
+### Acknowledgements that arrive together
+
+`faults-disks` broke P1 late in its capped phase in 3 of 4 runs, each after a stall of about 1.5 s. A simulation of two servers with such a
+pause did so in 1 of 12 seeds. Both directions were full, and the return path released 5 s of acknowledgements at once. The
+window took 31 KB in 1.1 s for the rate and opened to 59 KB, and events waited 6.9 s. It now divides by the time that
+those bytes took to send, if that is longer.
+
+| 38 simulated seeds each | Longest replication | Probes that queued for over 4 s |
+| --- | --- | --- |
+| Before | 3.9 s | 11 |
+| After | 2.0 s | 0 |
+
+The first guess was the window's floor of 32 KiB. In the trace it was 8 KiB. That the real runs had the same cause is inferred.
+
+### Runs
+
+These ran at the lowest priority beside benchmarks. In a starved run, servers or the generator stood still for seconds
+outside any fault. Apart from the capped phase, those runs' violations were not each traced.
+
+| Scenario | Real processes | Simulation |
+| --- | --- | --- |
+| `faults-restarts` | 1 passed; 1 starved and failed | 3 seeds passed |
+| A lone server with long kills and a pause | 1 passed | |
+| A call of 170 that empties after four faults | 1 passed; 1 starved and failed | 4 seeds passed |
+| `faults-disks`, old window | 1 passed; 4 starved and failed | 2 seeds passed |
+| `faults-disks`, new window | 1 passed; 6 starved and failed | 2 seeds passed |
+| Random schedules from seed 510001, old window | | 300 of each kind passed |
