@@ -180,5 +180,5 @@ outside any fault. Apart from the capped phase, those runs' violations were not 
 | A lone server with long kills and a pause | 1 passed | |
 | A call of 170 that empties after four faults | 1 passed; 1 starved and failed | 4 seeds passed |
 | `faults-disks`, old window | 1 passed; 4 starved and failed | 2 seeds passed |
-| `faults-disks`, new window | 1 passed; 6 starved and failed | 2 seeds passed |
+| `faults-disks`, new window | 3 passed, on the seeds that had broken P1; 6 starved and failed | 2 seeds passed |
 | Random schedules from seed 510001, old window | | 300 of each kind passed |
