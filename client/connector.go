@@ -312,6 +312,10 @@ func (c *connector) readFrames(source *connection) error {
 		source.isHandlingFrame.Store(true)
 		if isFirst := !source.isWelcomed.Swap(true); isFirst || c.isSilent.Load() {
 			c.recordAnswer(source)
+			// P6: until it is echoed, the server dates frames by the start of the handshake.
+			if now := c.clock.Now(); isFirst && now.Sub(source.startedAt) >= limits.KeepAliveInterval {
+				c.requestKeepAlive(now)
+			}
 		}
 		c.handler.handleFrame(source, frame, dating)
 		source.unansweredAt.Store(0)
