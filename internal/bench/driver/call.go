@@ -30,9 +30,8 @@ type call struct {
 	tokens map[int]string
 
 	// devices holds the latest running instance of each of script.Devices. Only the script's
-	// goroutine uses it and lastJoin.
-	devices  map[int]*device
-	lastJoin joinStart
+	// goroutine uses it.
+	devices map[int]*device
 	// occupants holds, for each slot, the device that has a roster and has not departed.
 	occupants []atomic.Pointer[device]
 	byteCount atomic.Int64
@@ -158,23 +157,7 @@ func (c *call) admitJoin(index int) bool {
 	c.recorder.addRecord(record{kind: recordJoinScheduled, subject: index, at: c.script.Steps[index].At})
 	ctx, cancel := context.WithTimeout(d.ctx, d.admissionDeadline-d.Clock.GetElapsed())
 	defer cancel()
-	scheduledAt := c.script.Steps[index].At
-	_ = d.Clock.WaitUntil(ctx, c.lastJoin.getCatchUpTime(scheduledAt)) // The gate reports the end of ctx.
-	err := d.JoinGate.Wait(ctx)
-	c.lastJoin = joinStart{scheduledAt, d.Clock.GetElapsed()}
-	return err == nil
-}
-
-type joinStart struct{ scheduledAt, startedAt time.Duration }
-
-// getCatchUpTime returns the earliest start of the next join. A call that is far behind goes only a quarter
-// faster than its schedule: most of a join's work comes a round trip later, so the gate would admit a burst.
-func (j joinStart) getCatchUpTime(nextScheduledAt time.Duration) time.Duration {
-	const minLag, maxSpacing = 250 * time.Millisecond, 50 * time.Millisecond
-	if j.startedAt-j.scheduledAt < minLag {
-		return nextScheduledAt
-	}
-	return j.startedAt + min((nextScheduledAt-j.scheduledAt)*4/5, maxSpacing)
+	return d.JoinGate.Wait(ctx) == nil
 }
 
 func (c *call) playStep(index int) {
