@@ -186,7 +186,10 @@ func (r *Ring) ApplyDelta(now clock.Time, delta Update) {
 			r.addMember(now, entry)
 		}
 	}
-	r.applyConfirmations(delta.Confirmations)
+	wasExpired := r.mayHaveExpired(now)
+	if r.applyConfirmations(delta.Confirmations); wasExpired && !r.mayHaveExpired(now) {
+		r.forgetDeliveries()
+	}
 	for _, entry := range delta.Members {
 		if known := r.findByHandle(entry.Handle); known != nil && known.isOwed && r.IsSender() && !r.origins[known.originIndex].isFresh(now) {
 			r.hasStaleJoiner = true
@@ -198,7 +201,9 @@ func (r *Ring) ApplyDelta(now clock.Time, delta Update) {
 // keys and requests those of all senders, since either may have been lost with the previous connection.
 func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 	if r.hasSnapshot {
-		r.forgetExpiredDeliveries(now)
+		if r.mayHaveExpired(now) {
+			r.forgetDeliveries()
+		}
 		r.removeAbsentMembers(now, snapshot)
 	} else {
 		// The spare capacity saves the first joiners after this one from copying the table.
@@ -226,14 +231,17 @@ func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 	r.hasSnapshot = true
 }
 
-// forgetExpiredDeliveries makes every key unconfirmed after an outage in which other servers may have
-// expired this membership, since their devices then drop its keys.
-func (r *Ring) forgetExpiredDeliveries(now clock.Time) {
-	if r.ownSlot != noSlot && now >= r.getOwnOrigin().confirmedAt.Add(limits.EntryTTL) {
-		for slot := range r.members {
-			r.members[slot].delivery = delivery{}
-		}
+// mayHaveExpired reports whether other servers may have expired this membership. Their devices then drop its keys.
+func (r *Ring) mayHaveExpired(now clock.Time) bool {
+	return r.ownSlot != noSlot && now >= r.getOwnOrigin().confirmedAt.Add(limits.EntryTTL)
+}
+
+// forgetDeliveries makes every key unconfirmed and owed.
+func (r *Ring) forgetDeliveries() {
+	for slot := range r.members {
+		r.members[slot].delivery = delivery{}
 	}
+	r.oweToAllOrigins(owedBoth)
 }
 
 func (r *Ring) removeAbsentMembers(now clock.Time, snapshot Update) {

@@ -16,6 +16,11 @@ func TestRandomSchedules(t *testing.T) { simulateSeeds(t, SingleDisk) }
 
 func TestMultiDiskSchedules(t *testing.T) { simulateSeeds(t, MultiDisk) }
 
+// In this schedule a device stalls for 5 s inside its handshake, and vanishes before its next keep-alive.
+func TestResumeAfterASlowHandshakeGetsAFullLease(t *testing.T) {
+	simulateScenario(t, GenerateScenario(70392, SingleDisk))
+}
+
 func simulateSeeds(t *testing.T, profile Profile) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {

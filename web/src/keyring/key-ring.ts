@@ -72,12 +72,7 @@ export class KeyRing {
     const table = this.#table;
     const isFirstSnapshot = table.self === undefined;
     const entries = new Map(snapshot.members.map((entry) => [entry.id, entry]));
-    // Other servers may have expired this membership, and their devices then drop its keys.
-    if (table.self && now >= table.self.origin.confirmedAt + entryTtl) {
-      for (const generation of this.sender.listGenerations()) {
-        for (const peer of table.peersById.values()) generation.forgetDelivery(peer);
-      }
-    }
+    if (this.#mayHaveExpired(now)) this.#forgetDeliveries();
     // The snapshot does not say why a member is absent, so it may have been banned.
     const absence = { confirmedAt: 0, limit: snapshot.writtenAt - replicationAllowance, isModerated: false };
     for (const peer of table.peersById.values()) if (!entries.has(peer.id)) this.#removePeer(now, peer, absence);
@@ -93,7 +88,23 @@ export class KeyRing {
     this.#applyEntries(now, snapshot);
 
     if (!isFirstSnapshot) for (const peer of table.peersById.values()) this.requester.requestUnconfirmedKeys(now, peer);
-    for (const origin of table.origins.values()) {
+    this.#oweToAllOrigins();
+  }
+
+  /** Whether other servers may have expired this membership. Their devices then drop its keys. */
+  #mayHaveExpired(now: number): boolean {
+    const self = this.#table.self;
+    return self !== undefined && now >= self.origin.confirmedAt + entryTtl;
+  }
+
+  #forgetDeliveries(): void {
+    for (const generation of this.sender.listGenerations()) {
+      for (const peer of this.#table.peersById.values()) generation.forgetDelivery(peer);
+    }
+  }
+
+  #oweToAllOrigins(): void {
+    for (const origin of this.#table.origins.values()) {
       origin.owed = "both";
       origin.isReportAwaited = true;
     }
@@ -106,7 +117,12 @@ export class KeyRing {
       for (const peer of this.#table.findPeers([handle]))
         this.#removePeer(now, peer, { confirmedAt, limit, isModerated });
     }
+    const wasExpired = this.#mayHaveExpired(now);
     this.#applyEntries(now, delta);
+    if (wasExpired && !this.#mayHaveExpired(now)) {
+      this.#forgetDeliveries();
+      this.#oweToAllOrigins();
+    }
     const peers = this.#table.findPeers(delta.members.map((entry) => entry.handle));
     if (this.isSender && peers.some((peer) => peer.origin.owedPeers.has(peer) && !peer.origin.isFresh(now))) {
       this.sender.hasStaleJoiner = true;
