@@ -68,3 +68,9 @@ which each vanishes once in 12,000 s. These shares are calculated:
 Keep-alives tell the two apart, because neither a slow downlink nor slow cryptography stops them. The price is in the tail:
 those lockouts take up to 10 s, and a device that sends keep-alives without reading delays them to the key's deadline.
 The same holds for bans. P4 does not depend on reports.
+
+## An outage that ends without a snapshot
+
+`faults` failed on three of three seeds, with 1 to 14 undecryptable frames just after a pause of 45 s. Receivers had dropped the keys of the paused server's
+senders, which still counted them as delivered. Senders forgot that only at a snapshot, and a device that keeps its connection through a pause gets none.
+A delta that ends such an outage now does the same, and the three seeds pass. The random schedules had not found it.

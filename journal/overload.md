@@ -39,7 +39,13 @@ The loop had three parts:
 - One group of `GOMAXPROCS` handshakes for each pass protects running calls best, but a restart then readmits its devices too slowly; see [resume-storm](resume-storm.md).
 - Niceness did not keep other work out of these runs, because Linux schedules sessions as groups first.
 
+- Letting a late call catch up at most a quarter faster than its schedule (5da73f2) was meant to stop bursts of joins into a hall. Each wait at the gate
+  adds to that spacing, so the lag could grow: `join-storm` had a p99 of 13.6 s, and `leave-storm` needed 520,000 deliveries. Without it they had 461 ms and 249,500.
+  These are single runs on a busy host. Removed.
+
 ## What is not solved
 
 A server that is itself 2.5 s behind still gets a second dial from each device. Those handshakes now wait, but accepting them is not free. Nothing sheds the
 load of calls that are already running, so a machine that cannot carry those breaks the timing promises.
+
+The bound of 50 ms also holds joins back on a machine that is busy and not saturated, as in `soak` on 8 cores. No other value was tried.

@@ -97,3 +97,8 @@ had not been kept, so `TestMultiDiskSchedules` is a new one. Against a5ba353, 11
 | Seed 71989 | A rollback took an unacknowledged join and its room. A slow mirror returned the join 16 s after the start, with an overdue lease, and the device rejoined. | Checker: such a join is protected once its server lists it again. |
 
 Each change to the checker has a test on both sides in `internal/bench/check/disks_test.go`.
+
+## A slow handshake
+
+Of seeds 70001 to 72000, 70392 failed with a real defect. A device stalled for 5 s inside its handshake, so its resume was dated 5 s early, and its lease fired
+14.96 s after it. The Go SDK now sends a keep-alive at the first frame after such a handshake. The TypeScript SDK gives a redial 6 s, and still has the gap.
