@@ -34,6 +34,9 @@ The loop had three parts:
 | The same without nice, under `SCHED_BATCH` | 110,000 | Growing backlog. The largest server lags before the workers do, so their gates stay open. |
 | With nice, the 50 ms bound and the SDK's poll (kept) | 117,000 | 188,000 at 150 s, with about 100 dialling |
 
+On a quiet machine, alternately and three times each: a5ba353 reached 139,000 to 177,000 devices and never finished its final comparison. def5057 reached
+199,000 to 203,000 and finished, with 49,000 to 265,000 violations. [Performance](../docs/performance.md#on-one-machine) has the runs after the hall's worker got a larger heap.
+
 ## Wrong guesses
 
 - One group of `GOMAXPROCS` handshakes for each pass protects running calls best, but a restart then readmits its devices too slowly; see [resume-storm](resume-storm.md).
@@ -41,7 +44,8 @@ The loop had three parts:
 
 - Letting a late call catch up at most a quarter faster than its schedule (5da73f2) was meant to stop bursts of joins into a hall. Each wait at the gate
   adds to that spacing, so the lag could grow: `join-storm` had a p99 of 13.6 s, and `leave-storm` needed 520,000 deliveries. Without it they had 461 ms and 249,500.
-  These are single runs on a busy host. Removed.
+  These are single runs on a busy host. In three alternating runs of `peak`, the hall's p99 was 32, 32 and 17 s with it (1,103, 0 and 2 violations),
+  and 72, 4.5 and 7.8 s without (89,149, 0 and 0). Removed.
 
 ## What is not solved
 

@@ -35,7 +35,7 @@ The third row's tail was the garbage collector: on one thread it marked 147 MB i
 
 - **Resetting one timer for each call** made the runtime scan its whole timer heap, for 0.5 to 1.1 cores in the generator. Stopping it and starting another does not.
 - **Coalescing key messages between servers for 8 ms** instead of 2 gave 5.16 cores against 5.25, and added 10 to 20 ms to the median join.
-- **Fitting `peak` on 32 cores.** I estimated that 25% would do. The machine now holds 188,000 devices and not 95,000, but has nothing left for a hall.
+- **Fitting `peak` on 32 cores.** I estimated that 25% would do. A quiet machine now holds all 200,000 devices, but saturates while a hall fills.
 
 ## Not built
 
