@@ -27,9 +27,6 @@ const (
 	silenceTimeout = 2500 * time.Millisecond
 	// firstRedialJitter spreads the first dial after a connection is lost.
 	firstRedialJitter = 250 * time.Millisecond
-	// handshakeSpacing replaces limits.RedialInterval while the newest dial has reached the server: an
-	// overloaded server is not helped by more handshakes. P6: it leaves 2 s of limits.ResumeGrace.
-	handshakeSpacing = 3 * time.Second
 	// handshakeTimeout ends the oldest dial, which no later one replaces.
 	handshakeTimeout = 15 * time.Second
 )
@@ -146,7 +143,7 @@ func drawKeepAliveTime(now clock.Time) clock.Time {
 
 func (c *connector) checkDials(now clock.Time) clock.Time {
 	if count := len(c.dials); count > 0 && c.dials[count-1].isReached.Load() {
-		spacing := handshakeSpacing
+		spacing := limits.HandshakeSpacing
 		if !c.hasConnected {
 			spacing = handshakeTimeout
 		}

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/arrival"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
@@ -77,6 +78,8 @@ type Options struct {
 	Store         *store.Store
 	Mirror        Mirror
 	Router        *keyroute.Router
+	// Arrivals, if set, has the connections that may still deliver a resume.
+	Arrivals *arrival.Tracker
 	// RequireLink keeps a link to peer up until release is called. It must not block.
 	RequireLink func(peer string) (release func())
 	Limits      Limits
@@ -172,6 +175,9 @@ func NewIncarnation() (incarnation event.Incarnation) {
 // New loads the active rooms and gives each local entry an overdue lease. It fails if the store
 // cannot be read. The Engine is not ready before MarkRecovered.
 func New(options Options) (*Engine, error) {
+	if options.Arrivals == nil {
+		options.Arrivals = arrival.NewTracker(options.Clock)
+	}
 	e := &Engine{
 		options:       options,
 		wakeup:        make(chan struct{}, 1),
@@ -211,7 +217,7 @@ func New(options Options) (*Engine, error) {
 	}
 	e.now = options.Clock.Now()
 	e.readiness.outage.loadedAt = e.now
-	e.leases.GrantGrace(max(options.StartedAt.Add(resumeTimeout), e.now.Add(limits.RecoveryTimeout)))
+	e.startGrace(max(options.StartedAt.Add(resumeTimeout), e.now.Add(limits.RecoveryTimeout)))
 	return e, nil
 }
 

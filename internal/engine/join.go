@@ -13,21 +13,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-const (
-	// resumeTimeout is the grace period after a start or a stall. P6: a device that can reach the server
-	// only at the end of limits.ResumeGrace still needs its next dial and a handshake.
-	resumeTimeout = limits.ResumeGrace + limits.RedialInterval + 500*time.Millisecond
-	// While devices keep resuming after a start, each one extends the grace period by
-	// resumeGraceExtension, up to maxResumeGrace, which has the server ready within the 10 s of P3. Each
-	// also adds gracePerResume to that bound: a server that is too slow for thousands of returning devices
-	// is then ready late, instead of evicting them (P6).
-	resumeGraceExtension = 500 * time.Millisecond
-	maxResumeGrace       = 9 * time.Second
-	gracePerResume       = time.Millisecond
-	// lostJoinTimeout is how long after a start the resume of an unknown membership waits for a mirror
-	// or a peer that answers late. P6: six round trips of under 1 s. P5: the rejoin begins within 10 s.
-	lostJoinTimeout = 8 * time.Second
-)
+// lostJoinTimeout is how long after a start the resume of an unknown membership waits for a mirror
+// or a peer that answers late. P6: six round trips of under 1 s. P5: the rejoin begins within 10 s.
+const lostJoinTimeout = 8 * time.Second
 
 var errMoved = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the membership has moved to a newer connection")
 

@@ -30,6 +30,8 @@ type membership struct {
 	isAwaitingLogStatus bool
 	// keepAliveAt is the latest keep-alive on any connection.
 	keepAliveAt clock.Time
+	// countedGrace is minEndsAt of the last grace period that has counted its resume.
+	countedGrace clock.Time
 }
 
 // recordKeepAlive extends the lease, unless the membership is unconfirmed (resume.go).
@@ -119,6 +121,7 @@ func (e *Engine) updateEntry(m *membership, isSender bool, applicationData []byt
 // fireLeases commits the leave of every silent device. No limit applies to it.
 func (e *Engine) fireLeases() {
 	e.decideResumes()
+	e.extendGrace()
 	for due, ok := e.leases.PopDue(e.now); ok; due, ok = e.leases.PopDue(e.now) {
 		e.expireMembership(due)
 	}

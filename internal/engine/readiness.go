@@ -38,8 +38,7 @@ type readiness struct {
 	outage        shortOutage
 	// awaitingLogStatus has the resumed memberships that wait for evidence of a disk loss (resume.go).
 	awaitingLogStatus []*membership
-	// resumeCount counts the memberships of earlier runs whose devices have returned.
-	resumeCount int
+	grace             gracePeriod
 	// changed is closed and replaced when isReady is set.
 	changed chan struct{}
 }
@@ -102,7 +101,7 @@ func (e *Engine) detectStall(gap time.Duration) {
 		return
 	}
 	e.options.Logger.Warn("the process was stalled", "duration", gap)
-	e.leases.GrantGrace(e.now.Add(resumeTimeout))
+	e.startGrace(e.now.Add(resumeTimeout))
 	if gap >= limits.LinkTimeout && e.readiness.isRecovered {
 		e.readiness.isReady, e.readiness.outage = false, shortOutage{}
 		e.readiness.catchUpDeadline = e.now.Add(limits.RecoveryTimeout)

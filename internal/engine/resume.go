@@ -21,11 +21,7 @@ const maxUnconfirmedDuration = limits.LeaseDelay - limits.KeepAliveInterval
 // recordResume counts request as a keep-alive of m, and confirms m if its lease cannot have fired.
 func (e *Engine) recordResume(m *membership, request *joinRequest) {
 	m.recordKeepAlive(request.session.keepAliveAt)
-	if !e.readiness.isReady && m.entry.IsUnconfirmed() && !m.isAwaitingLogStatus {
-		e.readiness.resumeCount++
-		maxGrace := maxResumeGrace + time.Duration(e.readiness.resumeCount)*gracePerResume
-		e.leases.GrantGrace(min(e.now.Add(resumeGraceExtension), e.options.StartedAt.Add(maxGrace)))
-	}
+	e.countResume(m)
 	switch {
 	case !m.entry.IsUnconfirmed():
 	case m.isNew || request.isLeaseProven || e.getLogStatus() == mirror.LogIntact:

@@ -104,6 +104,7 @@ func (c *connection) run(ctx context.Context) {
 	defer c.gateway.finishTask(c)
 	r := &reader{connection: c, webSocket: webSocketReader{input: bufio.NewReaderSize(c.socket, readBufferSize)}}
 	err := r.serve(ctx)
+	c.gateway.options.Arrivals.RecordEnd(unwrapSocket(c.socket))
 
 	_, isRefusal := errors.AsType[*apierror.Error](err)
 	switch {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/arrival"
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/config"
@@ -39,6 +40,8 @@ type Options struct {
 	Authenticator *auth.Authenticator
 	// HandshakeGate, if set, delays TLS handshakes while the open connections need the CPU.
 	HandshakeGate *admission.Gate
+	// Arrivals, if set, is told the progress of each connection up to its first Join.
+	Arrivals *arrival.Tracker
 	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
 	CheckReady func() error
 	// Gatherer answers /metrics.
@@ -76,6 +79,9 @@ func New(options Options) (*Gateway, error) {
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Arrivals == nil {
+		options.Arrivals = arrival.NewTracker(options.Clock)
 	}
 	g := &Gateway{
 		options:     options,
@@ -116,6 +122,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
 		g.tasks.Go(func() { g.certificate.run(ctx) })
 	}
+	g.trackArrivals(server)
 	g.tasks.Go(func() {
 		for g.options.Clock.Sleep(ctx, idleTimeout) == nil {
 			g.accounts.removeIdle(g.options.Clock.Now())

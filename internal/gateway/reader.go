@@ -35,6 +35,7 @@ type reader struct {
 	// userID is set while the connection counts against its account, and session once Hello succeeded.
 	userID     string
 	session    Session
+	hasJoined  bool
 	hasResumed bool
 }
 
@@ -131,6 +132,10 @@ func (r *reader) handleFragment(ctx context.Context, header ws.Header) (messageC
 func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 	now := r.gateway.options.Clock.Now()
 	writtenAt := r.observeFrame(frame.GetStamp(), now)
+	if arrivals := r.gateway.options.Arrivals; !r.hasJoined {
+		arrivals.AwaitServer(unwrapSocket(r.socket))
+		defer arrivals.AwaitInput(unwrapSocket(r.socket))
+	}
 
 	messages := frame.GetMessages()
 	if r.session == nil {
@@ -204,6 +209,8 @@ func (r *reader) handleMessage(message *pb.ClientMessage, writtenAt, now clock.T
 	case *pb.ClientMessage_Join:
 		isRateLimited = !body.Join.GetIsResume() || r.hasResumed
 		r.hasResumed = r.hasResumed || body.Join.GetIsResume()
+		r.hasJoined = true
+		defer r.gateway.options.Arrivals.RecordJoin(unwrapSocket(r.socket))
 	case *pb.ClientMessage_Update, *pb.ClientMessage_IdentityRequest:
 		isRateLimited = true
 	}

@@ -76,8 +76,13 @@ func writeMessage(output *bufio.Writer, opCode ws.OpCode, payload []byte) {
 
 // closeSocket closes conn without blocking, which a TLS connection's Close does not promise.
 func closeSocket(conn net.Conn) {
+	_ = unwrapSocket(conn).Close() // It fails only if the socket is closed already.
+}
+
+// unwrapSocket returns the connection below TLS, or conn if it has no TLS.
+func unwrapSocket(conn net.Conn) net.Conn {
 	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
-		conn = wrapper.NetConn()
+		return wrapper.NetConn()
 	}
-	_ = conn.Close() // It fails only if the socket is closed already.
+	return conn
 }

@@ -47,6 +47,10 @@ const (
 	// RedialInterval is the longest time between two dials of a device or a server.
 	RedialInterval = time.Second
 
+	// HandshakeSpacing replaces RedialInterval while a device's newest dial has a TCP connection: an
+	// overloaded server is not helped by more handshakes. P6: it leaves 2 s of ResumeGrace.
+	HandshakeSpacing = 3 * time.Second
+
 	// RatchetInterval is the least time between two ratchet steps of a sender.
 	// P7: a joiner cannot decrypt frames sent more than 2 s before it joined.
 	RatchetInterval = time.Second

@@ -148,6 +148,7 @@ func (s *server) newRun(opened *store.Store, startedAt clock.Time) (r *run, err 
 		Store:         opened,
 		Mirror:        r.mirror,
 		Router:        r.router,
+		Arrivals:      s.arrivals,
 		RequireLink:   r.network.Require,
 		Limits: engine.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,

@@ -23,6 +23,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/arrival"
 	"github.com/rollcall/rollcall/internal/atomicfile"
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/clock"
@@ -66,6 +67,7 @@ type server struct {
 	Options
 	secrets    atomic.Pointer[config.Secrets]
 	signingKey atomic.Pointer[ed25519.PrivateKey]
+	arrivals   *arrival.Tracker
 
 	mu sync.Mutex
 	// current is nil between runs, when failure says why. Both are nil while the first run loads.
@@ -93,6 +95,7 @@ func Run(ctx context.Context, options Options) error {
 	if err := s.applyDefaults(); err != nil {
 		return err
 	}
+	s.arrivals = arrival.NewTracker(s.Clock)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s})
 	authenticator := auth.New(auth.Options{ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, Clock: s.Clock, Logger: s.Logger})
@@ -103,6 +106,7 @@ func Run(ctx context.Context, options Options) error {
 		Admin:         adminService{s},
 		Authenticator: authenticator,
 		HandshakeGate: handshakeGate,
+		Arrivals:      s.arrivals,
 		CheckReady:    s.checkReady,
 		Gatherer:      prometheus.Gatherers{registry, prometheus.GathererFunc(s.gatherRunMetrics)},
 		Pages:         pages.NewHandler(),
@@ -120,6 +124,7 @@ func Run(ctx context.Context, options Options) error {
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
 	if sockets, isTCP := listener.(*tcp.Listener); isTCP {
 		limitConnections(sockets)
+		sockets.SetOverflowHandler(s.arrivals.RecordOverflow)
 	}
 	// Handshakes would take the cores from the loading. Connections are accepted meanwhile, because one
 	// that overflows the listener's queue costs its device seconds.

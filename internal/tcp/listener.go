@@ -15,6 +15,8 @@ type Listener struct {
 	slots  *semaphore.Weighted
 	ctx    context.Context
 	cancel context.CancelFunc
+	// handleOverflow may be nil.
+	handleOverflow func()
 }
 
 // NewListener wraps a TCP listener.
@@ -28,10 +30,17 @@ func (l *Listener) SetLimit(connectionCount int) {
 	l.slots = semaphore.NewWeighted(int64(connectionCount))
 }
 
+// SetOverflowHandler makes Accept call handle when it finds the accept queue full. Only Accept shortens
+// the queue, so it misses no overflow. It must precede Accept.
+func (l *Listener) SetOverflowHandler(handle func()) { l.handleOverflow = handle }
+
 // Accept implements net.Listener.
 func (l *Listener) Accept() (net.Conn, error) {
 	if l.slots.Acquire(l.ctx, 1) != nil {
 		return nil, net.ErrClosed
+	}
+	if l.handleOverflow != nil && isAcceptQueueFull(l.Listener) {
+		l.handleOverflow()
 	}
 	socket, err := l.Listener.Accept()
 	if err != nil {

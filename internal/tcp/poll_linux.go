@@ -15,16 +15,28 @@ func HasInput(connection net.Conn) bool { return hasEvent(connection, unix.POLLI
 
 // hasEvent reports false for a connection without a socket, and on an error.
 func hasEvent(connection net.Conn, event int16) (isSet bool) {
-	socket, isSocket := connection.(syscall.Conn)
-	if !isSocket {
-		return false
-	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			polled := []unix.PollFd{{Fd: int32(descriptor), Events: event}}
-			count, _ := unix.Poll(polled, 0)
-			isSet = count > 0
-		})
-	}
+	controlSocket(connection, func(descriptor uintptr) {
+		count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: event}}, 0)
+		isSet = count > 0
+	})
 	return isSet
+}
+
+// isAcceptQueueFull reports false for a listener without a socket, and on an error.
+func isAcceptQueueFull(listener net.Listener) (isFull bool) {
+	controlSocket(listener, func(descriptor uintptr) {
+		// For a listener, Unacked is the length of the queue and Sacked its limit.
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		isFull = err == nil && info.Unacked > info.Sacked
+	})
+	return isFull
+}
+
+// controlSocket calls control with the descriptor of owner, if it has an open one.
+func controlSocket(owner any, control func(descriptor uintptr)) {
+	if socket, isSocket := owner.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(control)
+		}
+	}
 }

@@ -9,3 +9,5 @@ func IsClosedByPeer(net.Conn) bool { return false }
 
 // HasInput reports false, which callers must allow for anyway.
 func HasInput(net.Conn) bool { return false }
+
+func isAcceptQueueFull(net.Listener) bool { return false }

@@ -1,0 +1,115 @@
+// Package arrival tracks connections from their accept to their first Join, so that a server's grace
+// period does not end while it is itself the reason that a device has not resumed (P6).
+//
+// Nothing here is authenticated, so the caller must bound how long it waits. See journal/resume-storm.md.
+package arrival
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+const (
+	// inputTimeout is how long a connection counts while the server waits for its next input: a round
+	// trip of under 1 s, and some slack. An idle connection therefore delays nothing for long.
+	inputTimeout = 1500 * time.Millisecond
+	// minSlowDuration is the age from which a connection that ends without a Join may have cost its
+	// device the deadline: a dial that timed out, or the probe that precedes a browser's dial.
+	minSlowDuration = 500 * time.Millisecond
+	// overflowTimeout covers the next dial of a device whose connection the accept queue has dropped.
+	overflowTimeout = limits.HandshakeSpacing + 500*time.Millisecond
+)
+
+// Tracker is safe for concurrent use. Its methods ignore a socket that is not pending.
+type Tracker struct {
+	clock clock.Clock
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// deadline is the latest accept of a connection that counts.
+	deadline clock.Time
+	pending  map[net.Conn]connection
+}
+
+type connection struct {
+	acceptedAt clock.Time
+	// inputDueAt is zero while the connection waits for the server.
+	inputDueAt clock.Time
+}
+
+// NewTracker returns a Tracker whose deadline has passed.
+func NewTracker(source clock.Clock) *Tracker {
+	return &Tracker{clock: source, pending: map[net.Conn]connection{}}
+}
+
+// Add records an accepted connection.
+func (t *Tracker) Add(socket net.Conn) {
+	now := t.clock.Now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.pending[socket] = connection{acceptedAt: now, inputDueAt: now.Add(inputTimeout)}
+}
+
+// AwaitServer records that the server has read input of socket, and has yet to answer it.
+func (t *Tracker) AwaitServer(socket net.Conn) { t.setInputDueTime(socket, 0) }
+
+// AwaitInput records that the server has answered all the input of socket.
+func (t *Tracker) AwaitInput(socket net.Conn) {
+	t.setInputDueTime(socket, t.clock.Now().Add(inputTimeout))
+}
+
+func (t *Tracker) setInputDueTime(socket net.Conn, dueAt clock.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if c, isPending := t.pending[socket]; isPending {
+		c.inputDueAt = dueAt
+		t.pending[socket] = c
+	}
+}
+
+// RecordJoin forgets a connection whose Join has been handled.
+func (t *Tracker) RecordJoin(socket net.Conn) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.pending, socket)
+}
+
+// RecordEnd forgets a connection that will deliver no Join. After a slow one, its device has time to dial again.
+func (t *Tracker) RecordEnd(socket net.Conn) {
+	now := t.clock.Now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if c, isPending := t.pending[socket]; isPending && c.acceptedAt <= t.deadline && now.Sub(c.acceptedAt) >= minSlowDuration {
+		t.deadline = max(t.deadline, now.Add(limits.RedialInterval))
+	}
+	delete(t.pending, socket)
+}
+
+// RecordOverflow records that the accept queue is full.
+func (t *Tracker) RecordOverflow() { t.ExtendDeadline(t.clock.Now().Add(overflowTimeout)) }
+
+// ExtendDeadline makes the connections count that are accepted by deadline.
+func (t *Tracker) ExtendDeadline(deadline clock.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deadline = max(t.deadline, deadline)
+}
+
+// IsJoinExpected reports whether a connection that counts can still be accepted, or deliver its Join.
+func (t *Tracker) IsJoinExpected(now clock.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now < t.deadline {
+		return true
+	}
+	for _, c := range t.pending {
+		if c.acceptedAt <= t.deadline && (c.inputDueAt == 0 || now < c.inputDueAt) {
+			return true
+		}
+	}
+	return false
+}

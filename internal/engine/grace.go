@@ -1,0 +1,61 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+const (
+	// resumeTimeout is the least grace period after a start or a stall. P6: a device that can reach the
+	// server only at the end of limits.ResumeGrace still needs its next dial.
+	resumeTimeout = limits.ResumeGrace + limits.RedialInterval + 500*time.Millisecond
+	// resumeGraceExtension follows each resume, since more may be unread or in the accept queue.
+	resumeGraceExtension = 500 * time.Millisecond
+
+	// maxResumeGrace bounds the grace period. P3: the server is ready within 10 s.
+	maxResumeGrace = 9 * time.Second
+	// Each resume adds gracePerResume to that bound, up to maxResumeGap after the last one. A server that
+	// is too slow for its returning devices is then ready late, instead of evicting them (P6). A resume is
+	// authenticated and counts once, so no flood of connections moves the bound.
+	gracePerResume = 10 * time.Millisecond
+	maxResumeGap   = 5 * time.Second
+)
+
+// gracePeriod is the time after a start or a stall in which no lease fires. Until the server is ready,
+// it goes on for as long as a connection that arrived in time may still deliver a resume.
+type gracePeriod struct {
+	minEndsAt, endsAt clock.Time
+	resumeCount       int
+	lastResumeAt      clock.Time
+}
+
+func (g *gracePeriod) getMaxEndTime() clock.Time {
+	bound := g.minEndsAt.Add(maxResumeGrace - resumeTimeout)
+	return max(bound, min(bound.Add(time.Duration(g.resumeCount)*gracePerResume), g.lastResumeAt.Add(maxResumeGap)))
+}
+
+func (e *Engine) startGrace(minEndsAt clock.Time) {
+	e.readiness.grace = gracePeriod{minEndsAt: minEndsAt, endsAt: minEndsAt}
+	e.leases.GrantGrace(minEndsAt)
+	e.options.Arrivals.ExtendDeadline(minEndsAt)
+}
+
+// countResume counts the first resume or keep-alive of m in the grace period.
+func (e *Engine) countResume(m *membership) {
+	if grace := &e.readiness.grace; !e.readiness.isReady && m.countedGrace != grace.minEndsAt {
+		m.countedGrace, grace.lastResumeAt = grace.minEndsAt, e.now
+		grace.resumeCount++
+		e.options.Arrivals.ExtendDeadline(e.now.Add(resumeGraceExtension))
+	}
+}
+
+// extendGrace must run before any lease fires.
+func (e *Engine) extendGrace() {
+	grace := &e.readiness.grace
+	if !e.readiness.isReady && grace.endsAt <= e.now && e.now < grace.getMaxEndTime() && e.options.Arrivals.IsJoinExpected(e.now) {
+		grace.endsAt = min(e.now.Add(tickInterval), grace.getMaxEndTime())
+		e.leases.GrantGrace(grace.endsAt)
+	}
+}
