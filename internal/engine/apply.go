@@ -96,9 +96,11 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 		e.detachOrigin(writer)
 	}
 	if isNew {
+		if writer == r.own && source != fromLocal {
+			e.recordLostEvent()
+		}
 		e.applyContent(writer, applied, source, isHistory)
 		e.storeEvent(r, applied, source)
-		e.readiness.hasLostEvents = e.readiness.hasLostEvents || (writer == r.own && source != fromLocal)
 	}
 	if position.Record(applied, isNew); position.IsDigestStale() {
 		if position.Hashed == mark.Complete {

@@ -55,6 +55,8 @@ type Mirror interface {
 	NotifyMirrored(index uint64, notify func(isMirrored bool))
 	// GetLogStatus reports whether the disk may have lost records of earlier runs.
 	GetLogStatus() mirror.LogStatus
+	// RecordLoss adds to batch that later runs must report a loss.
+	RecordLoss(batch *store.Batch)
 	// ClearLoss adds to batch that no live membership depends on lost records any more.
 	ClearLoss(batch *store.Batch)
 }

@@ -97,6 +97,7 @@ type absentMirror struct{}
 
 func (absentMirror) Append(*store.Batch, []byte) uint64         { return 1 }
 func (absentMirror) GetLogStatus() mirror.LogStatus             { return mirror.LogUnverified }
+func (absentMirror) RecordLoss(*store.Batch)                    {}
 func (absentMirror) ClearLoss(*store.Batch)                     {}
 func (absentMirror) MarkDurable(uint64)                         {}
 func (absentMirror) NotifyMirrored(_ uint64, notify func(bool)) { notify(false) }

@@ -142,7 +142,7 @@ func (e *Engine) checkReady() {
 		return
 	}
 	e.readiness.isReady = true
-	if e.options.Mirror.GetLogStatus() == mirror.LogTruncated {
+	if e.getLogStatus() == mirror.LogTruncated {
 		e.options.Mirror.ClearLoss(e.getWrites())
 	}
 	close(e.readiness.changed)

@@ -39,12 +39,24 @@ func (e *Engine) isLeaseProven(join *pb.Join, writtenAt clock.Time) bool {
 	return unconfirmedDuration-writtenAt.Sub(e.options.StartedAt) < maxUnconfirmedDuration
 }
 
+// recordLostEvent runs before an own event that the disk lacked is stored. That destroys the evidence of
+// the loss, so the disk keeps a mark until the server is ready.
+func (e *Engine) recordLostEvent() {
+	if !e.readiness.hasLostEvents && !e.readiness.isReady {
+		e.options.Mirror.RecordLoss(e.getWrites())
+	}
+	e.readiness.hasLostEvents = true
+}
+
 // getLogStatus adds the peers' evidence to the mirrors'. P6: a log that nobody has shown to be truncated
 // within lostJoinTimeout counts as intact.
 func (e *Engine) getLogStatus() mirror.LogStatus {
 	switch status := e.options.Mirror.GetLogStatus(); {
 	case e.readiness.hasLostEvents:
 		return mirror.LogTruncated
+	case status == mirror.LogIntact && !e.readiness.hasCaughtUp:
+		// A peer may have events that the mirrors missed.
+		return mirror.LogUnverified
 	case status == mirror.LogUnverified && e.readiness.hasCaughtUp && !e.mayRecoverLostJoins():
 		return mirror.LogIntact
 	default:

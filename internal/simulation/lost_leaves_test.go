@@ -67,6 +67,44 @@ func TestLostLeaveWithoutAWitnessRevivesNoMembership(t *testing.T) {
 	}
 }
 
+func TestRollbackThatOnlyAServerOfTheRoomShowsRevivesNoMembership(t *testing.T) {
+	const nonMirror = 3
+	recoveries := map[string]func(*fixture){
+		"the mirrors answer first": func(f *fixture) {
+			f.degradeLinks(nonMirror, memnet.Conditions{Latency: 100 * time.Millisecond})
+		},
+		"a crash follows the catch-up": func(f *fixture) {
+			f.Network.Heal(f.Servers[nonMirror].Name, f.Servers[serverA].Name)
+			time.Sleep(5 * time.Second)
+			f.restartServer(serverA, nil)
+		},
+	}
+	for name, recoverServer := range recoveries {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 4, func(f *fixture) {
+				absent, b := f.join(serverA, "absent"), f.join(nonMirror, "b")
+				time.Sleep(5 * time.Second)
+				f.requireNoError(f.Servers[serverA].CopyData(0))
+				f.cutServer(serverB)
+				f.cutServer(serverC)
+				f.join(serverA, "leaver").hangUp()
+				f.waitUntil(10*time.Second, f.verifyCall(absent, b))
+				departedID := absent.GetMembershipID()
+				f.cutServer(serverA)
+				absent.disconnect()
+				time.Sleep(25 * time.Second)
+				f.restartServer(serverA, restoreFirstCopy)
+				recoverServer(f)
+				f.Network.HealAll()
+				f.waitUntil(10*time.Second, f.verifyCall(absent, b))
+				if absent.GetMembershipID() == departedID {
+					f.Error("the membership whose lease had fired was resumed")
+				}
+			})
+		})
+	}
+}
+
 func TestLongOutageWithAnIntactDiskEndsNoMembership(t *testing.T) {
 	preparations := map[string]func(*fixture){
 		"one mirror is down": func(f *fixture) { f.Servers[serverC].CutPower() },

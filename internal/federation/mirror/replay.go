@@ -97,7 +97,7 @@ func (r *recovery) replayRun(run verifiedRun) error {
 	batch.AppendLogRecords(store.OwnLog, &segment.stored, run.records...)
 	r.markHeldLogsIncomplete(batch)
 	if !r.isRecovered() {
-		batch.SetLogComplete(store.OwnLog, false)
+		r.RecordLoss(batch)
 	}
 	if err := r.options.Store.Apply(batch); err != nil {
 		return err

@@ -30,6 +30,9 @@ func (m *Mirror) GetLogStatus() LogStatus {
 	}
 }
 
+// RecordLoss adds to batch that the disk has lost records, so that later runs report it.
+func (m *Mirror) RecordLoss(batch *store.Batch) { batch.SetLogComplete(store.OwnLog, false) }
+
 // ClearLoss adds to batch that the caller has dealt with the lost records, so that later runs do not
-// report them. A new database lacks this mark, and a replay during recovery removes it.
+// report them. A new database lacks this mark, and RecordLoss removes it.
 func (m *Mirror) ClearLoss(batch *store.Batch) { batch.SetLogComplete(store.OwnLog, true) }
