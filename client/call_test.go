@@ -253,6 +253,23 @@ func TestSlowHandshakeCompletes(t *testing.T) {
 	})
 }
 
+func TestOnlyASlowHandshakeIsFollowedByAKeepAliveAtOnce(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]int32{3500 * time.Millisecond: 1, 4500 * time.Millisecond: 2} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runWithFederation(t, func(t *testing.T, f *testFederation) {
+				dialer, options := &stallingDialer{host: f.network.GetHost("alice")}, f.newOptions(0, "alice")
+				options.Dial = dialer.dial
+				dialer.isStalled.Store(true)
+				time.AfterFunc(delay, func() { dialer.isStalled.Store(false) })
+				var keepAliveCount atomic.Int32
+				f.joinWith(options, client.JoinOptions{Observer: &client.Observer{KeepAliveSent: func() { keepAliveCount.Add(1) }}})
+				time.Sleep(200 * time.Millisecond)
+				requireEqual(t, "count of joins and keep-alives", keepAliveCount.Load(), expectedCount)
+			})
+		})
+	}
+}
+
 func TestFirstJoinFailsWithItsCause(t *testing.T) {
 	runWithFederation(t, func(t *testing.T, f *testFederation) {
 		for expected, change := range map[string]func(*client.Options){

@@ -309,7 +309,7 @@ func (c *connector) readFrames(source *connection) error {
 		source.isHandlingFrame.Store(true)
 		if isFirst := !source.isWelcomed.Swap(true); isFirst || c.isSilent.Load() {
 			c.recordAnswer(source)
-			// P6: until it is echoed, the server dates frames by the start of the handshake.
+			// P6: until it is echoed, the server dates frames by the WebSocket upgrade, which a slow dial may have read late.
 			if now := c.clock.Now(); isFirst && now.Sub(source.startedAt) >= limits.KeepAliveInterval {
 				c.requestKeepAlive(now)
 			}

@@ -28,3 +28,23 @@ func TestAcknowledgementsThatArriveTogetherDoNotOpenTheWindow(t *testing.T) {
 		t.Errorf("the window has %d bytes at %d bytes/s, expected at most %d", w.size, sizePerSecond, initialWindowSize)
 	}
 }
+
+func TestPunctualAcknowledgementsOpenTheWindowToTheRateTimesTheTargetDelay(t *testing.T) {
+	const batchSize, batchInterval, flightBatchCount = 100_000, 10 * time.Millisecond, 20
+	const roundTrip = flightBatchCount * batchInterval
+	var w sendWindow
+	w.forgetCapacity()
+	for index := range 5 * flightBatchCount {
+		now := clock.Epoch.Add(time.Duration(index) * batchInterval)
+		if number := int64(index - flightBatchCount + 1); number > 0 {
+			if err := w.observeAck(number, now.Add(-roundTrip/2), now); err != nil {
+				t.Fatal(err)
+			}
+		}
+		w.recordSent(LaneKeys, batchSize)
+		w.endBatch(now)
+	}
+	if expected := int64(batchSize * (roundTrip + minTargetDelay) / batchInterval); w.size != expected {
+		t.Errorf("the window has %d bytes, expected %d", w.size, expected)
+	}
+}

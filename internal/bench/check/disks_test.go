@@ -213,3 +213,22 @@ func TestReceiptIsNotDatedBeforeItsConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestJoinReceiptIsNotDatedBeforeItsConnection(t *testing.T) {
+	for _, hasReconnected := range []bool{false, true} {
+		h := newHistory(t, newFault(Partition, 1, 25, 1), newFault(Wipe, 20, 21, 1))
+		h.advanceTo(15)
+		h.bob.RecordInterruption(h.now)
+		h.advanceTo(40)
+		h.bob.RecordResumption(h.now)
+		if hasReconnected {
+			h.bob.RecordConnect(h.now)
+		}
+		unmirrored := h.newReceipt()
+		unmirrored.IsMirrored = false
+		h.bob.RecordJoinReceipt(h.now, unmirrored)
+		if isExcused := h.isLossExcused(h.receipts[len(h.receipts)-1]); isExcused == hasReconnected {
+			t.Errorf("with hasReconnected %t, isLossExcused is %t", hasReconnected, isExcused)
+		}
+	}
+}
