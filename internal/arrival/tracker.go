@@ -17,9 +17,11 @@ const (
 	// inputTimeout is how long a connection counts while the server waits for its next input: a round
 	// trip of under 1 s, and some slack. An idle connection therefore delays nothing for long.
 	inputTimeout = 1500 * time.Millisecond
-	// minSlowDuration is the age from which a connection that ends without a Join may have cost its
-	// device the deadline: a dial that timed out, or the probe that precedes a browser's dial.
-	minSlowDuration = 500 * time.Millisecond
+	// redialAgeFactor times the age of a connection that ends without a Join, which is at least one round
+	// trip, covers the accept of the next one. A browser's probe is followed by its WebSocket in this way.
+	redialAgeFactor = 3
+	// minSlowAge is the age from which a connection may have waited in the server's queues.
+	minSlowAge = 500 * time.Millisecond
 	// overflowTimeout covers the next dial of a device whose connection the accept queue has dropped.
 	overflowTimeout = limits.HandshakeSpacing + 500*time.Millisecond
 )
@@ -30,9 +32,9 @@ type Tracker struct {
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// deadline is the latest accept of a connection that counts.
-	deadline clock.Time
-	pending  map[net.Conn]connection
+	// deadline is the latest accept of a connection that counts. grantedDeadline leaves out the redials.
+	deadline, grantedDeadline clock.Time
+	pending                   map[net.Conn]connection
 }
 
 type connection struct {
@@ -78,15 +80,20 @@ func (t *Tracker) RecordJoin(socket net.Conn) {
 	delete(t.pending, socket)
 }
 
-// RecordEnd forgets a connection that will deliver no Join. After a slow one, its device has time to dial again.
+// RecordEnd forgets a connection that will deliver no Join. Its device gets time to dial again, and a second
+// time only after a slow connection, so that a series of ordinary requests extends nothing.
 func (t *Tracker) RecordEnd(socket net.Conn) {
 	now := t.clock.Now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if c, isPending := t.pending[socket]; isPending && c.acceptedAt <= t.deadline && now.Sub(c.acceptedAt) >= minSlowDuration {
-		t.deadline = max(t.deadline, now.Add(limits.RedialInterval))
+	c, isPending := t.pending[socket]
+	if !isPending {
+		return
 	}
 	delete(t.pending, socket)
+	if age := now.Sub(c.acceptedAt); c.acceptedAt <= t.grantedDeadline || (c.acceptedAt <= t.deadline && age >= minSlowAge) {
+		t.deadline = max(t.deadline, now.Add(min(redialAgeFactor*age, limits.RedialInterval)))
+	}
 }
 
 // RecordOverflow records that the accept queue is full.
@@ -96,7 +103,7 @@ func (t *Tracker) RecordOverflow() { t.ExtendDeadline(t.clock.Now().Add(overflow
 func (t *Tracker) ExtendDeadline(deadline clock.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.deadline = max(t.deadline, deadline)
+	t.deadline, t.grantedDeadline = max(t.deadline, deadline), max(t.grantedDeadline, deadline)
 }
 
 // IsJoinExpected reports whether a connection that counts can still be accepted, or deliver its Join.

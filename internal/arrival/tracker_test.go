@@ -19,16 +19,18 @@ func TestJoinIsExpectedUntil(t *testing.T) {
 		steps      steps
 		expectedMs int64
 	}{
-		"no connection":         {nil, 6500},
-		"early idle connection": {steps{1000: add}, 6500},
-		"late idle connection":  {steps{6000: add}, 7500},
-		"queue at the server":   {steps{1000: add, 1100: awaitServer, 9000: awaitInput, 9900: recordJoin}, 9900},
-		"dial that times out":   {steps{1000: add, 1100: awaitServer, 11000: recordEnd}, 12000},
-		"redial":                {steps{1000: add, 1100: awaitServer, 11000: recordEnd, 11900: add, 12100: awaitServer, 15000: recordJoin}, 15000},
-		"fast request":          {steps{6000: add, 6400: recordEnd}, 6500},
-		"after the deadline":    {steps{6600: add, 6700: awaitServer, 9000: recordEnd}, 6500},
-		"close after the Join":  {steps{1000: add, 6000: recordJoin, 6100: awaitInput, 6400: recordEnd}, 6500},
-		"accept queue overflow": {steps{6000: func(tracker *Tracker, _ net.Conn) { tracker.RecordOverflow() }}, 9500},
+		"no connection":           {nil, 6500},
+		"early idle connection":   {steps{1000: add}, 6500},
+		"late idle connection":    {steps{6000: add}, 7500},
+		"queue at the server":     {steps{1000: add, 1100: awaitServer, 9000: awaitInput, 9900: recordJoin}, 9900},
+		"dial that times out":     {steps{1000: add, 1100: awaitServer, 11000: recordEnd}, 12000},
+		"redial":                  {steps{1000: add, 1100: awaitServer, 11000: recordEnd, 11900: add, 12100: awaitServer, 15000: recordJoin}, 15000},
+		"fast request":            {steps{6000: add, 6100: recordEnd}, 6500},
+		"probe before a dial":     {steps{6300: add, 6500: recordEnd, 6900: add, 7300: recordJoin}, 7300},
+		"series of fast requests": {steps{6300: add, 6500: recordEnd, 6800: add, 7000: recordEnd}, 7100},
+		"after the deadline":      {steps{6600: add, 6700: awaitServer, 9000: recordEnd}, 6500},
+		"close after the Join":    {steps{1000: add, 6000: recordJoin, 6100: awaitInput, 6400: recordEnd}, 6500},
+		"accept queue overflow":   {steps{6000: func(tracker *Tracker, _ net.Conn) { tracker.RecordOverflow() }}, 9500},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
