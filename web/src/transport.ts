@@ -10,9 +10,13 @@ const keepAliveInterval = 3.9 * second;
 const silenceTimeout = 2.5 * second;
 /** A script sees no bytes until a whole message has arrived, and a snapshot can be large. */
 const snapshotSilenceTimeout = 10 * second;
-/** Leaves less than 5 s between TCP connection attempts, which is how long a restarted server waits. */
 const redialTimeout = 6 * second;
 const firstDialTimeout = 15 * second;
+/**
+ * P6: TCP repeats a dropped connection attempt after 1, 3 and 7 s, which can miss a restarted server's
+ * grace period. A dial that hangs is therefore probed at this interval, which is below the first of those.
+ */
+const probeInterval = 0.9 * second;
 /** One in this many dials skips the probe, in case something blocks HTTP requests but not WebSockets. */
 const unprobedDialPeriod = 32;
 
@@ -36,7 +40,10 @@ export interface TransportListener {
 }
 
 interface Dial {
+  readonly startedAt: number;
   readonly abortController: AbortController;
+  /** Aborts the latest probe that the dial's delay has caused. */
+  probeAbortController?: AbortController;
   connection?: Connection;
   token?: string;
 }
@@ -53,10 +60,13 @@ export class Transport implements ConnectionListener {
   #dialCount = 0;
   #earliestDialTime = 0;
   #hasConnected = false;
+  /** P6: until it is echoed, the server dates frames by the WebSocket upgrade, which a slow dial may have read late. */
+  #needsEcho = false;
   readonly #keepAliveTimer: Timer;
   readonly #silenceTimer: Timer;
   readonly #redialTimer: Timer;
   readonly #dialTimeoutTimer: Timer;
+  readonly #probeTimer: Timer;
 
   constructor(
     private readonly options: TransportOptions,
@@ -69,6 +79,7 @@ export class Transport implements ConnectionListener {
     );
     this.#redialTimer = new Timer(clock, () => void this.#startDial());
     this.#dialTimeoutTimer = new Timer(clock, () => this.#failDial(new Error("the connection attempt timed out")));
+    this.#probeTimer = new Timer(clock, () => this.#probeDuringDial());
     void this.#startDial();
   }
 
@@ -94,15 +105,15 @@ export class Transport implements ConnectionListener {
   }
 
   handleOpen(connection: Connection): void {
-    const token = this.#dial?.token;
-    if (this.#dial?.connection !== connection || token === undefined) return;
-    this.#dial = undefined;
-    this.#dialTimeoutTimer.stop();
+    const dial = this.#dial;
+    if (dial?.connection !== connection || dial.token === undefined) return;
+    this.#endDial();
+    this.#needsEcho = this.options.clock.getTime() - dial.startedAt >= keepAliveInterval;
     if (this.#standby) this.active?.close();
     else this.#standby = this.active;
     this.active = connection;
     this.#hasConnected = true;
-    connection.send({ case: "hello", value: { token, deviceId: this.options.deviceId } });
+    connection.send({ case: "hello", value: { token: dial.token, deviceId: this.options.deviceId } });
     this.#silenceTimer.stop();
     this.#expectAnswer();
     this.listener.handleConnection(connection);
@@ -115,6 +126,8 @@ export class Transport implements ConnectionListener {
     this.#standby?.close();
     this.#standby = undefined;
     this.#dialCount = 0;
+    if (this.#needsEcho) this.sendKeepAlive();
+    this.#needsEcho = false;
     this.listener.handleFrame(connection, frame, dates);
     if (!this.failure) return;
     this.failure = undefined;
@@ -151,20 +164,40 @@ export class Transport implements ConnectionListener {
     );
   }
 
-  async #startDial(): Promise<void> {
+  async #startDial(needsProbe = this.#dialCount++ % unprobedDialPeriod !== 0): Promise<void> {
     const { clock, serverUrl, socketConstructor, probeServer } = this.options;
-    const dial: Dial = { abortController: new AbortController() };
+    const dial: Dial = { startedAt: clock.getTime(), abortController: new AbortController() };
     this.#dial = dial;
     this.#earliestDialTime = clock.getTime() + ((1 + Math.random()) * second) / 2;
     this.#dialTimeoutTimer.start(this.#hasConnected ? redialTimeout : firstDialTimeout);
+    if (this.#hasConnected) this.#probeTimer.start(probeInterval);
     try {
-      if (this.#dialCount++ % unprobedDialPeriod !== 0) await probeServer?.(dial.abortController.signal);
+      if (needsProbe) await probeServer?.(dial.abortController.signal);
       dial.token = await getToken(this.options);
       if (this.#dial !== dial) return;
       dial.connection = new Connection(socketConstructor, `${serverUrl.replace(/^http/, "ws")}/v1/device`, clock, this);
     } catch (error) {
       if (this.#dial === dial) this.#failDial(convertToError(error));
     }
+  }
+
+  /** Replaces the dial once a probe is answered after one that was not: the server has then just returned. */
+  #probeDuringDial(): void {
+    const dial = this.#dial;
+    if (!dial || !this.options.probeServer) return;
+    const unanswered = dial.probeAbortController;
+    unanswered?.abort();
+    dial.probeAbortController = new AbortController();
+    const { signal } = dial.probeAbortController;
+    this.#probeTimer.start(probeInterval);
+    const handleAnswer = () => {
+      if (signal.aborted) return;
+      this.#probeTimer.stop();
+      if (!unanswered) return;
+      this.#cancelDial();
+      void this.#startDial(false);
+    };
+    this.options.probeServer(signal).then(handleAnswer, () => undefined);
   }
 
   #failDial(error: Error): void {
@@ -174,9 +207,15 @@ export class Transport implements ConnectionListener {
 
   #cancelDial(): void {
     this.#redialTimer.stop();
-    this.#dialTimeoutTimer.stop();
-    this.#dial?.abortController.abort();
     this.#dial?.connection?.close();
+    this.#endDial();
+  }
+
+  #endDial(): void {
+    this.#dialTimeoutTimer.stop();
+    this.#probeTimer.stop();
+    this.#dial?.abortController.abort();
+    this.#dial?.probeAbortController?.abort();
     this.#dial = undefined;
   }
 }

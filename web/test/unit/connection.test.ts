@@ -12,6 +12,7 @@ import {
   type ServerMessageSchema,
 } from "../../src/generated/rollcall/v1/device_pb.js";
 import { Client, type Clock, ErrorCode, type Socket } from "../../src/index.js";
+import { Transport } from "../../src/transport.js";
 import { waitUntil } from "../support/wait.js";
 
 const options = { serverUrl: "https://a.example", token: "token", deviceId: "device", userId: "@user:a" };
@@ -77,8 +78,7 @@ class ScriptedSocket extends EventTarget {
   }
 }
 
-async function joinCall() {
-  const clock = new VirtualClock();
+function createSocketClass() {
   const sockets: ScriptedSocket[] = [];
   const WebSocket = class extends ScriptedSocket {
     constructor() {
@@ -86,6 +86,12 @@ async function joinCall() {
       sockets.push(this);
     }
   } as unknown as new () => Socket;
+  return { sockets, WebSocket };
+}
+
+async function joinCall() {
+  const clock = new VirtualClock();
+  const { sockets, WebSocket } = createSocketClass();
   const call = new Client({ ...options, clock, WebSocket }).startJoin("!room:a");
   const socket = await waitUntil("a dial", 5_000, () => sockets[0]);
   const { requestId, publicKey } = await socket.open();
@@ -123,6 +129,69 @@ test("dials that hang are replaced", async () => {
     sockets.map(({ isClosed }) => isClosed),
     [true, true, true, false],
   );
+});
+
+test("only a slow handshake is followed by a keep-alive at once", async () => {
+  for (const [duration, expectedCount] of [
+    [3.5 * second, 0],
+    [5.5 * second, 1],
+  ] as const) {
+    const { clock, sockets, socket } = await joinCall();
+    socket.dispatchEvent(new Event("close"));
+    while (!sockets[1]) await clock.advance(0.1 * second);
+    await clock.advance(duration);
+    await sockets[1].open();
+    assert.equal(sockets[1].listMessages("keepAlive").length, expectedCount);
+    sockets[1].deliver({ case: "delta", value: {} });
+    assert.equal(sockets[1].listMessages("keepAlive").length, expectedCount);
+  }
+});
+
+/** Returns a Transport's sockets and probes, once it has begun to replace a lost connection. */
+async function startRedial() {
+  const clock = new VirtualClock();
+  const { sockets, WebSocket } = createSocketClass();
+  const probes: { signal: AbortSignal; resolve: () => void }[] = [];
+  const probeServer = (signal: AbortSignal) => new Promise<void>((resolve) => probes.push({ signal, resolve }));
+  const ignore = () => undefined;
+  const transport = new Transport(
+    { ...options, clock, socketConstructor: WebSocket, probeServer },
+    { handleConnection: ignore, handleFrame: ignore, handleStatus: ignore },
+  );
+  await clock.advance(second);
+  sockets[0]?.dispatchEvent(new Event("open"));
+  sockets[0]?.deliver({ case: "welcome", value: {} });
+  sockets[0]?.dispatchEvent(new Event("close"));
+  await clock.advance(0.25 * second);
+  return { transport, clock, sockets, probes };
+}
+
+test("a dial that an outage has dropped is replaced within a second of the server's return", async () => {
+  // The first dial hangs in its WebSocket, and the second in its probe.
+  for (const outage of [3.1 * second, 9.5 * second]) {
+    const { transport, clock, sockets, probes } = await startRedial();
+    await clock.advance(outage);
+    const droppedProbeCount = probes.length;
+    for (let step = 0; step < 10; step++) {
+      await clock.advance(0.1 * second);
+      for (const probe of probes.slice(droppedProbeCount)) probe.resolve();
+    }
+    await clock.advance(0);
+    assert.deepEqual(
+      sockets.map(({ isClosed }) => isClosed),
+      [true, true, false],
+    );
+    transport.close();
+    assert.deepEqual([clock.timers.size, probes.every(({ signal }) => signal.aborted)], [0, true]);
+  }
+});
+
+test("a slow dial to a server that answers HTTP is kept, and probed once", async () => {
+  const { clock, sockets, probes } = await startRedial();
+  await clock.advance(second);
+  probes[0]?.resolve();
+  await clock.advance(4 * second);
+  assert.deepEqual([sockets.length, sockets[1]?.isClosed, probes.length], [2, false, 1]);
 });
 
 test("a frame that does not decode replaces the connection", async () => {

@@ -67,6 +67,22 @@ test("a member with a low-order public key gets no key, and the others do", asyn
   assert.equal(bundle.ciphertexts.length, 48);
 });
 
+test("a confirmed key is repeated only after an outage that expired its sender", () => {
+  for (const [outage, expectedCount] of [
+    [30 * second, 0],
+    [35 * second, 1],
+  ] as const) {
+    const fixture = new Fixture([createEntry(1), createEntry(2)]);
+    const [bundle] = fixture.ring.poll().bundles;
+    fixture.ring.handleDeliveryReport(bundle?.reportId ?? 0, origins, []);
+    fixture.now += outage;
+    fixture.applyDelta({
+      confirmations: origins.map((origin) => ({ origin, confirmedAt: fixture.now, linkEpoch: 0 })),
+    });
+    assert.equal(fixture.ring.poll().bundles.length, expectedCount);
+  }
+});
+
 test("no frame uses a key 14 s after the last confirmation of anyone who was sent it", async () => {
   const step = fc.record({
     action: fc.constantFrom("confirm", "confirm", "confirm", "join", "leave", "ban", "request", "report", "none"),
