@@ -31,13 +31,13 @@ type Call struct {
 	clock     clock.Clock
 	roomID    string
 	observer  Observer
-	connector *connector
+	connector connector
 
 	// mutex guards the fields below. It is held during cryptography, and never during I/O.
 	mutex sync.Mutex
 	// entry is what the next Join states: the options, or the last acknowledged Update.
 	entry *pb.Update
-	// membership is nil until the user ID is known, and after Close.
+	// membership points to membershipStorage. It is nil until the user ID is known, and after Close.
 	membership *membership
 	// leftPrefixes names the last memberships whose leaves the device saw.
 	leftPrefixes []uint64
@@ -61,6 +61,8 @@ type Call struct {
 	// changed is closed at the next change that waitUntil may wait for. It is nil without waiters.
 	changed  chan struct{}
 	watchers []*rosterWatcher
+	// membershipStorage is inside the Call, so that a frame touches few pages; see journal/generator-speed.md.
+	membershipStorage membership
 }
 
 // operation is an Update or a Leave.
@@ -96,9 +98,9 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	if options.Observer != nil {
 		call.observer = *options.Observer
 	}
-	call.connector = newConnector(&c.options, &call.observer, call)
+	call.connector.initialize(&c.options, &call.observer, call)
 	if userID := c.GetUserID(); userID != "" {
-		call.membership = call.newMembership(userID)
+		call.startMembership(userID)
 	}
 	c.mutex.Lock()
 	c.calls = append(c.calls, call)
@@ -176,7 +178,7 @@ func (c *Call) Leave(ctx context.Context) (Receipt, error) {
 func (c *Call) Close() {
 	c.mutex.Lock()
 	c.endCall(ErrClosed)
-	c.membership = nil
+	c.membership, c.membershipStorage = nil, membership{}
 	c.mutex.Unlock()
 	c.connector.goroutines.Wait()
 }

@@ -81,10 +81,9 @@ type connector struct {
 	stopSleep func()
 }
 
-func newConnector(options *Options, observer *Observer, handler connectionHandler) *connector {
-	c := &connector{options: options, clock: options.Clock, observer: observer, handler: handler, timerAt: never, sleepingUntil: never, stopSleep: func() {}}
+func (c *connector) initialize(options *Options, observer *Observer, handler connectionHandler) {
+	*c = connector{options: options, clock: options.Clock, observer: observer, handler: handler, timerAt: never, sleepingUntil: never, stopSleep: func() {}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	return c
 }
 
 // stop closes every connection. No goroutine is added to c.goroutines afterwards, except by one of them.

@@ -24,9 +24,8 @@ const minRetryDelay = 200 * time.Millisecond
 // membership is the state that a rejoin replaces.
 type membership struct {
 	id        MembershipID
-	publicKey [32]byte
+	publicKey []byte
 	signature []byte
-	ring      *keyring.Ring
 	profiles  profileTable
 	// identities has the checked identity key of each member that was asked for; nil for a bad
 	// signature. unresolved are the members still to be asked for, at identityRequestAt.
@@ -44,6 +43,7 @@ type membership struct {
 	receipt                            *Receipt
 	// observedIndex is the last one passed to Observer.SenderKeyChanged.
 	observedIndex KeyIndex
+	ring          keyring.Ring
 }
 
 type requestKind int
@@ -64,15 +64,17 @@ type request struct {
 	retryAt  clock.Time
 }
 
-func (c *Call) newMembership(userID string) *membership {
+// startMembership overwrites the previous membership.
+func (c *Call) startMembership(userID string) {
 	fillRandom := func(secret []byte) { _, _ = rand.Read(secret) } // rand.Read never fails.
 	options := keyring.Options{RoomID: c.roomID, FillRandom: fillRandom, RunBatch: runBatch}
 	fillRandom(options.PrivateKey[:])
 	publicKey := keyring.ComputePublicKey(options.PrivateKey)
 	options.ID = event.ComputeMembershipID(c.roomID, userID, c.client.options.DeviceID, publicKey[:])
 	signature := ed25519.Sign(c.client.options.IdentityKey, event.EncodeIdentityStatement(options.ID))
-	return &membership{
-		id: options.ID, publicKey: publicKey, signature: signature, ring: keyring.New(options),
+	c.membership = &c.membershipStorage
+	*c.membership = membership{
+		id: options.ID, publicKey: publicKey[:], signature: signature, ring: *keyring.New(options),
 		serverName: event.GetServerName(userID), confirmedAt: c.readClock(),
 	}
 }
@@ -146,7 +148,7 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 		if err := c.client.confirmUserID(body.Welcome.UserId); err != nil {
 			c.endCall(err)
 		} else if c.membership == nil {
-			c.membership = c.newMembership(body.Welcome.UserId)
+			c.startMembership(body.Welcome.UserId)
 		}
 	case *pb.ServerMessage_Error:
 		return c.applyError(decodeError(body.Error), now)
@@ -253,7 +255,7 @@ func (c *Call) finishJoin(receipt Receipt, err error) {
 }
 
 func (c *Call) applyMembershipEnded(ended *pb.MembershipEnded) {
-	if c.membership == nil || !bytes.Equal(ended.PublicKey, c.membership.publicKey[:]) {
+	if c.membership == nil || !bytes.Equal(ended.PublicKey, c.membership.publicKey) {
 		return
 	}
 	c.isSynchronized = false
@@ -269,8 +271,8 @@ func (c *Call) applyMembershipEnded(ended *pb.MembershipEnded) {
 		c.endCall(&RemovedError{Reason: ended.Reason})
 		return
 	}
-	c.membership, c.request = c.newMembership(c.client.GetUserID()), request{id: c.request.id}
-	c.membership.isRejoin = true
+	c.startMembership(c.client.GetUserID())
+	c.membership.isRejoin, c.request = true, request{id: c.request.id}
 }
 
 // advance ends the handling of every input. It sends what the new state calls for, sets the timer
@@ -307,14 +309,14 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 	own, message := c.membership, new(pb.ClientMessage)
 	switch {
 	case c.leave != nil:
-		c.request.kind, message.Body = requestLeave, &pb.ClientMessage_Leave{Leave: &pb.Leave{RoomId: c.roomID, PublicKey: own.publicKey[:]}}
+		c.request.kind, message.Body = requestLeave, &pb.ClientMessage_Leave{Leave: &pb.Leave{RoomId: c.roomID, PublicKey: own.publicKey}}
 	case !c.request.isJoined:
 		if c.observer.JoinSent != nil {
 			c.observer.JoinSent(own.id, own.hasSnapshot)
 		}
 		own.isRequested, c.isSynchronized = true, false
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{
-			RoomId: c.roomID, PublicKey: own.publicKey[:], IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
+			RoomId: c.roomID, PublicKey: own.publicKey, IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
 			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, IsRejoin: own.isRejoin,
 			DepartedPrefixes: own.departedPrefixes, UnconfirmedMs: uint32(min(max(now.Sub(own.confirmedAt).Milliseconds(), 0), math.MaxUint32)),
 		}}

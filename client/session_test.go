@@ -22,8 +22,9 @@ func newOfflineCall(t testing.TB) *Call {
 		t.Fatal(err)
 	}
 	call := &Call{client: device, clock: device.options.Clock, roomID: event.FormatRoomID(event.ID{}, "a.test"), entry: &pb.Update{IsSender: true}}
-	call.connector, call.membership = newConnector(&device.options, &call.observer, call), call.newMembership("@own:a.test")
-	opened := &connection{owner: call.connector, isWriting: true}
+	call.connector.initialize(&device.options, &call.observer, call)
+	call.startMembership("@own:a.test")
+	opened := &connection{owner: &call.connector, isWriting: true}
 	opened.ctx, opened.close = context.WithCancelCause(t.Context())
 	call.handleConnect(opened)
 	own := &pb.Member{Handle: 1, Origin: 1, UserId: "@own:a.test", DeviceId: "device", PublicKey: call.membership.publicKey[:], IsSender: true}

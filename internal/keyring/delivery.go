@@ -46,8 +46,8 @@ func (r *Ring) HandleReport(reportID uint32, origins, unconfirmedHandles []uint3
 		}
 	}
 	for _, originHandle := range origins {
-		index, isKnown := r.originIndexes[originHandle]
-		if !isKnown {
+		index := r.originIndexes.findSlot(originHandle, nil)
+		if index == noSlot {
 			continue
 		}
 		reporter := &r.origins[index]

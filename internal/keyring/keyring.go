@@ -48,13 +48,13 @@ type Options struct {
 }
 
 // Ring is the key state of one membership. Call Poll after each input except Encrypt, and at
-// Effects.WakeAt.
+// Effects.WakeAt. It points into itself, so it must not be copied after its first use.
 type Ring struct {
 	options Options
-	roster
 	sender
-	receiver
 	requester
+	receiver
+	roster
 }
 
 // New returns a Ring with an empty roster.
@@ -66,7 +66,7 @@ func New(options Options) *Ring {
 			}
 		}
 	}
-	return &Ring{options: options, roster: newRoster(), receiver: newReceiver()}
+	return &Ring{options: options, roster: roster{ownSlot: noSlot}, receiver: newReceiver()}
 }
 
 // Bundle is one key, encrypted for each recipient.

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/sframe"
 )
 
 const (
@@ -19,9 +17,6 @@ const (
 	// that returns after a short absence.
 	departedRetention = 10 * time.Second
 	maxHeldKeyCount   = 8
-	replayWindowSize  = 64
-	// maxIdleCipherCount is how many ciphers stay cached although no frame has used them lately.
-	maxIdleCipherCount = 64
 
 	// sweepInterval is how often expired keys are erased. They stop decrypting at their expiry.
 	sweepInterval = 3 * time.Second
@@ -41,14 +36,6 @@ type heldKey struct {
 	cipherSlot int32
 }
 
-// cachedCipher belongs to the newest step of a held key under which a frame authenticated.
-type cachedCipher struct {
-	cipher sframe.Cipher
-	index  Index
-	usedAt clock.Time
-	owner  keyReference
-}
-
 type receiver struct {
 	// keys is a pool of list nodes without pointers. Element 0 is unused.
 	keys    []heldKey
@@ -57,6 +44,10 @@ type receiver struct {
 	// 0 is unused.
 	ciphers []cachedCipher
 	sweptAt clock.Time
+	// firstExpiryAt is a time before which no key and no departed member expires.
+	firstExpiryAt clock.Time
+	// checkedSlots has, by the first byte of a sender's ID, the cipher that decryptWithChecks last used, or zero.
+	checkedSlots [256]uint8
 }
 
 func newReceiver() receiver {
@@ -121,6 +112,8 @@ func (r *Ring) installKey(now clock.Time, source *member, index Index, secret *[
 	}
 	*link, source.pruneAt = installed, 0
 	r.pruneKeys(now, source)
+	r.forgetChecks(&source.ID)
+	r.firstExpiryAt = min(r.firstExpiryAt, source.pruneAt)
 }
 
 // findKey returns zero if the generation of index is not held.
@@ -156,82 +149,6 @@ func (r *Ring) dropKeys(source *member, link *keyReference) {
 	}
 }
 
-// dropCipher moves the last cipher into slot, unless that is zero.
-func (r *receiver) dropCipher(slot int32) {
-	if slot == 0 {
-		return
-	}
-	last := len(r.ciphers) - 1
-	r.keys[r.ciphers[last].owner].cipherSlot = slot
-	r.keys[r.ciphers[slot].owner].cipherSlot = 0
-	r.ciphers[slot] = r.ciphers[last]
-	r.ciphers = slices.Delete(r.ciphers, last, last+1)
-}
-
-// Decrypt returns the plaintext of a frame of senderID. Only a frame that authenticates changes the
-// keys. After ErrMissingKey, Poll may have a request to send.
-func (r *Ring) Decrypt(now clock.Time, senderID event.MembershipID, frame []byte) ([]byte, error) {
-	header, _, err := sframe.ParseHeader(frame)
-	if err != nil {
-		return nil, err
-	}
-	slot, isKnown := r.slotsByID[senderID]
-	if !isKnown || now >= r.members[slot].expiresAt {
-		return nil, ErrUnknownSender
-	}
-	source, index := &r.members[slot], Index(header.KeyID)
-	if source.IsBlocked {
-		return nil, ErrBlockedSender
-	}
-	r.pruneKeys(now, source)
-	reference := r.findKey(source, index)
-	held := &r.keys[reference]
-	// Frames often overtake a first key, so only retryMissingKeys requests that.
-	if reference == 0 && index.GetGeneration() > source.droppedGeneration && !r.isKeyMissing(source) {
-		r.requestKeys(now, source)
-	}
-	if reference == 0 || index < held.index || index-held.index > maxLookAhead {
-		return nil, ErrMissingKey
-	}
-	if !held.window.isUnseen(header.Counter) {
-		return nil, ErrReplay
-	}
-
-	var plaintext []byte
-	if cached := &r.ciphers[held.cipherSlot]; held.cipherSlot != 0 && cached.index == index {
-		cached.usedAt = now
-		plaintext, err = cached.cipher.Open(nil, source.ID[:], frame)
-	} else {
-		plaintext, err = r.openWithNewCipher(now, reference, index, source.ID[:], frame)
-	}
-	if err == nil {
-		held.window.markSeen(header.Counter)
-	}
-	return plaintext, err
-}
-
-// openWithNewCipher ratchets a held key to index, and keeps the result if frame authenticates.
-func (r *receiver) openWithNewCipher(now clock.Time, reference keyReference, index Index, metadata, frame []byte) ([]byte, error) {
-	// The held key stays one step behind the newest frame, for frames that were reordered.
-	held := &r.keys[reference]
-	keptIndex := max(held.index, index-1)
-	keptSecret := ratchetSecret(held.secret, int(keptIndex-held.index))
-	secret := ratchetSecret(keptSecret, int(index-keptIndex))
-	cipher := suite.NewCipher(uint64(index), secret[:])
-	plaintext, err := cipher.Open(nil, metadata, frame)
-	if err != nil {
-		return nil, err
-	}
-	held.index, held.secret = keptIndex, keptSecret
-	if held.cipherSlot == 0 {
-		held.cipherSlot, r.ciphers = int32(len(r.ciphers)), append(r.ciphers, cachedCipher{})
-	}
-	if cached := &r.ciphers[held.cipherSlot]; index > cached.index {
-		*cached = cachedCipher{cipher: *cipher, index: index, usedAt: now, owner: reference}
-	}
-	return plaintext, nil
-}
-
 // ExportReceiverKeys returns every received key that Decrypt would use at now.
 func (r *Ring) ExportReceiverKeys(now clock.Time) (keys []Key) {
 	for slot := range r.members {
@@ -252,11 +169,15 @@ func (r *Ring) sweepExpired(now clock.Time) {
 	if now < r.sweptAt.Add(sweepInterval) {
 		return
 	}
-	for slot := range r.members {
-		if source := &r.members[slot]; now < source.expiresAt {
-			r.pruneKeys(now, source)
-		} else if source.expiresAt != 0 {
-			r.freeMember(int32(slot))
+	if now >= r.firstExpiryAt {
+		r.firstExpiryAt = Never
+		for slot := range r.members {
+			if source := &r.members[slot]; now < source.expiresAt {
+				r.pruneKeys(now, source)
+				r.firstExpiryAt = min(r.firstExpiryAt, source.expiresAt, source.pruneAt)
+			} else if source.expiresAt != 0 {
+				r.freeMember(int32(slot))
+			}
 		}
 	}
 	for slot := len(r.ciphers) - 1; slot > 0 && len(r.ciphers)-1 > maxIdleCipherCount; slot-- {
@@ -265,22 +186,4 @@ func (r *Ring) sweepExpired(now clock.Time) {
 		}
 	}
 	r.sweptAt = now
-}
-
-// replayWindow remembers which of the last replayWindowSize counters authenticated.
-type replayWindow struct {
-	highest uint64
-	// Bit i of seen stands for the counter highest - i.
-	seen uint64
-}
-
-func (w *replayWindow) isUnseen(counter uint64) bool {
-	return counter > w.highest || (w.highest-counter < replayWindowSize && w.seen>>(w.highest-counter)&1 == 0)
-}
-
-func (w *replayWindow) markSeen(counter uint64) {
-	if counter > w.highest {
-		w.highest, w.seen = counter, w.seen<<(counter-w.highest)
-	}
-	w.seen |= 1 << (w.highest - counter)
 }

@@ -99,24 +99,23 @@ const noSlot = -1
 
 type roster struct {
 	// members is indexed by slot. It includes departed members until their keys expire.
-	members   []member
-	freeSlots []int32
-	// slotsByHandle has the present members, and slotsByID the departed ones too.
-	slotsByHandle map[uint32]int32
-	slotsByID     map[event.MembershipID]int32
-	ownSlot       int32
-	senderCount   int
-	origins       []origin
-	originIndexes map[uint32]int32
-	hasSnapshot   bool
-}
-
-func newRoster() roster {
-	return roster{slotsByHandle: map[uint32]int32{}, slotsByID: map[event.MembershipID]int32{}, originIndexes: map[uint32]int32{}, ownSlot: noSlot}
+	members     []member
+	freeSlots   []int32
+	origins     []origin
+	ownSlot     int32
+	senderCount int
+	hasSnapshot bool
+	// isSender and ownOriginIndex repeat the member in ownSlot, so that Encrypt and Poll need not read members.
+	isSender       bool
+	ownOriginIndex int32
+	// inlineOrigins is the array of origins in a call on few servers.
+	inlineOrigins [4]origin
+	// slotsByHandle has the present members, and slotsByID, under hashID, the departed ones too.
+	slotsByHandle, slotsByID, originIndexes slotIndex
 }
 
 // GetMemberCount returns the size of the roster.
-func (r *roster) GetMemberCount() int { return len(r.slotsByHandle) }
+func (r *roster) GetMemberCount() int { return r.slotsByHandle.count }
 
 // GetMemberByHandle returns a roster member.
 func (r *roster) GetMemberByHandle(handle uint32) (Member, bool) {
@@ -128,7 +127,7 @@ func (r *roster) GetMemberByHandle(handle uint32) (Member, bool) {
 
 // GetMemberByID returns a roster member.
 func (r *roster) GetMemberByID(id event.MembershipID) (Member, bool) {
-	if slot, isKnown := r.slotsByID[id]; isKnown && r.members[slot].isPresent() {
+	if slot := r.findSlotByID(&id); slot != noSlot && r.members[slot].isPresent() {
 		return r.members[slot].Member, true
 	}
 	return Member{}, false
@@ -146,22 +145,27 @@ func (r *roster) ListMembers() iter.Seq[Member] {
 }
 
 // IsSender reports whether the roster lists the ring's own membership as a sender.
-func (r *roster) IsSender() bool { return r.ownSlot != noSlot && r.members[r.ownSlot].IsSender }
+func (r *roster) IsSender() bool { return r.isSender }
 
 func (r *roster) findByHandle(handle uint32) *member {
-	if slot, isPresent := r.slotsByHandle[handle]; isPresent {
+	if slot := r.slotsByHandle.findSlot(handle, nil); slot != noSlot {
 		return &r.members[slot]
 	}
 	return nil
 }
 
-func (r *roster) getOwnOrigin() *origin { return &r.origins[r.members[r.ownSlot].originIndex] }
+func (r *roster) findSlotByID(id *event.MembershipID) int32 {
+	return r.slotsByID.findSlot(hashID(id), func(slot int32) bool { return r.members[slot].ID == *id })
+}
+
+// getOwnOrigin needs an ownSlot.
+func (r *roster) getOwnOrigin() *origin { return &r.origins[r.ownOriginIndex] }
 
 func (r *roster) ensureOrigin(handle uint32) int32 {
-	index, isKnown := r.originIndexes[handle]
-	if !isKnown {
-		index = int32(len(r.origins))
-		r.origins, r.originIndexes[handle] = append(r.origins, origin{}), index
+	index := r.originIndexes.findSlot(handle, nil)
+	if index == noSlot {
+		index, r.origins = int32(len(r.origins)), append(r.origins, origin{})
+		r.originIndexes.addSlot(handle, index)
 	}
 	return index
 }
@@ -169,8 +173,8 @@ func (r *roster) ensureOrigin(handle uint32) int32 {
 // ApplyDelta applies removals, then members, then confirmations.
 func (r *Ring) ApplyDelta(now clock.Time, delta Update) {
 	for _, removal := range delta.Removals {
-		slot, isPresent := r.slotsByHandle[removal.Handle]
-		if !isPresent {
+		slot := r.slotsByHandle.findSlot(removal.Handle, nil)
+		if slot == noSlot {
 			continue
 		}
 		cause := causeLeave
@@ -209,14 +213,14 @@ func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 		// The spare capacity saves the first joiners after this one from copying the table.
 		count := len(snapshot.Members) * 9 / 8
 		r.members, r.keys = make([]member, 0, count), make([]heldKey, 1, count+1)
-		r.slotsByHandle, r.slotsByID = make(map[uint32]int32, count), make(map[event.MembershipID]int32, count)
+		r.slotsByHandle.reserveEntries(count)
+		r.slotsByID.reserveEntries(count)
 	}
-	clear(r.slotsByHandle)
-	clear(r.originIndexes)
-	r.origins, r.requester = nil, requester{}
+	r.slotsByHandle.removeAll()
+	r.originIndexes.removeAll()
+	r.origins, r.requester = r.inlineOrigins[:0], requester{}
 	for _, entry := range snapshot.Members {
-		if _, isPresent := r.GetMemberByID(entry.ID); isPresent {
-			slot := r.slotsByID[entry.ID]
+		if slot := r.findSlotByID(&entry.ID); slot != noSlot && r.members[slot].isPresent() {
 			r.linkMember(slot, entry)
 			r.updateMember(now, &r.members[slot], entry)
 		} else {
@@ -247,7 +251,7 @@ func (r *Ring) forgetDeliveries() {
 func (r *Ring) removeAbsentMembers(now clock.Time, snapshot Update) {
 	isListed := make([]bool, len(r.members))
 	for _, entry := range snapshot.Members {
-		if slot, isKnown := r.slotsByID[entry.ID]; isKnown {
+		if slot := r.findSlotByID(&entry.ID); slot != noSlot {
 			isListed[slot] = true
 		}
 	}
@@ -259,14 +263,15 @@ func (r *Ring) removeAbsentMembers(now clock.Time, snapshot Update) {
 }
 
 func (r *Ring) addMember(now clock.Time, entry Member) {
-	slot, isReturning := r.slotsByID[entry.ID]
+	slot := r.findSlotByID(&entry.ID)
+	isReturning := slot != noSlot
 	if isReturning && now >= r.members[slot].expiresAt {
 		r.freeMember(slot)
 		isReturning = false
 	}
 	if !isReturning {
 		slot = r.allocateSlot()
-		r.slotsByID[entry.ID] = slot
+		r.slotsByID.addSlot(hashID(&entry.ID), slot)
 	}
 	added := &r.members[slot]
 	added.Member, added.expiresAt = Member{ID: entry.ID, PublicKey: entry.PublicKey}, Never
@@ -307,7 +312,10 @@ func (r *Ring) linkMember(slot int32, entry Member) {
 	linked.Handle, linked.Origin, linked.originIndex = entry.Handle, entry.Origin, r.ensureOrigin(entry.Origin)
 	linked.isOwed, linked.isUnreported, linked.reportIDs = false, false, [laneCount]uint32{}
 	linked.awaitedAt, linked.requestableAt, linked.requestCount = 0, 0, 0
-	r.slotsByHandle[entry.Handle] = slot
+	r.slotsByHandle.addSlot(entry.Handle, slot)
+	if slot == r.ownSlot {
+		r.ownOriginIndex = linked.originIndex
+	}
 	home := &r.origins[linked.originIndex]
 	home.memberCount++
 	for held := range r.listGenerations {
@@ -329,11 +337,13 @@ func (r *Ring) setSender(updated *member, isSender bool) {
 		r.senderCount++
 	case !isSender && updated.IsSender:
 		r.senderCount--
-		if updated.ID == r.options.ID {
-			r.current, r.pending = nil, nil
-		}
 	}
 	updated.IsSender = isSender
+	if updated.ID == r.options.ID {
+		if r.isSender = isSender; !isSender {
+			r.current, r.pending, r.generations = nil, nil, [laneCount]generation{}
+		}
+	}
 }
 
 // SetBlocked changes Member.IsBlocked. Blocking a holder of a key counts as a moderator's removal.
@@ -343,6 +353,7 @@ func (r *Ring) SetBlocked(now clock.Time, handle uint32, isBlocked bool) {
 		return
 	}
 	if target.IsBlocked = isBlocked; isBlocked {
+		r.forgetChecks(&target.ID)
 		r.freezeHolder(now, target, departure{cause: causeModerator, writtenAt: now})
 	} else {
 		r.oweToMember(target)
@@ -354,19 +365,22 @@ func (r *Ring) removeMember(now clock.Time, slot int32, departed departure) {
 	r.freezeHolder(now, removed, departed)
 	r.setSender(removed, false)
 	r.origins[removed.originIndex].memberCount--
-	delete(r.slotsByHandle, removed.Handle)
+	r.slotsByHandle.removeSlot(removed.Handle, slot)
+	r.forgetChecks(&removed.ID)
 	if slot == r.ownSlot {
 		r.ownSlot = noSlot
 	}
 	if removed.expiresAt = now.Add(departedRetention); departed.cause == causeModerator {
 		r.freeMember(slot)
+	} else {
+		r.firstExpiryAt = min(r.firstExpiryAt, removed.expiresAt)
 	}
 }
 
 func (r *Ring) freeMember(slot int32) {
 	freed := &r.members[slot]
 	r.dropKeys(freed, &freed.newestKey)
-	delete(r.slotsByID, freed.ID)
+	r.slotsByID.removeSlot(hashID(&freed.ID), slot)
 	*freed = member{}
 	r.freeSlots = append(r.freeSlots, slot)
 }

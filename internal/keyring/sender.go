@@ -24,7 +24,8 @@ type generation struct {
 	secret [32]byte
 	lane   int
 	// cipher is derived at the first frame of a step.
-	cipher *sframe.Cipher
+	cipher    sframe.Cipher
+	hasCipher bool
 	// counter continues across steps, so that a receiver needs one replay window per generation.
 	counter uint64
 	// stepUsedAt is the first use of the present step, or zero.
@@ -58,13 +59,15 @@ func (g *generation) isHeldBy(holder *member) bool {
 }
 
 type sender struct {
-	// Both are nil unless the ring's own membership is a sender.
+	// Both point into generations, and are nil unless the ring's own membership is a sender.
 	current, pending *generation
 	generationCount  uint64
 	lastReportID     uint32
 	keepAliveAskedAt clock.Time
 	// hasStaleJoiner is true if a member was added under a stale confirmation since keepAliveAskedAt.
 	hasStaleJoiner bool
+	// generations is indexed by lane.
+	generations [laneCount]generation
 }
 
 func (s *sender) listGenerations(yield func(*generation) bool) {
@@ -91,8 +94,8 @@ func (r *Ring) Encrypt(now clock.Time, plaintext []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if used.cipher == nil {
-		used.cipher = suite.NewCipher(uint64(used.index), used.secret[:])
+	if !used.hasCipher {
+		used.cipher, used.hasCipher = suite.NewCipher(uint64(used.index), used.secret[:]), true
 	}
 	used.counter++
 	return used.cipher.Seal(nil, used.counter-1, r.options.ID[:], plaintext), nil
@@ -177,7 +180,7 @@ func (r *Ring) rotateGeneration(now clock.Time) {
 	var random [34]byte
 	r.options.FillRandom(random[:])
 	r.generationCount++
-	created := &generation{
+	created := generation{
 		index: Index(r.generationCount << stepBitCount), secret: [32]byte(random[:]), jitter: binary.BigEndian.Uint16(random[32:]),
 		createdAt: now, confirmedAt: r.getOwnOrigin().confirmedAt, frozenUntil: Never,
 	}
@@ -187,7 +190,7 @@ func (r *Ring) rotateGeneration(now clock.Time) {
 		// Receivers drop a generation supersededRetention after they get a later one.
 		r.current.frozenUntil = min(r.current.frozenUntil, now.Add(limits.KeyValidity))
 	}
-	r.pending = created
+	r.generations[created.lane], r.pending = created, &r.generations[created.lane]
 	for index := range r.origins {
 		r.origins[index].holderCounts[created.lane] = 0
 	}
@@ -195,6 +198,9 @@ func (r *Ring) rotateGeneration(now clock.Time) {
 }
 
 func (r *Ring) switchToPending() {
+	if r.current != nil {
+		*r.current = generation{}
+	}
 	r.current, r.pending = r.pending, nil
 	for index := range r.origins {
 		if r.origins[index].owed == owedPending {
@@ -228,10 +234,12 @@ func (r *Ring) oweToMember(target *member) {
 
 // distributeKeys encrypts the unconfirmed keys that are owed to members of fresh origins.
 func (r *Ring) distributeKeys(now clock.Time) (bundles []Bundle) {
-	var currentRecipients, pendingRecipients []*member
+	var currentRecipients []*member
 	// In a large call, a report for each sender's key to a joiner would double the cost of a join.
 	needsReports := r.GetMemberCount() <= maxSmallCallSize
-	for _, recipient := range r.collectRecipients(now) {
+	recipients := r.collectRecipients(now)
+	pendingRecipients := recipients[:0]
+	for _, recipient := range recipients {
 		owed := r.origins[recipient.originIndex].owed
 		// A current key that has expired is still sent, because a later confirmation can extend it.
 		if r.current != nil && (recipient.isOwed || owed == owedBoth) && !r.current.isDeliveredTo(recipient) {
@@ -285,6 +293,9 @@ func (r *Ring) collectRecipients(now clock.Time) (recipients []*member) {
 			}
 		}
 	}
+	if isWholeOriginOwed {
+		recipients = slices.Grow(recipients, r.GetMemberCount())
+	}
 	for slot := 0; isWholeOriginOwed && slot < len(r.members); slot++ {
 		if owed := &r.members[slot]; owed.isPresent() && r.origins[owed.originIndex].owed != owedNone && r.origins[owed.originIndex].isFresh(now) {
 			recipients = append(recipients, owed)
@@ -330,7 +341,7 @@ func (r *Ring) ratchetForJoiners(now clock.Time, recipients []*member) {
 	if current.stepUsedAt == 0 || now < current.stepUsedAt.Add(limits.RatchetInterval) || !slices.ContainsFunc(recipients, isJoiner) {
 		return
 	}
-	current.index, current.secret, current.cipher, current.stepUsedAt = current.index+1, ratchetSecret(current.secret, 1), nil, 0
+	current.index, current.secret, current.hasCipher, current.stepUsedAt = current.index+1, ratchetSecret(current.secret, 1), false, 0
 	if current.index.GetStep() >= rotationStep {
 		current.frozenUntil = min(current.frozenUntil, now.Add(limits.KeyValidity))
 	}

@@ -91,7 +91,7 @@ type Cipher struct {
 }
 
 // NewCipher derives the key and salt of keyID from baseKey (RFC 9605, section 4.4.2).
-func (s Suite) NewCipher(keyID uint64, baseKey []byte) *Cipher {
+func (s Suite) NewCipher(keyID uint64, baseKey []byte) Cipher {
 	_, keySize := s.getSizes()
 	secret := s.extractSecret(baseKey)
 	expandLabel := func(label string) hashBlock {
@@ -99,12 +99,12 @@ func (s Suite) NewCipher(keyID uint64, baseKey []byte) *Cipher {
 		return s.expandSecret(&secret, binary.BigEndian.AppendUint16(info, uint16(s)))
 	}
 	key, salt := expandLabel("SFrame 1.0 Secret key "), expandLabel("SFrame 1.0 Secret salt ")
-	return &Cipher{aead: requireValue(cipher.NewGCM(requireValue(aes.NewCipher(key[:keySize])))), keyID: keyID, salt: [nonceSize]byte(salt[:])}
+	return Cipher{aead: requireValue(cipher.NewGCM(requireValue(aes.NewCipher(key[:keySize])))), keyID: keyID, salt: [nonceSize]byte(salt[:])}
 }
 
 // Seal appends a frame to destination, which must not overlap plaintext. The frame authenticates
 // metadata but does not contain it.
-func (c *Cipher) Seal(destination []byte, counter uint64, metadata, plaintext []byte) []byte {
+func (c Cipher) Seal(destination []byte, counter uint64, metadata, plaintext []byte) []byte {
 	start := len(destination)
 	destination = slices.Grow(destination, MaxHeaderSize+len(plaintext)+TagSize)
 	destination = Header{KeyID: c.keyID, Counter: counter}.Append(destination)
@@ -115,7 +115,7 @@ func (c *Cipher) Seal(destination []byte, counter uint64, metadata, plaintext []
 }
 
 // Open appends the plaintext of frame to destination, which must not overlap frame.
-func (c *Cipher) Open(destination, metadata, frame []byte) ([]byte, error) {
+func (c Cipher) Open(destination, metadata, frame []byte) ([]byte, error) {
 	header, headerSize, err := ParseHeader(frame)
 	if err != nil {
 		return nil, err
@@ -137,7 +137,7 @@ type inputBuffer [nonceSize + MaxHeaderSize + 32]byte
 var inputBuffers = sync.Pool{New: func() any { return new(inputBuffer) }}
 
 // buildInputs returns the AEAD nonce and additional data, in scratch if they fit.
-func (c *Cipher) buildInputs(scratch *inputBuffer, counter uint64, header, metadata []byte) (nonce, additionalData []byte) {
+func (c Cipher) buildInputs(scratch *inputBuffer, counter uint64, header, metadata []byte) (nonce, additionalData []byte) {
 	inputs := append(append(append(scratch[:0], c.salt[:]...), header...), metadata...)
 	binary.BigEndian.PutUint64(inputs[4:], binary.BigEndian.Uint64(inputs[4:])^counter)
 	return inputs[:nonceSize], inputs[nonceSize:]

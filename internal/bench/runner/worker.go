@@ -84,7 +84,7 @@ type networkEnvironment struct {
 	endpoints  []driver.Endpoint
 	addresses  []*net.TCPAddr
 	// clock is read without a system call. Unlike clock.System it stops during a suspend, as the run's does.
-	clock clock.Runtime
+	clock client.Clock
 }
 
 func newNetworkEnvironment(options cluster.Options) (*networkEnvironment, error) {

@@ -1,0 +1,154 @@
+package keyring
+
+import (
+	"math"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/sframe"
+)
+
+const (
+	replayWindowSize = 64
+	// maxIdleCipherCount is how many ciphers stay cached although no frame has used them lately.
+	maxIdleCipherCount = 64
+)
+
+// cachedCipher belongs to the newest step of a held key under which a frame authenticated. It has all
+// that the next such frame needs, so that Decrypt reads neither the member nor its keys.
+type cachedCipher struct {
+	senderID event.MembershipID
+	index    Index
+	// checkedUntil is when the sender or one of its keys expires, as of Ring.decryptWithChecks.
+	checkedUntil clock.Time
+	cipher       sframe.Cipher
+	// window replaces that of the held key while the cipher is cached.
+	window replayWindow
+	usedAt clock.Time
+	owner  keyReference
+}
+
+// forgetChecks makes the next frame of senderID go through decryptWithChecks. It must run whenever
+// the sender is blocked or removed, gets a key, or has a cipher dropped or moved.
+func (r *receiver) forgetChecks(senderID *event.MembershipID) { r.checkedSlots[senderID[0]] = 0 }
+
+// dropCipher moves the last cipher into slot, unless that is zero.
+func (r *receiver) dropCipher(slot int32) {
+	if slot == 0 {
+		return
+	}
+	last := len(r.ciphers) - 1
+	dropped, moved := &r.ciphers[slot], &r.ciphers[last]
+	r.forgetChecks(&dropped.senderID)
+	r.forgetChecks(&moved.senderID)
+	r.keys[moved.owner].cipherSlot = slot
+	r.keys[dropped.owner].cipherSlot, r.keys[dropped.owner].window = 0, dropped.window
+	*dropped = *moved
+	r.ciphers = slices.Delete(r.ciphers, last, last+1)
+}
+
+// Decrypt returns the plaintext of a frame of senderID. Only a frame that authenticates changes the
+// keys. After ErrMissingKey, Poll may have a request to send.
+func (r *Ring) Decrypt(now clock.Time, senderID event.MembershipID, frame []byte) ([]byte, error) {
+	header, _, err := sframe.ParseHeader(frame)
+	if err != nil {
+		return nil, err
+	}
+	if slot := r.checkedSlots[senderID[0]]; slot != 0 {
+		if cached := &r.ciphers[slot]; cached.index == Index(header.KeyID) && now < cached.checkedUntil && cached.senderID == senderID {
+			return cached.openFrame(now, header, frame)
+		}
+	}
+	return r.decryptWithChecks(now, &senderID, header, frame)
+}
+
+func (r *Ring) decryptWithChecks(now clock.Time, senderID *event.MembershipID, header sframe.Header, frame []byte) ([]byte, error) {
+	slot := r.findSlotByID(senderID)
+	if slot == noSlot || now >= r.members[slot].expiresAt {
+		return nil, ErrUnknownSender
+	}
+	source, index := &r.members[slot], Index(header.KeyID)
+	if source.IsBlocked {
+		return nil, ErrBlockedSender
+	}
+	r.pruneKeys(now, source)
+	reference := r.findKey(source, index)
+	held := &r.keys[reference]
+	// Frames often overtake a first key, so only retryMissingKeys requests that.
+	if reference == 0 && index.GetGeneration() > source.droppedGeneration && !r.isKeyMissing(source) {
+		r.requestKeys(now, source)
+	}
+	if reference == 0 || index < held.index || index-held.index > maxLookAhead {
+		return nil, ErrMissingKey
+	}
+	if held.cipherSlot == 0 || r.ciphers[held.cipherSlot].index != index {
+		return r.openWithNewCipher(now, senderID, reference, header, frame)
+	}
+	cached := &r.ciphers[held.cipherSlot]
+	if held.cipherSlot <= math.MaxUint8 {
+		r.checkedSlots[senderID[0]], cached.checkedUntil = uint8(held.cipherSlot), min(source.expiresAt, source.pruneAt)
+	}
+	return cached.openFrame(now, header, frame)
+}
+
+func (c *cachedCipher) openFrame(now clock.Time, header sframe.Header, frame []byte) ([]byte, error) {
+	if !c.window.isUnseen(header.Counter) {
+		return nil, ErrReplay
+	}
+	c.usedAt = now
+	plaintext, err := c.cipher.Open(nil, c.senderID[:], frame)
+	if err == nil {
+		c.window.markSeen(header.Counter)
+	}
+	return plaintext, err
+}
+
+// openWithNewCipher ratchets a held key to the step in header, and keeps the result if frame authenticates.
+func (r *receiver) openWithNewCipher(now clock.Time, senderID *event.MembershipID, reference keyReference, header sframe.Header, frame []byte) ([]byte, error) {
+	held, index := &r.keys[reference], Index(header.KeyID)
+	created := cachedCipher{senderID: *senderID, index: index, window: held.window, owner: reference}
+	if held.cipherSlot != 0 {
+		created.window = r.ciphers[held.cipherSlot].window
+	}
+	if !created.window.isUnseen(header.Counter) {
+		return nil, ErrReplay
+	}
+	// The held key stays one step behind the newest frame, for frames that were reordered.
+	keptIndex := max(held.index, index-1)
+	keptSecret := ratchetSecret(held.secret, int(keptIndex-held.index))
+	secret := ratchetSecret(keptSecret, int(index-keptIndex))
+	created.cipher = suite.NewCipher(uint64(index), secret[:])
+	plaintext, err := created.openFrame(now, header, frame)
+	if err != nil {
+		return nil, err
+	}
+	held.index, held.secret = keptIndex, keptSecret
+	switch {
+	case held.cipherSlot == 0:
+		held.cipherSlot, r.ciphers = int32(len(r.ciphers)), append(r.ciphers, created)
+	case index > r.ciphers[held.cipherSlot].index:
+		r.ciphers[held.cipherSlot] = created
+	default:
+		r.ciphers[held.cipherSlot].window = created.window
+	}
+	return plaintext, nil
+}
+
+// replayWindow remembers which of the last replayWindowSize counters authenticated.
+type replayWindow struct {
+	highest uint64
+	// Bit i of seen stands for the counter highest - i.
+	seen uint64
+}
+
+func (w *replayWindow) isUnseen(counter uint64) bool {
+	return counter > w.highest || (w.highest-counter < replayWindowSize && w.seen>>(w.highest-counter)&1 == 0)
+}
+
+func (w *replayWindow) markSeen(counter uint64) {
+	if counter > w.highest {
+		w.highest, w.seen = counter, w.seen<<(counter-w.highest)
+	}
+	w.seen |= 1 << (w.highest - counter)
+}
