@@ -30,13 +30,18 @@ type Call struct {
 	membershipsByID membershipTable
 	memberships     atomic.Pointer[[]*membership]
 	// members holds every current membership, and ended ones until the next compaction.
-	members atomic.Pointer[[]*membership]
+	members           atomic.Pointer[[]*membership]
+	settlementVersion atomic.Uint64
+	// settled is the cache of listSettledMembers, and needs no lock.
+	settled atomic.Pointer[settledSet]
 
 	// mutex guards the rest, and the fields of membership and Device that say so.
 	mutex sync.Mutex
 	// compactionSize is the length of members at which ended memberships are removed.
 	compactionSize int
 	devices        []*Device
+	deviceSlab     slab[Device]
+	membershipSlab slab[membership]
 	users          map[string]*user
 	servers        []*roomServer
 	receipts       []receipt
@@ -186,8 +191,8 @@ func (c *Call) addMembership(m *membership) {
 		})
 		c.compactionSize = len(members) + len(members)/4 + 8
 	}
-	c.members.Store(new(append(members, m)))
 	c.memberships.Store(new(append(c.listMemberships(), m)))
+	c.members.Store(new(append(members, m)))
 	c.membershipsByID.addLast(c.listMemberships())
 }
 
@@ -236,6 +241,7 @@ func (c *Call) recordLeave(now time.Duration, m *membership, server int, reason 
 	}
 	m.leftAt.storeMin(now)
 	m.endedAt.storeMin(now)
+	c.invalidateSettledSet()
 }
 
 func (c *Call) isMeasured(at time.Duration) bool { return at >= c.options.MeasureFrom && at < never }

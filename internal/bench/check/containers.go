@@ -3,6 +3,7 @@ package check
 import (
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // bitset is a growing set of membership indexes.
@@ -38,44 +39,58 @@ func (b bitset) all() iter.Seq[int] {
 	}
 }
 
-const pageSize = 16
+// rangeArray maps membership indexes to values. It covers the range from the lowest index in use to the
+// highest, so the memberships before the oldest current one cost nothing.
+type rangeArray[T comparable] struct {
+	firstIndex int
+	values     []T
+}
 
-// pagedArray maps membership indexes to values. It allocates only the pages in use, so the
-// memberships that left long ago cost half a byte each.
-type pagedArray[T comparable] []*[pageSize]T
-
-func (a pagedArray[T]) get(index int) (value T) {
-	if index/pageSize < len(a) && a[index/pageSize] != nil {
-		return a[index/pageSize][index%pageSize]
+func (a *rangeArray[T]) get(index int) (value T) {
+	if offset := index - a.firstIndex; offset >= 0 && offset < len(a.values) {
+		return a.values[offset]
 	}
 	return value
 }
 
-// getPointer allocates the element if necessary.
-func (a *pagedArray[T]) getPointer(index int) *T {
-	for index/pageSize >= len(*a) {
-		*a = append(*a, nil)
+// getPointer extends the range if necessary. The result is valid until the next call.
+func (a *rangeArray[T]) getPointer(index int) *T {
+	if len(a.values) == 0 {
+		a.firstIndex = index - index%16
 	}
-	page := &(*a)[index/pageSize]
-	if *page == nil {
-		*page = new([pageSize]T)
+	if index < a.firstIndex {
+		firstIndex := max(min(index, a.firstIndex-len(a.values)), 0)
+		a.firstIndex, a.values = firstIndex, slices.Concat(make([]T, a.firstIndex-firstIndex), a.values)
 	}
-	return &(*page)[index%pageSize]
+	offset := index - a.firstIndex
+	if offset >= len(a.values) {
+		a.values = append(a.values, make([]T, offset+1-len(a.values))...)
+	}
+	return &a.values[offset]
 }
 
 // all yields the non-zero elements in index order.
-func (a pagedArray[T]) all() iter.Seq2[int, T] {
+func (a *rangeArray[T]) all() iter.Seq2[int, T] {
 	return func(yield func(int, T) bool) {
 		var zero T
-		for pageIndex, page := range a {
-			if page == nil {
-				continue
-			}
-			for offset, value := range page {
-				if value != zero && !yield(pageIndex*pageSize+offset, value) {
-					return
-				}
+		for offset, value := range a.values {
+			if value != zero && !yield(a.firstIndex+offset, value) {
+				return
 			}
 		}
 	}
+}
+
+// slab allocates the values of one call next to each other, so that a round of frames touches few
+// pages. It is for values that are kept until Finish.
+type slab[T any] struct{ unused []T }
+
+func (s *slab[T]) allocate() *T {
+	const chunkSize = 8
+	if len(s.unused) == 0 {
+		s.unused = make([]T, chunkSize)
+	}
+	value := &s.unused[0]
+	s.unused = s.unused[1:]
+	return value
 }

@@ -48,13 +48,14 @@ type deviceCounters struct {
 
 // AddDevice returns a device that is not connected yet.
 func (c *Call) AddDevice(userID, deviceID string, homeServer int) *Device {
-	d := &Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	d := c.deviceSlab.allocate()
+	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never}
 	for _, unset := range []*atomicTime{&d.attachedAt, &d.detachedAt, &d.interruptedAt, &d.resumedAt} {
 		unset.store(always)
 	}
 	d.stoppedAt.store(never)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	c.devices = append(c.devices, d)
 	return d
 }
@@ -147,6 +148,7 @@ func (d *Device) changeAttachment(now time.Duration, change func()) {
 	case wasAttached && !isAttached:
 		d.detachedAt.store(now)
 	}
+	d.call.invalidateSettledSet()
 }
 
 // RecordJoinRequest starts a membership, with an empty roster. It must precede the request, that of
@@ -198,6 +200,7 @@ func (d *Device) RecordJoinReceipt(now time.Duration, acknowledgement *pb.Receip
 	d.updateMembership(func(c *Call, m *membership) {
 		m.joinAcknowledgedAt.storeMin(now)
 		m.settlesAt.storeMin(now + decryptabilityLimit)
+		c.invalidateSettledSet()
 		m.isJoinMirrored = m.isJoinMirrored || acknowledgement.GetIsMirrored()
 		c.addReceipt(now, m.home, acknowledgement, m, max(m.firstListedAtHomeAt, d.connectedAt))
 		c.admitUser(m, now)

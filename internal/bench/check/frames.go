@@ -74,16 +74,18 @@ func (d *Device) RecordFrameSent(now, encryptedAt time.Duration, keyIndex uint64
 
 	var owedCount int64
 	if sender.isSettled(c.timeline, now) {
-		for _, receiver := range c.listMembers() {
-			if !c.isOwed(sender, receiver, now) {
+		for _, member := range c.listSettledMembers(now) {
+			index, path := int(member.index), c.timeline.getPath(sender.home, int(member.home))
+			if index == sender.index || !path.settled.contains(now) {
 				continue
 			}
 			owedCount++
 			switch {
-			case used.holders.get(receiver.index).received.derives(rank):
-			case c.isCapped(sender, receiver, now):
+			case used.holders.get(index).received.derives(rank):
+			case path.capped.contains(now):
 				d.counters.cappedMissingKeys.Add(1)
 			default:
+				receiver := c.listMemberships()[index]
 				c.violations.add(RuleKeyMissing, now, receiver,
 					"%v lacks step %d of generation %d, under which %v sent a frame", receiver, rank-1, number, sender)
 			}

@@ -39,15 +39,26 @@ type stepUse struct {
 }
 
 type generation struct {
-	number  uint64
-	holders pagedArray[holder] // by membership index
-	uses    []stepUse
+	number    uint64
+	touchedAt time.Duration
+	holders   rangeArray[holder] // by membership index
+	uses      []stepUse
 	// stoppedAt is when the sender stopped using it: never while it does, always if it never did.
 	stoppedAt time.Duration
-	touchedAt time.Duration
 	// retiredHolder is the one holder that a retired generation keeps, and retiredIndex its index.
 	retiredHolder holder
 	retiredIndex  int
+}
+
+// newGeneration makes one allocation for a generation of a small call, so that a frame reads one page.
+func newGeneration(number uint64) *generation {
+	var storage struct {
+		generation
+		inlineUses    [2]stepUse
+		inlineHolders [16]holder
+	}
+	storage.generation = generation{number: number, stoppedAt: always, uses: storage.inlineUses[:0], holders: rangeArray[holder]{values: storage.inlineHolders[:0]}}
+	return &storage.generation
 }
 
 // senderKeys is one sender's keys and who holds them. Receivers write their receipts here, so the
@@ -58,9 +69,9 @@ type senderKeys struct {
 	// deferred is the receipts that found mutex locked, newest first.
 	deferred atomic.Pointer[deferredReceipt]
 
-	generations map[uint64]*generation
-	// active holds the generations that are not retired, newest last.
-	active []*generation
+	// active holds the generations that are not retired, newest last. It starts in inlineActive.
+	active       []*generation
+	inlineActive [4]*generation
 	// current and currentRank name the key in use since switchedAt. current is nil before the first.
 	current     *generation
 	currentRank stepRank
@@ -69,6 +80,8 @@ type senderKeys struct {
 	// lists the others that have received a key, which is not in use yet.
 	served  bitset
 	waiting []*membership
+	// generations includes the retired ones.
+	generations map[uint64]*generation
 }
 
 // RecordKeysEncrypted records that the device encrypted a key for each of the recipients.
@@ -158,11 +171,11 @@ func (c *Call) touchGeneration(sender *membership, keys *senderKeys, number uint
 		return old != keys.current && now > old.touchedAt+generationRetention && c.retireGeneration(sender, old)
 	})
 	if keys.generations == nil {
-		keys.generations = map[uint64]*generation{}
+		keys.generations, keys.active = map[uint64]*generation{}, keys.inlineActive[:0]
 	}
 	found := keys.generations[number]
 	if found == nil {
-		found = &generation{number: number, stoppedAt: always}
+		found = newGeneration(number)
 		keys.generations[number] = found
 	} else {
 		*found.holders.getPointer(found.retiredIndex) = found.retiredHolder
@@ -187,7 +200,7 @@ func (c *Call) retireGeneration(sender *membership, old *generation) bool {
 	}
 	c.checkGeneration(sender, old)
 	old.retiredIndex, old.retiredHolder = firstIndex, old.holders.get(firstIndex)
-	old.holders = nil
+	old.holders = rangeArray[holder]{}
 	return true
 }
 

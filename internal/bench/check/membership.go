@@ -14,7 +14,7 @@ type MembershipID [32]byte
 // membership is the history of one stay. It is kept until Finish, so it holds nothing per pair
 // once keys and join are released. A time that has not come yet is never.
 type membership struct {
-	// The fields that each frame reads for every receiver come first, in one cache line.
+	// The fields that each decryption reads come first, in one cache line.
 	index       int // in order of the join requests
 	home        int
 	device      *Device
@@ -79,7 +79,8 @@ type serverView struct {
 }
 
 func newMembership(device *Device, index int, id MembershipID, isSender bool, now time.Duration) *membership {
-	m := &membership{
+	m := device.call.membershipSlab.allocate()
+	*m = membership{
 		index: index, home: device.home, device: device, requestedAt: now, id: id, isSender: isSender,
 		leaveAcknowledgedAt: never, dismissedAt: never, keepAliveDeliveredAt: now, lapseEndedAt: always,
 		keepAliveAnsweredAt: now, firstListedAtHomeAt: never, listedAtHomeAt: now, checkedUntil: now, divergedAt: never,
@@ -108,14 +109,18 @@ func (m *membership) dismiss(now time.Duration, cause string) {
 	if now < m.dismissedAt {
 		m.dismissedAt, m.dismissalCause = now, cause
 		m.endedAt.storeMin(now)
+		m.device.call.invalidateSettledSet()
 	}
 }
 
 // isSettled reports whether it is a current member that joined and attached over 10 s before at.
 func (m *membership) isSettled(timeline *Timeline, at time.Duration) bool {
-	return at < m.endedAt.load() && at > m.settlesAt.load() &&
-		at > m.device.attachedAt.load()+catchUpAllowance && at < m.device.detachedAt.load() &&
-		timeline.servers[m.home].reachableSettled.contains(at)
+	return m.getSettledInterval().contains(at) && timeline.servers[m.home].reachableSettled.contains(at)
+}
+
+// getSettledInterval returns when it is settled, faults aside.
+func (m *membership) getSettledInterval() interval {
+	return interval{max(m.settlesAt.load(), m.device.attachedAt.load()+catchUpAllowance) + 1, min(m.endedAt.load(), m.device.detachedAt.load())}
 }
 
 // findLapse returns when, without a further keep-alive, P6 stops protecting the membership.
