@@ -15,6 +15,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// largeCallSize is the number of slots above which a call is large.
+const largeCallSize = 100
+
 // call runs one call. One goroutine plays its script, and others send its frames.
 type call struct {
 	*plan.Call
@@ -55,6 +58,7 @@ func newCall(d *Driver, planned *plan.Call) *call {
 		isLocal:     d.Split.selectSlots(planned, script),
 		devices:     map[int]*device{},
 		occupants:   make([]atomic.Pointer[device], len(planned.Slots)),
+		members:     make([]*device, 0, len(planned.Slots)),
 		bannedUsers: map[int]bool{},
 	}
 }
@@ -124,7 +128,6 @@ func isRetryable(err error) bool {
 func (c *call) start() {
 	c.driver.scripts.Add(1)
 	c.driver.goroutines.Go(c.playScript)
-	c.startFrames()
 }
 
 func (c *call) playScript() {
@@ -206,7 +209,6 @@ func (c *call) playStep(index int) {
 // needsKeyLog reports whether the device that joins at a step keeps the keys that it receives. In a
 // large call that takes gigabytes, so only devices whose user has a later step do.
 func (c *call) needsKeyLog(index int) bool {
-	const largeCallSize = 100
 	user := c.getDevice(index).User
 	return len(c.Slots) <= largeCallSize || slices.ContainsFunc(c.script.Steps[index+1:], func(step plan.Step) bool {
 		return step.Operation != plan.OperationJoin && c.script.Devices[step.Device].User == user

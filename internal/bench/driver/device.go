@@ -24,8 +24,10 @@ const (
 // device is one SDK instance, from a join step until it leaves, vanishes or crashes.
 type device struct {
 	plan.Device
-	call   *call
-	server int
+	call *call
+	// checked is nil in a split call, whose records go through call.recorder.
+	checked *check.Device
+	server  int
 	// stepIndex is that of the join step, and identifies the device in records.
 	stepIndex   int
 	scheduledAt time.Duration
@@ -50,13 +52,19 @@ type device struct {
 	keys *keyLog
 	// earlierFrames were sent before the join, and wait for a key of their sender.
 	earlierFrames []sentFrame
-	// recentFrames is a sample of the device's own frames, oldest first.
-	recentFrames [recentFrameCount]sentFrame
+	// recentFrames is a circular buffer with a sample of the device's own frames. The next one goes to
+	// nextRecentIndex, once nextRecentAt has come.
+	nextRecentIndex int
+	nextRecentAt    time.Duration
+	recentFrames    [recentFrameCount]sentFrame
 }
 
 func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
 	environment, step := c.driver.Environment, c.script.Steps[stepIndex]
 	d := &device{Device: c.getDevice(stepIndex), call: c, server: c.getSlot(stepIndex).Server, stepIndex: stepIndex, scheduledAt: step.At, hasKeyLog: hasKeyLog}
+	if c.driver.Split == nil {
+		d.checked = c.checker.devices[stepIndex]
+	}
 	d.link = newAccessLink(c, d.server)
 	d.earlierFrames = c.selectEarlierFrames(step)
 
@@ -100,7 +108,11 @@ func (d *device) recordNow(r record) {
 
 func (d *device) recordAt(at time.Duration, r record) {
 	r.subject, r.at = d.stepIndex, at
-	d.call.recorder.addRecord(r)
+	if d.checked != nil {
+		d.call.checker.addDeviceRecord(d.checked, &r)
+	} else {
+		d.call.recorder.addRecord(r)
+	}
 }
 
 func (d *device) newObserver() *client.Observer {

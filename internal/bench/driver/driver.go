@@ -203,6 +203,7 @@ func (d *Driver) playCalls() error {
 	for _, c := range d.calls {
 		c.start()
 	}
+	d.startFrames()
 	if d.part != nil {
 		defer d.calls[0].addUsage()
 		return d.part.waitUntilJudged()

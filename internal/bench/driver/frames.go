@@ -15,9 +15,11 @@ import (
 const (
 	// receiverCount is how many devices decrypt each frame, if the call has that many others.
 	receiverCount = 8
-	// blockSize is how many senders share a goroutine and a timer.
+	// blockSize is how many senders of a call send their frames at the same time.
 	blockSize     = 32
 	plaintextSize = 32
+	// maxLoopBlockCount bounds the blocks that wait for each other on one goroutine.
+	maxLoopBlockCount = 32
 	// roundGrid is the spacing of the times at which a driver's blocks may begin their first round.
 	// Blocks that are due together share one thread wake-up, which costs as much as a whole round.
 	roundGrid = 20 * time.Millisecond
@@ -29,17 +31,62 @@ type sentFrame struct {
 	record check.Frame
 }
 
-// frameLoop sends the frames of a block of senders. Its goroutine owns it.
-type frameLoop struct {
-	call      *call
-	slots     []int
-	random    *rand.Rand
-	receivers []*device
+// senderBlock is the senders of one call whose frames are due together. The goroutine of its frameLoop owns it.
+type senderBlock struct {
+	call   *call
+	slots  []int
+	source rand.PCG
 }
 
-func (c *call) startFrames() {
+// roundSchedule says when the rounds of a frameLoop are due.
+type roundSchedule struct {
+	firstAt         time.Duration
+	roundsPerSecond float64
+}
+
+// frameLoop sends the frames of blocks with the same schedule, from one goroutine and one timer.
+type frameLoop struct {
+	roundSchedule
+	driver *Driver
+	blocks []senderBlock
+}
+
+// convertRounds returns the length of roundCount rounds, or a time just past the scenario's end.
+func (d *Driver) convertRounds(roundCount, roundsPerSecond float64) time.Duration {
+	return time.Duration(min(roundCount/roundsPerSecond, d.duration.Seconds()+1) * 1e9)
+}
+
+func (d *Driver) startFrames() {
+	// The offset keeps the drivers of one machine from waking together.
+	var offset time.Duration
+	if len(d.Calls) > 0 {
+		offset = time.Duration(d.Calls[0].Index) * time.Millisecond % roundGrid
+	}
+	var loops []*frameLoop
+	sharedLoops := map[roundSchedule]*frameLoop{}
+	for _, c := range d.calls {
+		for _, block := range c.listSenderBlocks() {
+			rate := c.Group.FramesPerSecond
+			schedule := roundSchedule{d.convertRounds(rand.New(&block.source).Float64(), rate).Truncate(roundGrid) + offset, rate}
+			// A device of a large call holds its lock for many key agreements, which must delay no other block.
+			loop, isShared := sharedLoops[schedule], len(c.Slots) <= largeCallSize
+			if loop == nil || !isShared || len(loop.blocks) == maxLoopBlockCount {
+				loop = &frameLoop{roundSchedule: schedule, driver: d}
+				if loops = append(loops, loop); isShared {
+					sharedLoops[schedule] = loop
+				}
+			}
+			loop.blocks = append(loop.blocks, block)
+		}
+	}
+	for _, loop := range loops {
+		d.goroutines.Go(loop.sendRounds)
+	}
+}
+
+func (c *call) listSenderBlocks() (blocks []senderBlock) {
 	if c.Group.FramesPerSecond == 0 {
-		return
+		return nil
 	}
 	var senderSlots []int
 	for index, slot := range c.Slots {
@@ -53,41 +100,50 @@ func (c *call) startFrames() {
 	}
 	random := c.driver.Plan.NewRandom(purpose, c.Index)
 	for slots := range slices.Chunk(senderSlots, blockSize) {
-		loop := &frameLoop{call: c, slots: slots, random: rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))}
-		c.driver.goroutines.Go(loop.sendFrames)
+		blocks = append(blocks, senderBlock{call: c, slots: slots, source: *rand.NewPCG(random.Uint64(), random.Uint64())})
 	}
+	return blocks
 }
 
-// sendFrames runs until the scenario's duration. A late round is sent late, not skipped.
-func (l *frameLoop) sendFrames() {
-	d := l.call.driver
-	convertRounds := func(roundCount float64) time.Duration {
-		return time.Duration(min(roundCount/l.call.Group.FramesPerSecond, d.duration.Seconds()+1) * 1e9)
-	}
-	// The offset keeps the drivers of one machine from waking together.
-	offset := time.Duration(d.Calls[0].Index) * time.Millisecond % roundGrid
-	firstAt := convertRounds(l.random.Float64()).Truncate(roundGrid) + offset
+// sendRounds runs until the scenario's duration. A late round is sent late, not skipped.
+func (l *frameLoop) sendRounds() {
+	d := l.driver
 	for round := 0.0; ; round++ {
-		at := firstAt + convertRounds(round)
-		if at >= d.duration || d.Clock.WaitUntil(d.ctx, at) != nil || d.Clock.GetElapsed() >= d.duration {
+		at := l.firstAt + d.convertRounds(round, l.roundsPerSecond)
+		if at >= d.duration || d.Clock.WaitUntil(d.ctx, at) != nil {
 			return
 		}
-		if lag := d.Clock.GetElapsed() - at; d.isMeasured(at) {
-			d.updateResult(func(result *Result) { result.FrameLag.Add(lag) })
-		}
-		for _, slot := range l.slots {
-			if sender := l.call.occupants[slot].Load(); sender != nil && sender.sdk.Load() != nil {
-				l.sendFrame(sender)
+		for index := range l.blocks {
+			now := d.Clock.GetElapsed()
+			if now >= d.duration {
+				return
 			}
+			if d.isMeasured(at) {
+				d.updateResult(func(result *Result) { result.FrameLag.Add(now - at) })
+			}
+			l.blocks[index].sendFrames()
 		}
 	}
 }
 
-func (l *frameLoop) sendFrame(sender *device) {
-	c := l.call
+func (b *senderBlock) sendFrames() {
+	// A separate loop lets the processor overlap the cache misses of the devices.
+	senders := make([]*device, 0, blockSize)
+	for _, slot := range b.slots {
+		if sender := b.call.occupants[slot].Load(); sender != nil && sender.sdk.Load() != nil {
+			senders = append(senders, sender)
+		}
+	}
+	random := rand.New(&b.source)
+	for _, sender := range senders {
+		b.call.sendFrame(sender, random)
+	}
+}
+
+func (c *call) sendFrame(sender *device, random *rand.Rand) {
 	// Random content makes a frame that decrypts to any other frame's content detectable.
 	var plaintext [plaintextSize]byte
-	binary.BigEndian.PutUint64(plaintext[:], l.random.Uint64())
+	binary.BigEndian.PutUint64(plaintext[:], random.Uint64())
 
 	sentAt := c.driver.Clock.GetElapsed()
 	encrypted, err := sender.sdk.Load().Encrypt(plaintext[:])
@@ -107,12 +163,10 @@ func (l *frameLoop) sendFrame(sender *device) {
 	sender.recordAt(encryptedAt, record{kind: recordFrameSent, frame: frame.record})
 	sender.keepRecentFrame(frame)
 
-	l.selectReceivers(sender)
-	for _, receiver := range l.receivers {
-		receiver.receiveFrame(frame, plaintext[:])
+	for _, receiver := range c.appendReceivers(make([]*device, 0, receiverCount+1), sender, random) {
+		receiver.receiveFrame(&frame, plaintext[:])
 	}
-	clear(l.receivers)
-	if departed := c.selectDeparture(sentAt, l.random); departed != nil {
+	if departed := c.selectDeparture(sentAt, random); departed != nil {
 		if outcome, hasTried := departed.tryFrame(frame); hasTried {
 			c.recordProbe(departed.holder, frame, outcome)
 		}
@@ -121,7 +175,7 @@ func (l *frameLoop) sendFrame(sender *device) {
 
 // receiveFrame records only a wrong plaintext if the device rejoins meanwhile, because the outcome
 // could then be that of either membership.
-func (d *device) receiveFrame(frame sentFrame, plaintext []byte) {
+func (d *device) receiveFrame(frame *sentFrame, plaintext []byte) {
 	sdk := d.sdk.Load()
 	if sdk == nil {
 		return
@@ -141,20 +195,19 @@ func (d *device) receiveFrame(frame sentFrame, plaintext []byte) {
 	}
 }
 
-// selectReceivers sets l.receivers to the other members, or to receiverCount random ones.
-func (l *frameLoop) selectReceivers(sender *device) {
-	l.call.mutex.RLock()
-	defer l.call.mutex.RUnlock()
-	members := l.call.members
-	if len(members) <= receiverCount+1 {
-		l.receivers = slices.DeleteFunc(append(l.receivers[:0], members...), func(member *device) bool { return member == sender })
-		return
+// appendReceivers fills the empty slice receivers with the other members, or with receiverCount random ones.
+func (c *call) appendReceivers(receivers []*device, sender *device, random *rand.Rand) []*device {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if len(c.members) <= receiverCount+1 {
+		return slices.DeleteFunc(append(receivers, c.members...), func(member *device) bool { return member == sender })
 	}
-	for l.receivers = l.receivers[:0]; len(l.receivers) < receiverCount; {
-		if member := members[l.random.IntN(len(members))]; member != sender && !slices.Contains(l.receivers, member) {
-			l.receivers = append(l.receivers, member)
+	for len(receivers) < receiverCount {
+		if member := c.members[random.IntN(len(c.members))]; member != sender && !slices.Contains(receivers, member) {
+			receivers = append(receivers, member)
 		}
 	}
+	return receivers
 }
 
 // isMember tells a failure of the product from one that the device's concurrent departure caused.

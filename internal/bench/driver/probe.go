@@ -153,9 +153,9 @@ func (c *call) countDepartures(before time.Duration) int {
 func (d *device) keepRecentFrame(frame sentFrame) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if newest := &d.recentFrames[recentFrameCount-1]; newest.Data == nil || frame.record.SentAt-newest.record.SentAt >= recentFrameSpacing {
-		copy(d.recentFrames[:], d.recentFrames[1:])
-		*newest = frame
+	if frame.record.SentAt >= d.nextRecentAt {
+		d.recentFrames[d.nextRecentIndex] = frame
+		d.nextRecentIndex, d.nextRecentAt = (d.nextRecentIndex+1)%recentFrameCount, frame.record.SentAt+recentFrameSpacing
 	}
 }
 
@@ -171,7 +171,8 @@ func (c *call) selectEarlierFrames(join plan.Step) []sentFrame {
 			continue
 		}
 		sender.mutex.Lock()
-		for _, frame := range slices.Backward(sender.recentFrames[:]) {
+		for age := 1; age <= recentFrameCount; age++ {
+			frame := sender.recentFrames[(sender.nextRecentIndex+recentFrameCount-age)%recentFrameCount]
 			if frame.Data != nil && frame.record.EncryptedAt < join.At-earlierFrameAge {
 				frames = append(frames, frame)
 				break
