@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -48,9 +49,10 @@ type connection struct {
 	// close ends the dial or the connection, and never blocks.
 	close     context.CancelCauseFunc
 	startedAt clock.Time
-	// raw and socket are set before the connection becomes the owner's active one.
+	// raw, stream and socket are set before the connection becomes the owner's active one.
 	raw    net.Conn
-	socket *webSocket
+	stream io.Reader
+	socket webSocket
 
 	// isReached is set once the TCP connection exists, and isWelcomed once the server has sent a frame.
 	isReached, isWelcomed atomic.Bool
@@ -88,12 +90,8 @@ func (c *connection) dial() error {
 	if err != nil {
 		return err
 	}
-	// A large frame on a slow link is not silence, so each read counts as an answer.
-	c.socket = newWebSocket(readerFunc(func(chunk []byte) (int, error) {
-		size, err := stream.Read(chunk)
-		c.unansweredAt.Store(0)
-		return size, err
-	}), stream)
+	c.stream = stream
+	c.socket.initialize(c, stream)
 	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: options.DeviceID}}})
 	return nil
 }
@@ -113,17 +111,14 @@ func (c *connection) dialTCP(_ context.Context, network, address string) (net.Co
 	return raw, err
 }
 
-func (c *connection) readFrame() (*pb.ServerFrame, clock.Dating, error) {
-	if err := c.socket.waitForInput(); err != nil {
+// readFrame returns a frame that is valid until the next use of decoder.
+func (c *connection) readFrame(decoder *frameDecoder) (*pb.ServerFrame, clock.Dating, error) {
+	decoder.input.Reset()
+	if err := c.socket.readMessage(&decoder.input, limits.MaxServerFrameSize); err != nil {
 		return nil, clock.Dating{}, err
 	}
-	buffer := takeFrameBuffer()
-	defer frameBuffers.Put(buffer)
-	if err := c.socket.readMessage(buffer, limits.MaxServerFrameSize); err != nil {
-		return nil, clock.Dating{}, err
-	}
-	frame := new(pb.ServerFrame)
-	if err := proto.Unmarshal(buffer.Bytes(), frame); err != nil {
+	frame, err := decoder.decodeFrame()
+	if err != nil {
 		return nil, clock.Dating{}, fmt.Errorf("decode server frame: %w", err)
 	}
 	now := c.owner.clock.Now()
@@ -132,9 +127,12 @@ func (c *connection) readFrame() (*pb.ServerFrame, clock.Dating, error) {
 	return frame, c.echo.ObserveStamp(frame.Stamp, now), nil
 }
 
-type readerFunc func([]byte) (int, error)
-
-func (read readerFunc) Read(chunk []byte) (int, error) { return read(chunk) }
+// Read reads c.stream. A large frame on a slow link is not silence, so each read counts as an answer.
+func (c *connection) Read(chunk []byte) (int, error) {
+	size, err := c.stream.Read(chunk)
+	c.unansweredAt.Store(0)
+	return size, err
+}
 
 // enqueue adds a message for the next flush. An overflow closes the connection, and the resume that
 // follows repeats whatever still matters.

@@ -40,6 +40,7 @@ var (
 type connectionHandler interface {
 	// handleConnect runs when opened has become the active connection, with Hello queued.
 	handleConnect(opened *connection)
+	// handleFrame must not keep frame, its keys or its confirmations.
 	handleFrame(source *connection, frame *pb.ServerFrame, dating clock.Dating)
 	// handleDialError runs for each dial that fails by itself.
 	handleDialError(err error)
@@ -301,7 +302,11 @@ func (c *connector) activateConnection(opened *connection) bool {
 
 func (c *connector) readFrames(source *connection) error {
 	for {
-		frame, dating, err := source.readFrame()
+		if err := source.socket.waitForInput(); err != nil {
+			return err
+		}
+		decoder := frameDecoders.Get().(*frameDecoder)
+		frame, dating, err := source.readFrame(decoder)
 		if err != nil {
 			return err
 		}
@@ -314,6 +319,7 @@ func (c *connector) readFrames(source *connection) error {
 			}
 		}
 		c.handler.handleFrame(source, frame, dating)
+		frameDecoders.Put(decoder)
 		source.unansweredAt.Store(0)
 		source.isHandlingFrame.Store(false)
 	}

@@ -30,7 +30,7 @@ type dialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 // webSocket is the client's side of RFC 6455. It holds no buffer of a message's size, and has no
 // Close: whoever dialled closes the TCP connection. One goroutine reads while any other writes.
 type webSocket struct {
-	input        *bufio.Reader
+	input        bufio.Reader
 	headerBuffer [ws.MaxHeaderSize]byte
 	payload      io.LimitedReader
 
@@ -109,8 +109,10 @@ func dialThroughProxy(ctx context.Context, target, proxy *url.URL, tlsConfig *tl
 	return stream, nil
 }
 
-func newWebSocket(input io.Reader, output io.Writer) *webSocket {
-	return &webSocket{input: bufio.NewReaderSize(input, readBufferSize), output: output}
+// initialize returns s.
+func (s *webSocket) initialize(input io.Reader, output io.Writer) *webSocket {
+	s.input, s.output = *bufio.NewReaderSize(input, readBufferSize), output
+	return s
 }
 
 // waitForInput blocks until readMessage has something to read.
@@ -122,7 +124,7 @@ func (s *webSocket) waitForInput() error {
 // readMessage appends the next message to output, and answers pings meanwhile.
 func (s *webSocket) readMessage(output *bytes.Buffer, maxSize int) error {
 	for state := ws.StateClientSide; ; {
-		header, err := ws.ReadHeaderBuffer(s.input, s.headerBuffer[:])
+		header, err := ws.ReadHeaderBuffer(&s.input, s.headerBuffer[:])
 		if err != nil {
 			return err
 		}
@@ -147,7 +149,7 @@ func (s *webSocket) readMessage(output *bytes.Buffer, maxSize int) error {
 
 // readPayload grows output as bytes arrive, and not by the length that header claims.
 func (s *webSocket) readPayload(header ws.Header, output *bytes.Buffer) error {
-	s.payload = io.LimitedReader{R: s.input, N: header.Length}
+	s.payload = io.LimitedReader{R: &s.input, N: header.Length}
 	if _, err := output.ReadFrom(&s.payload); err != nil || s.payload.N == 0 {
 		return err
 	}

@@ -37,7 +37,7 @@ func TestReadMessage(t *testing.T) {
 		"status 1001":            encodeFrames(ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusGoingAway, ""))),
 	} {
 		var message bytes.Buffer
-		err := newWebSocket(bytes.NewReader(input), io.Discard).readMessage(&message, maxSize)
+		err := new(webSocket).initialize(bytes.NewReader(input), io.Discard).readMessage(&message, maxSize)
 		if (err == nil && message.String() != expected) || (err != nil && !strings.Contains(err.Error(), expected)) {
 			t.Errorf("got %q and error %v, expected %q", message.String(), err, expected)
 		}
@@ -47,7 +47,7 @@ func TestReadMessage(t *testing.T) {
 func TestPingIsAnswered(t *testing.T) {
 	var message, output bytes.Buffer
 	input := encodeFrames(ws.NewPingFrame([]byte("ping")), ws.NewBinaryFrame([]byte("data")))
-	if err := newWebSocket(bytes.NewReader(input), &output).readMessage(&message, 4); err != nil || message.String() != "data" {
+	if err := new(webSocket).initialize(bytes.NewReader(input), &output).readMessage(&message, 4); err != nil || message.String() != "data" {
 		t.Fatalf("got %q and error %v, expected data", message.String(), err)
 	}
 	header, err := ws.ReadHeader(&output)
@@ -61,7 +61,7 @@ func FuzzReadMessage(f *testing.F) {
 	f.Add(encodeFrames(ws.NewPingFrame(nil), ws.NewBinaryFrame([]byte("data"))))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var message bytes.Buffer
-		if _ = newWebSocket(bytes.NewReader(input), io.Discard).readMessage(&message, 16); message.Len() > 16 {
+		if _ = new(webSocket).initialize(bytes.NewReader(input), io.Discard).readMessage(&message, 16); message.Len() > 16 {
 			t.Errorf("message has %d bytes, limit is 16", message.Len())
 		}
 	})
@@ -99,7 +99,7 @@ func TestDialThroughProxy(t *testing.T) {
 		t.Fatal(err)
 	}
 	var message bytes.Buffer
-	if err := newWebSocket(stream, stream).readMessage(&message, 4); err != nil || message.String() != "data" || tunnelCount.Load() != 1 {
+	if err := new(webSocket).initialize(stream, stream).readMessage(&message, 4); err != nil || message.String() != "data" || tunnelCount.Load() != 1 {
 		t.Errorf("got %q, error %v and %d tunnels, expected data through 1", message.String(), err, tunnelCount.Load())
 	}
 }
