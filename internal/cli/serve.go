@@ -23,17 +23,18 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 	// Certificate renewal hooks send SIGHUP to mean "reload", which the server does by itself.
 	signal.Ignore(syscall.SIGHUP)
 	group, ctx := errgroup.WithContext(ctx)
+	var runtimeOptions governor.Options
 	if os.Getenv("GOGC") == "" {
-		group.Go(func() error { governor.AdjustHeap(ctx, newGarbagePolicy()); return nil })
+		runtimeOptions.Garbage = newGarbagePolicy()
 	}
-	group.Go(func() error { return governor.AdjustThreads(ctx) })
+	group.Go(func() error { return governor.Run(ctx, runtimeOptions) })
 	group.Go(func() error {
 		return server.Run(ctx, server.Options{Config: loaded, Secrets: secrets, Version: console.getVersion(), Logger: loaded.Log.NewLogger(console.Stderr)})
 	})
 	return group.Wait()
 }
 
-// newGarbagePolicy allows half of Go's default garbage, because most of a large heap is idle connections,
+// newGarbagePolicy allows two thirds of Go's default garbage, because most of a large heap is idle connections,
 // which stay live. It allows more in a small heap, and while all devices reconnect after the start.
 func newGarbagePolicy() governor.GarbagePolicy {
 	const minGarbageSize, reconnectionDuration = 48 << 20, 10 * time.Second
@@ -42,6 +43,6 @@ func newGarbagePolicy() governor.GarbagePolicy {
 		if time.Since(startedAt) < reconnectionDuration {
 			return max(liveSize, minGarbageSize)
 		}
-		return max(liveSize/2, minGarbageSize)
+		return max(liveSize/3*2, minGarbageSize)
 	}
 }

@@ -1,7 +1,6 @@
 package governor
 
 import (
-	"context"
 	"runtime/debug"
 	"testing"
 	"time"
@@ -18,7 +17,7 @@ func TestThreadsFollowTheDelay(t *testing.T) {
 	} {
 		count := 0
 		for range step.probeCount {
-			count = policy.observeDelay(step.delay, 0)
+			count = policy.observeDelay(step.delay)
 		}
 		if count != step.expectedCount {
 			t.Fatalf("step %d: %d threads, expected %d", index, count, step.expectedCount)
@@ -26,20 +25,33 @@ func TestThreadsFollowTheDelay(t *testing.T) {
 	}
 }
 
-func TestLargeHeapKeepsItsThreads(t *testing.T) {
-	policy := threadPolicy{count: 1, maxCount: 6}
-	for liveSize, expected := range map[int64]int{heapSizePerThread - 1: 1, 2 * heapSizePerThread: 3, 1 << 40: 6} {
-		if count := policy.observeDelay(0, liveSize); count != expected {
-			t.Errorf("%d threads for %d live bytes, expected %d", count, liveSize, expected)
+func TestOnlyALargeHeapIsCollectedEarly(t *testing.T) {
+	var heap collector
+	for index, step := range []struct {
+		sample heapSample
+		isDue  bool
+	}{
+		{heapSample{1, heapSizePerThread - 1, 1000, 300}, false},
+		{heapSample{1, heapSizePerThread - 1, 1299, 300}, false},
+		{heapSample{2, 2 * heapSizePerThread, 1300, 300}, false},
+		{heapSample{2, 2 * heapSizePerThread, 1499, 300}, false},
+		{heapSample{2, 2 * heapSizePerThread, 1500, 300}, true},
+		{heapSample{3, 2 * heapSizePerThread, 1510, 300}, false},
+		{heapSample{3, 2 * heapSizePerThread, 1520, 300}, false},
+	} {
+		if isDue := heap.observeHeap(step.sample); isDue != step.isDue {
+			t.Errorf("step %d: isDue is %t, expected %t", index, isDue, step.isDue)
 		}
+	}
+	if count := heap.countThreads(); count != 3 {
+		t.Errorf("%d threads, expected 3", count)
 	}
 }
 
 func TestGCPercentFollowsTheGarbageSize(t *testing.T) {
 	original := debug.SetGCPercent(100)
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	AdjustHeap(ctx, func(liveSize int64) int64 { return 3 * liveSize })
+	heap := collector{policy: func(liveSize int64) int64 { return 3 * liveSize }}
+	heap.observeHeap(readHeap())
 	if percent := debug.SetGCPercent(original); percent != 300 {
 		t.Errorf("GOGC is %d, expected 300", percent)
 	}

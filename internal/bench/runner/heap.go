@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -58,10 +57,10 @@ func readAvailableMemorySize() int64 {
 	return int64(*memory.MemAvailableBytes)
 }
 
-// reserveHeap makes size bytes of free heap resident, and collects garbage only when they are used up.
+// reserveHeap makes size bytes of free heap resident, and returns a policy that keeps the heap within them.
 // In a virtual machine the first access to a page costs more than the work that fills it; see
 // journal/generator-speed.md.
-func reserveHeap(ctx context.Context, size int64) {
+func reserveHeap(size int64) governor.GarbagePolicy {
 	// The scavenger keeps the memory that was in use at the last collection, scaled by the change of the
 	// heap goal, so that goal must be the reservation already. The limit that sets it does not stay, since
 	// near a limit each allocation returns pages to the system.
@@ -72,7 +71,7 @@ func reserveHeap(ctx context.Context, size int64) {
 	policy := governor.GarbagePolicy(func(liveSize int64) int64 { return max(size-liveSize, liveSize/2) })
 	policy.Apply()
 	debug.SetMemoryLimit(previousLimit)
-	go governor.AdjustHeap(ctx, policy)
+	return policy
 }
 
 func touchPages(memory []byte) {

@@ -22,10 +22,10 @@ const (
 	pairsPerDevice = 40
 	// rosterEntriesPerDevice is the same for the entries of the devices' rosters.
 	rosterEntriesPerDevice = 1500
-	// sharedWorkerThreadCount is the GOMAXPROCS of a worker with many calls, unless the file limit needs
-	// more workers than the cores do.
+	// sharedWorkerThreadCount is the most threads of a worker with many calls.
 	sharedWorkerThreadCount = 4
-	minWorkerThreadCount    = 2
+	// devicesPerThread gives a worker the threads for a join of its largest call, which every device answers at once.
+	devicesPerThread = 128
 	// workerGCPercent applies during setup, and to a worker that reserves no heap.
 	workerGCPercent = 200
 
@@ -40,7 +40,8 @@ type shard struct {
 	calls       []*plan.Call
 	deviceCount int
 	cost        int
-	threadCount int
+	// A worker has minThreadCount threads, and up to threadCount while work waits.
+	minThreadCount, threadCount int
 }
 
 func countPairs(call *plan.Call) int { return len(call.Slots) * call.CountSenders() }
@@ -102,8 +103,13 @@ func assignWorkers(calls []*plan.Call, cpuCount int) []*shard {
 	workerCount := max(divideRoundingUp(sharedConnectionCount, maxWorkerConnectionCount), divideRoundingUp(cpuCount, sharedWorkerThreadCount))
 	workerCount = min(workerCount, len(sharedCalls))
 	for _, shared := range splitCalls(sharedCalls, workerCount, estimateConnectionCount) {
-		shared.threadCount = min(cpuCount, max(minWorkerThreadCount, divideRoundingUp(cpuCount, workerCount)))
+		shared.threadCount = min(cpuCount, sharedWorkerThreadCount)
 		shards = append(shards, shared)
+	}
+	for _, worker := range shards {
+		for _, call := range worker.calls {
+			worker.minThreadCount = max(worker.minThreadCount, divideRoundingUp(len(call.Slots), devicesPerThread))
+		}
 	}
 	return shards
 }

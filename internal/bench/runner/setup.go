@@ -248,7 +248,7 @@ func (r *run) startWorkers() error {
 	shares := assignWorkers(r.load.calls, runtime.NumCPU())
 	heapSizes := planHeapSizes(shares, readAvailableMemorySize())
 	for index, share := range shares {
-		name, task := fmt.Sprintf("worker%d", index), assignment{HeapSize: heapSizes[index]}
+		name, task := fmt.Sprintf("worker%d", index), assignment{HeapSize: heapSizes[index], MinThreadCount: share.minThreadCount}
 		if r.load.partCount > 0 {
 			name = r.assignSplit(&task, share)
 		}

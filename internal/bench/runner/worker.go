@@ -16,6 +16,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/governor"
 	"github.com/rollcall/rollcall/internal/tcp"
 )
 
@@ -60,9 +61,15 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	if err := callDriver.Prepare(ctx); err != nil {
 		return err
 	}
+	runtimeOptions := governor.Options{MinThreadCount: task.MinThreadCount}
 	if task.HeapSize > 0 {
-		reserveHeap(ctx, task.HeapSize)
+		runtimeOptions.Garbage = reserveHeap(task.HeapSize)
 	}
+	go func() {
+		if err := governor.Run(ctx, runtimeOptions); err != nil {
+			parent.sendMessage(childMessage{Error: err.Error()})
+		}
+	}()
 	parent.sendMessage(childMessage{IsReady: true})
 	<-parent.started
 	go func() {
