@@ -7,11 +7,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
+	// minSyncInterval makes a busy server's inputs share an fsync and a write to each link, however
+	// fast its disk is. journal/server-speed.md has the gain.
+	minSyncInterval = 4 * time.Millisecond
 	// maxLogRecordSize starts another mirror record, so that each fits in one link message.
 	maxLogRecordSize = 1 << 20
 	// maxBatchEventCount makes peers wait, and sheds joins, when the disk cannot keep up.
@@ -102,6 +106,7 @@ func (e *Engine) wakeCommitter() {
 }
 
 func (e *Engine) runCommitter(ctx context.Context) error {
+	pacer := &clock.Pacer{Clock: e.options.Clock, Interval: minSyncInterval}
 	for {
 		select {
 		case <-ctx.Done():
@@ -109,14 +114,16 @@ func (e *Engine) runCommitter(ctx context.Context) error {
 		case <-e.stopped:
 			return e.err
 		case <-e.wakeup:
-			e.commit()
+			if pacer.WaitUntilDue(ctx) == nil {
+				e.commit(pacer)
+			}
 		}
 	}
 }
 
 // commit seals the open batch, syncs it and releases it. Input that arrives meanwhile forms the
 // next batch, so batches grow with the load and an idle server adds no delay.
-func (e *Engine) commit() {
+func (e *Engine) commit(pacer *clock.Pacer) {
 	var sealed *batch
 	var mirrorIndex uint64
 	err := e.stage(func() error {
@@ -124,6 +131,7 @@ func (e *Engine) commit() {
 		sealed, mirrorIndex, e.batch = e.batch, e.mirrorIndex, newBatch(e.batch.number+1)
 		if sealed.needsSync {
 			e.commitStartedAt = e.now
+			pacer.RecordRound(e.now)
 		}
 		return e.err
 	})

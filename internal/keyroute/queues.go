@@ -27,13 +27,16 @@ func (q *workQueue[Item]) push(item Item) {
 	}
 }
 
-// takeAll waits for items and removes them. It returns nil when ctx ends.
-func (q *workQueue[Item]) takeAll(ctx context.Context) []Item {
+// waitForItems returns false when ctx ends. Otherwise takeAll must follow.
+func (q *workQueue[Item]) waitForItems(ctx context.Context) bool {
 	select {
 	case <-ctx.Done():
-		return nil
 	case <-q.isNotEmpty:
 	}
+	return ctx.Err() == nil
+}
+
+func (q *workQueue[Item]) takeAll() []Item {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	items := q.items
@@ -52,14 +55,12 @@ func newFlushQueue() *flushQueue {
 }
 
 func (q *flushQueue) run(ctx context.Context, timeSource clock.Clock) {
-	for {
-		flushers := q.takeAll(ctx)
+	pacer := clock.Pacer{Clock: timeSource, Interval: coalescingInterval}
+	for q.waitForItems(ctx) && pacer.WaitUntilDue(ctx) == nil {
 		now := timeSource.Now()
-		for _, next := range flushers {
+		pacer.RecordRound(now)
+		for _, next := range q.takeAll() {
 			next.flush(now)
-		}
-		if ctx.Err() != nil || timeSource.Sleep(ctx, coalescingInterval) != nil {
-			return
 		}
 	}
 }
@@ -85,8 +86,8 @@ func (q *delayQueue[Item]) push(item Item) {
 }
 
 func (q *delayQueue[Item]) run(ctx context.Context, expire func(Item)) {
-	for ctx.Err() == nil {
-		for _, next := range q.queue.takeAll(ctx) {
+	for q.queue.waitForItems(ctx) {
+		for _, next := range q.queue.takeAll() {
 			if remaining := next.dueAt.Sub(q.clock.Now()); remaining > 0 && q.clock.Sleep(ctx, max(remaining, timeoutResolution)) != nil {
 				return
 			}
