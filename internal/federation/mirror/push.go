@@ -5,14 +5,19 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
-	pushChunkSize = 256 << 10
+	// minPushInterval makes a busy server's commits share a push, which costs each mirror an fsync. It
+	// delays only receipts, and does not apply between the chunks of a refill.
+	minPushInterval = 10 * time.Millisecond
+	pushChunkSize   = 256 << 10
 	// pushWindowSize and maxUnacknowledgedPushCount bound what is in flight to one mirror.
 	pushWindowSize             = 2 << 20
 	maxUnacknowledgedPushCount = 1024
@@ -48,8 +53,12 @@ type sentPush struct {
 // runPushes sends new records to the mirrors. Records that become durable during one pass share the
 // next push.
 func (m *Mirror) runPushes(ctx context.Context) error {
+	pacer := &clock.Pacer{Clock: m.options.Clock, Interval: minPushInterval}
 	for {
 		if err := m.pushSignal.wait(ctx); err != nil {
+			return err
+		}
+		if err := pacer.WaitUntilDue(ctx); err != nil {
 			return err
 		}
 		m.mutex.Lock()
@@ -60,10 +69,18 @@ func (m *Mirror) runPushes(ctx context.Context) error {
 			}
 		}
 		m.mutex.Unlock()
+		hasPushed, hasBacklog := false, false
 		for _, target := range targets {
-			if err := m.pushChunk(target); err != nil {
+			pushed, err := m.pushChunk(target)
+			if err != nil {
 				return err
 			}
+			if pushed.size > 0 {
+				hasPushed, hasBacklog = true, hasBacklog || !pushed.isComplete
+			}
+		}
+		if hasPushed && !hasBacklog {
+			pacer.RecordRound(m.options.Clock.Now())
 		}
 	}
 }
@@ -81,13 +98,14 @@ func (m *Mirror) isReachable(name string) bool {
 }
 
 // pushChunk sends s at most one push, so that a refill delays the other mirror by one chunk at most.
-func (m *Mirror) pushChunk(s *session) error {
+// It returns the zero sentPush if it sent none.
+func (m *Mirror) pushChunk(s *session) (sentPush, error) {
 	state := &s.push
 	m.mutex.Lock()
 	// Before recovery has ended, the local log may be only a part of the whole.
 	if !m.isRecovered() || state.sent == nil || state.inFlightSize >= pushWindowSize || len(state.inFlight) >= maxUnacknowledgedPushCount {
 		m.mutex.Unlock()
-		return nil
+		return sentPush{}, nil
 	}
 	version := m.log.earlierVersion
 	missing := m.log.listMissing(state.sent, state.sentVersion != version)
@@ -101,12 +119,12 @@ func (m *Mirror) pushChunk(s *session) error {
 	isUpToDate := state.sentVersion == version && (missingCount == 0 || state.isCurrent && state.sent[m.options.Incarnation] >= m.dueCount)
 	m.mutex.Unlock()
 	if mustWait || isUpToDate {
-		return nil
+		return sentPush{}, nil
 	}
 
 	runs, size, err := m.readChunk(store.OwnLog, missing, pushChunkSize)
 	if err != nil {
-		return err
+		return sentPush{}, err
 	}
 	pushed := sentPush{size: size}
 	for index, run := range runs {
@@ -118,7 +136,7 @@ func (m *Mirror) pushChunk(s *session) error {
 	if len(runs) == 0 && missingCount > 0 {
 		m.stopPushes(s, fmt.Sprintf("record %d of segment %x is missing or larger than %d bytes", missing[0].firstIndex, missing[0].incarnation, maxRecordSize))
 		m.mutex.Unlock()
-		return nil
+		return sentPush{}, nil
 	}
 	for _, next := range pushed.ranges {
 		state.sent[next.incarnation] = next.endIndex
@@ -131,7 +149,7 @@ func (m *Mirror) pushChunk(s *session) error {
 	}
 	m.mutex.Unlock()
 	s.send(lane, &pb.MirrorMessage{Body: &pb.MirrorMessage_Push{Push: &pb.MirrorPush{Runs: runs, IsComplete: pushed.isComplete}}})
-	return nil
+	return pushed, nil
 }
 
 // startPushes sets the position of s from its first inventory. It needs m.mutex.
