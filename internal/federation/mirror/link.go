@@ -42,9 +42,9 @@ func (m *Mirror) readChunk(owner string, ranges []recordRange, targetSize int) (
 	recordCount := uint64(0)
 	for _, next := range ranges[:min(len(ranges), maxChunkRunCount)] {
 		endIndex := min(next.endIndex, next.firstIndex+maxChunkRecordCount-recordCount)
-		records, runSize, err := m.options.Store.ReadLogRecords(owner, next.incarnation, next.firstIndex, endIndex, targetSize-size)
+		records, runSize, err := m.readRecords(owner, next.incarnation, next.firstIndex, endIndex, targetSize-size)
 		if err == nil && len(records) == 0 && len(runs) == 0 {
-			records, runSize, err = m.options.Store.ReadLogRecords(owner, next.incarnation, next.firstIndex, next.firstIndex+1, maxRecordSize)
+			records, runSize, err = m.readRecords(owner, next.incarnation, next.firstIndex, next.firstIndex+1, maxRecordSize)
 		}
 		if err != nil {
 			return nil, 0, err

@@ -29,6 +29,7 @@ type ownLog struct {
 	// current is empty until the first Append.
 	current store.LogSegment
 	sealer  sealer
+	tail    logTail
 	// durableCount is how many records of current are synced, and so may be sent.
 	durableCount uint64
 }
@@ -118,10 +119,16 @@ func (m *Mirror) Append(batch *store.Batch, payload []byte) (index uint64) {
 			header.Predecessor, header.Depth = predecessor.incarnation[:], predecessor.depth+1
 		}
 		encoded, _ := proto.Marshal(header) // only an invalid string can fail, and header has none
-		batch.AppendLogRecords(store.OwnLog, &log.current, log.sealer.seal(0, encoded))
+		log.appendRecord(batch, encoded)
 	}
-	index = log.current.RecordCount
-	batch.AppendLogRecords(store.OwnLog, &log.current, log.sealer.seal(index, payload))
+	return log.appendRecord(batch, payload)
+}
+
+func (l *ownLog) appendRecord(batch *store.Batch, payload []byte) (index uint64) {
+	index = l.current.RecordCount
+	record := l.sealer.seal(index, payload)
+	batch.AppendLogRecords(store.OwnLog, &l.current, record)
+	l.tail.appendRecord(record)
 	return index
 }
 
