@@ -176,6 +176,7 @@ func (e *Engine) applyContent(writer *origin, applied *event.Event, source event
 	case *pb.Event_CallLeave:
 		writer.entries.ApplyLeave(applied.MembershipID, content.CallLeave.Reason)
 		e.getWrites().PutLeave(r.hash, applied)
+		r.leaves.addLeave(applied.MembershipID)
 		if ended := e.memberships[applied.MembershipID]; ended != nil {
 			e.removeMembership(ended, content.CallLeave.Reason)
 		}

@@ -85,7 +85,7 @@ func (e *Engine) findDeviceMembership(r *room, userID, deviceID string) *members
 
 // findLeave returns the tombstone of a membership, or nil. The room may be nil.
 func (e *Engine) findLeave(r *room, id event.MembershipID) *store.Leave {
-	if r == nil {
+	if r == nil || !r.leaves.mayContain(id) {
 		return nil
 	}
 	tombstone, err := e.getStore().FindLeave(r.hash, id)

@@ -37,6 +37,7 @@ type room struct {
 	// origins has each server that wrote to the room or asked about it. own is the first.
 	origins []*origin
 	own     *origin
+	leaves  leaveFilter
 
 	// subscribers have had a snapshot. The slice is replaced, never changed, because effects hold it.
 	subscribers []gateway.Connection
@@ -178,6 +179,7 @@ func (e *Engine) loadPagedGraph(roomID string, stored store.Room) *controlGraph 
 func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph) *room {
 	r := &room{id: roomID, hash: store.HashRoomID(roomID), control: control, call: e.options.Router.OpenCall(roomID), usedAt: e.now, mayExcludeOwn: true}
 	r.roster = roster.New(r.getExclusion)
+	r.leaves.isComplete = len(stored.Positions) == 0
 	r.own = e.ensureOrigin(r, e.self.Name)
 	e.rooms[roomID] = r
 	e.adoptGraph(r)
