@@ -185,6 +185,9 @@ func (e *Engine) seal() {
 	} else if e.checkShortOutage() {
 		e.creditRenewal(e.self, e.now)
 	}
+	if e.now >= e.nextRenewalAt {
+		e.startComparisons()
+	}
 	for _, dirty := range e.dirtyRooms {
 		dirty.isDirty, dirty.batchNumber = false, e.batch.number
 		e.saveGraphSnapshot(dirty)

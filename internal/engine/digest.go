@@ -59,8 +59,5 @@ func (e *Engine) scheduleAudit(o *origin) {
 		return
 	}
 	o.needsAnswer = true
-	if r := o.room; r.compareAt == 0 {
-		r.compareAt = e.now.Add(comparisonInterval)
-		e.markTimed(r)
-	}
+	e.queueComparison(o.room)
 }

@@ -128,6 +128,8 @@ type Engine struct {
 	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
 	dirtyRooms []*room
 	timedRooms map[*room]struct{}
+	// comparisons has the rooms whose compareAt is set, in its order.
+	comparisons []*room
 	// searches are the rooms that are being announced, by the hash in the announcement.
 	searches map[store.RoomHash]*room
 
@@ -370,6 +372,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 		e.markDirty(r)
 	}
 	isAttaching, isHashing := e.advanceGraph(r), e.advanceDigests(r)
-	isEntering, isComparing, isProbing, isFetching := e.advanceEntry(r), e.advanceComparison(r), e.advanceProbe(r), e.advanceFetch(r)
-	return e.advanceForwardedRenewals(r) || isHashing || isAttaching || isEntering || isComparing || isProbing || isFetching
+	isEntering, isProbing, isFetching := e.advanceEntry(r), e.advanceProbe(r), e.advanceFetch(r)
+	return e.advanceForwardedRenewals(r) || isHashing || isAttaching || isEntering || isProbing || isFetching
 }

@@ -299,7 +299,7 @@ func (e *Engine) unloadIdleRooms() {
 // participant is unreachable, because only loaded rooms are compared when a link comes up.
 func (e *Engine) isIdle(r *room) bool {
 	_, isTimed := e.timedRooms[r]
-	if !e.readiness.isReady || r.isDirty || isTimed || r.roster.Len() > 0 || r.own.entries.CountEntries() > 0 || e.now.Sub(r.usedAt) < idleTimeout {
+	if !e.readiness.isReady || r.isDirty || isTimed || r.compareAt != 0 || r.roster.Len() > 0 || r.own.entries.CountEntries() > 0 || e.now.Sub(r.usedAt) < idleTimeout {
 		return false
 	}
 	for _, remote := range r.listRemoteOrigins() {

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
 	// comparisonInterval is how long after a third server's event a room is compared with its other
-	// servers. With fetchDelay and two round trips it stays well inside the 10 s of P3.
+	// servers, on average. With fetchDelay and two round trips it stays well inside the 10 s of P3.
 	comparisonInterval = 2 * time.Second
 	// probeDelay is how long a missing parent may take to arrive from its own origin.
 	probeDelay = 100 * time.Millisecond
@@ -170,30 +171,35 @@ func (e *Engine) handleRefusal(sender *origin, refusal *pb.Error, refusedUserID 
 // scheduleComparison follows a new event that this server did not just write. Its origin may have
 // died before it reached the others, or have signed another event under the same number.
 func (e *Engine) scheduleComparison(writer *origin) {
-	r := writer.room
-	switch {
-	case writer == r.own:
+	if r := writer.room; writer == r.own {
 		// The next renewal would cover a member whose leave was lost, unless the new marks precede it.
-		r.compareAt = e.now
-		e.advanceComparison(r)
-		return
-	case r.compareAt == 0 && len(r.origins) > 2:
-		r.compareAt = e.now.Add(comparisonInterval)
-	default:
-		return
+		e.compareRoom(r)
+	} else if len(r.origins) > 2 {
+		e.queueComparison(r)
 	}
-	e.markTimed(r)
 }
 
-func (e *Engine) advanceComparison(r *room) bool {
-	if r.compareAt != 0 && e.now >= r.compareAt {
-		r.compareAt = 0
-		for _, remote := range r.listRemoteOrigins() {
-			remote.needsSummary = true
-		}
-		e.markDirty(r)
+func (e *Engine) queueComparison(r *room) {
+	if r.compareAt == 0 {
+		r.compareAt = e.now.Add(comparisonInterval - limits.RenewalInterval/2)
+		e.comparisons = append(e.comparisons, r)
 	}
-	return r.compareAt != 0
+}
+
+// startComparisons runs with the periodic renewals, so that summaries cost no link writes of their own.
+func (e *Engine) startComparisons() {
+	for len(e.comparisons) > 0 && e.now >= e.comparisons[0].compareAt {
+		r := e.comparisons[0]
+		r.compareAt, e.comparisons[0], e.comparisons = 0, nil, e.comparisons[1:]
+		e.compareRoom(r)
+	}
+}
+
+func (e *Engine) compareRoom(r *room) {
+	for _, remote := range r.listRemoteOrigins() {
+		remote.needsSummary = true
+	}
+	e.markDirty(r)
 }
 
 // scheduleProbe asks sender for the parents of its events, unless they arrive by themselves first.
