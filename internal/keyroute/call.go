@@ -158,7 +158,7 @@ func (t *Table) Attach(membershipID event.MembershipID, connection Connection) *
 	if previous := t.endpoints[membershipID]; previous != nil {
 		t.detach(previous)
 	}
-	endpoint := &Endpoint{call: t.call, membershipID: membershipID, connection: connection}
+	endpoint := &Endpoint{call: t.call, clock: t.call.router.options.Clock, membershipID: membershipID, connection: connection}
 	endpoint.recordActivity()
 	t.endpoints[membershipID] = endpoint
 	if attached := t.byID[membershipID]; attached != nil && attached.home.isLocal {

@@ -172,11 +172,7 @@ func (e *Endpoint) flush(now clock.Time) {
 	if e.isDetached {
 		return
 	}
-	var frame pb.ServerFrame
-	for _, reportID := range slices.Sorted(maps.Keys(e.reports)) {
-		frame.Messages = append(frame.Messages, &pb.ServerMessage{Body: &pb.ServerMessage_DeliveryReport{DeliveryReport: e.reports[reportID]}})
-	}
-	e.reports = nil
+	messages := e.takeReports()
 	if len(e.requesters) > 0 {
 		if now.Sub(e.requestedAt) < requestInterval {
 			e.scheduleFlush(e.flushDelay)
@@ -185,14 +181,19 @@ func (e *Endpoint) flush(now clock.Time) {
 				handles := slices.DeleteFunc(slices.Sorted(maps.Keys(e.requesters)), func(handle uint32) bool { return e.requesters[handle] != isConditional })
 				if len(handles) > 0 {
 					request := &pb.KeyRequest{Members: handles, IsConditional: isConditional}
-					frame.Messages = append(frame.Messages, &pb.ServerMessage{Body: &pb.ServerMessage_KeyRequest{KeyRequest: request}})
+					messages = append(messages, &pb.ServerMessage{Body: &pb.ServerMessage_KeyRequest{KeyRequest: request}})
 				}
 			}
 			e.requesters, e.requestedAt = nil, now
 		}
 	}
-	if len(frame.Messages) > 0 {
-		encoded, _ := proto.Marshal(&frame) // only an invalid string can fail, and frame has none
-		e.connection.Send(encoded, e.flushDelay)
+	e.sendMessages(messages, e.flushDelay)
+}
+
+// sendMessages needs e.mutex.
+func (e *Endpoint) sendMessages(messages []*pb.ServerMessage, maxDelay time.Duration) {
+	if len(messages) > 0 && !e.isDetached {
+		encoded, _ := proto.Marshal(&pb.ServerFrame{Messages: messages}) // only an invalid string can fail, and messages have none
+		e.connection.Send(encoded, maxDelay)
 	}
 }

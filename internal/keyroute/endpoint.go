@@ -17,6 +17,8 @@ type Endpoint struct {
 	call         *Call
 	membershipID event.MembershipID
 	connection   Connection
+	// clock is the router's. A keep-alive would otherwise miss the cache for the Call.
+	clock clock.Clock
 	// activeAt is the clock.Time of the attachment, or of the latest keep-alive or acknowledgement.
 	activeAt atomic.Int64
 	// hasUnconfirmedKey is set once this device has sent a key that no report will confirm.
@@ -34,13 +36,15 @@ type Endpoint struct {
 	urgentReportID uint32
 	// expectedReports bounds the reports of each server to those that this device asked for.
 	expectedReports map[*peer]expectedReports
-	// reports (by report ID) and requesters wait for the next flush. requesters has, by member handle,
+	// reports (in order of report ID) and requesters wait for the next flush. requesters has, by member handle,
 	// whether all its requests were conditional.
-	reports       map[uint32]*pb.DeliveryReport
+	reports       []*pb.DeliveryReport
 	requesters    map[uint32]bool
 	requestedAt   clock.Time
 	flushDelay    time.Duration
 	isFlushQueued bool
+	// reportCount counts the origins in reports.
+	reportCount int
 }
 
 // RouteBundle sends each ciphertext of bundle to its recipient, and skips handles that are not in

@@ -42,24 +42,57 @@ type peer struct {
 	// backloggedUntil is the clock.Time until which the peer is sent no key request.
 	backloggedUntil atomic.Int64
 
-	// mutex guards outbox and outboxSize. The peer is in the flush queue while outbox is not empty.
+	// mutex guards the fields below.
 	mutex      sync.Mutex
 	outbox     [][]byte
 	outboxSize int
+	// The peer is in Router.flushes while isFlushQueued, and in Router.deferredFlushes while isFlushDeferred.
+	isFlushQueued, isFlushDeferred bool
 }
 
-// send appends message to the outbox. It does not retain message.
+// send queues message for the next flush. It does not retain message.
 func (p *peer) send(message *pb.KeyRouteMessage) {
-	size := proto.Size(message)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.appendMessage(message)
+	p.scheduleFlush()
+}
+
+// sendDeferred lets message wait up to deferredReportDelay for another one.
+func (p *peer) sendDeferred(message *pb.KeyRouteMessage) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.appendMessage(message)
+	if !p.isFlushDeferred {
+		p.isFlushDeferred = true
+		p.router.deferredFlushes.push(p)
+	}
+}
+
+func (p *peer) endDeferral() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isFlushDeferred = false
+	p.scheduleFlush()
+}
+
+// scheduleFlush needs p.mutex.
+func (p *peer) scheduleFlush() {
+	if !p.isFlushQueued && len(p.outbox) > 0 {
+		p.isFlushQueued = true
+		p.router.flushes.push(p)
+	}
+}
+
+// appendMessage needs p.mutex.
+func (p *peer) appendMessage(message *pb.KeyRouteMessage) {
+	size := proto.Size(message)
 	if p.outboxSize+size > maxOutboxSize {
 		p.router.metrics.countDrop(dropOutboxFull)
 		return
 	}
 	last := len(p.outbox) - 1
 	if last < 0 {
-		p.router.flushes.push(p)
 		p.outbox, last = append(p.outbox, make([]byte, 0, protowire.SizeBytes(size))), 0
 	} else if len(p.outbox[last])+protowire.SizeBytes(size) > targetPayloadSize {
 		p.outbox, last = append(p.outbox, make([]byte, 0, targetPayloadSize)), last+1
@@ -72,7 +105,7 @@ func (p *peer) send(message *pb.KeyRouteMessage) {
 func (p *peer) flush(clock.Time) {
 	p.mutex.Lock()
 	payloads := p.outbox
-	p.outbox, p.outboxSize = nil, 0
+	p.outbox, p.outboxSize, p.isFlushQueued = nil, 0, false
 	p.mutex.Unlock()
 	for _, payload := range payloads {
 		if !p.router.options.SendToPeer(p.name, payload) {

@@ -1,6 +1,7 @@
 package keyroute
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -20,11 +21,20 @@ const (
 	silenceTimeout = 2*limits.KeepAliveInterval + time.Second
 	// acknowledgementTimeout is how long a report waits even for a silent device, which may still read.
 	acknowledgementTimeout = 600 * time.Millisecond
+	// activeReportTimeout replaces it if no recipient can be silent any sooner. It spans a keep-alive,
+	// so the report has nearly always been sent by then.
+	activeReportTimeout = 8 * acknowledgementTimeout
 	// reportTimeout ends the wait for a device that sends keep-alives and does not read. The key's
 	// predecessor has expired by then.
 	reportTimeout = limits.KeyValidity
 	// deferredReportDelay lets a report that no switch waits for share a frame with other messages.
 	deferredReportDelay = time.Second
+	// Beyond promptReportRate a second, such reports get no writes of their own: they wait for other
+	// traffic to the sender's server, and there for its next keep-alive. A fault meanwhile repeats their keys.
+	promptReportRate  = 10
+	promptReportBurst = 500
+	// maxWaitingReportCount bounds the reports that wait for one device's keep-alive.
+	maxWaitingReportCount = 64
 	// maxExpectedReportCount bounds the reports that an endpoint awaits from one server, lost ones included.
 	maxExpectedReportCount = 512
 )
@@ -49,8 +59,10 @@ type pendingReport struct {
 	queuedAt  clock.Time
 	// isUrgent asks for acknowledgements with the keys, instead of at the next keep-alive.
 	isUrgent bool
-	// recipients belongs to the queuing, and from start on to the goroutine of the timeouts.
+	// recipients belongs to the queuing, and from start on to the running timeout.
 	recipients []*Endpoint
+	// oldestActiveAt is the least activeAt of the recipients during the queuing.
+	oldestActiveAt clock.Time
 	// remainingCount is the awaited recipients, plus one until start.
 	remainingCount atomic.Int32
 
@@ -86,7 +98,7 @@ func newReportAddress(sender *member, bundle *pb.KeyRouteMessage, unknownPrefixe
 
 func newPendingReport(call *Call, addresses []reportAddress, targetCount int, now clock.Time) *pendingReport {
 	report := &pendingReport{
-		call: call, addresses: addresses, queuedAt: now, recipients: make([]*Endpoint, 0, min(targetCount, len(call.table.endpoints))),
+		call: call, addresses: addresses, queuedAt: now, oldestActiveAt: now, recipients: make([]*Endpoint, 0, min(targetCount, len(call.table.endpoints))),
 		isUrgent: slices.ContainsFunc(addresses, func(address reportAddress) bool { return address.isUrgent }),
 	}
 	report.remainingCount.Store(1)
@@ -104,9 +116,12 @@ func (p *pendingReport) addUnconfirmed(prefix uint64) {
 
 // start begins the timeout, after all keys are queued. It needs Call.mutex.
 func (p *pendingReport) start() {
-	if p.remainingCount.Add(-1) == 0 {
+	switch {
+	case p.remainingCount.Add(-1) == 0:
 		p.send()
-	} else {
+	case p.queuedAt.Sub(p.oldestActiveAt)+activeReportTimeout <= silenceTimeout:
+		p.call.router.activeReportTimeouts.push(p)
+	default:
 		p.call.router.reportTimeouts.push(p)
 	}
 }
@@ -145,10 +160,21 @@ func (p *pendingReport) send() {
 		unconfirmedPrefixes := slices.Concat(address.unknownPrefixes, p.unconfirmedPrefixes)
 		if address.home.isLocal {
 			address.endpoint.queueReport(address.home, address.reportID, unconfirmedPrefixes)
+			continue
+		}
+		message := newReportMessage(p.call.roomID, address.senderID[:], address.reportID, unconfirmedPrefixes)
+		if address.isUrgent || p.call.admitPromptReport() {
+			address.home.send(message)
 		} else {
-			address.home.send(newReportMessage(p.call.roomID, address.senderID[:], address.reportID, unconfirmedPrefixes))
+			address.home.sendDeferred(message)
 		}
 	}
+}
+
+// admitPromptReport reports whether a report that is not urgent is sent at once. In a large call it
+// always is, because it can let a sender switch keys before the deadline. It needs c.mutex.
+func (c *Call) admitPromptReport() bool {
+	return c.table.getFlushDelay() > MinFlushDelay || c.router.promptReports.Allow()
 }
 
 func newReportMessage(roomID string, senderID []byte, reportID uint32, unconfirmedPrefixes []uint64) *pb.KeyRouteMessage {
@@ -159,6 +185,7 @@ func newReportMessage(roomID string, senderID []byte, reportID uint32, unconfirm
 func (e *Endpoint) awaitAcknowledgement(keyCount uint64, report *pendingReport) {
 	report.remainingCount.Add(1)
 	report.recipients = append(report.recipients, e)
+	report.oldestActiveAt = min(report.oldestActiveAt, clock.Time(e.activeAt.Load()))
 	e.unacknowledged = append(e.unacknowledged, unacknowledgedKey{keyCount, report})
 }
 
@@ -192,7 +219,7 @@ func (e *Endpoint) settleKeys(keyCount uint64, isAcknowledged bool) (completed [
 	return completed
 }
 
-func (e *Endpoint) recordActivity() { e.activeAt.Store(int64(e.call.router.options.Clock.Now())) }
+func (e *Endpoint) recordActivity() { e.activeAt.Store(int64(e.clock.Now())) }
 
 // Acknowledge records that the device has installed the first keyCount keys of its connection.
 func (e *Endpoint) Acknowledge(keyCount uint64) {
@@ -201,7 +228,7 @@ func (e *Endpoint) Acknowledge(keyCount uint64) {
 }
 
 // ObserveKeepAlive records that the device has not vanished. If a report waits for the device, the
-// keep-alive's reply asks for an acknowledgement.
+// keep-alive's reply asks for an acknowledgement. The reply also takes along the device's own reports.
 func (e *Endpoint) ObserveKeepAlive() {
 	e.recordActivity()
 	e.mutex.Lock()
@@ -209,6 +236,7 @@ func (e *Endpoint) ObserveKeepAlive() {
 	if len(e.unacknowledged) > 0 {
 		e.connection.SendKeys(nil, true, maxFlushDelay)
 	}
+	e.sendMessages(e.takeReports(), maxFlushDelay)
 }
 
 // markDetached ends the wait for the endpoint's keys, and its use of the connection. It needs Call.mutex.
@@ -251,14 +279,12 @@ func (e *Endpoint) queueReport(destination *peer, reportID uint32, unconfirmedPr
 	}
 	expected.reportIDs = slices.Delete(expected.reportIDs, index, index+1)
 	e.expectedReports[destination] = expected
-	if e.reports == nil {
-		e.reports = map[uint32]*pb.DeliveryReport{}
+	index, isPresent := slices.BinarySearchFunc(e.reports, reportID, func(report *pb.DeliveryReport, id uint32) int { return cmp.Compare(report.ReportId, id) })
+	if !isPresent {
+		e.reports = slices.Insert(e.reports, index, &pb.DeliveryReport{ReportId: reportID})
 	}
-	report := e.reports[reportID]
-	if report == nil {
-		report = &pb.DeliveryReport{ReportId: reportID}
-		e.reports[reportID] = report
-	}
+	e.reportCount++
+	report := e.reports[index]
 	report.Origins = append(report.Origins, expected.origin)
 	slices.Sort(unconfirmedPrefixes)
 	for _, prefix := range slices.Compact(unconfirmedPrefixes) {
@@ -267,9 +293,18 @@ func (e *Endpoint) queueReport(destination *peer, reportID uint32, unconfirmedPr
 			e.hasUnconfirmedKey.Store(true)
 		}
 	}
-	if reportID > e.urgentReportID {
-		e.scheduleFlush(deferredReportDelay)
-	} else {
+	if reportID <= e.urgentReportID {
 		e.scheduleFlush(max(e.call.table.getFlushDelay(), smallRotationDelay))
+	} else if e.reportCount >= maxWaitingReportCount || e.call.admitPromptReport() {
+		e.scheduleFlush(deferredReportDelay)
 	}
+}
+
+// takeReports needs e.mutex.
+func (e *Endpoint) takeReports() (messages []*pb.ServerMessage) {
+	for _, report := range e.reports {
+		messages = append(messages, &pb.ServerMessage{Body: &pb.ServerMessage_DeliveryReport{DeliveryReport: report}})
+	}
+	e.reports, e.reportCount = nil, 0
+	return messages
 }

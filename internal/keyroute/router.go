@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/rollcall/rollcall/internal/clock"
 )
@@ -73,25 +74,33 @@ type Router struct {
 	calls map[string]*Call
 	peers map[string]*peer
 
-	flushes          *flushQueue
-	reportTimeouts   *delayQueue[*pendingReport]
-	rotationTimeouts *delayQueue[*Call]
-	holdTimeouts     *delayQueue[*heldMessage]
+	// promptReports limits the reports that are sent at once although they are not urgent.
+	promptReports *rate.Limiter
+
+	flushes              *flushQueue
+	deferredFlushes      *delayQueue[*peer]
+	reportTimeouts       *delayQueue[*pendingReport]
+	activeReportTimeouts *delayQueue[*pendingReport]
+	rotationTimeouts     *delayQueue[*Call]
+	holdTimeouts         *delayQueue[*heldMessage]
 }
 
 // New returns a Router. It needs Run to send what it batches.
 func New(options Options) *Router {
 	return &Router{
-		options:          options,
-		metrics:          newMetrics(options.Registerer),
-		splitters:        sync.Pool{New: func() any { return new(splitter) }},
-		rotationBatches:  sync.Pool{New: func() any { return &rotationBatch{slotByPrefix: map[uint64]int{}} }},
-		calls:            map[string]*Call{},
-		peers:            map[string]*peer{},
-		flushes:          newFlushQueue(),
-		reportTimeouts:   newDelayQueue[*pendingReport](options.Clock, acknowledgementTimeout),
-		rotationTimeouts: newDelayQueue[*Call](options.Clock, rotationBatchDelay),
-		holdTimeouts:     newDelayQueue[*heldMessage](options.Clock, holdTimeout),
+		options:              options,
+		metrics:              newMetrics(options.Registerer),
+		splitters:            sync.Pool{New: func() any { return new(splitter) }},
+		rotationBatches:      sync.Pool{New: func() any { return &rotationBatch{slotByPrefix: map[uint64]int{}} }},
+		calls:                map[string]*Call{},
+		peers:                map[string]*peer{},
+		flushes:              newFlushQueue(),
+		reportTimeouts:       newDelayQueue[*pendingReport](options.Clock, acknowledgementTimeout),
+		activeReportTimeouts: newDelayQueue[*pendingReport](options.Clock, activeReportTimeout),
+		promptReports:        rate.NewLimiter(promptReportRate, promptReportBurst),
+		deferredFlushes:      newDelayQueue[*peer](options.Clock, deferredReportDelay),
+		rotationTimeouts:     newDelayQueue[*Call](options.Clock, rotationBatchDelay),
+		holdTimeouts:         newDelayQueue[*heldMessage](options.Clock, holdTimeout),
 	}
 }
 
@@ -99,6 +108,8 @@ func New(options Options) *Router {
 func (r *Router) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { r.reportTimeouts.run(ctx, (*pendingReport).abandonSilentRecipients) })
+	goroutines.Go(func() { r.activeReportTimeouts.run(ctx, (*pendingReport).abandonSilentRecipients) })
+	goroutines.Go(func() { r.deferredFlushes.run(ctx, (*peer).endDeferral) })
 	goroutines.Go(func() { r.holdTimeouts.run(ctx, (*heldMessage).expire) })
 	goroutines.Go(func() { r.rotationTimeouts.run(ctx, (*Call).expireBatch) })
 	r.flushes.run(ctx, r.options.Clock)

@@ -270,6 +270,45 @@ func TestDeferredReportAsksForAnAcknowledgementAtTheNextKeepAlive(t *testing.T) 
 	})
 }
 
+func TestBusyRouterSendsDeferredReportsWithOtherTraffic(t *testing.T) {
+	runCall(t, 2, 2, func(c *testCall) {
+		for _, router := range c.routers {
+			router.promptReports.SetBurst(0)
+		}
+		deliverKey := func(reportID uint32, canDeferReport bool) {
+			bundle := c.makeBundle(0, reportID, 1)
+			bundle.CanDeferReport = canDeferReport
+			if err := c.devices[0].RouteBundle(bundle); err != nil {
+				t.Fatal(err)
+			}
+			waitForFlushes()
+			c.devices[1].Acknowledge(c.requireKeys(1, 0))
+			waitForFlushes()
+		}
+		deliverKey(7, true)
+		if count := c.payloadCount.Load(); count != 1 {
+			t.Fatalf("the servers exchanged %d payloads, expected only the bundle", count)
+		}
+		time.Sleep(deferredReportDelay)
+		c.requireReports(0, 7)
+		c.devices[0].ObserveKeepAlive()
+		c.requireReports(0, 7, 1)
+
+		deliverKey(8, true)
+		deliverKey(9, false)
+		c.requireReports(0, 8, 1)
+		deliverKey(10, false)
+		c.requireReports(0, 10, 1)
+
+		// A device that sends no keep-alive cannot accumulate reports, not even under one ID.
+		for range maxWaitingReportCount {
+			deliverKey(11, true)
+		}
+		time.Sleep(deferredReportDelay)
+		c.requireReports(0, 11, slices.Repeat([]int{1}, maxWaitingReportCount)...)
+	})
+}
+
 func TestConditionalRequestReachesOnlySendersWithUnconfirmedKeys(t *testing.T) {
 	const confirmed, awaited, unconfirmed, unreported = 0, 2, 4, 6
 	runCall(t, 2, 7, func(c *testCall) {
