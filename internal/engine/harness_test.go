@@ -416,7 +416,9 @@ type deviceView struct {
 	endReason          pb.LeaveReason
 }
 
+// getView waits for the commit of the open batch.
 func (d *testDevice) getView() deviceView {
+	time.Sleep(minSyncInterval)
 	synctest.Wait()
 	d.mu.Lock()
 	defer d.mu.Unlock()
