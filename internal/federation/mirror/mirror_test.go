@@ -69,6 +69,32 @@ func TestAcknowledgementWaitsForOneMirrorSync(t *testing.T) {
 	})
 }
 
+func TestFrequentCommitsSharePushes(t *testing.T) {
+	runFederation(t, 2, func(f *testFederation) {
+		const intervalCount, commitsPerInterval = 10, 5
+		time.Sleep(time.Second)
+		var pushCount, mirroredCount atomic.Int64
+		f.interceptMessages(func(_, _ string, _ federation.Lane, message *pb.MirrorMessage) bool {
+			if message.GetPush() != nil {
+				pushCount.Add(1)
+			}
+			return true
+		})
+		for range intervalCount * commitsPerInterval {
+			go func() {
+				if f.commit("a", "payload") {
+					mirroredCount.Add(1)
+				}
+			}()
+			time.Sleep(minPushInterval / commitsPerInterval)
+		}
+		time.Sleep(minPushInterval + roundTrip)
+		if pushCount.Load() > intervalCount+1 || mirroredCount.Load() != intervalCount*commitsPerInterval {
+			t.Errorf("%d pushes mirrored %d commits, expected %d for %d", pushCount.Load(), mirroredCount.Load(), intervalCount+1, intervalCount*commitsPerInterval)
+		}
+	})
+}
+
 func TestAcknowledgementGoesOutWithoutMirrors(t *testing.T) {
 	runFederation(t, 3, func(f *testFederation) {
 		f.interceptMessages(func(string, string, federation.Lane, *pb.MirrorMessage) bool { return false })
