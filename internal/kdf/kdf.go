@@ -4,26 +4,53 @@
 package kdf
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding"
 	"encoding/binary"
 )
 
 // Key is a pseudorandom key or a block of output. A shorter output is its prefix.
 type Key = [sha256.Size]byte
 
+const innerPad, outerPad = 0x36, 0x5c
+
+// The states of SHA-256 after the padded zero salt, which are half of an extraction's work.
+var innerSaltState, outerSaltState = saveSaltState(innerPad), saveSaltState(outerPad)
+
+func saveSaltState(pad byte) []byte {
+	digest := sha256.New()
+	digest.Write(bytes.Repeat([]byte{pad}, sha256.BlockSize))
+	state, err := digest.(encoding.BinaryMarshaler).MarshalBinary()
+	if err != nil {
+		panic(err)
+	}
+	return state
+}
+
+// resumeHash returns the SHA-256 of the input that state has absorbed, followed by message.
+func resumeHash(state, message []byte) (sum Key) {
+	digest := sha256.New()
+	if err := digest.(encoding.BinaryUnmarshaler).UnmarshalBinary(state); err != nil {
+		panic(err)
+	}
+	digest.Write(message)
+	digest.Sum(sum[:0])
+	return sum
+}
+
 // Extract returns the pseudorandom key of secret.
-func Extract(secret []byte) Key { return computeHMAC(&Key{}, secret, nil) }
+func Extract(secret []byte) Key {
+	inner := resumeHash(innerSaltState, secret)
+	return resumeHash(outerSaltState, inner[:])
+}
 
-// Expand returns the first block of output for info.
-func Expand(key *Key, info []byte) Key { return computeHMAC(key, info, []byte{1}) }
-
-// computeHMAC returns HMAC-SHA256 (RFC 2104) of message followed by suffix.
-func computeHMAC(key *Key, message, suffix []byte) Key {
-	const innerPad, outerPad = 0x36, 0x5c
+// Expand returns the first block of output for info, which is HMAC-SHA256 (RFC 2104) of info and the byte 1.
+func Expand(key *Key, info []byte) Key {
 	var buffer [4 * sha256.BlockSize]byte
 	block := buffer[:sha256.BlockSize]
 	padKey(block, key, innerPad)
-	inner := sha256.Sum256(append(append(block, message...), suffix...))
+	inner := sha256.Sum256(append(append(block, info...), 1))
 	padKey(block, key, outerPad)
 	return sha256.Sum256(append(block, inner[:]...))
 }

@@ -30,3 +30,11 @@ func TestDerivationAllocatesNothing(t *testing.T) {
 		t.Errorf("a derivation makes %v allocations, expected 0", count)
 	}
 }
+
+// BenchmarkRatchetStep is one extraction and one expansion.
+func BenchmarkRatchetStep(b *testing.B) {
+	b.ReportAllocs()
+	for key := (Key{}); b.Loop(); {
+		key = Expand(new(Extract(key[:])), []byte("SFrame 1.0 Ratchet"))
+	}
+}

@@ -27,6 +27,8 @@ type cachedCipher struct {
 	window replayWindow
 	usedAt clock.Time
 	owner  keyReference
+	// secret is that of index, and saves the next step one ratchet.
+	secret [32]byte
 }
 
 // forgetChecks makes the next frame of senderID go through decryptWithChecks. It must run whenever
@@ -63,7 +65,7 @@ func (r *Ring) Decrypt(now clock.Time, senderID event.MembershipID, frame []byte
 	return r.decryptWithChecks(now, &senderID, header, frame)
 }
 
-func (r *Ring) decryptWithChecks(now clock.Time, senderID *event.MembershipID, header sframe.Header, frame []byte) ([]byte, error) {
+func (r *Ring) decryptWithChecks(now clock.Time, senderID *event.MembershipID, header sframe.Header, frame []byte) (plaintext []byte, err error) {
 	slot := r.findSlotByID(senderID)
 	if slot == noSlot || now >= r.members[slot].expiresAt {
 		return nil, ErrUnknownSender
@@ -82,14 +84,15 @@ func (r *Ring) decryptWithChecks(now clock.Time, senderID *event.MembershipID, h
 	if reference == 0 || index < held.index || index-held.index > maxLookAhead {
 		return nil, ErrMissingKey
 	}
-	if held.cipherSlot == 0 || r.ciphers[held.cipherSlot].index != index {
-		return r.openWithNewCipher(now, senderID, reference, header, frame)
+	if held.cipherSlot != 0 && r.ciphers[held.cipherSlot].index == index {
+		plaintext, err = r.ciphers[held.cipherSlot].openFrame(now, header, frame)
+	} else {
+		plaintext, err = r.openWithNewCipher(now, senderID, reference, header, frame)
 	}
-	cached := &r.ciphers[held.cipherSlot]
-	if held.cipherSlot <= math.MaxUint8 {
-		r.checkedSlots[senderID[0]], cached.checkedUntil = uint8(held.cipherSlot), min(source.expiresAt, source.pruneAt)
+	if err == nil && held.cipherSlot <= math.MaxUint8 {
+		r.checkedSlots[senderID[0]], r.ciphers[held.cipherSlot].checkedUntil = uint8(held.cipherSlot), min(source.expiresAt, source.pruneAt)
 	}
-	return cached.openFrame(now, header, frame)
+	return plaintext, err
 }
 
 func (c *cachedCipher) openFrame(now clock.Time, header sframe.Header, frame []byte) ([]byte, error) {
@@ -108,17 +111,21 @@ func (c *cachedCipher) openFrame(now clock.Time, header sframe.Header, frame []b
 func (r *receiver) openWithNewCipher(now clock.Time, senderID *event.MembershipID, reference keyReference, header sframe.Header, frame []byte) ([]byte, error) {
 	held, index := &r.keys[reference], Index(header.KeyID)
 	created := cachedCipher{senderID: *senderID, index: index, window: held.window, owner: reference}
+	baseIndex, baseSecret := held.index, held.secret
 	if held.cipherSlot != 0 {
-		created.window = r.ciphers[held.cipherSlot].window
+		cached := &r.ciphers[held.cipherSlot]
+		if created.window = cached.window; cached.index < index {
+			baseIndex, baseSecret = cached.index, cached.secret
+		}
 	}
 	if !created.window.isUnseen(header.Counter) {
 		return nil, ErrReplay
 	}
 	// The held key stays one step behind the newest frame, for frames that were reordered.
 	keptIndex := max(held.index, index-1)
-	keptSecret := ratchetSecret(held.secret, int(keptIndex-held.index))
-	secret := ratchetSecret(keptSecret, int(index-keptIndex))
-	created.cipher = suite.NewCipher(uint64(index), secret[:])
+	keptSecret := ratchetSecret(baseSecret, int(keptIndex-baseIndex))
+	created.secret = ratchetSecret(keptSecret, int(index-keptIndex))
+	created.cipher = suite.NewCipher(uint64(index), created.secret[:])
 	plaintext, err := created.openFrame(now, header, frame)
 	if err != nil {
 		return nil, err
