@@ -66,7 +66,15 @@ func (g *forger) signLargeRemoval(parents ...event.ID) *event.Event {
 }
 
 func inspectRoom[Result any](s *testServer, roomID string, inspect func(*room) Result) (result Result) {
-	_ = s.engine.stage(func() error { result = inspect(s.engine.findRoom(roomID)); return nil })
+	_ = s.engine.retryAfterLoad(context.Background(), func() error {
+		return s.engine.stage(func() error {
+			r, err := s.engine.findRoom(roomID)
+			if err == nil {
+				result = inspect(r)
+			}
+			return err
+		})
+	})
 	return result
 }
 
@@ -75,7 +83,7 @@ func (s *testServer) listHeads(roomID string) []event.ID {
 }
 
 func (s *testServer) countMembers(roomID string) int {
-	return inspectRoom(s, roomID, func(r *room) int { return len(r.control.ListMembers()) })
+	return inspectRoom(s, roomID, func(r *room) int { return len(must(r.control.ListMembers())) })
 }
 
 func (s *testServer) createPrivateRoom() string {

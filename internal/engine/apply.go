@@ -9,7 +9,7 @@ import (
 )
 
 // maxPendingSize bounds the bytes of one origin's control events that are not attached to a graph.
-// Beyond it only awaited events are taken, and only their headers stay in memory.
+// Beyond it only awaited events are taken.
 const maxPendingSize = 32 << 20
 
 // eventSource is how an event reached this server.
@@ -136,7 +136,7 @@ func (e *Engine) isWithinQuota(writer *origin, candidate *event.Event) bool {
 	case !writer.streams.HasCapacityFor(candidate.Stream) || control.usage.isRefused(candidate.Stream):
 		return false
 	case candidate.Stream.Class == event.ClassControl:
-		return writer.peer.pendingSize < maxPendingSize || control.canAttach(candidate) || control.isAwaited(candidate)
+		return writer.peer.pendingSize < maxPendingSize || control.canAttach(candidate) || control.waiting.isAwaited(candidate)
 	default:
 		// Twice the call size, because entries from history are live until their leaves are fetched.
 		return candidate.Body.GetCallLeave() != nil || writer.entries.CountEntries() < 2*limits.MaxCallSize
@@ -181,11 +181,15 @@ func (e *Engine) applyContent(writer *origin, applied *event.Event, source event
 			e.removeMembership(ended, content.CallLeave.Reason)
 		}
 	default:
+		if r.control.isKnown(applied.ID) {
+			return
+		}
+		r.rebuild.recordEvent(applied)
 		hasTime := e.limitHoldTime(maxAttachTime)
 		if source == fromMirror {
 			hasTime = hasUnlimitedTime
 		}
-		e.applyStateChanges(r, r.control.add(&pendingEvent{Header: applied.GetHeader(), cached: applied, chargedPeer: writer.peer, isRequired: source == fromLocal}, hasTime))
+		e.applyStateChanges(r, r.control.add(applied, source == fromLocal, hasTime))
 		if r.control.hasWork() {
 			e.markTimed(r)
 		}

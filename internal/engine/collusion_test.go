@@ -2,13 +2,17 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -32,13 +36,21 @@ func readHeapSize() int {
 // measureGraphSize returns the heap bytes that a room's graph retained, and loads the graph again.
 func (s *testServer) measureGraphSize(roomID string) int {
 	time.Sleep(time.Second)
+	defer synctest.Wait()
 	return inspectRoom(s, roomID, func(r *room) int {
-		sizeBefore := readHeapSize()
+		sizeBefore, usage := readHeapSize(), r.control.usage
 		s.engine.closeGraph(r, r.control)
 		r.control = newControlGraph(roomID)
-		defer s.engine.rebuildGraph(r)
+		r.control.usage = usage
+		defer s.engine.startRebuild(r)
 		return sizeBefore - readHeapSize()
 	})
+}
+
+func (s *testServer) rebuildGraph(roomID string) {
+	synctest.Wait()
+	inspectRoom(s, roomID, func(r *room) bool { s.engine.startRebuild(r); return true })
+	synctest.Wait()
 }
 
 // With the small quota, server m is suspended, and a load restores its events through their children.
@@ -65,12 +77,8 @@ func TestAwaitedEventsStayWithinTheMemoryBound(t *testing.T) {
 						t.Errorf("%s: expected at most %d KiB", phase, sizeLimit>>10)
 					}
 				}
-				loadedSize := 0
-				for _, loaded := range must(a.engine.options.Store.ReadRoom(store.HashRoomID(roomID))).ControlEvents {
-					loadedSize += len(loaded.Signed.Body)
-				}
-				if expected := maxPendingSize + limits.MaxEventSize; loadedSize > expected {
-					t.Errorf("a load holds %d bytes of events at once, expected at most %d", loadedSize, expected)
+				if _, err := a.engine.options.Store.ReadRoom(store.HashRoomID(roomID), maxMediumRoomSize); !errors.Is(err, store.ErrRoomTooLarge) {
+					t.Errorf("reading all %d bytes of events at once gave %v, expected ErrRoomTooLarge", chainSize, err)
 				}
 
 				a.crash()
@@ -98,7 +106,7 @@ func TestAwaitedEventsStopAtTheHardLimit(t *testing.T) {
 		for range 8 {
 			f.injectAwaitedChain("b", roomID, f.servers["m"].newForger(roomID).signChain(testControlQuota, b.listHeads(roomID)...))
 			// A load must not reset the count.
-			must(0, b.engine.stage(func() error { b.engine.rebuildGraph(b.engine.findRoom(roomID)); return nil }))
+			b.rebuildGraph(roomID)
 		}
 		time.Sleep(10 * time.Second)
 		stored := slices.DeleteFunc(b.listHistory(roomID), func(listed *event.Event) bool {
@@ -176,13 +184,27 @@ func TestWaitingBanAppliesAfterTheLoadOfALargeHistory(t *testing.T) {
 		}
 		ban := newMemberEvent("@owner:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
 		must(0, f.injectEvents("a", "b", roomID, writer.signEvent(ban, event.ID{})))
+		b.rebuildGraph(roomID)
 		reason := inspectRoom(b, roomID, func(r *room) pb.LeaveReason {
-			b.engine.rebuildGraph(r)
 			return r.control.getExclusion("@u:a", event.MembershipID{})
 		})
 		if reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
 			t.Errorf("the exclusion is %v, expected REMOVED_FROM_ROOM", reason)
 		}
+	})
+}
+
+// The previous graph holds the origin's whole budget while the next one is built.
+func TestWaitingBanAppliesAfterARebuildAtTheCacheLimit(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		f.muteServer("a")
+		b := f.servers["b"]
+		inspectRoom(b, roomID, func(r *room) bool { r.control.budget.sizes["a"] = maxCachedSize - 1; return true })
+		ban := newMemberEvent("@owner:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
+		must(0, f.injectEvents("a", "b", roomID, f.servers["a"].newForger(roomID).signEvent(ban, event.ID{})))
+		b.rebuildGraph(roomID)
+		f.expectRoster(roomID, abc[1:2], "@u:b")
 	})
 }
 
@@ -204,6 +226,89 @@ func TestWaitingRemovalAppliesUntilItIsAttachedAndReplaced(t *testing.T) {
 			if isRemoved := reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL; isRemoved == (injected == replacement) {
 				t.Errorf("after event %d, isRemoved is %t, expected %t", index, isRemoved, !isRemoved)
 			}
+		}
+	})
+}
+
+func (f *testFederation) revokeServer(name string) {
+	must(0, f.holder.Install(must(f.holder.Get().RevokeServer(f.authority, name)).Encode()))
+	f.servers[name].crash()
+}
+
+func (s *testServer) countControlUnits(roomID, serverName string) int {
+	return inspectRoom(s, roomID, func(r *room) int { return r.control.usage.originUnitCounts[serverName] })
+}
+
+// The colluders also leave server b with 30 times as many missing parents as one request names.
+func TestRevocationEndsTheSplitOfARoom(t *testing.T) {
+	const quota = 32 * maxRequestedParentCount
+	setControlQuota(t, quota)
+	runFederation(t, []string{"a", "b", "m", "n"}, func(f *testFederation) {
+		roomID, _ := f.startCall([]string{"a", "b", "m", "n"})
+		f.muteServer("m")
+		f.muteServer("n")
+		a, m := f.servers["a"], f.servers["m"]
+		first, second := m.newForger(roomID), f.servers["n"].newForger(roomID)
+		for index := range 30 * maxRequestedParentCount {
+			orphan := first.signJoins(1, event.ID{1, byte(index), byte(index >> 8)})[0]
+			must(0, f.injectEvents("n", "b", roomID, orphan, second.signJoins(1, orphan.ID)[0]))
+		}
+		f.cut("a", "b")
+		f.injectAwaitedChain("b", roomID, m.newForger(roomID).signChain(4*quota, event.ID{}))
+		must(0, f.injectEvents("m", "a", roomID, m.newForger(roomID).signChain(10, a.listHeads(roomID)...)...))
+		a.join("late", roomID)
+		f.connect("a", "b")
+		time.Sleep(10 * time.Second)
+		f.expectRoster(roomID, abm[1:2], "@u:a", "@u:b", "@u:n")
+
+		f.revokeServer("m")
+		time.Sleep(2 * time.Second)
+		f.expectRoster(roomID, abm[1:2], "@late:a", "@u:a", "@u:b", "@u:n")
+		f.expectSameGraph(roomID, abm[:2], a.countMembers(roomID))
+	})
+}
+
+func TestHardLimitCoversAllOriginsAndARevocationDoublesIt(t *testing.T) {
+	setControlQuota(t, testControlQuota)
+	runFederation(t, []string{"a", "l", "m", "n"}, func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:1])
+		f.muteServer("n")
+		a, limit := f.servers["a"], originControlQuota.getUnawaitedLimit()
+		expectCount := func(expected int) {
+			for _, name := range []string{"l", "m"} {
+				f.injectAwaitedChain("a", roomID, f.servers[name].newForger(roomID).signChain(4*limit, event.ID{}))
+			}
+			if count := a.countControlUnits(roomID, "l") + a.countControlUnits(roomID, "m"); count != expected {
+				t.Errorf("%d units are stored, expected %d", count, expected)
+			}
+		}
+		expectCount(5 * limit)
+		f.revokeServer("l")
+		f.revokeServer("m")
+		expectCount(8 * limit)
+	})
+}
+
+func TestFullGraphAttachesNothingAndStillAppliesBans(t *testing.T) {
+	defer func(previous int) { roomgraph.MaxBlockCount = previous }(roomgraph.MaxBlockCount)
+	roomgraph.MaxBlockCount = 50
+	runFederation(t, abm, func(f *testFederation) {
+		roomID, _ := f.startCall(abm)
+		f.muteServer("m")
+		f.muteServer("a")
+		b := f.servers["b"]
+		must(0, f.injectEvents("m", "b", roomID, f.servers["m"].newForger(roomID).signChain(100, b.listHeads(roomID)...)...))
+		ban := newMemberEvent("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
+		must(0, f.injectEvents("a", "b", roomID, f.servers["a"].newForger(roomID).signEvent(ban, b.listHeads(roomID)...)))
+		for range 2 {
+			if count := b.countMembers(roomID); count > roomgraph.MaxBlockCount {
+				t.Errorf("the graph has %d members, expected at most %d", count, roomgraph.MaxBlockCount)
+			}
+			f.expectRoster(roomID, abm[1:2], "@u:a", "@u:b")
+			b.rebuildGraph(roomID)
+		}
+		if _, err := b.engine.JoinRoom(context.Background(), roomID, "@late:b"); err == nil || apierror.Encode(err).Code != pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED {
+			t.Errorf("JoinRoom = %v, expected LIMIT_EXCEEDED", err)
 		}
 	})
 }

@@ -16,15 +16,15 @@ import (
 // commitRequest runs change under the mutex of a ready server, and waits for the receipt of the
 // event that it returns, which may be nil.
 func (e *Engine) commitRequest(ctx context.Context, change func() (*event.Event, error)) (*pb.Receipt, error) {
-	outcomes := make(chan outcome, 1)
-	err := e.updateForRequest(e.writeGate, func() error {
-		if err := e.requireReady(); err != nil {
-			return err
-		}
-		e.finishRequest(outcomes)(change())
-		return nil
+	return e.awaitOutcome(ctx, func(outcomes chan<- outcome) error {
+		return e.updateForRequest(e.writeGate, func() error {
+			if err := e.requireReady(); err != nil {
+				return err
+			}
+			e.finishRequest(outcomes)(change())
+			return nil
+		})
 	})
-	return e.waitForOutcome(ctx, outcomes, err)
 }
 
 // outcome is the result of a request that changes something.
@@ -48,12 +48,18 @@ func (e *Engine) finishRequest(outcomes chan<- outcome) func(*event.Event, error
 	}
 }
 
-func (e *Engine) waitForOutcome(ctx context.Context, outcomes <-chan outcome, startErr error) (*pb.Receipt, error) {
-	if startErr != nil {
-		return nil, startErr
-	}
-	result, err := receive(ctx, e, outcomes)
-	return result.receipt, cmp.Or(err, result.err)
+// awaitOutcome calls start, which fails or causes one outcome, and again after the load of a room that it needs.
+func (e *Engine) awaitOutcome(ctx context.Context, start func(chan<- outcome) error) (*pb.Receipt, error) {
+	var result outcome
+	err := e.retryAfterLoad(ctx, func() (err error) {
+		outcomes := make(chan outcome, 1)
+		if err := start(outcomes); err != nil {
+			return err
+		}
+		result, err = receive(ctx, e, outcomes)
+		return cmp.Or(err, result.err)
+	})
+	return result.receipt, err
 }
 
 // findMemberRoom returns a room that userID has joined. Anyone else gets the same error whether or
@@ -62,7 +68,10 @@ func (e *Engine) findMemberRoom(roomID, userID string) (*room, error) {
 	if err := cmp.Or(newInvalidArgumentError(event.ValidateRoomID(roomID)), e.requireReady(), e.checkAccess(userID, "")); err != nil {
 		return nil, err
 	}
-	r := e.findRoom(roomID)
+	r, err := e.findRoom(roomID)
+	if err != nil {
+		return nil, err
+	}
 	if r == nil || r.control.GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not in room %s", userID, roomID)
 	}
@@ -113,7 +122,10 @@ func (e *Engine) CreateRoom(ctx context.Context, userID, name string, joinRule p
 			return nil, err
 		}
 		roomID = create.RoomID
-		r := e.ensureRoom(roomID)
+		r, err := e.ensureRoom(roomID)
+		if err != nil {
+			return nil, err
+		}
 		e.applyEvent(r, create, fromLocal)
 		for _, body := range settings {
 			if _, err := e.commitEvent(r, body); err != nil {
@@ -127,21 +139,21 @@ func (e *Engine) CreateRoom(ctx context.Context, userID, name string, joinRule p
 
 // JoinRoom makes userID a member, after entering the room if this server is not in it.
 func (e *Engine) JoinRoom(ctx context.Context, roomID, userID string) (*pb.Receipt, error) {
-	outcomes := make(chan outcome, 1)
-	err := e.update(func() error {
-		if err := cmp.Or(newInvalidArgumentError(event.ValidateRoomID(roomID)), e.requireReady(), e.checkAccess(userID, ""), e.checkLoad()); err != nil {
-			return err
-		}
-		e.withResidentRoom(roomID, userID, func(r *room, err error) {
-			if err != nil {
-				e.finishRequest(outcomes)(nil, err)
-				return
+	return e.awaitOutcome(ctx, func(outcomes chan<- outcome) error {
+		return e.update(func() error {
+			if err := cmp.Or(newInvalidArgumentError(event.ValidateRoomID(roomID)), e.requireReady(), e.checkAccess(userID, ""), e.checkLoad()); err != nil {
+				return err
 			}
-			e.finishRequest(outcomes)(e.joinRoom(r, userID))
+			e.withResidentRoom(roomID, userID, func(r *room, err error) {
+				if err != nil {
+					e.finishRequest(outcomes)(nil, err)
+					return
+				}
+				e.finishRequest(outcomes)(e.joinRoom(r, userID))
+			})
+			return nil
 		})
-		return nil
 	})
-	return e.waitForOutcome(ctx, outcomes, err)
 }
 
 // MemberAction is a change of a user's relation to a room.

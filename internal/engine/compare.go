@@ -25,12 +25,14 @@ type rosterQuery struct {
 // CompareRosters returns the roster digest of every server of a room.
 func (e *Engine) CompareRosters(ctx context.Context, roomID, userID string) ([]*pb.RosterDigest, error) {
 	var query *rosterQuery
-	err := e.update(func() error {
-		r, err := e.findMemberRoom(roomID, userID)
-		if err == nil {
-			query = e.startRosterQuery(r)
-		}
-		return err
+	err := e.retryAfterLoad(ctx, func() error {
+		return e.update(func() error {
+			r, err := e.findMemberRoom(roomID, userID)
+			if err == nil {
+				query = e.startRosterQuery(r)
+			}
+			return err
+		})
 	})
 	if err != nil {
 		return nil, err

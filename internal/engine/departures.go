@@ -51,7 +51,7 @@ func (e *Engine) recordDepartures(userID string, join *pb.Join) {
 
 // expireDepartures ends the period after a start in which reports count.
 func (e *Engine) expireDepartures() {
-	if e.readiness.isReady && !e.mayRecoverLostJoins() {
+	if e.readiness.isReady && !e.mayRecoverLostJoins() && len(e.loads) == 0 {
 		e.reportedDepartures = nil
 	}
 }

@@ -103,6 +103,10 @@ type Engine struct {
 	// Devices queue in the same way, or the mutex would have thousands of waiters ahead of each peer
 	// message. Keep-alives have their own gate, so that none waits behind joins.
 	deviceGate, keepAliveGate gate
+	// loaders are the goroutines of background loads, which mediumLoadGate or largeLoadGate admits.
+	loaders                       sync.WaitGroup
+	mediumLoadGate, largeLoadGate gate
+	cacheBudget                   cacheBudget
 	// releasedNumber is the number of the last batch whose effects have run.
 	releasedNumber atomic.Uint64
 
@@ -121,10 +125,14 @@ type Engine struct {
 	readiness   readiness
 
 	rooms map[string]*room
+	// loads has the rooms that are not in rooms yet.
+	loads map[string]*roomLoad
+	// revokedUnitCounts is what this run has taken beyond each room's hard limit.
+	revokedUnitCounts map[store.RoomHash]int
 	// graphPages evicts the parts of the rooms' graphs that are not in use.
 	graphPages *paged.Cache
 	// unloadedCharges is the part of each peer's pendingSize that unloaded rooms account for.
-	unloadedCharges map[store.RoomHash]map[*peer]int
+	unloadedCharges map[store.RoomHash][]waitingOrigin
 	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
 	dirtyRooms []*room
 	timedRooms map[*room]struct{}
@@ -177,7 +185,7 @@ func NewIncarnation() (incarnation event.Incarnation) {
 }
 
 // New loads the active rooms and gives each local entry an overdue lease. It fails if the store
-// cannot be read. The Engine is not ready before MarkRecovered.
+// cannot be read. The Engine is not ready before MarkRecovered. Run or Close must return before the store is closed.
 func New(options Options) (*Engine, error) {
 	if options.Arrivals == nil {
 		options.Arrivals = arrival.NewTracker(options.Clock)
@@ -208,8 +216,13 @@ func New(options Options) (*Engine, error) {
 
 		reportedDepartures:  make(map[departure]bool),
 		unjoinedLeaveCounts: make(map[string]int),
-		unloadedCharges:     make(map[store.RoomHash]map[*peer]int),
+		unloadedCharges:     make(map[store.RoomHash][]waitingOrigin),
 		roomCountBounds:     make(map[string]int),
+		revokedUnitCounts:   make(map[store.RoomHash]int),
+		loads:               make(map[string]*roomLoad),
+		mediumLoadGate:      make(gate, maxMediumLoadCount),
+		largeLoadGate:       make(gate, maxLargeLoadCount),
+		cacheBudget:         cacheBudget{sizes: make(map[string]int)},
 	}
 	e.self = e.ensurePeer(options.ServerName)
 	e.self.incarnation = options.Incarnation
@@ -219,6 +232,8 @@ func New(options Options) (*Engine, error) {
 	if err := e.loadActiveRooms(); err != nil {
 		return nil, fmt.Errorf("load rooms: %w", err)
 	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	e.now = options.Clock.Now()
 	e.readiness.outage.loadedAt = e.now
 	e.startGrace(max(options.StartedAt.Add(resumeTimeout), e.now.Add(limits.RecoveryTimeout)))
@@ -238,14 +253,20 @@ func (e *Engine) Run(ctx context.Context) error {
 	err := e.runCommitter(ctx)
 	stopTicks()
 	ticker.Wait()
+	e.Close()
+	return err
+}
 
+// Close stops the engine and its background loads. A second call has no effect.
+func (e *Engine) Close() {
+	defer e.loaders.Wait()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.stop(apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", e.self.Name))
 	for closed := range e.sessions {
 		closed.connection.Close(e.err)
 	}
-	return err
+	clear(e.sessions)
 }
 
 // lock takes mu and reads the clock. It returns an error, without mu, once the engine has stopped.
@@ -257,7 +278,9 @@ func (e *Engine) lock() error {
 	}
 	previous := e.now
 	e.now = e.options.Clock.Now()
-	e.detectStall(e.now.Sub(previous))
+	if e.readiness.outage.loadedAt != 0 {
+		e.detectStall(e.now.Sub(previous))
+	}
 	return nil
 }
 
@@ -291,9 +314,11 @@ func (e *Engine) updateForDevice(change func() error) error {
 // await runs change under mu, and returns once all that it saw or wrote is durable.
 func (e *Engine) await(ctx context.Context, change func() error) error {
 	var released chan struct{}
-	err := e.updateForRequest(e.readGate, func() error {
-		released = e.batch.released
-		return change()
+	err := e.retryAfterLoad(ctx, func() error {
+		return e.updateForRequest(e.readGate, func() error {
+			released = e.batch.released
+			return change()
+		})
 	})
 	if err != nil {
 		return err
@@ -371,7 +396,7 @@ func (e *Engine) runRoomTimers(r *room) bool {
 	if len(r.awaitingSnapshot) > 0 {
 		e.markDirty(r)
 	}
-	isAttaching, isHashing := e.advanceGraph(r), e.advanceDigests(r)
+	isAttaching, isHashing, isRefusing := e.advanceGraph(r), e.advanceDigests(r), e.advanceRevocations(r)
 	isEntering, isProbing, isFetching := e.advanceEntry(r), e.advanceProbe(r), e.advanceFetch(r)
-	return e.advanceForwardedRenewals(r) || isHashing || isAttaching || isEntering || isProbing || isFetching
+	return e.advanceForwardedRenewals(r) || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching
 }

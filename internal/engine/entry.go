@@ -68,9 +68,9 @@ func (entry *roomEntry) getUserFor(remote *origin) string {
 
 // withResidentRoom calls resume, under the mutex, once this server has a current copy of the room.
 func (e *Engine) withResidentRoom(roomID, userID string, resume func(*room, error)) {
-	r := e.ensureRoom(roomID)
-	if r.isResident() {
-		resume(r, nil)
+	r, err := e.ensureRoom(roomID)
+	if err != nil || r.isResident() {
+		resume(r, err)
 		return
 	}
 	if r.entry != nil && len(r.entry.waiters) == 0 {
@@ -156,7 +156,7 @@ func (e *Engine) checkEntry(r *room) {
 	}
 	// Marks do not cover a suspended origin, whose events are fetched by ID when they are parents. One
 	// may be withheld, so after entryTimeout it is enough that the graph authorises entry.userID.
-	if r.control.usage.suspendedCount > 0 && r.control.pending != nil && (e.now < entry.waiters[0].timeoutAt || r.authorizeJoin(entry.userID) != nil) {
+	if r.control.usage.suspendedCount > 0 && r.control.waiting.hasMissingParents() && (e.now < entry.waiters[0].timeoutAt || r.authorizeJoin(entry.userID) != nil) {
 		return
 	}
 	waiters := entry.waiters

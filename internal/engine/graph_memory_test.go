@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -127,6 +128,7 @@ func BenchmarkRestart(b *testing.B) {
 			var loaded *Engine
 			for b.Loop() {
 				loaded = loadEngine(opened)
+				loaded.loaders.Wait()
 			}
 			time.Sleep(time.Second) // The page writes finish.
 			loadedSize := readHeapSize()
@@ -137,4 +139,39 @@ func BenchmarkRestart(b *testing.B) {
 			b.ReportMetric(float64(loadedSize-readHeapSize())/(1<<20), "MiB")
 		})
 	}
+}
+
+// appendOrphanChain appends eventCount joins of server m, of which the first has a missing parent.
+func (h *controlHistory) appendOrphanChain(eventCount int) {
+	var head event.ID
+	for index := range eventCount {
+		userID := fmt.Sprintf("@user%d:m", index)
+		head = h.appendMember(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+	}
+}
+
+func TestIndexOfWaitingEventsLeavesMemory(t *testing.T) {
+	const eventCount, sizeLimit = 40_000, 1 << 20
+	opened := must(store.Open(store.Options{Directory: t.TempDir()}))
+	defer opened.Close()
+	h, _ := newControlHistory()
+	h.appendOrphanChain(eventCount)
+	h.storeEvents(opened)
+	loaded := loadEngine(opened)
+	loaded.loaders.Wait()
+	for range 3 * pageIdleTimeout / tickInterval {
+		loaded.graphPages.Sweep()
+	}
+	r := loaded.rooms[h.roomID]
+	if count := r.control.waiting.count; count != eventCount {
+		t.Fatalf("%d events wait, expected %d", count, eventCount)
+	}
+	must(0, opened.Close()) // The page writes finish.
+	sizeBefore := readHeapSize()
+	r.control = nil
+	size := sizeBefore - readHeapSize()
+	if t.Logf("the graph retains %d KiB", size>>10); size > sizeLimit {
+		t.Errorf("expected at most %d KiB", sizeLimit>>10)
+	}
+	runtime.KeepAlive(loaded)
 }

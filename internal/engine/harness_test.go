@@ -38,11 +38,12 @@ var testLimits = Limits{MaxCallSize: 1000, MaxDeviceCount: 1000, MaxDevicesPerUs
 // testFederation runs engines on virtual time. Tests connect and cut links by hand. There is no
 // relay and there are no mirrors, so replication alone has to produce each result.
 type testFederation struct {
-	t       *testing.T
-	clock   clock.Runtime
-	holder  *directory.Holder
-	servers map[string]*testServer
-	links   map[[2]string]*testLink
+	t         *testing.T
+	clock     clock.Runtime
+	holder    *directory.Holder
+	authority ed25519.PrivateKey
+	servers   map[string]*testServer
+	links     map[[2]string]*testLink
 }
 
 type testServer struct {
@@ -69,8 +70,8 @@ func runFederation(t *testing.T, names []string, test func(*testFederation)) {
 			f.servers[name] = &testServer{federation: f, name: name, key: key, disk: vfs.NewCrashableMem(), limits: testLimits}
 			listed = append(listed, directory.Server{Name: name, Address: name + ":1", CurrentKey: key.Public().(ed25519.PublicKey)})
 		}
-		_, authority, _ := ed25519.GenerateKey(nil)
-		f.holder = directory.NewHolder(must(directory.Create(authority, listed...)), nil)
+		_, f.authority, _ = ed25519.GenerateKey(nil)
+		f.holder = directory.NewHolder(must(directory.Create(f.authority, listed...)), nil)
 		defer func() {
 			for _, server := range f.servers {
 				server.crash()
@@ -168,7 +169,7 @@ func (s *testServer) createRoom() string {
 // listUsers returns the sorted user IDs of the server's roster.
 func (s *testServer) listUsers(roomID string) (userIDs []string) {
 	_ = s.engine.stage(func() error {
-		for entry := range s.engine.ensureRoom(roomID).roster.ListEntries() {
+		for entry := range must(s.engine.ensureRoom(roomID)).roster.ListEntries() {
 			if entry.IsShown() {
 				userIDs = append(userIDs, entry.UserID)
 			}

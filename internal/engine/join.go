@@ -86,8 +86,8 @@ func (e *Engine) startJoin(request *joinRequest) {
 		}
 		return
 	}
-	known := e.findRoom(message.RoomId)
-	if message.IsResume && e.mayRecoverLostJoins() && e.findLeave(known, request.id) == nil {
+	known, loadErr := e.findRoom(message.RoomId)
+	if loadErr != nil || (message.IsResume && e.mayRecoverLostJoins() && e.findLeave(known, request.id) == nil) {
 		e.parkJoin(request)
 		return
 	}
@@ -241,7 +241,8 @@ func (e *Engine) cancelJoin(s *session) {
 
 func (e *Engine) mayRecoverLostJoins() bool { return e.now.Sub(e.options.StartedAt) < lostJoinTimeout }
 
-// parkJoin holds a resume until recovery has brought its membership back, or cannot any more.
+// parkJoin holds a resume until recovery has brought its membership back, or cannot any more, and any
+// join until its room is loaded.
 func (e *Engine) parkJoin(request *joinRequest) {
 	if parked := e.parkedJoins[request.id]; parked != nil && !parked.isVoid() && parked.session.number > request.session.number {
 		e.failJoin(request, errMoved)

@@ -75,7 +75,7 @@ func TestLoadOfALongForkIsLinear(t *testing.T) {
 	measureLoad := func(branchLength int) uint64 {
 		h := newForkedHistory(branchLength)
 		return measureAllocatedSize(func() {
-			if memberCount := len(loadControlGraph(h.roomID, store.Room{ControlEvents: h.events}, nil, nil).ListMembers()); memberCount != 2*branchLength+3 {
+			if memberCount := len(must(loadControlGraph(h.roomID, "a", store.Room{ControlEvents: h.events}, nil, nil).ListMembers())); memberCount != 2*branchLength+3 {
 				t.Errorf("the room has %d members, expected %d", memberCount, 2*branchLength+3)
 			}
 		})
@@ -156,16 +156,16 @@ func BenchmarkLoadFork(b *testing.B) {
 		b.Run(fmt.Sprintf("events=%d", 2*branchLength), func(b *testing.B) {
 			h := newForkedHistory(branchLength)
 			for b.Loop() {
-				loadControlGraph(h.roomID, store.Room{ControlEvents: h.events}, nil, nil)
+				loadControlGraph(h.roomID, "a", store.Room{ControlEvents: h.events}, nil, nil)
 			}
 		})
 		b.Run(fmt.Sprintf("merges=%d", 2*branchLength), func(b *testing.B) {
 			h, base := newControlHistory()
 			h.appendBranch("b", 2*branchLength, base, base)
 			stored := store.Room{ControlEvents: h.events}
-			stored.GraphSnapshot = loadControlGraph(h.roomID, stored, nil, nil).TakeSnapshot()
+			stored.GraphSnapshot = loadControlGraph(h.roomID, "a", stored, nil, nil).TakeSnapshot()
 			for b.Loop() {
-				loadControlGraph(h.roomID, stored, nil, nil)
+				loadControlGraph(h.roomID, "a", stored, nil, nil)
 			}
 		})
 	}
@@ -197,7 +197,7 @@ func TestLoadStaysWithinThePageCap(t *testing.T) {
 		head = h.appendEvent(body, head)
 	}
 	file, initialSize := &samplingPageFile{File: opened.GetPageFile()}, readHeapSize()
-	graph := loadControlGraph(h.roomID, store.Room{ControlEvents: h.events}, nil, paged.NewCache(file, 1, cacheSize/paged.PageSize))
+	graph := loadControlGraph(h.roomID, "a", store.Room{ControlEvents: h.events}, nil, paged.NewCache(file, 1, cacheSize/paged.PageSize))
 	size := max(file.peakHeapSize, readHeapSize()) - initialSize
 	if t.Logf("the load added at most %d MiB", size>>20); size > sizeLimit {
 		t.Errorf("expected at most %d MiB", sizeLimit>>20)

@@ -36,7 +36,7 @@ func (f *testFederation) injectEvents(from, to, roomID string, events ...*event.
 // signNext returns the server's next event, which the server itself does not store.
 func (s *testServer) signNext(roomID string, body *pb.Event) (signed *event.Event) {
 	_ = s.engine.stage(func() error {
-		signed = must(s.engine.signEvent(s.engine.findRoom(roomID), body))
+		signed = must(s.engine.signEvent(must(s.engine.findRoom(roomID)), body))
 		return nil
 	})
 	return signed
@@ -156,7 +156,7 @@ func TestForwarderCannotKeepADeadServersMembers(t *testing.T) {
 		forwarded.MembershipPrefixes = []uint64{event.ComputeMembershipID(roomID, "@u:b", "phone", devices[1].publicKey).GetPrefix()}
 		summary := &pb.RoomSummary{ForwardedRenewals: []*pb.ForwardedRenewal{forwarded}}
 		_ = m.stage(func() error {
-			forwarded.SignedRenewal, summary.Marks = m.peers["b"].ledger.Latest, m.findRoom(roomID).encodeMarks()
+			forwarded.SignedRenewal, summary.Marks = m.peers["b"].ledger.Latest, must(m.findRoom(roomID)).encodeMarks()
 			return nil
 		})
 		for range 39 {
@@ -236,7 +236,7 @@ func TestAnyDeliveryOrderGivesTheSameStateAndRoster(t *testing.T) {
 					countBefore = z.countEvents()
 					random.Shuffle(len(history), func(i, j int) { history[i], history[j] = history[j], history[i] })
 					_ = z.engine.update(func() error {
-						r := z.engine.findRoom(roomID)
+						r := must(z.engine.findRoom(roomID))
 						z.engine.applyPeerEvents(r.findOrigin("b"), history, fromPeer, federation.LaneHistory)
 						return nil
 					})

@@ -74,7 +74,9 @@ func TestUnreadablePageFailsTheLoadOfALargeRoom(t *testing.T) {
 		head = h.appendEvent(newDistinctRemoval("@creator:a", index), head)
 	}
 	h.storeEvents(opened)
-	if err := loaded.loadActiveRooms(); err == nil || apierror.Encode(err).Code != pb.ErrorCode_ERROR_CODE_STORAGE_FAILED {
-		t.Errorf("loadActiveRooms = %v, expected STORAGE_FAILED", err)
+	_ = loaded.loadActiveRooms() // It fails only if the load ends within maxStartDelay.
+	loaded.loaders.Wait()
+	if err := loaded.CheckReady(); apierror.Encode(err).Code != pb.ErrorCode_ERROR_CODE_STORAGE_FAILED {
+		t.Errorf("CheckReady = %v, expected STORAGE_FAILED", err)
 	}
 }

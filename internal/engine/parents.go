@@ -19,18 +19,10 @@ const maxRequestedParentCount = 64
 // requestMissingParents follows an answer of sender.
 func (e *Engine) requestMissingParents(sender *origin) {
 	r := sender.room
-	if r.control.pending == nil || !e.readiness.isRecovered {
+	if !r.control.waiting.hasMissingParents() || !e.readiness.isRecovered {
 		return
 	}
-	isBlocking := func(child *pendingEvent) bool { return child.isRequired || child.Origin == sender.peer.Name }
-	request := &pb.ParentRequest{}
-	for id, children := range r.control.pending {
-		if r.control.unattached[id] == nil && slices.ContainsFunc(children, isBlocking) {
-			if request.EventIds = append(request.EventIds, id[:]); len(request.EventIds) == maxRequestedParentCount {
-				break
-			}
-		}
-	}
+	request := &pb.ParentRequest{EventIds: r.control.waiting.listMissingParents(sender.peer.Name, maxRequestedParentCount)}
 	if len(request.EventIds) > 0 {
 		e.sendToPeer(sender.peer, &pb.ReplicationMessage{RoomId: r.id, Body: &pb.ReplicationMessage_ParentRequest{ParentRequest: request}})
 	}
@@ -88,7 +80,7 @@ func (e *Engine) findControlEvent(hash store.RoomHash, id event.ID) *event.Event
 // for it, and reports whether it did. The event is new once more when its stream reaches it.
 func (e *Engine) applyAwaited(writer *origin, awaited *event.Event, source eventSource) bool {
 	r := writer.room
-	if !r.control.isAwaited(awaited) || r.control.unattached[awaited.ID] != nil || !r.control.usage.isWithinHardLimit(awaited) {
+	if !r.control.waiting.isAwaited(awaited) || !e.admitAwaited(writer, awaited, source) {
 		return false
 	}
 	e.applyContent(writer, awaited, source, false)
@@ -103,4 +95,39 @@ func (e *Engine) applyAwaited(writer *origin, awaited *event.Event, source event
 		e.applyWrites()
 	}
 	return true
+}
+
+// admitAwaited applies the hard limit. A refusal can split the room, so revoking the origin must end it: each
+// run takes up to another hard limit of revoked origins' events. A mirror has only what was admitted once.
+func (e *Engine) admitAwaited(writer *origin, awaited *event.Event, source eventSource) bool {
+	r, unitCount := writer.room, countControlUnits(awaited)
+	switch {
+	case source == fromMirror || r.control.usage.isWithinHardLimit(awaited):
+		return true
+	case e.isActiveServer(writer.peer.Name):
+		if !writer.isAwaitingRevocation {
+			e.options.Logger.Warn("the room is at its hard limit, and refuses the server's events until it is revoked", "peer", writer.peer.Name, "room", r.id)
+		}
+		writer.isAwaitingRevocation = true
+		e.markTimed(r)
+		return false
+	case e.revokedUnitCounts[r.hash]+unitCount > r.control.usage.getHardLimit():
+		return false
+	}
+	e.revokedUnitCounts[r.hash] += unitCount
+	return true
+}
+
+// advanceRevocations asks again for refused parents once their origin is revoked, and reports whether any is not yet.
+func (e *Engine) advanceRevocations(r *room) (isWaiting bool) {
+	for _, writer := range r.origins {
+		if writer.isAwaitingRevocation && !e.isActiveServer(writer.peer.Name) {
+			writer.isAwaitingRevocation = false
+			for _, remote := range r.listRemoteOrigins() {
+				e.scheduleProbe(remote)
+			}
+		}
+		isWaiting = isWaiting || writer.isAwaitingRevocation
+	}
+	return isWaiting
 }

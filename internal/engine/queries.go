@@ -34,20 +34,21 @@ func (e *Engine) readRoom(ctx context.Context, roomID, userID string, read func(
 // GetRoom returns a room's resolved state.
 func (e *Engine) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRoomResponse, error) {
 	var response *pb.GetRoomResponse
+	var listErr error
 	err := e.readRoom(ctx, roomID, userID, func(r *room) {
 		response = &pb.GetRoomResponse{
 			Name:        r.control.GetName(),
 			Creator:     r.control.GetCreator(),
 			JoinRule:    r.control.GetJoinRule(),
 			PowerLevels: r.control.GetPowerLevels(),
-			Members:     r.control.ListMembers(),
 			Servers:     r.control.ListServers(),
 			Entries: e.listEntries(r, func(entry *roster.Entry) bool {
 				return r.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 			}),
 		}
+		response.Members, listErr = r.control.ListMembers()
 	})
-	if err != nil {
+	if err := cmp.Or(err, listErr); err != nil {
 		return nil, err
 	}
 	sortEntries(response.Entries)

@@ -4,7 +4,6 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
-	roomgraph "github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -41,12 +40,12 @@ func countControlUnits(counted *event.Event) int {
 // quotaUsage is the units that the stored control events of one room use.
 type quotaUsage struct {
 	originUnitCounts map[string]int
-	// userUnitCounts is nil until an origin reaches getUserCountingStart.
+	// userUnitCounts has local users only, and is nil until this server reaches getUserCountingStart.
 	userUnitCounts map[string]int
 	suspendedCount int
 }
 
-func (u *quotaUsage) chargeEvent(charged *event.Event) {
+func (u *quotaUsage) chargeEvent(charged *event.Event, localServer string) {
 	origin, unitCount := charged.Stream.Origin, countControlUnits(charged)
 	wasSuspended := u.isSuspended(origin)
 	if u.originUnitCounts == nil {
@@ -57,7 +56,7 @@ func (u *quotaUsage) chargeEvent(charged *event.Event) {
 	case wasSuspended:
 	case total > int(originControlQuota):
 		u.suspendedCount++
-	case total > originControlQuota.getUserCountingStart() && total <= originControlQuota.getModerationLimit():
+	case origin == localServer && total > originControlQuota.getUserCountingStart() && total <= originControlQuota.getModerationLimit():
 		if u.userUnitCounts == nil {
 			u.userUnitCounts = make(map[string]int)
 		}
@@ -69,12 +68,27 @@ func (u *quotaUsage) isSuspended(serverName string) bool {
 	return u.suspendedCount > 0 && u.originUnitCounts[serverName] > int(originControlQuota)
 }
 
-// isWithinHardLimit bounds the events that are taken because another origin built on them. An honest
-// server takes at most the quota and one event unawaited, so one misbehaving origin cannot reach
-// that amount times the number of writers. Its own share stands for a receiver that wrote nothing.
+// getUnawaitedLimit is the most that a server takes of one origin unless another origin built on it.
+func (q controlQuota) getUnawaitedLimit() int { return int(q) + limits.MaxEventSize/controlUnitSize }
+
+// getHardLimit bounds the units that all origins together have beyond getUnawaitedLimit. One misbehaving
+// origin cannot exceed it, even if each other writer builds on different events.
+func (u *quotaUsage) getHardLimit() int {
+	return (len(u.originUnitCounts) - 1) * originControlQuota.getUnawaitedLimit()
+}
+
 func (u *quotaUsage) isWithinHardLimit(awaited *event.Event) bool {
-	hardLimit := len(u.originUnitCounts) * (int(originControlQuota) + limits.MaxEventSize/controlUnitSize)
-	return u.originUnitCounts[awaited.Stream.Origin]+countControlUnits(awaited) <= hardLimit
+	if !u.isSuspended(awaited.Stream.Origin) {
+		return true
+	}
+	excessCount := 0
+	for serverName, unitCount := range u.originUnitCounts {
+		if serverName == awaited.Stream.Origin {
+			unitCount += countControlUnits(awaited)
+		}
+		excessCount += max(unitCount-originControlQuota.getUnawaitedLimit(), 0)
+	}
+	return excessCount <= u.getHardLimit()
 }
 
 // isRefused reports whether a stream is no longer replicated.
@@ -110,29 +124,4 @@ func (q controlQuota) selectLimits(body *pb.Event, creator string) (serverLimit,
 		return q.getReserveLimit(), q.getReserveLimit()
 	}
 	return q.getModerationLimit(), q.getModeratorLimit()
-}
-
-// rebuildGraph follows a suspension, because events cannot be removed from a graph. It costs as much
-// as loading the room, once for each suspended origin.
-func (e *Engine) rebuildGraph(r *room) {
-	stored, err := e.getStore().ReadRoom(r.hash)
-	if e.checkStore(err); e.err != nil {
-		return
-	}
-	previous := r.control
-	r.control = e.loadPagedGraph(r.id, stored)
-	changes := []roomgraph.Change{{Type: roomgraph.TypeCallRemoval}}
-	for _, member := range append(previous.ListMembers(), r.control.ListMembers()...) {
-		if before, after := previous.GetMembership(member.UserId), r.control.GetMembership(member.UserId); before != after {
-			changes = append(changes, roomgraph.Change{Type: roomgraph.TypeMember, UserID: member.UserId, Previous: before, Current: after})
-		}
-	}
-	for _, writer := range r.origins {
-		if r.control.usage.isSuspended(writer.peer.Name) {
-			e.options.Logger.Warn("server exceeded its quota of control events and is suspended in the room", "peer", writer.peer.Name, "room", r.id)
-		}
-	}
-	e.closeGraph(r, previous)
-	e.adoptGraph(r)
-	e.applyStateChanges(r, changes)
 }

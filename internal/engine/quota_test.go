@@ -126,7 +126,7 @@ func TestStoredEventOfASuspendedOriginAttachesForItsChild(t *testing.T) {
 		must(0, f.injectEvents("m", "b", roomID, chain[:100]...))
 		// The snapshot has events that the suspension removes.
 		must(0, b.engine.update(func() error {
-			r := b.engine.findRoom(roomID)
+			r := must(b.engine.findRoom(roomID))
 			b.engine.getWrites().PutGraphSnapshot(r.hash, r.control.TakeSnapshot())
 			return nil
 		}))
@@ -146,7 +146,7 @@ func TestHonestServerStopsBelowItsQuota(t *testing.T) {
 		writeUntilRefused := func(createBody func(userID string) *pb.Event) int {
 			for index := range 2 * testControlQuota {
 				err := a.engine.update(func() error {
-					_, err := a.engine.commitEvent(a.engine.findRoom(roomID), createBody(fmt.Sprintf("@u%d:a", index)))
+					_, err := a.engine.commitEvent(must(a.engine.findRoom(roomID)), createBody(fmt.Sprintf("@u%d:a", index)))
 					return err
 				})
 				if err != nil {
@@ -187,7 +187,7 @@ func TestModeratorsCannotUseUpTheReserveForModeration(t *testing.T) {
 		roomID := a.createRoom()
 		commitEvent := func(body *pb.Event) error {
 			return a.engine.update(func() error {
-				_, err := a.engine.commitEvent(a.engine.findRoom(roomID), body)
+				_, err := a.engine.commitEvent(must(a.engine.findRoom(roomID)), body)
 				return err
 			})
 		}
@@ -259,7 +259,7 @@ func BenchmarkLoadAtTheQuota(b *testing.B) {
 		opened := must(store.Open(store.Options{Directory: b.TempDir()}))
 		h, parent := newControlHistory()
 		hash, storedCount := store.HashRoomID(h.roomID), 0
-		readEvent := func(id event.ID) *event.Event { return must(opened.FindControlEvent(hash, id)) }
+		reader := &controlReader{engine: &Engine{options: Options{Store: opened}}, hash: hash}
 		for suspendedCount, addedCount := range []int{int(originControlQuota), 1} {
 			for range addedCount {
 				userID := fmt.Sprintf("@user%d:flooder", len(h.events))
@@ -275,7 +275,7 @@ func BenchmarkLoadAtTheQuota(b *testing.B) {
 			}
 			b.Run(fmt.Sprintf("%s/suspended=%d", shape, suspendedCount), func(b *testing.B) {
 				for b.Loop() {
-					if count := loadControlGraph(h.roomID, must(opened.ReadRoom(hash)), readEvent, nil).usage.suspendedCount; count != suspendedCount {
+					if count := loadControlGraph(h.roomID, "a", must(opened.ReadPartialRoom(hash)), reader, nil).usage.suspendedCount; count != suspendedCount {
 						b.Fatalf("%d origins are suspended, expected %d", count, suspendedCount)
 					}
 				}

@@ -57,9 +57,12 @@ func (e *Engine) Replay(payload []byte) error {
 			return fmt.Errorf("decode log record: %w", err)
 		}
 	}
-	return e.update(func() error {
+	applyRecord := func() error {
 		for _, replayed := range events {
-			r := e.ensureRoom(replayed.RoomID)
+			r, err := e.ensureRoom(replayed.RoomID)
+			if err != nil {
+				return err
+			}
 			if e.applyEvent(r, replayed, fromMirror) && e.readiness.isRecovered {
 				e.askFormerServers(r)
 			}
@@ -69,7 +72,8 @@ func (e *Engine) Replay(payload []byte) error {
 		}
 		e.applyWrites()
 		return e.err
-	})
+	}
+	return e.retryAfterLoad(context.Background(), func() error { return e.update(applyRecord) })
 }
 
 // MarkRecovered reports that the mirrors have been replayed, and starts the catch-up from peers.

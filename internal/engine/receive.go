@@ -128,10 +128,10 @@ func (in *inbound) handleRoomMessage(message *pb.ReplicationMessage) error {
 	return nil
 }
 
-// withOrigin calls handle, under the mutex, with the peer's part in a room. It ignores an unknown room.
+// withOrigin calls handle, under the mutex, with the peer's part in a room. It ignores an unknown or loading room.
 func (in *inbound) withOrigin(roomID string, handle func(*origin)) error {
 	return in.stage(func() error {
-		if r := in.engine.findRoom(roomID); r != nil {
+		if r, _ := in.engine.findRoomForPeer(in.peer, roomID); r != nil {
 			handle(in.engine.ensureOrigin(r, in.peer.Name))
 		}
 		return nil
@@ -239,7 +239,7 @@ func (in *inbound) handleEvents(roomID string, batch *pb.EventBatch) error {
 		events = slices.Insert(slices.Delete(events, index, index+1), 0, create)
 		// Only a room that this server is entering, or once wrote to, is worth its disk.
 		if slices.ContainsFunc(events, func(candidate *event.Event) bool { return candidate.Stream.Origin == e.options.ServerName }) {
-			if err := in.stage(func() error { e.ensureRoom(roomID); return nil }); err != nil {
+			if err := in.stage(func() error { _, _ = e.ensureRoom(roomID); return nil }); err != nil {
 				return err
 			}
 		}

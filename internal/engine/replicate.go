@@ -233,7 +233,7 @@ func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source e
 		}
 	}
 	// Without a new event, another probe would only bring the same answer again.
-	if hasNewEvent && r.control.pending != nil {
+	if hasNewEvent && r.control.waiting.hasMissingParents() {
 		e.scheduleProbe(sender)
 	}
 	e.advanceForwardedRenewals(r)

@@ -1,15 +1,11 @@
 package engine
 
 import (
-	"cmp"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/gateway"
-	"github.com/rollcall/rollcall/internal/governor"
 	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/roster"
@@ -51,7 +47,9 @@ type room struct {
 
 	// entry is set while this server is entering the room.
 	entry *roomEntry
-	fetch historyFetch
+	// rebuild is set while control is being replaced.
+	rebuild *graphRebuild
+	fetch   historyFetch
 	// compareAt and probeAt are timers of summary.go, and zero when unset.
 	compareAt, probeAt clock.Time
 	// hashingIndex is the index in origins at which advanceDigests stopped.
@@ -81,6 +79,8 @@ type origin struct {
 	forwarded *forwardedRenewal
 	// isAwaitingMarks retains the link to a server that has left the room, until it sends a summary.
 	isAwaitingMarks bool
+	// isAwaitingRevocation is set once the hard limit has refused an event of this server, until it is revoked.
+	isAwaitingRevocation bool
 	exchange
 }
 
@@ -106,74 +106,6 @@ type exchange struct {
 	offersDueAt clock.Time
 	// refetchAt is zero unless a history request to the peer is unanswered.
 	refetchAt clock.Time
-}
-
-// findRoom returns a room, which it loads if needed, or nil if the store has none of its events.
-func (e *Engine) findRoom(roomID string) *room {
-	found := e.rooms[roomID]
-	if found == nil {
-		stored, err := e.getStore().ReadRoom(store.HashRoomID(roomID))
-		if e.checkStore(err); len(stored.Positions) == 0 {
-			return nil
-		}
-		found = e.addRoom(roomID, stored, e.loadPagedGraph(roomID, stored))
-		e.getWrites().SetRoomActive(roomID, true)
-	}
-	found.usedAt = e.now
-	return found
-}
-
-// ensureRoom is findRoom, but adds an empty room for an unknown ID.
-func (e *Engine) ensureRoom(roomID string) *room {
-	if found := e.findRoom(roomID); found != nil {
-		return found
-	}
-	return e.addRoom(roomID, store.Room{}, newControlGraph(roomID))
-}
-
-// loadActiveRooms reads and resolves the rooms in parallel, since a restart mutes devices if it is slow.
-func (e *Engine) loadActiveRooms() error {
-	roomIDs, err := e.options.Store.ListActiveRooms()
-	if err != nil {
-		return err
-	}
-	var group errgroup.Group
-	group.SetLimit(governor.GetMaxThreadCount())
-	for _, roomID := range roomIDs {
-		group.Go(func() error { return e.loadActiveRoom(roomID) })
-	}
-	if err := group.Wait(); err != nil {
-		// Unlike e.err, the store's error wraps its cause, by which the caller recognises a full disk.
-		return cmp.Or(e.options.Store.GetError(), err)
-	}
-	return nil
-}
-
-// loadActiveRoom resolves a room outside mu, unless it is too large to load without the page cache.
-func (e *Engine) loadActiveRoom(roomID string) (err error) {
-	stored, err := e.options.Store.ReadRoom(store.HashRoomID(roomID))
-	if err != nil {
-		return err
-	}
-	var control *controlGraph
-	if len(stored.ControlHeaders) == 0 {
-		control = loadControlGraph(roomID, stored, nil, nil)
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.err != nil {
-		return e.err
-	}
-	defer e.recoverPageError(&err)
-	if control == nil {
-		control = e.loadPagedGraph(roomID, stored)
-	}
-	e.addRoom(roomID, stored, control)
-	return e.err
-}
-
-func (e *Engine) loadPagedGraph(roomID string, stored store.Room) *controlGraph {
-	return loadControlGraph(roomID, stored, e.newEventReader(store.HashRoomID(roomID)), e.graphPages)
 }
 
 func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph) *room {
@@ -332,11 +264,19 @@ func (e *Engine) unloadRoom(r *room) {
 // recoverPageError is deferred under mu. It turns a failure of the page file into a failure of the
 // store, so the next Engine rebuilds the graph from its events.
 func (e *Engine) recoverPageError(result *error) {
-	switch cause := recover().(type) {
-	case nil:
-	case *paged.FileError:
-		e.checkStore(cause)
+	if err := convertPageError(recover()); err != nil {
+		e.checkStore(err)
 		*result = e.err
+	}
+}
+
+// convertPageError takes the result of recover, and panics again unless it is nil or a failure of the page file.
+func convertPageError(recovered any) error {
+	switch cause := recovered.(type) {
+	case nil:
+		return nil
+	case *paged.FileError:
+		return cause
 	default:
 		panic(cause)
 	}

@@ -190,7 +190,10 @@ func (s *session) handleLeave(requestID uint32, leave *pb.Leave) error {
 		if err := e.requireReady(); err != nil && (!isLive || !e.readiness.isRecovered) {
 			return err
 		}
-		r := e.findRoom(leave.RoomId)
+		r, err := e.findRoom(leave.RoomId)
+		if err != nil {
+			return err
+		}
 		if tombstone := e.findLeave(r, id); tombstone != nil {
 			s.acknowledge(requestID, tombstone.EventID)
 			return nil

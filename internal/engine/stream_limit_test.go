@@ -18,7 +18,7 @@ import (
 // fillOwnStreams adds the streams of earlier runs until the server has streamCount in the room.
 func (s *testServer) fillOwnStreams(roomID string, streamCount int) {
 	must(0, s.engine.stage(func() error {
-		for own := s.engine.findRoom(roomID).own; len(own.streams) < streamCount; {
+		for own := must(s.engine.findRoom(roomID)).own; len(own.streams) < streamCount; {
 			added := event.Stream{Origin: s.name, Class: event.ClassCall}
 			rand.Read(added.Incarnation[:])
 			own.streams.Ensure(added)
@@ -59,8 +59,8 @@ func (s *testServer) writeAsRuns(roomID string, runCount int) {
 			defer func() { e.self.incarnation = e.options.Incarnation }()
 			e.self.incarnation = NewIncarnation()
 			leave := &pb.CallLeave{DeviceId: rand.Text(), PublicKey: make([]byte, event.PublicKeySize), Reason: pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED}
-			_, callErr := e.commitEvent(e.findRoom(roomID), &pb.Event{Sender: userID, Content: &pb.Event_CallLeave{CallLeave: leave}})
-			_, controlErr := e.commitEvent(e.findRoom(roomID), newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+			_, callErr := e.commitEvent(must(e.findRoom(roomID)), &pb.Event{Sender: userID, Content: &pb.Event_CallLeave{CallLeave: leave}})
+			_, controlErr := e.commitEvent(must(e.findRoom(roomID)), newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 			return errors.Join(callErr, controlErr)
 		}))
 	}
@@ -150,7 +150,7 @@ func TestStaleDigestsAreComputedAfterALoad(t *testing.T) {
 		for _, device := range devices {
 			server, hash := device.server, store.HashRoomID(roomID)
 			must(0, server.engine.update(func() error {
-				for _, position := range must(server.engine.getStore().ReadRoom(hash)).Positions {
+				for _, position := range must(server.engine.getStore().ReadPartialRoom(hash)).Positions {
 					position.Digest, position.Hashed = stream.Digest{}, 0
 					server.engine.getWrites().PutPosition(hash, position)
 				}

@@ -47,7 +47,10 @@ func newSummaryMessage(roomID string, summary *pb.RoomSummary) *pb.ReplicationMe
 }
 
 func (e *Engine) handleSummary(p *peer, roomID string, summary *pb.RoomSummary, marks map[string][]stream.Mark, dating clock.Dating) {
-	r := e.findRoom(roomID)
+	r, isLoading := e.findRoomForPeer(p, roomID)
+	if isLoading {
+		return
+	}
 	if r == nil || !r.isCreated() {
 		e.handleUnknownRoom(p, roomID, summary, marks)
 		return
@@ -124,11 +127,11 @@ func (e *Engine) handleUnknownRoom(p *peer, roomID string, summary *pb.RoomSumma
 // summary of the others: the peer may have entered them while this server was down.
 func (e *Engine) requestDeferredRooms(p *peer) {
 	for _, roomID := range p.deferredRooms {
-		if r := e.findRoom(roomID); r == nil {
-			e.requestLostRoom(p, roomID)
-		} else {
+		if r, isLoading := e.findRoomForPeer(p, roomID); r != nil {
 			e.setAwaitingMarks(e.ensureOrigin(r, p.Name), true)
 			e.markDirty(r)
+		} else if !isLoading {
+			e.requestLostRoom(p, roomID)
 		}
 	}
 	p.deferredRooms = nil
@@ -215,7 +218,7 @@ func (e *Engine) advanceProbe(r *room) bool {
 	if r.probeAt != 0 && e.now >= r.probeAt {
 		r.probeAt = 0
 		for _, remote := range r.listRemoteOrigins() {
-			if remote.isProbeDue && r.control.pending != nil {
+			if remote.isProbeDue && r.control.waiting.hasMissingParents() {
 				remote.needsAnswer = true
 				e.markDirty(r)
 			}

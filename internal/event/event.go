@@ -52,19 +52,6 @@ type Event struct {
 	Signed       *pb.SignedEvent
 }
 
-// Header stands for an event whose body is not in memory.
-type Header struct {
-	ID     ID
-	Origin string
-	// Size is the length of the encoded body.
-	Size int
-}
-
-// GetHeader returns a Header that does not retain the event.
-func (e *Event) GetHeader() Header {
-	return Header{ID: e.ID, Origin: e.Stream.Origin, Size: len(e.Signed.Body)}
-}
-
 // KeyLookup returns the public key of origin that has keyID, whether it is current or retired.
 type KeyLookup func(origin string, keyID uint32) (ed25519.PublicKey, bool)
 

@@ -1,8 +1,8 @@
 // Package paged provides arrays whose unused pages move to a file and return on access.
 //
 // An array stays in memory until it is attached to a Cache. Pages are evicted only inside
-// Cache.Sweep and Cache.Trim, so a pointer to an element is valid until the next such call. Nothing
-// here is safe for concurrent use, not even for reading.
+// Cache.Sweep and Cache.Trim, so a pointer to an element is valid until the next such call. A Cache
+// and its arrays are not safe for concurrent use, not even for reading.
 package paged
 
 import "unsafe"
@@ -30,14 +30,18 @@ func (a *Array[Index, Element]) At(index Index) *Element {
 		panic("paged: index is out of range")
 	}
 	size := uint32(unsafe.Sizeof(*new(Element)))
-	page := a.getPage(uint32(index) / (PageSize / size))
+	pageIndex := uint32(index) / (PageSize / size)
+	page := a.findUsedPage(pageIndex)
+	if page == nil {
+		page = a.getPage(pageIndex)
+	}
 	return (*Element)(unsafe.Pointer(&page[uint32(index)%(PageSize/size)*size]))
 }
 
 // Grow appends count zero elements.
 func (a *Array[Index, Element]) Grow(count Index) {
 	a.length += count
-	for elementsPerPage := PageSize / int(unsafe.Sizeof(*new(Element))); len(a.entries)*elementsPerPage < int(a.length); {
+	for elementsPerPage := PageSize / int(unsafe.Sizeof(*new(Element))); a.countPages()*elementsPerPage < int(a.length); {
 		a.appendPage()
 	}
 }
@@ -68,7 +72,7 @@ func (s *Strings) Append(text string) StringRef {
 		s.appendPage()
 		s.lastPageSize = 0
 	}
-	ref := StringRef{pageIndex: uint32(len(s.entries) - 1), offset: uint16(s.lastPageSize), length: uint16(len(text))}
+	ref := StringRef{pageIndex: uint32(s.countPages() - 1), offset: uint16(s.lastPageSize), length: uint16(len(text))}
 	s.lastPageSize += len(text)
 	copy(s.getPage(ref.pageIndex)[ref.offset:s.lastPageSize], text)
 	return ref

@@ -11,7 +11,7 @@ const maxSweepPageCount = 2048
 
 var errChecksum = errors.New("the checksum does not match")
 
-// File holds evicted pages in numbered slots.
+// File holds evicted pages in numbered slots. Forked Caches use it concurrently.
 type File interface {
 	// WritePage replaces the content of slot. It may retain page, which no longer changes.
 	WritePage(slot uint32, page *Page)
@@ -35,9 +35,8 @@ type Cache struct {
 	sweepCount     uint64
 	maxPageCount   int
 	// queue has each resident page once, in ascending order of dueSweep. It may also have released pages.
-	queue     []queuedPage
-	slotCount uint32
-	freeSlots []uint32
+	queue []queuedPage
+	slots *slotAllocator
 }
 
 type queuedPage struct {
@@ -48,7 +47,13 @@ type queuedPage struct {
 
 // NewCache returns a Cache that evicts a page one to two times idleSweepCount sweeps after its last use.
 func NewCache(file File, idleSweepCount, maxPageCount int) *Cache {
-	return &Cache{file: file, seed: maphash.MakeSeed(), idleSweepCount: uint64(idleSweepCount), maxPageCount: maxPageCount}
+	slots := &slotAllocator{free: make(map[uint32][]uint32)}
+	return &Cache{file: file, slots: slots, seed: maphash.MakeSeed(), idleSweepCount: uint64(idleSweepCount), maxPageCount: maxPageCount}
+}
+
+// Fork returns an empty Cache on the same File, which another goroutine may use. Its cap is at most that of c.
+func (c *Cache) Fork(maxPageCount int) *Cache {
+	return &Cache{file: c.file, slots: c.slots, seed: c.seed, idleSweepCount: c.idleSweepCount, maxPageCount: min(maxPageCount, c.maxPageCount)}
 }
 
 // Sweep evicts idle pages. It invalidates every pointer to an element of an attached array.
@@ -90,11 +95,8 @@ func (c *Cache) examineFirstPage() {
 	if next.table.entries == nil {
 		return // The array was released.
 	}
-	if entry := &next.table.entries[next.pageIndex]; entry.isUsed {
-		entry.isUsed = false
+	if !next.table.evictUnusedPage(next.pageIndex) {
 		c.enqueuePage(next.table, next.pageIndex)
-	} else {
-		c.evictPage(entry)
 	}
 }
 
@@ -102,37 +104,36 @@ func (c *Cache) enqueuePage(table *pageTable, pageIndex uint32) {
 	c.queue = append(c.queue, queuedPage{table: table, pageIndex: pageIndex, dueSweep: c.sweepCount + c.idleSweepCount})
 }
 
-// evictPage writes only a page whose checksum has changed, so an access need not declare a write.
-// The checksum has 64 bits and a random seed.
-func (c *Cache) evictPage(entry *pageEntry) {
-	checksum := maphash.Bytes(c.seed, entry.page[:])
+// evictUnusedEntry implements pageTable.evictUnusedPage. It writes only a page whose checksum has
+// changed, so an access need not declare a write.
+func (c *Cache) evictUnusedEntry(entry *pageEntry, allocateSlot func() uint32) bool {
+	if entry.isUsed {
+		entry.isUsed = false
+		return false
+	}
+	checksum := c.computeChecksum(entry.page)
 	isDirty := !entry.hasSlot || checksum != entry.checksum
 	if !entry.hasSlot {
-		entry.slot, entry.hasSlot = c.allocateSlot(), true
+		entry.slot, entry.hasSlot = allocateSlot(), true
 	}
 	if isDirty {
 		c.file.WritePage(entry.slot, entry.page)
 	}
 	entry.page, entry.checksum = nil, checksum
+	return true
 }
 
-func (c *Cache) allocateSlot() (slot uint32) {
-	if last := len(c.freeSlots) - 1; last >= 0 {
-		slot, c.freeSlots = c.freeSlots[last], c.freeSlots[:last]
-		return slot
-	}
-	c.slotCount++
-	return c.slotCount - 1
-}
+// computeChecksum has 64 bits and a random seed.
+func (c *Cache) computeChecksum(page *Page) uint64 { return maphash.Bytes(c.seed, page[:]) }
 
-func (c *Cache) loadPage(entry *pageEntry) {
+func (c *Cache) readPage(slot uint32, checksum uint64) *Page {
 	page := new(Page)
-	err := c.file.ReadPage(entry.slot, page)
-	if err == nil && maphash.Bytes(c.seed, page[:]) != entry.checksum {
+	err := c.file.ReadPage(slot, page)
+	if err == nil && c.computeChecksum(page) != checksum {
 		err = errChecksum
 	}
 	if err != nil {
-		panic(&FileError{fmt.Errorf("read slot %d of the page file: %w", entry.slot, err)})
+		panic(&FileError{fmt.Errorf("read slot %d of the page file: %w", slot, err)})
 	}
-	entry.page = page
+	return page
 }

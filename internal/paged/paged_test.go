@@ -3,6 +3,8 @@ package paged
 import (
 	"errors"
 	"io"
+	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -144,4 +146,75 @@ func TestLostOrCorruptPagePanicsWithFileError(t *testing.T) {
 			array.At(0)
 		})
 	}
+}
+
+// Each round builds an array in a fork, moves it to the first Cache, and releases it.
+func TestLargeArrayAgreesWithASliceAndReusesItsSlots(t *testing.T) {
+	const pageCount = directPageCount + 10*groupPageCount + 3
+	file, random := newMemoryFile(), rand.New(rand.NewPCG(1, 2))
+	cache := NewCache(file, 1, 4)
+	for range 3 {
+		var array Array[uint32, Page]
+		var model []byte
+		for phase, current := range []*Cache{cache.Fork(2), cache} {
+			array.Attach(current)
+			for len(model) < pageCount*(phase+1)/2 {
+				array.Append(Page{})
+				model = append(model, 0)
+				for range 5 {
+					index := random.IntN(len(model))
+					if actual := array.At(uint32(index))[0]; actual != model[index] {
+						t.Fatalf("page %d has %d, expected %d", index, actual, model[index])
+					}
+					model[index] = byte(random.Int())
+					array.At(uint32(index))[0] = model[index]
+					current.Trim()
+				}
+			}
+		}
+		runSweeps(cache, 2)
+		array.Release()
+	}
+	if expected := pageCount + 11; len(file.pages) > expected+2*groupPageCount {
+		t.Errorf("the file has %d slots, expected about %d", len(file.pages), expected)
+	}
+}
+
+func TestAttachMovesTheResidentPagesOfGroups(t *testing.T) {
+	const pageCount = directPageCount + 2*groupPageCount
+	file := newMemoryFile()
+	cache := NewCache(file, 1, 4)
+	var array Array[uint32, Page]
+	fork := cache.Fork(4)
+	array.Attach(fork)
+	array.Grow(pageCount)
+	fork.Trim()
+	array.Attach(cache)
+	if runSweeps(cache, 2); len(file.pages) != pageCount+2 {
+		t.Errorf("the file has %d slots, expected %d", len(file.pages), pageCount+2)
+	}
+}
+
+type discardingFile struct{ memoryFile }
+
+func (*discardingFile) WritePage(uint32, *Page) {}
+
+func TestEvictedArrayKeepsATenthOfAPercentInMemory(t *testing.T) {
+	const pageCount = 100_000
+	readHeapSize := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	cache, array, initialSize := NewCache(&discardingFile{}, 1, 0), new(Array[uint32, Page]), readHeapSize()
+	array.Attach(cache)
+	for range pageCount / groupPageCount {
+		array.Grow(groupPageCount)
+		cache.Trim()
+	}
+	if size := readHeapSize() - initialSize; size > pageCount+24*directPageCount {
+		t.Errorf("%d evicted pages keep %d bytes, expected at most 1 for each", pageCount, size)
+	}
+	runtime.KeepAlive(array)
 }

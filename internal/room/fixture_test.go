@@ -168,3 +168,10 @@ func setTimestamp(body *pb.Event, createdAtMs int64) *pb.Event {
 	body.CreatedAtMs = createdAtMs
 	return body
 }
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -33,7 +33,9 @@ type Result struct {
 	// Rejection is the auth rule that the event breaks at its parents, or nil. An accepted event
 	// can still lose in state resolution.
 	Rejection error
-	// Changes has one element for each key of the resolved state that changed.
+	// Changes has one element for each key of the resolved state that changed. Beyond maxChangeCount it
+	// has one for each type, pair of memberships and server of a join, and each that starts or ends a join
+	// on LocalServer.
 	Changes []Change
 }
 
@@ -49,6 +51,9 @@ type Change struct {
 
 // Graph is the control graph of one room and its resolved state.
 type Graph struct {
+	// LocalServer affects only Result.Changes.
+	LocalServer string
+
 	roomID  string
 	creator string
 	seed    maphash.Seed
@@ -57,14 +62,14 @@ type Graph struct {
 
 	// nodes is in insertion order, which is topological. Node 0 is the create event.
 	nodes     paged.Array[nodeIndex, node]
-	nodesByID indexTable
+	nodesByID paged.IndexTable
 	parents   paged.Array[uint32, nodeIndex]
 	// contents holds the variable-size contents that nodes refer to.
 	contents paged.Bytes
 
 	keys       paged.Array[keyIndex, stateKey]
 	keyNames   paged.Strings
-	keysByName indexTable
+	keysByName paged.IndexTable
 
 	// heads lists the accepted events that have no accepted descendant and are not surplus, in no
 	// particular order.
@@ -94,7 +99,7 @@ type Graph struct {
 
 // NewGraph returns the empty graph of roomID. The first event to add is the create event.
 func NewGraph(roomID string) *Graph {
-	graph := &Graph{roomID: roomID, seed: maphash.MakeSeed(), nodesByID: newIndexTable(), keysByName: newIndexTable(), joinedCounts: map[string]int{}}
+	graph := &Graph{roomID: roomID, seed: maphash.MakeSeed(), nodesByID: paged.NewIndexTable(), keysByName: paged.NewIndexTable(), joinedCounts: map[string]int{}}
 	graph.maxOriginHeadCount = MaxOriginHeadCount
 	for _, name := range [...]string{noKey: TypeCreate, powerLevelsKey: TypePowerLevels, joinRulesKey: TypeJoinRules} {
 		graph.internKey(name)
@@ -114,9 +119,9 @@ func (g *Graph) listArrays() []pagedArray {
 
 // EnablePaging lets cache evict the parts of the graph that are not in use. From then on any method
 // can panic with a *paged.FileError, which leaves the graph unusable. The owner must call ReleasePages.
-// It does nothing if cache is nil or paging is enabled.
+// It does nothing if cache is nil. A second call moves the graph from a fork of cache.
 func (g *Graph) EnablePaging(cache *paged.Cache) {
-	if cache == nil || g.cache != nil {
+	if cache == nil || g.cache == cache {
 		return
 	}
 	g.cache = cache
@@ -137,6 +142,9 @@ func (g *Graph) Has(id event.ID) bool {
 	_, isPresent := g.findNode(id)
 	return isPresent
 }
+
+// IsFull reports whether the states have used MaxBlockCount blocks. The caller must then add no further event.
+func (g *Graph) IsFull() bool { return int(g.sets.blocks.Len()) >= MaxBlockCount }
 
 // FindMissingParents returns the control parents of child that were not added yet.
 func (g *Graph) FindMissingParents(child *event.Event) []event.ID {
@@ -310,19 +318,19 @@ func (g *Graph) hashID(id event.ID) uint32   { return uint32(maphash.Comparable(
 func (g *Graph) hashName(name string) uint32 { return uint32(maphash.String(g.seed, name)) }
 
 func (g *Graph) findNode(id event.ID) (nodeIndex, bool) {
-	index, isPresent := g.nodesByID.find(g.hashID(id), func(i uint32) bool { return g.nodes.At(nodeIndex(i)).id == id })
+	index, isPresent := g.nodesByID.Find(g.hashID(id), func(i uint32) bool { return g.nodes.At(nodeIndex(i)).id == id })
 	return nodeIndex(index), isPresent
 }
 
 func (g *Graph) appendNode(appended node) nodeIndex {
 	index := g.nodes.Append(appended)
-	g.nodesByID.insert(g.hashID(appended.id), uint32(index))
+	g.nodesByID.Insert(g.hashID(appended.id), uint32(index))
 	return index
 }
 
 // findKey returns noKey, which has no events, for an unknown name.
 func (g *Graph) findKey(name string) keyIndex {
-	index, _ := g.keysByName.find(g.hashName(name), func(i uint32) bool { return g.getKeyName(keyIndex(i)) == name })
+	index, _ := g.keysByName.Find(g.hashName(name), func(i uint32) bool { return g.getKeyName(keyIndex(i)) == name })
 	return keyIndex(index)
 }
 
@@ -330,7 +338,7 @@ func (g *Graph) internKey(name string) keyIndex {
 	key := g.findKey(name)
 	if key == noKey {
 		key = g.keys.Append(stateKey{name: g.keyNames.Append(name)})
-		g.keysByName.insert(g.hashName(name), uint32(key))
+		g.keysByName.Insert(g.hashName(name), uint32(key))
 	}
 	return key
 }

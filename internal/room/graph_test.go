@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -39,7 +40,7 @@ func TestQueries(t *testing.T) {
 	if expected := []Change{{TypeMember, member, membershipJoin, membershipBan}}; !slices.Equal(result.Changes, expected) {
 		t.Errorf("changes are %v, expected %v", result.Changes, expected)
 	}
-	if members := f.ListMembers(); len(members) != 3 || members[1].UserId != member || members[1].Reason != "spam" {
+	if members := must(f.ListMembers()); len(members) != 3 || members[1].UserId != member || members[1].Reason != "spam" {
 		t.Errorf("members are %v", members)
 	}
 	if !slices.Equal(f.ListServers(), []string{"a", "b"}) || f.HasServer("c") || !f.HasServer("a") {
@@ -144,8 +145,8 @@ func TestHonestEventIsValidAtAnyHeadCount(t *testing.T) {
 			f.sendAt(join(fmt.Sprintf("@flood%d:d%d", i, i/MaxOriginHeadCount)), base)
 		}
 		f.sendAt(join(outsider), banned) // The honest events are now below a head of another server.
-		if len(f.heads) != headCount || len(f.GetHeads()) != limits.MaxControlParentCount || len(f.ListMembers()) != headCount+3 {
-			t.Fatalf("%d heads gave %d parents and %d members", len(f.heads), len(f.GetHeads()), len(f.ListMembers()))
+		if len(f.heads) != headCount || len(f.GetHeads()) != limits.MaxControlParentCount || len(must(f.ListMembers())) != headCount+3 {
+			t.Fatalf("%d heads gave %d parents and %d members", len(f.heads), len(f.GetHeads()), len(must(f.ListMembers())))
 		}
 		f.send(ban(moderator, "@flood7:d0"))
 		f.expectMembership("@flood7:d0", membershipBan)
@@ -164,4 +165,40 @@ func TestOldForkReplaysJoinsUnderLaterJoinRule(t *testing.T) {
 	f.expectMembership(member, membershipJoin)
 	f.expectMembership(outsider, membershipNone)
 	f.expectMembership("@early:e", membershipNone)
+}
+
+// The join rule drops every join of the other branch.
+func TestChangesOfOneEventAreBoundedAndKeepLocalJoins(t *testing.T) {
+	const localCount = 100
+	f := newFixture(t)
+	f.LocalServer = "local"
+	base := f.GetHeads()
+	for index := range 2 * maxChangeCount {
+		f.send(join(fmt.Sprintf("@user%d:remote", index)))
+	}
+	for index := range localCount {
+		f.send(join(fmt.Sprintf("@user%d:local", index)))
+	}
+	f.send(join("@user:last"))
+	counts := make(map[string]int)
+	for _, change := range f.addEvent(f.buildEvent(setTimestamp(setJoinRule(creator, inviteOnly), 1), base...)).Changes {
+		counts[event.GetServerName(change.UserID)]++
+	}
+	if counts["remote"] > maxChangeCount+1 || counts["local"] != localCount || counts["last"] != 1 || counts[""] != 1 {
+		t.Errorf("the changes by server are %v, expected at most %d of remote, %d of local and 1 of each other", counts, maxChangeCount+1, localCount)
+	}
+}
+
+func TestMemberListIsRefusedJustAboveItsLimit(t *testing.T) {
+	f, reason := newFixture(t), strings.Repeat("r", 1<<20-memberOverhead-len("@user00:b")-10)
+	for index := range maxMemberListSize>>20 + 1 {
+		if index == maxMemberListSize>>20 {
+			must(f.ListMembers())
+		}
+		body := join(fmt.Sprintf("@user%02d:b", index))
+		body.GetMember().Reason = reason
+		f.insert(event.ID{byte(index)}, 0, describeBody(body), slices.Clone(f.heads))
+	}
+	_, err := f.ListMembers()
+	expectError(t, err, "exceeds 64 MiB")
 }

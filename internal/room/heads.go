@@ -128,6 +128,7 @@ func (g *Graph) listHiddenHeads() (hiddenHeads []nodeIndex) {
 	g.markAncestors(isResolved, g.heads...)
 	var hidden []nodeIndex
 	for index := range g.nodes.Len() {
+		g.cache.Trim()
 		if !isResolved[index] && g.nodes.At(index).hasAcceptedDescendant && g.nodes.At(index).kind != kindRejected && g.findOrigin(g.getOrigin(index)).surplus == nil {
 			hidden = append(hidden, index)
 		}
@@ -135,6 +136,7 @@ func (g *Graph) listHiddenHeads() (hiddenHeads []nodeIndex) {
 	slices.SortFunc(hidden, g.compareDepths)
 	headCounts := make(map[string]int)
 	for _, index := range slices.Backward(hidden) {
+		g.cache.Trim()
 		if serverName := g.getOrigin(index); !isResolved[index] && headCounts[serverName] < g.maxOriginHeadCount {
 			headCounts[serverName]++
 			hiddenHeads = append(hiddenHeads, index)

@@ -36,6 +36,7 @@ func (g *Graph) orderByPower(events []nodeIndex) (powerEvents, otherEvents []nod
 	var ranked *node
 	var rank int64
 	for position, index := range slices.Backward(events) {
+		g.cache.Trim()
 		selected, source := &vertices[position], g.nodes.At(index)
 		if !source.isPowerEvent() && len(selected.dependents) == 0 {
 			otherEvents = append(otherEvents, index)

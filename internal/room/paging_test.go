@@ -42,7 +42,7 @@ func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
 		g := drawGenerator(t)
 		pagedGraph := replayGraph(t, g.events)
 		file, cache := enablePaging(pagedGraph, rapid.SampledFrom([]int{0, 8, 1 << 20}).Draw(t, "maxPageCount"))
-		for range minSlotCount { // The table of IDs doubles once.
+		for range paged.PageSize / 8 { // The table of IDs doubles once.
 			for range g.random.IntN(3) {
 				cache.Sweep()
 			}
@@ -56,7 +56,7 @@ func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
 			t.Fatalf("the removals or the power levels differ")
 		}
 		isEqual := func(a, b *pb.RoomMember) bool { return proto.Equal(a, b) }
-		if file.readCount == 0 || !slices.Equal(pagedGraph.GetHeads(), g.GetHeads()) || !slices.EqualFunc(pagedGraph.ListMembers(), g.ListMembers(), isEqual) {
+		if file.readCount == 0 || !slices.Equal(pagedGraph.GetHeads(), g.GetHeads()) || !slices.EqualFunc(must(pagedGraph.ListMembers()), must(g.ListMembers()), isEqual) {
 			t.Fatalf("after %d page reads, the heads or the members differ", file.readCount)
 		}
 	})

@@ -37,13 +37,16 @@ func (g *Graph) Authorize(body *pb.Event) error {
 // because state resolution orders the two by their timestamps whenever a fork still holds the older
 // one.
 //
-// The error is that of Authorize, or UNAVAILABLE when the permission arises only from merging more
-// heads than one event can name.
+// The error is that of Authorize, LIMIT_EXCEEDED if IsFull, or UNAVAILABLE when the permission arises
+// only from merging more heads than one event can name.
 func (g *Graph) Prepare(body *pb.Event) error {
 	prepared := describeBody(body)
 	auth, err := g.authorizeCurrent(&prepared)
 	if err != nil || prepared.kind == kindCreate {
 		return err
+	}
+	if g.IsFull() {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the states of room %s have reached the limit of %d blocks; use a new room", g.roomID, MaxBlockCount)
 	}
 	replaced := g.findCurrent(prepared.keyName)
 	parents, err := g.selectParents(&prepared, append(auth[:], replaced))

@@ -95,6 +95,7 @@ func (g *Graph) replayEvents(events []nodeIndex) map[keyIndex]nodeIndex {
 	partial := make(map[keyIndex]nodeIndex, len(events))
 	replay := func(ordered []nodeIndex) {
 		for _, index := range ordered {
+			g.cache.Trim()
 			replayed, checked := g.nodes.At(index), g.describeNode(index)
 			auth := replayed.auth
 			for role, key := range selectAuthKeys(&checked, replayed.sender, replayed.key) {

@@ -28,6 +28,8 @@ const (
 	snapshotHeaderSize = 2 * wordSize
 	snapshotNodeSize   = len(event.ID{}) + (2+len(authEvents{}))*wordSize
 	snapshotBlockSize  = fanout * wordSize
+	// maxSnapshotSize holds about 300,000 events.
+	maxSnapshotSize = 64 << 20
 
 	// replayCost is the cost of replaying one event, in units of one visit to a node.
 	replayCost = 32
@@ -38,13 +40,19 @@ const (
 var errMalformedSnapshot = errors.New("malformed graph snapshot")
 
 // NeedsSnapshot reports whether adding the events since the last snapshot again would take more than
-// linear time. Taking a snapshot costs far less than those events did.
-func (g *Graph) NeedsSnapshot() bool { return g.loadCost > maxLoadCostPerEvent*int64(g.nodes.Len()) }
+// linear time, and a snapshot fits maxSnapshotSize. Taking one costs far less than those events did.
+func (g *Graph) NeedsSnapshot() bool {
+	return g.loadCost > maxLoadCostPerEvent*int64(g.nodes.Len()) && g.getSnapshotSize() <= maxSnapshotSize
+}
+
+func (g *Graph) getSnapshotSize() int {
+	return snapshotHeaderSize + int(g.nodes.Len())*snapshotNodeSize + int(g.sets.blocks.Len())*snapshotBlockSize
+}
 
 // TakeSnapshot returns the input of RestoreGraph.
 func (g *Graph) TakeSnapshot() []byte {
 	g.loadCost = 0
-	encoded := make([]byte, 0, snapshotHeaderSize+int(g.nodes.Len())*snapshotNodeSize+int(g.sets.blocks.Len())*snapshotBlockSize)
+	encoded := make([]byte, 0, g.getSnapshotSize())
 	encoded = appendWords(encoded, snapshotVersion, uint32(g.nodes.Len()))
 	for index := range g.nodes.Len() {
 		source, rejectedFlag := g.nodes.At(index), uint32(0)

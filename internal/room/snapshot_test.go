@@ -93,3 +93,13 @@ func FuzzRestoreGraph(f *testing.F) {
 		}
 	})
 }
+
+func TestNoSnapshotIsNeededJustAboveItsSizeLimit(t *testing.T) {
+	f := newFixture(t)
+	f.loadCost = 1 << 40
+	f.sets.blocks.Grow(stateSet((maxSnapshotSize-len(f.events)*snapshotNodeSize-snapshotHeaderSize)/snapshotBlockSize) - f.sets.blocks.Len())
+	isNeededAtLimit := f.NeedsSnapshot()
+	if f.sets.blocks.Grow(1); !isNeededAtLimit || f.NeedsSnapshot() {
+		t.Errorf("NeedsSnapshot is %t at the limit and %t above it, expected true and false", isNeededAtLimit, f.NeedsSnapshot())
+	}
+}

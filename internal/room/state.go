@@ -6,8 +6,17 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// maxMemberListSize bounds the result of ListMembers, in which a member takes memberOverhead and its strings.
+	maxMemberListSize = 64 << 20
+	memberOverhead    = 100
+	// maxChangeCount is the number of changes of one event that are all reported.
+	maxChangeCount = 1 << 12
 )
 
 // GetCreator returns the sender of the create event, or "" for an empty graph.
@@ -34,18 +43,23 @@ func (g *Graph) GetMembership(userID string) pb.RoomMembership {
 	return membershipNone
 }
 
-// ListMembers returns every user who has a membership of any value, sorted by user ID.
-func (g *Graph) ListMembers() []*pb.RoomMember {
+// ListMembers returns every user who has a membership of any value, sorted by user ID. It fails with
+// LIMIT_EXCEEDED beyond maxMemberListSize.
+func (g *Graph) ListMembers() ([]*pb.RoomMember, error) {
 	var members []*pb.RoomMember
+	size := 0
 	for index := range g.keys.Len() {
+		g.cache.Trim()
 		if key := g.keys.At(index); key.current != noNode && g.nodes.At(key.current).kind == kindMember {
-			members = append(members, &pb.RoomMember{
-				UserId: g.copyKeyName(index), Membership: g.nodes.At(key.current).getMembership(), Reason: g.readText(key.current),
-			})
+			member := &pb.RoomMember{UserId: g.copyKeyName(index), Membership: g.nodes.At(key.current).getMembership(), Reason: g.readText(key.current)}
+			if size += memberOverhead + len(member.UserId) + len(member.Reason); size > maxMemberListSize {
+				return nil, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the member list of room %s exceeds %d MiB", g.roomID, maxMemberListSize>>20)
+			}
+			members = append(members, member)
 		}
 	}
 	slices.SortFunc(members, func(a, b *pb.RoomMember) int { return strings.Compare(a.UserId, b.UserId) })
-	return members
+	return members, nil
 }
 
 // HasServer reports whether a user of the server is joined.
@@ -93,8 +107,9 @@ func (g *Graph) findCurrent(keyName string) nodeIndex { return g.keys.At(g.findK
 
 // replaceCurrent takes ownership of state as the resolved state, and returns the changes.
 func (g *Graph) replaceCurrent(state stateSet) []Change {
-	var changes []Change
+	changes := changeList{localServer: g.LocalServer}
 	g.sets.visitDifference(g.current, state, 0, func(index nodeIndex) {
+		g.cache.Trim()
 		keyIndex := g.nodes.At(index).key
 		key := g.keys.At(keyIndex)
 		previous, current := key.current, g.lookup(state, keyIndex)
@@ -111,11 +126,38 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 		case kindCallRemoval:
 			change.Type, change.UserID = TypeCallRemoval, g.readRemovedUser(index)
 		}
-		changes = append(changes, change)
+		changes.addChange(change)
 	})
 	g.sets.release(g.current)
 	g.current = state
-	return changes
+	return changes.elements
+}
+
+// changeList builds Result.Changes.
+type changeList struct {
+	localServer string
+	elements    []Change
+	// isListed has the changes beyond maxChangeCount, with a server name in place of UserID.
+	isListed map[Change]bool
+}
+
+func (l *changeList) addChange(change Change) {
+	if len(l.elements) >= maxChangeCount {
+		class := change
+		class.UserID = event.GetServerName(change.UserID)
+		isLocalJoin := class.UserID == l.localServer && (change.Previous == membershipJoin) != (change.Current == membershipJoin)
+		if change.Previous != membershipJoin && change.Current != membershipJoin {
+			class.UserID = "" // The target of an invite or a ban can have an invented server.
+		}
+		if l.isListed[class] && !isLocalJoin {
+			return
+		}
+		if l.isListed == nil {
+			l.isListed = make(map[Change]bool)
+		}
+		l.isListed[class] = true
+	}
+	l.elements = append(l.elements, change)
 }
 
 // countEvent updates the derived counts for an event that enters (+1) or leaves (-1) the state. It

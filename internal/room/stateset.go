@@ -30,6 +30,10 @@ const (
 	wordBits  = 32
 )
 
+// MaxBlockCount is 4 GiB of blocks, and leaves half of blockMask for the event that reaches it. An event that
+// merges two long branches can add a block for every 224 events of the room. Only tests change it.
+var MaxBlockCount = 1 << (heightShift - 1)
+
 // block holds 256 bits in a leaf, and otherwise 8 stateSet references.
 type block [fanout]uint32
 

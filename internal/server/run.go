@@ -75,6 +75,7 @@ func (s *server) executeRun(ctx context.Context) error {
 	if err != nil {
 		return startError{error: err}
 	}
+	defer r.engine.Close()
 	listener, err := s.Listen(s.Config.Federation.ListenAddress)
 	if err != nil {
 		return startError{error: fmt.Errorf("listen for peers: %w", err)}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -106,7 +107,19 @@ const maxForkSize = 4 << 20
 // ListEvents returns a page of a room's events in key order, and the token of the next page or nil.
 // A page ends after countLimit events or sizeLimit bytes.
 func (s *Store) ListEvents(room RoomHash, pageToken []byte, countLimit, sizeLimit int) (events []*event.Event, nextToken []byte, err error) {
-	prefix := encodeRoomKey(prefixEvent, room)
+	return s.listEvents(encodeRoomKey(prefixEvent, room), pageToken, countLimit, sizeLimit)
+}
+
+// ListControlEvents is ListEvents for the control events. Its tokens are not those of ListEvents.
+func (s *Store) ListControlEvents(room RoomHash, pageToken []byte, sizeLimit int) (events []*event.Event, nextToken []byte, err error) {
+	return s.listEvents(encodeControlPrefix(room), pageToken, math.MaxInt, sizeLimit)
+}
+
+func encodeControlPrefix(room RoomHash) []byte {
+	return append(encodeRoomKey(prefixEvent, room), byte(event.ClassControl))
+}
+
+func (s *Store) listEvents(prefix, pageToken []byte, countLimit, sizeLimit int) (events []*event.Event, nextToken []byte, err error) {
 	size := 0
 	err = s.scanRows(prefix, append(bytes.Clone(prefix), pageToken...), func(key, value []byte) (bool, error) {
 		if len(events) == countLimit || size >= sizeLimit {
@@ -120,8 +133,12 @@ func (s *Store) ListEvents(room RoomHash, pageToken []byte, countLimit, sizeLimi
 	return events, nextToken, err
 }
 
-func (s *Store) readEvents(prefix []byte) (events []*event.Event, err error) {
+// readEvents subtracts the size of its result from remainingSize, or fails with ErrRoomTooLarge.
+func (s *Store) readEvents(prefix []byte, remainingSize *int) (events []*event.Event, err error) {
 	err = s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
+		if *remainingSize -= len(value); *remainingSize < 0 {
+			return false, ErrRoomTooLarge
+		}
 		decoded, err := decodeEvent(value)
 		events = append(events, decoded)
 		return true, err

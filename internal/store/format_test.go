@@ -22,7 +22,7 @@ func TestFormat1PositionsOpenWithStaleDigests(t *testing.T) {
 	requireNoError(t, s.Close())
 
 	s = openTestStore(t, fileSystem)
-	stored, err := s.ReadRoom(room)
+	stored, err := s.ReadRoom(room, 1<<20)
 	if requireNoError(t, err); len(stored.Positions) != 1 || *stored.Positions[0] != expected {
 		t.Errorf("positions are %+v, expected %+v", stored.Positions, expected)
 	}

@@ -2,7 +2,9 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -10,17 +12,17 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxLoadedSize bounds the bodies of the control events in a Room.
-const maxLoadedSize = 32 << 20
+// ErrRoomTooLarge means that a room exceeds the sizeLimit of ReadRoom.
+var ErrRoomTooLarge = errors.New("the room exceeds sizeLimit")
 
 // Room is what a server loads to hold a room in memory. Its size does not depend on call history.
 type Room struct {
 	// Positions is empty for an unknown room.
 	Positions []*stream.Position
-	// ControlEvents has about maxLoadedSize bytes at most, and ControlHeaders the rest.
-	ControlEvents  []*event.Event
-	ControlHeaders []event.Header
-	LiveEntries    []*event.Event
+	// IsPartial is set if the control events were not read.
+	IsPartial     bool
+	ControlEvents []*event.Event
+	LiveEntries   []*event.Event
 	// GraphSnapshot is the last value of PutGraphSnapshot, or nil.
 	GraphSnapshot []byte
 }
@@ -70,10 +72,24 @@ func decodePosition(streamKey, value []byte) (*stream.Position, error) {
 	}, nil
 }
 
-// ReadRoom returns a room's positions, control events and live entries.
-func (s *Store) ReadRoom(room RoomHash) (stored Room, err error) {
+// ReadRoom returns a room whose control events and live entries have at most sizeLimit bytes.
+func (s *Store) ReadRoom(room RoomHash, sizeLimit int) (Room, error) {
+	controlEvents, err := s.readEvents(encodeControlPrefix(room), &sizeLimit)
+	if err != nil {
+		return Room{}, err
+	}
+	return s.completeRoom(room, Room{ControlEvents: controlEvents}, sizeLimit)
+}
+
+// ReadPartialRoom returns a room of any size without its control events.
+func (s *Store) ReadPartialRoom(room RoomHash) (Room, error) {
+	return s.completeRoom(room, Room{IsPartial: true}, math.MaxInt)
+}
+
+// completeRoom adds everything but the control events to stored.
+func (s *Store) completeRoom(room RoomHash, stored Room, sizeLimit int) (Room, error) {
 	prefix := encodeRoomKey(prefixPosition, room)
-	err = s.scanRows(prefix, prefix, func(key, value []byte) (bool, error) {
+	err := s.scanRows(prefix, prefix, func(key, value []byte) (bool, error) {
 		position, err := decodePosition(key[len(prefix):], value)
 		stored.Positions = append(stored.Positions, position)
 		return true, err
@@ -81,32 +97,13 @@ func (s *Store) ReadRoom(room RoomHash) (stored Room, err error) {
 	if err != nil || len(stored.Positions) == 0 {
 		return Room{}, err
 	}
-	if stored.ControlEvents, stored.ControlHeaders, err = s.readControlEvents(room); err != nil {
-		return Room{}, err
-	}
 	if stored.GraphSnapshot, err = s.getRow(encodeRoomKey(prefixSnapshot, room)); err != nil {
 		return Room{}, err
 	}
-	stored.LiveEntries, err = s.readEvents(encodeRoomKey(prefixLive, room))
-	return stored, err
-}
-
-func (s *Store) readControlEvents(room RoomHash) (events []*event.Event, headers []event.Header, err error) {
-	prefix, loadedSize := append(encodeRoomKey(prefixEvent, room), byte(event.ClassControl)), 0
-	err = s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
-		decoded, err := decodeEvent(value)
-		if err != nil {
-			return false, err
-		}
-		if header := decoded.GetHeader(); loadedSize < maxLoadedSize {
-			loadedSize += header.Size
-			events = append(events, decoded)
-		} else {
-			headers = append(headers, header)
-		}
-		return true, nil
-	})
-	return events, headers, err
+	if stored.LiveEntries, err = s.readEvents(encodeRoomKey(prefixLive, room), &sizeLimit); err != nil {
+		return Room{}, err
+	}
+	return stored, nil
 }
 
 // PutGraphSnapshot stores derived data that shortens the next load of a room.

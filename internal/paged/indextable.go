@@ -1,14 +1,12 @@
-package room
+package paged
 
-import "github.com/rollcall/rollcall/internal/paged"
-
-// indexTable is an insert-only hash table of the indexes of an array that holds the keys.
-type indexTable struct {
+// IndexTable is an insert-only hash table of the indexes of an array that holds the keys.
+type IndexTable struct {
 	// slots has a length that is a power of two, and is at most 3/4 in use.
-	slots     *paged.Array[uint32, indexSlot]
+	slots     *Array[uint32, indexSlot]
 	usedCount uint32
 	// cache is nil until Attach.
-	cache *paged.Cache
+	cache *Cache
 }
 
 // indexSlot has the hash, so that neither probing nor growing reads the pages of other keys.
@@ -19,18 +17,19 @@ type indexSlot struct {
 }
 
 // minSlotCount fills one page.
-const minSlotCount = paged.PageSize / 8
+const minSlotCount = PageSize / 8
 
-func newIndexTable() indexTable { return indexTable{slots: newSlots(minSlotCount)} }
+// NewIndexTable returns an empty table.
+func NewIndexTable() IndexTable { return IndexTable{slots: newSlots(minSlotCount)} }
 
-func newSlots(slotCount uint32) *paged.Array[uint32, indexSlot] {
-	slots := new(paged.Array[uint32, indexSlot])
+func newSlots(slotCount uint32) *Array[uint32, indexSlot] {
+	slots := new(Array[uint32, indexSlot])
 	slots.Grow(slotCount)
 	return slots
 }
 
-// find returns the index with the given hash for which isMatch holds, or 0 and false.
-func (t *indexTable) find(hash uint32, isMatch func(index uint32) bool) (uint32, bool) {
+// Find returns the index with the given hash for which isMatch holds, or 0 and false.
+func (t *IndexTable) Find(hash uint32, isMatch func(index uint32) bool) (uint32, bool) {
 	for probe := hash; ; probe++ {
 		slot := t.getSlot(probe)
 		if slot.position == 0 {
@@ -42,15 +41,15 @@ func (t *indexTable) find(hash uint32, isMatch func(index uint32) bool) (uint32,
 	}
 }
 
-// insert adds an index that the table does not have.
-func (t *indexTable) insert(hash, index uint32) {
+// Insert adds an index that the table does not have.
+func (t *IndexTable) Insert(hash, index uint32) {
 	if t.usedCount++; t.usedCount > t.slots.Len()/4*3 {
 		t.doubleSlots()
 	}
 	t.storeSlot(indexSlot{hash: hash, position: index + 1})
 }
 
-func (t *indexTable) doubleSlots() {
+func (t *IndexTable) doubleSlots() {
 	previous := t.slots
 	t.slots = newSlots(2 * previous.Len())
 	if t.cache != nil {
@@ -64,7 +63,7 @@ func (t *indexTable) doubleSlots() {
 	previous.Release()
 }
 
-func (t *indexTable) storeSlot(stored indexSlot) {
+func (t *IndexTable) storeSlot(stored indexSlot) {
 	probe := stored.hash
 	for t.getSlot(probe).position != 0 {
 		probe++
@@ -72,13 +71,13 @@ func (t *indexTable) storeSlot(stored indexSlot) {
 	*t.getSlot(probe) = stored
 }
 
-func (t *indexTable) getSlot(probe uint32) *indexSlot { return t.slots.At(probe & (t.slots.Len() - 1)) }
+func (t *IndexTable) getSlot(probe uint32) *indexSlot { return t.slots.At(probe & (t.slots.Len() - 1)) }
 
-// Attach and Release are those of a paged.Array.
+// Attach and Release are those of an Array.
 
-func (t *indexTable) Attach(cache *paged.Cache) {
+func (t *IndexTable) Attach(cache *Cache) {
 	t.cache = cache
 	t.slots.Attach(cache)
 }
 
-func (t *indexTable) Release() { t.slots.Release() }
+func (t *IndexTable) Release() { t.slots.Release() }

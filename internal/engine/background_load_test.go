@@ -1,0 +1,194 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"runtime/debug"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// blockLoads keeps background loads from starting until release is called.
+func (s *testServer) blockLoads() (release func()) {
+	admission := s.engine.mediumLoadGate
+	for range maxMediumLoadCount {
+		admission.enter()
+	}
+	return sync.OnceFunc(func() {
+		for range maxMediumLoadCount {
+			admission.leave()
+		}
+	})
+}
+
+// enlargeRoom takes a room beyond maxSmallRoomSize with rejected events of server m.
+func (f *testFederation) enlargeRoom(roomID string) {
+	f.muteServer("m")
+	writer := f.servers["m"].newForger(roomID)
+	for range maxSmallRoomSize/largeRemovalSize + 1 {
+		must(0, f.injectEvents("b", "a", roomID, writer.signLargeRemoval(f.servers["a"].listHeads(roomID)...)))
+	}
+	time.Sleep(10 * time.Second)
+}
+
+func TestLoadOfAnIdleRoomDelaysNoOtherRoomAndLosesNoMessage(t *testing.T) {
+	runFederation(t, []string{"a", "b", "c", "m"}, func(f *testFederation) {
+		a, b, c := f.servers["a"], f.servers["b"], f.servers["c"]
+		roomID, devices := f.startCall([]string{"b", "a"})
+		otherRoomID, _ := f.startCall(abc)
+		f.enlargeRoom(roomID)
+		for _, device := range devices {
+			device.leave()
+		}
+		time.Sleep(3 * idleTimeout)
+		release := a.blockLoads()
+		defer release()
+		a.join("local", roomID)
+		c.join("entrant", roomID)
+		results := make(chan error, 2)
+		go func() { _, err := a.engine.GetRoom(context.Background(), roomID, "@u:a"); results <- err }()
+		go func() { _, err := a.engine.JoinRoom(context.Background(), roomID, "@v:a"); results <- err }()
+		time.Sleep(limits.EntryTTL + time.Second)
+		b.join("late", otherRoomID)
+		time.Sleep(time.Second)
+		f.expectRoster(otherRoomID, abc, "@late:b", "@u:a", "@u:b", "@u:c")
+		if len(results) > 0 {
+			f.t.Fatalf("a request ended during the load with %v", <-results)
+		}
+
+		b.crash() // Only the dropped messages of server c show that it is in the room.
+		release()
+		time.Sleep(3 * time.Second)
+		must(0, <-results)
+		must(0, <-results)
+		f.expectRoster(roomID, []string{"a", "c"}, "@entrant:c", "@local:a")
+	})
+}
+
+// unloadAfterStart makes it as if the start had not waited for the room.
+func (s *testServer) unloadAfterStart(roomID string) {
+	inspectRoom(s, roomID, func(r *room) *roomLoad {
+		for _, m := range s.engine.memberships {
+			if m.room == r {
+				s.engine.removeMembership(m, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
+			}
+		}
+		r.mayExcludeOwn = false
+		s.engine.unloadRoom(r)
+		return s.engine.startLoad(roomID)
+	})
+}
+
+func TestMembershipsSurviveALoadThatOutlastsTheStart(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, devices := f.startCall(abc[:2])
+		otherRoomID, otherDevices := f.startCall(abc[:2])
+		a.join("absent", roomID)
+		time.Sleep(time.Second)
+		a.crash()
+		a.start()
+		release := a.blockLoads()
+		defer release()
+		a.unloadAfterStart(roomID)
+		devices[0].connect(true)
+		otherDevices[0].connect(true)
+		time.Sleep(limits.LeaseDelay + time.Second)
+		a.join("late", otherRoomID)
+		time.Sleep(time.Second)
+		f.expectRoster(otherRoomID, abc[:2], "@late:a", "@u:a", "@u:b")
+
+		release()
+		time.Sleep(2 * time.Second)
+		f.expectRoster(roomID, abc[:2], "@u:a", "@u:b")
+		if view := devices[0].getView(); view.endReason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || len(view.userIDs) != 2 {
+			t.Errorf("the resumed device has the end reason %v and the roster %v, expected none and 2 members", view.endReason, view.userIDs)
+		}
+	})
+}
+
+func TestRoomStaysUsableDuringItsRebuild(t *testing.T) {
+	setControlQuota(t, testControlQuota)
+	runFederation(t, abm, func(f *testFederation) {
+		a, b := f.servers["a"], f.servers["b"]
+		file := b.usePausingPageFile()
+		roomID, _ := f.startCall(abm)
+		f.muteServer("m")
+		b.join("banned", roomID)
+		time.Sleep(time.Second)
+		resume := sync.OnceFunc(func() { close(file.resumed) })
+		defer resume()
+		must(0, f.injectEvents("m", "b", roomID, f.servers["m"].newForger(roomID).signChain(testControlQuota, b.listHeads(roomID)...)...))
+		select {
+		case <-file.paused: // The rebuild has read its events.
+		case <-time.After(time.Second):
+			f.t.Fatal("no rebuild runs in the background")
+		}
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:b", ActionBan, ""))
+		b.join("late", roomID)
+		time.Sleep(5 * time.Second)
+		f.expectRoster(roomID, abm[:2], "@late:b", "@u:a", "@u:b")
+
+		resume()
+		time.Sleep(5 * time.Second)
+		if inspectRoom(b, roomID, func(r *room) bool { return r.control.isStale() }) {
+			t.Error("the graph is stale, expected the rebuild to have ended")
+		}
+		f.expectRoster(roomID, abm[:2], "@late:b", "@u:a", "@u:b")
+		f.expectSameGraph(roomID, abm[:2], a.countMembers(roomID))
+	})
+}
+
+// pausingPageFile pauses the first background load that trims its cache.
+type pausingPageFile struct {
+	paged.File
+	once            sync.Once
+	paused, resumed chan struct{}
+}
+
+func (f *pausingPageFile) AwaitCapacity() error {
+	if bytes.Contains(debug.Stack(), []byte("loadInBackground")) {
+		f.once.Do(func() { close(f.paused); <-f.resumed })
+	}
+	return nil
+}
+
+// usePausingPageFile must precede the server's first room.
+func (s *testServer) usePausingPageFile() *pausingPageFile {
+	file := &pausingPageFile{File: s.engine.options.Store.GetPageFile(), paused: make(chan struct{}), resumed: make(chan struct{})}
+	must(0, s.engine.stage(func() error { s.engine.graphPages = paged.NewCache(file, 1, 4); return nil }))
+	return file
+}
+
+func TestStartDoesNotWaitForASlowLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened := must(store.Open(store.Options{Directory: "data", FS: vfs.NewMem()}))
+		defer opened.Close()
+		loaded := loadEngine(opened)
+		defer loaded.Close()
+		file := (&testServer{engine: loaded}).usePausingPageFile()
+		h, head := newControlHistory()
+		for index := range maxSmallRoomSize/(100<<10) + 1 {
+			head = h.appendEvent(newLargePowerLevels("@creator:a", index), head)
+		}
+		h.storeEvents(opened)
+		startedAt := time.Now()
+		must(0, loaded.loadActiveRooms())
+		<-file.paused
+		countBefore, elapsed := loaded.GetStatus().LoadedRoomCount, time.Since(startedAt)
+		close(file.resumed)
+		loaded.loaders.Wait()
+		if count := loaded.GetStatus().LoadedRoomCount; countBefore != 0 || count != 1 || elapsed != maxStartDelay {
+			t.Errorf("%d rooms were loaded after %v and %d at the end, expected 0 after %v and 1", countBefore, elapsed, count, maxStartDelay)
+		}
+	})
+}

@@ -1,0 +1,215 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/governor"
+	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// maxSmallRoomSize is the bytes of control events and live entries up to which a room is loaded by the
+	// caller that needs it. A larger one is loaded in the background.
+	maxSmallRoomSize = 4 << 20
+	// maxMediumRoomSize is the size up to which a load holds all control events in memory.
+	maxMediumRoomSize = 32 << 20
+	// maxMediumLoadCount and maxLargeLoadCount bound the concurrent background loads. They are separate
+	// so that no large room delays a medium one.
+	maxMediumLoadCount = 2
+	maxLargeLoadCount  = 1
+	// maxLoadPageCount caps the resident pages of each background load at 64 MiB.
+	maxLoadPageCount = 64 << 20 / paged.PageSize
+	// maxStartDelay is how long a start waits for background loads.
+	maxStartDelay = time.Second
+)
+
+// roomLoad is the background load of a room. It is also the error of a request that needs the room.
+type roomLoad struct {
+	error
+	// done is closed once the room is in Engine.rooms.
+	done chan struct{}
+	// ignoredPeers has the peers whose messages for the room were dropped.
+	ignoredPeers map[*peer]bool
+}
+
+func (l *roomLoad) Unwrap() error { return l.error }
+
+// findRoom returns a room, which it loads if needed, or nil if the store has none of its events. The
+// error is a *roomLoad.
+func (e *Engine) findRoom(roomID string) (*room, error) {
+	if found := e.rooms[roomID]; found != nil {
+		found.usedAt = e.now
+		return found, nil
+	}
+	if load := e.loads[roomID]; load != nil {
+		return nil, load
+	}
+	stored, err := e.getStore().ReadRoom(store.HashRoomID(roomID), maxSmallRoomSize)
+	if errors.Is(err, store.ErrRoomTooLarge) {
+		return nil, e.startLoad(roomID)
+	}
+	var found *room
+	if e.checkStore(err); len(stored.Positions) > 0 {
+		found = e.addRoom(roomID, stored, e.loadSmallGraph(roomID, stored, e.graphPages))
+		e.getWrites().SetRoomActive(roomID, true)
+	}
+	return found, nil
+}
+
+// ensureRoom is findRoom, but adds an empty room for an unknown ID.
+func (e *Engine) ensureRoom(roomID string) (*room, error) {
+	found, err := e.findRoom(roomID)
+	if found == nil && err == nil {
+		found = e.addRoom(roomID, store.Room{}, e.loadSmallGraph(roomID, store.Room{}, nil))
+	}
+	return found, err
+}
+
+// findRoomForPeer is findRoom for a message of p. Waiting would delay the peer's other rooms, so the caller
+// drops the message during a load, and the room is compared with p afterwards.
+func (e *Engine) findRoomForPeer(p *peer, roomID string) (found *room, isLoading bool) {
+	found, err := e.findRoom(roomID)
+	if err != nil {
+		e.loads[roomID].ignoredPeers[p] = true
+	}
+	return found, err != nil
+}
+
+// retryAfterLoad repeats request, which takes the mutex, for as long as it fails with a *roomLoad.
+func (e *Engine) retryAfterLoad(ctx context.Context, request func() error) error {
+	for {
+		err := request()
+		load, isLoading := errors.AsType[*roomLoad](err)
+		if !isLoading {
+			return err
+		}
+		if _, err := receive(ctx, e, load.done); err != nil {
+			return err
+		}
+	}
+}
+
+// loadSmallGraph needs the mutex only if cache is e.graphPages.
+func (e *Engine) loadSmallGraph(roomID string, stored store.Room, cache *paged.Cache) *controlGraph {
+	graph := loadControlGraph(roomID, e.options.ServerName, stored, nil, cache)
+	graph.loadExclusions(&e.cacheBudget, nil)
+	return graph
+}
+
+func (e *Engine) startLoad(roomID string) *roomLoad {
+	load := &roomLoad{
+		error: apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "server %s is loading room %s", e.self.Name, roomID),
+		done:  make(chan struct{}), ignoredPeers: make(map[*peer]bool),
+	}
+	e.loads[roomID] = load
+	e.loadInBackground(roomID, nil, func(stored store.Room, graph *controlGraph, _ *controlReader) error {
+		return e.update(func() error {
+			delete(e.loads, roomID)
+			r := e.addRoom(roomID, stored, graph)
+			e.getWrites().SetRoomActive(roomID, true)
+			for ignored := range load.ignoredPeers {
+				e.setAwaitingMarks(e.ensureOrigin(r, ignored.Name), true)
+			}
+			if e.readiness.isRecovered {
+				e.askFormerServers(r)
+			}
+			e.resumeParkedJoins()
+			close(load.done)
+			return nil
+		})
+	})
+	return load
+}
+
+// loadInBackground builds a room's graph and calls finish, both without the mutex. An error of either
+// stops the engine. creditSizes is passed to loadExclusions.
+func (e *Engine) loadInBackground(roomID string, creditSizes map[string]int, finish func(store.Room, *controlGraph, *controlReader) error) {
+	e.applyWrites()
+	reader, cache := &controlReader{engine: e, hash: store.HashRoomID(roomID)}, e.graphPages.Fork(maxLoadPageCount)
+	runLoad := func(admission gate, readRoom func(store.RoomHash) (store.Room, error)) (err error) {
+		defer admission.enter().leave()
+		defer func() { err = cmp.Or(convertPageError(recover()), err) }()
+		if !reader.isUsable() {
+			return reader.err
+		}
+		stored, err := readRoom(reader.hash)
+		if err != nil {
+			return err
+		}
+		graph := loadControlGraph(roomID, e.options.ServerName, stored, reader, cache)
+		graph.loadExclusions(&e.cacheBudget, creditSizes)
+		if reader.err != nil {
+			return reader.err
+		}
+		return finish(stored, graph, reader)
+	}
+	e.loaders.Go(func() {
+		err := runLoad(e.mediumLoadGate, func(hash store.RoomHash) (store.Room, error) {
+			return e.options.Store.ReadRoom(hash, maxMediumRoomSize)
+		})
+		if errors.Is(err, store.ErrRoomTooLarge) {
+			err = runLoad(e.largeLoadGate, e.options.Store.ReadPartialRoom)
+		}
+		if err != nil {
+			e.Fail(err)
+		}
+	})
+}
+
+// loadActiveRooms reads and resolves the rooms in parallel, since a restart mutes devices if it is slow.
+func (e *Engine) loadActiveRooms() error {
+	roomIDs, err := e.options.Store.ListActiveRooms()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), maxStartDelay)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(governor.GetMaxThreadCount())
+	for _, roomID := range roomIDs {
+		group.Go(func() error { return e.loadActiveRoom(roomID) })
+	}
+	if err := cmp.Or(group.Wait(), e.awaitLoads(ctx)); err != nil {
+		e.loaders.Wait()
+		// Unlike e.err, the store's error wraps its cause, by which the caller recognises a full disk.
+		return cmp.Or(e.options.Store.GetError(), err)
+	}
+	return nil
+}
+
+// loadActiveRoom resolves a small room outside the mutex. An error stops the engine.
+func (e *Engine) loadActiveRoom(roomID string) error {
+	var graph *controlGraph
+	stored, err := e.options.Store.ReadRoom(store.HashRoomID(roomID), maxSmallRoomSize)
+	if err == nil {
+		graph = e.loadSmallGraph(roomID, stored, nil)
+	}
+	return e.stage(func() error {
+		if errors.Is(err, store.ErrRoomTooLarge) {
+			e.startLoad(roomID)
+		} else if e.checkStore(err); err == nil {
+			e.addRoom(roomID, stored, graph)
+		}
+		return e.err
+	})
+}
+
+// awaitLoads waits for the present loads until ctx ends. It fails only if the engine has stopped.
+func (e *Engine) awaitLoads(ctx context.Context) error {
+	var loads []*roomLoad
+	_ = e.stage(func() error { loads = slices.Collect(maps.Values(e.loads)); return nil })
+	for _, load := range loads {
+		_, _ = receive(ctx, e, load.done)
+	}
+	return e.stage(func() error { return nil })
+}

@@ -1,0 +1,107 @@
+package engine
+
+import (
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/paged"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/store"
+)
+
+// Events cannot be removed from a graph, so a suspension needs a new one. It is loaded in the background,
+// while the room goes on with the previous graph.
+
+// maxBacklogBatchCount is how many events of the backlog are added between two resolutions.
+const maxBacklogBatchCount = 1 << 16
+
+// graphRebuild is a room's rebuild in progress.
+type graphRebuild struct {
+	// backlog has the control events that arrived since the start. The first takenCount are in the new graph.
+	backlog    paged.Array[uint32, event.ID]
+	takenCount uint32
+}
+
+// recordEvent accepts a nil rebuild.
+func (b *graphRebuild) recordEvent(added *event.Event) {
+	if b != nil {
+		b.backlog.Append(added.ID)
+	}
+}
+
+func (b *graphRebuild) takeBacklog() (ids []event.ID) {
+	for ; b.takenCount < b.backlog.Len() && len(ids) < maxBacklogBatchCount; b.takenCount++ {
+		ids = append(ids, *b.backlog.At(b.takenCount))
+	}
+	return ids
+}
+
+// applySuspensions hides the members of suspended origins at once, and starts the rebuild.
+func (e *Engine) applySuspensions(r *room) {
+	for _, writer := range r.origins {
+		if r.control.usage.isSuspended(writer.peer.Name) {
+			e.options.Logger.Warn("server exceeded its quota of control events and is suspended in the room", "peer", writer.peer.Name, "room", r.id)
+		}
+	}
+	e.applyStateChanges(r, []roomgraph.Change{{Type: roomgraph.TypeCallRemoval}})
+	e.startRebuild(r)
+}
+
+func (e *Engine) startRebuild(r *room) {
+	rebuild := &graphRebuild{}
+	rebuild.backlog.Attach(e.graphPages)
+	r.rebuild = rebuild
+	creditSizes := r.control.sumCachedSizes()
+	e.loadInBackground(r.id, creditSizes, func(_ store.Room, graph *controlGraph, reader *controlReader) error {
+		// Only a user who has sent a control event can be joined.
+		localUserIDs := make(map[string]bool)
+		recordSender := func(scanned *event.Event) bool {
+			if scanned.Stream.Origin == e.options.ServerName {
+				localUserIDs[scanned.Body.Sender] = true
+			}
+			return true
+		}
+		reader.scanEvents(recordSender)
+		for graph.findStored = reader.findEvent; reader.isUsable(); {
+			var ids []event.ID
+			err := e.update(func() error {
+				e.applyWrites()
+				if ids = rebuild.takeBacklog(); len(ids) == 0 {
+					e.replaceGraph(r, graph, localUserIDs)
+				}
+				return nil
+			})
+			if len(ids) == 0 || err != nil {
+				return err
+			}
+			graph.loadEvents(func(yield func(*event.Event) bool) {
+				for _, id := range ids {
+					if found := reader.findEvent(id); found == nil || !recordSender(found) || !yield(found) {
+						return
+					}
+				}
+			})
+			graph.loadExclusions(&e.cacheBudget, creditSizes)
+		}
+		return reader.err
+	})
+}
+
+// replaceGraph ends a rebuild whose graph has every event. localUserIDs has the users whose join may differ.
+func (e *Engine) replaceGraph(r *room, graph *controlGraph, localUserIDs map[string]bool) {
+	previous := r.control
+	changes := []roomgraph.Change{{Type: roomgraph.TypeCallRemoval}}
+	for userID := range localUserIDs {
+		if before, after := previous.GetMembership(userID), graph.GetMembership(userID); before != after {
+			changes = append(changes, roomgraph.Change{Type: roomgraph.TypeMember, UserID: userID, Previous: before, Current: after})
+		}
+	}
+	r.rebuild.backlog.Release()
+	r.control, r.rebuild, graph.usage = graph, nil, previous.usage
+	e.closeGraph(r, previous)
+	e.adoptGraph(r)
+	for _, serverName := range append(previous.ListServers(), graph.ListServers()...) {
+		e.setParticipant(e.ensureOrigin(r, serverName), graph.HasServer(serverName))
+	}
+	e.applyStateChanges(r, changes)
+	e.markDirty(r)
+	e.checkEntry(r)
+}
