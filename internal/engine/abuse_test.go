@@ -66,7 +66,7 @@ func (g *forger) signLargeRemoval(parents ...event.ID) *event.Event {
 }
 
 func inspectRoom[Result any](s *testServer, roomID string, inspect func(*room) Result) (result Result) {
-	_ = s.engine.retryAfterLoad(context.Background(), func() error {
+	_ = s.engine.retryWhileBusy(context.Background(), func() error {
 		return s.engine.stage(func() error {
 			r, err := s.engine.findRoom(roomID)
 			if err == nil {

@@ -32,7 +32,7 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 		body.RoomId, body.Incarnation = r.id, own.Incarnation[:]
 		body.Sequence = r.own.streams.GetMark(own).Complete + 1
 		body.PreviousEvent = r.own.streams.FindPredecessor(own)
-		if err := setControlParents(r, body); err != nil {
+		if err := e.setControlParents(r, body); err != nil {
 			return nil, err
 		}
 	}
@@ -44,12 +44,16 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 }
 
 // setControlParents also authorises a control event.
-func setControlParents(r *room, body *pb.Event) error {
+func (e *Engine) setControlParents(r *room, body *pb.Event) error {
 	if event.GetClass(body) == event.ClassControl {
 		if err := event.ValidateContent(body); err != nil {
 			return newInvalidArgumentError(err)
 		}
-		return r.control.Prepare(body)
+		err := r.control.prepare(body, e.limitHoldTime(maxAttachTime))
+		if r.control.isBusy() {
+			e.markTimed(r)
+		}
+		return err
 	}
 	for _, head := range r.control.GetHeads() {
 		body.ControlParents = append(body.ControlParents, head[:])
@@ -187,7 +191,10 @@ func (e *Engine) applyContent(writer *origin, applied *event.Event, source event
 		r.rebuild.recordEvent(applied)
 		hasTime := e.limitHoldTime(maxAttachTime)
 		if source == fromMirror {
-			hasTime = hasUnlimitedTime
+			// A call entry that follows would be ended if its user's join were not attached.
+			for hasTime = hasUnlimitedTime; r.control.isBusy() || r.control.isReserved(); {
+				e.applyStateChanges(r, r.control.advance(hasTime))
+			}
 		}
 		e.applyStateChanges(r, r.control.add(applied, source == fromLocal, hasTime))
 		if r.control.hasWork() {

@@ -48,10 +48,10 @@ func (e *Engine) finishRequest(outcomes chan<- outcome) func(*event.Event, error
 	}
 }
 
-// awaitOutcome calls start, which fails or causes one outcome, and again after the load of a room that it needs.
+// awaitOutcome calls start, which fails or causes one outcome, and again after a *busyError.
 func (e *Engine) awaitOutcome(ctx context.Context, start func(chan<- outcome) error) (*pb.Receipt, error) {
 	var result outcome
-	err := e.retryAfterLoad(ctx, func() (err error) {
+	err := e.retryWhileBusy(ctx, func() (err error) {
 		outcomes := make(chan outcome, 1)
 		if err := start(outcomes); err != nil {
 			return err
@@ -69,6 +69,9 @@ func (e *Engine) findMemberRoom(roomID, userID string) (*room, error) {
 		return nil, err
 	}
 	r, err := e.findRoom(roomID)
+	if r != nil {
+		err = r.control.checkIdle(roomID)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ type rosterQuery struct {
 // CompareRosters returns the roster digest of every server of a room.
 func (e *Engine) CompareRosters(ctx context.Context, roomID, userID string) ([]*pb.RosterDigest, error) {
 	var query *rosterQuery
-	err := e.retryAfterLoad(ctx, func() error {
+	err := e.retryWhileBusy(ctx, func() error {
 		return e.update(func() error {
 			r, err := e.findMemberRoom(roomID, userID)
 			if err == nil {

@@ -31,6 +31,13 @@ type controlGraph struct {
 	// exclusions counts those bans and kicks by user ID. The Graph indexes the removals.
 	exclusions map[string]int
 
+	// changes has those of the resolved state, and one of TypeCallRemoval if exclusions changed, until takeChanges.
+	changes []roomgraph.Change
+	// tasks is nil until the graph is large.
+	tasks *graphTasks
+	// hasTime is that of the last runTask or resumeTask.
+	hasTime func() bool
+
 	usage quotaUsage
 	// loadedSuspendedCount is usage.suspendedCount when the graph was built.
 	loadedSuspendedCount int
@@ -41,7 +48,7 @@ type controlGraph struct {
 }
 
 func newControlGraph(roomID string) *controlGraph {
-	return &controlGraph{Graph: roomgraph.NewGraph(roomID)}
+	return &controlGraph{Graph: roomgraph.NewGraph(roomID), hasTime: hasUnlimitedTime}
 }
 
 // EnablePaging is that of the Graph, and includes the waiting events.
@@ -56,19 +63,40 @@ func hasUnlimitedTime() bool { return true }
 
 func (g *controlGraph) isKnown(id event.ID) bool { return g.Has(id) || g.waiting.findEvent(id) != 0 }
 
-// add attaches a new event and, while hasTime holds, all that waited for it. A local event needs no time.
-// It returns the changes of the resolved state, and a change of TypeCallRemoval if exclusions changed.
-func (g *controlGraph) add(added *event.Event, isLocal bool, hasTime func() bool) (changes []roomgraph.Change) {
+// add attaches a new event and, while hasTime holds, all that waited for it. A local event must have
+// passed prepare in the same hold of the mutex.
+func (g *controlGraph) add(added *event.Event, isLocal bool, hasTime func() bool) []roomgraph.Change {
 	g.usage.chargeEvent(added, g.LocalServer)
-	if isLocal || (hasTime() && !g.IsFull()) {
-		changes = g.attach(added, 0, nil)
+	if isLocal || (hasTime() && !g.IsFull() && !g.isBusy() && !g.isReserved()) {
+		var index waitingIndex
+		if g.usage.isLarge() {
+			index = g.addWaiting(added) // It waits while its task is suspended.
+		}
+		g.runTask(hasTime, func() {
+			mayRevoke := g.attach(added, index)
+			g.attachReady(added, mayRevoke)
+		})
 	} else {
 		g.enqueueEvent(added)
 	}
-	changes = g.attachReady(hasTime, added, changes)
 	if index := g.waiting.findEvent(added.ID); index != 0 {
-		changes = g.cacheEvent(index, added, 0, changes)
+		g.cacheEvent(index, added, 0)
 	}
+	return g.takeChanges()
+}
+
+// advance continues the work of add while hasTime holds.
+func (g *controlGraph) advance(hasTime func() bool) []roomgraph.Change {
+	if g.isBusy() {
+		g.resumeTask(hasTime)
+	} else if g.endReservation(); g.canAdvance() {
+		g.runTask(hasTime, func() { g.attachReady(nil, false) })
+	}
+	return g.takeChanges()
+}
+
+func (g *controlGraph) takeChanges() (changes []roomgraph.Change) {
+	changes, g.changes = g.changes, nil
 	return changes
 }
 
@@ -94,27 +122,31 @@ func (g *controlGraph) adjustCharge(charged *event.Event, sign int) {
 // isStale reports whether the graph has events of an origin that has been suspended since.
 func (g *controlGraph) isStale() bool { return g.loadedSuspendedCount < g.usage.suspendedCount }
 
-func (g *controlGraph) canAdvance() bool { return g.waiting.hasReadyEvents() && !g.IsFull() }
+func (g *controlGraph) canAdvance() bool {
+	return g.waiting.hasReadyEvents() && !g.IsFull() && !g.isReserved()
+}
 
 // hasWork reports whether the graph needs advanceGraph.
-func (g *controlGraph) hasWork() bool { return g.canAdvance() || g.isStale() }
+func (g *controlGraph) hasWork() bool {
+	return g.canAdvance() || g.isStale() || g.isBusy() || g.isReserved()
+}
 
-// attachReady appends to changes, as attach does. unstored is nil, or an event that the store lacks so far.
-func (g *controlGraph) attachReady(hasTime func() bool, unstored *event.Event, changes []roomgraph.Change) []roomgraph.Change {
-	for g.canAdvance() && hasTime() {
+// attachReady attaches events while hasTime holds. unstored is nil, or an event that the store may lack.
+// mayRevoke is the result of a preceding attach.
+func (g *controlGraph) attachReady(unstored *event.Event, mayRevoke bool) {
+	for g.canAdvance() && g.hasTime() {
 		index := g.waiting.popReady()
-		if next := g.readEvent(index, unstored); next != nil {
-			changes = g.attach(next, index, changes)
+		if next := g.readEvent(index, unstored); next != nil && g.attach(next, index) {
+			mayRevoke = true
 		}
 	}
-	if g.excludingCount > 0 && slices.ContainsFunc(changes, mayRevokePermission) {
-		changes = g.updateAllExclusions(changes)
+	if g.excludingCount > 0 && mayRevoke {
+		g.updateAllExclusions()
 	}
 	if g.waiting != nil && g.waiting.count == 0 {
 		g.waiting.releasePages()
 		g.waiting, g.cached, g.exclusions = nil, nil, nil
 	}
-	return changes
 }
 
 // readEvent returns nil only if the store has failed.
@@ -129,14 +161,15 @@ func (g *controlGraph) readEvent(index waitingIndex, unstored *event.Event) *eve
 }
 
 // attach adds an event to the graph, unless it lacks a parent. index is 0 unless the event is waiting.
-func (g *controlGraph) attach(next *event.Event, index waitingIndex, changes []roomgraph.Change) []roomgraph.Change {
+// It reports whether a user may have lost a permission.
+func (g *controlGraph) attach(next *event.Event, index waitingIndex) (mayRevoke bool) {
 	if missing := g.FindMissingParents(next); len(missing) > 0 {
 		if index == 0 {
 			index = g.addWaiting(next)
 		}
 		g.restoreSuspendedEvent(missing[0])
-		g.waiting.awaitParent(index, missing[0])
-		return changes
+		g.waiting.awaitParent(index, missing[0], g.Yield)
+		return false
 	}
 	// Add fails only for a foreign event or a missing parent.
 	result, _ := g.Add(next)
@@ -146,7 +179,9 @@ func (g *controlGraph) attach(next *event.Event, index waitingIndex, changes []r
 	if index != 0 {
 		g.adjustCharge(next, -1)
 	}
-	return g.evictEvent(index, append(changes, result.Changes...))
+	g.changes = append(g.changes, result.Changes...)
+	g.evictEvent(index)
+	return slices.ContainsFunc(result.Changes, mayRevokePermission)
 }
 
 // canAttach reports whether add would attach candidate at once.
@@ -167,6 +202,7 @@ func (g *controlGraph) restoreSuspendedEvent(id event.ID) {
 // those of the room's previous graph.
 func (e *Engine) adoptGraph(r *room) {
 	graph := r.control
+	graph.changes = nil
 	graph.EnablePaging(e.graphPages)
 	e.graphPages.Trim()
 	graph.findStored, graph.chargePending = func(id event.ID) *event.Event { return e.findControlEvent(r.hash, id) }, e.chargePending
@@ -186,6 +222,7 @@ func (e *Engine) chargePending(serverName string, size int) {
 
 // closeGraph releases a graph of r. Its waiting events stay charged, because they stay stored.
 func (e *Engine) closeGraph(r *room, graph *controlGraph) {
+	graph.endTask()
 	graph.ReleasePages()
 	for _, cached := range graph.cached {
 		graph.budget.releaseSpace(cached.Event)
@@ -209,7 +246,12 @@ func (e *Engine) advanceGraph(r *room) bool {
 	if r.control.isStale() && r.rebuild == nil {
 		e.applySuspensions(r)
 	}
-	e.applyStateChanges(r, r.control.attachReady(e.limitHoldTime(tickAttachTime), nil, nil))
+	if r.control.isReserved() && !r.control.isBusy() {
+		// API requests, which include bans, had their turn since the last tick.
+		r.control.endReservation()
+		e.resumeParkedJoins()
+	}
+	e.applyStateChanges(r, r.control.advance(e.limitHoldTime(tickAttachTime)))
 	e.markDirty(r)
 	e.checkEntry(r)
 	return r.control.hasWork()

@@ -267,6 +267,9 @@ func (e *Engine) Close() {
 		closed.connection.Close(e.err)
 	}
 	clear(e.sessions)
+	for r := range e.timedRooms {
+		r.control.endTask()
+	}
 }
 
 // lock takes mu and reads the clock. It returns an error, without mu, once the engine has stopped.
@@ -314,7 +317,7 @@ func (e *Engine) updateForDevice(change func() error) error {
 // await runs change under mu, and returns once all that it saw or wrote is durable.
 func (e *Engine) await(ctx context.Context, change func() error) error {
 	var released chan struct{}
-	err := e.retryAfterLoad(ctx, func() error {
+	err := e.retryWhileBusy(ctx, func() error {
 		return e.updateForRequest(e.readGate, func() error {
 			released = e.batch.released
 			return change()

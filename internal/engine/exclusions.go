@@ -57,26 +57,26 @@ func isExcludingKind(body *pb.Event) bool {
 	return body.GetCallRemoval() != nil || (member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && member.UserId != body.Sender)
 }
 
-// cacheEvent keeps a waiting event in memory if it fits. It appends to changes, as the functions below do.
-func (g *controlGraph) cacheEvent(index waitingIndex, waiting *event.Event, creditSize int, changes []roomgraph.Change) []roomgraph.Change {
+// cacheEvent keeps a waiting event in memory if it fits.
+func (g *controlGraph) cacheEvent(index waitingIndex, waiting *event.Event, creditSize int) {
 	if !g.budget.reserveSpace(waiting, creditSize) {
-		return changes
+		return
 	}
 	if g.cached == nil {
 		g.cached = make(map[waitingIndex]*cachedEvent)
 	}
 	g.cached[index] = &cachedEvent{Event: waiting}
-	return g.updateExclusion(g.cached[index], changes)
+	g.updateExclusion(g.cached[index])
 }
 
-func (g *controlGraph) evictEvent(index waitingIndex, changes []roomgraph.Change) []roomgraph.Change {
+func (g *controlGraph) evictEvent(index waitingIndex) {
 	evicted := g.cached[index]
 	if evicted == nil {
-		return changes
+		return
 	}
 	delete(g.cached, index)
 	g.budget.releaseSpace(evicted.Event)
-	return g.setExcluding(evicted, false, changes)
+	g.setExcluding(evicted, false)
 }
 
 // sumCachedSizes returns the graph's part of each origin's budget.
@@ -92,12 +92,12 @@ func (g *controlGraph) sumCachedSizes() map[string]int {
 // creditSizes is the result of sumCachedSizes for the graph that g will replace.
 func (g *controlGraph) loadExclusions(budget *cacheBudget, creditSizes map[string]int) {
 	g.budget = budget
-	g.updateAllExclusions(nil)
+	g.updateAllExclusions()
 	for w := g.waiting; w != nil && w.loadedCount < w.events.Len(); w.loadedCount++ {
 		g.cache.Trim()
 		if waiting := w.events.At(w.loadedCount); waiting.isModeration && !waiting.isAttached {
 			if loaded := g.findStored(waiting.id); loaded != nil {
-				g.cacheEvent(w.loadedCount, loaded, creditSizes[loaded.Stream.Origin], nil)
+				g.cacheEvent(w.loadedCount, loaded, creditSizes[loaded.Stream.Origin])
 			}
 		}
 	}
@@ -107,21 +107,23 @@ func mayRevokePermission(change roomgraph.Change) bool {
 	return change.Type == roomgraph.TypePowerLevels || change.Previous == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
 }
 
-func (g *controlGraph) updateAllExclusions(changes []roomgraph.Change) []roomgraph.Change {
+func (g *controlGraph) updateAllExclusions() {
 	for _, cached := range g.cached {
-		changes = g.updateExclusion(cached, changes)
+		g.updateExclusion(cached)
+		if g.Yield != nil {
+			g.Yield()
+		}
 	}
-	return changes
 }
 
-func (g *controlGraph) updateExclusion(updated *cachedEvent, changes []roomgraph.Change) []roomgraph.Change {
-	return g.setExcluding(updated, isExcludingKind(updated.Body) && g.Authorize(updated.Body) == nil, changes)
+func (g *controlGraph) updateExclusion(updated *cachedEvent) {
+	g.setExcluding(updated, isExcludingKind(updated.Body) && g.Authorize(updated.Body) == nil)
 }
 
 // setExcluding appends a change of TypeCallRemoval if isExcluding is new.
-func (g *controlGraph) setExcluding(updated *cachedEvent, isExcluding bool, changes []roomgraph.Change) []roomgraph.Change {
+func (g *controlGraph) setExcluding(updated *cachedEvent, isExcluding bool) {
 	if isExcluding == updated.isExcluding {
-		return changes
+		return
 	}
 	if g.exclusions == nil {
 		g.exclusions = make(map[string]int)
@@ -136,7 +138,7 @@ func (g *controlGraph) setExcluding(updated *cachedEvent, isExcluding bool, chan
 	} else if g.exclusions[member.UserId] += delta; g.exclusions[member.UserId] == 0 {
 		delete(g.exclusions, member.UserId)
 	}
-	return append(changes, roomgraph.Change{Type: roomgraph.TypeCallRemoval})
+	g.changes = append(g.changes, roomgraph.Change{Type: roomgraph.TypeCallRemoval})
 }
 
 // getExclusion returns why a moderator's event ends a membership of a joined user, or UNSPECIFIED.

@@ -91,13 +91,13 @@ func (g *controlGraph) loadEvents(events iter.Seq[*event.Event]) {
 			case isOmitted || g.isKnown(loaded.ID):
 				g.cache.Trim()
 			case len(g.FindMissingParents(loaded)) == 0 && !g.IsFull():
-				g.attach(loaded, 0, nil)
+				g.attach(loaded, 0)
 			default:
 				// Its parent may follow, and must not take an element of waitingSet.missing until then.
 				g.enqueueEvent(loaded)
 			}
 		}
-		g.attachReady(hasUnlimitedTime, nil, nil)
+		g.attachReady(nil, false)
 	})
 }
 

@@ -153,7 +153,15 @@ func (e *Engine) createMembership(r *room, request *joinRequest) error {
 	if request.message.IsRejoin && r.control.GetMembership(s.userID) == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", s.userID, r.id)
 	}
-	if _, err := e.joinRoom(r, s.userID); err != nil {
+	var err error
+	if !r.control.isReserved() {
+		_, err = e.joinRoom(r, s.userID)
+	}
+	if r.control.checkIdle(r.id) != nil || r.control.isReserved() {
+		e.parkJoin(request)
+		return nil
+	}
+	if err != nil {
 		return err
 	}
 	entry := &pb.Event{Sender: s.userID, Content: &pb.Event_CallEntry{CallEntry: request.newEntry()}}
@@ -184,6 +192,9 @@ func (e *Engine) checkCapacity(r *room, userID string) error {
 
 // joinRoom makes a local user a member of the room. It returns nil if the user already is one.
 func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
+	if err := r.control.checkIdle(r.id); err != nil {
+		return nil, err
+	}
 	if r.control.GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		return nil, nil
 	}
@@ -242,7 +253,7 @@ func (e *Engine) cancelJoin(s *session) {
 func (e *Engine) mayRecoverLostJoins() bool { return e.now.Sub(e.options.StartedAt) < lostJoinTimeout }
 
 // parkJoin holds a resume until recovery has brought its membership back, or cannot any more, and any
-// join until its room is loaded.
+// join until its room is loaded and its user has joined that.
 func (e *Engine) parkJoin(request *joinRequest) {
 	if parked := e.parkedJoins[request.id]; parked != nil && !parked.isVoid() && parked.session.number > request.session.number {
 		e.failJoin(request, errMoved)

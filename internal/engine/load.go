@@ -33,30 +33,39 @@ const (
 	maxStartDelay = time.Second
 )
 
-// roomLoad is the background load of a room. It is also the error of a request that needs the room.
-type roomLoad struct {
+// busyError is the error of a request for a room that is being loaded, or whose graph has a suspended task.
+type busyError struct {
 	error
-	// done is closed once the room is in Engine.rooms.
+	// done is closed when the request can be repeated.
 	done chan struct{}
+}
+
+func newBusyError(roomID string) *busyError {
+	return &busyError{apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "the server is computing the state of room %s", roomID), make(chan struct{})}
+}
+
+func (b *busyError) Unwrap() error { return b.error }
+
+// roomLoad is the background load of a room.
+type roomLoad struct {
+	busy *busyError
 	// ignoredPeers has the peers whose messages for the room were dropped.
 	ignoredPeers map[*peer]bool
 }
 
-func (l *roomLoad) Unwrap() error { return l.error }
-
 // findRoom returns a room, which it loads if needed, or nil if the store has none of its events. The
-// error is a *roomLoad.
+// error is a *busyError.
 func (e *Engine) findRoom(roomID string) (*room, error) {
 	if found := e.rooms[roomID]; found != nil {
 		found.usedAt = e.now
 		return found, nil
 	}
 	if load := e.loads[roomID]; load != nil {
-		return nil, load
+		return nil, load.busy
 	}
 	stored, err := e.getStore().ReadRoom(store.HashRoomID(roomID), maxSmallRoomSize)
 	if errors.Is(err, store.ErrRoomTooLarge) {
-		return nil, e.startLoad(roomID)
+		return nil, e.startLoad(roomID).busy
 	}
 	var found *room
 	if e.checkStore(err); len(stored.Positions) > 0 {
@@ -85,15 +94,15 @@ func (e *Engine) findRoomForPeer(p *peer, roomID string) (found *room, isLoading
 	return found, err != nil
 }
 
-// retryAfterLoad repeats request, which takes the mutex, for as long as it fails with a *roomLoad.
-func (e *Engine) retryAfterLoad(ctx context.Context, request func() error) error {
+// retryWhileBusy repeats request, which takes the mutex, for as long as it fails with a *busyError.
+func (e *Engine) retryWhileBusy(ctx context.Context, request func() error) error {
 	for {
 		err := request()
-		load, isLoading := errors.AsType[*roomLoad](err)
-		if !isLoading {
+		busy, isBusy := errors.AsType[*busyError](err)
+		if !isBusy {
 			return err
 		}
-		if _, err := receive(ctx, e, load.done); err != nil {
+		if _, err := receive(ctx, e, busy.done); err != nil {
 			return err
 		}
 	}
@@ -107,10 +116,7 @@ func (e *Engine) loadSmallGraph(roomID string, stored store.Room, cache *paged.C
 }
 
 func (e *Engine) startLoad(roomID string) *roomLoad {
-	load := &roomLoad{
-		error: apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "server %s is loading room %s", e.self.Name, roomID),
-		done:  make(chan struct{}), ignoredPeers: make(map[*peer]bool),
-	}
+	load := &roomLoad{busy: newBusyError(roomID), ignoredPeers: make(map[*peer]bool)}
 	e.loads[roomID] = load
 	e.loadInBackground(roomID, nil, func(stored store.Room, graph *controlGraph, _ *controlReader) error {
 		return e.update(func() error {
@@ -124,7 +130,9 @@ func (e *Engine) startLoad(roomID string) *roomLoad {
 				e.askFormerServers(r)
 			}
 			e.resumeParkedJoins()
-			close(load.done)
+			e.decideResumes()
+			e.clearLoss()
+			close(load.busy.done)
 			return nil
 		})
 	})
@@ -209,7 +217,7 @@ func (e *Engine) awaitLoads(ctx context.Context) error {
 	var loads []*roomLoad
 	_ = e.stage(func() error { loads = slices.Collect(maps.Values(e.loads)); return nil })
 	for _, load := range loads {
-		_, _ = receive(ctx, e, load.done)
+		_, _ = receive(ctx, e, load.busy.done)
 	}
 	return e.stage(func() error { return nil })
 }

@@ -43,6 +43,7 @@ type quotaUsage struct {
 	// userUnitCounts has local users only, and is nil until this server reaches getUserCountingStart.
 	userUnitCounts map[string]int
 	suspendedCount int
+	totalCount     int
 }
 
 func (u *quotaUsage) chargeEvent(charged *event.Event, localServer string) {
@@ -52,6 +53,7 @@ func (u *quotaUsage) chargeEvent(charged *event.Event, localServer string) {
 		u.originUnitCounts = make(map[string]int)
 	}
 	u.originUnitCounts[origin] += unitCount
+	u.totalCount += unitCount
 	switch total := u.originUnitCounts[origin]; {
 	case wasSuspended:
 	case total > int(originControlQuota):
@@ -63,6 +65,9 @@ func (u *quotaUsage) chargeEvent(charged *event.Event, localServer string) {
 		u.userUnitCounts[charged.Body.Sender] += unitCount
 	}
 }
+
+// isLarge reports whether one event may take too long for one hold of the mutex.
+func (u *quotaUsage) isLarge() bool { return u.totalCount > int(originControlQuota)/16 }
 
 func (u *quotaUsage) isSuspended(serverName string) bool {
 	return u.suspendedCount > 0 && u.originUnitCounts[serverName] > int(originControlQuota)

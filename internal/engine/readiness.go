@@ -73,7 +73,7 @@ func (e *Engine) Replay(payload []byte) error {
 		e.applyWrites()
 		return e.err
 	}
-	return e.retryAfterLoad(context.Background(), func() error { return e.update(applyRecord) })
+	return e.retryWhileBusy(context.Background(), func() error { return e.update(applyRecord) })
 }
 
 // MarkRecovered reports that the mirrors have been replayed, and starts the catch-up from peers.
@@ -146,14 +146,19 @@ func (e *Engine) checkReady() {
 		return
 	}
 	e.readiness.isReady = true
-	if e.getLogStatus() == mirror.LogTruncated {
-		e.options.Mirror.ClearLoss(e.getWrites())
-	}
+	e.clearLoss()
 	close(e.readiness.changed)
 	e.readiness.changed = make(chan struct{})
 	e.options.Logger.Info("ready", "devices", len(e.memberships), "rooms", len(e.rooms))
 	e.markAllDirty()
 	e.resumeParkedJoins()
+}
+
+// clearLoss forgets a disk loss once every membership of an earlier run is decided.
+func (e *Engine) clearLoss() {
+	if e.readiness.isReady && len(e.loads) == 0 && e.getLogStatus() == mirror.LogTruncated {
+		e.options.Mirror.ClearLoss(e.getWrites())
+	}
 }
 
 // CheckReady returns nil if the server shows rosters and accepts joins, and otherwise the cause.

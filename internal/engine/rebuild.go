@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"context"
+
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/paged"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
@@ -62,13 +64,14 @@ func (e *Engine) startRebuild(r *room) {
 		reader.scanEvents(recordSender)
 		for graph.findStored = reader.findEvent; reader.isUsable(); {
 			var ids []event.ID
-			err := e.update(func() error {
+			takeBacklogOrFinish := func() error {
 				e.applyWrites()
-				if ids = rebuild.takeBacklog(); len(ids) == 0 {
-					e.replaceGraph(r, graph, localUserIDs)
+				if ids = rebuild.takeBacklog(); len(ids) > 0 {
+					return nil
 				}
-				return nil
-			})
+				return e.replaceGraph(r, graph, localUserIDs)
+			}
+			err := e.retryWhileBusy(context.Background(), func() error { return e.update(takeBacklogOrFinish) })
 			if len(ids) == 0 || err != nil {
 				return err
 			}
@@ -86,8 +89,11 @@ func (e *Engine) startRebuild(r *room) {
 }
 
 // replaceGraph ends a rebuild whose graph has every event. localUserIDs has the users whose join may differ.
-func (e *Engine) replaceGraph(r *room, graph *controlGraph, localUserIDs map[string]bool) {
+func (e *Engine) replaceGraph(r *room, graph *controlGraph, localUserIDs map[string]bool) error {
 	previous := r.control
+	if err := previous.checkIdle(r.id); err != nil {
+		return err
+	}
 	changes := []roomgraph.Change{{Type: roomgraph.TypeCallRemoval}}
 	for userID := range localUserIDs {
 		if before, after := previous.GetMembership(userID), graph.GetMembership(userID); before != after {
@@ -104,4 +110,5 @@ func (e *Engine) replaceGraph(r *room, graph *controlGraph, localUserIDs map[str
 	e.applyStateChanges(r, changes)
 	e.markDirty(r)
 	e.checkEntry(r)
+	return nil
 }

@@ -135,7 +135,7 @@ func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph
 
 // saveGraphSnapshot keeps the time of the room's next load linear in its graph.
 func (e *Engine) saveGraphSnapshot(r *room) {
-	if r.control.NeedsSnapshot() {
+	if r.control.NeedsSnapshot() && !r.control.isBusy() {
 		e.getWrites().PutGraphSnapshot(r.hash, r.control.TakeSnapshot())
 	}
 }

@@ -179,8 +179,9 @@ func (w *waitingSet) markAttached(id event.ID, index waitingIndex) {
 	w.appendList(&w.ready, children)
 }
 
-// awaitParent makes an event wait, and passes its dependents on to the parent's waiting ancestors.
-func (w *waitingSet) awaitParent(index waitingIndex, parentID event.ID) {
+// awaitParent makes an event wait, and passes its dependents on to the parent's waiting ancestors. yield
+// is nil, or is called after each of those and may add ready events.
+func (w *waitingSet) awaitParent(index waitingIndex, parentID event.ID, yield func()) {
 	parent := w.findEvent(parentID)
 	child := w.events.At(index)
 	if child.parentID = parentID; parent != 0 {
@@ -201,6 +202,9 @@ func (w *waitingSet) awaitParent(index waitingIndex, parentID event.ID) {
 			return
 		}
 		ancestor.dependents, ancestor.isRequired = dependents, isRequired
+		if yield != nil {
+			yield()
+		}
 		child, parent = ancestor, w.findEvent(ancestor.parentID)
 	}
 	// A ready event has no missing parent, and passes its dependents on when it waits again.

@@ -63,7 +63,7 @@ func TestWaitingEventsAgreeWithASearchInAnyOrder(t *testing.T) {
 				}
 			}
 		}
-		if graph.attachReady(hasUnlimitedTime, nil, nil); graph.waiting != nil || pendingSize != 0 || graph.budget.sizes["a"] != 0 {
+		if graph.advance(hasUnlimitedTime); graph.waiting != nil || pendingSize != 0 || graph.budget.sizes["a"] != 0 {
 			t.Fatalf("%d bytes are pending and %d cached after the last event, expected 0", pendingSize, graph.budget.sizes["a"])
 		}
 	})

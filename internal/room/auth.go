@@ -26,7 +26,11 @@ func (g *Graph) authorizeAt(checked *action, parents []nodeIndex, state stateSet
 	checked.followsCreate = isCreateOnly(parents)
 	var auth authEvents
 	for role, key := range selectAuthKeys(checked, g.findKey(checked.sender), g.findKey(checked.keyName)) {
-		auth[role] = g.lookup(state, key)
+		if state == g.current {
+			auth[role] = g.keys.At(key).current
+		} else {
+			auth[role] = g.lookup(state, key)
+		}
 	}
 	return auth, g.checkRules(checked, auth)
 }

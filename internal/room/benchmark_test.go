@@ -1,14 +1,21 @@
 package room
 
 import (
+	"crypto/sha256"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -147,4 +154,38 @@ func BenchmarkMemory(b *testing.B) {
 			b.ReportMetric(float64(liveBytes), "B/room")
 		})
 	}
+}
+
+var longForkLength = flag.Int("fork-length", 1<<17, "the number of events in BenchmarkLongFork")
+
+// BenchmarkLongFork adds an event at the oldest parents of a paged room of bans, the costliest events to
+// replay. It reports the longest time between two calls of Yield, and the peak of the live heap.
+func BenchmarkLongFork(b *testing.B) {
+	opened := must(store.Open(store.Options{Directory: b.TempDir()}))
+	defer opened.Close()
+	f := newFixture(b)
+	f.EnablePaging(paged.NewCache(opened.GetPageFile(), 1, 256<<20/paged.PageSize))
+	base, eventCount := slices.Clone(f.heads), 0
+	insertBan := func(parents []nodeIndex) {
+		eventCount++
+		target := fmt.Sprintf("@user%d:b", eventCount)
+		f.insert(sha256.Sum256([]byte(target)), 0, describeBody(ban(moderator, target)), slices.Clone(parents))
+	}
+	for range *longForkLength {
+		insertBan(f.heads)
+	}
+	var longestGap time.Duration
+	var peakSize uint64
+	yieldedAt, sample := time.Now(), []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	f.Yield = func() {
+		metrics.Read(sample)
+		longestGap, peakSize, yieldedAt = max(longestGap, time.Since(yieldedAt)), max(peakSize, sample[0].Value.Uint64()), time.Now()
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(20))
+	for b.Loop() {
+		insertBan(base)
+		f.Yield()
+	}
+	b.ReportMetric(float64(longestGap.Milliseconds()), "ms/hold")
+	b.ReportMetric(float64(peakSize>>20), "MiB")
 }

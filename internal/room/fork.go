@@ -29,6 +29,7 @@ func (f *fork) isConflicted(index nodeIndex) bool {
 }
 
 func (f *fork) isUnconflicted(index nodeIndex) bool {
+	f.graph.countStep()
 	return f.graph.sets.contains(f.states[0], index) && !f.isConflicted(index)
 }
 
@@ -39,6 +40,7 @@ func (f *fork) listFullConflictedSet() []nodeIndex {
 	// Both other parts are reached only through an auth event that is not itself conflicted.
 	var boundary []nodeIndex
 	for _, index := range f.conflicted {
+		f.graph.countStep()
 		for _, auth := range f.graph.nodes.At(index).auth {
 			if auth != noNode && !slices.Contains(boundary[max(0, len(boundary)-len(authEvents{})):], auth) && !f.isConflicted(auth) {
 				boundary = append(boundary, auth)
@@ -61,6 +63,7 @@ func (f *fork) listSubgraph(boundary []nodeIndex) []nodeIndex {
 	isVisited := map[nodeIndex]bool{}
 	var reached []nodeIndex
 	visit := func(index nodeIndex) {
+		f.graph.countStep()
 		if index > f.conflicted[0] && !isVisited[index] && !f.isConflicted(index) {
 			isVisited[index] = true
 			reached = append(reached, index)
@@ -79,6 +82,7 @@ func (f *fork) listSubgraph(boundary []nodeIndex) []nodeIndex {
 	slices.Sort(reached)
 	var subgraph []nodeIndex
 	for _, index := range reached {
+		f.graph.countStep()
 		if slices.ContainsFunc(f.graph.nodes.At(index).auth[:], func(auth nodeIndex) bool {
 			_, isInSubgraph := slices.BinarySearch(subgraph, auth)
 			return isInSubgraph || f.isConflicted(auth)
@@ -114,6 +118,7 @@ func (g *Graph) listAuthDifference(states []stateSet) []nodeIndex {
 	filter := g.createJoinFilter(states)
 	isConflicted := map[nodeIndex]bool{}
 	g.sets.release(g.sets.merge(states, func(index nodeIndex) {
+		g.countStep()
 		if filter.matches(g.nodes.At(index)) {
 			return
 		}
@@ -135,6 +140,7 @@ func (g *Graph) listAuthDifference(states []stateSet) []nodeIndex {
 
 	var candidates []nodeIndex
 	for partialCount > 0 {
+		g.countStep()
 		index := queue.pop()
 		mask := masks[index]
 		if mask != fullMask {
@@ -163,6 +169,7 @@ func (g *Graph) deleteAuthAncestors(candidates []nodeIndex, isRoot func(nodeInde
 	isAncestor := make([]bool, g.nodes.Len()-floor)
 	g.totalCost += int64(len(isAncestor))
 	for index := g.nodes.Len() - 1; index > floor; index-- {
+		g.countStep()
 		if isAncestor[index-floor] || isRoot(index) {
 			for _, auth := range g.nodes.At(index).auth {
 				if auth >= floor {

@@ -53,6 +53,11 @@ type Change struct {
 type Graph struct {
 	// LocalServer affects only Result.Changes.
 	LocalServer string
+	// Yield is nil, or is called regularly while Add or Prepare does work in proportion to the graph. Until
+	// it returns, the owner may trim the cache, count pending removals and read the graph, in which each
+	// key has its previous or its next value. Yield must be nil during those calls.
+	Yield     func()
+	stepCount uint32
 
 	roomID  string
 	creator string
@@ -83,7 +88,8 @@ type Graph struct {
 	// admittedServers lists the servers that have an accepted join, whether or not it still stands.
 	admittedServers []string
 
-	sets setArena
+	sets       setArena
+	candidates []candidateState
 	// current is the resolution of heads. It owns its mutable blocks. The fields below, and
 	// stateKey.current, are derived from it.
 	current      stateSet
@@ -134,6 +140,22 @@ func (g *Graph) EnablePaging(cache *paged.Cache) {
 func (g *Graph) ReleasePages() {
 	for _, array := range g.listArrays() {
 		array.Release()
+	}
+}
+
+// stepsPerYield is the number of steps between two calls of Yield. A step reads a few pages at most.
+const stepsPerYield = 256
+
+// countStep belongs in each loop whose length is not bounded. It invalidates pointers into pages for writing.
+func (g *Graph) countStep() {
+	if g.stepCount++; g.stepCount%stepsPerYield == 0 {
+		g.yieldToOwner()
+	}
+}
+
+func (g *Graph) yieldToOwner() {
+	if g.cache.Trim(); g.Yield != nil {
+		g.Yield()
 	}
 }
 
@@ -217,10 +239,14 @@ func (g *Graph) insert(id event.ID, createdAtMs int64, added action, parents []n
 		g.appendEvent(id, createdAtMs, &added, nil, outcome{})
 		return Result{Changes: []Change{{Type: TypeCreate}}}
 	}
+	g.releaseCandidates()
 	previousCost := g.totalCost
 	result, rejection := g.computeOutcome(&added, parents)
 	g.loadCost += g.totalCost - previousCost
-	if g.appendEvent(id, createdAtMs, &added, parents, result); rejection != nil {
+	if g.appendEvent(id, createdAtMs, &added, parents, result); added.kind == kindCallRemoval {
+		g.compactRemovals() // It may have been pending, and need not enter the state.
+	}
+	if rejection != nil {
 		return Result{Rejection: rejection}
 	}
 	return Result{Changes: g.resolveHeads()}
@@ -286,6 +312,7 @@ func (g *Graph) linkNode(index nodeIndex) {
 func (g *Graph) replaceHeads(parents []nodeIndex, head nodeIndex) {
 	pending := append(make([]nodeIndex, 0, limits.MaxControlParentCount), parents...)
 	for i := 0; i < len(pending); i++ {
+		g.countStep()
 		parent := g.nodes.At(pending[i])
 		if parent.kind == kindRejected && !parent.hasAcceptedDescendant {
 			pending = g.appendNodeParents(pending, pending[i])
@@ -310,6 +337,7 @@ func (g *Graph) lookup(state stateSet, key keyIndex) nodeIndex {
 	for index != noNode && !g.sets.contains(state, index) {
 		index = g.nodes.At(index).previousOfKey
 		g.totalCost++
+		g.countStep()
 	}
 	return index
 }

@@ -190,7 +190,7 @@ func TestChangesOfOneEventAreBoundedAndKeepLocalJoins(t *testing.T) {
 }
 
 func TestMemberListIsRefusedJustAboveItsLimit(t *testing.T) {
-	f, reason := newFixture(t), strings.Repeat("r", 1<<20-memberOverhead-len("@user00:b")-10)
+	f, reason := newFixture(t), strings.Repeat("r", 1<<20-memberOverhead-len("@user00:b")-100)
 	for index := range maxMemberListSize>>20 + 1 {
 		if index == maxMemberListSize>>20 {
 			must(f.ListMembers())
@@ -200,5 +200,5 @@ func TestMemberListIsRefusedJustAboveItsLimit(t *testing.T) {
 		f.insert(event.ID{byte(index)}, 0, describeBody(body), slices.Clone(f.heads))
 	}
 	_, err := f.ListMembers()
-	expectError(t, err, "exceeds 64 MiB")
+	expectError(t, err, "exceeds 32 MiB")
 }

@@ -126,17 +126,18 @@ func (g *Graph) listHiddenHeads() (hiddenHeads []nodeIndex) {
 	isResolved := make([]bool, g.nodes.Len())
 	isResolved[noNode] = true
 	g.markAncestors(isResolved, g.heads...)
-	var hidden []nodeIndex
+	var hidden []rankedEvent
 	for index := range g.nodes.Len() {
-		g.cache.Trim()
+		g.countStep()
 		if !isResolved[index] && g.nodes.At(index).hasAcceptedDescendant && g.nodes.At(index).kind != kindRejected && g.findOrigin(g.getOrigin(index)).surplus == nil {
-			hidden = append(hidden, index)
+			hidden = append(hidden, newRankedEvent(index, g.nodes.At(index).id, int64(g.nodes.At(index).depth), 0))
 		}
 	}
-	slices.SortFunc(hidden, g.compareDepths)
+	slices.SortFunc(hidden, g.compareRanked) // The order of compareDepths.
 	headCounts := make(map[string]int)
-	for _, index := range slices.Backward(hidden) {
-		g.cache.Trim()
+	for _, ranked := range slices.Backward(hidden) {
+		index := ranked.index
+		g.countStep()
 		if serverName := g.getOrigin(index); !isResolved[index] && headCounts[serverName] < g.maxOriginHeadCount {
 			headCounts[serverName]++
 			hiddenHeads = append(hiddenHeads, index)
@@ -149,6 +150,7 @@ func (g *Graph) listHiddenHeads() (hiddenHeads []nodeIndex) {
 // markAncestors sets isMarked for events and their ancestors. It stops at marked events.
 func (g *Graph) markAncestors(isMarked []bool, events ...nodeIndex) {
 	for pending := slices.Clone(events); len(pending) > 0; {
+		g.countStep()
 		last := pending[len(pending)-1]
 		if pending = pending[:len(pending)-1]; !isMarked[last] {
 			isMarked[last], pending = true, g.appendNodeParents(pending, last)

@@ -3,22 +3,30 @@ package room
 import (
 	"cmp"
 	"container/heap"
+	"encoding/binary"
 	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
 )
 
-// rankedEvent is an event with the primary key of one of the two orderings.
+// rankedEvent is an event with its sort key, so that a sort reads no pages.
 type rankedEvent struct {
-	index nodeIndex
-	rank  int64
+	index             nodeIndex
+	idPrefix          uint32
+	rank, createdAtMs int64
+}
+
+func newRankedEvent(index nodeIndex, id event.ID, rank, createdAtMs int64) rankedEvent {
+	return rankedEvent{index: index, idPrefix: binary.BigEndian.Uint32(id[:]), rank: rank, createdAtMs: createdAtMs}
 }
 
 // compareRanked orders by rank, then timestamp, then event ID.
 func (g *Graph) compareRanked(a, b rankedEvent) int {
-	first, second := g.nodes.At(a.index), g.nodes.At(b.index)
-	if order := cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(first.createdAtMs, second.createdAtMs)); order != 0 {
+	g.countStep()
+	if order := cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.createdAtMs, b.createdAtMs), cmp.Compare(a.idPrefix, b.idPrefix)); order != 0 {
 		return order
 	}
-	return first.id.Compare(second.id)
+	return g.compareIDs(a.index, b.index)
 }
 
 // orderByPower splits sorted events. The power events and their auth ancestors are returned in the
@@ -36,17 +44,16 @@ func (g *Graph) orderByPower(events []nodeIndex) (powerEvents, otherEvents []nod
 	var ranked *node
 	var rank int64
 	for position, index := range slices.Backward(events) {
-		g.cache.Trim()
+		g.countStep()
 		selected, source := &vertices[position], g.nodes.At(index)
 		if !source.isPowerEvent() && len(selected.dependents) == 0 {
 			otherEvents = append(otherEvents, index)
 			continue
 		}
-		selected.index = index
 		if ranked == nil || ranked.sender != source.sender || ranked.auth[authPowerLevels] != source.auth[authPowerLevels] {
 			ranked, rank = source, -g.readSenderLevel(source)
 		}
-		selected.rank = rank
+		selected.rankedEvent = newRankedEvent(index, source.id, rank, source.createdAtMs)
 		for _, auth := range source.auth {
 			if authPosition, isPresent := slices.BinarySearch(events, auth); isPresent {
 				vertices[authPosition].dependents = append(vertices[authPosition].dependents, position)
@@ -58,6 +65,7 @@ func (g *Graph) orderByPower(events []nodeIndex) (powerEvents, otherEvents []nod
 		}
 	}
 	for ready.Len() > 0 {
+		g.countStep()
 		next := ready.pop()
 		powerEvents = append(powerEvents, next.index)
 		for _, position := range next.dependents {
@@ -83,7 +91,9 @@ type mainline struct {
 func (m *mainline) findClosest(index nodeIndex) nodeIndex {
 	var path []nodeIndex
 	for ; index != noNode; index = m.graph.nodes.At(index).auth[authPowerLevels] {
+		m.graph.countStep()
 		for ; m.cursor >= index; m.cursor = m.graph.nodes.At(m.cursor).auth[authPowerLevels] {
+			m.graph.countStep()
 			m.closest[m.cursor] = m.cursor
 		}
 		if found, isCached := m.closest[index]; isCached {
@@ -103,9 +113,11 @@ func (g *Graph) orderByMainline(events []nodeIndex, powerLevels nodeIndex) []nod
 	line := mainline{graph: g, cursor: powerLevels, closest: map[nodeIndex]nodeIndex{}}
 	ranked := make([]rankedEvent, len(events))
 	for i, index := range events {
-		ranked[i].index = index
+		g.countStep()
+		source := g.nodes.At(index)
+		ranked[i] = newRankedEvent(index, source.id, 0, source.createdAtMs)
 		if powerLevels != noNode {
-			ranked[i].rank = int64(line.findClosest(g.nodes.At(index).auth[authPowerLevels]))
+			ranked[i].rank = int64(line.findClosest(source.auth[authPowerLevels]))
 		}
 	}
 	g.totalCost += replayCost * int64(len(line.closest))

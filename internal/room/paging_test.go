@@ -42,12 +42,23 @@ func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
 		g := drawGenerator(t)
 		pagedGraph := replayGraph(t, g.events)
 		file, cache := enablePaging(pagedGraph, rapid.SampledFrom([]int{0, 8, 1 << 20}).Draw(t, "maxPageCount"))
+		pending := &pb.CallRemoval{UserId: member, MembershipPrefixes: []uint64{1, 2}}
+		var yield func()
+		yield = func() {
+			pagedGraph.Yield = nil
+			pagedGraph.CountPendingRemoval(pending, 1)
+			_, _ = pagedGraph.GetHeads(), pagedGraph.Authorize(ban(creator, member))
+			pagedGraph.CountPendingRemoval(pending, -1)
+			pagedGraph.Yield = yield
+		}
 		for range paged.PageSize / 8 { // The table of IDs doubles once.
 			for range g.random.IntN(3) {
 				cache.Sweep()
 			}
 			added := g.generateEvent()
+			pagedGraph.Yield = yield
 			actual, err := pagedGraph.Add(added)
+			pagedGraph.Yield = nil
 			if expected := g.addEvent(added); err != nil || !slices.Equal(actual.Changes, expected.Changes) || (actual.Rejection == nil) != (expected.Rejection == nil) {
 				t.Fatalf("Add = %v, %v, expected %v", actual, err, expected)
 			}

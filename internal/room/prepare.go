@@ -94,11 +94,9 @@ func (g *Graph) selectParents(prepared *action, preferred []nodeIndex) ([]nodeIn
 		for end := len(parents); end > pinnedCount && countExcess() > 0 && attemptCount < maxParentAttemptCount; attemptCount++ {
 			start := max(pinnedCount, end-min(runLength, countExcess()))
 			remaining := slices.Concat(parents[:start], parents[end:])
-			state := g.resolveEvents(remaining)
-			if _, err := g.authorizeAt(prepared, remaining, state); err == nil {
+			if _, err := g.authorizeAt(prepared, remaining, g.resolveCandidates(remaining)); err == nil {
 				parents = remaining
 			}
-			g.sets.release(state)
 			end = start
 		}
 	}
@@ -107,6 +105,33 @@ func (g *Graph) selectParents(prepared *action, preferred []nodeIndex) ([]nodeIn
 			"room %s has %d heads, and no %d of them were found to authorise the event", g.roomID, len(g.heads), limits.MaxControlParentCount)
 	}
 	return parents, nil
+}
+
+// candidateState is the resolution of parents that selectParents has tried.
+type candidateState struct {
+	parents []nodeIndex
+	state   stateSet
+}
+
+// resolveCandidates is resolveEvents, but keeps the result until the next event, so that repeating a
+// Prepare that yielded repeats no resolution.
+func (g *Graph) resolveCandidates(parents []nodeIndex) stateSet {
+	if index := slices.IndexFunc(g.candidates, func(known candidateState) bool { return slices.Equal(known.parents, parents) }); index >= 0 {
+		return g.candidates[index].state
+	}
+	if len(g.candidates) == 2*maxParentAttemptCount {
+		g.releaseCandidates()
+	}
+	state := g.resolveEvents(parents)
+	g.candidates = append(g.candidates, candidateState{parents, state})
+	return state
+}
+
+func (g *Graph) releaseCandidates() {
+	for _, candidate := range g.candidates {
+		g.sets.release(candidate.state)
+	}
+	g.candidates = nil
 }
 
 // rankHeads returns the resolved heads. If one event cannot name them all, it orders them: first the

@@ -8,6 +8,9 @@ import (
 	"github.com/rollcall/rollcall/internal/paged"
 )
 
+// maxQuickMergeLength bounds the runs that addCounts merges, and so its time to about 10 ms.
+const maxQuickMergeLength = 1 << 17
+
 // removalDelta changes the count of a target, which is a membership prefix of a user, or with noKey of any user.
 type removalDelta struct {
 	prefix uint64
@@ -25,8 +28,10 @@ type removalRun = paged.Array[uint32, removalDelta]
 // removalIndex counts the resolved and pending removals that name each membership. It is a log-structured
 // merge tree, because a hash table that exceeds the page cache would read one page for each prefix.
 type removalIndex struct {
-	// runs each have more than twice the length of the next. A count is the sum over all of them.
+	// runs each have more than twice the length of the next, once compacted. A count is the sum over all of them.
 	runs []*removalRun
+	// lockedCount is the number of runs up to the last one that is being merged.
+	lockedCount int
 	// cache is nil until Attach.
 	cache *paged.Cache
 }
@@ -49,20 +54,33 @@ func (x *removalIndex) addCounts(user keyIndex, prefixes []uint64, delta int32) 
 	for _, prefix := range slices.Compact(prefixes) {
 		run.Append(removalDelta{prefix: prefix, user: user, delta: delta})
 	}
-	for last := len(x.runs) - 1; last >= 0 && x.runs[last].Len()/2 <= run.Len(); last-- {
-		run = x.mergeRuns(x.runs[last], run)
-		x.runs = slices.Delete(x.runs, last, last+1)
-	}
 	if run.Len() > 0 {
 		x.runs = append(x.runs, run)
 	}
+	x.compactRuns(maxQuickMergeLength, x.cache.Trim)
 	x.cache.Trim()
 }
 
-// mergeRuns releases its arguments. The result omits the targets whose deltas cancel.
-func (x *removalIndex) mergeRuns(first, second *removalRun) *removalRun {
+// compactRuns merges runs of at most maxLength. It calls countStep for each target, which may call
+// contains and addCounts.
+func (x *removalIndex) compactRuns(maxLength uint32, countStep func()) {
+	firstIndex := x.lockedCount
+	for index := len(x.runs) - 2; index >= firstIndex; index-- {
+		first, second := x.runs[index], x.runs[index+1]
+		if first.Len()/2 > second.Len() || max(first.Len(), second.Len()) > maxLength {
+			continue
+		}
+		x.lockedCount = index + 2
+		merged := x.mergeRuns(first, second, countStep)
+		x.runs = slices.DeleteFunc(slices.Replace(x.runs, index, index+2, merged), func(run *removalRun) bool { return run.Len() == 0 })
+		x.lockedCount, index = firstIndex, len(x.runs)-1
+	}
+}
+
+// mergeRuns releases first and second. The result omits the targets whose deltas cancel.
+func (x *removalIndex) mergeRuns(first, second *removalRun, countStep func()) *removalRun {
 	merged := x.createRun()
-	for i, j := uint32(0), uint32(0); i < first.Len() || j < second.Len(); x.cache.Trim() {
+	for i, j := uint32(0), uint32(0); i < first.Len() || j < second.Len(); countStep() {
 		order := -1
 		if i == first.Len() {
 			order = 1

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -58,4 +59,26 @@ func TestRemovalIndexAgreesWithAListOfRemovals(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRemovalIndexIsUsableDuringALongMerge(t *testing.T) {
+	var index removalIndex
+	prefixes := make([]uint64, maxQuickMergeLength+1)
+	for i := range prefixes {
+		prefixes[i] = uint64(i)
+	}
+	index.addCounts(1, prefixes, 1)
+	index.addCounts(2, prefixes, 1)
+	var stepCount uint64
+	index.compactRuns(math.MaxUint32, func() {
+		if stepCount++; stepCount <= 10 {
+			index.addCounts(1, []uint64{stepCount}, -1)
+		}
+		if stepCount%1000 <= 10 && (index.contains(1, min(stepCount, 10)) || !index.contains(1, 11) || !index.contains(2, 1)) {
+			t.Fatalf("a count is wrong at step %d", stepCount)
+		}
+	})
+	if stepCount < 2*maxQuickMergeLength || len(index.runs) > 3 || index.contains(1, 10) || !index.contains(2, 10) {
+		t.Errorf("%d steps left %d runs or a wrong count, expected the long merge and at most 3 runs", stepCount, len(index.runs))
+	}
 }

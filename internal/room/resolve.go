@@ -32,6 +32,7 @@ func (g *Graph) resolveStates(states []stateSet) stateSet {
 	representative := noNode
 	resolved := g.sets.merge(states, func(index nodeIndex) {
 		g.totalCost++
+		g.countStep()
 		if filter.matches(g.nodes.At(index)) {
 			representative = index
 		} else {
@@ -48,18 +49,21 @@ func (g *Graph) resolveStates(states []stateSet) stateSet {
 	fork := newFork(g, slices.Clone(states), conflicted)
 	winners := g.replayEvents(fork.listFullConflictedSet())
 	for _, index := range conflicted {
+		g.countStep()
 		if winners[g.nodes.At(index).key] != index && index != representative {
 			resolved = g.sets.toggle(resolved, index)
 		}
 	}
 	if representative != noNode && winners[g.nodes.At(representative).key] != representative {
 		g.sets.release(g.sets.merge(states, func(index nodeIndex) {
+			g.countStep()
 			if filter.matches(g.nodes.At(index)) {
 				resolved = g.sets.toggle(resolved, index)
 			}
 		}))
 	}
 	for key, winner := range winners {
+		g.countStep()
 		// An event of no state wins its key, unless that key is unconflicted.
 		if !fork.isConflicted(winner) && !fork.isUnconflicted(g.lookup(states[0], key)) {
 			resolved = g.sets.toggle(resolved, winner)
@@ -95,7 +99,7 @@ func (g *Graph) replayEvents(events []nodeIndex) map[keyIndex]nodeIndex {
 	partial := make(map[keyIndex]nodeIndex, len(events))
 	replay := func(ordered []nodeIndex) {
 		for _, index := range ordered {
-			g.cache.Trim()
+			g.countStep()
 			replayed, checked := g.nodes.At(index), g.describeNode(index)
 			auth := replayed.auth
 			for role, key := range selectAuthKeys(&checked, replayed.sender, replayed.key) {

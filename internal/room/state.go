@@ -3,6 +3,7 @@ package room
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -12,8 +13,8 @@ import (
 )
 
 const (
-	// maxMemberListSize bounds the result of ListMembers, in which a member takes memberOverhead and its strings.
-	maxMemberListSize = 64 << 20
+	// maxMemberListSize bounds the time and the result of ListMembers. Each key counts as memberOverhead.
+	maxMemberListSize = 32 << 20
 	memberOverhead    = 100
 	// maxChangeCount is the number of changes of one event that are all reported.
 	maxChangeCount = 1 << 12
@@ -47,16 +48,16 @@ func (g *Graph) GetMembership(userID string) pb.RoomMembership {
 // LIMIT_EXCEEDED beyond maxMemberListSize.
 func (g *Graph) ListMembers() ([]*pb.RoomMember, error) {
 	var members []*pb.RoomMember
-	size := 0
-	for index := range g.keys.Len() {
-		g.cache.Trim()
+	size := memberOverhead * int(g.keys.Len())
+	for index := keyIndex(0); index < g.keys.Len() && size <= maxMemberListSize; index++ {
+		g.countStep()
 		if key := g.keys.At(index); key.current != noNode && g.nodes.At(key.current).kind == kindMember {
 			member := &pb.RoomMember{UserId: g.copyKeyName(index), Membership: g.nodes.At(key.current).getMembership(), Reason: g.readText(key.current)}
-			if size += memberOverhead + len(member.UserId) + len(member.Reason); size > maxMemberListSize {
-				return nil, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the member list of room %s exceeds %d MiB", g.roomID, maxMemberListSize>>20)
-			}
-			members = append(members, member)
+			members, size = append(members, member), size+len(member.UserId)+len(member.Reason)
 		}
+	}
+	if size > maxMemberListSize {
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the member list of room %s exceeds %d MiB", g.roomID, maxMemberListSize>>20)
 	}
 	slices.SortFunc(members, func(a, b *pb.RoomMember) int { return strings.Compare(a.UserId, b.UserId) })
 	return members, nil
@@ -109,10 +110,11 @@ func (g *Graph) findCurrent(keyName string) nodeIndex { return g.keys.At(g.findK
 func (g *Graph) replaceCurrent(state stateSet) []Change {
 	changes := changeList{localServer: g.LocalServer}
 	g.sets.visitDifference(g.current, state, 0, func(index nodeIndex) {
-		g.cache.Trim()
+		g.countStep()
 		keyIndex := g.nodes.At(index).key
+		current := g.lookup(state, keyIndex)
 		key := g.keys.At(keyIndex)
-		previous, current := key.current, g.lookup(state, keyIndex)
+		previous := key.current
 		if previous == current {
 			return // The other event of this key was visited first.
 		}
@@ -125,12 +127,19 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 			change.Type, change.UserID = TypeMember, change.Type
 		case kindCallRemoval:
 			change.Type, change.UserID = TypeCallRemoval, g.readRemovedUser(index)
+			g.compactRemovals()
 		}
 		changes.addChange(change)
 	})
 	g.sets.release(g.current)
 	g.current = state
 	return changes.elements
+}
+
+// compactRemovals follows the counting of a removal, which takes as long as many steps.
+func (g *Graph) compactRemovals() {
+	g.yieldToOwner()
+	g.removals.compactRuns(math.MaxUint32, g.countStep)
 }
 
 // changeList builds Result.Changes.

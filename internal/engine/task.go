@@ -1,0 +1,100 @@
+package engine
+
+import (
+	"cmp"
+	"iter"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// One event can cost time in proportion to its graph. A large graph therefore does that work in a task: a
+// coroutine that runs only under the mutex, and that is suspended until the next tick once the hold has no
+// time left. Meanwhile the call goes on, peers' control events wait, and local ones get a *busyError.
+
+type graphTasks struct {
+	// resume and stop are nil unless a task has started and not ended.
+	resume func() (struct{}, bool)
+	stop   func()
+	// reservation is set from a local request's busyError until the tick after the task's end. No further
+	// event of a peer starts meanwhile, so that peers cannot delay a ban by more than one event.
+	reservation *busyError
+}
+
+// taskCancellation is the panic value that unwinds a cancelled task.
+type taskCancellation struct{}
+
+func (g *controlGraph) isBusy() bool     { return g.tasks != nil && g.tasks.resume != nil }
+func (g *controlGraph) isReserved() bool { return g.tasks != nil && g.tasks.reservation != nil }
+
+func (g *controlGraph) endReservation() {
+	if g.tasks != nil {
+		g.tasks.reservation = nil
+	}
+}
+
+// checkIdle returns a *busyError while a task is suspended.
+func (g *controlGraph) checkIdle(roomID string) error {
+	if !g.isBusy() {
+		return nil
+	}
+	if !g.isReserved() {
+		g.tasks.reservation = newBusyError(roomID)
+	}
+	return g.tasks.reservation
+}
+
+// runTask starts work, which has ended afterwards unless isBusy holds. The graph must not be busy.
+func (g *controlGraph) runTask(hasTime func() bool, work func()) {
+	if g.hasTime = hasTime; !g.usage.isLarge() {
+		work()
+		return
+	}
+	g.tasks = &graphTasks{}
+	g.tasks.resume, g.tasks.stop = iter.Pull(func(suspend func(struct{}) bool) {
+		defer func() {
+			g.Yield = nil
+			if recovered := recover(); recovered != nil && recovered != (taskCancellation{}) {
+				panic(recovered)
+			}
+		}()
+		g.Yield = func() {
+			if g.hasTime() {
+				return
+			}
+			yield := g.Yield
+			if g.Yield = nil; !suspend(struct{}{}) {
+				panic(taskCancellation{})
+			}
+			g.Yield = yield
+		}
+		work()
+	})
+	g.resumeTask(hasTime)
+}
+
+func (g *controlGraph) resumeTask(hasTime func() bool) {
+	g.hasTime = hasTime
+	if _, isSuspended := g.tasks.resume(); !isSuspended {
+		g.endTask()
+	}
+}
+
+// endTask ends the task, if there is one. If that was suspended, the graph is unusable afterwards.
+func (g *controlGraph) endTask() {
+	if !g.isBusy() {
+		return
+	}
+	g.tasks.stop()
+	if g.tasks.resume, g.tasks.stop = nil, nil; g.isReserved() {
+		close(g.tasks.reservation.done)
+	}
+}
+
+// prepare is Prepare within hasTime. After a *busyError, the caller must not use body again.
+func (g *controlGraph) prepare(body *pb.Event, hasTime func() bool) error {
+	var err error
+	if !g.isBusy() {
+		g.runTask(hasTime, func() { err = g.Prepare(body) })
+	}
+	return cmp.Or(g.checkIdle(body.RoomId), err)
+}

@@ -1,0 +1,69 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Server m opens a long fork, and then keeps server a supplied with events that each replay it. With
+// surplus heads, choosing the parents of a local event replays it too.
+func TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents(t *testing.T) {
+	setControlQuota(t, 8192)
+	for _, headCount := range []int{1, roomgraph.MaxOriginHeadCount + 1} {
+		runFederation(t, []string{"a", "m"}, func(f *testFederation) {
+			a, writer := f.servers["a"], f.servers["m"]
+			slow := a.restartWithSlowClock()
+			roomID, _ := f.startCall([]string{"a", "m"})
+			otherRoomID, _ := f.startCall(abc[:1])
+			leaver := a.join("leaver", roomID)
+			f.muteServer("m")
+			flooder, base := writer.newForger(roomID), a.listHeads(roomID)
+			var chain []*event.Event
+			for parents := base; len(chain) < 1000; parents = []event.ID{chain[len(chain)-1].ID} {
+				invite := newMemberEvent("@u:m", fmt.Sprintf("@user%d:m", len(chain)), pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
+				chain = append(chain, flooder.signEvent(invite, parents...))
+			}
+			must(0, f.injectEvents("m", "a", roomID, chain...))
+			must(a.engine.SetRoomName(context.Background(), roomID, "@owner:a", "on the chain"))
+			must(0, f.injectEvents("m", "a", roomID, flooder.signJoins(headCount, base...)...))
+
+			slow.step.Store(int64(4 * time.Millisecond))
+			must(0, f.injectEvents("m", "a", roomID, flooder.signJoins(50, base...)...))
+			a.join("late", otherRoomID)
+			leaver.leave()
+			time.Sleep(tickInterval / 4)
+			if !inspectRoom(a, roomID, func(r *room) bool { return r.control.isBusy() }) {
+				t.Error("the resolution ended in one hold of the mutex, expected it to be suspended")
+			}
+			f.expectRoster(otherRoomID, abc[:1], "@late:a", "@u:a")
+			f.expectRoster(roomID, abc[:1], "@u:a", "@u:m")
+
+			slow.step.Store(int64(time.Millisecond))
+			a.join("late", roomID)
+			must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:m", ActionBan, ""))
+			f.expectRoster(roomID, abc[:1], "@u:a")
+			if _, err := a.engine.GetRoom(context.Background(), roomID, "@u:m"); err == nil {
+				t.Error("a read after the ban's receipt does not show the ban")
+			}
+			if count := inspectRoom(a, roomID, func(r *room) int { return r.control.waiting.count }); count < 45 {
+				t.Errorf("%d of 50 events wait after the ban, expected it to overtake them", count)
+			}
+			slow.step.Store(0)
+			time.Sleep(2 * time.Second)
+			f.expectRoster(roomID, abc[:1], "@late:a", "@u:a")
+			if inspectRoom(a, roomID, func(r *room) bool { return r.control.hasWork() || r.control.waiting != nil }) {
+				t.Error("events still wait, expected none")
+			}
+
+			// The engine stops with a suspended task, whose goroutine must end.
+			slow.step.Store(int64(10 * time.Millisecond))
+			must(0, f.injectEvents("m", "a", roomID, flooder.signJoins(1, base...)...))
+		})
+	}
+}
