@@ -34,15 +34,15 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 	return group.Wait()
 }
 
-// newGarbagePolicy allows two thirds of Go's default garbage, because most of a large heap is idle connections,
+// newGarbagePolicy allows under half of Go's default garbage, because most of a large heap is idle connections,
 // which stay live. It allows more in a small heap, and while all devices reconnect after the start.
 func newGarbagePolicy() governor.GarbagePolicy {
 	const minGarbageSize, reconnectionDuration = 48 << 20, 10 * time.Second
 	startedAt := time.Now()
 	return func(liveSize int64) int64 {
 		if time.Since(startedAt) < reconnectionDuration {
-			return max(liveSize, minGarbageSize)
+			return max(liveSize*3/4, minGarbageSize)
 		}
-		return max(liveSize/3*2, minGarbageSize)
+		return max(liveSize*45/100, minGarbageSize)
 	}
 }

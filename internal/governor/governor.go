@@ -26,8 +26,10 @@ func GetMaxThreadCount() int { return maxThreadCount }
 type Options struct {
 	// MinThreadCount is the number of threads of an idle process. The default is 1.
 	MinThreadCount int
-	// Garbage, unless it is nil, replaces GOGC.
+	// Garbage, unless it is nil, decides when to collect.
 	Garbage GarbagePolicy
+	// KeepsGCPercent leaves GOGC as it is. Otherwise it bounds the garbage of a burst that outruns the governor.
+	KeepsGCPercent bool
 }
 
 // Run governs the process until ctx ends. GOMAXPROCS stays within GetMaxThreadCount.
@@ -38,7 +40,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer probe.Close()
 	defer runtime.GOMAXPROCS(maxThreadCount)
-	heap := collector{policy: options.Garbage}
+	heap := collector{policy: options.Garbage, hasGoal: !options.KeepsGCPercent}
 	defer heap.goroutines.Wait()
 	threads := threadPolicy{count: maxThreadCount, maxCount: maxThreadCount}
 	for {
@@ -47,7 +49,7 @@ func Run(ctx context.Context, options Options) error {
 			return nil //nolint:nilerr // The end of ctx is a normal shutdown.
 		}
 		count := max(threads.observeDelay(time.Since(dueAt)), options.MinThreadCount)
-		isDue := heap.observeHeap(readHeap())
+		isDue := heap.policy != nil && heap.observeHeap(readHeap())
 		if isDue || heap.isCollecting.Load() {
 			count = max(count, heap.countThreads())
 		}

@@ -25,19 +25,18 @@ func TestThreadsFollowTheDelay(t *testing.T) {
 	}
 }
 
-func TestOnlyALargeHeapIsCollectedEarly(t *testing.T) {
-	var heap collector
+func TestCollectionsFollowThePolicy(t *testing.T) {
+	heap := collector{policy: func(liveSize int64) int64 { return 100 * liveSize / heapSizePerThread }}
 	for index, step := range []struct {
 		sample heapSample
 		isDue  bool
 	}{
-		{heapSample{1, heapSizePerThread - 1, 1000, 300}, false},
-		{heapSample{1, heapSizePerThread - 1, 1299, 300}, false},
-		{heapSample{2, 2 * heapSizePerThread, 1300, 300}, false},
-		{heapSample{2, 2 * heapSizePerThread, 1499, 300}, false},
-		{heapSample{2, 2 * heapSizePerThread, 1500, 300}, true},
-		{heapSample{3, 2 * heapSizePerThread, 1510, 300}, false},
-		{heapSample{3, 2 * heapSizePerThread, 1520, 300}, false},
+		{heapSample{0, heapSizePerThread, 1000}, false},
+		{heapSample{0, heapSizePerThread, 1099}, false},
+		{heapSample{0, heapSizePerThread, 1100}, true},
+		{heapSample{1, 2 * heapSizePerThread, 1300}, false},
+		{heapSample{1, 2 * heapSizePerThread, 1499}, false},
+		{heapSample{1, 2 * heapSizePerThread, 1500}, true},
 	} {
 		if isDue := heap.observeHeap(step.sample); isDue != step.isDue {
 			t.Errorf("step %d: isDue is %t, expected %t", index, isDue, step.isDue)
@@ -50,9 +49,9 @@ func TestOnlyALargeHeapIsCollectedEarly(t *testing.T) {
 
 func TestGCPercentFollowsTheGarbageSize(t *testing.T) {
 	original := debug.SetGCPercent(100)
-	heap := collector{policy: func(liveSize int64) int64 { return 3 * liveSize }}
-	heap.observeHeap(readHeap())
-	if percent := debug.SetGCPercent(original); percent != 300 {
-		t.Errorf("GOGC is %d, expected 300", percent)
+	heap := collector{policy: func(liveSize int64) int64 { return 3 * liveSize }, hasGoal: true}
+	heap.observeHeap(heapSample{liveSize: minHeapSize})
+	if percent := debug.SetGCPercent(original); percent != 3*goalPercent {
+		t.Errorf("GOGC is %d, expected %d", percent, 3*goalPercent)
 	}
 }

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -61,17 +62,13 @@ func readAvailableMemorySize() int64 {
 // In a virtual machine the first access to a page costs more than the work that fills it; see
 // journal/generator-speed.md.
 func reserveHeap(size int64) governor.GarbagePolicy {
-	// The scavenger keeps the memory that was in use at the last collection, scaled by the change of the
-	// heap goal, so that goal must be the reservation already. The limit that sets it does not stay, since
-	// near a limit each allocation returns pages to the system.
+	// The scavenger keeps only the memory that was in use at the last collection. With GOGC off, the runtime
+	// starts none after two idle minutes.
 	debug.SetGCPercent(-1)
-	previousLimit := debug.SetMemoryLimit(size + size/10)
 	touchPages(make([]byte, size))
 	runtime.GC()
-	policy := governor.GarbagePolicy(func(liveSize int64) int64 { return max(size-liveSize, liveSize/2) })
-	policy.Apply()
-	debug.SetMemoryLimit(previousLimit)
-	return policy
+	// The random share keeps equal workers from collecting at the same time.
+	return func(liveSize int64) int64 { return max(size-liveSize-rand.N(size/8), liveSize/2) }
 }
 
 func touchPages(memory []byte) {

@@ -61,7 +61,7 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	if err := callDriver.Prepare(ctx); err != nil {
 		return err
 	}
-	runtimeOptions := governor.Options{MinThreadCount: task.MinThreadCount}
+	runtimeOptions := governor.Options{MinThreadCount: task.MinThreadCount, KeepsGCPercent: true}
 	if task.HeapSize > 0 {
 		runtimeOptions.Garbage = reserveHeap(task.HeapSize)
 	}
