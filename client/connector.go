@@ -40,7 +40,7 @@ var (
 type connectionHandler interface {
 	// handleConnect runs when opened has become the active connection, with Hello queued.
 	handleConnect(opened *connection)
-	// handleFrame must not keep frame, its keys or its confirmations.
+	// handleFrame must keep only what frameDecoder.decodeFrame leaves valid.
 	handleFrame(source *connection, frame *pb.ServerFrame, dating clock.Dating)
 	// handleDialError runs for each dial that fails by itself.
 	handleDialError(err error)

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -13,23 +15,19 @@ func FuzzFrameDecoder(f *testing.F) {
 	answer := &pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{
 		Confirmations: []*pb.Confirmation{{Origin: 1, ConfirmedAtUs: 1 << 33}, {Origin: 2, LinkEpoch: 3}},
 	}}}
+	members := []*pb.Member{{Handle: 1, Origin: 2, UserId: "@user:a.test", DeviceId: "device", PublicKey: []byte("key"), IsSender: true, ApplicationData: []byte("data")}, {}}
+	snapshot := &pb.ServerMessage{Body: &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{Members: members, Confirmations: answer.GetDelta().Confirmations}}}
+	removal := &pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{Removals: []*pb.Removal{{Handle: 1}}, Members: members}}}
 	// One decoder serves all inputs, so that a value left by an earlier frame shows.
-	decoder := newFrameDecoder()
-	for _, seed := range []struct {
-		frame     *pb.ServerFrame
-		isInPlace bool
-	}{
-		{&pb.ServerFrame{Stamp: stamp, Messages: []*pb.ServerMessage{answer}}, true},
-		{&pb.ServerFrame{Stamp: stamp, Keys: []byte("keys"), AcknowledgeKeys: true}, true},
-		{&pb.ServerFrame{Stamp: stamp, Messages: []*pb.ServerMessage{answer, answer}}, false},
-		{&pb.ServerFrame{Stamp: stamp, Messages: []*pb.ServerMessage{newDelta(1, 1)}}, false},
-	} {
-		encoded, err := proto.Marshal(seed.frame)
+	decoder := new(frameDecoder)
+	for _, messages := range [][]*pb.ServerMessage{{answer}, {snapshot, answer}, {removal, newDelta(1, 2)}} {
+		encoded, _ := proto.Marshal(&pb.ServerFrame{Stamp: stamp, Messages: messages, Keys: []byte("keys"), AcknowledgeKeys: true})
 		decoder.input.Reset()
 		decoder.input.Write(encoded)
-		if isInPlace := decoder.decodeInPlace(); err != nil || isInPlace != seed.isInPlace {
-			f.Errorf("decodeInPlace returned %t for %v, expected %t; encoding error: %v", isInPlace, seed.frame, seed.isInPlace, err)
+		if frame, err := decoder.decodeFrame(); err != nil || !slices.Contains(frame.Messages, &decoder.message) {
+			f.Errorf("no message of %v was decoded in place; error: %v", messages, err)
 		}
+		f.Add(bytes.ReplaceAll(encoded, []byte("@"), []byte{0xff}))
 		for size := range len(encoded) + 1 {
 			f.Add(encoded[:size])
 		}

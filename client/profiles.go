@@ -41,12 +41,17 @@ func (t *profileTable) setProfile(member *pb.Member) {
 
 func (t *profileTable) getProfile(handle uint32) (userID, deviceID string, applicationData []byte) {
 	span := t.spans[handle]
-	profile, namesSize := t.data[span.offset:][:span.getSize()], span.userIDSize+span.deviceIDSize
 	if span.applicationSize > 0 {
-		applicationData = bytes.Clone(profile[namesSize:])
+		applicationData = bytes.Clone(t.getApplicationData(handle))
 	}
-	names := string(profile[:namesSize])
+	names := string(t.data[span.offset:][:span.userIDSize+span.deviceIDSize])
 	return names[:span.userIDSize], names[span.userIDSize:], applicationData
+}
+
+// getApplicationData returns a part of the table's array.
+func (t *profileTable) getApplicationData(handle uint32) []byte {
+	span := t.spans[handle]
+	return t.data[span.offset:][span.userIDSize+span.deviceIDSize : span.getSize()]
 }
 
 func (t *profileTable) deleteProfile(handle uint32) {

@@ -265,7 +265,7 @@ func (c *Call) decodeUpdate(members []*pb.Member, confirmations []*pb.Confirmati
 func (c *Call) publishEntry(entry keyring.Member, member *pb.Member) {
 	kind := MemberAdded
 	if known, isPresent := c.membership.ring.GetMemberByID(entry.ID); isPresent {
-		if known.IsSender == entry.IsSender && bytes.Equal(c.membership.describeMember(known).ApplicationData, member.ApplicationData) {
+		if known.IsSender == entry.IsSender && bytes.Equal(c.membership.profiles.getApplicationData(known.Handle), member.ApplicationData) {
 			return
 		}
 		kind = MemberUpdated
