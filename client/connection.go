@@ -30,8 +30,6 @@ const (
 
 var errQueueFull = fmt.Errorf("more than %d bytes wait to be written to the server", maxQueueSize)
 
-var keepAliveMessage = &pb.ClientMessage{Body: &pb.ClientMessage_KeepAlive{KeepAlive: &pb.KeepAlive{}}}
-
 // frameBuffers keeps frame-sized buffers out of idle connections.
 var frameBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -68,15 +66,16 @@ type connection struct {
 	queuedSize int
 	// isKeepAliveDue puts a keep-alive into the next frame, however long the queue is.
 	isKeepAliveDue bool
-	// acknowledgement, if set, goes with the next keep-alive, or with the next frame if isAcknowledgementDue.
-	acknowledgement      *pb.KeyAcknowledgement
+	// If hasAcknowledgement, installedKeyCount goes with the next keep-alive, or with the next frame if isAcknowledgementDue.
+	installedKeyCount    uint64
+	hasAcknowledgement   bool
 	isAcknowledgementDue bool
 	isWriting            bool
 }
 
 type queuedMessage struct {
-	message *pb.ClientMessage
-	size    int
+	encoded []byte
+	isJoin  bool
 }
 
 // dial completes the WebSocket handshake and queues Hello.
@@ -137,21 +136,25 @@ func (c *connection) Read(chunk []byte) (int, error) {
 // enqueue adds a message for the next flush. An overflow closes the connection, and the resume that
 // follows repeats whatever still matters.
 func (c *connection) enqueue(message *pb.ClientMessage) {
-	size := proto.Size(message)
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		c.close(fmt.Errorf("encode client message: %w", err))
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.queuedSize+size > maxQueueSize {
+	if c.queuedSize+len(encoded) > maxQueueSize {
 		c.close(errQueueFull)
 		return
 	}
-	c.queue, c.queuedSize = append(c.queue, queuedMessage{message, size}), c.queuedSize+size
+	c.queue, c.queuedSize = append(c.queue, queuedMessage{encoded, message.GetJoin() != nil}), c.queuedSize+len(encoded)
 }
 
 // acknowledgeKeys reports that the first keyCount keys are installed.
 func (c *connection) acknowledgeKeys(keyCount uint64, isDue bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.acknowledgement, c.isAcknowledgementDue = &pb.KeyAcknowledgement{KeyCount: keyCount}, c.isAcknowledgementDue || isDue
+	c.installedKeyCount, c.hasAcknowledgement, c.isAcknowledgementDue = keyCount, true, c.isAcknowledgementDue || isDue
 }
 
 // hasOutput needs c.mutex.
@@ -186,47 +189,44 @@ func (c *connection) flush() {
 
 func (c *connection) runWriter() {
 	growStack[[writerStackSize]byte](false)
+	buffer := takeFrameBuffer()
+	defer frameBuffers.Put(buffer)
 	for {
-		frame, extendsLease := c.takeFrame()
+		frame, extendsLease := c.takeFrame(buffer)
 		if frame == nil {
 			return
 		}
 		if observe := c.owner.observer.KeepAliveSent; extendsLease && observe != nil {
 			observe()
 		}
-		encoded, err := proto.Marshal(frame)
-		if err != nil {
-			c.close(fmt.Errorf("encode client frame: %w", err))
-			return
-		}
 		// After a failed write the reader still gets the server's last Error, and then fails too.
-		if c.socket.writeMessage(ws.OpBinary, encoded) != nil {
+		if c.socket.writeMessage(ws.OpBinary, frame) != nil {
 			return
 		}
 	}
 }
 
-// takeFrame returns the next frame to write, or nil after it has marked the writer as stopped.
-func (c *connection) takeFrame() (frame *pb.ClientFrame, extendsLease bool) {
+// takeFrame encodes the next frame in the spare capacity of buffer, or returns nil after it has marked the writer as stopped.
+func (c *connection) takeFrame(buffer *bytes.Buffer) (frame []byte, extendsLease bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.hasOutput() {
 		c.isWriting, c.queue = false, nil
 		return nil, false
 	}
-	frame = &pb.ClientFrame{Stamp: c.echo.CreateStamp(c.owner.clock.Now())}
-	for size := 0; len(c.queue) > 0 && len(frame.Messages) < maxBatchMessageCount && size < maxBatchSize; c.queue = c.queue[1:] {
+	buffer.Grow(bytes.MinRead + min(c.queuedSize, maxBatchSize))
+	frame = appendStamp(buffer.AvailableBuffer(), c.echo.CreateStamp(c.owner.clock.Now()))
+	for count := 0; len(c.queue) > 0 && count < maxBatchMessageCount && len(frame) < maxBatchSize; count++ {
 		next := c.queue[0]
-		frame.Messages = append(frame.Messages, next.message)
-		size, c.queuedSize = size+next.size, c.queuedSize-next.size
-		extendsLease = extendsLease || next.message.GetJoin() != nil
+		c.queue, c.queuedSize = c.queue[1:], c.queuedSize-len(next.encoded)
+		frame, extendsLease = appendMessage(frame, next.encoded), extendsLease || next.isJoin
 	}
-	if c.acknowledgement != nil && (c.isAcknowledgementDue || c.isKeepAliveDue) {
-		frame.Messages = append(frame.Messages, &pb.ClientMessage{Body: &pb.ClientMessage_KeyAcknowledgement{KeyAcknowledgement: c.acknowledgement}})
-		c.acknowledgement, c.isAcknowledgementDue = nil, false
+	if c.hasAcknowledgement && (c.isAcknowledgementDue || c.isKeepAliveDue) {
+		frame = appendAcknowledgement(frame, c.installedKeyCount)
+		c.hasAcknowledgement, c.isAcknowledgementDue = false, false
 	}
 	if c.isKeepAliveDue {
-		frame.Messages = append(frame.Messages, keepAliveMessage)
+		frame = appendKeepAlive(frame)
 		c.isKeepAliveDue, extendsLease = false, true
 	}
 	return frame, extendsLease

@@ -42,3 +42,20 @@ func FuzzFrameDecoder(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkDecodeMembers decodes 2,000 members.
+func BenchmarkDecodeMembers(b *testing.B) {
+	encoded, _ := proto.Marshal(&pb.ServerFrame{Stamp: &pb.Stamp{}, Messages: []*pb.ServerMessage{newDelta(1, 2000)}})
+	decoder := new(frameDecoder)
+	decoder.input.Write(encoded)
+	b.Run("frameDecoder", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = decoder.decodeFrame()
+		}
+	})
+	b.Run("Unmarshal", func(b *testing.B) {
+		for b.Loop() {
+			_ = proto.Unmarshal(encoded, new(pb.ServerFrame))
+		}
+	})
+}
