@@ -131,6 +131,17 @@ func (d *Device) wasInterrupted(start, end time.Duration) bool {
 	return isFound || (d.interruptedAt.load() <= end && start < d.resumedAt.load())
 }
 
+// findNextInterruption returns when the first interruption after start begins, or never. It needs Call.mutex.
+func (d *Device) findNextInterruption(start time.Duration) time.Duration {
+	if at, isFound := d.earlierInterruptions.findFirst(start, never); isFound {
+		return at
+	}
+	if at := d.interruptedAt.load(); at >= start {
+		return at
+	}
+	return never
+}
+
 // changeAttachment runs change under Call.mutex, and starts or ends the attachment accordingly.
 func (d *Device) changeAttachment(now time.Duration, change func()) {
 	d.mutex.Lock()

@@ -161,20 +161,20 @@ func (m *membership) findAnsweredKeepAlive(timeline *Timeline) time.Duration {
 
 // findGapEnd returns when the keep-alive gap reaches its limit. The home server's downtime restarts
 // the gap, if the device can reach the server 5 s after its return. A pause that is as short as a
-// delay on a connected path only extends the gap. A device that stops before it has connected to a
-// restarted server is protected only until it stops: no keep-alive of it ever reaches that process.
+// delay on a connected path only extends the gap. A device that has yet to connect to a restarted
+// server is protected for as long as it dials, and no longer than it runs.
 func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Duration {
 	home := &timeline.servers[m.home]
-	gapStart, stoppedAt := m.keepAliveDeliveredAt, never
+	gapStart, diallingEnd, wasKilled := m.keepAliveDeliveredAt, always, false
 	for _, downtime := range home.down {
 		if downtime.end <= gapStart {
 			continue
 		}
-		if downtime.start >= gapStart+keepAliveGapLimit {
+		if downtime.start >= gapStart+keepAliveGapLimit && downtime.start > diallingEnd {
 			break
 		}
 		if timeline.wasKilledSince(m.home, downtime.start, downtime.end) {
-			stoppedAt = m.device.stoppedAt.load()
+			wasKilled = true
 		} else if length := downtime.end - downtime.start; length < connectedRoundTripMax {
 			gapStart += length
 			continue
@@ -185,8 +185,14 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 			return downtime.start
 		}
 		gapStart = downtime.end
+		if reachable, isFound := home.reachable.findInterval(deadline); isFound && wasKilled {
+			diallingEnd = min(reachable.end, m.device.findNextInterruption(deadline))
+		}
 	}
-	return min(gapStart+keepAliveGapLimit, stoppedAt)
+	if wasKilled {
+		return min(max(gapStart+keepAliveGapLimit, diallingEnd), m.device.stoppedAt.load())
+	}
+	return gapStart + keepAliveGapLimit
 }
 
 // getProtectedInterval returns the latest interval in which P6 entitles it to stay on the rosters.

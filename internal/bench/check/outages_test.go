@@ -415,13 +415,35 @@ func TestDeviceThatStopsBeforeItsResumeIsProtectedUntilItStops(t *testing.T) {
 		{"it vanishes", func(h *history) { h.vanish(h.bob) }, 55.3},
 		{"it vanishes after its resume", func(h *history) { h.bob.RecordConnect(h.now); h.vanish(h.bob) }, 70.3},
 		{"it is interrupted", func(h *history) { h.bob.RecordInterruption(h.now) }, 65},
-		{"it keeps dialling", func(*history) {}, 65},
 	} {
 		h := newHistory(t, newFault(Kill, 47, 50, 1))
 		h.advanceTo(55.3)
 		test.script(h)
 		if end := h.bob.current.Load().getProtectedInterval(h.timeline, toDuration(57.57)).end; end != toDuration(test.protectedUntil) {
 			t.Errorf("%s: the protection ends at %v, expected %v s", test.name, end, test.protectedUntil)
+		}
+	}
+}
+
+func TestDeviceThatKeepsDiallingARestartedServerStaysProtected(t *testing.T) {
+	kill := newFault(Kill, 47, 50, 1)
+	for _, test := range []struct {
+		name           string
+		faults         []Fault
+		isInterrupted  bool
+		protectedUntil time.Duration
+	}{
+		{"no other fault", []Fault{kill}, false, never},
+		{"a second restart", []Fault{kill, newFault(Kill, 68, 69, 1)}, false, never},
+		{"an isolation", []Fault{kill, newFault(Isolate, 68, 90, 1)}, false, toDuration(68)},
+		{"an interruption", []Fault{kill}, true, toDuration(70)},
+	} {
+		h := newHistory(t, test.faults...)
+		if h.advanceTo(70); test.isInterrupted {
+			h.bob.RecordInterruption(h.now)
+		}
+		if end := h.bob.current.Load().getProtectedInterval(h.timeline, toDuration(80)).end; end != test.protectedUntil {
+			t.Errorf("%s: the protection ends at %v, expected %v", test.name, end, test.protectedUntil)
 		}
 	}
 }
