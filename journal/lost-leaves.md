@@ -13,6 +13,7 @@ Each row has two executions in which every participant that can act has the same
 | At time t, server A and its only device d are cut off from everyone. A removes d. A is rolled back to t, and everything heals. | A loses power at t, and starts at the same later time. | P4 forbids keys for d in the first. P5 and P6 demand them in the second. |
 | A is cut off, bans a user, and is rolled back to before the ban. | Nobody asked for a ban. | The user must be refused in the first, and admitted in the second. |
 | A and one mirror are wiped. The other mirror, which is unreachable, has a ban. | It has none. | Serving is wrong in the first. Waiting exceeds the catch-up allowance in both. |
+| A is cut off at t, removes d 20 s later, and is wiped. | A loses power at t, and is wiped. | The mirrors hold the same log, so none can prove it complete. P4 ends d's membership in the first, and so in both. |
 | B has lost A's leave, C never had it, and A is down. A device of B reports it. | The device lies. | Believing it lets a device hide another server's members. |
 
 The first row needs no unreachable mirror after the start, and a moderator can remove d a millisecond after t. So P4
@@ -27,6 +28,7 @@ question is where to draw the line.
 | End them after every wipe or detected rollback | Not built. A wipe of 5 s would make all devices rejoin, and all their calls rotate, although no lease can have fired. |
 | Show no leave before a mirror has it | Not built. The leaves that get lost are those committed without a mirror, and P2 does not let them wait. |
 | Judge by the server's last renewal, which a peer returns | Not built. The device may have been silent for 19 s by then. |
+| Mirror a final record at a clean shutdown, as proof of a complete log | Not built. Another run may have started from that disk while cut off, and fired every lease. |
 | Also mirror other servers' leaves | Not built. It multiplies mirror traffic by the room's servers, and with three servers the one that missed the leave is the mirror. |
 | The device states how long it was unconfirmed, and a mirror must verify the disk | Built (d36825f), and reverted by the [audit](promise-audit.md). It broke P6 without any disk loss: after every outage of 12 to 16 s or more of a server that is alone, or whose mirrors do not answer. |
 | **The same, but only evidence of a loss ends a membership** | Chosen. An undetectable rollback can then break P4, which the checker reports. |
@@ -53,5 +55,7 @@ last confirmation and the server was back by then, or the disk was rolled back t
 | Guess | Counterexample |
 | --- | --- |
 | A mirror's first inventory says whether its copy is complete. | In two random schedules, a mirror that restarted with the owner withheld its mark, and never sent it once a push had arrived. Devices rejoined after a plain restart. |
+| A mirror with a complete copy can clear the disk alone. | It may have been cut off before the copy was made, while a server of the room was not. The resume now waits for the catch-up from peers, which devices wait for anyway. |
+| A peer's evidence can stay in memory. | Storing the returned events destroys it, so a crash before the leases fired revived a membership. The disk now keeps a mark. |
 | The server and the checker can use the same 15 s. | One schedule fell between them. The server dates a first frame by the start of its handshake, so it sees a slightly greater age. |
 | A delta can move a member to its real origin. | Both SDKs ignore the origin in an update. The server sends a second snapshot, which earlier SDKs accept too. At first it sent one for each late resume; they now share one. |

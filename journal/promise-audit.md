@@ -121,7 +121,7 @@ withdraw the report if the member is added again. `faults`, `faults-overlap`, `f
 
 ## Third review
 
-By a model that wrote none of the changes since a5ba353. It also wrote the fixes below, which nobody else has reviewed.
+By a model that wrote none of the changes since a5ba353. It also wrote the fixes below, which the [fourth review](#fourth-review) checked.
 
 ### Claims that those changes touch
 
@@ -182,3 +182,31 @@ outside any fault. Apart from the capped phase, those runs' violations were not 
 | `faults-disks`, old window | 1 passed; 4 starved and failed | 2 seeds passed |
 | `faults-disks`, new window | 3 passed, on the seeds that had broken P1; 6 starved and failed | 2 seeds passed |
 | Random schedules from seed 510001, old window | | 300 of each kind passed |
+
+## Fourth review
+
+By a model that wrote none of the changes up to beb643e. It read the third review's fixes and two later ones, and made 15 mutations of them. Its own fixes, each with a
+test that failed first, have had no review.
+
+| Change | Mutations caught | Finding |
+| --- | --- | --- |
+| Checker: a device that stops before it resumes | 2 of 2 | Kept: its keep-alive gap never ends, so P6 no longer applies. **The rule around it was too wide**: a device that was still dialling lost its protection 15 s after the start. It now keeps it. |
+| Checker: no P6 after a long outage, only with a disk loss | 1 of 1 | Kept; see below. |
+| Checker: no receipt before its connection | 1 of 2 | Correct. A join's receipt had no test. |
+| Only evidence of a disk loss ends a membership | 2 of 2 | **Two P4 defects**, each in 10 of 10 simulated runs. A peer's evidence came too late if a mirror answered first, and a crash erased it. [Fixed](lost-leaves.md#wrong-guesses). |
+| The mark in a database of format 1 | 1 of 1 | None. |
+| The window and acknowledgements that arrive together | 1 of 2 | Correct. No test noticed a window of a quarter of the right size. |
+| Joins that wait at the generator's gate | 0 of 2 | Correct. Either half of the fix passes the test alone, and it fails without both. |
+| A keep-alive after a slow handshake | 0 of 1 | Correct, but untested, and missing in the TypeScript SDK. The server dates by the upgrade, not by the start of the handshake. |
+| Confirmed keys after a long outage | 2 of 2 | Correct in both SDKs; the TypeScript test is new. I expected a gap of one renewal interval at its threshold. 180 simulated pauses, kills and isolations of 29 to 36.4 s showed none. |
+
+Apart from the two at the gate, new tests catch the mutations that had survived.
+
+The TypeScript SDK has the other recent changes of the Go SDK that a browser can have, except that it sends no acknowledgement together with a keep-alive. It had one more P6 defect. A dial into a
+dead path hung for 6 s, and TCP retries last after 3 s, so a browser that could reach its server from 5 s on might dial only at 8 s. It now probes a hanging dial. With a
+`WebSocket` class from the application there is no probe, and that gap remains.
+
+The forced rejoin after a disk loss and a long outage [cannot be avoided](lost-leaves.md#what-no-design-can-do) without breaking P4. P6 names a restart and a pause, and only P1 a lost disk. Since a
+wipe includes a restart, it is now listed as a known limit. The eviction of [the last devices of a storm](resume-storm.md#the-last-devices) is fixed.
+
+Earlier rotations for a slow device were not built. Under churn they multiply the whole call's key traffic, and an overloaded server makes every device look slow.

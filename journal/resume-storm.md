@@ -64,3 +64,28 @@ The scenario is `third-peak` without its halls, and with only the crash: 66,000 
 
 `third-peak-faults` adds the two halls, whose devices then fill the machine. It failed with 364,000 violations and 8,141 wrongful removals before
 these changes, and with 488,000 and 54 after them; the server was ready after 11.9 s, and the generator was up to 5 s late.
+
+## The last devices
+
+The grace period ended 500 ms after the last resume, so a device whose dial the server itself had delayed or dropped was evicted. After a pause nothing extended
+the period. Its bound grew by 1 ms for each resume, which evicts in any long storm of under 1,000 resumes a second. In the simulation, one device with a round trip of 480 ms
+that could reach its server from 5 s on lost its membership, after a restart and after a pause.
+
+Every extension has a price: while one device is gone for good, the server is unready for the whole period. Only the last option was built; the others were rejected on arithmetic.
+
+| Option | Verdict |
+| --- | --- |
+| 3.5 s after each resume, the spacing of an SDK's dials | A storm that ends at 7 s would be ready at 10.5 s (P3). |
+| Wait while any connection has not joined | New joiners never stop arriving. |
+| Wait for every connection that was accepted in time | One device that vanishes in its handshake holds the server for the 10 s of the handshake timeout. |
+| Be ready, and go on waiting | A renewal would cover the missing devices: 20 s of lease, the outage, the wait and 35 s of TTL exceed P2's 60 s. It needs renewals that exclude entries. |
+| **Wait for those, but only 1.5 s for each input of theirs** | Chosen; see [the rules](../docs/architecture.md#the-grace-period). |
+
+With one device gone, the simulated server is ready within 6.7 s under health checks on new connections, and within 9.2 s under a flood of incomplete requests. In the engine's
+test, 2,000 devices resume over 12 s, the last one 3 s after the others, and none is evicted.
+
+My first version gave time for a redial only after a connection of 500 ms or more. That missed a browser whose probe is answered just before the deadline, and whose WebSocket
+arrives two round trips later.
+
+One run on real processes restarted a server of one thread with 6,000 devices. It was ready after 6.1 s, without a violation, so the extension was not needed. The run of the
+old version was starved from its start, and is no comparison. A storm that outlasts 6.5 s has not been measured on real processes with this rule.
