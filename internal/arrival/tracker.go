@@ -1,4 +1,4 @@
-// Package arrival tracks connections from their accept to their first Join, so that a server's grace
+// Package arrival tracks connections from their accept to their first Join or Leave, so that a server's grace
 // period does not end while it is itself the reason that a device has not resumed (P6).
 //
 // Nothing here is authenticated, so the caller must bound how long it waits. See journal/resume-storm.md.
@@ -73,8 +73,8 @@ func (t *Tracker) setInputDueTime(socket net.Conn, dueAt clock.Time) {
 	}
 }
 
-// RecordJoin forgets a connection whose Join has been handled.
-func (t *Tracker) RecordJoin(socket net.Conn) {
+// RecordRequest forgets a connection whose first Join or Leave has been handled.
+func (t *Tracker) RecordRequest(socket net.Conn) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.pending, socket)

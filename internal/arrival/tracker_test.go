@@ -14,7 +14,7 @@ func TestJoinIsExpectedUntil(t *testing.T) {
 	// steps maps a time in milliseconds to a call.
 	type steps map[int]func(*Tracker, net.Conn)
 	add, awaitServer, awaitInput := (*Tracker).Add, (*Tracker).AwaitServer, (*Tracker).AwaitInput
-	recordJoin, recordEnd := (*Tracker).RecordJoin, (*Tracker).RecordEnd
+	recordJoin, recordEnd := (*Tracker).RecordRequest, (*Tracker).RecordEnd
 	for name, test := range map[string]struct {
 		steps      steps
 		expectedMs int64

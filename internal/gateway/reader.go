@@ -33,10 +33,10 @@ type reader struct {
 	input budget
 
 	// userID is set while the connection counts against its account, and session once Hello succeeded.
-	userID     string
-	session    Session
-	hasJoined  bool
-	hasResumed bool
+	userID          string
+	session         Session
+	hasJoinedOrLeft bool
+	hasResumed      bool
 }
 
 // serve processes input until it must stop, and returns the cause.
@@ -132,7 +132,7 @@ func (r *reader) handleFragment(ctx context.Context, header ws.Header) (messageC
 func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 	now := r.gateway.options.Clock.Now()
 	writtenAt := r.observeFrame(frame.GetStamp(), now)
-	if arrivals := r.gateway.options.Arrivals; !r.hasJoined {
+	if arrivals := r.gateway.options.Arrivals; !r.hasJoinedOrLeft {
 		arrivals.AwaitServer(unwrapSocket(r.socket))
 		defer arrivals.AwaitInput(unwrapSocket(r.socket))
 	}
@@ -209,10 +209,12 @@ func (r *reader) handleMessage(message *pb.ClientMessage, writtenAt, now clock.T
 	case *pb.ClientMessage_Join:
 		isRateLimited = !body.Join.GetIsResume() || r.hasResumed
 		r.hasResumed = r.hasResumed || body.Join.GetIsResume()
-		r.hasJoined = true
-		defer r.gateway.options.Arrivals.RecordJoin(unwrapSocket(r.socket))
 	case *pb.ClientMessage_Update, *pb.ClientMessage_IdentityRequest:
 		isRateLimited = true
+	}
+	if message.GetJoin() != nil || message.GetLeave() != nil {
+		r.hasJoinedOrLeft = true
+		defer r.gateway.options.Arrivals.RecordRequest(unwrapSocket(r.socket))
 	}
 	if isRateLimited {
 		if err := r.gateway.accounts.admitRequest(r.userID, now); err != nil {
