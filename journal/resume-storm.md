@@ -85,7 +85,11 @@ With one device gone, the simulated server is ready within 6.7 s under health ch
 test, 2,000 devices resume over 12 s, the last one 3 s after the others, and none is evicted.
 
 My first version gave time for a redial only after a connection of 500 ms or more. That missed a browser whose probe is answered just before the deadline, and whose WebSocket
-arrives two round trips later.
+arrives two round trips later. It also waited for a connection that only repeats a hang-up, which sends no `Join`.
+
+That held the server of random schedule 740097 until 9 s, and exposed an older P5 defect. In a short outage, devices send keys before their server renews. A peer that has restarted too
+shows none of them, and drops their keys after 2 s; its devices ask only 3 s after they see the sender. When the server becomes ready, its senders now repeat their unconfirmed keys for each
+peer that returned no renewal. That fix alone took the schedule from 60 failures in 60 runs to none in 20.
 
 One run on real processes restarted a server of one thread with 6,000 devices. It was ready after 6.1 s, without a violation, so the extension was not needed. The run of the
 old version was starved from its start, and is no comparison. A storm that outlasts 6.5 s has not been measured on real processes with this rule.

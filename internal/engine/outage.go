@@ -38,7 +38,8 @@ func (e *Engine) returnRenewal(p *peer) {
 	}
 }
 
-func (e *Engine) handleReturnedRenewal(renewal *pb.Renewal, dating clock.Dating) {
+func (e *Engine) handleReturnedRenewal(p *peer, renewal *pb.Renewal, dating clock.Dating) {
+	p.returnedEpoch = p.linkEpoch
 	outage, renewedAt := &e.readiness.outage, dating.ConvertTime(clock.Time(renewal.AsOfUs))
 	if renewedAt > outage.renewedAt && len(renewal.Incarnation) == len(outage.incarnation) {
 		outage.renewedAt, outage.incarnation, outage.logIndex = renewedAt, event.Incarnation(renewal.Incarnation), renewal.LogIndex
@@ -70,6 +71,19 @@ func (e *Engine) checkShortOutage() bool {
 		e.markAllDirty()
 	}
 	return outage.isProven
+}
+
+// endShortOutage has senders repeat their unconfirmed keys for each peer that had no renewal of this
+// server. Such a peer has shown none of those senders, and so has dropped their keys (P5).
+func (e *Engine) endShortOutage() {
+	for _, p := range e.peers {
+		if e.readiness.outage.isProven && p.returnedEpoch != p.linkEpoch {
+			p.linkEpoch++
+			for o := range p.origins {
+				e.awaitRenewal(o)
+			}
+		}
+	}
 }
 
 // isServingDevices reports whether devices get rosters and confirmations.

@@ -42,8 +42,10 @@ type peer struct {
 	linkedAt clock.Time
 	// signedRenewalSentAt is when the present link last carried a signed renewal, or zero.
 	signedRenewalSentAt clock.Time
-	// linkEpoch counts links. Keys in flight on an earlier link may be lost.
+	// linkEpoch grows when keys for the peer may have been lost, as with each new link.
 	linkEpoch uint32
+	// returnedEpoch is the linkEpoch in which the peer last returned a renewal of this server.
+	returnedEpoch uint32
 	// retainCount counts the reasons to have a link, and releaseLink is set while there is one.
 	retainCount     int
 	releaseLink     func()

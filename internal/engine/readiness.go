@@ -146,6 +146,7 @@ func (e *Engine) checkReady() {
 		return
 	}
 	e.readiness.isReady = true
+	e.endShortOutage()
 	e.clearLoss()
 	close(e.readiness.changed)
 	e.readiness.changed = make(chan struct{})

@@ -83,7 +83,7 @@ func (in *inbound) handleMessage(message *pb.ReplicationMessage) error {
 			return e.handleRenewal(p, body.Renewal, in.dating)
 		})
 	case *pb.ReplicationMessage_ReturnedRenewal:
-		return in.stage(func() error { e.handleReturnedRenewal(body.ReturnedRenewal, in.dating); return nil })
+		return in.stage(func() error { e.handleReturnedRenewal(p, body.ReturnedRenewal, in.dating); return nil })
 	case *pb.ReplicationMessage_Announcement:
 		return in.handleRoomHash(body.Announcement, func(hash store.RoomHash) { e.handleAnnouncement(p, hash) })
 	case *pb.ReplicationMessage_Offer:

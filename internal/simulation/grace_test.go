@@ -81,3 +81,40 @@ func (f *fixture) sendRequests(ctx context.Context, request string) {
 		time.Sleep(100 * time.Millisecond)
 	}
 }
+
+func TestRepeatedHangUpDoesNotDelayReadiness(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		f.join(serverA, "absent").disconnect()
+		f.restartServer(serverA, nil)
+		startedAt := time.Now()
+		time.Sleep(time.Second)
+		for leaver := f.connectRawDevice(serverA, "leaver"); leaver.request(f.newLeave(1)) != nil; time.Sleep(100 * time.Millisecond) {
+			if elapsed := time.Since(startedAt); elapsed > 6700*time.Millisecond {
+				f.Fatalf("the hang-up is still refused %v after the start", elapsed)
+			}
+		}
+	})
+}
+
+func TestKeyThatAPeerDroppedInAShortOutageIsRepeatedAtItsEnd(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		// In another room, server C gets server A's renewals, and a device delays server A's readiness.
+		f.join(serverC, "c")
+		f.join(serverA, "absent").disconnect()
+		f.createRoom()
+		f.join(serverA, "a")
+		f.join(serverB, "earlier").hangUp()
+		time.Sleep(2 * time.Second)
+		for _, restarted := range f.Servers[:serverC] {
+			restarted.Crash()
+			f.requireNoError(restarted.Start())
+		}
+		// Server B lists no member of server A until that renews, so it cannot deliver their keys.
+		b := f.join(serverB, "b")
+		f.requireNoError(f.Servers[serverA].WaitUntilReady(10 * time.Second))
+		time.Sleep(1500 * time.Millisecond)
+		if len(b.getObservations().keys) == 0 {
+			f.Error("b has no key 1.5 s after its sender's server became ready")
+		}
+	})
+}
