@@ -158,13 +158,17 @@ func (b *Batch) SetRoomActive(roomID string, isActive bool) {
 	b.setFlag(append([]byte{prefixActive}, roomID...), isActive)
 }
 
-// ListActiveRooms returns the IDs of the rooms to load at a start.
+// ListActiveRooms returns the IDs of the rooms to load at a start. They are in the order of their rows,
+// so that the load reads each block once.
 func (s *Store) ListActiveRooms() (roomIDs []string, err error) {
-	prefix := []byte{prefixActive}
+	prefix, hashes := []byte{prefixActive}, make(map[string][]byte)
 	err = s.scanRows(prefix, prefix, func(key, _ []byte) (bool, error) {
-		roomIDs = append(roomIDs, string(key[1:]))
+		roomID := string(key[1:])
+		hash := HashRoomID(roomID)
+		roomIDs, hashes[roomID] = append(roomIDs, roomID), hash[:]
 		return true, nil
 	})
+	slices.SortFunc(roomIDs, func(a, b string) int { return slices.Compare(hashes[a], hashes[b]) })
 	return roomIDs, err
 }
 
