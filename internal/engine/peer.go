@@ -111,6 +111,7 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 		p := e.ensurePeer(link.GetPeerName())
 		p.link, p.linkedAt, p.signedRenewalSentAt = link, e.now, 0
 		p.linkEpoch++
+		e.options.Router.ObserveLinkUp(p.Name)
 		e.returnRenewal(p)
 		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.
 		for shared := range p.origins {

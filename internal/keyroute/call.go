@@ -72,6 +72,8 @@ type Table struct {
 	handlesByAddress map[memberAddress]uint32
 	// endpoints has every attached endpoint, also those whose membership is not in the roster.
 	endpoints map[event.MembershipID]*Endpoint
+	// lastAddedAt is the addedAt of the newest member.
+	lastAddedAt clock.Time
 	// released collects the held messages that the running Update has made routable.
 	released []*heldMessage
 }
@@ -125,7 +127,7 @@ func (t *Table) AddMember(entry Member) {
 	if added == nil {
 		router := t.call.router
 		added = &member{home: router.getPeer(entry.OriginName), prefix: entry.MembershipID.GetPrefix(), addedAt: router.options.Clock.Now()}
-		t.byID[entry.MembershipID] = added
+		t.byID[entry.MembershipID], t.lastAddedAt = added, added.addedAt
 	} else {
 		delete(t.byHandle, added.Handle)
 	}

@@ -34,7 +34,7 @@ func (c *Call) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 	targets, delay := bundle.GetTargets(), c.table.getFlushDelay()
 	isRotation := c.isRotation(sender, len(targets), now)
 	if isRotation && c.table.getRotationDelay() >= rotationBatchDelay {
-		c.batchBundle(sender, bundle)
+		c.batchBundle(sender, bundle, now)
 		return
 	}
 	if isRotation || needsUrgentReport(bundle) {

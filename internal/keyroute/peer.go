@@ -41,6 +41,8 @@ type peer struct {
 	heldSize atomic.Int64
 	// backloggedUntil is the clock.Time until which the peer is sent no key request.
 	backloggedUntil atomic.Int64
+	// linkedAt is the clock.Time at which the latest link came up.
+	linkedAt atomic.Int64
 
 	// mutex guards the fields below.
 	mutex      sync.Mutex
@@ -112,6 +114,11 @@ func (p *peer) flush(clock.Time) {
 			p.router.metrics.countDrop(dropPeerUnavailable)
 		}
 	}
+}
+
+// ObserveLinkUp reports a new link to peerName, whose first keys may be overdue.
+func (r *Router) ObserveLinkUp(peerName string) {
+	r.getPeer(peerName).linkedAt.Store(int64(r.options.Clock.Now()))
 }
 
 // ObservePeerDelay takes a lower bound of when a payload of peerName's key lane was written. While

@@ -163,18 +163,12 @@ func (p *pendingReport) send() {
 			continue
 		}
 		message := newReportMessage(p.call.roomID, address.senderID[:], address.reportID, unconfirmedPrefixes)
-		if address.isUrgent || p.call.admitPromptReport() {
+		if address.isUrgent || p.call.router.promptReports.Allow() {
 			address.home.send(message)
 		} else {
 			address.home.sendDeferred(message)
 		}
 	}
-}
-
-// admitPromptReport reports whether a report that is not urgent is sent at once. In a large call it
-// always is, because it can let a sender switch keys before the deadline. It needs c.mutex.
-func (c *Call) admitPromptReport() bool {
-	return c.table.getFlushDelay() > MinFlushDelay || c.router.promptReports.Allow()
 }
 
 func newReportMessage(roomID string, senderID []byte, reportID uint32, unconfirmedPrefixes []uint64) *pb.KeyRouteMessage {
@@ -293,9 +287,12 @@ func (e *Endpoint) queueReport(destination *peer, reportID uint32, unconfirmedPr
 			e.hasUnconfirmedKey.Store(true)
 		}
 	}
+	flushDelay := e.call.table.getFlushDelay()
+	// In a large call, even a deferred report lets its sender switch keys before the deadline.
+	isLargeCall := flushDelay > MinFlushDelay
 	if reportID <= e.urgentReportID {
-		e.scheduleFlush(max(e.call.table.getFlushDelay(), smallRotationDelay))
-	} else if e.reportCount >= maxWaitingReportCount || e.call.admitPromptReport() {
+		e.scheduleFlush(max(flushDelay, smallRotationDelay))
+	} else if isLargeCall || e.reportCount >= maxWaitingReportCount || e.call.router.promptReports.Allow() {
 		e.scheduleFlush(deferredReportDelay)
 	}
 }

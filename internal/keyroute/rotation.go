@@ -19,6 +19,9 @@ const (
 	// rotationBatchDelay is the part of that wait that is spent in a rotationBatch, in calls large
 	// enough to wait so long.
 	rotationBatchDelay = 50 * time.Millisecond
+	// quietBatchDelay replaces it for rotations without urgent reports while nobody joins. Each batch
+	// then costs every device a write, which no roster delta shares.
+	quietBatchDelay = 180 * time.Millisecond
 	// maxBatchedKeyCount bounds a batch, to 2 MB of records.
 	maxBatchedKeyCount = 32 << 10
 
@@ -46,6 +49,8 @@ type rotationBatch struct {
 	keyCount     int
 	reports      []reportAddress
 	senders      []*member
+	// isPrompt is set once the batch is due within rotationBatchDelay.
+	isPrompt bool
 }
 
 // rotationSlot is the keys of one recipient.
@@ -66,12 +71,21 @@ type rotationBatcher struct {
 }
 
 // batchBundle needs c.mutex.
-func (c *Call) batchBundle(sender *member, bundle *pb.KeyRouteMessage) {
+func (c *Call) batchBundle(sender *member, bundle *pb.KeyRouteMessage, now clock.Time) {
 	c.rotations.mutex.Lock()
 	batch := c.rotations.batch
+	// P5: a rotation that a failover has delayed has no time left.
+	isOnNewLink := now.Sub(clock.Time(sender.home.linkedAt.Load())) < limits.KeyFreshness
+	isQuiet := bundle.GetCanDeferReport() && !isOnNewLink && now.Sub(c.table.lastAddedAt) > quietBatchDelay
 	if batch == nil {
 		batch = c.router.rotationBatches.Get().(*rotationBatch)
 		c.rotations.batch = batch
+		if isQuiet {
+			c.router.quietRotationTimeouts.push(c)
+		}
+	}
+	if !isQuiet && !batch.isPrompt {
+		batch.isPrompt = true
 		c.router.rotationTimeouts.push(c)
 	}
 	header, bundleID := encodeRecordHeader(sender, bundle), c.router.bundleCount.Add(1)
@@ -147,6 +161,6 @@ func (c *Call) queueBatch() {
 	}
 	queuing.finish()
 	clear(batch.slotByPrefix)
-	batch.slots, batch.keyCount, batch.reports, batch.senders = batch.slots[:0], 0, nil, nil
+	*batch = rotationBatch{slotByPrefix: batch.slotByPrefix, slots: batch.slots[:0]}
 	c.router.rotationBatches.Put(batch)
 }

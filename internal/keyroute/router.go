@@ -77,30 +77,32 @@ type Router struct {
 	// promptReports limits the reports that are sent at once although they are not urgent.
 	promptReports *rate.Limiter
 
-	flushes              *flushQueue
-	deferredFlushes      *delayQueue[*peer]
-	reportTimeouts       *delayQueue[*pendingReport]
-	activeReportTimeouts *delayQueue[*pendingReport]
-	rotationTimeouts     *delayQueue[*Call]
-	holdTimeouts         *delayQueue[*heldMessage]
+	flushes               *flushQueue
+	deferredFlushes       *delayQueue[*peer]
+	reportTimeouts        *delayQueue[*pendingReport]
+	activeReportTimeouts  *delayQueue[*pendingReport]
+	rotationTimeouts      *delayQueue[*Call]
+	quietRotationTimeouts *delayQueue[*Call]
+	holdTimeouts          *delayQueue[*heldMessage]
 }
 
 // New returns a Router. It needs Run to send what it batches.
 func New(options Options) *Router {
 	return &Router{
-		options:              options,
-		metrics:              newMetrics(options.Registerer),
-		splitters:            sync.Pool{New: func() any { return new(splitter) }},
-		rotationBatches:      sync.Pool{New: func() any { return &rotationBatch{slotByPrefix: map[uint64]int{}} }},
-		calls:                map[string]*Call{},
-		peers:                map[string]*peer{},
-		flushes:              newFlushQueue(),
-		reportTimeouts:       newDelayQueue[*pendingReport](options.Clock, acknowledgementTimeout),
-		activeReportTimeouts: newDelayQueue[*pendingReport](options.Clock, activeReportTimeout),
-		promptReports:        rate.NewLimiter(promptReportRate, promptReportBurst),
-		deferredFlushes:      newDelayQueue[*peer](options.Clock, deferredReportDelay),
-		rotationTimeouts:     newDelayQueue[*Call](options.Clock, rotationBatchDelay),
-		holdTimeouts:         newDelayQueue[*heldMessage](options.Clock, holdTimeout),
+		options:               options,
+		metrics:               newMetrics(options.Registerer),
+		splitters:             sync.Pool{New: func() any { return new(splitter) }},
+		rotationBatches:       sync.Pool{New: func() any { return &rotationBatch{slotByPrefix: map[uint64]int{}} }},
+		calls:                 map[string]*Call{},
+		peers:                 map[string]*peer{},
+		flushes:               newFlushQueue(),
+		reportTimeouts:        newDelayQueue[*pendingReport](options.Clock, acknowledgementTimeout),
+		activeReportTimeouts:  newDelayQueue[*pendingReport](options.Clock, activeReportTimeout),
+		promptReports:         rate.NewLimiter(promptReportRate, promptReportBurst),
+		deferredFlushes:       newDelayQueue[*peer](options.Clock, deferredReportDelay),
+		rotationTimeouts:      newDelayQueue[*Call](options.Clock, rotationBatchDelay),
+		quietRotationTimeouts: newDelayQueue[*Call](options.Clock, quietBatchDelay),
+		holdTimeouts:          newDelayQueue[*heldMessage](options.Clock, holdTimeout),
 	}
 }
 
@@ -112,6 +114,7 @@ func (r *Router) Run(ctx context.Context) {
 	goroutines.Go(func() { r.deferredFlushes.run(ctx, (*peer).endDeferral) })
 	goroutines.Go(func() { r.holdTimeouts.run(ctx, (*heldMessage).expire) })
 	goroutines.Go(func() { r.rotationTimeouts.run(ctx, (*Call).expireBatch) })
+	goroutines.Go(func() { r.quietRotationTimeouts.run(ctx, (*Call).expireBatch) })
 	r.flushes.run(ctx, r.options.Clock)
 	goroutines.Wait()
 }

@@ -452,6 +452,41 @@ func TestOnlyRotationsWaitLonger(t *testing.T) {
 	})
 }
 
+func TestDeferredRotationWaitsLongerOnlyInAQuietCall(t *testing.T) {
+	const memberCount = 1000
+	runCall(t, 2, memberCount, func(c *testCall) {
+		rotateKey := func(sender int, canDeferReport bool) {
+			bundle := c.makeBundle(sender, 7, listMembers(memberCount)...)
+			bundle.CanDeferReport = canDeferReport
+			if err := c.devices[sender].RouteBundle(bundle); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(rotationBatchDelay)
+			waitForFlushes()
+		}
+		time.Sleep(joinDuration + time.Second)
+		rotateKey(0, true)
+		rotateKey(2, true)
+		c.requireKeys(1)
+		time.Sleep(quietBatchDelay - 2*rotationBatchDelay)
+		c.requireKeys(1, 0, 2)
+
+		rotateKey(0, true)
+		rotateKey(2, false)
+		c.requireKeys(1, 0, 2)
+
+		time.Sleep(quietBatchDelay)
+		c.addMember(1, memberCount, true)
+		rotateKey(0, true)
+		c.requireKeys(1, 0)
+
+		time.Sleep(quietBatchDelay)
+		c.routers[1].ObserveLinkUp(formatServerName(0))
+		rotateKey(0, true)
+		c.requireKeys(1, 0)
+	})
+}
+
 func TestBatchedRotationKeepsOrderAndIsReported(t *testing.T) {
 	const memberCount = 1000
 	runCall(t, 2, memberCount, func(c *testCall) {
