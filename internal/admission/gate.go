@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"sync"
 	"time"
 )
 
@@ -21,9 +22,13 @@ type Gate struct {
 	groupSize      int
 	maxDelay       time.Duration
 	reader, writer *os.File
-	// turn is a mutex that guards remainingCount and the pipe.
-	turn           chan struct{}
-	remainingCount int
+	// turn is a mutex that guards the pipe.
+	turn chan struct{}
+
+	mutex sync.Mutex // guards the fields below
+	// groups has the channel of each waiting group, oldest first.
+	groups        []chan struct{}
+	lastGroupSize int
 }
 
 // NewGate returns a Gate for groups of groupSize. A group waits again for as long as its wait exceeds
@@ -42,24 +47,47 @@ func (g *Gate) Wait(ctx context.Context) error {
 		return nil
 	}
 	select {
-	case g.turn <- struct{}{}:
+	case <-g.joinGroup():
+		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	defer func() { <-g.turn }()
-	for g.remainingCount == 0 {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		start := time.Now()
-		g.waitForPoller()
-		runtime.Gosched()
-		if g.maxDelay == 0 || time.Since(start) <= g.maxDelay {
-			g.remainingCount = g.groupSize
-		}
+}
+
+// joinGroup returns a channel that is closed when the caller's group is admitted.
+func (g *Gate) joinGroup() <-chan struct{} {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.groups) == 0 {
+		go g.admitGroups()
 	}
-	g.remainingCount--
-	return nil
+	if len(g.groups) == 0 || g.lastGroupSize == g.groupSize {
+		g.groups, g.lastGroupSize = append(g.groups, make(chan struct{})), 0
+	}
+	g.lastGroupSize++
+	return g.groups[len(g.groups)-1]
+}
+
+// admitGroups runs for as long as a group waits.
+func (g *Gate) admitGroups() {
+	for hasGroup := true; hasGroup; {
+		for g.measurePass() > g.maxDelay && g.maxDelay != 0 {
+		}
+		g.mutex.Lock()
+		close(g.groups[0])
+		g.groups = g.groups[1:]
+		hasGroup = len(g.groups) > 0
+		g.mutex.Unlock()
+	}
+}
+
+// measurePass waits behind the present work, and returns how long that took.
+func (g *Gate) measurePass() time.Duration {
+	defer g.Suspend()()
+	start := time.Now()
+	g.waitForPoller()
+	runtime.Gosched()
+	return time.Since(start)
 }
 
 // Suspend makes callers wait until resume is called.

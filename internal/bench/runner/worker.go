@@ -23,6 +23,9 @@ import (
 // maxBacklogTime is how far a worker may be behind with its running devices and still start another.
 const maxBacklogTime = 50 * time.Millisecond
 
+// joinGroupSize is how many devices of small calls start together. A join of a large call is that much work alone.
+const joinGroupSize = 8
+
 // runWorker drives the assigned calls. Their devices stay connected until the process exits.
 func runWorker(ctx context.Context, task *assignment, parent *parentConnection) error {
 	wholePlan, err := plan.New(task.Scenario)
@@ -33,7 +36,7 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	if err != nil {
 		return err
 	}
-	joinGate, err := admission.NewGate(1, maxBacklogTime)
+	joinGate, err := admission.NewGate(max(1, joinGroupSize/max(task.MinThreadCount, 1)), maxBacklogTime)
 	if err != nil {
 		return err
 	}
