@@ -44,11 +44,13 @@ func Run(ctx context.Context, options Options) error {
 	defer heap.goroutines.Wait()
 	threads := threadPolicy{count: maxThreadCount, maxCount: maxThreadCount}
 	for {
-		dueAt := time.Now().Add(probeInterval)
+		start, startCPUTime := time.Now(), readCPUTime()
 		if (clock.System{}).Sleep(ctx, probeInterval) != nil || probe.Wait(ctx) != nil {
 			return nil //nolint:nilerr // The end of ctx is a normal shutdown.
 		}
-		count := max(threads.observeDelay(time.Since(dueAt)), options.MinThreadCount)
+		elapsed := time.Since(start)
+		load := (readCPUTime() - startCPUTime).Seconds() / elapsed.Seconds()
+		count := max(threads.observeProbe(elapsed-probeInterval, load), options.MinThreadCount)
 		isDue := heap.policy != nil && heap.observeHeap(readHeap())
 		if isDue || heap.isCollecting.Load() {
 			count = max(count, heap.countThreads())

@@ -17,10 +17,22 @@ func TestThreadsFollowTheDelay(t *testing.T) {
 	} {
 		count := 0
 		for range step.probeCount {
-			count = policy.observeDelay(step.delay)
+			count = policy.observeProbe(step.delay, 0)
 		}
 		if count != step.expectedCount {
 			t.Fatalf("step %d: %d threads, expected %d", index, count, step.expectedCount)
+		}
+	}
+}
+
+func TestBusyThreadsStay(t *testing.T) {
+	for load, expected := range map[float64]int{0.7: 1, 0.9: 2, 3: 4, 3.5: 8} {
+		policy := threadPolicy{count: 8, maxCount: 8}
+		for range 10 * calmProbeCount {
+			policy.observeProbe(0, load)
+		}
+		if policy.count != expected {
+			t.Errorf("%d threads at a load of %v, expected %d", policy.count, load, expected)
 		}
 	}
 }
