@@ -27,8 +27,8 @@ type joinRequest struct {
 	// boundAt is when the request began to wait for its snapshot.
 	boundAt clock.Time
 	id      event.MembershipID
-	// isLeaseProven is set if no earlier run can have fired the membership's lease.
-	isLeaseProven bool
+	// confirmedAt is a lower bound of when the device got its last confirmation.
+	confirmedAt clock.Time
 }
 
 func (j *joinRequest) isVoid() bool { return j.session.join != j }
@@ -56,7 +56,7 @@ func (s *session) handleJoin(requestID uint32, message *pb.Join, writtenAt clock
 	}
 	request.id = event.ComputeMembershipID(message.RoomId, s.userID, s.deviceID, message.PublicKey)
 	e := s.engine
-	request.isLeaseProven = e.isLeaseProven(message, writtenAt)
+	request.confirmedAt = writtenAt.Add(-time.Duration(message.UnconfirmedMs) * time.Millisecond)
 	return s.engine.updateForDevice(func() error {
 		if s.membership != nil && s.membership.room.id != message.RoomId {
 			return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.id)

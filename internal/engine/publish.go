@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/keyroute"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -17,6 +18,9 @@ const (
 	minDeltaDelay = 32 * time.Millisecond
 	// maxResumeWait is how long a resume waits for the other local devices of its call.
 	maxResumeWait = 1500 * time.Millisecond
+	// While resumes keep arriving, it waits on until its device's last confirmation is maxConfirmationAge
+	// old. Serving part of a call makes its senders rotate, which takes the CPU from the other handshakes.
+	maxConfirmationAge = limits.KeyValidity - 3*time.Second
 )
 
 // publishedMember is an entry as devices have been told of it.
@@ -138,7 +142,12 @@ func (e *Engine) isResumeDue(r *room) bool {
 		return false
 	}
 	isComplete := len(r.subscribers)+len(r.awaitingSnapshot) >= r.own.entries.CountEntries()
-	return e.readiness.isReady || isComplete || e.now.Sub(r.awaitingSnapshot[0].boundAt) >= maxResumeWait
+	if e.readiness.isReady || isComplete {
+		return true
+	}
+	isUrgent := func(request *joinRequest) bool { return e.now.Sub(request.confirmedAt) >= maxConfirmationAge }
+	return e.now.Sub(r.awaitingSnapshot[0].boundAt) >= maxResumeWait &&
+		(e.now.Sub(e.readiness.grace.lastResumeAt) >= tickInterval || slices.ContainsFunc(r.awaitingSnapshot, isUrgent))
 }
 
 // subscribeJoiners answers the joins whose entries are shown. The others wait for the next renewal.

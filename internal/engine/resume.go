@@ -1,12 +1,8 @@
 package engine
 
 import (
-	"time"
-
-	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/limits"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // This file decides which memberships of earlier runs go on. The disk may have lost their leaves, so
@@ -24,7 +20,7 @@ func (e *Engine) recordResume(m *membership, request *joinRequest) {
 	e.countResume(m)
 	switch {
 	case !m.entry.IsUnconfirmed():
-	case m.isNew || request.isLeaseProven || e.getLogStatus() == mirror.LogIntact:
+	case m.isNew || e.isLeaseProven(request) || e.getLogStatus() == mirror.LogIntact:
 		e.confirmMembership(m)
 	case !m.isAwaitingLogStatus:
 		m.isAwaitingLogStatus = true
@@ -32,11 +28,9 @@ func (e *Engine) recordResume(m *membership, request *joinRequest) {
 	}
 }
 
-// isLeaseProven reports whether the device that wrote join at writtenAt still had a running lease
-// when this run started.
-func (e *Engine) isLeaseProven(join *pb.Join, writtenAt clock.Time) bool {
-	unconfirmedDuration := time.Duration(join.UnconfirmedMs) * time.Millisecond
-	return unconfirmedDuration-writtenAt.Sub(e.options.StartedAt) < maxUnconfirmedDuration
+// isLeaseProven reports whether the device of request still had a running lease when this run started.
+func (e *Engine) isLeaseProven(request *joinRequest) bool {
+	return e.options.StartedAt.Sub(request.confirmedAt) < maxUnconfirmedDuration
 }
 
 // recordLostEvent runs before an own event that the disk lacked is stored. That destroys the evidence of
