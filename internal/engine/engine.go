@@ -281,7 +281,7 @@ func (e *Engine) lock() error {
 	}
 	previous := e.now
 	e.now = e.options.Clock.Now()
-	if e.readiness.outage.loadedAt != 0 {
+	if isLoaded := e.readiness.grace.minEndsAt != 0; isLoaded {
 		e.detectStall(e.now.Sub(previous))
 	}
 	return nil

@@ -118,3 +118,17 @@ func TestKeyThatAPeerDroppedInAShortOutageIsRepeatedAtItsEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestEachOfSeveralPausesBeginsAGracePeriod(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		for range 2 {
+			a.disconnect()
+			outages["pause"](f)
+			time.Sleep(time.Second)
+			f.Network.HealAll()
+			f.waitUntil(10*time.Second, f.verifyCall(a, b))
+		}
+		f.requireSameMembership(a)
+	})
+}
