@@ -22,13 +22,13 @@ type Gate struct {
 	groupSize      int
 	maxDelay       time.Duration
 	reader, writer *os.File
-	// turn is a mutex that guards the pipe.
-	turn chan struct{}
 
 	mutex sync.Mutex // guards the fields below
 	// groups has the channel of each waiting group, oldest first.
 	groups        []chan struct{}
 	lastGroupSize int
+	// isPassing is set while runPass runs, which owns the pipe.
+	isPassing, isSuspended bool
 }
 
 // NewGate returns a Gate for groups of groupSize. A group waits again for as long as its wait exceeds
@@ -38,7 +38,7 @@ func NewGate(groupSize int, maxDelay time.Duration) (*Gate, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create an admission gate: %w", err)
 	}
-	return &Gate{groupSize: groupSize, maxDelay: maxDelay, reader: reader, writer: writer, turn: make(chan struct{}, 1)}, nil
+	return &Gate{groupSize: groupSize, maxDelay: maxDelay, reader: reader, writer: writer}, nil
 }
 
 // Wait returns when the caller is admitted, or the error of ctx.
@@ -58,45 +58,51 @@ func (g *Gate) Wait(ctx context.Context) error {
 func (g *Gate) joinGroup() <-chan struct{} {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(g.groups) == 0 {
-		go g.admitGroups()
-	}
 	if len(g.groups) == 0 || g.lastGroupSize == g.groupSize {
 		g.groups, g.lastGroupSize = append(g.groups, make(chan struct{})), 0
 	}
 	g.lastGroupSize++
+	g.startPass()
 	return g.groups[len(g.groups)-1]
 }
 
-// admitGroups runs for as long as a group waits.
-func (g *Gate) admitGroups() {
-	for hasGroup := true; hasGroup; {
-		for g.measurePass() > g.maxDelay && g.maxDelay != 0 {
-		}
-		g.mutex.Lock()
-		close(g.groups[0])
-		g.groups = g.groups[1:]
-		hasGroup = len(g.groups) > 0
-		g.mutex.Unlock()
+// startPass needs g.mutex.
+func (g *Gate) startPass() {
+	if len(g.groups) > 0 && !g.isPassing && !g.isSuspended {
+		g.isPassing = true
+		go g.runPass()
 	}
 }
 
-// measurePass waits behind the present work, and returns how long that took.
-func (g *Gate) measurePass() time.Duration {
-	defer g.Suspend()()
+// runPass waits behind the present work, and admits the oldest group unless that took too long.
+func (g *Gate) runPass() {
 	start := time.Now()
 	g.waitForPoller()
 	runtime.Gosched()
-	return time.Since(start)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.maxDelay == 0 || time.Since(start) <= g.maxDelay {
+		close(g.groups[0])
+		g.groups = g.groups[1:]
+	}
+	g.isPassing = false
+	g.startPass()
 }
 
-// Suspend makes callers wait until resume is called.
+// Suspend makes later callers wait until resume is called.
 func (g *Gate) Suspend() (resume func()) {
+	g.setSuspended(true)
+	return func() { g.setSuspended(false) }
+}
+
+func (g *Gate) setSuspended(isSuspended bool) {
 	if g == nil {
-		return func() {}
+		return
 	}
-	g.turn <- struct{}{}
-	return func() { <-g.turn }
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isSuspended = isSuspended
+	g.startPass()
 }
 
 // waitForPoller makes the pipe readable and waits for the poller to report that, which it does in order
