@@ -52,7 +52,7 @@ func Run(ctx context.Context, options Options) error {
 		load := (readCPUTime() - startCPUTime).Seconds() / elapsed.Seconds()
 		count := max(threads.observeProbe(elapsed-probeInterval, load), options.MinThreadCount)
 		isDue := heap.policy != nil && heap.observeHeap(readHeap())
-		if isDue || heap.isCollecting.Load() {
+		if isDue || heap.runningCount.Load() > 0 {
 			count = max(count, heap.countThreads())
 		}
 		if runtime.GOMAXPROCS(min(count, maxThreadCount)); isDue {

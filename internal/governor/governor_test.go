@@ -46,6 +46,7 @@ func TestCollectionsFollowThePolicy(t *testing.T) {
 		{heapSample{0, heapSizePerThread, 1000}, false},
 		{heapSample{0, heapSizePerThread, 1099}, false},
 		{heapSample{0, heapSizePerThread, 1100}, true},
+		{heapSample{0, heapSizePerThread, 1200}, false},
 		{heapSample{1, 2 * heapSizePerThread, 1300}, false},
 		{heapSample{1, 2 * heapSizePerThread, 1499}, false},
 		{heapSample{1, 2 * heapSizePerThread, 1500}, true},

@@ -41,30 +41,35 @@ type collector struct {
 	policy  GarbagePolicy
 	hasGoal bool
 	// base is the first sample after the last collection, and garbageSize the policy's answer to it.
-	base         heapSample
-	garbageSize  int64
-	isCollecting atomic.Bool
+	base        heapSample
+	garbageSize int64
+	// isMarking is set from the start of a collection until a sample shows its result.
+	isMarking bool
+	// runningCount counts the calls of runtime.GC. One that is still sweeping must not delay the next.
+	runningCount atomic.Int32
 	goroutines   sync.WaitGroup
 }
 
 // observeHeap reports whether to call startCollection.
 func (c *collector) observeHeap(sample heapSample) bool {
 	if sample.collectionCount != c.base.collectionCount || c.garbageSize == 0 {
-		c.base, c.garbageSize = sample, c.policy(sample.liveSize)
+		c.base, c.garbageSize, c.isMarking = sample, c.policy(sample.liveSize), false
 		if c.hasGoal {
 			debug.SetGCPercent(int(goalPercent * c.garbageSize / max(sample.liveSize, minHeapSize)))
 		}
 	}
-	return !c.isCollecting.Load() && sample.allocatedSize-c.base.allocatedSize >= c.garbageSize
+	isDue := !c.isMarking && sample.allocatedSize-c.base.allocatedSize >= c.garbageSize
+	c.isMarking = c.isMarking || isDue
+	return isDue
 }
 
 // countThreads returns the threads that a collection needs.
 func (c *collector) countThreads() int { return 1 + int(c.base.liveSize/heapSizePerThread) }
 
 func (c *collector) startCollection() {
-	c.isCollecting.Store(true)
+	c.runningCount.Add(1)
 	c.goroutines.Go(func() {
-		defer c.isCollecting.Store(false)
+		defer c.runningCount.Add(-1)
 		runtime.GC()
 	})
 }
