@@ -236,7 +236,7 @@ func (f *testFederation) revokeServer(name string) {
 }
 
 func (s *testServer) countControlUnits(roomID, serverName string) int {
-	return inspectRoom(s, roomID, func(r *room) int { return r.control.usage.originUnitCounts[serverName] })
+	return inspectRoom(s, roomID, func(r *room) int { return r.control.usage.countUnits(serverName) })
 }
 
 // The colluders also leave server b with 30 times as many missing parents as one request names.

@@ -35,6 +35,8 @@ type controlGraph struct {
 	changes []roomgraph.Change
 	// tasks is nil until the graph is large.
 	tasks *graphTasks
+	// taskCounts is nil until adoptGraph.
+	taskCounts *taskCounts
 	// hasTime is that of the last runTask or resumeTask.
 	hasTime func() bool
 
@@ -63,11 +65,11 @@ func hasUnlimitedTime() bool { return true }
 
 func (g *controlGraph) isKnown(id event.ID) bool { return g.Has(id) || g.waiting.findEvent(id) != 0 }
 
-// add attaches a new event and, while hasTime holds, all that waited for it. A local event must have
-// passed prepare in the same hold of the mutex.
-func (g *controlGraph) add(added *event.Event, isLocal bool, hasTime func() bool) []roomgraph.Change {
+// add attaches a new event and, while hasTime holds, all that waited for it. An urgent event starts at
+// once, and the graph must be neither busy nor full.
+func (g *controlGraph) add(added *event.Event, isUrgent bool, hasTime func() bool) []roomgraph.Change {
 	g.usage.chargeEvent(added, g.LocalServer)
-	if isLocal || (hasTime() && !g.IsFull() && !g.isBusy() && !g.isReserved()) {
+	if isUrgent || (hasTime() && !g.IsFull() && !g.isBusy() && !g.isReserved() && g.hasTaskCapacity(false)) {
 		var index waitingIndex
 		if g.usage.isLarge() {
 			index = g.addWaiting(added) // It waits while its task is suspended.
@@ -89,7 +91,7 @@ func (g *controlGraph) add(added *event.Event, isLocal bool, hasTime func() bool
 func (g *controlGraph) advance(hasTime func() bool) []roomgraph.Change {
 	if g.isBusy() {
 		g.resumeTask(hasTime)
-	} else if g.endReservation(); g.canAdvance() {
+	} else if g.endReservation(); g.canAdvance() && g.hasTaskCapacity(false) {
 		g.runTask(hasTime, func() { g.attachReady(nil, false) })
 	}
 	return g.takeChanges()
@@ -202,7 +204,7 @@ func (g *controlGraph) restoreSuspendedEvent(id event.ID) {
 // those of the room's previous graph.
 func (e *Engine) adoptGraph(r *room) {
 	graph := r.control
-	graph.changes = nil
+	graph.changes, graph.taskCounts = nil, &e.taskCounts
 	graph.EnablePaging(e.graphPages)
 	e.graphPages.Trim()
 	graph.findStored, graph.chargePending = func(id event.ID) *event.Event { return e.findControlEvent(r.hash, id) }, e.chargePending

@@ -126,10 +126,16 @@ func BenchmarkRestart(b *testing.B) {
 				h.storeEvents(opened)
 			}
 			var loaded *Engine
+			var longestWait time.Duration
 			for b.Loop() {
 				loaded = loadEngine(opened)
-				loaded.loaders.Wait()
+				for loadedCount := 0; loadedCount == 0; time.Sleep(time.Millisecond) {
+					startedAt := time.Now()
+					loadedCount = loaded.GetStatus().LoadedRoomCount
+					longestWait = max(longestWait, time.Since(startedAt))
+				}
 			}
+			b.ReportMetric(float64(longestWait.Milliseconds()), "ms/hold")
 			time.Sleep(time.Second) // The page writes finish.
 			loadedSize := readHeapSize()
 			if len(loaded.rooms) != shape.roomCount {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -97,6 +98,9 @@ func (e *Engine) applyAwaited(writer *origin, awaited *event.Event, source event
 	return true
 }
 
+// exhaustedUnitCount replaces a count in Engine.revokedUnitCounts that has reached its limit.
+const exhaustedUnitCount = math.MaxInt32
+
 // admitAwaited applies the hard limit. A refusal can split the room, so revoking the origin must end it: each
 // run takes up to another hard limit of revoked origins' events. A mirror has only what was admitted once.
 func (e *Engine) admitAwaited(writer *origin, awaited *event.Event, source eventSource) bool {
@@ -112,6 +116,10 @@ func (e *Engine) admitAwaited(writer *origin, awaited *event.Event, source event
 		e.markTimed(r)
 		return false
 	case e.revokedUnitCounts[r.hash]+unitCount > r.control.usage.getHardLimit():
+		if e.revokedUnitCounts[r.hash] != exhaustedUnitCount {
+			e.options.Logger.Warn("the room refuses further events of revoked servers until the next start", "room", r.id)
+		}
+		e.revokedUnitCounts[r.hash] = exhaustedUnitCount
 		return false
 	}
 	e.revokedUnitCounts[r.hash] += unitCount

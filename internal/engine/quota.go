@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -39,22 +41,40 @@ func countControlUnits(counted *event.Event) int {
 
 // quotaUsage is the units that the stored control events of one room use.
 type quotaUsage struct {
-	originUnitCounts map[string]int
+	// origins is a slice because a map would add 200 bytes to each small room.
+	origins []originUsage
 	// userUnitCounts has local users only, and is nil until this server reaches getUserCountingStart.
 	userUnitCounts map[string]int
 	suspendedCount int
 	totalCount     int
 }
 
+type originUsage struct {
+	name      string
+	unitCount int
+}
+
+func (u *quotaUsage) findOrigin(serverName string) int {
+	return slices.IndexFunc(u.origins, func(candidate originUsage) bool { return candidate.name == serverName })
+}
+
+func (u *quotaUsage) countUnits(serverName string) int {
+	if index := u.findOrigin(serverName); index >= 0 {
+		return u.origins[index].unitCount
+	}
+	return 0
+}
+
 func (u *quotaUsage) chargeEvent(charged *event.Event, localServer string) {
 	origin, unitCount := charged.Stream.Origin, countControlUnits(charged)
 	wasSuspended := u.isSuspended(origin)
-	if u.originUnitCounts == nil {
-		u.originUnitCounts = make(map[string]int)
+	index := u.findOrigin(origin)
+	if index < 0 {
+		index, u.origins = len(u.origins), append(u.origins, originUsage{name: origin})
 	}
-	u.originUnitCounts[origin] += unitCount
+	u.origins[index].unitCount += unitCount
 	u.totalCount += unitCount
-	switch total := u.originUnitCounts[origin]; {
+	switch total := u.countUnits(origin); {
 	case wasSuspended:
 	case total > int(originControlQuota):
 		u.suspendedCount++
@@ -70,7 +90,7 @@ func (u *quotaUsage) chargeEvent(charged *event.Event, localServer string) {
 func (u *quotaUsage) isLarge() bool { return u.totalCount > int(originControlQuota)/16 }
 
 func (u *quotaUsage) isSuspended(serverName string) bool {
-	return u.suspendedCount > 0 && u.originUnitCounts[serverName] > int(originControlQuota)
+	return u.suspendedCount > 0 && u.countUnits(serverName) > int(originControlQuota)
 }
 
 // getUnawaitedLimit is the most that a server takes of one origin unless another origin built on it.
@@ -79,7 +99,7 @@ func (q controlQuota) getUnawaitedLimit() int { return int(q) + limits.MaxEventS
 // getHardLimit bounds the units that all origins together have beyond getUnawaitedLimit. One misbehaving
 // origin cannot exceed it, even if each other writer builds on different events.
 func (u *quotaUsage) getHardLimit() int {
-	return (len(u.originUnitCounts) - 1) * originControlQuota.getUnawaitedLimit()
+	return (len(u.origins) - 1) * originControlQuota.getUnawaitedLimit()
 }
 
 func (u *quotaUsage) isWithinHardLimit(awaited *event.Event) bool {
@@ -87,8 +107,9 @@ func (u *quotaUsage) isWithinHardLimit(awaited *event.Event) bool {
 		return true
 	}
 	excessCount := 0
-	for serverName, unitCount := range u.originUnitCounts {
-		if serverName == awaited.Stream.Origin {
+	for _, writer := range u.origins {
+		unitCount := writer.unitCount
+		if writer.name == awaited.Stream.Origin {
 			unitCount += countControlUnits(awaited)
 		}
 		excessCount += max(unitCount-originControlQuota.getUnawaitedLimit(), 0)
@@ -104,7 +125,7 @@ func (u *quotaUsage) isRefused(checked event.Stream) bool {
 // checkLocalEvent refuses a control event of this server that would exceed one of its own limits.
 func (u *quotaUsage) checkLocalEvent(checked *event.Event, creator string) error {
 	body, unitCount := checked.Body, countControlUnits(checked)
-	writer, usedCount := body.Origin, u.originUnitCounts[body.Origin]
+	writer, usedCount := body.Origin, u.countUnits(body.Origin)
 	limit, userLimit := originControlQuota.selectLimits(body, creator)
 	if userCount := u.userUnitCounts[body.Sender]; userCount+unitCount > userLimit {
 		writer, usedCount, limit = body.Sender, userCount, userLimit

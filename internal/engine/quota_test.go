@@ -156,7 +156,7 @@ func TestHonestServerStopsBelowItsQuota(t *testing.T) {
 					break
 				}
 			}
-			return inspectRoom(a, roomID, func(r *room) int { return r.control.usage.originUnitCounts["a"] })
+			return inspectRoom(a, roomID, func(r *room) int { return r.control.usage.countUnits("a") })
 		}
 		createJoin := func(userID string) *pb.Event {
 			return newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")
@@ -208,7 +208,7 @@ func TestModeratorsCannotUseUpTheReserveForModeration(t *testing.T) {
 			for range testControlQuota {
 				_ = banUser(moderator, "@target:a") // The usage shows how many were refused.
 			}
-			actual = append(actual, inspectRoom(a, roomID, func(r *room) int { return r.control.usage.originUnitCounts["a"] }))
+			actual = append(actual, inspectRoom(a, roomID, func(r *room) int { return r.control.usage.countUnits("a") }))
 		}
 		if expected := []int{128, 192, 256, 320, 384, 384, 384, 384}; !slices.Equal(actual, expected) {
 			t.Errorf("the moderators were refused at %v units, expected %v", actual, expected)

@@ -3,7 +3,9 @@ package engine
 import (
 	"cmp"
 	"iter"
+	"math/bits"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -11,7 +13,30 @@ import (
 // coroutine that runs only under the mutex, and that is suspended until the next tick once the hold has no
 // time left. Meanwhile the call goes on, peers' control events wait, and local ones get a *busyError.
 
+// maxSuspendedUnitCount is the size of the graphs of one class, together, from which no further task
+// starts for a peer. A suspended task holds memory in proportion to its graph.
+const maxSuspendedUnitCount = 1 << 18
+
+// taskCounts counts an engine's tasks by size class, so that no graph delays a much smaller one.
+type taskCounts [32]int
+
+// getSizeClass is equal for graphs within a factor of 4.
+func (g *controlGraph) getSizeClass() int { return bits.Len(uint(g.usage.totalCount)) / 2 }
+
+// hasTaskCapacity lets a local request exceed maxSuspendedUnitCount by one task.
+func (g *controlGraph) hasTaskCapacity(isLocal bool) bool {
+	if !g.usage.isLarge() {
+		return true
+	}
+	count := g.taskCounts[g.getSizeClass()]
+	if isLocal {
+		count--
+	}
+	return count*g.usage.totalCount < maxSuspendedUnitCount
+}
+
 type graphTasks struct {
+	sizeClass int
 	// resume and stop are nil unless a task has started and not ended.
 	resume func() (struct{}, bool)
 	stop   func()
@@ -49,7 +74,8 @@ func (g *controlGraph) runTask(hasTime func() bool, work func()) {
 		work()
 		return
 	}
-	g.tasks = &graphTasks{}
+	g.tasks = &graphTasks{sizeClass: g.getSizeClass()}
+	g.taskCounts[g.tasks.sizeClass]++
 	g.tasks.resume, g.tasks.stop = iter.Pull(func(suspend func(struct{}) bool) {
 		defer func() {
 			g.Yield = nil
@@ -85,6 +111,7 @@ func (g *controlGraph) endTask() {
 		return
 	}
 	g.tasks.stop()
+	g.taskCounts[g.tasks.sizeClass]--
 	if g.tasks.resume, g.tasks.stop = nil, nil; g.isReserved() {
 		close(g.tasks.reservation.done)
 	}
@@ -92,9 +119,13 @@ func (g *controlGraph) endTask() {
 
 // prepare is Prepare within hasTime. After a *busyError, the caller must not use body again.
 func (g *controlGraph) prepare(body *pb.Event, hasTime func() bool) error {
-	var err error
-	if !g.isBusy() {
-		g.runTask(hasTime, func() { err = g.Prepare(body) })
+	err := g.checkIdle(body.RoomId)
+	if err != nil {
+		return err
 	}
+	if !g.hasTaskCapacity(true) {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "the server is computing the state of other rooms as large as %s", body.RoomId)
+	}
+	g.runTask(hasTime, func() { err = g.Prepare(body) })
 	return cmp.Or(g.checkIdle(body.RoomId), err)
 }

@@ -67,3 +67,26 @@ func TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents(t *testing.T) {
 		})
 	}
 }
+
+func TestSuspendedTasksAreBoundedForEachSizeClass(t *testing.T) {
+	counts := &taskCounts{}
+	newGraph := func(unitCount int) *controlGraph {
+		graph := newControlGraph("")
+		graph.taskCounts, graph.usage.totalCount = counts, unitCount
+		return graph
+	}
+	large, small := newGraph(maxSuspendedUnitCount), newGraph(maxSuspendedUnitCount/4)
+	expectCapacity := func(expected [3]bool) {
+		t.Helper()
+		if actual := [3]bool{large.hasTaskCapacity(false), large.hasTaskCapacity(true), small.hasTaskCapacity(false)}; actual != expected {
+			t.Errorf("the capacity for a peer, a local request and a smaller graph is %v, expected %v", actual, expected)
+		}
+	}
+	defer expectCapacity([3]bool{true, true, true})
+	for _, expected := range [][3]bool{{false, true, true}, {false, false, true}} {
+		suspended := newGraph(maxSuspendedUnitCount)
+		suspended.runTask(func() bool { return false }, func() { suspended.Yield() })
+		defer suspended.endTask()
+		expectCapacity(expected)
+	}
+}

@@ -43,7 +43,7 @@ type pageGroup struct {
 }
 
 // Attach lets cache evict the present and future pages. A second call moves them from a Cache, which
-// must not be used again, to the one that it was forked from.
+// must not be used again, to the one that it was forked from. cache may be nil for an empty array.
 func (t *pageTable) Attach(cache *Cache) {
 	t.cache = cache
 	t.enqueueResidentPages(t.entries, 0)
@@ -121,7 +121,7 @@ func (t *pageTable) appendPage() {
 // findUsedPage is the part of getPage that can be inlined. It returns nil unless the page's isUsed is set.
 func (t *pageTable) findUsedPage(pageIndex uint32) *Page {
 	var entry *pageEntry
-	if pageIndex < directPageCount {
+	if int(pageIndex) < len(t.entries) {
 		entry = &t.entries[pageIndex]
 	} else if entries := (*t.groups)[(pageIndex-directPageCount)/groupPageCount].entries; entries != nil {
 		entry = &entries[pageIndex%groupPageCount]

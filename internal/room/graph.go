@@ -120,7 +120,13 @@ type pagedArray interface {
 }
 
 func (g *Graph) listArrays() []pagedArray {
-	return []pagedArray{&g.nodes, &g.nodesByID, &g.parents, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks, &g.contents, &g.removals}
+	arrays := []pagedArray{&g.nodes, &g.nodesByID, &g.parents, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks, &g.contents, &g.removals}
+	for _, origin := range g.origins {
+		if origin.surplus != nil {
+			arrays = append(arrays, &origin.surplus.indexes)
+		}
+	}
+	return arrays
 }
 
 // EnablePaging lets cache evict the parts of the graph that are not in use. From then on any method

@@ -5,6 +5,8 @@ import (
 	"container/heap"
 	"slices"
 	"strings"
+
+	"github.com/rollcall/rollcall/internal/paged"
 )
 
 // Each head slows every later event, so only some heads of an origin are resolved: those with the
@@ -25,26 +27,42 @@ type originHeads struct {
 
 // surplusHeap has the lowest ID first. Elements after the first may have ceased to be heads.
 type surplusHeap struct {
-	graph   *Graph
-	indexes []nodeIndex
+	graph *Graph
+	// indexes has the heap in its first length elements.
+	indexes paged.Array[uint32, nodeIndex]
+	length  int
 }
 
-func (h *surplusHeap) Len() int       { return len(h.indexes) }
-func (h *surplusHeap) Swap(i, j int)  { h.indexes[i], h.indexes[j] = h.indexes[j], h.indexes[i] }
-func (h *surplusHeap) Push(index any) { h.indexes = append(h.indexes, index.(nodeIndex)) }
+func (h *surplusHeap) getElement(i int) *nodeIndex { return h.indexes.At(uint32(i)) }
 
-func (h *surplusHeap) Less(i, j int) bool { return h.graph.compareIDs(h.indexes[i], h.indexes[j]) < 0 }
+func (h *surplusHeap) Len() int { return h.length }
+
+func (h *surplusHeap) Less(i, j int) bool {
+	return h.graph.compareIDs(*h.getElement(i), *h.getElement(j)) < 0
+}
+
+func (h *surplusHeap) Swap(i, j int) {
+	first, second := h.getElement(i), h.getElement(j)
+	*first, *second = *second, *first
+}
+
+func (h *surplusHeap) Push(index any) {
+	if h.length++; h.length > int(h.indexes.Len()) {
+		h.indexes.Grow(1)
+	}
+	*h.getElement(h.length - 1) = index.(nodeIndex)
+}
 
 func (h *surplusHeap) Pop() any {
-	last := h.indexes[len(h.indexes)-1]
-	h.indexes = h.indexes[:len(h.indexes)-1]
-	return last
+	h.length--
+	return *h.getElement(h.length)
 }
 
 // skipToHead removes elements until the first is a head, and reports whether there is one.
 func (h *surplusHeap) skipToHead() bool {
-	for h.Len() > 0 && h.graph.nodes.At(h.indexes[0]).hasAcceptedDescendant {
+	for h.Len() > 0 && h.graph.nodes.At(*h.getElement(0)).hasAcceptedDescendant {
 		heap.Pop(h)
+		h.graph.countStep()
 	}
 	return h.Len() > 0
 }
@@ -83,9 +101,6 @@ func (g *Graph) selectHeads(serverName string, added nodeIndex) {
 // selectOriginHeads relies on the selection having been right before added, which can displace only
 // the selected head with the greatest ID.
 func (g *Graph) selectOriginHeads(origin *originHeads, added nodeIndex) {
-	if origin.surplus == nil {
-		origin.surplus = &surplusHeap{graph: g}
-	}
 	selectedCount, greatest := 0, noNode
 	for _, head := range g.heads {
 		if g.getOrigin(head) != origin.name {
@@ -95,7 +110,15 @@ func (g *Graph) selectOriginHeads(origin *originHeads, added nodeIndex) {
 			greatest = head
 		}
 	}
-	g.heads = slices.DeleteFunc(g.heads, func(head nodeIndex) bool {
+	if origin.surplus == nil {
+		if selectedCount <= g.maxOriginHeadCount {
+			return
+		}
+		origin.surplus = &surplusHeap{graph: g}
+		origin.surplus.indexes.Attach(g.cache)
+	}
+	// A copy, because g.heads must not be empty at a Yield.
+	heads := slices.DeleteFunc(slices.Clone(g.heads), func(head nodeIndex) bool {
 		if head != greatest && (head != added || g.getOrigin(head) != origin.name) {
 			return false
 		}
@@ -104,9 +127,10 @@ func (g *Graph) selectOriginHeads(origin *originHeads, added nodeIndex) {
 		return true
 	})
 	for ; selectedCount < g.maxOriginHeadCount && origin.surplus.skipToHead(); selectedCount++ {
-		g.heads = append(g.heads, heap.Pop(origin.surplus).(nodeIndex))
+		heads = append(heads, heap.Pop(origin.surplus).(nodeIndex))
 	}
-	if !origin.surplus.skipToHead() {
+	if g.heads = heads; !origin.surplus.skipToHead() {
+		origin.surplus.indexes.Release()
 		origin.surplus = nil
 	}
 }

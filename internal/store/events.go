@@ -140,6 +140,9 @@ func (s *Store) readEvents(prefix []byte, remainingSize *int) (events []*event.E
 			return false, ErrRoomTooLarge
 		}
 		decoded, err := decodeEvent(value)
+		if err == nil && decoded.Stream.Class == event.ClassCall {
+			decoded.Signed = nil // It can be padded to 8 KiB.
+		}
 		events = append(events, decoded)
 		return true, err
 	})

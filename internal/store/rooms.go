@@ -22,7 +22,8 @@ type Room struct {
 	// IsPartial is set if the control events were not read.
 	IsPartial     bool
 	ControlEvents []*event.Event
-	LiveEntries   []*event.Event
+	// LiveEntries have no Signed.
+	LiveEntries []*event.Event
 	// GraphSnapshot is the last value of PutGraphSnapshot, or nil.
 	GraphSnapshot []byte
 }
