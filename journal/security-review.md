@@ -130,7 +130,7 @@ of each tick, so a long history delays its room once, by about 1 s for 20,000 ev
 
 The third round left one finding open: two colluding servers could store any number of events, and 1,300 of them put
 195 MiB of bodies in memory. A further model added a hard limit and moved excess bodies to disk; see
-[awaited-events](awaited-events.md). The fifth round checked that fix, and what it leaves is under "Still open".
+[awaited-events](awaited-events.md). The fifth round checked that fix, and the seventh closed what it left.
 
 ### The third round's fixes
 
@@ -182,8 +182,43 @@ It found two defects, both when a page write fails during a load:
   instead of waiting for disk space. A failed load now returns the store's first error.
 
 The first version of that test passed without the fix, because those reads ended the load. It now has a second store.
-`expectEqualGraphs` compares the elements of `parents` instead of its pages, so that it accepts a paged graph. Nobody has
-reviewed these changes.
+`expectEqualGraphs` compares the elements of `parents` instead of its pages, so that it accepts a paged graph. The seventh
+round checked these changes.
+
+## Seventh round
+
+A further model took the two findings that were still open: memory and stalls in proportion to a graph, and the split of
+a room. [large-graphs](large-graphs.md) has the options and measurements. Nobody has reviewed these changes yet. Each test
+below fails when its fix is taken out.
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| A waiting event kept 320 bytes, and a load a header for each event | A paged index, and loads that read 1 MiB at a time | `TestIndexOfWaitingEventsLeavesMemory` |
+| New: the quota counted the users of every origin, 1.2 MiB for 40,000 joins | Only local users are counted | The same |
+| Page tables kept 2.8% of the evicted bytes | They are paged too | `paged`: `TestEvictedArrayKeepsATenthOfAPercentInMemory` |
+| Each colluder had its own hard limit | One limit for the room | `TestHardLimitCoversAllOriginsAndARevocationDoublesIt` |
+| Snapshots, member lists and lists of changes grew with the graph | Each has a cap | `room`: `TestNoSnapshotIsNeededJustAboveItsSizeLimit`, `TestMemberListIsRefusedJustAboveItsLimit`, `TestChangesOfOneEventAreBoundedAndKeepLocalJoins` |
+| A load or a rebuild held the mutex | They run in the background | `background_load_test.go` |
+| So did the resolution of a long fork | It is suspended between ticks | `TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents` |
+| New, by reading: merges of long branches could overflow the 28-bit index of state blocks | The graph stops at half of that | `TestFullGraphAttachesNothingAndStillAppliesBans`, with a small limit |
+| A split was permanent | Revoking the origin ends it | `TestRevocationEndsTheSplitOfARoom` |
+| New: colluders' missing parents could displace an honest server's from the 64 of a request | The asked server's own go first | `TestWaitingEventsAgreeWithASearchInAnyOrder` |
+
+Two smaller changes have no test of their memory: surplus heads are paged, and a load drops the encodings of live entries.
+
+### The sixth round's fixes
+
+| Fix | Reading | Mutations |
+| --- | --- | --- |
+| A trim stops the engine when pages cannot be written | Holds. Every trim runs under `recoverPageError`, and a failed writer keeps its pages readable | No panic: fails |
+| A failed load returns the store's first error | Holds | The read's own error: fails |
+| `expectEqualGraphs` | As strict. It compares every element of `parents` | |
+
+### Changed tests
+
+- `TestAwaitedEventsStayWithinTheMemoryBound` summed the events that `ReadRoom` returned. It now expects `ErrRoomTooLarge`.
+- `TestUnreadablePageFailsTheLoadOfALargeRoom` waits for the background load, and takes the error from the stopped engine.
+- Tests that rebuilt a graph under the mutex wait for the rebuild instead.
 
 ## Inherent in the trust model
 
@@ -199,23 +234,18 @@ The threat model states each, with the operator's remedy where there is one.
   accounts fills any finite quota, and their own operator decides who has one.
 - A member or a server that withholds acknowledgements delays a switch of keys until the deadline of P4. It looks
   like a slow device, for which P5 demands the wait.
+- Colluding servers can split a room that one of them is in, until they are revoked. No limit that fits a machine prevents
+  that for any number of colluders; [large-graphs](large-graphs.md#why-a-split-cannot-be-excluded) has the argument. It does
+  not show that two must suffice, as they do here.
+- A server in a room can make that room's control events slow, since state resolution replays a fork and no event is
+  deleted. Colluders can make each take minutes, or fill the graph. The remedy is a new room.
 
 ## Still open
 
-**The bound on a room's graph is finite, but can exceed a machine's memory.** Colluding servers can each store one quota
-for every server that wrote to the room. Pages are capped, but these parts still grow with the number of events:
+No finding is known to be open. These limits of the seventh round's fixes are for the next reviewer to judge:
 
-- A waiting event keeps 320 bytes. With 25 writers that is about 1 GiB for each colluding server and room. A load holds
-  a header for each event too. A fix has to move the index of waiting events into the store.
-- Page tables and the eviction queue keep 10 to 65 bytes for each unit.
-- A resolution of a long fork, a list of members and a snapshot each take memory in proportion to the graph while they run.
-- A load takes time in proportion, under the mutex: 7 to 13 s for a quota of removals. So does each control event while
-  an origin has surplus heads. A fix has to make every caller of `findRoom` wait for an asynchronous load.
-
-A lower limit would let one origin split a room.
-
-**Two colluding servers can split a room that one of them is in.** This is the price of the hard limit. They fill it on
-one honest server, and have another build on a further event. The second server's later control events then wait on the
-first. Its bans still apply there, as `TestBanAppliesWhileTheHardLimitRefusesItsParent` shows. Nothing tells an honest server
-from an accomplice, and we found no limit of practical size that refuses only the accomplice's parents. The page cap does
-not make the limit unnecessary: nothing else bounds the four parts above, or the disk.
+- A resolution still takes memory in proportion to its fork, and each run after a revocation lets the graph grow by one
+  hard limit.
+- Rooms above 32 MiB load one at a time, so a hostile one delays an honest one of that size.
+- A few steps cannot be suspended. The longest in a resolution of 6.5 million events took 0.57 s. Listing 32 MiB of members,
+  taking a 64 MiB snapshot and doubling a hash table were not timed.

@@ -189,15 +189,11 @@ func (e *Engine) applyContent(writer *origin, applied *event.Event, source event
 			return
 		}
 		r.rebuild.recordEvent(applied)
-		hasTime, isUrgent := e.limitHoldTime(maxAttachTime), source == fromLocal
-		if source == fromMirror {
-			// A call entry that follows would be ended if its user's join were not attached.
-			for hasTime = hasUnlimitedTime; r.control.isBusy() || r.control.isReserved(); {
-				e.applyStateChanges(r, r.control.advance(hasTime))
-			}
-			isUrgent = !r.control.IsFull()
+		hasTime := e.limitHoldTime(maxAttachTime)
+		if !e.readiness.isRecovered {
+			hasTime = hasUnlimitedTime // Nothing is served before the mirrors are replayed.
 		}
-		e.applyStateChanges(r, r.control.add(applied, isUrgent, hasTime))
+		e.applyStateChanges(r, r.control.add(applied, source == fromLocal, hasTime))
 		if r.control.hasWork() {
 			e.markTimed(r)
 		}

@@ -204,7 +204,9 @@ func TestWaitingBanAppliesAfterARebuildAtTheCacheLimit(t *testing.T) {
 		ban := newMemberEvent("@owner:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
 		must(0, f.injectEvents("a", "b", roomID, f.servers["a"].newForger(roomID).signEvent(ban, event.ID{})))
 		b.rebuildGraph(roomID)
-		f.expectRoster(roomID, abc[1:2], "@u:b")
+		if count := inspectRoom(b, roomID, func(r *room) int { return r.control.exclusions["@u:a"] }); count != 1 {
+			t.Errorf("%d waiting bans apply, expected 1", count)
+		}
 	})
 }
 
@@ -255,7 +257,7 @@ func TestRevocationEndsTheSplitOfARoom(t *testing.T) {
 		}
 		f.cut("a", "b")
 		f.injectAwaitedChain("b", roomID, m.newForger(roomID).signChain(4*quota, event.ID{}))
-		must(0, f.injectEvents("m", "a", roomID, m.newForger(roomID).signChain(10, a.listHeads(roomID)...)...))
+		must(0, f.injectEvents("m", "a", roomID, m.newForger(roomID).signChain(100, a.listHeads(roomID)...)...))
 		a.join("late", roomID)
 		f.connect("a", "b")
 		time.Sleep(10 * time.Second)

@@ -65,11 +65,11 @@ func hasUnlimitedTime() bool { return true }
 
 func (g *controlGraph) isKnown(id event.ID) bool { return g.Has(id) || g.waiting.findEvent(id) != 0 }
 
-// add attaches a new event and, while hasTime holds, all that waited for it. An urgent event starts at
-// once, and the graph must be neither busy nor full.
-func (g *controlGraph) add(added *event.Event, isUrgent bool, hasTime func() bool) []roomgraph.Change {
+// add attaches a new event and, while hasTime holds, all that waited for it. A local event must have
+// passed prepare in the same hold of the mutex.
+func (g *controlGraph) add(added *event.Event, isLocal bool, hasTime func() bool) []roomgraph.Change {
 	g.usage.chargeEvent(added, g.LocalServer)
-	if isUrgent || (hasTime() && !g.IsFull() && !g.isBusy() && !g.isReserved() && g.hasTaskCapacity(false)) {
+	if isLocal || (hasTime() && !g.IsFull() && !g.isBusy() && !g.isReserved() && g.hasTaskCapacity(false)) {
 		var index waitingIndex
 		if g.usage.isLarge() {
 			index = g.addWaiting(added) // It waits while its task is suspended.

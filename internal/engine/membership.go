@@ -138,7 +138,7 @@ func (e *Engine) endExcludedMemberships() {
 		if !dirty.mayExcludeOwn {
 			continue
 		}
-		dirty.mayExcludeOwn = false
+		dirty.mayExcludeOwn = e.mayAttachLostJoin(dirty)
 		for entry := range dirty.own.entries.ListEntries() {
 			if m := e.memberships[entry.ID]; e.getOwnExclusion(m) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 				e.endMembership(m, e.getOwnExclusion(m))
@@ -147,12 +147,21 @@ func (e *Engine) endExcludedMemberships() {
 	}
 }
 
+// mayAttachLostJoin reports whether a recovered entry may be ahead of its user's join of the room. The roster
+// hides such an entry, but it must not get a leave (P6).
+func (e *Engine) mayAttachLostJoin(r *room) bool {
+	return e.readiness.hasLostEvents && r.control.hasWork()
+}
+
 // getOwnExclusion returns why a local membership must end, or UNSPECIFIED.
 func (e *Engine) getOwnExclusion(m *membership) pb.LeaveReason {
 	if e.checkAccess(m.entry.UserID, m.entry.Content.DeviceId) != nil {
 		return pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED
 	}
 	reason := m.room.getExclusion(m.entry)
+	if !m.isNew && e.mayAttachLostJoin(m.room) {
+		reason = m.room.control.getExclusion(m.entry.UserID, m.entry.ID)
+	}
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !m.isNew && e.reportedDepartures[departure{m.room.id, m.entry.ID.GetPrefix()}] {
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
 	}

@@ -51,8 +51,8 @@ func TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents(t *testing.T) {
 			if _, err := a.engine.GetRoom(context.Background(), roomID, "@u:m"); err == nil {
 				t.Error("a read after the ban's receipt does not show the ban")
 			}
-			if count := inspectRoom(a, roomID, func(r *room) int { return r.control.waiting.count }); count < 45 {
-				t.Errorf("%d of 50 events wait after the ban, expected it to overtake them", count)
+			if inspectRoom(a, roomID, func(r *room) bool { return r.control.waiting == nil || r.control.waiting.count < 45 }) {
+				t.Error("fewer than 45 of 50 events wait after the ban, expected it to overtake them")
 			}
 			slow.step.Store(0)
 			time.Sleep(2 * time.Second)
@@ -89,4 +89,25 @@ func TestSuspendedTasksAreBoundedForEachSizeClass(t *testing.T) {
 		defer suspended.endTask()
 		expectCapacity(expected)
 	}
+}
+
+// A peer returns a lost join of the room and the entry that follows it, while the graph attaches nothing.
+func TestRecoveredEntryWaitsForItsJoinToBeAttached(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		a := f.servers["a"]
+		join := a.newForger(roomID).signJoins(1, a.listHeads(roomID)...)[0]
+		entry := a.newForger(roomID).signEvent(newEntryEvent(join.Body.Sender), join.ID)
+		inspectRoom(a, roomID, func(r *room) bool {
+			r.control.tasks = &graphTasks{reservation: newBusyError(roomID)}
+			a.engine.applyEvent(r, join, fromPeer)
+			a.engine.applyEvent(r, entry, fromPeer)
+			a.engine.memberships[entry.MembershipID].recordKeepAlive(a.engine.now)
+			a.engine.confirmMembership(a.engine.memberships[entry.MembershipID])
+			a.engine.endExcludedMemberships()
+			return true
+		})
+		time.Sleep(5 * time.Second)
+		f.expectRoster(roomID, abc[:2], join.Body.Sender, "@u:a", "@u:b")
+	})
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -52,8 +53,20 @@ func TestWaitingEventsAgreeWithASearchInAnyOrder(t *testing.T) {
 					id = graph.FindMissingParents(stored[id])[0]
 				}
 				dependents[id], expectedSize = append(dependents[id], waiting.Stream.Origin), expectedSize+len(waiting.Signed.Body)
-				if !slices.ContainsFunc(graph.waiting.listMissingParents(waiting.Stream.Origin, len(h.events)), func(listed []byte) bool { return event.ID(listed) == id }) {
-					t.Fatalf("parent %s is not requested from %s", id, waiting.Stream.Origin)
+			}
+			for _, serverName := range abm {
+				var expected [][]byte
+				for id, names := range dependents {
+					if slices.Contains(names, serverName) {
+						expected = append(expected, id[:])
+					}
+				}
+				if slices.SortFunc(expected, bytes.Compare); len(expected) == 0 {
+					continue
+				}
+				actual := slices.SortedFunc(slices.Values(graph.waiting.listMissingParents(serverName, len(expected))), bytes.Compare)
+				if !slices.EqualFunc(actual, expected, bytes.Equal) {
+					t.Fatalf("the first parents to request from %s are %.4x, expected %.4x", serverName, actual, expected)
 				}
 			}
 			for _, parent := range h.events {

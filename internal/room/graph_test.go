@@ -202,3 +202,20 @@ func TestMemberListIsRefusedJustAboveItsLimit(t *testing.T) {
 	_, err := f.ListMembers()
 	expectError(t, err, "exceeds 32 MiB")
 }
+
+func TestRepeatedPrepareRepeatsNoResolution(t *testing.T) {
+	f := newFixture(t)
+	base := f.GetHeads()
+	for index := range limits.MaxControlParentCount + 1 {
+		f.sendAt(join(fmt.Sprintf("@user:server%d", index)), base...)
+	}
+	var costs []int64
+	for range 2 {
+		previousCost := f.totalCost
+		must(0, f.Prepare(join(outsider)))
+		costs = append(costs, f.totalCost-previousCost)
+	}
+	if costs[0] == 0 || costs[1] != 0 {
+		t.Errorf("the two calls visited %v nodes, expected only the first to visit any", costs)
+	}
+}
