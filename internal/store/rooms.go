@@ -75,20 +75,16 @@ func decodePosition(streamKey, value []byte) (*stream.Position, error) {
 
 // ReadRoom returns a room whose control events and live entries have at most sizeLimit bytes.
 func (s *Store) ReadRoom(room RoomHash, sizeLimit int) (Room, error) {
-	controlEvents, err := s.readEvents(encodeControlPrefix(room), &sizeLimit)
-	if err != nil {
-		return Room{}, err
-	}
-	return s.completeRoom(room, Room{ControlEvents: controlEvents}, sizeLimit)
+	return s.fillRoom(room, Room{}, sizeLimit)
 }
 
 // ReadPartialRoom returns a room of any size without its control events.
 func (s *Store) ReadPartialRoom(room RoomHash) (Room, error) {
-	return s.completeRoom(room, Room{IsPartial: true}, math.MaxInt)
+	return s.fillRoom(room, Room{IsPartial: true}, math.MaxInt)
 }
 
-// completeRoom adds everything but the control events to stored.
-func (s *Store) completeRoom(room RoomHash, stored Room, sizeLimit int) (Room, error) {
+// fillRoom reads the fields of stored other than IsPartial.
+func (s *Store) fillRoom(room RoomHash, stored Room, sizeLimit int) (Room, error) {
 	prefix := encodeRoomKey(prefixPosition, room)
 	err := s.scanRows(prefix, prefix, func(key, value []byte) (bool, error) {
 		position, err := decodePosition(key[len(prefix):], value)
@@ -97,6 +93,11 @@ func (s *Store) completeRoom(room RoomHash, stored Room, sizeLimit int) (Room, e
 	})
 	if err != nil || len(stored.Positions) == 0 {
 		return Room{}, err
+	}
+	if !stored.IsPartial {
+		if stored.ControlEvents, err = s.readEvents(encodeControlPrefix(room), &sizeLimit); err != nil {
+			return Room{}, err
+		}
 	}
 	if stored.GraphSnapshot, err = s.getRow(encodeRoomKey(prefixSnapshot, room)); err != nil {
 		return Room{}, err
