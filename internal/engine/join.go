@@ -159,7 +159,7 @@ func (e *Engine) createMembership(r *room, request *joinRequest) error {
 	}
 	if r.control.checkIdle(r.id) != nil || r.control.isReserved() {
 		e.parkJoin(request)
-		return nil
+		return nil //nolint:nilerr // advanceGraph starts the join again.
 	}
 	if err != nil {
 		return err
