@@ -258,7 +258,8 @@ func TestOnlyASlowHandshakeIsFollowedByAKeepAliveAtOnce(t *testing.T) {
 		t.Run(delay.String(), func(t *testing.T) {
 			runWithFederation(t, func(t *testing.T, f *testFederation) {
 				dialer, options := &stallingDialer{host: f.network.GetHost("alice")}, f.newOptions(0, "alice")
-				options.Dial = dialer.dial
+				// Without a user ID, the Join waits for Welcome and may share the keep-alive's frame, which counts once.
+				options.Dial, options.UserID = dialer.dial, "@alice:server0.test"
 				dialer.isStalled.Store(true)
 				time.AfterFunc(delay, func() { dialer.isStalled.Store(false) })
 				var keepAliveCount atomic.Int32

@@ -27,7 +27,7 @@ func newOfflineCall(t testing.TB) *Call {
 	opened := &connection{owner: &call.connector, isWriting: true}
 	opened.ctx, opened.close = context.WithCancelCause(t.Context())
 	call.handleConnect(opened)
-	own := &pb.Member{Handle: 1, Origin: 1, UserId: "@own:a.test", DeviceId: "device", PublicKey: call.membership.publicKey[:], IsSender: true}
+	own := &pb.Member{Handle: 1, Origin: 1, UserId: "@own:a.test", DeviceId: "device", PublicKey: call.membership.publicKey, IsSender: true}
 	_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{
 		Members: []*pb.Member{own}, Confirmations: []*pb.Confirmation{{Origin: 1, ConfirmedAtUs: 1}},
 	}}})
