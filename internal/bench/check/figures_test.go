@@ -182,7 +182,7 @@ func TestReportMergesAfterJSON(t *testing.T) {
 	h.advanceTo(20)
 	h.alice.RecordFrameWithheld(h.now)
 	h.alice.RecordFrameWithheld(h.now)
-	h.bob.RecordDecryption(h.now, h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(1, 0)), Decrypted)
+	h.bob.RecordDecryption(h.now, h.alice.sendFrame(h.now, h.now, newKeyIndex(1, 0)), Decrypted)
 	report := h.finish()
 
 	encoded, err := json.Marshal(report)

@@ -53,13 +53,18 @@ func (c *Call) isCapped(sender, receiver *membership, at time.Duration) bool {
 	return c.timeline.getPath(sender.home, receiver.home).capped.contains(at)
 }
 
-// RecordFrameSent records a frame, and checks that every settled receiver holds its key. now is
-// read before the encrypt call, and encryptedAt after it.
-func (d *Device) RecordFrameSent(now, encryptedAt time.Duration, keyIndex uint64) Frame {
-	c, sender := d.call, d.current.Load()
+// RecordFrameSent records a frame, and checks that every settled receiver holds its key.
+func (d *Device) RecordFrameSent(frame Frame) {
+	c, sender, now, keyIndex := d.call, d.current.Load(), frame.SentAt, frame.KeyIndex
+	// The device may have rejoined since it encrypted the frame, and each membership numbers its keys from 1.
+	if sender != nil && sender.id != frame.Sender {
+		if earlier := c.findMembership(frame.Sender); earlier != nil && earlier.device == d {
+			sender = earlier
+		}
+	}
 	keys := c.lockKeys(sender)
 	if keys == nil {
-		return Frame{KeyIndex: keyIndex, SentAt: now, EncryptedAt: encryptedAt}
+		return
 	}
 	defer c.unlockKeys(sender, keys)
 	number, rank := splitKeyIndex(keyIndex)
@@ -70,7 +75,7 @@ func (d *Device) RecordFrameSent(now, encryptedAt time.Duration, keyIndex uint64
 		}
 		used.stoppedAt = never
 	}
-	used.addUse(stepUse{rank, encryptedAt, now})
+	used.addUse(stepUse{rank, frame.EncryptedAt, now})
 
 	var owedCount int64
 	if sender.isSettled(c.timeline, now) {
@@ -93,7 +98,6 @@ func (d *Device) RecordFrameSent(now, encryptedAt time.Duration, keyIndex uint64
 	}
 	d.counters.decryptabilityChecks.Add(owedCount)
 	c.countFrame(now, &d.counters.frames.sent, &d.counters.settledFrames.sent, owedCount > 0)
-	return Frame{Sender: sender.id, KeyIndex: keyIndex, SentAt: now, EncryptedAt: encryptedAt}
 }
 
 func (g *generation) addUse(frame stepUse) {

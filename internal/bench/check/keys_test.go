@@ -1,6 +1,9 @@
 package check
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestLockout(t *testing.T) {
 	afterLeave := []Rule{RuleKeyUsedAfterLeave}
@@ -9,7 +12,7 @@ func TestLockout(t *testing.T) {
 			h.advanceTo(20)
 			h.leave(h.bob)
 			h.advanceTo(seconds)
-			h.alice.RecordFrameSent(h.now, h.now, keyIndex)
+			h.alice.sendFrame(h.now, h.now, keyIndex)
 		}
 	}
 	cutBanFromHome := []Fault{newFault(Partition, 15, 60, 1)}
@@ -53,7 +56,7 @@ func TestLockout(t *testing.T) {
 				h.advanceTo(100)
 				h.rotate(h.alice, newKeyIndex(3, 0), h.carol)
 				h.shareKey(h.alice, newKeyIndex(uint64(generation), 0), h.carol)
-				h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(uint64(generation), 0))
+				h.alice.sendFrame(h.now, h.now, newKeyIndex(uint64(generation), 0))
 			},
 		},
 		{
@@ -66,7 +69,7 @@ func TestLockout(t *testing.T) {
 				h.advanceTo(42)
 				h.changeRosters(h.bob, leaseExpired)
 				h.advanceTo(seconds)
-				h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(1, 0))
+				h.alice.sendFrame(h.now, h.now, newKeyIndex(1, 0))
 			},
 		},
 		{
@@ -76,7 +79,7 @@ func TestLockout(t *testing.T) {
 				h.advanceTo(20)
 				h.ban(h.bob, 0, 2)
 				h.advanceTo(seconds)
-				h.carol.RecordFrameSent(h.now, h.now, newKeyIndex(1, 0))
+				h.carol.sendFrame(h.now, h.now, newKeyIndex(1, 0))
 			},
 		},
 		{
@@ -90,7 +93,7 @@ func TestLockout(t *testing.T) {
 				h.advanceTo(62)
 				h.changeRosters(h.bob, banned, 1)
 				h.advanceTo(seconds)
-				dave.RecordFrameSent(h.now, h.now, newKeyIndex(1, 0))
+				dave.sendFrame(h.now, h.now, newKeyIndex(1, 0))
 			},
 		},
 		{
@@ -100,7 +103,7 @@ func TestLockout(t *testing.T) {
 				h.leave(h.bob)
 				h.rotate(h.alice, newKeyIndex(2, 0), h.carol)
 				h.advanceTo(seconds)
-				h.RecordProbe(h.bob.id, h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(2, 0)), Decrypted)
+				h.RecordProbe(h.bob.id, h.alice.sendFrame(h.now, h.now, newKeyIndex(2, 0)), Decrypted)
 			},
 		},
 	})
@@ -111,7 +114,7 @@ func TestDecryptability(t *testing.T) {
 	sendWithoutCarol := func(h *history, seconds float64) {
 		h.advanceTo(seconds)
 		h.rotate(h.alice, newKeyIndex(2, 0), h.bob)
-		h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(2, 0))
+		h.alice.sendFrame(h.now, h.now, newKeyIndex(2, 0))
 	}
 	slowLink := func(roundTripSeconds, mbitPerSecond float64) []Fault {
 		fault := newFault(SlowLink, 20, 40, 2)
@@ -148,14 +151,14 @@ func TestDecryptability(t *testing.T) {
 			script: func(h *history, step float64) {
 				h.advanceTo(20)
 				h.shareKey(h.alice, newKeyIndex(2, 3), h.bob, h.carol)
-				h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(2, uint64(step)))
+				h.alice.sendFrame(h.now, h.now, newKeyIndex(2, uint64(step)))
 			},
 		},
 		{
 			name: "real decryption", allowed: 10, forbidden: 10.001, expected: []Rule{RuleFrameUndecryptable},
 			script: func(h *history, seconds float64) {
 				h.advanceTo(seconds)
-				frame := h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(1, 0))
+				frame := h.alice.sendFrame(h.now, h.now, newKeyIndex(1, 0))
 				h.bob.RecordDecryption(h.now+toDuration(0.5), frame, Undecryptable)
 			},
 		},
@@ -168,7 +171,7 @@ func TestDecryptability(t *testing.T) {
 			name: "wrong plaintext within every allowance", faults: []Fault{newFault(Isolate, 0, 40, 0)},
 			allowed: float64(Undecryptable), forbidden: float64(WrongPlaintext), expected: []Rule{RuleWrongPlaintext},
 			script: func(h *history, outcome float64) {
-				h.bob.RecordDecryption(h.now, h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(1, 0)), Outcome(outcome))
+				h.bob.RecordDecryption(h.now, h.alice.sendFrame(h.now, h.now, newKeyIndex(1, 0)), Outcome(outcome))
 			},
 		},
 	})
@@ -183,7 +186,7 @@ func TestDecryptability(t *testing.T) {
 func TestConfidentiality(t *testing.T) {
 	joinAfterFrame := func(h *history, seconds float64) (*participant, Frame) {
 		h.advanceTo(20)
-		frame := h.alice.RecordFrameSent(h.now, h.now, newKeyIndex(1, 3))
+		frame := h.alice.sendFrame(h.now, h.now, newKeyIndex(1, 3))
 		h.advanceTo(seconds)
 		return h.join("dave", 1), frame
 	}
@@ -198,7 +201,7 @@ func TestConfidentiality(t *testing.T) {
 		{
 			name: "slow encrypt call", allowed: 28, forbidden: 27.999, expected: []Rule{RuleEarlierKeyShared, RuleEarlierDecrypted},
 			script: func(h *history, seconds float64) {
-				frame := h.alice.RecordFrameSent(toDuration(26), toDuration(seconds), newKeyIndex(1, 3))
+				frame := h.alice.sendFrame(toDuration(26), toDuration(seconds), newKeyIndex(1, 3))
 				h.advanceTo(30)
 				dave := h.join("dave", 1)
 				h.shareKey(h.alice, frame.KeyIndex, dave)
@@ -220,4 +223,28 @@ func TestConfidentiality(t *testing.T) {
 			},
 		},
 	})
+}
+
+// sendFrame records a frame of the device's current membership.
+func (d *Device) sendFrame(sentAt, encryptedAt time.Duration, keyIndex uint64) Frame {
+	frame := Frame{Sender: d.current.Load().id, KeyIndex: keyIndex, SentAt: sentAt, EncryptedAt: encryptedAt}
+	d.RecordFrameSent(frame)
+	return frame
+}
+
+func TestLateFrameIsNotChargedToTheNextMembership(t *testing.T) {
+	for _, isEarlierMembership := range []bool{true, false} {
+		h := newHistory(t)
+		frame := Frame{Sender: h.alice.id, KeyIndex: newKeyIndex(1, 0), SentAt: time.Second, EncryptedAt: time.Second}
+		h.advanceTo(1)
+		if h.requestJoin(h.alice); !isEarlierMembership {
+			frame.Sender = h.alice.id
+		}
+		h.alice.RecordFrameSent(frame)
+		h.advanceTo(5)
+		h.rotate(h.alice, newKeyIndex(1, 0), h.join("dave", 0))
+		if count := h.Finish(h.now, nil).ViolationsByRule[RuleEarlierKeyShared]; (count == 0) != isEarlierMembership {
+			t.Errorf("%d violations of %s, with isEarlierMembership %t", count, RuleEarlierKeyShared, isEarlierMembership)
+		}
+	}
 }

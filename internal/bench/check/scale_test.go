@@ -107,7 +107,7 @@ func (c *idealCall) rotate() {
 func (c *idealCall) sendFrames() {
 	c.forEachDevice(func(index int, d *Device) {
 		d.RecordKeepAlive(c.now)
-		frame := d.RecordFrameSent(c.now, c.now, newKeyIndex(c.generation, 0))
+		frame := d.sendFrame(c.now, c.now, newKeyIndex(c.generation, 0))
 		c.devices[(index+1)%len(c.devices)].RecordDecryption(c.now, frame, Decrypted)
 	})
 }

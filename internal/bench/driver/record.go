@@ -186,7 +186,7 @@ func (c *callChecker) addDeviceRecord(device *check.Device, r *record) {
 	case recordKeySwitch:
 		device.RecordKeySwitch(r.at, r.keyIndex)
 	case recordFrameSent:
-		device.RecordFrameSent(r.frame.SentAt, r.frame.EncryptedAt, r.frame.KeyIndex)
+		device.RecordFrameSent(r.frame)
 	case recordFrameWithheld:
 		device.RecordFrameWithheld(r.at)
 	case recordDecryption:
