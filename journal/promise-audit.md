@@ -210,3 +210,15 @@ The forced rejoin after a disk loss and a long outage [cannot be avoided](lost-l
 wipe includes a restart, it is now listed as a known limit. The eviction of [the last devices of a storm](resume-storm.md#the-last-devices) is fixed.
 
 Earlier rotations for a slow device were not built. Under churn they multiply the whole call's key traffic, and an overloaded server makes every device look slow.
+
+### Runs
+
+| Random schedules of each kind | Result |
+| --- | --- |
+| 300 from seed 730001 | Passed |
+| 300 from 740001, with the stricter checker from here on | 740097 broke P5; [two causes](resume-storm.md#the-last-devices), both fixed |
+| 500 from 750001 | 750481 broke P6: since 231dd14, a server noticed no stall after its first long one. Fixed |
+| 700 from 760001 | The multi-disk schedule 760490 reports P1 and P3, in 20 of 20 runs, and as often at beb643e |
+
+In 760490 a server and one of its mirrors are cut off and wiped, and the server is then no longer in a room. It appears to have entered that room during the cut, so that no copy
+survived and the report is false. That was not traced, and the checker is unchanged. `faults-restarts` passed once on real processes.
