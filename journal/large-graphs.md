@@ -56,7 +56,11 @@ On 6 cores of a shared machine, at a load average of 30 to 65. One run each unle
 | One of 10,000 joins, no fork: least, median and greatest of 24 alternating runs | 2.3, 2.6 and 4.1 µs | 1.7, 2.8 and 3.3 µs |
 | The same with 20 to 30 heads | 9.2, 13.5 and 15.6 µs | 9.6, 14.7 and 18.3 µs |
 
-The medians of joins are 9% higher, which is less than the noise. The restarts are `BenchmarkRestart` in `internal/engine`.
+The medians of joins are 9% higher, and were 6 to 17% higher in 40 further pairs at a load average near 90, whose least times
+differed by at most 5%. Profiled side by side, 600,000 joins with 20 to 30 heads took 7.45 s of CPU before and 7.57 s after.
+Counting steps accounts for most of that difference.
+
+The restarts are `BenchmarkRestart` in `internal/engine`.
 The forks are `go test -run '^$' -bench LongFork -benchtime 1x ./internal/room -fork-length 6500000`.
 
 ## What went wrong
