@@ -83,3 +83,47 @@ were in the call when the schedule had 9,830:
 | 2.8 GB reserved | 7,745 | Page faults: 5.1 of 11.6 cores |
 | 640 bytes for each roster entry, collected by memory limit | 8,714 | Near its limit, the runtime returns pages inside each allocation: system calls were 5.7 of 13.5 cores |
 | The same, with `GOGC` set from the live heap (kept) | 9,333 | Applying roster changes |
+
+## Fewer cold cache lines
+
+In a profile of `peak` the workers used 15.4 cores, 5.0 of them for frames, and most of that was loads of cold memory. The goal was a third less.
+**The result is a fifth to a quarter less for settled meetings, and a tenth less for a filling hall.**
+
+The scenario had 6,194 devices in 900 meetings under churn, in one worker. The variants of a column ran at the same time on three cores, at a load
+average of 30 to 60. Figures are the worker's cores over 20 s. Each row includes those above it.
+
+| Change | Run 1 | Run 2 | Run 3 | Run 4 |
+| --- | --- | --- | --- | --- |
+| None | 0.32 | 0.29 | | 0.32 |
+| Call, connector, membership, ring and generations in one allocation; `slotIndex` for three Go maps; a cached cipher has all that a frame needs | | 0.26 | | |
+| Checker: a cached list of settled members, one array of holders, and a call's records next to each other | | 0.24 | 0.35 | |
+| Up to 32 small calls share a goroutine and a timer for their frames | | | 0.24 | |
+| Confirmations and keys are decoded in place | 0.26 | | 0.27 | |
+| Cheaper ratchet steps, members decoded in place, keep-alives encoded directly | | | | 0.24 |
+
+Run 3 separates nothing: two of its variants had not finished their ramps 4 s before the window. Both variants of run 4 stalled in the final comparison, after the measured window, and
+reported silent members. Two more runs were starved by other work, and every variant failed. A hall filling to 500 senders took 0.65 cores before and 0.59 after.
+
+The parts, from profiles of those runs and from microbenchmarks:
+
+| Part | Before | After |
+| --- | --- | --- |
+| Frames, with their checks (the first three changes; run 1) | 0.139 cores | 0.091 |
+| Decoding (confirmations and keys; run 1) | 0.008 cores | 0.003 |
+| The writer (mostly direct encoding; run 4) | 0.041 cores | 0.032 |
+| Decoding 2,000 members (`BenchmarkDecodeMembers`) | 712 µs, 449 KB | 344 µs, 49 KB |
+| A ratchet step, with the zero salt hashed once (`BenchmarkRatchetStep`, three runs each) | 768 to 1,220 ns | 584 to 626 ns |
+
+A receiver that follows a sender step by step now ratchets once for each step and not twice. That was not timed.
+
+I expected pages to matter most. A second cache line of the same AES-GCM object cost about as much as the first, some 160 ns, so moving state onto one page gained less than
+not reading it. What remains is mostly outside our code: X25519, which is half of a filling hall, TLS handshakes, socket calls, and the standard library's cipher objects.
+
+| Not built | Reason |
+| --- | --- |
+| Prefetching cipher objects | It needs `unsafe` reads of the standard library's types, for an estimated 3%. |
+| Giving the checker a frame's key receipts as one batch | It needs another public hook, for an estimated 0.15 cores in a hall. |
+| Less garbage for each sealed key | `cipher.NewGCM` cannot reuse an object. |
+
+One starved run of the old code reported `P7.earlier_key_shared` once. The checker charged a frame to the device's current membership, so a frame recorded after a rejoin
+counted as a use of the new membership's first key. A test reproduces that report, and the checker now goes by the frame's sender. That this caused the run's report is an inference.

@@ -21,7 +21,7 @@ ring keeps raw keys. The price is 5 MB of garbage for each device and rotation.
 
 ## Layout
 
-- Members, received keys and profile text are three flat arrays without pointers, indexed by maps without
+- Members, received keys and profile text are three flat arrays without pointers, indexed by hash tables without
   pointers. Received keys are linked lists inside their array.
 - An SFrame cipher is derived at a key's first frame, and dropped after a few idle seconds if more than 64 are cached.
 - `valid_until` comes from a count of holders for each origin, so a delta costs time in the number of
