@@ -29,3 +29,9 @@ func (g *Gateway) trackArrivals(server *http.Server) {
 		return admitHandshake(hello)
 	}
 }
+
+// discardSocket closes a hijacked socket that gets no reader. http.Server reports no further state of it.
+func (g *Gateway) discardSocket(socket net.Conn) {
+	g.options.Arrivals.RecordEnd(unwrapSocket(socket))
+	closeSocket(socket)
+}

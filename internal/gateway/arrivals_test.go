@@ -50,6 +50,24 @@ func TestJoinIsExpectedWhileAConnectionWaitsForTheServer(t *testing.T) {
 	})
 }
 
+func TestFailedUpgradeIsNoLongerPending(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := startHarness(t, func(*Options) {})
+		options := &h.gateway.options
+		options.Arrivals.ExtendDeadline(options.Clock.Now())
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://a.example/v1/device", nil)
+		checkNoError(t, err)
+		request.Header.Set("Sec-WebSocket-Protocol", binarySubprotocol)
+		response, err := (&http.Transport{DialContext: h.listener.dial}).RoundTrip(request)
+		checkNoError(t, err)
+		checkNoError(t, response.Body.Close())
+		synctest.Wait()
+		if options.Arrivals.IsJoinExpected(options.Clock.Now()) {
+			t.Errorf("IsJoinExpected is true after an upgrade that failed with status %d", response.StatusCode)
+		}
+	})
+}
+
 type delayedBackend struct {
 	Backend
 	delay time.Duration

@@ -71,14 +71,14 @@ func (g *Gateway) acceptWebSocket(ctx context.Context, writer http.ResponseWrite
 	socket, buffers, _, err := upgrader.Upgrade(request, writer)
 	if err != nil {
 		if socket != nil {
-			closeSocket(socket) // Upgrade has written the HTTP error.
+			g.discardSocket(socket) // Upgrade has written the HTTP error.
 		}
 		return
 	}
 
 	c := g.newConnection(socket, codecs[subprotocol], openedAt)
 	if !g.startTask(c) {
-		closeSocket(socket)
+		g.discardSocket(socket)
 		return
 	}
 	if buffers.Reader.Buffered() > 0 {
