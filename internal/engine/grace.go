@@ -23,12 +23,15 @@ const (
 	maxResumeGap   = 5 * time.Second
 )
 
-// gracePeriod is the time after a start or a stall in which no lease fires. Until the server is ready,
-// it goes on for as long as a connection that arrived in time may still deliver a resume.
+// gracePeriod is the time after a start or a stall in which no lease fires. It goes on for as long as
+// a connection that arrived in time may still deliver a resume. After a stall that leaves no lease
+// overdue, the server is ready meanwhile.
 type gracePeriod struct {
 	minEndsAt, endsAt clock.Time
 	resumeCount       int
 	lastResumeAt      clock.Time
+	// hasEnded is set once endsAt has passed on a ready server.
+	hasEnded bool
 }
 
 func (g *gracePeriod) getMaxEndTime() clock.Time {
@@ -44,7 +47,7 @@ func (e *Engine) startGrace(minEndsAt clock.Time) {
 
 // countResume counts the first resume or keep-alive of m in the grace period.
 func (e *Engine) countResume(m *membership) {
-	if grace := &e.readiness.grace; !e.readiness.isReady && m.countedGrace != grace.minEndsAt {
+	if grace := &e.readiness.grace; !grace.hasEnded && m.countedGrace != grace.minEndsAt {
 		m.countedGrace, grace.lastResumeAt = grace.minEndsAt, e.now
 		grace.resumeCount++
 		e.options.Arrivals.ExtendDeadline(e.now.Add(resumeGraceExtension))
@@ -54,8 +57,13 @@ func (e *Engine) countResume(m *membership) {
 // extendGrace must run before any lease fires.
 func (e *Engine) extendGrace() {
 	grace := &e.readiness.grace
-	if !e.readiness.isReady && grace.endsAt <= e.now && e.now < grace.getMaxEndTime() && e.options.Arrivals.IsJoinExpected(e.now) {
+	if grace.hasEnded || e.now < grace.endsAt {
+		return
+	}
+	if e.now < grace.getMaxEndTime() && e.options.Arrivals.IsJoinExpected(e.now) {
 		grace.endsAt = min(e.now.Add(tickInterval), grace.getMaxEndTime())
 		e.leases.GrantGrace(grace.endsAt)
+	} else {
+		grace.hasEnded = e.readiness.isReady
 	}
 }

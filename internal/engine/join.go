@@ -172,7 +172,8 @@ func (e *Engine) createMembership(r *room, request *joinRequest) error {
 		return err
 	}
 	created := e.memberships[request.id]
-	created.isNew = true
+	// A join is no resume, so it must not extend the running grace period.
+	created.isNew, created.countedGrace = true, e.readiness.grace.minEndsAt
 	e.bindSession(created, request)
 	return nil
 }

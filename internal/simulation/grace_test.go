@@ -3,25 +3,38 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/memnet"
 )
 
 var outages = map[string]func(*fixture){
 	"restart": func(f *fixture) { f.restartServer(serverA, nil) },
-	"pause": func(f *fixture) {
-		f.requireNoError(f.Servers[serverA].Pause())
-		time.Sleep(30 * time.Second)
-		f.requireNoError(f.Servers[serverA].Resume())
-	},
+	"pause":   func(f *fixture) { f.pauseServer(serverA, 30*time.Second) },
+}
+
+func (f *fixture) pauseServer(server int, duration time.Duration) {
+	f.requireNoError(f.Servers[server].Pause())
+	time.Sleep(duration)
+	f.requireNoError(f.Servers[server].Resume())
 }
 
 func TestHandshakeThatOutlastsTheGracePeriodKeepsTheMembership(t *testing.T) {
-	for name, interruptServer := range outages {
+	// No lease is overdue when these end, so the server is ready during its grace period.
+	interruptions := map[string]func(*fixture){
+		"pause within the lease": func(f *fixture) { f.pauseServer(serverA, 14*time.Second) },
+		"pause within the link timeout": func(f *fixture) {
+			time.Sleep(12 * time.Second)
+			f.pauseServer(serverA, 2*time.Second)
+		},
+	}
+	maps.Copy(interruptions, outages)
+	for name, interruptServer := range interruptions {
 		t.Run(name, func(t *testing.T) {
 			simulateRoom(t, 2, func(f *fixture) {
 				a, b := f.join(serverA, "a"), f.join(serverB, "b")
@@ -130,5 +143,21 @@ func TestEachOfSeveralPausesBeginsAGracePeriod(t *testing.T) {
 			f.waitUntil(10*time.Second, f.verifyCall(a, b))
 		}
 		f.requireSameMembership(a)
+	})
+}
+
+func TestNewJoinsDoNotExtendTheGracePeriodOfAReadyServer(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		b := f.join(serverB, "b")
+		f.join(serverA, "absent").disconnect()
+		time.Sleep(12 * time.Second)
+		f.pauseServer(serverA, 2*time.Second)
+		for index := range 35 {
+			f.startDevice(deviceOptions{server: serverA, id: fmt.Sprint("joiner", index), isListener: true})
+			time.Sleep(200 * time.Millisecond)
+		}
+		if b.countChanges(client.MemberRemoved, "absent") == 0 {
+			f.Error("the absent device is still listed 7 s after the pause")
+		}
 	})
 }
