@@ -3,8 +3,11 @@ package engine
 import (
 	"fmt"
 	"net"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/store"
 )
 
 func TestPendingConnectionExtendsTheGracePeriodOnlyWhileDevicesResume(t *testing.T) {
@@ -45,4 +48,65 @@ func TestPendingConnectionExtendsTheGracePeriodOnlyWhileDevicesResume(t *testing
 			f.t.Errorf("the last roster has %d members and the error %v, expected 100", len(roster.GetEntries()), err)
 		}
 	})
+}
+
+func TestIncompleteCallWaitsForItsSnapshotsOnlyWhileDevicesResume(t *testing.T) {
+	const stormCount, resumeInterval = 450, 25 * time.Millisecond
+	for name, test := range map[string]struct {
+		resumeCount   int
+		unconfirmedMs uint32
+		isComplete    bool
+		expectedDelay time.Duration
+	}{
+		"complete call":       {stormCount, 0, true, 0},
+		"no other resume":     {0, 0, false, 1500 * time.Millisecond},
+		"resumes end":         {120, 0, false, 3 * time.Second},
+		"old confirmation":    {stormCount, 7000, false, 4 * time.Second},
+		"recent confirmation": {stormCount, 0, false, 7 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc[:2], func(f *testFederation) {
+				a := f.servers["a"]
+				roomID, stormRoomID := a.createRoom(), a.createRoom()
+				first, second := a.join("first", roomID), a.join("second", roomID)
+				f.servers["b"].join("remote", roomID)
+				var others []*testDevice
+				// The last one never resumes, which keeps the server unready.
+				for index := range test.resumeCount + 1 {
+					others = append(others, a.join(fmt.Sprint("u", index), stormRoomID))
+				}
+				time.Sleep(2 * time.Second)
+				a.restartInShortOutage()
+				var storm sync.WaitGroup
+				defer storm.Wait()
+				storm.Go(func() {
+					for _, device := range others[:test.resumeCount] {
+						time.Sleep(resumeInterval)
+						device.connect(true)
+					}
+				})
+				snapshotCount := first.getView().additions[first.userID]
+				first.unconfirmedMs = test.unconfirmedMs
+				resumedAt := time.Now()
+				if first.connect(true); test.isComplete {
+					second.connect(true)
+				}
+				for first.getView().additions[first.userID] == snapshotCount && time.Since(resumedAt) < time.Minute {
+					time.Sleep(10 * time.Millisecond)
+				}
+				if delay := time.Since(resumedAt); delay < test.expectedDelay || delay > test.expectedDelay+3*tickInterval {
+					f.t.Errorf("the snapshot came after %v, expected %v", delay, test.expectedDelay)
+				}
+			})
+		})
+	}
+}
+
+// restartInShortOutage restarts the server, and supplies the recovered log that absentMirror does not keep.
+func (s *testServer) restartInShortOutage() {
+	segment := store.LogSegment{Incarnation: s.engine.options.Incarnation, RecordCount: 2}
+	s.crash()
+	s.start()
+	time.Sleep(tickInterval)
+	_ = s.engine.update(func() error { s.engine.readiness.outage.segments = []store.LogSegment{segment}; return nil })
 }

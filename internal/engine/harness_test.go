@@ -312,6 +312,7 @@ type testDevice struct {
 	server         *testServer
 	userID, roomID string
 	publicKey      []byte
+	unconfirmedMs  uint32
 	session        gateway.Session
 	stopKeepAlives context.CancelFunc
 
@@ -333,7 +334,7 @@ func (s *testServer) join(user, roomID string) *testDevice {
 }
 
 func (d *testDevice) newJoin(isResume bool) *pb.ClientMessage {
-	join := &pb.Join{RoomId: d.roomID, PublicKey: d.publicKey, IdentityKey: make([]byte, 32), IdentitySignature: make([]byte, 64), IsResume: isResume}
+	join := &pb.Join{RoomId: d.roomID, PublicKey: d.publicKey, IdentityKey: make([]byte, 32), IdentitySignature: make([]byte, 64), IsResume: isResume, UnconfirmedMs: d.unconfirmedMs}
 	return &pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Join{Join: join}}
 }
 

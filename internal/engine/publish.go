@@ -21,6 +21,8 @@ const (
 	// While resumes keep arriving, it waits on until its device's last confirmation is maxConfirmationAge
 	// old. Serving part of a call makes its senders rotate, which takes the CPU from the other handshakes.
 	maxConfirmationAge = limits.KeyValidity - 3*time.Second
+	// maxSnapshotDelay bounds that wait. P3 and P5: it leaves 3 s of the 10 s after an attachment.
+	maxSnapshotDelay = 7 * time.Second
 )
 
 // publishedMember is an entry as devices have been told of it.
@@ -145,7 +147,9 @@ func (e *Engine) isResumeDue(r *room) bool {
 	if e.readiness.isReady || isComplete {
 		return true
 	}
-	isUrgent := func(request *joinRequest) bool { return e.now.Sub(request.confirmedAt) >= maxConfirmationAge }
+	isUrgent := func(request *joinRequest) bool {
+		return e.now.Sub(request.confirmedAt) >= maxConfirmationAge || e.now.Sub(request.boundAt) >= maxSnapshotDelay
+	}
 	return e.now.Sub(r.awaitingSnapshot[0].boundAt) >= maxResumeWait &&
 		(e.now.Sub(e.readiness.grace.lastResumeAt) >= tickInterval || slices.ContainsFunc(r.awaitingSnapshot, isUrgent))
 }
