@@ -59,6 +59,9 @@ func (d *Device) RecordFrameSent(frame Frame) {
 	// The device may have rejoined since it encrypted the frame, and each membership numbers its keys from 1.
 	if sender != nil && sender.id != frame.Sender {
 		if earlier := c.findMembership(frame.Sender); earlier != nil && earlier.device == d {
+			if now > sender.requestedAt {
+				d.RecordFrameWithheld(now)
+			}
 			sender = earlier
 		}
 	}

@@ -248,3 +248,17 @@ func TestLateFrameIsNotChargedToTheNextMembership(t *testing.T) {
 		}
 	}
 }
+
+func TestFrameOfAnEarlierMembershipIsWithheldByTheCurrentOne(t *testing.T) {
+	for sentAt, expectedCount := range map[float64]int{11: 0, 11.001: 1} {
+		h := newHistory(t)
+		earlierID := h.alice.id
+		h.advanceTo(1)
+		h.requestJoin(h.alice)
+		h.advanceTo(sentAt)
+		h.alice.RecordFrameSent(Frame{Sender: earlierID, KeyIndex: newKeyIndex(1, 0), SentAt: h.now, EncryptedAt: h.now})
+		if count := h.finish().ViolationsByRule[RuleFrameWithheld]; int(count) != expectedCount {
+			t.Errorf("%d violations of %s for a frame at %v s, expected %d", count, RuleFrameWithheld, sentAt, expectedCount)
+		}
+	}
+}
