@@ -215,6 +215,7 @@ func (c *Call) abortEntry(number int) {
 // admitUser notes that m's user, and so its home server, is in the room.
 func (c *Call) admitUser(m *membership, now time.Duration) {
 	owner := c.getUser(m.device.userID)
+	c.getServer(m.home).restoreEntry(now)
 	if owner.server != nil || owner.banRequestedAt != never {
 		return
 	}

@@ -128,6 +128,9 @@ func (c *Call) checkReceipts(now time.Duration, servers []int, states map[int]Fi
 			c.report.ExcusedLostEventCount++
 			continue
 		}
+		if c.getServer(r.server).hasLostEntry {
+			c.violations.add(RuleRosterUnavailable, now, r.subject, "server %d is not in the room, although its event %.4x has survived", r.server, r.eventID)
+		}
 		for _, server := range servers {
 			rule := RuleEventMissing
 			if server == r.server {

@@ -127,6 +127,26 @@ func (s *roomServer) mayHaveLostRoom(t *Timeline, now time.Duration) bool {
 	})
 }
 
+// mayHaveLostEntry reports whether faults may have destroyed every copy of the server's entry into the room
+// and of all its later events: its own, its mirrors' and those of the room's servers. It needs c.mutex.
+func (c *Call) mayHaveLostEntry(server *roomServer, now time.Duration) bool {
+	hasLostDisk := func(holder *roomServer, writtenAt time.Duration) bool {
+		return len(c.timeline.listDiskLosses(holder.number, writtenAt, now)) > 0
+	}
+	isKept := func(r receipt) bool { return r.server == server.number && !c.isLossExcused(r) }
+	if server.number == c.options.CreatorServer || !hasLostDisk(server, server.enteredAt) || slices.ContainsFunc(c.receipts, isKept) {
+		return false
+	}
+	for _, m := range c.listMemberships() {
+		for slot, view := range m.views {
+			if m.home == server.number && view.firstAddedAt != never && !hasLostDisk(c.servers[slot], view.firstAddedAt) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // wasKilledSince reports whether the server's process ended between since and now.
 func (t *Timeline) wasKilledSince(server int, since, now time.Duration) bool {
 	return slices.ContainsFunc(t.faults, func(fault Fault) bool {

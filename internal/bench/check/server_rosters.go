@@ -18,12 +18,20 @@ type roomServer struct {
 	listedAt time.Duration
 	// hasExited is set from the ban of its last user until it enters again.
 	hasExited bool
+	// hasLostEntry is set from the loss of every copy of its entry until it lists a member or acknowledges a join.
+	hasLostEntry bool
 	// streamBrokeAt is never while its roster is observed.
 	streamBrokeAt time.Duration
 }
 
-func (s *roomServer) isInRoom() bool    { return s.userCount > 0 }
+func (s *roomServer) isInRoom() bool    { return s.userCount > 0 && !s.hasLostEntry }
 func (s *roomServer) isCheckable() bool { return s.isInRoom() && s.streamBrokeAt == never }
+
+func (s *roomServer) restoreEntry(now time.Duration) {
+	if s.hasLostEntry {
+		s.enteredAt, s.hasLostEntry = now, false
+	}
+}
 
 func (c *Call) getServer(number int) *roomServer {
 	for _, server := range c.servers {
@@ -84,6 +92,9 @@ func (c *Call) RecordServerSnapshot(now time.Duration, number int, members []Mem
 			c.removeFromServer(now, server, m, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
 		}
 	}
+	if len(members) == 0 && c.mayHaveLostEntry(server, now) {
+		server.hasLostEntry = true
+	}
 }
 
 func (c *Call) findServerMember(now time.Duration, server int, id MembershipID) *membership {
@@ -95,6 +106,7 @@ func (c *Call) findServerMember(now time.Duration, server int, id MembershipID) 
 }
 
 func (c *Call) addToServer(now time.Duration, server *roomServer, m *membership) {
+	server.restoreEntry(now)
 	server.listedAt = now
 	if server.number == m.home {
 		m.firstListedAtHomeAt, m.listedAtHomeAt = min(m.firstListedAtHomeAt, now), now
