@@ -50,6 +50,28 @@ func TestPendingConnectionExtendsTheGracePeriodOnlyWhileDevicesResume(t *testing
 	})
 }
 
+func TestResumesExtendTheGracePeriodOfAReadyServer(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		var devices []*testDevice
+		for index := range 6 {
+			devices = append(devices, a.join(fmt.Sprint("u", index), roomID))
+			devices[index].stopKeepAlives()
+		}
+		time.Sleep(14 * time.Second)
+		_ = a.engine.update(func() error { a.engine.detectStall(14 * time.Second); return nil })
+		time.Sleep(6 * time.Second)
+		for _, device := range devices {
+			time.Sleep(400 * time.Millisecond)
+			if reason := device.getView().endReason; reason != 0 {
+				f.t.Fatalf("the membership of %s ended with %v before its resume", device.userID, reason)
+			}
+			device.connect(true)
+		}
+	})
+}
+
 func TestIncompleteCallWaitsForItsSnapshotsOnlyWhileDevicesResume(t *testing.T) {
 	const stormCount, resumeInterval = 450, 25 * time.Millisecond
 	for name, test := range map[string]struct {

@@ -418,9 +418,12 @@ type deviceView struct {
 	endReason          pb.LeaveReason
 }
 
+// viewDelay is independent of minSyncInterval, so that a longer interval fails the tests.
+const viewDelay = 4 * time.Millisecond
+
 // getView waits for the commit of the open batch.
 func (d *testDevice) getView() deviceView {
-	time.Sleep(minSyncInterval)
+	time.Sleep(viewDelay)
 	synctest.Wait()
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -309,6 +309,24 @@ func TestBusyRouterSendsDeferredReportsWithOtherTraffic(t *testing.T) {
 	})
 }
 
+func TestDeferredReportOfALargeCallWaitsForNoKeepAlive(t *testing.T) {
+	runCall(t, 2, 1000, func(c *testCall) {
+		for _, router := range c.routers {
+			router.promptReports.SetBurst(0)
+		}
+		bundle := c.makeBundle(0, 7, 1)
+		bundle.CanDeferReport = true
+		if err := c.devices[0].RouteBundle(bundle); err != nil {
+			t.Fatal(err)
+		}
+		waitForFlushes()
+		c.devices[1].Acknowledge(c.requireKeys(1, 0))
+		time.Sleep(2 * deferredReportDelay)
+		waitForFlushes()
+		c.requireReports(0, 7, 1)
+	})
+}
+
 func TestConditionalRequestReachesOnlySendersWithUnconfirmedKeys(t *testing.T) {
 	const confirmed, awaited, unconfirmed, unreported = 0, 2, 4, 6
 	runCall(t, 2, 7, func(c *testCall) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+
+	"github.com/rollcall/rollcall/internal/bench/scenario"
 )
 
 var (
@@ -32,4 +34,20 @@ func TestSeedDeterminesScenario(t *testing.T) {
 	if !reflect.DeepEqual(GenerateScenario(1, SingleDisk), GenerateScenario(1, SingleDisk)) || reflect.DeepEqual(GenerateScenario(1, SingleDisk).Faults, GenerateScenario(2, SingleDisk).Faults) {
 		t.Error("expected equal scenarios for equal seeds, and different faults for different seeds")
 	}
+}
+
+func TestEverySenderOfASharedFrameLoopSendsEachRound(t *testing.T) {
+	const senderCount, measuredRoundCount = 80, 3
+	s, err := scenario.Parse([]byte(`{"seed": 1, "duration_s": 5, "measure_from_s": 2, "servers": {"count": 1},
+		"call_groups": [{"count": 40, "devices": 2, "phases": [{"at_s": 0, "action": "join"}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	simulate(t, Options{Seed: s.Seed, ServerCount: s.Servers.Count}, func(f *fixture) {
+		result, err := f.Play(f.Context(), s)
+		f.requireNoError(err)
+		if count := result.MergeChecks().Frames.Sent; count != senderCount*measuredRoundCount {
+			f.Errorf("%d frames were sent, expected %d", count, senderCount*measuredRoundCount)
+		}
+	})
 }

@@ -53,6 +53,18 @@ func TestSettledSetAgreesWithIsSettled(t *testing.T) {
 	}
 }
 
+func TestReceiptSettlesAJoinThatReachesNoServerOfTheRoom(t *testing.T) {
+	c := NewCall(newHistory(t, newFault(Partition, 0, 60, 1)).options)
+	d := c.AddDevice("bob", "phone", 1)
+	d.RecordConnect(0)
+	d.RecordJoinRequest(0, MembershipID{1}, true)
+	countBefore := len(c.listSettledMembers(20 * time.Second))
+	d.RecordJoinReceipt(time.Second, nil)
+	if countAfter := len(c.listSettledMembers(20 * time.Second)); countBefore != 0 || countAfter != 1 {
+		t.Errorf("%d members are settled without the receipt and %d with it, expected 0 and 1", countBefore, countAfter)
+	}
+}
+
 func TestRangeArrayAgreesWithAMap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 100 {
