@@ -19,6 +19,10 @@ const (
 	heapSizePerDevice      = 160 << 10
 	heapSizePerPair        = 2048
 	heapSizePerRosterEntry = 640
+	// headroomPerThread is for what a busy thread allocates during a collection.
+	headroomPerThread = 256 << 20
+	// lazyReleaseSetting leaves the pages that the scavenger releases resident, until the system needs them.
+	lazyReleaseSetting = "GODEBUG=madvdontneed=0"
 	// minReservedHeapSize is the least heap that is worth reserving.
 	minReservedHeapSize = 64 << 20
 	// maxReservedPercent is the workers' share of the available memory. Servers and sockets need the rest.
@@ -61,14 +65,15 @@ func readAvailableMemorySize() int64 {
 // reserveHeap makes size bytes of free heap resident, and returns a policy that keeps the heap within them.
 // In a virtual machine the first access to a page costs more than the work that fills it; see
 // journal/generator-speed.md.
-func reserveHeap(size int64) governor.GarbagePolicy {
+func reserveHeap(size int64, threadCount int) governor.GarbagePolicy {
 	// The scavenger keeps only the memory that was in use at the last collection. With GOGC off, the runtime
 	// starts none after two idle minutes.
 	debug.SetGCPercent(-1)
 	touchPages(make([]byte, size))
 	runtime.GC()
 	// The random share keeps equal workers from collecting at the same time.
-	return func(liveSize int64) int64 { return max(size-liveSize-rand.N(size/8), liveSize/2) }
+	usableSize := size - min(int64(threadCount)*headroomPerThread, size/2)
+	return func(liveSize int64) int64 { return max(usableSize-liveSize-rand.N(size/8), liveSize/2) }
 }
 
 func touchPages(memory []byte) {

@@ -93,7 +93,7 @@ func assignWorkers(calls []*plan.Call, cpuCount int) []*shard {
 	sharedConnectionCount := 0
 	for _, call := range calls {
 		if countPairs(call) >= exclusivePairCount || estimateConnectionCount(call) > maxWorkerConnectionCount/2 {
-			shards = append(shards, &shard{calls: []*plan.Call{call}, deviceCount: len(call.Slots), threadCount: cpuCount})
+			shards = append(shards, &shard{calls: []*plan.Call{call}, deviceCount: len(call.Slots)})
 		} else {
 			sharedCalls = append(sharedCalls, call)
 			sharedConnectionCount += estimateConnectionCount(call)
@@ -102,14 +102,12 @@ func assignWorkers(calls []*plan.Call, cpuCount int) []*shard {
 	// Enough workers for the file limit, and for all cores to be usable.
 	workerCount := max(divideRoundingUp(sharedConnectionCount, maxWorkerConnectionCount), divideRoundingUp(cpuCount, sharedWorkerThreadCount))
 	workerCount = min(workerCount, len(sharedCalls))
-	for _, shared := range splitCalls(sharedCalls, workerCount, estimateConnectionCount) {
-		shared.threadCount = min(cpuCount, sharedWorkerThreadCount)
-		shards = append(shards, shared)
-	}
+	shards = append(shards, splitCalls(sharedCalls, workerCount, estimateConnectionCount)...)
 	for _, worker := range shards {
 		for _, call := range worker.calls {
 			worker.minThreadCount = max(worker.minThreadCount, divideRoundingUp(len(call.Slots), devicesPerThread))
 		}
+		worker.threadCount = min(cpuCount, max(worker.minThreadCount, sharedWorkerThreadCount))
 	}
 	return shards
 }

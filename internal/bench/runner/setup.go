@@ -255,7 +255,7 @@ func (r *run) startWorkers() error {
 		for _, call := range share.calls {
 			task.CallIndexes = append(task.CallIndexes, call.Index)
 		}
-		environment := []string{formatThreadCount(share.threadCount), fmt.Sprintf("GOGC=%d", workerGCPercent)}
+		environment := []string{formatThreadCount(share.threadCount), fmt.Sprintf("GOGC=%d", workerGCPercent), lazyReleaseSetting}
 		worker, err := r.startChild(name, environment, task)
 		if err != nil {
 			return err

@@ -66,7 +66,7 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	}
 	runtimeOptions := governor.Options{MinThreadCount: task.MinThreadCount, KeepsGCPercent: true}
 	if task.HeapSize > 0 {
-		runtimeOptions.Garbage = reserveHeap(task.HeapSize)
+		runtimeOptions.Garbage = reserveHeap(task.HeapSize, task.MinThreadCount)
 	}
 	go func() {
 		if err := governor.Run(ctx, runtimeOptions); err != nil {
