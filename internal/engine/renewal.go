@@ -108,13 +108,15 @@ func (e *Engine) creditRenewal(p *peer, confirmedAt clock.Time) {
 			continue
 		}
 		delete(p.detached, o)
-		if p.ConfirmedAt.Sub(previous) > confirmationPushGap || o.publishedEpoch != p.linkEpoch {
+		if p.ConfirmedAt.Sub(previous) > confirmationPushGap || e.now.Sub(previous) > limits.SilentOriginAge || o.publishedEpoch != p.linkEpoch {
 			o.needsConfirmation, o.publishedEpoch = true, p.linkEpoch
 		}
 		if o.needsConfirmation || o.room.roster.HasChanges() {
 			e.markDirty(o.room)
 		}
 	}
+	// After an old renewal, as in a backlog, the next one must be pushed too.
+	e.detachSilentPeer(p)
 }
 
 // isCovered reports whether the renewals of an origin speak for exactly the events that we hold.
@@ -133,17 +135,21 @@ func (e *Engine) detachOrigin(o *origin) {
 	}
 }
 
+func (e *Engine) detachSilentPeer(p *peer) {
+	if e.now.Sub(p.ConfirmedAt) > outageThreshold && p.detachedAsOf != p.ConfirmedAt {
+		p.detachedAsOf = p.ConfirmedAt
+		for o := range p.origins {
+			e.detachOrigin(o)
+			e.awaitRenewal(o)
+		}
+	}
+}
+
 // expireOrigins detaches the rooms of servers whose renewals have stopped, and hides the entries
 // whose TTL has ended. Local entries never expire: their leases end them.
 func (e *Engine) expireOrigins() {
 	for _, p := range e.peers {
-		if e.now.Sub(p.ConfirmedAt) > outageThreshold && p.detachedAsOf != p.ConfirmedAt {
-			p.detachedAsOf = p.ConfirmedAt
-			for o := range p.origins {
-				e.detachOrigin(o)
-				e.awaitRenewal(o)
-			}
-		}
+		e.detachSilentPeer(p)
 		for o := range p.detached {
 			if o.entries.Expire(e.now); o.entries.CountShown() == 0 {
 				delete(p.detached, o)

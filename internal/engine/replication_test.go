@@ -101,6 +101,24 @@ func TestForwardedRenewalsKeepRostersButConfirmNoKeys(t *testing.T) {
 	})
 }
 
+func TestConfirmationsOfASilentOriginArePushed(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		_, devices := f.startCall(abc[:2])
+		devices[1].stopKeepAlives()
+		// Each renewal then advances the confirmation by only one interval.
+		const delay = limits.SilentOriginAge + 500*time.Millisecond
+		link := f.getLink("a", "b")
+		link.configure(func() { link.extraDelay = delay })
+		time.Sleep(12 * time.Second)
+		devices[1].mu.Lock()
+		defer devices[1].mu.Unlock()
+		const remoteOrigin = 2
+		if age := f.clock.Now().Sub(devices[1].confirmations[remoteOrigin]); age > delay+2*limits.RenewalInterval {
+			t.Errorf("the confirmation is %v old, expected about %v", age, delay)
+		}
+	})
+}
+
 func TestCutExpiresMembersAndHealRestoresOnlyThoseWithALease(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, devices := f.startCall(abc[:2])

@@ -38,6 +38,8 @@ type federation struct {
 	frames  []sentFrame
 
 	deliveryCount, requestCount, requestMessageCount, withheldCount, undecryptableCount, decryptedCount int
+
+	extraKeepAliveCount int
 	arePassiveMembersListeners                                                                          bool
 	// keyDelay is the time that keys spend in queues.
 	keyDelay time.Duration
@@ -301,6 +303,7 @@ func (f *federation) pollDevice(source *device) {
 		f.routeRequest(source, request)
 	}
 	if effects.NeedsKeepAlive {
+		f.extraKeepAliveCount++
 		f.scheduleAction(time.Millisecond, func() { f.answerKeepAlive(source) })
 	}
 }

@@ -156,7 +156,7 @@ func (r *Ring) getKeepAliveTime(now clock.Time) clock.Time {
 		at = now
 	}
 	for index := range r.origins {
-		if source := &r.origins[index]; source.memberCount > 0 && now < source.confirmedAt.Add(limits.KeyValidity) {
+		if source := &r.origins[index]; source.memberCount > 0 && !source.isSilent && now < source.confirmedAt.Add(limits.KeyValidity) {
 			at = min(at, source.confirmedAt.Add(keepAliveAge))
 		}
 	}

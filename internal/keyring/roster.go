@@ -77,7 +77,9 @@ type origin struct {
 	confirmedAt  clock.Time
 	linkEpoch    uint32
 	hasLinkEpoch bool
-	memberCount  int32
+	// isSilent is true if the server itself had no recent confirmation. It then pushes the next one.
+	isSilent    bool
+	memberCount int32
 	// holderCounts has, for each lane, how many roster members hold its generation, the ring's own
 	// membership excepted.
 	holderCounts [laneCount]int32
@@ -191,7 +193,7 @@ func (r *Ring) ApplyDelta(now clock.Time, delta Update) {
 		}
 	}
 	wasExpired := r.mayHaveExpired(now)
-	if r.applyConfirmations(delta.Confirmations); wasExpired && !r.mayHaveExpired(now) {
+	if r.applyConfirmations(delta); wasExpired && !r.mayHaveExpired(now) {
 		r.forgetDeliveries()
 	}
 	for _, entry := range delta.Members {
@@ -230,7 +232,7 @@ func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 			r.requestUnconfirmedKeys(now, r.findByHandle(entry.Handle))
 		}
 	}
-	r.applyConfirmations(snapshot.Confirmations)
+	r.applyConfirmations(snapshot)
 	r.oweToAllOrigins(owedBoth)
 	r.hasSnapshot = true
 }
@@ -385,11 +387,12 @@ func (r *Ring) freeMember(slot int32) {
 	r.freeSlots = append(r.freeSlots, slot)
 }
 
-func (r *Ring) applyConfirmations(confirmations []Confirmation) {
-	for _, confirmation := range confirmations {
+func (r *Ring) applyConfirmations(update Update) {
+	for _, confirmation := range update.Confirmations {
 		index := r.ensureOrigin(confirmation.Origin)
 		confirmed := &r.origins[index]
 		confirmed.confirmedAt = max(confirmed.confirmedAt, confirmation.ConfirmedAt)
+		confirmed.isSilent = update.WrittenAt > confirmed.confirmedAt.Add(limits.SilentOriginAge)
 		if confirmed.hasLinkEpoch && confirmed.linkEpoch != confirmation.LinkEpoch {
 			confirmed.owed = owedBoth
 		}

@@ -88,6 +88,7 @@ var scenarios = map[string]func(t *testing.T, f call){
 		f.advanceTime(2 * time.Second)
 		f.removeDevice(leaver, false)
 		f.advanceTime(18 * time.Second)
+		requireAtMost(t, "extra keep-alives of two senders", f.extraKeepAliveCount, 2)
 		f.dropEntry(f.servers[0], f.c, false)
 		f.advanceTime(2 * time.Second)
 		f.requireNoLostFrame()

@@ -31,6 +31,10 @@ const (
 	// device's view ages by KeepAliveInterval on top of RenewalInterval and the round trip.
 	KeyFreshness = 6 * time.Second
 
+	// SilentOriginAge is the age of a confirmation beyond which a server pushes the next one to its devices,
+	// so that they need not ask for it.
+	SilentOriginAge = 3 * time.Second
+
 	// RemovalBackdating is how long before its arrival a moderator's removal counts as confirmed.
 	// P4: a ban takes up to 5 s to arrive while the banned device's server keeps renewing.
 	RemovalBackdating = 5 * time.Second

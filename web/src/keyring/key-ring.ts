@@ -14,7 +14,7 @@ import { ciphertextSize, LocalKey } from "./pairwise.js";
 import { Receiver } from "./receiver.js";
 import { type KeyRequest, Requester } from "./requester.js";
 import { type BundlePlan, type Departure, Sender, type SenderEffects } from "./sender.js";
-import { Peer, PeerTable } from "./state.js";
+import { Peer, PeerTable, silentOriginAge } from "./state.js";
 
 /** A moderator's removal may have taken this long to arrive. */
 const replicationAllowance = 5 * second;
@@ -180,11 +180,12 @@ export class KeyRing {
     return this.encrypt(plaintext);
   }
 
-  #applyEntries(now: number, { members, confirmations }: RosterUpdate): void {
+  #applyEntries(now: number, { writtenAt, members, confirmations }: RosterUpdate): void {
     for (const entry of members) this.#applyMember(now, entry);
     for (const { origin: number, confirmedAt, linkEpoch } of confirmations) {
       const origin = this.#table.getOrigin(number);
       origin.confirmedAt = Math.max(origin.confirmedAt, confirmedAt);
+      origin.isSilent = writtenAt > origin.confirmedAt + silentOriginAge;
       if ((origin.linkEpoch ?? linkEpoch) !== linkEpoch) origin.owed = "both";
       origin.linkEpoch = linkEpoch;
     }

@@ -196,8 +196,9 @@ export class Sender implements SenderState {
 
   #getKeepAliveTime(now: number): number {
     let time = this.hasStaleJoiner ? now : Infinity;
-    for (const { peers, confirmedAt } of this.table.origins.values()) {
-      if (peers.size > 0 && now < confirmedAt + keyValidity) time = Math.min(time, confirmedAt + keepAliveAge);
+    for (const { peers, confirmedAt, isSilent } of this.table.origins.values()) {
+      if (peers.size > 0 && !isSilent && now < confirmedAt + keyValidity)
+        time = Math.min(time, confirmedAt + keepAliveAge);
     }
     return Math.max(time, this.#keepAliveAskedAt + second);
   }

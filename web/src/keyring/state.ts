@@ -8,11 +8,14 @@ import { type LocalKey, PairwiseChannel } from "./pairwise.js";
 import { ReceivedKeys } from "./received-keys.js";
 
 export const keyValidity = 14 * second;
+export const silentOriginAge = 3 * second;
 const freshnessLimit = 6 * second;
 
 /** A home server, as numbered since the latest snapshot. */
 export class Origin {
   confirmedAt = 0;
+  /** The server itself had no recent confirmation, and so pushes the next one. */
+  isSilent = false;
   linkEpoch: number | undefined;
   /** Which keys all of its members still need. */
   owed: "none" | "pending" | "both" = "none";
