@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/store"
@@ -88,6 +89,13 @@ func (s *testServer) unloadAfterStart(roomID string) {
 	})
 }
 
+func (s *testServer) restartWithBlockedLoad(roomID string) (release func()) {
+	s.crash()
+	s.start()
+	defer s.unloadAfterStart(roomID)
+	return s.blockLoads()
+}
+
 func TestMembershipsSurviveALoadThatOutlastsTheStart(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		a := f.servers["a"]
@@ -95,11 +103,8 @@ func TestMembershipsSurviveALoadThatOutlastsTheStart(t *testing.T) {
 		otherRoomID, otherDevices := f.startCall(abc[:2])
 		a.join("absent", roomID)
 		time.Sleep(time.Second)
-		a.crash()
-		a.start()
-		release := a.blockLoads()
+		release := a.restartWithBlockedLoad(roomID)
 		defer release()
-		a.unloadAfterStart(roomID)
 		devices[0].connect(true)
 		otherDevices[0].connect(true)
 		time.Sleep(limits.LeaseDelay + time.Second)
@@ -113,6 +118,89 @@ func TestMembershipsSurviveALoadThatOutlastsTheStart(t *testing.T) {
 		if view := devices[0].getView(); view.endReason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || len(view.userIDs) != 2 {
 			t.Errorf("the resumed device has the end reason %v and the roster %v, expected none and 2 members", view.endReason, view.userIDs)
 		}
+	})
+}
+
+// P4: the devices' server is connected to the banning server throughout, and drops its push.
+func TestBanDuringALoadPrecedesTheFirstSnapshotAndRead(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a, b := f.servers["a"], f.servers["b"]
+		roomID, devices := f.startCall([]string{"b", "a"})
+		banned := a.join("banned", roomID)
+		time.Sleep(time.Second)
+		release := a.restartWithBlockedLoad(roomID)
+		defer release()
+		sender := devices[1]
+		additionCount := sender.getView().additions[banned.userID]
+		sender.connect(true)
+		banned.connect(true)
+		time.Sleep(2 * limits.ResumeGrace)
+		must(b.engine.ChangeMember(context.Background(), roomID, "@owner:b", banned.userID, ActionBan, ""))
+		time.Sleep(limits.KeyValidity + time.Second)
+
+		time.AfterFunc(time.Second, release)
+		if _, err := a.engine.GetRoom(context.Background(), roomID, banned.userID); err == nil {
+			t.Error("the banned user read the room, expected FORBIDDEN")
+		}
+		time.Sleep(time.Second)
+		if view := sender.getView(); view.additions[banned.userID] != additionCount || len(view.userIDs) != 2 {
+			t.Errorf("the sender was given the banned member %d more times and has the roster %v, expected 0 and 2 members", view.additions[banned.userID]-additionCount, view.userIDs)
+		}
+	})
+}
+
+// Server m states an event that it never sends.
+func TestCatchUpAfterALoadEndsAtItsTimeout(t *testing.T) {
+	for hasAnswered, timeout := range map[bool]time.Duration{false: limits.RecoveryTimeout, true: maxRoomCatchUpDuration} {
+		runFederation(t, []string{"a", "m"}, func(f *testFederation) {
+			a := f.servers["a"]
+			roomID, _ := f.startCall([]string{"a", "m"})
+			release := a.restartWithBlockedLoad(roomID)
+			time.Sleep(2 * limits.ResumeGrace)
+			f.muteServer("m")
+			release()
+			startedAt := time.Now()
+			inspectRoom(a, roomID, func(r *room) bool {
+				if remote := r.findOrigin("m"); hasAnswered {
+					remote.hasStated = true
+					a.engine.raiseStatedMark(remote, f.servers["m"].newForger(roomID).signJoins(1, event.ID{})[0])
+				}
+				return true
+			})
+			must(a.engine.GetRoom(context.Background(), roomID, "@owner:a"))
+			if elapsed := time.Since(startedAt); elapsed < timeout || elapsed > timeout+tickInterval {
+				t.Errorf("hasAnswered = %t: the request waited for %v, expected %v", hasAnswered, elapsed, timeout)
+			}
+		})
+	}
+}
+
+func TestLoadLetsNoFurtherAccountReportADeparture(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, devices := f.startCall(abc[:1])
+		otherRoomID, otherDevices := f.startCall(abc[:1])
+		departed := a.join("departed", roomID)
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:a", ActionBan, ""))
+		release := a.restartWithBlockedLoad(roomID)
+		defer release()
+		reporters := map[*testDevice]string{devices[0]: "@banned:a", otherDevices[0]: "@late:a", departed: "@witness:a"}
+		for subject := range reporters {
+			subject.connect(true)
+		}
+		time.Sleep(2 * lostJoinTimeout)
+		for subject, userID := range reporters {
+			reporter := &testDevice{server: a, userID: userID, roomID: subject.roomID, publicKey: subject.publicKey}
+			reporter.session = must(a.engine.OpenSession(userID, "phone", reporter))
+			resume := reporter.newJoin(true)
+			resume.GetJoin().DepartedPrefixes = []uint64{event.ComputeMembershipID(subject.roomID, subject.userID, "phone", subject.publicKey).GetPrefix()}
+			reporter.send(resume)
+		}
+		time.Sleep(time.Second)
+		release()
+		time.Sleep(2 * time.Second)
+		f.expectRoster(roomID, abc[:1], "@u:a")
+		f.expectRoster(otherRoomID, abc[:1], "@u:a")
 	})
 }
 

@@ -69,7 +69,9 @@ func (e *Engine) findMemberRoom(roomID, userID string) (*room, error) {
 		return nil, err
 	}
 	r, err := e.findRoom(roomID)
-	if r != nil {
+	if r != nil && r.catchUp != nil {
+		err = r.catchUp.busy
+	} else if r != nil {
 		err = r.control.checkIdle(roomID)
 	}
 	if err != nil {

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -26,10 +25,12 @@ type controlGraph struct {
 	// cached has the waiting events that fit budget. The others are only in the store.
 	cached map[waitingIndex]*cachedEvent
 	budget *cacheBudget
-	// excludingCount counts the authorised bans, kicks and removals in cached.
-	excludingCount int
-	// exclusions counts those bans and kicks by user ID. The Graph indexes the removals.
+	// excludingKindCount counts the bans, kicks and removals in cached.
+	excludingKindCount int
+	// exclusions counts the authorised bans and kicks by user ID. The Graph indexes the removals.
 	exclusions map[string]int
+	// review is nil unless one is due or in progress.
+	review *exclusionReview
 
 	// changes has those of the resolved state, and one of TypeCallRemoval if exclusions changed, until takeChanges.
 	changes []roomgraph.Change
@@ -75,8 +76,8 @@ func (g *controlGraph) add(added *event.Event, isLocal bool, hasTime func() bool
 			index = g.addWaiting(added) // It waits while its task is suspended.
 		}
 		g.runTask(hasTime, func() {
-			mayRevoke := g.attach(added, index)
-			g.attachReady(added, mayRevoke)
+			g.attach(added, index)
+			g.attachReady(added)
 		})
 	} else {
 		g.enqueueEvent(added)
@@ -92,7 +93,7 @@ func (g *controlGraph) advance(hasTime func() bool) []roomgraph.Change {
 	if g.isBusy() {
 		g.resumeTask(hasTime)
 	} else if g.endReservation(); g.canAdvance() && g.hasTaskCapacity(false) {
-		g.runTask(hasTime, func() { g.attachReady(nil, false) })
+		g.runTask(hasTime, func() { g.attachReady(nil) })
 	}
 	return g.takeChanges()
 }
@@ -130,24 +131,20 @@ func (g *controlGraph) canAdvance() bool {
 
 // hasWork reports whether the graph needs advanceGraph.
 func (g *controlGraph) hasWork() bool {
-	return g.canAdvance() || g.isStale() || g.isBusy() || g.isReserved()
+	return g.canAdvance() || g.isStale() || g.isBusy() || g.isReserved() || g.review != nil
 }
 
 // attachReady attaches events while hasTime holds. unstored is nil, or an event that the store may lack.
-// mayRevoke is the result of a preceding attach.
-func (g *controlGraph) attachReady(unstored *event.Event, mayRevoke bool) {
+func (g *controlGraph) attachReady(unstored *event.Event) {
 	for g.canAdvance() && g.hasTime() {
 		index := g.waiting.popReady()
-		if next := g.readEvent(index, unstored); next != nil && g.attach(next, index) {
-			mayRevoke = true
+		if next := g.readEvent(index, unstored); next != nil {
+			g.attach(next, index)
 		}
-	}
-	if g.excludingCount > 0 && mayRevoke {
-		g.updateAllExclusions()
 	}
 	if g.waiting != nil && g.waiting.count == 0 {
 		g.waiting.releasePages()
-		g.waiting, g.cached, g.exclusions = nil, nil, nil
+		g.waiting, g.cached, g.exclusions, g.review = nil, nil, nil, nil
 	}
 }
 
@@ -163,15 +160,14 @@ func (g *controlGraph) readEvent(index waitingIndex, unstored *event.Event) *eve
 }
 
 // attach adds an event to the graph, unless it lacks a parent. index is 0 unless the event is waiting.
-// It reports whether a user may have lost a permission.
-func (g *controlGraph) attach(next *event.Event, index waitingIndex) (mayRevoke bool) {
+func (g *controlGraph) attach(next *event.Event, index waitingIndex) {
 	if missing := g.FindMissingParents(next); len(missing) > 0 {
 		if index == 0 {
 			index = g.addWaiting(next)
 		}
 		g.restoreSuspendedEvent(missing[0])
 		g.waiting.awaitParent(index, missing[0], g.Yield)
-		return false
+		return
 	}
 	// Add fails only for a foreign event or a missing parent.
 	result, _ := g.Add(next)
@@ -183,7 +179,7 @@ func (g *controlGraph) attach(next *event.Event, index waitingIndex) (mayRevoke 
 	}
 	g.changes = append(g.changes, result.Changes...)
 	g.evictEvent(index)
-	return slices.ContainsFunc(result.Changes, mayRevokePermission)
+	g.scheduleReview()
 }
 
 // canAttach reports whether add would attach candidate at once.
@@ -253,6 +249,7 @@ func (e *Engine) advanceGraph(r *room) bool {
 		r.control.endReservation()
 		e.resumeParkedJoins()
 	}
+	r.control.advanceReview(e.limitHoldTime(tickAttachTime / 2))
 	e.applyStateChanges(r, r.control.advance(e.limitHoldTime(tickAttachTime)))
 	e.markDirty(r)
 	e.checkEntry(r)

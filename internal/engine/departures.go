@@ -6,7 +6,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxReportedDepartureCount bounds Engine.reportedDepartures.
+// maxReportedDepartureCount bounds Engine.reportedDepartures, and the departureReports of all loads.
 const maxReportedDepartureCount = 1 << 18
 
 // departure names a local membership whose leave a device has seen.
@@ -21,6 +21,12 @@ type departure struct {
 	prefix uint64
 }
 
+// departureReport waits for the load of its room, whose state says whether userID may report.
+type departureReport struct {
+	userID string
+	prefix uint64
+}
+
 func validateDepartures(join *pb.Join) error {
 	if count := len(join.DepartedPrefixes); count > limits.MaxDepartureCount {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_TOO_LARGE, "departed_prefixes has %d elements, limit is %d", count, limits.MaxDepartureCount)
@@ -30,17 +36,39 @@ func validateDepartures(join *pb.Join) error {
 
 // recordDepartures has the next seal end the reported memberships, before it shows any roster.
 func (e *Engine) recordDepartures(userID string, join *pb.Join) {
-	if e.reportedDepartures == nil || !join.IsResume || len(join.DepartedPrefixes) == 0 {
-		return
+	switch load := e.loads[join.RoomId]; {
+	case !join.IsResume || len(join.DepartedPrefixes) == 0:
+	case load != nil && load.departureReports != nil:
+		for _, prefix := range join.DepartedPrefixes {
+			if report := (departureReport{userID, prefix}); e.departureReportCount < maxReportedDepartureCount && !load.departureReports[report] {
+				load.departureReports[report] = true
+				e.departureReportCount++
+			}
+		}
+	case e.reportedDepartures != nil:
+		e.addDepartures(join.RoomId, userID, join.DepartedPrefixes...)
 	}
+}
+
+// applyDepartureReports follows the load of r. If that has outlasted the start, the next seal expires them.
+func (e *Engine) applyDepartureReports(r *room, load *roomLoad) {
+	if e.reportedDepartures == nil && len(load.departureReports) > 0 {
+		e.reportedDepartures = make(map[departure]bool)
+	}
+	for report := range load.departureReports {
+		e.addDepartures(r.id, report.userID, report.prefix)
+	}
+}
+
+func (e *Engine) addDepartures(roomID, userID string, prefixes ...uint64) {
 	// The disk may have lost the reporter's own join, so the right to join is all that can be demanded.
-	r := e.rooms[join.RoomId]
+	r := e.rooms[roomID]
 	if r != nil && r.isResident() && r.authorizeJoin(userID) != nil {
 		return
 	}
-	for _, prefix := range join.DepartedPrefixes {
+	for _, prefix := range prefixes {
 		if len(e.reportedDepartures) < maxReportedDepartureCount {
-			e.reportedDepartures[departure{join.RoomId, prefix}] = true
+			e.reportedDepartures[departure{roomID, prefix}] = true
 		}
 	}
 	if r != nil {
@@ -51,7 +79,7 @@ func (e *Engine) recordDepartures(userID string, join *pb.Join) {
 
 // expireDepartures ends the period after a start in which reports count.
 func (e *Engine) expireDepartures() {
-	if e.readiness.isReady && !e.mayRecoverLostJoins() && len(e.loads) == 0 {
+	if e.readiness.isReady && !e.mayRecoverLostJoins() {
 		e.reportedDepartures = nil
 	}
 }

@@ -157,8 +157,9 @@ type Engine struct {
 	// connection has closed stays, void, because its keep-alives still count.
 	parkedJoins map[event.MembershipID]*joinRequest
 	// reportedDepartures is nil once recovery is over.
-	reportedDepartures map[departure]bool
-	accessRules        map[accessKey]*pb.AccessRule
+	reportedDepartures   map[departure]bool
+	departureReportCount int
+	accessRules          map[accessKey]*pb.AccessRule
 	// resumeBudget is how many more resumes get their snapshot in this tick. It may be negative.
 	resumeBudget int
 	// unjoinedLeaveCounts counts by user the leaves without a join since the last unloading of rooms.
@@ -402,5 +403,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 	}
 	isAttaching, isHashing, isRefusing := e.advanceGraph(r), e.advanceDigests(r), e.advanceRevocations(r)
 	isEntering, isProbing, isFetching := e.advanceEntry(r), e.advanceProbe(r), e.advanceFetch(r)
-	return e.advanceForwardedRenewals(r) || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching
+	isCatchingUp := e.advanceRoomCatchUp(r)
+	return e.advanceForwardedRenewals(r) || isCatchingUp || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching
 }

@@ -9,11 +9,12 @@ import (
 )
 
 // An authorised ban, kick or removal applies while it waits, or an origin could suspend a ban by
-// withholding one of the ban's parents. That needs its body in memory.
+// withholding one of the ban's parents. That needs its body in memory. The join or the promotion of its
+// sender may wait too, so a review authorises all cached events together.
 
 const (
 	// maxCachedSize bounds the waiting events of one origin that are in memory, over all rooms. Events
-	// that exclude nobody are cached only to save a read, up to maxOrdinaryCachedSize.
+	// for which isModerationKind is false are cached up to maxOrdinaryCachedSize.
 	maxCachedSize         = 32 << 20
 	maxOrdinaryCachedSize = maxCachedSize / 8
 	// cachedEventOverhead is added to each size. A cached event takes about twice the sum.
@@ -33,7 +34,7 @@ func (b *cacheBudget) reserveSpace(cached *event.Event, creditSize int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	size := b.sizes[cached.Stream.Origin] - min(creditSize, maxCachedSize)
-	if size >= maxCachedSize || (size >= maxOrdinaryCachedSize && !isExcludingKind(cached.Body)) {
+	if size >= maxCachedSize || (size >= maxOrdinaryCachedSize && !isModerationKind(cached.Body)) {
 		return false
 	}
 	b.sizes[cached.Stream.Origin] += getCachedSize(cached)
@@ -48,13 +49,19 @@ func (b *cacheBudget) releaseSpace(cached *event.Event) {
 
 type cachedEvent struct {
 	*event.Event
-	// isExcluding is set while the event is counted in excludingCount.
+	// isExcluding is set while the event applies to the roster.
 	isExcluding bool
+	// isAuthorized is the result of the latest review.
+	isAuthorized bool
 }
 
 func isExcludingKind(body *pb.Event) bool {
 	member := body.GetMember()
 	return body.GetCallRemoval() != nil || (member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && member.UserId != body.Sender)
+}
+
+func isModerationKind(body *pb.Event) bool {
+	return isExcludingKind(body) || body.GetPowerLevels() != nil
 }
 
 // cacheEvent keeps a waiting event in memory if it fits.
@@ -66,7 +73,11 @@ func (g *controlGraph) cacheEvent(index waitingIndex, waiting *event.Event, cred
 		g.cached = make(map[waitingIndex]*cachedEvent)
 	}
 	g.cached[index] = &cachedEvent{Event: waiting}
-	g.updateExclusion(g.cached[index])
+	if isExcludingKind(waiting.Body) {
+		g.excludingKindCount++
+		g.setExcluding(g.cached[index], g.Authorize(waiting.Body) == nil)
+	}
+	g.scheduleReview()
 }
 
 func (g *controlGraph) evictEvent(index waitingIndex) {
@@ -76,7 +87,10 @@ func (g *controlGraph) evictEvent(index waitingIndex) {
 	}
 	delete(g.cached, index)
 	g.budget.releaseSpace(evicted.Event)
-	g.setExcluding(evicted, false)
+	if isExcludingKind(evicted.Body) {
+		g.excludingKindCount--
+		g.setExcluding(evicted, false)
+	}
 }
 
 // sumCachedSizes returns the graph's part of each origin's budget.
@@ -88,11 +102,11 @@ func (g *controlGraph) sumCachedSizes() map[string]int {
 	return sizes
 }
 
-// loadExclusions follows a load, which caches nothing. It reads the waiting events that may exclude.
+// loadExclusions follows a load, which caches nothing. It reads the waiting events of isModerationKind.
 // creditSizes is the result of sumCachedSizes for the graph that g will replace.
 func (g *controlGraph) loadExclusions(budget *cacheBudget, creditSizes map[string]int) {
 	g.budget = budget
-	g.updateAllExclusions()
+	g.scheduleReview()
 	for w := g.waiting; w != nil && w.loadedCount < w.events.Len(); w.loadedCount++ {
 		g.cache.Trim()
 		if waiting := w.events.At(w.loadedCount); waiting.isModeration && !waiting.isAttached {
@@ -101,23 +115,66 @@ func (g *controlGraph) loadExclusions(budget *cacheBudget, creditSizes map[strin
 			}
 		}
 	}
+	g.advanceReview(hasUnlimitedTime)
 }
 
-func mayRevokePermission(change roomgraph.Change) bool {
-	return change.Type == roomgraph.TypePowerLevels || change.Previous == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+// reviewStepCount is the number of waiting events that a review visits between two calls of hasTime.
+const reviewStepCount = 256
+
+// exclusionReview makes two passes over the waiting events in their order of arrival. The second is for
+// those that arrived before an event that authorises them, and alone ends an exclusion.
+type exclusionReview struct {
+	pending      roomgraph.PendingState
+	index        waitingIndex
+	isSecondPass bool
+	// isOutdated has another review follow. Restarting this one would let a peer keep it from ending.
+	isOutdated bool
 }
 
-func (g *controlGraph) updateAllExclusions() {
-	for _, cached := range g.cached {
-		g.updateExclusion(cached)
-		if g.Yield != nil {
-			g.Yield()
+// scheduleReview follows each change of the resolved state or of cached.
+func (g *controlGraph) scheduleReview() {
+	if g.review != nil {
+		g.review.isOutdated = g.review.index > 0 || g.review.isSecondPass
+	} else if g.excludingKindCount > 0 {
+		g.review = &exclusionReview{}
+	}
+}
+
+// advanceReview also runs while a task is suspended, and makes progress even without time.
+func (g *controlGraph) advanceReview(hasTime func() bool) {
+	for stepCount := 0; g.review != nil; stepCount++ {
+		if stepCount >= reviewStepCount {
+			if stepCount = 0; !hasTime() {
+				return
+			}
+		}
+		switch review := g.review; {
+		case review.index < g.waiting.events.Len():
+			if cached := g.cached[review.index]; cached != nil {
+				if g.reviewEvent(cached); cached.Body.GetPowerLevels() != nil {
+					stepCount += reviewStepCount / 4 // It decodes the resolved power levels.
+				}
+			}
+			review.index++
+		case !review.isSecondPass:
+			review.index, review.isSecondPass = 0, true
+		default:
+			if g.review = nil; review.isOutdated {
+				g.scheduleReview()
+			}
 		}
 	}
 }
 
-func (g *controlGraph) updateExclusion(updated *cachedEvent) {
-	g.setExcluding(updated, isExcludingKind(updated.Body) && g.Authorize(updated.Body) == nil)
+func (g *controlGraph) reviewEvent(cached *cachedEvent) {
+	if g.review.isSecondPass && cached.isAuthorized {
+		return
+	}
+	g.cache.Trim()
+	cached.isAuthorized = g.AuthorizePending(&g.review.pending, cached.Body)
+	if isExcludingKind(cached.Body) && (cached.isAuthorized || g.review.isSecondPass) {
+		g.setExcluding(cached, cached.isAuthorized)
+	}
 }
 
 // setExcluding appends a change of TypeCallRemoval if isExcluding is new.
@@ -132,7 +189,6 @@ func (g *controlGraph) setExcluding(updated *cachedEvent, isExcluding bool) {
 	if updated.isExcluding = isExcluding; isExcluding {
 		delta = 1
 	}
-	g.excludingCount += delta
 	if member := updated.Body.GetMember(); member == nil {
 		g.CountPendingRemoval(updated.Body.GetCallRemoval(), delta)
 	} else if g.exclusions[member.UserId] += delta; g.exclusions[member.UserId] == 0 {

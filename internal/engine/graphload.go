@@ -97,7 +97,7 @@ func (g *controlGraph) loadEvents(events iter.Seq[*event.Event]) {
 				g.enqueueEvent(loaded)
 			}
 		}
-		g.attachReady(nil, false)
+		g.attachReady(nil)
 	})
 }
 

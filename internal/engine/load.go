@@ -51,6 +51,8 @@ type roomLoad struct {
 	busy *busyError
 	// ignoredPeers has the peers whose messages for the room were dropped.
 	ignoredPeers map[*peer]bool
+	// departureReports is nil unless the load began while reports count.
+	departureReports map[departureReport]bool
 }
 
 // findRoom returns a room, which it loads if needed, or nil if the store has none of its events. The
@@ -117,7 +119,9 @@ func (e *Engine) loadSmallGraph(roomID string, stored store.Room, cache *paged.C
 
 func (e *Engine) startLoad(roomID string) *roomLoad {
 	load := &roomLoad{busy: newBusyError(roomID), ignoredPeers: make(map[*peer]bool)}
-	e.loads[roomID] = load
+	if e.loads[roomID] = load; e.reportedDepartures != nil {
+		load.departureReports = make(map[departureReport]bool)
+	}
 	e.loadInBackground(roomID, nil, func(stored store.Room, graph *controlGraph, _ *controlReader) error {
 		return e.update(func() error {
 			delete(e.loads, roomID)
@@ -128,7 +132,9 @@ func (e *Engine) startLoad(roomID string) *roomLoad {
 			}
 			if e.readiness.isRecovered {
 				e.askFormerServers(r)
+				e.startRoomCatchUp(r)
 			}
+			e.applyDepartureReports(r, load)
 			e.resumeParkedJoins()
 			e.decideResumes()
 			e.clearLoss()

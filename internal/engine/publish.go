@@ -161,7 +161,7 @@ func (e *Engine) subscribeJoiners(r *room, out *publication) {
 		switch {
 		case request.isVoid():
 			return true
-		case !request.session.membership.entry.IsShown() || request.session.membership.entry.IsUnconfirmed():
+		case r.catchUp != nil || !request.session.membership.entry.IsShown() || request.session.membership.entry.IsUnconfirmed():
 			return false
 		case request.message.IsResume && !isResumeDue:
 			e.markTimed(r)

@@ -47,6 +47,8 @@ type room struct {
 
 	// entry is set while this server is entering the room.
 	entry *roomEntry
+	// catchUp is set from a background load until the peers have been heard.
+	catchUp *roomCatchUp
 	// rebuild is set while control is being replaced.
 	rebuild *graphRebuild
 	fetch   historyFetch

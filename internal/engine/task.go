@@ -23,7 +23,8 @@ type taskCounts [32]int
 // getSizeClass is equal for graphs within a factor of 4.
 func (g *controlGraph) getSizeClass() int { return bits.Len(uint(g.usage.totalCount)) / 2 }
 
-// hasTaskCapacity lets a local request exceed maxSuspendedUnitCount by one task.
+// hasTaskCapacity lets a local request exceed maxSuspendedUnitCount by one task. Each graph counts with the
+// least size of its class, or peers could take that task through smaller graphs.
 func (g *controlGraph) hasTaskCapacity(isLocal bool) bool {
 	if !g.usage.isLarge() {
 		return true
@@ -32,7 +33,7 @@ func (g *controlGraph) hasTaskCapacity(isLocal bool) bool {
 	if isLocal {
 		count--
 	}
-	return count*g.usage.totalCount < maxSuspendedUnitCount
+	return count<<(2*g.getSizeClass()) < maxSuspendedUnitCount
 }
 
 type graphTasks struct {

@@ -11,6 +11,14 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+func (g *forger) signInviteChain(count int, parents ...event.ID) (chain []*event.Event) {
+	for ; len(chain) < count; parents = []event.ID{chain[len(chain)-1].ID} {
+		invitedID := g.server.getUserID(fmt.Sprintf("user%d", len(chain)))
+		chain = append(chain, g.signEvent(newMemberEvent(g.server.getUserID("u"), invitedID, pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""), parents...))
+	}
+	return chain
+}
+
 // Server m opens a long fork, and then keeps server a supplied with events that each replay it. With
 // surplus heads, choosing the parents of a local event replays it too.
 func TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents(t *testing.T) {
@@ -24,12 +32,7 @@ func TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents(t *testing.T) {
 			leaver := a.join("leaver", roomID)
 			f.muteServer("m")
 			flooder, base := writer.newForger(roomID), a.listHeads(roomID)
-			var chain []*event.Event
-			for parents := base; len(chain) < 1000; parents = []event.ID{chain[len(chain)-1].ID} {
-				invite := newMemberEvent("@u:m", fmt.Sprintf("@user%d:m", len(chain)), pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
-				chain = append(chain, flooder.signEvent(invite, parents...))
-			}
-			must(0, f.injectEvents("m", "a", roomID, chain...))
+			must(0, f.injectEvents("m", "a", roomID, flooder.signInviteChain(1000, base...)...))
 			must(a.engine.SetRoomName(context.Background(), roomID, "@owner:a", "on the chain"))
 			must(0, f.injectEvents("m", "a", roomID, flooder.signJoins(headCount, base...)...))
 
@@ -88,6 +91,23 @@ func TestSuspendedTasksAreBoundedForEachSizeClass(t *testing.T) {
 		suspended.runTask(func() bool { return false }, func() { suspended.Yield() })
 		defer suspended.endTask()
 		expectCapacity(expected)
+	}
+}
+
+func TestPeersCannotTakeTheTaskOfALocalRequestInAnotherRoom(t *testing.T) {
+	const smallestUnitCount = 8193 // The least of its size class.
+	target := newControlGraph("")
+	target.taskCounts, target.usage.totalCount = &taskCounts{}, 3*smallestUnitCount
+	for {
+		flooded := newControlGraph("")
+		if flooded.taskCounts, flooded.usage.totalCount = target.taskCounts, smallestUnitCount; !flooded.hasTaskCapacity(false) {
+			break
+		}
+		flooded.runTask(func() bool { return false }, func() { flooded.Yield() })
+		defer flooded.endTask()
+	}
+	if !target.hasTaskCapacity(true) {
+		t.Error("a local request has no capacity, expected one task to be reserved for it")
 	}
 }
 

@@ -136,7 +136,7 @@ func (w *waitingSet) addEvent(added *event.Event) waitingIndex {
 	missing := w.missing[added.ID]
 	index := w.events.Append(waitingEvent{
 		id: added.ID, parentID: added.ID, dependents: missing.dependents | getOriginBit(originIndex), children: missing.children,
-		size: uint32(size), originIndex: uint16(originIndex), isRequired: w.isAwaited(added), isModeration: isExcludingKind(added.Body),
+		size: uint32(size), originIndex: uint16(originIndex), isRequired: w.isAwaited(added), isModeration: isModerationKind(added.Body),
 	})
 	w.byID.Insert(hashEventID(added.ID), uint32(index))
 	delete(w.missing, added.ID)

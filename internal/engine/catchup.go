@@ -1,0 +1,47 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// A background load drops the peers' messages, which may include a ban. P4: until the peers have repeated
+// them, the room gives no device a snapshot, and so no key, and answers no API request.
+
+// maxRoomCatchUpDuration replaces limits.RecoveryTimeout for a peer that has answered, and whose events are
+// still being fetched. It is within the 10 s of P3.
+const maxRoomCatchUpDuration = 8 * time.Second
+
+type roomCatchUp struct {
+	busy      *busyError
+	startedAt clock.Time
+}
+
+func (e *Engine) startRoomCatchUp(r *room) {
+	r.catchUp = &roomCatchUp{busy: newBusyError(r.id), startedAt: e.now}
+	e.markTimed(r)
+}
+
+// advanceRoomCatchUp reports whether the room still waits for a peer.
+func (e *Engine) advanceRoomCatchUp(r *room) bool {
+	if r.catchUp == nil {
+		return false
+	}
+	elapsed := e.now.Sub(r.catchUp.startedAt)
+	isAwaited := func(remote *origin) bool {
+		if remote.hasStated {
+			return elapsed < maxRoomCatchUpDuration && !e.isCovered(remote) && !r.control.usage.isSuspended(remote.peer.Name)
+		}
+		return elapsed < limits.RecoveryTimeout && (remote.isParticipant || remote.isAwaitingMarks)
+	}
+	if slices.ContainsFunc(r.listRemoteOrigins(), isAwaited) {
+		return true
+	}
+	close(r.catchUp.busy.done)
+	r.catchUp = nil
+	e.markDirty(r)
+	return false
+}
