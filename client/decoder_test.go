@@ -43,6 +43,22 @@ func FuzzFrameDecoder(f *testing.F) {
 	})
 }
 
+func TestApplicationDataOutlivesTheDecodersInput(t *testing.T) {
+	delta := newDelta(1, 1)
+	delta.GetDelta().Members[0].ApplicationData = []byte("data")
+	encoded, _ := proto.Marshal(&pb.ServerFrame{Stamp: &pb.Stamp{}, Messages: []*pb.ServerMessage{delta}})
+	decoder := new(frameDecoder)
+	decoder.input.Write(encoded)
+	frame, err := decoder.decodeFrame()
+	if err != nil {
+		t.Fatal(err)
+	}
+	clear(decoder.input.Bytes())
+	if data := frame.Messages[0].GetDelta().Members[0].ApplicationData; string(data) != "data" {
+		t.Errorf("the application data is %q, expected %q", data, "data")
+	}
+}
+
 // BenchmarkDecodeMembers decodes 2,000 members.
 func BenchmarkDecodeMembers(b *testing.B) {
 	encoded, _ := proto.Marshal(&pb.ServerFrame{Stamp: &pb.Stamp{}, Messages: []*pb.ServerMessage{newDelta(1, 2000)}})

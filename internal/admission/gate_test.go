@@ -71,3 +71,16 @@ func TestNobodyIsAdmittedWhileTheProcessIsBehind(t *testing.T) {
 		t.Errorf("Wait returned %v in an idle process", err)
 	}
 }
+
+func TestSuspendedGateAdmitsNobodyUntilItResumes(t *testing.T) {
+	gate := newTestGate(t, 0)
+	resume := gate.Suspend()
+	shortContext, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if err := gate.Wait(shortContext); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("Wait returned %v while the gate was suspended, expected a timeout", err)
+	}
+	if resume(); gate.Wait(t.Context()) != nil {
+		t.Error("Wait failed after the gate resumed")
+	}
+}

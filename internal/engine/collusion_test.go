@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"slices"
 	"testing"
@@ -77,8 +76,20 @@ func TestAwaitedEventsStayWithinTheMemoryBound(t *testing.T) {
 						t.Errorf("%s: expected at most %d KiB", phase, sizeLimit>>10)
 					}
 				}
-				if _, err := a.engine.options.Store.ReadRoom(store.HashRoomID(roomID), maxMediumRoomSize); !errors.Is(err, store.ErrRoomTooLarge) {
-					t.Errorf("reading all %d bytes of events at once gave %v, expected ErrRoomTooLarge", chainSize, err)
+				loadedSizes := make(chan int)
+				inspectRoom(a, roomID, func(*room) bool {
+					a.engine.loadInBackground(roomID, nil, func(stored store.Room, _ *controlGraph, _ *controlReader) error {
+						size := 0
+						for _, loaded := range stored.ControlEvents {
+							size += len(loaded.Signed.Body)
+						}
+						loadedSizes <- size
+						return nil
+					})
+					return true
+				})
+				if size := <-loadedSizes; size > maxMediumRoomSize {
+					t.Errorf("a load holds %d bytes of events at once, expected at most %d", size, maxMediumRoomSize)
 				}
 
 				a.crash()

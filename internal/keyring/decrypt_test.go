@@ -67,3 +67,36 @@ func TestReplayWindowOutlivesTheCachedCipher(t *testing.T) {
 		t.Errorf("Decrypt returned %v, expected %v", err, ErrReplay)
 	}
 }
+
+func TestReplayWindowSpansRatchetStepsInAnyOrder(t *testing.T) {
+	source, receiver, first := newCheckedPair(t)
+	reordered, current := requireValue(source.Encrypt(clock.Epoch, nil)), source.current
+	current.index, current.secret, current.hasCipher = current.index+1, ratchetSecret(current.secret, 1), false
+	ratcheted := requireValue(source.Encrypt(clock.Epoch, nil))
+	requireValue(receiver.Decrypt(clock.Epoch, source.options.ID, ratcheted))
+	requireValue(receiver.Decrypt(clock.Epoch, source.options.ID, reordered))
+	for index, frame := range [][]byte{first, reordered, ratcheted} {
+		if _, err := receiver.Decrypt(clock.Epoch, source.options.ID, frame); !errors.Is(err, ErrReplay) {
+			t.Errorf("Decrypt returned %v for the replay of frame %d, expected %v", err, index, ErrReplay)
+		}
+	}
+}
+
+// The slot of the first dropped cipher is refilled, and then ceases to exist.
+func TestDroppedCipherIsNoLongerChecked(t *testing.T) {
+	source, receiver, _ := newCheckedPair(t)
+	receiver.ciphers = append(receiver.ciphers, cachedCipher{senderID: event.MembershipID{3}})
+	receiver.dropCipher(1)
+	receiver.dropCipher(1)
+	if _, err := receiver.Decrypt(clock.Epoch, source.options.ID, requireValue(source.Encrypt(clock.Epoch, nil))); err != nil {
+		t.Errorf("Decrypt returned %v, expected the plaintext", err)
+	}
+}
+
+func TestIDWithTheHashOfAMemberIsUnknown(t *testing.T) {
+	ring, unknownID := newTestRing(1, 2), event.MembershipID{3}
+	ring.slotsByID.addSlot(hashID(&unknownID), 0)
+	if found, isPresent := ring.GetMemberByID(unknownID); isPresent {
+		t.Errorf("GetMemberByID returned handle %d, expected no member", found.Handle)
+	}
+}

@@ -72,6 +72,20 @@ func TestFrameVectors(t *testing.T) {
 	}
 }
 
+// Unlike TestFrameVectors, this needs no external file.
+func TestEachCounterBitChangesTheKeystream(t *testing.T) {
+	cipher, plaintext, isSeen := AES128GCMSHA256.NewCipher(1, []byte("key")), make([]byte, 16), map[string]bool{}
+	for bit := range 65 {
+		counter := uint64(1) << bit
+		frame := cipher.Seal(nil, counter, nil, plaintext)
+		keystream := string(frame[len(frame)-TagSize-len(plaintext):][:len(plaintext)])
+		if isSeen[keystream] {
+			t.Fatalf("counter %#x repeats the nonce of another counter", counter)
+		}
+		isSeen[keystream] = true
+	}
+}
+
 func TestOpenRefusesEveryChange(t *testing.T) {
 	cipher := AES128GCMSHA256.NewCipher(1<<16, []byte("key"))
 	frame := cipher.Seal([]byte("prefix"), 300, []byte("metadata"), []byte("frame"))[len("prefix"):]
