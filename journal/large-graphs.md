@@ -16,7 +16,7 @@ engine for 7 to 13 s with each quota that a room loads, and split a room for goo
 | | On a goroutine with its own page cache | Chosen |
 | Messages during a load | Block the peer's lane | Not built. It would delay that peer's renewals for all rooms |
 | | Keep the last summary | Not built. Without the pushes behind it, a renewal would cover a missed leave |
-| | Drop them, and compare afterwards | Chosen |
+| | Drop them, and compare afterwards | Chosen. At first the room was served before the answers, which [broke P4](security-review.md#eighth-round) |
 | One slow event | Resolve it on a goroutine | Not built. Leases and rosters read the graph, and a read changes its pages |
 | | A coroutine under the mutex | Chosen. The graph stays readable between its steps |
 | The split | Turn the hard limit into a rate | Not built. Resolutions would have no bound on memory |

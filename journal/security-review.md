@@ -188,7 +188,7 @@ round checked these changes.
 ## Seventh round
 
 A further model took the two findings that were still open: memory and stalls in proportion to a graph, and the split of
-a room. [large-graphs](large-graphs.md) has the options and measurements. Nobody has reviewed these changes yet. Each test
+a room. [large-graphs](large-graphs.md) has the options and measurements. The eighth round checked these changes. Each test
 below fails when its fix is taken out.
 
 | Finding | Fix | Test |
@@ -220,12 +220,65 @@ Two smaller changes have no test of their memory: surplus heads are paged, and a
 - `TestUnreadablePageFailsTheLoadOfALargeRoom` waits for the background load, and takes the error from the stopped engine.
 - Tests that rebuilt a graph under the mutex wait for the rebuild instead.
 
+## Eighth round
+
+A model that wrote none of the code reviewed the changes since commit `beb643e`, and fixed what it found. Nobody has reviewed
+these fixes. `auth` and the dependencies had not changed, and were not read again. Neither were the changes inside `paged`, nor
+those of `keyroute` and `web`. Each test below failed before its fix.
+
+| Finding, as the test showed it | Fix | Test |
+| --- | --- | --- |
+| P4: a load dropped a peer's ban, and the room was then served at once. 16 s after the ban, a sender got a roster with the banned device, and its user read the room | Snapshots and requests wait for the peers | `TestBanDuringALoadPrecedesTheFirstSnapshotAndRead` |
+| P4: one server's queue of slow events kept a promotion waiting, so the new moderator's acknowledged ban did not apply | Waiting events authorise each other | `TestBanByANewModeratorAppliesDuringALongResolution` |
+| A waiting ban was authorised again only while another one applied, so it missed an attached promotion | Each change schedules a review | `TestWaitingBanFollowsTheAuthorityOfItsSender` |
+| Suspended tasks of smaller rooms made a local ban fail in another room | The limit depends on the size class only | `TestPeersCannotTakeTheTaskOfALocalRequestInAnotherRoom` |
+| During a load, a banned account could report departures there, and the start's window for reports stayed open in all rooms | Reports wait in the load, and are authorised after it | `TestLoadLetsNoFurtherAccountReportADeparture` |
+| A failed WebSocket upgrade, which needs no token, stayed in the arrival tracker for good | The review of the promises fixed it at the same time | `gateway`: `TestFailedUpgradeIsNoLongerPending` |
+
+Two options for the second finding were rejected unbuilt. A queue for each origin does not help once the promotion descends
+from the slow events. Applying every waiting ban would let any server end any membership. The first version of the fix let a
+repeated invite replace the moderator's waiting join, and needed that join in memory. Each has a test now.
+
+### Read without a finding
+
+| Subject | Why it holds |
+| --- | --- |
+| Cached checks in `keyring` | A block, a removal, a new key and a moved cipher each clear the slot. Every other check is a time, which `checkedUntil` holds. The whole sender ID is compared |
+| Generations in place | A pending one takes the other lane. The counter continues across steps, and each step derives a new cipher |
+| `kdf` | The saved states depend only on the zero salt. Each call restores them into a hash of its own, as `crypto/sha256` documents |
+| The SDK's decoder | Public keys and key records alias the input, and are copied or decrypted before it is reused. Anything unexpected goes to `proto.Unmarshal` |
+| The leave filter | The only write of a tombstone also sets its bits, and a room from the store always reads |
+| The uptime cache | Linux adds a suspend to the wall clock too, which ends the cached offset. A wall step that cancels it hides it for at most 10 ms |
+| `arrival`, `admission` | Neither decides access. Without a token, connections extend the grace period to 9 s at most |
+| Healing by revocation, rebuilds | Only the signed directory raises the limit. Events during a rebuild apply to the previous graph and are replayed |
+
+### Mutations and changed tests
+
+Of 30 mutations, 22 failed a test of their package. These eight passed, and each fails a new or changed test now.
+
+| Mutation | Test |
+| --- | --- |
+| A ratchet step starts an old replay window, and a reordered frame is not marked | `TestReplayWindowSpansRatchetStepsInAnyOrder` |
+| A dropped cipher keeps its checked slot | `TestDroppedCipherIsNoLongerChecked` |
+| Members are matched by a 32-bit hash alone | `TestIDWithTheHashOfAMemberIsUnknown` |
+| The nonce omits the counter. The test of the RFC's vectors is skipped without their file | `TestEachCounterBitChangesTheKeystream` |
+| Application data aliases the decoder's input | `TestApplicationDataOutlivesTheDecodersInput` |
+| A suspended gate admits | `TestSuspendedGateAdmitsNobodyUntilItResumes` |
+| A load reads any room at once | `TestAwaitedEventsStayWithinTheMemoryBound` |
+
+The seventh round's version of that last test was weaker: it checked the store's limit, and not that a load uses it. It sums
+the events of a real load again. `TestUnreadablePageFailsTheLoadOfALargeRoom` and the rebuild helpers are as strict as before.
+They fail if a load's error is ignored, or if a rebuild gets no credit of the cache budget.
+
+The threat model's "cannot delay a ban" had been narrowed to acknowledged bans. That matches P4, and the earlier sentence was
+already false, since a resolution held the mutex. The narrower one was false too, as the first two findings show, and now names its limits.
+
 ## Inherent in the trust model
 
-The threat model states each, with the operator's remedy where there is one.
+The threat model states each, with the operator's remedy where there is one. The eighth round agreed with these.
 
 - Events at old parents, retired signing keys, a server that shows its users to some servers only, pins for one
-  device ID, and the safety code's strength.
+  device ID, and the safety code's strength. That last one is a choice of length, and does not follow from whom the design trusts.
 - Call history grows on disk at the rate limit. A server speaks for its own users, so invented calls look like real
   ones, and no acknowledged event may be lost.
 - An origin can keep its own events from one server until another builds on them. It could as well not send them,
@@ -235,17 +288,27 @@ The threat model states each, with the operator's remedy where there is one.
 - A member or a server that withholds acknowledgements delays a switch of keys until the deadline of P4. It looks
   like a slow device, for which P5 demands the wait.
 - Colluding servers can split a room that one of them is in, until they are revoked. No limit that fits a machine prevents
-  that for any number of colluders; [large-graphs](large-graphs.md#why-a-split-cannot-be-excluded) has the argument. It does
-  not show that two must suffice, as they do here.
-- A server in a room can make that room's control events slow, since state resolution replays a fork and no event is
+  that for any number of colluders; [large-graphs](large-graphs.md#why-a-split-cannot-be-excluded) has the argument.
+- A resolution takes time and memory in proportion to its fork, since state resolution replays it and no event is
   deleted. Colluders can make each take minutes, or fill the graph. The remedy is a new room.
+- Each run after a revocation lets the graph grow by one hard limit. Ending a split needs the refused events.
 
 ## Still open
 
-No finding is known to be open. These limits of the seventh round's fixes are for the next reviewer to judge:
+These come from reading, and no test reproduces the second to fourth. None follows from the trust model.
 
-- A resolution still takes memory in proportion to its fork, and each run after a revocation lets the graph grow by one
-  hard limit.
-- Rooms above 32 MiB load one at a time, so a hostile one delays an honest one of that size.
-- A few steps cannot be suspended. The longest in a resolution of 6.5 million events took 0.57 s. Listing 32 MiB of members,
-  taking a 64 MiB snapshot and doubling a hash table were not timed.
+Two concern authorisation, so they are open findings of this review. The
+[threat model](../docs/threat-model.md#delays-of-a-ban) states both.
+
+| Finding | A possible fix |
+| --- | --- |
+| A local ban waits for a resolution: about a second with one malicious server, and minutes with surplus heads or colluders | Sign it at one parent whose state authorises it, which needs no resolution. Later local events and reads would have to follow a ban that still waits |
+| P4: a waiting ban fails open at three bounds: its origin's 32 MiB over all rooms, the time of a review, and the 8 s after a load. Each takes a malicious server in the room or a slow link, and the first an account too | Withhold the room's confirmations at those bounds. That must not let a server mute a call at will |
+
+Three concern availability only. They are defects, but outside authentication, authorisation, cryptography and the use of libraries.
+
+| Defect | A possible fix |
+| --- | --- |
+| One server's slow events delay all other peers' room joins there, and two colluders suffice for a split | Origins take turns, and events are charged to chains of origins |
+| Hostile rooms delay the loads of honest ones above 4 MiB. A rebuild keeps its slot while it waits for the previous graph | Loads take turns |
+| Some steps cannot be suspended. With 250,000 members in memory and a load average of 63, listing them took 182 to 204 ms, a snapshot 68 to 94 ms, and the slowest join 27 ms. A member can repeat the first at its API rate | List members in pages |
