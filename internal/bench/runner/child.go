@@ -201,8 +201,7 @@ func (c *child) readMessages(output io.Reader) error {
 
 // lowerPriority makes the child yield to servers and proxies. On a saturated machine the delay then
 // shows as the generator's lag, not as stalls of servers that in a deployment have their own cores.
-func (c *child) lowerPriority() {
-	const niceness = 10
+func (c *child) lowerPriority(niceness int) {
 	// It fails only if the child has exited, or the whole run has a lower priority already.
 	_ = syscall.Setpriority(syscall.PRIO_PGRP, c.command.Process.Pid, niceness)
 }

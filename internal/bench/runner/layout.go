@@ -44,6 +44,14 @@ type shard struct {
 	minThreadCount, threadCount int
 }
 
+// getNiceness favours a large call, whose threads are busier than those of the many small workers.
+func (s *shard) getNiceness() int {
+	if s.minThreadCount > sharedWorkerThreadCount {
+		return 5
+	}
+	return 10
+}
+
 func countPairs(call *plan.Call) int { return len(call.Slots) * call.CountSenders() }
 
 func estimateCost(call *plan.Call) int {

@@ -261,7 +261,7 @@ func (r *run) startWorkers() error {
 			return err
 		}
 		worker.deviceCount = share.deviceCount
-		worker.lowerPriority()
+		worker.lowerPriority(share.getNiceness())
 	}
 	for _, c := range r.children {
 		if err := r.waitFor(c.ready); err != nil {

@@ -21,7 +21,7 @@ import (
 )
 
 // maxBacklogTime is how far a worker may be behind with its running devices and still start another.
-const maxBacklogTime = 50 * time.Millisecond
+const maxBacklogTime = 20 * time.Millisecond
 
 // joinGroupSize is how many devices of small calls start together. A join of a large call is that much work alone.
 const joinGroupSize = 8
