@@ -37,7 +37,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 // newGarbagePolicy allows under half of Go's default garbage, because most of a large heap is idle connections,
 // which stay live. It allows more in a small heap, and while all devices reconnect after the start.
 func newGarbagePolicy() governor.GarbagePolicy {
-	const minGarbageSize, reconnectionDuration = 48 << 20, 10 * time.Second
+	const minGarbageSize, reconnectionDuration = 80 << 20, 10 * time.Second
 	startedAt := time.Now()
 	return func(liveSize int64) int64 {
 		if time.Since(startedAt) < reconnectionDuration {
