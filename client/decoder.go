@@ -2,13 +2,13 @@ package client
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -32,12 +32,12 @@ var frameDecoders = sync.Pool{New: func() any { return new(frameDecoder) }}
 // decodeFrame decodes d.input. The result is valid until the next use of d, except that its strings,
 // its application data and its messages without a roster stay valid.
 func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
-	fields := fieldReader(d.input.Bytes())
-	stamp := fields.readBytes(1)
-	d.stamp = pb.Stamp{SentAtUs: int64(stamp.readVarint(1)), NotBeforeUs: int64(stamp.readVarint(2))}
+	fields := wire.Fields(d.input.Bytes())
+	stamp := fields.ReadBytes(1)
+	d.stamp = pb.Stamp{SentAtUs: int64(stamp.ReadVarint(1)), NotBeforeUs: int64(stamp.ReadVarint(2))}
 	d.frame = pb.ServerFrame{Stamp: &d.stamp, Messages: d.frame.Messages[:0]}
 	hasRoster := false
-	for encoded := fields.readBytes(2); encoded != nil; encoded = fields.readBytes(2) {
+	for encoded := fields.ReadBytes(2); encoded != nil; encoded = fields.ReadBytes(2) {
 		message := &d.message
 		if !hasRoster && d.decodeRoster(encoded) {
 			hasRoster = true
@@ -49,7 +49,7 @@ func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
 		}
 		d.frame.Messages = append(d.frame.Messages, message)
 	}
-	d.frame.Keys, d.frame.AcknowledgeKeys = fields.readBytes(3), fields.readVarint(4) != 0
+	d.frame.Keys, d.frame.AcknowledgeKeys = fields.ReadBytes(3), fields.ReadVarint(4) != 0
 	if stamp != nil && len(stamp) == 0 && len(fields) == 0 {
 		return &d.frame, nil
 	}
@@ -58,11 +58,11 @@ func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
 }
 
 // decodeRoster sets d.message and reports true if message is a snapshot, or a delta without removals.
-func (d *frameDecoder) decodeRoster(message fieldReader) (isDecoded bool) {
-	if snapshot := message.readBytes(3); snapshot != nil {
+func (d *frameDecoder) decodeRoster(message wire.Fields) (isDecoded bool) {
+	if snapshot := message.ReadBytes(3); snapshot != nil {
 		isDecoded = d.decodeMembers(&snapshot, 1) && d.decodeConfirmations(&snapshot, 2) && len(snapshot) == 0
 		d.message.Body = &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{Members: d.members, Confirmations: d.confirmations}}
-	} else if delta := message.readBytes(4); delta != nil {
+	} else if delta := message.ReadBytes(4); delta != nil {
 		isDecoded = d.decodeMembers(&delta, 2) && d.decodeConfirmations(&delta, 3) && len(delta) == 0
 		d.delta.Members, d.delta.Confirmations = d.members, d.confirmations
 		d.deltaBody.Delta, d.message.Body = &d.delta, &d.deltaBody
@@ -70,12 +70,12 @@ func (d *frameDecoder) decodeRoster(message fieldReader) (isDecoded bool) {
 	return isDecoded && len(message) == 0
 }
 
-func (d *frameDecoder) decodeMembers(parent *fieldReader, number protowire.Number) bool {
+func (d *frameDecoder) decodeMembers(parent *wire.Fields, number protowire.Number) bool {
 	d.members = d.members[:0]
-	for fields := parent.readBytes(number); fields != nil; fields = parent.readBytes(number) {
-		*extendList(&d.members) = pb.Member{
-			Handle: uint32(fields.readVarint(1)), Origin: uint32(fields.readVarint(2)), UserId: string(fields.readBytes(3)), DeviceId: string(fields.readBytes(4)),
-			PublicKey: fields.readBytes(5), IsSender: fields.readVarint(6) != 0, ApplicationData: bytes.Clone(fields.readBytes(7)),
+	for fields := parent.ReadBytes(number); fields != nil; fields = parent.ReadBytes(number) {
+		*wire.ExtendList(&d.members) = pb.Member{
+			Handle: uint32(fields.ReadVarint(1)), Origin: uint32(fields.ReadVarint(2)), UserId: string(fields.ReadBytes(3)), DeviceId: string(fields.ReadBytes(4)),
+			PublicKey: fields.ReadBytes(5), IsSender: fields.ReadVarint(6) != 0, ApplicationData: bytes.Clone(fields.ReadBytes(7)),
 		}
 		if decoded := d.members[len(d.members)-1]; len(fields) > 0 || !utf8.ValidString(decoded.UserId) || !utf8.ValidString(decoded.DeviceId) {
 			return false
@@ -84,52 +84,15 @@ func (d *frameDecoder) decodeMembers(parent *fieldReader, number protowire.Numbe
 	return true
 }
 
-func (d *frameDecoder) decodeConfirmations(parent *fieldReader, number protowire.Number) bool {
+func (d *frameDecoder) decodeConfirmations(parent *wire.Fields, number protowire.Number) bool {
 	d.confirmations = d.confirmations[:0]
-	for fields := parent.readBytes(number); fields != nil; fields = parent.readBytes(number) {
-		*extendList(&d.confirmations) = pb.Confirmation{
-			Origin: uint32(fields.readVarint(1)), ConfirmedAtUs: int64(fields.readVarint(2)), LinkEpoch: uint32(fields.readVarint(3)),
+	for fields := parent.ReadBytes(number); fields != nil; fields = parent.ReadBytes(number) {
+		*wire.ExtendList(&d.confirmations) = pb.Confirmation{
+			Origin: uint32(fields.ReadVarint(1)), ConfirmedAtUs: int64(fields.ReadVarint(2)), LinkEpoch: uint32(fields.ReadVarint(3)),
 		}
 		if len(fields) > 0 {
 			return false
 		}
 	}
 	return true
-}
-
-// extendList appends an element and returns it. It reuses the one in the spare capacity of list, if there is one.
-func extendList[T any](list *[]*T) *T {
-	count := len(*list)
-	if *list = slices.Grow(*list, 1)[:count+1]; (*list)[count] == nil {
-		(*list)[count] = new(T)
-	}
-	return (*list)[count]
-}
-
-// fieldReader is the unread part of a protobuf message. A read consumes the next field only if it is
-// well-formed and has the given number, which must be below 16. Otherwise it returns zero or nil.
-type fieldReader []byte
-
-func (r *fieldReader) hasTag(number protowire.Number, wireType protowire.Type) bool {
-	return len(*r) > 0 && uint64((*r)[0]) == protowire.EncodeTag(number, wireType)
-}
-
-func (r *fieldReader) readVarint(number protowire.Number) uint64 {
-	if r.hasTag(number, protowire.VarintType) {
-		if value, size := protowire.ConsumeVarint((*r)[1:]); size > 0 {
-			*r = (*r)[1+size:]
-			return value
-		}
-	}
-	return 0
-}
-
-func (r *fieldReader) readBytes(number protowire.Number) fieldReader {
-	if r.hasTag(number, protowire.BytesType) {
-		if value, size := protowire.ConsumeBytes((*r)[1:]); size > 0 {
-			*r = (*r)[1+size:]
-			return value
-		}
-	}
-	return nil
 }

@@ -17,7 +17,8 @@ type Backend interface {
 type Session interface {
 	// HandleMessage processes any message but Hello, and takes ownership of it. writtenAt is a lower
 	// bound of when the device wrote it. The gateway reports an error to the device, as a Reply if
-	// the message has a request ID, and keeps the connection open.
+	// the message has a request ID, and keeps the connection open. A key bundle or a key
+	// acknowledgement is valid only during the call.
 	HandleMessage(message *pb.ClientMessage, writtenAt clock.Time) error
 	// Close reports that the connection has ended. The lease keeps running.
 	Close()

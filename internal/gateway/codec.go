@@ -91,20 +91,12 @@ func encodeMessage(message *pb.ServerMessage) []byte {
 	return encoded
 }
 
-// Most frames end with a keep-alive. They share one decoded message, which has nothing to change.
-var (
-	keepAliveMessage  = &pb.ClientMessage{Body: &pb.ClientMessage_KeepAlive{KeepAlive: &pb.KeepAlive{}}}
-	keepAliveField, _ = proto.Marshal(&pb.ClientFrame{Messages: []*pb.ClientMessage{keepAliveMessage}})
-)
-
 type binaryCodec struct{}
 
 func (binaryCodec) getOpCode() ws.OpCode { return ws.OpBinary }
 
 func (binaryCodec) decodeFrame(encoded []byte) (*pb.ClientFrame, error) {
-	endsWithKeepAlive := false
 	for rest, count := encoded, 0; len(rest) > 0; {
-		endsWithKeepAlive = bytes.Equal(rest, keepAliveField)
 		field, wireType, size := protowire.ConsumeTag(rest)
 		if size > 0 && wireType != protowire.StartGroupType {
 			rest = rest[size:]
@@ -121,15 +113,9 @@ func (binaryCodec) decodeFrame(encoded []byte) (*pb.ClientFrame, error) {
 			}
 		}
 	}
-	if endsWithKeepAlive {
-		encoded = encoded[:len(encoded)-len(keepAliveField)]
-	}
 	frame := new(pb.ClientFrame)
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxNestingDepth}).Unmarshal(encoded, frame); err != nil {
 		return nil, newInvalidError("the frame is not a ClientFrame: %.200s", err.Error())
-	}
-	if endsWithKeepAlive {
-		frame.Messages = append(frame.Messages, keepAliveMessage)
 	}
 	return frame, nil
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -19,8 +18,6 @@ import (
 // welcomeDelay lets Welcome share a write with the snapshot of a pipelined Join.
 const welcomeDelay = 16 * time.Millisecond
 
-var frameBufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
 // errClosing ends the reader of a connection that something else began to close.
 var errClosing = errors.New("the connection is closing")
 
@@ -29,7 +26,7 @@ type reader struct {
 	*connection
 	webSocket webSocketReader
 	// frame holds the fragments read so far, and is nil between frames.
-	frame *bytes.Buffer
+	frame *inboundFrame
 	input budget
 
 	// userID is set while the connection counts against its account, and session once Hello succeeded.
@@ -106,27 +103,40 @@ func (r *reader) handleFragment(ctx context.Context, header ws.Header) (messageC
 		if header.OpCode != r.codec.getOpCode() {
 			return 0, newInvalidError("%s uses binary WebSocket messages, and %s uses text messages", binarySubprotocol, jsonSubprotocol)
 		}
-		r.frame = frameBufferPool.Get().(*bytes.Buffer)
+		r.frame = inboundFrames.Get().(*inboundFrame)
 	}
 	if size := int64(r.frame.Len()); r.session == nil && header.Length > maxHelloFrameSize-size {
 		return 0, newTooLargeError("the first frame is larger than %d bytes", maxHelloFrameSize)
 	} else if header.Length > limits.MaxClientFrameSize-size {
 		return 0, newTooLargeError("the frame is larger than %d bytes", limits.MaxClientFrameSize)
 	}
-	if err := r.webSocket.readPayload(header, r.frame); err != nil || !header.Fin {
+	if err := r.webSocket.readPayload(header, &r.frame.Buffer); err != nil || !header.Fin {
 		return 0, err
 	}
 
 	r.gateway.metrics.framesReceived.Inc()
 	r.gateway.metrics.bytesReceived.Add(float64(r.frame.Len()))
-	frame, err := r.codec.decodeFrame(r.frame.Bytes())
-	r.frame.Reset()
-	frameBufferPool.Put(r.frame)
-	r.frame = nil
+	defer r.releaseFrame()
+	frame, err := r.decodeFrame()
 	if err != nil {
 		return 0, err
 	}
 	return len(frame.GetMessages()), r.handleFrame(ctx, frame)
+}
+
+func (r *reader) decodeFrame() (*pb.ClientFrame, error) {
+	if r.codec.getOpCode() == ws.OpBinary {
+		if frame := r.frame.decodeInPlace(); frame != nil {
+			return frame, nil
+		}
+	}
+	return r.codec.decodeFrame(r.frame.Bytes())
+}
+
+func (r *reader) releaseFrame() {
+	r.frame.Reset()
+	inboundFrames.Put(r.frame)
+	r.frame = nil
 }
 
 func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {

@@ -1,6 +1,7 @@
 package keyroute
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -30,6 +31,9 @@ const (
 	maxRequestPause = 4 * time.Second
 )
 
+// payloadBuffers lets a payload grow without garbage, so that it is allocated once.
+var payloadBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // peer is one server as a source and a destination of key traffic.
 type peer struct {
 	router *Router
@@ -45,9 +49,11 @@ type peer struct {
 	linkedAt atomic.Int64
 
 	// mutex guards the fields below.
-	mutex      sync.Mutex
-	outbox     [][]byte
-	outboxSize int
+	mutex  sync.Mutex
+	outbox [][]byte
+	// openPayload follows outbox, and is nil while empty. outboxSize counts both.
+	openPayload *[]byte
+	outboxSize  int
 	// The peer is in Router.flushes while isFlushQueued, and in Router.deferredFlushes while isFlushDeferred.
 	isFlushQueued, isFlushDeferred bool
 }
@@ -80,7 +86,7 @@ func (p *peer) endDeferral() {
 
 // scheduleFlush needs p.mutex.
 func (p *peer) scheduleFlush() {
-	if !p.isFlushQueued && len(p.outbox) > 0 {
+	if !p.isFlushQueued && p.outboxSize > 0 {
 		p.isFlushQueued = true
 		p.router.flushes.push(p)
 	}
@@ -93,19 +99,29 @@ func (p *peer) appendMessage(message *pb.KeyRouteMessage) {
 		p.router.metrics.countDrop(dropOutboxFull)
 		return
 	}
-	last := len(p.outbox) - 1
-	if last < 0 {
-		p.outbox, last = append(p.outbox, make([]byte, 0, protowire.SizeBytes(size))), 0
-	} else if len(p.outbox[last])+protowire.SizeBytes(size) > targetPayloadSize {
-		p.outbox, last = append(p.outbox, make([]byte, 0, targetPayloadSize)), last+1
+	if p.openPayload != nil && len(*p.openPayload)+protowire.SizeBytes(size) > targetPayloadSize {
+		p.closePayload()
+	}
+	if p.openPayload == nil {
+		p.openPayload = payloadBuffers.Get().(*[]byte)
 	}
 	// Only an invalid string can fail, and room IDs are valid.
-	p.outbox[last], _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(p.outbox[last], uint64(size)), message)
+	*p.openPayload, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(*p.openPayload, uint64(size)), message)
 	p.outboxSize += size
+}
+
+// closePayload needs p.mutex.
+func (p *peer) closePayload() {
+	if buffer := p.openPayload; buffer != nil {
+		p.outbox = append(p.outbox, bytes.Clone(*buffer))
+		*buffer, p.openPayload = (*buffer)[:0], nil
+		payloadBuffers.Put(buffer)
+	}
 }
 
 func (p *peer) flush(clock.Time) {
 	p.mutex.Lock()
+	p.closePayload()
 	payloads := p.outbox
 	p.outbox, p.outboxSize, p.isFlushQueued = nil, 0, false
 	p.mutex.Unlock()
@@ -155,26 +171,6 @@ func (r *Router) HandlePeerMessage(peerName string, payload []byte) error {
 		}
 	}
 	return nil
-}
-
-func decodePeerMessage(encoded []byte, message *pb.KeyRouteMessage) error {
-	if len(encoded) > maxPeerMessageSize {
-		return fmt.Errorf("it has %d bytes, and the limit is %d", len(encoded), maxPeerMessageSize)
-	}
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, message); err != nil {
-		return err
-	}
-	if size := len(message.GetMembershipId()); size != len(event.MembershipID{}) {
-		return fmt.Errorf("membership_id has %d bytes, expected %d", size, len(event.MembershipID{}))
-	}
-	switch message.GetKind() {
-	case pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE:
-		return validateBundleSize(len(message.GetTargets()), len(message.GetCiphertexts()))
-	case pb.KeyRouteKind_KEY_ROUTE_KIND_REQUEST, pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT:
-		return validateTargetCount(len(message.GetTargets()))
-	default:
-		return fmt.Errorf("kind %d is unknown", message.GetKind())
-	}
 }
 
 func (r *Router) receive(source *peer, message *pb.KeyRouteMessage) error {

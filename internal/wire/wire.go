@@ -1,5 +1,6 @@
 // Package wire bounds the memory that decoding a peer's protobuf message takes. An empty element has
 // 2 bytes on the wire and about 100 in memory, so a limit on bytes alone is 50 times too weak.
+// Fields decodes the most frequent messages with no allocation at all.
 package wire
 
 import (

@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"bytes"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/wire"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// inboundFrames keeps frame storage out of idle connections.
+var inboundFrames = sync.Pool{New: func() any { return new(inboundFrame) }}
+
+// keepAliveMessage is shared, since it has nothing to change.
+var keepAliveMessage = &pb.ClientMessage{Body: &pb.ClientMessage_KeepAlive{KeepAlive: &pb.KeepAlive{}}}
+
+// inboundFrame is the bytes of one frame, and storage for the messages that nearly all frames consist of:
+// key bundles, key acknowledgements and keep-alives.
+type inboundFrame struct {
+	bytes.Buffer
+	decoded pb.ClientFrame
+	stamp   pb.Stamp
+	slots   []*messageSlot
+}
+
+type messageSlot struct {
+	message             pb.ClientMessage
+	bundleBody          pb.ClientMessage_KeyBundle
+	bundle              pb.KeyBundle
+	acknowledgementBody pb.ClientMessage_KeyAcknowledgement
+	acknowledgement     pb.KeyAcknowledgement
+}
+
+// maxSlotCount bounds the storage that an inboundFrame retains.
+const maxSlotCount = 8
+
+// decodeInPlace returns nil if the binary frame has any other message or field. The result is valid until
+// the next use of f.
+func (f *inboundFrame) decodeInPlace() *pb.ClientFrame {
+	fields := wire.Fields(f.Bytes())
+	stamp := fields.ReadBytes(stampField)
+	f.stamp.SentAtUs, f.stamp.NotBeforeUs = int64(stamp.ReadVarint(1)), int64(stamp.ReadVarint(2))
+	f.decoded.Stamp, f.decoded.Messages, f.slots = &f.stamp, f.decoded.Messages[:0], f.slots[:0]
+	for len(fields) > 0 && len(f.slots) < maxSlotCount {
+		message := wire.ExtendList(&f.slots).decodeMessage(fields.ReadBytes(messagesField))
+		if message == nil {
+			return nil
+		}
+		f.decoded.Messages = append(f.decoded.Messages, message)
+	}
+	if stamp == nil || len(stamp) > 0 || len(fields) > 0 {
+		return nil
+	}
+	return &f.decoded
+}
+
+func (s *messageSlot) decodeMessage(fields wire.Fields) *pb.ClientMessage {
+	const keepAliveField, bundleField, acknowledgementField = 6, 7, 9
+	message, body := &s.message, fields.ReadBytes(keepAliveField)
+	if body != nil {
+		message = keepAliveMessage
+	} else if body = fields.ReadBytes(acknowledgementField); body != nil {
+		s.acknowledgement.KeyCount = body.ReadVarint(1)
+		s.acknowledgementBody.KeyAcknowledgement, message.Body = &s.acknowledgement, &s.acknowledgementBody
+	} else if body = fields.ReadBytes(bundleField); body != nil && decodeBundle(&body, &s.bundle) {
+		s.bundleBody.KeyBundle, message.Body = &s.bundle, &s.bundleBody
+	} else {
+		return nil
+	}
+	if len(body) > 0 || len(fields) > 0 {
+		return nil
+	}
+	return message
+}
+
+func decodeBundle(fields *wire.Fields, bundle *pb.KeyBundle) (isDecoded bool) {
+	bundle.KeyIndex, bundle.Recipients = fields.ReadVarint(1), bundle.Recipients[:0]
+	for handles := fields.ReadBytes(2); len(handles) > 0; {
+		handle, size := protowire.ConsumeVarint(handles)
+		if size < 0 || len(bundle.Recipients) == limits.MaxCallSize {
+			return false
+		}
+		bundle.Recipients, handles = append(bundle.Recipients, uint32(handle)), handles[size:]
+	}
+	bundle.Ciphertexts, bundle.ReportId, bundle.CanDeferReport = fields.ReadBytes(3), uint32(fields.ReadVarint(4)), fields.ReadVarint(5) != 0
+	return true
+}
