@@ -186,7 +186,7 @@ outside any fault. Apart from the capped phase, those runs' violations were not 
 ## Fourth review
 
 By a model that wrote none of the changes up to beb643e. It read the third review's fixes and two later ones, and made 15 mutations of them. Its own fixes, each with a
-test that failed first, have had no review.
+test that failed first, are the subject of the fifth.
 
 | Change | Mutations caught | Finding |
 | --- | --- | --- |
@@ -221,4 +221,46 @@ Earlier rotations for a slow device were not built. Under churn they multiply th
 | 700 from 760001 | The multi-disk schedule 760490 reports P1 and P3, in 20 of 20 runs, and as often at beb643e |
 
 In 760490 a server and one of its mirrors are cut off and wiped, and the server is then no longer in a room. It appears to have entered that room during the cut, so that no copy
-survived and the report is false. That was not traced, and the checker is unchanged. `faults-restarts` passed once on real processes.
+survived and the report is false. The [fifth review](#schedule-760490) traced it. `faults-restarts` passed once on real processes.
+
+## Fifth review
+
+By a model that wrote none of the changes from beb643e to abfd282. It left out room graphs, cryptography and the clock. Its own fixes, each with a test
+that failed first, have had no review. Most mutations ran against the nearest tests, not the whole suite.
+
+| Change | Mutations caught | Finding |
+| --- | --- | --- |
+| The grace period | 2 of 2 | **P6 defect**: it was extended only on an unready server; see below. **Memory leak**: each failed WebSocket upgrade, which needs no token, stayed in the tracker for good. |
+| Snapshots that wait while resumes arrive | No test; 2 of 2 with the new one | **P3 and P5 defect**: after a fast restart, a snapshot waited 11.1 s. The bound is now 7 s. |
+| A peer's evidence of a rollback | 2 of 2 | None. |
+| Repeated keys after a peer's restart; stall detection | 2 of 2 | None. |
+| Spacing of fsyncs and pushes; pushes from memory | 5 of 5 | None. |
+| Comparisons with the renewals | 1 of 1 | None. The test of a dead server's last events passes without comparisons; a test of heads caught it. |
+| Deferred key reports | 3 of 4 | Correct. No test noticed a large call's report waiting for a keep-alive. |
+| The 180 ms rotation batch | 3 of 3 | None. |
+| Checker: a device that keeps dialling | 1 of 1 | Stricter than the row that it replaced. |
+| Checker: a frame recorded after a rejoin | 1 of 1 | **Looser**: no rule judged a frame of an earlier membership by its key index, however late. One sent after the rejoin now counts as withheld. |
+| Checker: the cached settled set | 4 of 5 | Every write of its inputs is followed by an invalidation. The one after a receipt had no test. |
+| Driver: shared frame goroutines | 0 of 1 | Correct. Nothing counted the frames, so a loop that served only its first call passed. |
+| Test: a keep-alive after a slow handshake | 2 of 2 | As strict as before. |
+| Test harness: `getView` waits for the commit | | The wait was the product's own constant, so it would have grown with it. It is now a fixed 4 ms. |
+
+New tests catch the three mutations that had survived.
+
+### A pause that ends within the lease
+
+After a pause of 14 s no lease need be overdue, so the server was ready at once, and its grace period ended after exactly 6.5 s. Devices redial after 2.5 s without an
+answer, so such a pause can cause the same storm as a restart. A device whose handshake began 5 s after a pause of 2 s or 14 s was evicted. The tests had
+only a restart and a pause of 30 s. The period is now extended whether or not the server is ready, under the same bound. New joins do not count as resumes.
+
+The cost: with an overdue lease and pending connections, a ready server's renewals wait until that bound instead of 6.5 s. That was not measured on real processes.
+
+### Schedule 760490
+
+Servers 0 and 3 are cut off from the others at 32.5 s. Server 3 enters the room at 33.9 s, with server 0 as its only reachable mirror and the only other server of the room.
+Both are wiped at 62.2 s, before the heal. P1 holds "while one other copy survives", so the report was false: the checker excused the lost events, but
+still counted server 3 as in the room. It now has [a rule for a lost entry](../docs/promises.md), and a test with five nearby cases that it must still report.
+
+### Runs
+
+With the fixes, 1,000 random schedules of each kind from seed 820001 passed. So did 40 simulated pauses of 1 to 20.5 s under churn, with devices that return 4.9 s later.
