@@ -39,8 +39,8 @@ type federation struct {
 
 	deliveryCount, requestCount, requestMessageCount, withheldCount, undecryptableCount, decryptedCount int
 
-	extraKeepAliveCount int
-	arePassiveMembersListeners                                                                          bool
+	extraKeepAliveCount        int
+	arePassiveMembersListeners bool
 	// keyDelay is the time that keys spend in queues.
 	keyDelay time.Duration
 	// isKeyLost drops a key between two devices.
