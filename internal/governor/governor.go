@@ -7,6 +7,7 @@ package governor
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"time"
 
@@ -34,7 +35,8 @@ type Options struct {
 
 // Run governs the process until ctx ends. GOMAXPROCS stays within GetMaxThreadCount.
 func Run(ctx context.Context, options Options) error {
-	probe, err := admission.NewGate(1, 0)
+	// A probe joins the group of one that has timed out.
+	probe, err := admission.NewGate(math.MaxInt, 0)
 	if err != nil {
 		return err
 	}
@@ -45,9 +47,13 @@ func Run(ctx context.Context, options Options) error {
 	threads := threadPolicy{count: maxThreadCount, maxCount: maxThreadCount}
 	for {
 		start, startCPUTime := time.Now(), readCPUTime()
-		if (clock.System{}).Sleep(ctx, probeInterval) != nil || probe.Wait(ctx) != nil {
+		if (clock.System{}).Sleep(ctx, probeInterval) != nil {
 			return nil //nolint:nilerr // The end of ctx is a normal shutdown.
 		}
+		// A backlog of seconds must delay neither more threads nor a collection.
+		probeContext, cancel := context.WithTimeout(ctx, stormDelay)
+		_ = probe.Wait(probeContext)
+		cancel()
 		elapsed := time.Since(start)
 		load := (readCPUTime() - startCPUTime).Seconds() / elapsed.Seconds()
 		count := max(threads.observeProbe(elapsed-probeInterval, load), options.MinThreadCount)

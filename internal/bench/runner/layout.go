@@ -47,7 +47,7 @@ type shard struct {
 // getNiceness favours a large call, whose threads are busier than those of the many small workers.
 func (s *shard) getNiceness() int {
 	if s.minThreadCount > sharedWorkerThreadCount {
-		return 5
+		return 2
 	}
 	return 10
 }
