@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -62,37 +61,45 @@ func (e *Engine) awaitOutcome(ctx context.Context, start func(chan<- outcome) er
 	return result.receipt, err
 }
 
-// findMemberRoom returns a room that userID has joined. Anyone else gets the same error whether or
-// not the room exists.
+// findMemberRoom is findJoinedRoom for a room whose resolved state has every acknowledged event.
 func (e *Engine) findMemberRoom(roomID, userID string) (*room, error) {
+	r, err := e.findJoinedRoom(roomID, userID)
+	if err != nil {
+		return nil, err
+	}
+	return r, r.control.checkIdle(roomID)
+}
+
+// findJoinedRoom returns a room that userID has joined. Anyone else gets the same error whether or
+// not the room exists.
+func (e *Engine) findJoinedRoom(roomID, userID string) (*room, error) {
 	if err := cmp.Or(newInvalidArgumentError(event.ValidateRoomID(roomID)), e.requireReady(), e.checkAccess(userID, "")); err != nil {
 		return nil, err
 	}
 	r, err := e.findRoom(roomID)
-	if r != nil && r.catchUp != nil {
+	switch {
+	case r == nil:
+	case r.catchUp != nil:
 		err = r.catchUp.busy
-	} else if r != nil {
+	case r.control.GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN:
+		return r, nil
+	default:
 		err = r.control.checkIdle(roomID)
 	}
-	if err != nil {
-		return nil, err
-	}
-	if r == nil || r.control.GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
-		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not in room %s", userID, roomID)
-	}
-	return r, nil
+	return nil, cmp.Or[error](err, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not in room %s", userID, roomID))
 }
 
 // commitControl commits the control event that build returns, as the member userID.
 func (e *Engine) commitControl(ctx context.Context, roomID, userID string, build func(*room) (*pb.Event, error)) (*pb.Receipt, error) {
 	return e.commitRequest(ctx, func() (*event.Event, error) {
-		r, err := e.findMemberRoom(roomID, userID)
+		r, err := e.findJoinedRoom(roomID, userID)
 		if err != nil {
 			return nil, err
 		}
 		body, err := build(r)
 		if err != nil {
-			return nil, err
+			// During a task, the state that build read may lack an acknowledged event.
+			return nil, cmp.Or(r.control.checkIdle(roomID), err)
 		}
 		body.Sender = userID
 		return e.commitEvent(r, body)
@@ -220,7 +227,6 @@ func (e *Engine) SetPowerLevel(ctx context.Context, roomID, userID, targetID str
 func (e *Engine) RemoveFromCall(ctx context.Context, roomID, userID, targetID, deviceID string) (*pb.Receipt, error) {
 	return e.commitControl(ctx, roomID, userID, func(r *room) (*pb.Event, error) {
 		// The event replaces this moderator's previous one, so it repeats what still awaits its leave.
-		previous := slices.Sorted(slices.Values(r.control.GetRemovedPrefixes(userID, targetID)))
 		removal := &pb.CallRemoval{UserId: targetID}
 		matchCount := 0
 		for entry := range r.roster.ListEntries() {
@@ -228,7 +234,7 @@ func (e *Engine) RemoveFromCall(ctx context.Context, roomID, userID, targetID, d
 			if isMatch {
 				matchCount++
 			}
-			if _, isRepeated := slices.BinarySearch(previous, entry.ID.GetPrefix()); isMatch || isRepeated {
+			if isMatch || (entry.UserID == targetID && r.control.GetRemovalReason(targetID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) {
 				removal.MembershipPrefixes = append(removal.MembershipPrefixes, entry.ID.GetPrefix())
 			}
 		}

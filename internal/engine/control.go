@@ -25,8 +25,10 @@ type controlGraph struct {
 	// cached has the waiting events that fit budget. The others are only in the store.
 	cached map[waitingIndex]*cachedEvent
 	budget *cacheBudget
-	// excludingKindCount counts the bans, kicks and removals in cached.
-	excludingKindCount int
+	// moderationCount counts the events of isModerationKind in cached.
+	moderationCount int
+	// pending is the result of the last review, and of the events of isModerationKind that were cached since.
+	pending roomgraph.PendingState
 	// exclusions counts the authorised bans and kicks by user ID. The Graph indexes the removals.
 	exclusions map[string]int
 	// review is nil unless one is due or in progress.
@@ -70,16 +72,24 @@ func (g *controlGraph) isKnown(id event.ID) bool { return g.Has(id) || g.waiting
 // passed prepare in the same hold of the mutex.
 func (g *controlGraph) add(added *event.Event, isLocal bool, hasTime func() bool) []roomgraph.Change {
 	g.usage.chargeEvent(added, g.LocalServer)
-	if isLocal || (hasTime() && !g.IsFull() && !g.isBusy() && !g.isReserved() && g.hasTaskCapacity(false)) {
+	switch {
+	case isLocal && g.isBusy():
+		g.appendLocalExclusion(added)
+	case isLocal || (hasTime() && !g.IsFull() && !g.isBusy() && !g.isReserved() && g.hasTaskCapacity(false)):
 		var index waitingIndex
 		if g.usage.isLarge() {
 			index = g.addWaiting(added) // It waits while its task is suspended.
 		}
 		g.runTask(hasTime, func() {
-			g.attach(added, index)
+			if g.attach(added, index); g.tasks != nil {
+				g.tasks.localBody = nil
+			}
 			g.attachReady(added)
 		})
-	} else {
+		if isLocal && g.isBusy() && g.waiting.findEvent(added.ID) != 0 {
+			g.tasks.localBody = added.Body
+		}
+	default:
 		g.enqueueEvent(added)
 	}
 	if index := g.waiting.findEvent(added.ID); index != 0 {
@@ -142,6 +152,10 @@ func (g *controlGraph) attachReady(unstored *event.Event) {
 			g.attach(next, index)
 		}
 	}
+	g.releaseEmptyWaitingSet()
+}
+
+func (g *controlGraph) releaseEmptyWaitingSet() {
 	if g.waiting != nil && g.waiting.count == 0 {
 		g.waiting.releasePages()
 		g.waiting, g.cached, g.exclusions, g.review = nil, nil, nil, nil
@@ -245,7 +259,7 @@ func (e *Engine) advanceGraph(r *room) bool {
 		e.applySuspensions(r)
 	}
 	if r.control.isReserved() && !r.control.isBusy() {
-		// API requests, which include bans, had their turn since the last tick.
+		// API requests had their turn since the last tick.
 		r.control.endReservation()
 		e.resumeParkedJoins()
 	}

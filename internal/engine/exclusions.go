@@ -41,6 +41,13 @@ func (b *cacheBudget) reserveSpace(cached *event.Event, creditSize int) bool {
 	return true
 }
 
+// hasSpace reports whether an event of isModerationKind would fit.
+func (b *cacheBudget) hasSpace(serverName string) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.sizes[serverName] < maxCachedSize
+}
+
 func (b *cacheBudget) releaseSpace(cached *event.Event) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -49,8 +56,8 @@ func (b *cacheBudget) releaseSpace(cached *event.Event) {
 
 type cachedEvent struct {
 	*event.Event
-	// isExcluding is set while the event applies to the roster.
-	isExcluding bool
+	// isApplied is set while an event of isModerationKind counts as authorised.
+	isApplied bool
 	// isAuthorized is the result of the latest review.
 	isAuthorized bool
 }
@@ -73,9 +80,9 @@ func (g *controlGraph) cacheEvent(index waitingIndex, waiting *event.Event, cred
 		g.cached = make(map[waitingIndex]*cachedEvent)
 	}
 	g.cached[index] = &cachedEvent{Event: waiting}
-	if isExcludingKind(waiting.Body) {
-		g.excludingKindCount++
-		g.setExcluding(g.cached[index], g.Authorize(waiting.Body) == nil)
+	if isModerationKind(waiting.Body) {
+		g.moderationCount++
+		g.setApplied(g.cached[index], g.AuthorizePending(&g.pending, waiting.Body))
 	}
 	g.scheduleReview()
 }
@@ -87,9 +94,11 @@ func (g *controlGraph) evictEvent(index waitingIndex) {
 	}
 	delete(g.cached, index)
 	g.budget.releaseSpace(evicted.Event)
-	if isExcludingKind(evicted.Body) {
-		g.excludingKindCount--
-		g.setExcluding(evicted, false)
+	if isModerationKind(evicted.Body) {
+		g.setApplied(evicted, false)
+		if g.moderationCount--; g.moderationCount == 0 {
+			g.pending, g.review = roomgraph.PendingState{}, nil
+		}
 	}
 }
 
@@ -135,7 +144,7 @@ type exclusionReview struct {
 func (g *controlGraph) scheduleReview() {
 	if g.review != nil {
 		g.review.isOutdated = g.review.index > 0 || g.review.isSecondPass
-	} else if g.excludingKindCount > 0 {
+	} else if g.moderationCount > 0 {
 		g.review = &exclusionReview{}
 	}
 }
@@ -159,7 +168,7 @@ func (g *controlGraph) advanceReview(hasTime func() bool) {
 		case !review.isSecondPass:
 			review.index, review.isSecondPass = 0, true
 		default:
-			if g.review = nil; review.isOutdated {
+			if g.pending, g.review = review.pending, nil; review.isOutdated {
 				g.scheduleReview()
 			}
 		}
@@ -172,22 +181,26 @@ func (g *controlGraph) reviewEvent(cached *cachedEvent) {
 	}
 	g.cache.Trim()
 	cached.isAuthorized = g.AuthorizePending(&g.review.pending, cached.Body)
-	if isExcludingKind(cached.Body) && (cached.isAuthorized || g.review.isSecondPass) {
-		g.setExcluding(cached, cached.isAuthorized)
+	if isModerationKind(cached.Body) && (cached.isAuthorized || g.review.isSecondPass) {
+		g.setApplied(cached, cached.isAuthorized)
 	}
 }
 
-// setExcluding appends a change of TypeCallRemoval if isExcluding is new.
-func (g *controlGraph) setExcluding(updated *cachedEvent, isExcluding bool) {
-	if isExcluding == updated.isExcluding {
+// setApplied appends a change of TypeCallRemoval if an exclusion starts or ends.
+func (g *controlGraph) setApplied(updated *cachedEvent, isApplied bool) {
+	if isApplied == updated.isApplied {
+		return
+	}
+	delta := -1
+	if updated.isApplied = isApplied; isApplied {
+		delta = 1
+	}
+	g.waiting.origins[g.waiting.findOrigin(updated.Stream.Origin)].unappliedCount -= delta
+	if !isExcludingKind(updated.Body) {
 		return
 	}
 	if g.exclusions == nil {
 		g.exclusions = make(map[string]int)
-	}
-	delta := -1
-	if updated.isExcluding = isExcluding; isExcluding {
-		delta = 1
 	}
 	if member := updated.Body.GetMember(); member == nil {
 		g.CountPendingRemoval(updated.Body.GetCallRemoval(), delta)
@@ -195,6 +208,10 @@ func (g *controlGraph) setExcluding(updated *cachedEvent, isExcluding bool) {
 		delete(g.exclusions, member.UserId)
 	}
 	g.changes = append(g.changes, roomgraph.Change{Type: roomgraph.TypeCallRemoval})
+}
+
+func (g *controlGraph) hasModerator(serverName string) bool {
+	return g.HasModerator(&g.pending, serverName, func(userID string) bool { return g.exclusions[userID] > 0 })
 }
 
 // getExclusion returns why a moderator's event ends a membership of a joined user, or UNSPECIFIED.

@@ -323,6 +323,8 @@ type testDevice struct {
 	confirmations map[uint32]clock.Time
 	replies       []*pb.Reply
 	endReason     pb.LeaveReason
+	// removalConfirmedAt is the confirmation in the last removal.
+	removalConfirmedAt clock.Time
 }
 
 // join starts the join of a new device, which sends keep-alives until the test ends.
@@ -392,6 +394,7 @@ func (d *testDevice) Send(encoded []byte, _ time.Duration) {
 		}
 		for _, removal := range message.GetDelta().GetRemovals() {
 			delete(d.members, removal.Handle)
+			d.removalConfirmedAt = clock.Time(removal.ConfirmedAtUs)
 		}
 		for _, member := range append(message.GetSnapshot().GetMembers(), message.GetDelta().GetMembers()...) {
 			d.members[member.Handle] = member.UserId
@@ -414,6 +417,8 @@ type deviceView struct {
 	userIDs            []string
 	additions          map[string]int
 	oldestConfirmation clock.Time
+	homeConfirmation   clock.Time
+	removalConfirmedAt clock.Time
 	lastReply          *pb.Reply
 	endReason          pb.LeaveReason
 }
@@ -427,9 +432,10 @@ func (d *testDevice) getView() deviceView {
 	synctest.Wait()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	view := deviceView{userIDs: slices.Sorted(maps.Values(d.members)), additions: maps.Clone(d.additions), endReason: d.endReason}
+	view := deviceView{userIDs: slices.Sorted(maps.Values(d.members)), additions: maps.Clone(d.additions), endReason: d.endReason, removalConfirmedAt: d.removalConfirmedAt}
 	if len(d.confirmations) > 0 {
 		view.oldestConfirmation = slices.Min(slices.Collect(maps.Values(d.confirmations)))
+		view.homeConfirmation = d.confirmations[1]
 	}
 	if len(d.replies) > 0 {
 		view.lastReply = d.replies[len(d.replies)-1]

@@ -104,7 +104,9 @@ func (e *Engine) creditRenewal(p *peer, confirmedAt clock.Time) {
 	for o := range awaiting {
 		previous := o.entries.GetConfirmedAt()
 		if !e.isCovered(o) || !o.entries.Follow(e.now) {
-			e.scheduleAudit(o)
+			if e.scheduleAudit(o); e.lacksControlEvents(o) {
+				e.markDirty(o.room)
+			}
 			continue
 		}
 		delete(p.detached, o)

@@ -255,6 +255,7 @@ func (e *Engine) raiseStatedMark(sender *origin, pushed *event.Event) {
 	sender.stated[index].Advance(pushed)
 	if sender.streams.GetMark(pushed.Stream).Applied < sequence {
 		e.detachOrigin(sender)
+		e.markDirty(sender.room)
 		sender.dropMetOffers()
 		e.addOffer(sender, historyOffer{stream: pushed.Stream, target: sequence}, fetchDelay)
 	}

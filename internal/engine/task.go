@@ -5,13 +5,17 @@ import (
 	"iter"
 	"math/bits"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // One event can cost time in proportion to its graph. A large graph therefore does that work in a task: a
 // coroutine that runs only under the mutex, and that is suspended until the next tick once the hold has no
-// time left. Meanwhile the call goes on, peers' control events wait, and local ones get a *busyError.
+// time left. Meanwhile the call goes on, peers' control events wait, and local ones get a *busyError,
+// except those of local_exclusions.go.
 
 // maxSuspendedUnitCount is the size of the graphs of one class, together, from which no further task
 // starts for a peer. A suspended task holds memory in proportion to its graph.
@@ -24,7 +28,7 @@ type taskCounts [32]int
 func (g *controlGraph) getSizeClass() int { return bits.Len(uint(g.usage.totalCount)) / 2 }
 
 // hasTaskCapacity lets a local request exceed maxSuspendedUnitCount by one task. Each graph counts with the
-// least size of its class, or peers could take that task through smaller graphs.
+// geometric mean size of its class, or peers could take that task through smaller graphs.
 func (g *controlGraph) hasTaskCapacity(isLocal bool) bool {
 	if !g.usage.isLarge() {
 		return true
@@ -42,8 +46,13 @@ type graphTasks struct {
 	resume func() (struct{}, bool)
 	stop   func()
 	// reservation is set from a local request's busyError until the tick after the task's end. No further
-	// event of a peer starts meanwhile, so that peers cannot delay a ban by more than one event.
+	// event of a peer starts meanwhile, so that peers cannot delay a request by more than one event.
 	reservation *busyError
+	// localBody is the local event for which the task started, until it is attached.
+	localBody *pb.Event
+	// localExclusions is the unattached part of a chain of local events that began at chainParent.
+	localExclusions []*event.Event
+	chainParent     event.ID
 }
 
 // taskCancellation is the panic value that unwinds a cancelled task.
@@ -95,6 +104,7 @@ func (g *controlGraph) runTask(hasTime func() bool, work func()) {
 			g.Yield = yield
 		}
 		work()
+		g.attachLocalExclusions()
 	})
 	g.resumeTask(hasTime)
 }
@@ -120,6 +130,20 @@ func (g *controlGraph) endTask() {
 
 // prepare is Prepare within hasTime. After a *busyError, the caller must not use body again.
 func (g *controlGraph) prepare(body *pb.Event, hasTime func() bool) error {
+	if !isExcludingKind(body) {
+		return g.prepareInTask(body, hasTime)
+	}
+	prepared := proto.CloneOf(body) // A suspended task writes to it later.
+	err := g.prepareInTask(prepared, hasTime)
+	if err == nil {
+		body.ControlParents, body.CreatedAtMs = prepared.ControlParents, prepared.CreatedAtMs
+	} else if g.isBusy() && g.prepareExclusion(body) {
+		return nil
+	}
+	return err
+}
+
+func (g *controlGraph) prepareInTask(body *pb.Event, hasTime func() bool) error {
 	err := g.checkIdle(body.RoomId)
 	if err != nil {
 		return err

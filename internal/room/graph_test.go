@@ -67,9 +67,6 @@ func TestCallRemovalFollowsResolvedState(t *testing.T) {
 	expectReason(member, first, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL)
 	expectReason(creator, first, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
 	expectReason(member, second, pb.LeaveReason_LEAVE_REASON_CALL_ENDED)
-	if prefixes := f.GetRemovedPrefixes(moderator, member); !slices.Equal(prefixes, []uint64{first.GetPrefix()}) {
-		t.Fatalf("prefixes are %v", prefixes)
-	}
 	f.sendAt(setUserLevels(creator, nil), base...) // A concurrent demotion revokes the removal.
 	expectReason(member, first, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
 }

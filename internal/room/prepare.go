@@ -53,6 +53,11 @@ func (g *Graph) Prepare(body *pb.Event) error {
 	if err != nil {
 		return err
 	}
+	g.completeBody(body, parents, replaced)
+	return nil
+}
+
+func (g *Graph) completeBody(body *pb.Event, parents []nodeIndex, replaced nodeIndex) {
 	body.ControlParents = make([][]byte, 0, len(parents))
 	for _, id := range g.listIDs(parents) {
 		body.ControlParents = append(body.ControlParents, id[:])
@@ -63,7 +68,6 @@ func (g *Graph) Prepare(body *pb.Event) error {
 			body.CreatedAtMs = max(body.CreatedAtMs, previous.createdAtMs+1)
 		}
 	}
-	return nil
 }
 
 func (g *Graph) authorizeCurrent(checked *action) (authEvents, error) {

@@ -98,12 +98,6 @@ func (g *Graph) internRemovedUser(userID string) keyIndex {
 	return g.internKey(userID)
 }
 
-// GetRemovedPrefixes returns a copy of the prefixes of the CallRemoval that the next one by sender
-// for userID would replace.
-func (g *Graph) GetRemovedPrefixes(sender, userID string) []uint64 {
-	return g.readRemovedPrefixes(g.findCurrent(formatRemovalKey(sender, userID)))
-}
-
 func (g *Graph) findCurrent(keyName string) nodeIndex { return g.keys.At(g.findKey(keyName)).current }
 
 // replaceCurrent takes ownership of state as the resolved state, and returns the changes.
