@@ -222,7 +222,7 @@ Two smaller changes have no test of their memory: surplus heads are paged, and a
 
 ## Eighth round
 
-A model that wrote none of the code reviewed the changes since commit `beb643e`, and fixed what it found. Nobody has reviewed
+A model that wrote none of the code reviewed the changes since commit `beb643e`, and fixed what it found. The ninth round checked
 these fixes. `auth` and the dependencies had not changed, and were not read again. Neither were the changes inside `paged`, nor
 those of `keyroute` and `web`. Each test below failed before its fix.
 
@@ -273,6 +273,34 @@ They fail if a load's error is ignored, or if a rebuild gets no credit of the ca
 The threat model's "cannot delay a ban" had been narrowed to acknowledged bans. That matches P4, and the earlier sentence was
 already false, since a resolution held the mutex. The narrower one was false too, as the first two findings show, and now names its limits.
 
+## Ninth round
+
+A further model took the two authorisation findings that the eighth round left open. [timely-bans](timely-bans.md) has the
+options. Nobody has reviewed these fixes. Each test fails when its fix is taken out.
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| A local ban waited for a resolution | It is signed at one head | `TestLocalBanDoesNotWaitForAResolution` |
+| P4: a ban beyond its origin's 32 MiB did not apply. New: at that bound it was not even stored | The room withholds confirmations | `TestBanThatCannotApplyWithholdsConfirmations` |
+| P4: a new moderator's ban waited for a review | It is authorised on arrival, or else the same rule applies | `TestUnreviewedBanOfANewModeratorCountsAsUnapplied` |
+| P4: the catch-up after a load failed open after 8 s. New: after 2 s if the peer's answer was slow | The same rule | `TestUnfinishedCatchUpWithholdsConfirmations` |
+
+`GetRemovedPrefixes` lost its only caller, since a removal must now repeat waiting removals too. Its assertion in
+`TestCallRemovalFollowsResolvedState` went with it. `TestLocalExclusionsDuringATaskKeepTheirOrderAndSurviveACrash` checks the repetition.
+
+### The eighth round's fixes
+
+That model wrote none of them.
+
+| Fix | Reading | Mutations |
+| --- | --- | --- |
+| The catch-up after a load | Holds up to its timeouts | Snapshots do not wait, and reads do not: both fail |
+| Waiting events authorise each other | Holds. Two passes do not settle three dependent events in reverse order, which now withhold confirmations | No overlay: fails |
+| Each change schedules a review | Holds | None after an attach: fails |
+| The limit on tasks | Holds. It counts the geometric mean of a size class, not the least size as its comment said | The former formula: fails |
+| Reports of departures | Holds. Any account can fill the shared limit of reports during a load, as it can with an unknown room | No authorisation, and a window that a load keeps open: both fail |
+| `TestAwaitedEventsStayWithinTheMemoryBound` | As strict as before the seventh round | A load reads any room at once: fails |
+
 ## Inherent in the trust model
 
 The threat model states each, with the operator's remedy where there is one. The eighth round agreed with these.
@@ -295,17 +323,17 @@ The threat model states each, with the operator's remedy where there is one. The
 
 ## Still open
 
-These come from reading, and no test reproduces the second to fourth. None follows from the trust model.
+These come from reading, and no test reproduces them. None follows from the trust model.
 
-Two concern authorisation, so they are open findings of this review. The
-[threat model](../docs/threat-model.md#delays-of-a-ban) states both.
+The ninth round's rule has these limits. The [threat model](../docs/threat-model.md#delays-of-a-ban) states the first two.
 
-| Finding | A possible fix |
+| Limit | A possible fix |
 | --- | --- |
-| A local ban waits for a resolution: about a second with one malicious server, and minutes with surplus heads or colluders | Sign it at one parent whose state authorises it, which needs no resolution. Later local events and reads would have to follow a ban that still waits |
-| P4: a waiting ban fails open at three bounds: its origin's 32 MiB over all rooms, the time of a review, and the 8 s after a load. Each takes a malicious server in the room or a slow link, and the first an account too | Withhold the room's confirmations at those bounds. That must not let a server mute a call at will |
+| P4: withholding starts when a ban arrives, so it has a margin of 1 s for the transit, where an applied ban has 6 s | A message that shortens a key's validity, in both SDKs |
+| A malicious server and one account on a moderator's server can fill that server's 32 MiB, and so mute a receiver's senders | A budget for each room, with the missing parents paged |
+| While a server has an unapplied moderation event, each seal of the room decodes its power levels. The cost is not measured | An index of the moderators' servers |
 
-Three concern availability only. They are defects, but outside authentication, authorisation, cryptography and the use of libraries.
+Three older ones concern availability only. They are defects, but outside authentication, authorisation, cryptography and the use of libraries.
 
 | Defect | A possible fix |
 | --- | --- |

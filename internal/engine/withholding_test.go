@@ -29,27 +29,29 @@ func TestBanThatCannotApplyWithholdsConfirmations(t *testing.T) {
 		"not cached": func(r *room) { r.control.budget.sizes["a"] = maxCachedSize },
 		"not stored": func(r *room) { r.findOrigin("a").peer.pendingSize = maxPendingSize },
 	} {
-		runFederation(t, abm, func(f *testFederation) {
-			roomID, devices := f.startCall(abm)
-			devices[0].leave()
-			time.Sleep(time.Second)
-			b, sender := f.servers["b"], devices[1]
-			inspectRoom(b, roomID, func(r *room) bool { fillBudget(r); return true })
-			f.dropMessages("b", "a")
-			f.dropMessages("b", "m")
-			parent := f.servers["m"].newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0]
-			ban := f.servers["a"].newForger(roomID).signEvent(newMemberEvent("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, ""), parent.ID)
-			must(0, f.injectEvents("a", "b", roomID, ban))
-			time.Sleep(lockoutDelay)
-			f.expectRoster(roomID, abm[1:2], "@u:b", "@u:m")
-			sender.expectValidKey(name, false)
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abm, func(f *testFederation) {
+				roomID, devices := f.startCall(abm)
+				devices[0].leave()
+				time.Sleep(time.Second)
+				b, sender := f.servers["b"], devices[1]
+				inspectRoom(b, roomID, func(r *room) bool { fillBudget(r); return true })
+				f.dropMessages("b", "a")
+				f.dropMessages("b", "m")
+				parent := f.servers["m"].newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0]
+				ban := f.servers["a"].newForger(roomID).signEvent(newMemberEvent("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, ""), parent.ID)
+				must(0, f.injectEvents("a", "b", roomID, ban))
+				time.Sleep(lockoutDelay)
+				f.expectRoster(roomID, abm[1:2], "@u:b", "@u:m")
+				sender.expectValidKey(name, false)
 
-			must(0, f.injectEvents("a", "b", roomID, parent, ban))
-			sender.expectValidKey(name+", then attached", true)
-			f.expectRoster(roomID, abm[1:2], "@u:b")
-			if age := f.clock.Now().Sub(sender.getView().removalConfirmedAt); age < limits.KeyValidity {
-				t.Errorf("%s: the removal's confirmation is %v old, expected at least %v", name, age, limits.KeyValidity)
-			}
+				must(0, f.injectEvents("a", "b", roomID, parent, ban))
+				sender.expectValidKey(name+", then attached", true)
+				f.expectRoster(roomID, abm[1:2], "@u:b")
+				if age := f.clock.Now().Sub(sender.getView().removalConfirmedAt); age < limits.KeyValidity {
+					t.Errorf("%s: the removal's confirmation is %v old, expected at least %v", name, age, limits.KeyValidity)
+				}
+			})
 		})
 	}
 }
@@ -82,31 +84,33 @@ func TestUnreviewedBanOfANewModeratorCountsAsUnapplied(t *testing.T) {
 // Server a keeps renewing, but its answer or its ban does not arrive within the catch-up.
 func TestUnfinishedCatchUpWithholdsConfirmations(t *testing.T) {
 	for name, hasAnswered := range map[string]bool{"no answer": false, "slow fetch": true} {
-		runFederation(t, abc[:2], func(f *testFederation) {
-			roomID, devices := f.startCall(abc[:2])
-			devices[0].leave()
-			time.Sleep(time.Second)
-			b, sender := f.servers["b"], devices[1]
-			release := b.restartWithBlockedLoad(roomID)
-			sender.connect(true)
-			time.Sleep(2 * limits.ResumeGrace)
-			ban := f.servers["a"].signNext(roomID, newMemberEvent("@owner:a", "@banned:b", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, ""))
-			must(0, f.injectEvents("a", "b", roomID, ban))
-			f.dropMessages("b", "a")
-			release()
-			inspectRoom(b, roomID, func(r *room) bool {
-				if remote := r.findOrigin("a"); hasAnswered {
-					remote.hasStated = true
-					b.engine.raiseStatedMark(remote, ban)
-				}
-				return true
-			})
-			time.Sleep(maxRoomCatchUpDuration + time.Second)
-			sender.expectValidKey(name, false)
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc[:2], func(f *testFederation) {
+				roomID, devices := f.startCall(abc[:2])
+				devices[0].leave()
+				time.Sleep(time.Second)
+				b, sender := f.servers["b"], devices[1]
+				release := b.restartWithBlockedLoad(roomID)
+				sender.connect(true)
+				time.Sleep(2 * limits.ResumeGrace)
+				ban := f.servers["a"].signNext(roomID, newMemberEvent("@owner:a", "@banned:b", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, ""))
+				must(0, f.injectEvents("a", "b", roomID, ban))
+				f.dropMessages("b", "a")
+				release()
+				inspectRoom(b, roomID, func(r *room) bool {
+					if remote := r.findOrigin("a"); hasAnswered {
+						remote.hasStated = true
+						b.engine.raiseStatedMark(remote, ban)
+					}
+					return true
+				})
+				time.Sleep(maxRoomCatchUpDuration + time.Second)
+				sender.expectValidKey(name, false)
 
-			f.servers["a"].crash()
-			time.Sleep(limits.RosterFreshness + 2*tickInterval)
-			sender.expectValidKey(name+", then disconnected", true)
+				f.servers["a"].crash()
+				time.Sleep(limits.RosterFreshness + 2*tickInterval)
+				sender.expectValidKey(name+", then disconnected", true)
+			})
 		})
 	}
 }

@@ -12,7 +12,7 @@ import (
 // Each head slows every later event, so only some heads of an origin are resolved: those with the
 // lowest IDs. The others are surplus, and take their turn as the resolved ones get descendants.
 
-// MaxOriginHeadCount bounds the resolved heads of one origin. An honest origin has one head. All
+// MaxOriginHeadCount bounds the resolved heads of one origin. An honest origin has at most half as many. All
 // servers must use the same value.
 const MaxOriginHeadCount = 64
 

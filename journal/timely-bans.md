@@ -1,0 +1,52 @@
+# Timely bans
+
+The eighth [security review](security-review.md) left two ways in which a malicious server could delay a ban.
+
+## A local ban during a resolution
+
+A request waited for the room's suspended task, because choosing its parents and attaching it both need the graph.
+
+| Option | Outcome |
+| --- | --- |
+| Exclude the target locally, and sign later | Rejected unbuilt. Peers learn nothing, and there is nothing durable to acknowledge |
+| Cancel the task | Rejected unbuilt. A cancelled task leaves the graph unusable, and the ban's own parents can need 128 resolutions |
+| Name the heads of the last resolution | Rejected unbuilt. It is exact, but one server can exceed the 64 parents |
+| Name one head that has the same power levels and sender's join | Chosen. The state at one parent is stored, so every server accepts the event |
+
+The event applies as a waiting ban. The running task attaches it before it ends, so reads and other requests follow it
+without a rule of their own.
+
+With a fork of 1,000 events and a clock that advances 10 ms at each reading, a ban took 2.1 s of virtual time behind a peer's
+event, and 2.0 s with 65 heads. Both now take less than one tick of 100 ms.
+
+A single parent makes the event concurrent with whatever that head lacks. Each of these cases fails a test without its guard:
+
+- A kick after a waiting ban is an unban.
+- A moderator whose demotion, leave or ban is acknowledged but not attached could still ban.
+- A kick loses to a concurrent join, and a ban can lose to a concurrent kick.
+- A second removal replaces a waiting first one, and has to repeat its devices.
+- Events that each name the head exceed the 64 heads of an origin, and a kick among them was not resolved. They form a chain.
+
+A wrong guess was that only an attacker leaves no suitable head. The first test had a join concurrent with a change of the power
+levels, and the kick of that user waited. Any later event merges the two, and a ban of that user does not wait.
+
+## A ban that a receiver cannot apply
+
+| Option | Outcome |
+| --- | --- |
+| Page the exclusions, so that a ban needs no body in memory | Rejected unbuilt. It covers neither a refused ban nor one that is being fetched |
+| Withhold for the affected members only | Rejected unbuilt. The target of a ban that is not stored is unknown, and a confirmation covers a whole origin |
+| Withhold for any origin's unapplied event | As a mutation, one unauthorised ban of any server muted the room |
+| Withhold only until a review has rejected the event | Rejected unbuilt. The promotion or the invite can arrive after that review |
+| Withhold while a moderator's server has an unapplied or missing event | Chosen. With the default levels, such a server can end the call anyway |
+
+A kicked moderator counts, because a new invite may be among the waiting events. A banned one does not.
+
+Confirmations are dated 14 s back rather than frozen. After a load there is no earlier value to freeze, and a device keeps the
+greater of two values anyway. The confirmation inside a removal is limited too: the delta that ends the withholding would otherwise
+make the banned member's key valid for another 9 s.
+
+A slow review would have let any server prolong the withholding after each promotion. The result of the last review is therefore
+kept, and each moderation event is checked against it on arrival. Only an event that arrives before its authority needs a review.
+
+On the ordinary path, a seal reads one pointer and one flag for each origin of a changed room. That cost was not measured.
