@@ -45,13 +45,28 @@ func (e *Engine) startGrace(minEndsAt clock.Time) {
 	e.options.Arrivals.ExtendDeadline(minEndsAt)
 }
 
-// countResume counts the first resume or keep-alive of m in the grace period.
+// countKeepAlive extends the grace period within its bound. Every device of a busy server sends one after
+// a short stall, so they must not raise the bound.
+func (e *Engine) countKeepAlive(m *membership) { e.extendDeadlineOnce(&m.countedGrace) }
+
+// countResume counts the first resume of m in the grace period. A keep-alive that was buffered during the
+// stall may precede it.
 func (e *Engine) countResume(m *membership) {
-	if grace := &e.readiness.grace; !grace.hasEnded && m.countedGrace != grace.minEndsAt {
-		m.countedGrace, grace.lastResumeAt = grace.minEndsAt, e.now
+	if grace := &e.readiness.grace; e.extendDeadlineOnce(&m.resumedGrace) {
+		grace.lastResumeAt = e.now
 		grace.resumeCount++
-		e.options.Arrivals.ExtendDeadline(e.now.Add(resumeGraceExtension))
 	}
+}
+
+// extendDeadlineOnce reports whether countedGrace did not name the running grace period yet.
+func (e *Engine) extendDeadlineOnce(countedGrace *clock.Time) bool {
+	grace := &e.readiness.grace
+	if grace.hasEnded || *countedGrace == grace.minEndsAt {
+		return false
+	}
+	*countedGrace = grace.minEndsAt
+	e.options.Arrivals.ExtendDeadline(e.now.Add(resumeGraceExtension))
+	return true
 }
 
 // extendGrace must run before any lease fires.

@@ -72,6 +72,39 @@ func TestResumesExtendTheGracePeriodOfAReadyServer(t *testing.T) {
 	})
 }
 
+// P5: renewals wait for the overdue lease, and devices go mute after limits.KeyValidity without one.
+func TestKeepAlivesDoNotRaiseTheBoundOfTheGracePeriod(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		const deviceCount = 300
+		a := f.servers["a"]
+		a.crash()
+		a.limits.MaxDeviceCount = 2 * deviceCount
+		a.start()
+		time.Sleep(time.Second)
+		var roomID string
+		for index := range deviceCount {
+			if index%75 == 0 {
+				roomID = a.createRoom()
+			}
+			a.join(fmt.Sprint("u", index), roomID)
+		}
+		late := a.join("late", roomID)
+		a.join("absent", roomID).stopKeepAlives()
+		time.Sleep(19 * time.Second)
+		late.stopKeepAlives()
+		_ = a.engine.update(func() error { a.engine.detectStall(2 * time.Second); return nil })
+		socket := &net.TCPConn{}
+		a.engine.options.Arrivals.Add(socket)
+		a.engine.options.Arrivals.AwaitServer(socket)
+		time.Sleep(maxResumeGrace - time.Second)
+		late.connect(true)
+		time.Sleep(time.Second + 2*tickInterval)
+		if age := f.clock.Now().Sub(late.getView().homeConfirmation); age > time.Second {
+			t.Errorf("the home server's confirmation is %v old, expected a pushed one within %v of the stall", age, maxResumeGrace)
+		}
+	})
+}
+
 func TestIncompleteCallWaitsForItsSnapshotsOnlyWhileDevicesResume(t *testing.T) {
 	const stormCount, resumeInterval = 450, 25 * time.Millisecond
 	for name, test := range map[string]struct {

@@ -173,7 +173,7 @@ func (e *Engine) createMembership(r *room, request *joinRequest) error {
 	}
 	created := e.memberships[request.id]
 	// A join is no resume, so it must not extend the running grace period.
-	created.isNew, created.countedGrace = true, e.readiness.grace.minEndsAt
+	created.isNew, created.countedGrace, created.resumedGrace = true, e.readiness.grace.minEndsAt, e.readiness.grace.minEndsAt
 	e.bindSession(created, request)
 	return nil
 }

@@ -30,8 +30,8 @@ type membership struct {
 	isAwaitingLogStatus bool
 	// keepAliveAt is the latest keep-alive on any connection.
 	keepAliveAt clock.Time
-	// countedGrace is minEndsAt of the last grace period that has counted its resume.
-	countedGrace clock.Time
+	// countedGrace and resumedGrace are the minEndsAt of the last grace periods that counted a keep-alive and a resume.
+	countedGrace, resumedGrace clock.Time
 }
 
 // recordKeepAlive extends the lease, unless the membership is unconfirmed (resume.go).

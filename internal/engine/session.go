@@ -155,7 +155,7 @@ func (s *session) recordKeepAlive(writtenAt clock.Time) {
 	s.keepAliveAt = max(s.keepAliveAt, writtenAt)
 	if s.membership != nil {
 		s.membership.recordKeepAlive(s.keepAliveAt)
-		s.engine.countResume(s.membership)
+		s.engine.countKeepAlive(s.membership)
 	}
 }
 
