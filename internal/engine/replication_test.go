@@ -119,6 +119,26 @@ func TestConfirmationsOfASilentOriginArePushed(t *testing.T) {
 	})
 }
 
+func TestEachRenewalOfABacklogIsPushedUntilOneIsRecent(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		_, devices := f.startCall(abc[:2])
+		devices[1].stopKeepAlives()
+		f.dropMessages("a", "b")
+		time.Sleep(8 * time.Second)
+		e := f.servers["b"].engine
+		for _, age := range []time.Duration{limits.SilentOriginAge + time.Second, 0} {
+			_ = e.update(func() error { e.creditRenewal(e.peers["a"], e.now.Add(-age)); e.seal(); return nil })
+		}
+		time.Sleep(tickInterval)
+		devices[1].mu.Lock()
+		defer devices[1].mu.Unlock()
+		const remoteOrigin = 2
+		if age := f.clock.Now().Sub(devices[1].confirmations[remoteOrigin]); age > time.Second {
+			t.Errorf("the confirmation is %v old, expected that of the last renewal", age)
+		}
+	})
+}
+
 func TestCutExpiresMembersAndHealRestoresOnlyThoseWithALease(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, devices := f.startCall(abc[:2])

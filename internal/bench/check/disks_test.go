@@ -256,6 +256,9 @@ func TestServerLeavesTheRoomOnlyIfEveryCopyOfItsEntryIsLost(t *testing.T) {
 		if h.RecordServerSnapshot(toDuration(9), 1, nil); test.isListedLater {
 			h.RecordServerChange(toDuration(10), 1, bob.id, added)
 		}
+		if expected := test.isExpectedInRoom && !test.isEventKept; h.getServer(1).isInRoom() != expected {
+			t.Errorf("%s: isInRoom is %t before the end, expected %t", name, !expected, expected)
+		}
 		states := map[int]FinalState{0: {}}
 		if test.isEventKept {
 			states[0] = FinalState{EventIDs: h.eventIDs}
