@@ -20,12 +20,14 @@ type controlGraph struct {
 	*roomgraph.Graph
 	// cache is nil until EnablePaging.
 	cache *paged.Cache
-	// waiting, cached and exclusions are nil while every event is attached.
+	// waiting and cached are nil while every event is attached.
 	waiting *waitingSet
 	// cached has the waiting events that fit budget. The others are only in the store.
 	cached map[waitingIndex]*cachedEvent
 	budget *cacheBudget
-	// moderationCount counts the events of isModerationKind in cached.
+	// retained has the events that apply although cached lacked them on arrival.
+	retained retainedSet
+	// moderationCount counts the events of isModerationKind in cached and retained.
 	moderationCount int
 	// pending is the result of the last review, and of the events of isModerationKind that were cached since.
 	pending roomgraph.PendingState
@@ -158,7 +160,7 @@ func (g *controlGraph) attachReady(unstored *event.Event) {
 func (g *controlGraph) releaseEmptyWaitingSet() {
 	if g.waiting != nil && g.waiting.count == 0 {
 		g.waiting.releasePages()
-		g.waiting, g.cached, g.exclusions, g.review = nil, nil, nil, nil
+		g.waiting, g.cached = nil, nil
 	}
 }
 
@@ -193,6 +195,9 @@ func (g *controlGraph) attach(next *event.Event, index waitingIndex) {
 	}
 	g.changes = append(g.changes, result.Changes...)
 	g.evictEvent(index)
+	if retained := g.retained.removeEvent(next.ID); retained != nil {
+		g.endModeration(retained)
+	}
 	g.scheduleReview()
 }
 

@@ -17,7 +17,7 @@ const (
 // appendConfirmation appends the origin's Confirmation, whose fields are numbered from 1, as field.
 func (o *origin) appendConfirmation(output []byte, field protowire.Number) []byte {
 	confirmation := make([]byte, 0, 32)
-	for index, value := range [...]uint64{uint64(o.entries.Handle), uint64(o.getPublishedConfirmation()), uint64(o.publishedEpoch)} {
+	for index, value := range [...]uint64{uint64(o.entries.Handle), uint64(o.entries.GetConfirmedAt()), uint64(o.publishedEpoch)} {
 		confirmation = protowire.AppendVarint(protowire.AppendTag(confirmation, protowire.Number(index+1), protowire.VarintType), value)
 	}
 	return protowire.AppendBytes(protowire.AppendTag(output, field, protowire.BytesType), confirmation)

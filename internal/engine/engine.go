@@ -403,6 +403,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 	}
 	isAttaching, isHashing, isRefusing := e.advanceGraph(r), e.advanceDigests(r), e.advanceRevocations(r)
 	isEntering, isProbing, isFetching := e.advanceEntry(r), e.advanceProbe(r), e.advanceFetch(r)
-	isCatchingUp, isWithholding := e.advanceRoomCatchUp(r), e.advanceWithholding(r)
-	return e.advanceForwardedRenewals(r) || isCatchingUp || isWithholding || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching
+	isCatchingUp := e.advanceRoomCatchUp(r)
+	return e.advanceForwardedRenewals(r) || isCatchingUp || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching
 }

@@ -74,6 +74,7 @@ func isModerationKind(body *pb.Event) bool {
 // cacheEvent keeps a waiting event in memory if it fits.
 func (g *controlGraph) cacheEvent(index waitingIndex, waiting *event.Event, creditSize int) {
 	if !g.budget.reserveSpace(waiting, creditSize) {
+		g.retainEvent(waiting)
 		return
 	}
 	if g.cached == nil {
@@ -95,10 +96,14 @@ func (g *controlGraph) evictEvent(index waitingIndex) {
 	delete(g.cached, index)
 	g.budget.releaseSpace(evicted.Event)
 	if isModerationKind(evicted.Body) {
-		g.setApplied(evicted, false)
-		if g.moderationCount--; g.moderationCount == 0 {
-			g.pending, g.review = roomgraph.PendingState{}, nil
-		}
+		g.endModeration(evicted)
+	}
+}
+
+func (g *controlGraph) endModeration(ended *cachedEvent) {
+	g.setApplied(ended, false)
+	if g.moderationCount--; g.moderationCount == 0 {
+		g.pending, g.exclusions, g.review = roomgraph.PendingState{}, nil, nil
 	}
 }
 
@@ -157,9 +162,10 @@ func (g *controlGraph) advanceReview(hasTime func() bool) {
 				return
 			}
 		}
-		switch review := g.review; {
-		case review.index < g.waiting.events.Len():
-			if cached := g.cached[review.index]; cached != nil {
+		review := g.review
+		switch cached, isInRange := g.getReviewedEvent(review.index); {
+		case isInRange:
+			if cached != nil {
 				if g.reviewEvent(cached); cached.Body.GetPowerLevels() != nil {
 					stepCount += reviewStepCount / 4 // It decodes the resolved power levels.
 				}
@@ -173,6 +179,21 @@ func (g *controlGraph) advanceReview(hasTime func() bool) {
 			}
 		}
 	}
+}
+
+// getReviewedEvent indexes the waiting events, which are nil unless cached, followed by the retained ones.
+// Each change that makes a review skip one schedules another review.
+func (g *controlGraph) getReviewedEvent(index waitingIndex) (reviewed *cachedEvent, isInRange bool) {
+	if g.waiting != nil {
+		if index < g.waiting.events.Len() {
+			return g.cached[index], true
+		}
+		index -= g.waiting.events.Len()
+	}
+	if int(index) < len(g.retained.events) {
+		return g.retained.events[index], true
+	}
+	return nil, false
 }
 
 func (g *controlGraph) reviewEvent(cached *cachedEvent) {
@@ -195,7 +216,6 @@ func (g *controlGraph) setApplied(updated *cachedEvent, isApplied bool) {
 	if updated.isApplied = isApplied; isApplied {
 		delta = 1
 	}
-	g.waiting.origins[g.waiting.findOrigin(updated.Stream.Origin)].unappliedCount -= delta
 	if !isExcludingKind(updated.Body) {
 		return
 	}
@@ -208,10 +228,6 @@ func (g *controlGraph) setApplied(updated *cachedEvent, isApplied bool) {
 		delete(g.exclusions, member.UserId)
 	}
 	g.changes = append(g.changes, roomgraph.Change{Type: roomgraph.TypeCallRemoval})
-}
-
-func (g *controlGraph) hasModerator(serverName string) bool {
-	return g.HasModerator(&g.pending, serverName, func(userID string) bool { return g.exclusions[userID] > 0 })
 }
 
 // getExclusion returns why a moderator's event ends a membership of a joined user, or UNSPECIFIED.

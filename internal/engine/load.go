@@ -51,6 +51,8 @@ type roomLoad struct {
 	busy *busyError
 	// ignoredPeers has the peers whose messages for the room were dropped.
 	ignoredPeers map[*peer]bool
+	// retained has the events of isModerationKind in those messages.
+	retained retainedSet
 	// departureReports is nil unless the load began while reports count.
 	departureReports map[departureReport]bool
 }
@@ -129,6 +131,9 @@ func (e *Engine) startLoad(roomID string) *roomLoad {
 			e.getWrites().SetRoomActive(roomID, true)
 			for ignored := range load.ignoredPeers {
 				e.setAwaitingMarks(e.ensureOrigin(r, ignored.Name), true)
+			}
+			for _, retained := range load.retained.events {
+				e.retainUnstoredEvent(r, retained.Event)
 			}
 			if e.readiness.isRecovered {
 				e.askFormerServers(r)

@@ -48,7 +48,6 @@ func (e *Engine) publishRoster(r *room) {
 	out := &publication{}
 	changes := r.roster.TakeChanges()
 	e.notifyWatchers(r, changes)
-	e.updateWithholding(r, changes)
 	if delta := r.buildDelta(changes, out); len(r.subscribers) > 0 && len(delta) > 0 {
 		out.delta = encodeDelta(delta)
 	}

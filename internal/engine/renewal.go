@@ -104,9 +104,7 @@ func (e *Engine) creditRenewal(p *peer, confirmedAt clock.Time) {
 	for o := range awaiting {
 		previous := o.entries.GetConfirmedAt()
 		if !e.isCovered(o) || !o.entries.Follow(e.now) {
-			if e.scheduleAudit(o); e.lacksControlEvents(o) {
-				e.markDirty(o.room)
-			}
+			e.scheduleAudit(o)
 			continue
 		}
 		delete(p.detached, o)

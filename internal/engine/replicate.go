@@ -223,7 +223,9 @@ func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source e
 		isAllowed := !isSendersOwn || !sender.isOutsider() || sender.isWithinOutsiderQuota(received)
 		// Before the mirrors are replayed, a push only raises the mark, and is fetched afterwards.
 		isNew := isAllowed && e.readiness.isRecovered && e.applyEvent(r, received, source)
-		hasNewEvent = hasNewEvent || isNew
+		if hasNewEvent = hasNewEvent || isNew; !isNew && isAllowed && e.readiness.isRecovered {
+			e.retainUnstoredEvent(r, received)
+		}
 		if isNew && isEntrant && received.Stream.Class == event.ClassControl {
 			// Passing an entrant's join on introduces it to those who are entering at the same time.
 			r.outgoing = append(r.outgoing, received)
@@ -255,7 +257,6 @@ func (e *Engine) raiseStatedMark(sender *origin, pushed *event.Event) {
 	sender.stated[index].Advance(pushed)
 	if sender.streams.GetMark(pushed.Stream).Applied < sequence {
 		e.detachOrigin(sender)
-		e.markDirty(sender.room)
 		sender.dropMetOffers()
 		e.addOffer(sender, historyOffer{stream: pushed.Stream, target: sequence}, fetchDelay)
 	}

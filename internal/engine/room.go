@@ -57,10 +57,6 @@ type room struct {
 	// hashingIndex is the index in origins at which advanceDigests stopped.
 	hashingIndex int
 
-	// While isWithholding, no confirmation exceeds confirmationLimit. withholdingWarningAt is zero once logged.
-	confirmationLimit, withholdingWarningAt clock.Time
-	isWithholding                           bool
-
 	isDirty bool
 	// mayExcludeOwn is set when the resolved state may exclude a local membership.
 	mayExcludeOwn bool

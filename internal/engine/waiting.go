@@ -57,8 +57,6 @@ type waitingOrigin struct {
 	name string
 	// size is the bytes of the origin's events that are not attached.
 	size int
-	// unappliedCount counts those of isModerationKind that lack cachedEvent.isApplied.
-	unappliedCount int
 }
 
 type missingParent struct {
@@ -114,11 +112,6 @@ func (w *waitingSet) findOrigin(name string) int {
 func (w *waitingSet) hasMissingParents() bool { return w != nil && len(w.missing) > 0 }
 func (w *waitingSet) hasReadyEvents() bool    { return w != nil && w.ready.first != 0 }
 
-// hasUnappliedModeration accepts a nil set.
-func (w *waitingSet) hasUnappliedModeration(serverName string) bool {
-	return w != nil && slices.ContainsFunc(w.origins, func(o waitingOrigin) bool { return o.unappliedCount > 0 && o.name == serverName })
-}
-
 // isMissing reports whether an event waits for the absent parent id. The set may be nil.
 func (w *waitingSet) isMissing(id event.ID) bool {
 	return w != nil && w.missing[id].children.first != 0
@@ -147,9 +140,7 @@ func (w *waitingSet) addEvent(added *event.Event) waitingIndex {
 	})
 	w.byID.Insert(hashEventID(added.ID), uint32(index))
 	delete(w.missing, added.ID)
-	if w.origins[originIndex].size += size; isModerationKind(added.Body) {
-		w.origins[originIndex].unappliedCount++
-	}
+	w.origins[originIndex].size += size
 	w.count++
 	return index
 }
@@ -182,9 +173,7 @@ func (w *waitingSet) markAttached(id event.ID, index waitingIndex) {
 	if delete(w.missing, id); index != 0 {
 		attached := w.events.At(index)
 		children, attached.isAttached = attached.children, true
-		if w.origins[attached.originIndex].size -= int(attached.size); attached.isModeration {
-			w.origins[attached.originIndex].unappliedCount--
-		}
+		w.origins[attached.originIndex].size -= int(attached.size)
 		w.count--
 	}
 	w.appendList(&w.ready, children)

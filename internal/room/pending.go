@@ -3,7 +3,6 @@ package room
 import (
 	"cmp"
 
-	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -51,25 +50,4 @@ func (g *Graph) AuthorizePending(pending *PendingState, body *pb.Event) bool {
 		pending.memberships[checked.keyName] = checked.membership
 	}
 	return true
-}
-
-// HasModerator reports whether a user of a server has the level to kick, ban or change the power levels, in the
-// resolved state or under pending. Users who are banned, or for whom isExcluded holds, do not count.
-func (g *Graph) HasModerator(pending *PendingState, serverName string, isExcluded func(userID string) bool) bool {
-	if g.creator == "" || event.GetServerName(g.creator) == serverName {
-		return g.creator != ""
-	}
-	for _, content := range [...]*pb.PowerLevels{pending.powerLevels, g.GetPowerLevels()} {
-		levels := powerLevels{content: content}
-		required := min(levels.getKickLevel(), levels.getBanLevel(), levels.getEventLevel(TypePowerLevels))
-		if content.GetUsersDefault() >= required && (g.WasAdmitted(serverName) || g.GetJoinRule() == pb.JoinRule_JOIN_RULE_PUBLIC) {
-			return true
-		}
-		for userID, level := range content.GetUsers() {
-			if level >= required && event.GetServerName(userID) == serverName && g.GetMembership(userID) != membershipBan && !isExcluded(userID) {
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -1,0 +1,213 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// lockoutDelay is the limit of P4.
+const lockoutDelay = 15 * time.Second
+
+func (d *testDevice) expectValidKey(phase string) {
+	f := d.server.federation
+	f.t.Helper()
+	if age := f.clock.Now().Sub(d.getView().homeConfirmation); age >= limits.KeyFreshness {
+		f.t.Errorf("%s: the home server's confirmation of %s is %v old, expected less than %v", phase, d.userID, age, limits.KeyFreshness)
+	}
+}
+
+func newBan(sender, target string) *pb.Event {
+	return newMemberEvent(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
+}
+
+// Server a has the creator but no device, so that its own confirmation limits no key.
+func TestBanAppliesWithoutBeingCachedOrStored(t *testing.T) {
+	for name, obstructBan := range map[string]func(*room, *forger){
+		"not cached":  func(r *room, _ *forger) { r.control.budget.sizes["a"] = maxCachedSize },
+		"not stored":  func(r *room, _ *forger) { r.findOrigin("a").peer.pendingSize = maxPendingSize },
+		"after a gap": func(_ *room, writer *forger) { writer.sequence++ },
+	} {
+		runFederation(t, abm, func(f *testFederation) {
+			roomID, devices := f.startCall(abm)
+			devices[0].leave()
+			time.Sleep(time.Second)
+			b, writer := f.servers["b"], f.servers["a"].newForger(roomID)
+			inspectRoom(b, roomID, func(r *room) bool { obstructBan(r, writer); return true })
+			f.dropMessages("b", "a")
+			f.dropMessages("b", "m")
+			parent := f.servers["m"].newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0]
+			gapLength := int(writer.sequence)
+			ban := writer.signEvent(newBan("@owner:a", "@u:m"), parent.ID)
+			unban := writer.signEvent(newMemberEvent("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, ""), ban.ID)
+			must(0, f.injectEvents("a", "b", roomID, ban, ban))
+			f.expectRoster(roomID, abm[1:2], "@u:b")
+			time.Sleep(lockoutDelay)
+			f.expectRoster(roomID, abm[1:2], "@u:b")
+			devices[1].expectValidKey(name)
+
+			writer.sequence = 0
+			must(0, f.injectEvents("a", "b", roomID, append(writer.signJoins(gapLength, parent.ID), parent, ban, unban, ban)...))
+			if count := inspectRoom(b, roomID, func(r *room) int { return len(r.control.exclusions) + r.control.moderationCount }); count != 0 {
+				t.Errorf("%s: %d exclusions and moderation events remain after the unban, expected none", name, count)
+			}
+		})
+	}
+}
+
+// Server a keeps renewing, but its answer or its backlog does not arrive within the catch-up.
+func TestBanDuringALoadAppliesWithoutTheCatchUp(t *testing.T) {
+	for name, hasAnswered := range map[string]bool{"no answer": false, "slow fetch": true} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			roomID, devices := f.startCall(abc[:2])
+			b, sender := f.servers["b"], devices[1]
+			banned := b.join("banned", roomID)
+			devices[0].leave()
+			time.Sleep(time.Second)
+			release := b.restartWithBlockedLoad(roomID)
+			sender.connect(true)
+			banned.connect(true)
+			time.Sleep(2 * limits.ResumeGrace)
+			ban := f.servers["a"].signNext(roomID, newBan("@owner:a", banned.userID))
+			must(0, f.injectEvents("a", "b", roomID, ban))
+			f.dropMessages("b", "a")
+			release()
+			inspectRoom(b, roomID, func(r *room) bool {
+				if remote := r.findOrigin("a"); hasAnswered {
+					remote.hasStated = true
+					b.engine.raiseStatedMark(remote, ban)
+				}
+				return true
+			})
+			time.Sleep(maxRoomCatchUpDuration + time.Second)
+			sender.expectValidKey(name)
+			f.expectRoster(roomID, abc[1:2], "@u:b")
+		})
+	}
+}
+
+// Every server is honest in both cases.
+func TestEventsOfTheCreatorsServerThatDoNotApplyMuteNobody(t *testing.T) {
+	for name, injectFault := range map[string]func(*testFederation, *forger){
+		"a slow fetch of joins": func(f *testFederation, writer *forger) {
+			f.dropMessages("b", "a")
+			must(0, f.injectEvents("a", "b", writer.roomID, writer.signJoins(2, writer.server.listHeads(writer.roomID)...)[1]))
+		},
+		"a crash before the promotion of a ban's sender is fetched": func(f *testFederation, writer *forger) {
+			must(0, f.injectEvents("a", "b", writer.roomID, writer.signEvent(newBan("@u:a", "@other:b"), event.ID{})))
+			writer.server.crash()
+		},
+	} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			roomID, devices := f.startCall(abc[:2])
+			injectFault(f, f.servers["a"].newForger(roomID))
+			time.Sleep(time.Minute)
+			devices[1].expectValidKey(name)
+		})
+	}
+}
+
+func TestServerOfAKickedModeratorAffectsNobody(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a, ctx := f.servers["a"], context.Background()
+		roomID, devices := f.startCall(abm)
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
+		must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+		must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", ActionLeave, ""))
+		writer := f.servers["m"].newForger(roomID)
+		for range 2 {
+			must(0, f.injectEvents("m", "a", roomID, writer.signEvent(newBan("@u:m", "@u:a"), event.ID{})))
+			writer.sequence++
+		}
+		time.Sleep(lockoutDelay)
+		devices[0].expectValidKey("after the kick")
+		f.expectRoster(roomID, abm[:2], "@u:a", "@u:b")
+	})
+}
+
+// A moderator's server sends one server a ban after a gap that it never fills.
+func TestRetainedBanReachesEveryServerAndEndsWithItsAuthority(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a, ctx := f.servers["a"], context.Background()
+		roomID, _ := f.startCall(abm)
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
+		writer := f.servers["m"].newForger(roomID)
+		writer.sequence++
+		must(0, f.injectEvents("m", "a", roomID, writer.signEvent(newBan("@u:m", "@u:b"), event.ID{})))
+		expectExclusionCount := func(expected int) {
+			t.Helper()
+			time.Sleep(time.Second)
+			for _, name := range abm[:2] {
+				if count := inspectRoom(f.servers[name], roomID, func(r *room) int { return len(r.control.exclusions) }); count != expected {
+					t.Errorf("server %s has %d exclusions, expected %d", name, count, expected)
+				}
+			}
+		}
+		expectExclusionCount(1)
+		inspectRoom(a, roomID, func(r *room) bool { a.engine.startRebuild(r); return true })
+		expectExclusionCount(1)
+		f.expectRoster(roomID, abm[:2], "@u:a", "@u:m")
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 0))
+		expectExclusionCount(0)
+	})
+}
+
+func TestUnreviewedBanOfANewModeratorApplies(t *testing.T) {
+	h, _ := newControlHistory()
+	graph := loadControlGraph(h.roomID, "b", store.Room{ControlEvents: h.events}, nil, nil)
+	graph.loadExclusions(&cacheBudget{sizes: map[string]int{"a": maxCachedSize}}, nil)
+	addEvent := func(body *pb.Event, expectedCount int) {
+		t.Helper()
+		h.appendEvent(body, event.ID{})
+		if graph.add(h.events[len(h.events)-1], false, hasUnlimitedTime); len(graph.exclusions) != expectedCount {
+			t.Errorf("%d exclusions, expected %d", len(graph.exclusions), expectedCount)
+		}
+	}
+	addEvent(newBan("@moderator:c", "@first:m"), 0)
+	addEvent(newPromotion("@creator:a", "@moderator:c"), 0)
+	addEvent(newBan("@moderator:c", "@second:m"), 1)
+	if graph.advanceReview(hasUnlimitedTime); len(graph.exclusions) != 2 {
+		t.Errorf("%d exclusions after the review, expected 2", len(graph.exclusions))
+	}
+}
+
+func TestRetainedEventsAreBoundedForEachOrigin(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		roomID, _ := f.startCall(abm)
+		must(f.servers["a"].engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:m", 50))
+		time.Sleep(time.Second)
+		f.dropMessages("b", "a")
+		f.dropMessages("b", "m")
+		expectedCount := 0
+		for _, sender := range []string{"@unauthorised:m", "@u:m", "@owner:a"} {
+			writer := f.servers[event.GetServerName(sender)].newForger(roomID)
+			writer.sequence++
+			var bans []*event.Event
+			for size := 0; size < 2<<20; size += getCachedSize(bans[len(bans)-1]) {
+				bans = append(bans, writer.signEvent(newBan(sender, fmt.Sprintf("@%s%d:b", writer.server.name, len(bans))), event.ID{}))
+				if size < 1<<20 && sender != "@unauthorised:m" {
+					expectedCount++
+				}
+			}
+			must(0, f.injectEvents(writer.server.name, "b", roomID, bans...))
+			if count := inspectRoom(f.servers["b"], roomID, func(r *room) int { return len(r.control.exclusions) }); count != expectedCount {
+				t.Errorf("%d exclusions after the bans of %s, expected %d", count, sender, expectedCount)
+			}
+		}
+	})
+}
+
+func TestRemovalOfOwnDevicesIsNotRetained(t *testing.T) {
+	for target, expected := range map[string]bool{"@u:a": false, "@other:a": true, "": true} {
+		removal := &pb.Event{Sender: "@u:a", Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{UserId: target}}}
+		if actual := new(retainedSet).canAdd(&event.Event{Body: removal}); actual != expected {
+			t.Errorf("canAdd is %t for a removal of %q, expected %t", actual, target, expected)
+		}
+	}
+}
