@@ -264,3 +264,25 @@ still counted server 3 as in the room. It now has [a rule for a lost entry](../d
 ### Runs
 
 With the fixes, 1,000 random schedules of each kind from seed 820001 passed. So did 40 simulated pauses of 1 to 20.5 s under churn, with devices that return 4.9 s later.
+
+## Sixth review
+
+By a model that wrote none of these changes. Its own fixes have had no review. Each mutation ran against the nearest tests, and nothing ran on real processes.
+
+| Change | Mutations caught | Finding |
+| --- | --- | --- |
+| Withheld confirmations | | **P5 defect** under honest faults; see [timely-bans](timely-bans.md#retaining-instead-of-withholding). |
+| The grace period of a ready server | 1 of 1 | **P5 defect**; see below. |
+| Checker: a frame of an earlier membership | 1 of 1 | Only stricter. |
+| Checker: a lost entry | 1 of 2 | It needs the existing excuse for each of the server's events, and reports one that survives. The surviving mutation was masked by that report, and now fails. Like that excuse, it cannot tell which of two mirrors held the copy in the first 10 s. |
+| No keep-alives for a silent origin | 2 of 3 | Correct, for the home server too. No test covered two renewals within one tick; one now does. |
+| `admission`, `governor` | 5 of 5 | None. |
+
+### Keep-alives raised the bound of the grace period
+
+Each membership's first keep-alive after a stall counted as a resume. On a busy server that added 10 ms for every device, so only the 5 s after the last
+resume still bounded the period. With one overdue lease, one pending connection and one resume at 8 s, renewals had not returned after 9.2 s. After a
+stall of 3 s, about 10 s more without them mute every sender. Only resumes now raise the bound.
+
+A stall of 3 s and the bound of 9 s leave about 1 s of the key validity. A storm of real resumes still extends the period, as
+[failures](../docs/failures.md) states. P2 holds: a pause selects its 60 s limit, and no renewal is sent while a lease is overdue.

@@ -276,7 +276,7 @@ already false, since a resolution held the mutex. The narrower one was false too
 ## Ninth round
 
 A further model took the two authorisation findings that the eighth round left open. [timely-bans](timely-bans.md) has the
-options. Nobody has reviewed these fixes. Each test fails when its fix is taken out.
+options. The tenth round replaced the last three, with their tests. Each test fails when its fix is taken out.
 
 | Finding | Fix | Test |
 | --- | --- | --- |
@@ -301,6 +301,20 @@ That model wrote none of them.
 | Reports of departures | Holds. Any account can fill the shared limit of reports during a load, as it can with an unknown room | No authorisation, and a window that a load keeps open: both fail |
 | `TestAwaitedEventsStayWithinTheMemoryBound` | As strict as before the seventh round | A load reads any room at once: fails |
 
+## Tenth round
+
+A model that wrote none of the code reviewed the ninth round. Nobody has reviewed its own fix.
+
+| Change | Finding |
+| --- | --- |
+| Local bans during a resolution | None. Tests catch the removal of the guards against an unban and against a dependent event |
+| Withheld confirmations | **P5 defect**: two honest faults muted a room, and so could a kicked moderator's server. Bans are now [retained](timely-bans.md#retaining-instead-of-withholding) instead |
+| Decoding in place (c5247d7) | No buffer is retained after its reuse. No test noticed a held key or a queued payload that shared its buffer; two now do |
+
+`retained_test.go` replaces `withholding_test.go`, and seven of its tests failed before the change. Where a former test expected
+an expired key, its successor expects the banned user off the roster and a fresh key. One assertion has no successor: that a ban which
+precedes its promotion stops the keys until a review.
+
 ## Inherent in the trust model
 
 The threat model states each, with the operator's remedy where there is one. The eighth round agreed with these.
@@ -323,15 +337,15 @@ The threat model states each, with the operator's remedy where there is one. The
 
 ## Still open
 
-These come from reading, and no test reproduces them. None follows from the trust model.
+These come from reading. None follows from the trust model.
 
-The ninth round's rule has these limits. The [threat model](../docs/threat-model.md#delays-of-a-ban) states the first two.
+Three concern authorisation, so they are open findings of this review. The [threat model](../docs/threat-model.md#delays-of-a-ban) states them.
 
-| Limit | A possible fix |
+| Finding | A possible fix |
 | --- | --- |
-| P4: withholding starts when a ban arrives, so it has a margin of 1 s for the transit, where an applied ban has 6 s | A message that shortens a key's validity, in both SDKs |
-| A malicious server and one account on a moderator's server can fill that server's 32 MiB, and so mute a receiver's senders | A budget for each room, with the missing parents paged |
-| While a server has an unapplied moderation event, each seal of the room decodes its power levels. The cost is not measured | An index of the moderators' servers |
+| P4: a ban does not apply until its sender's promotion or invite has arrived and been reviewed | A pushed ban carries the events that authorise it |
+| P4: a room retains only about 1,600 bans of each origin | Retained events are stored and paged |
+| P3: a moderator's server can leave a retained ban unstored for good, and a restart forgets it | The same, and summaries name them |
 
 Three older ones concern availability only. They are defects, but outside authentication, authorisation, cryptography and the use of libraries.
 

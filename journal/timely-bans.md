@@ -38,7 +38,7 @@ levels, and the kick of that user waited. Any later event merges the two, and a 
 | Withhold for the affected members only | Rejected unbuilt. The target of a ban that is not stored is unknown, and a confirmation covers a whole origin |
 | Withhold for any origin's unapplied event | As a mutation, one unauthorised ban of any server muted the room |
 | Withhold only until a review has rejected the event | Rejected unbuilt. The promotion or the invite can arrive after that review |
-| Withhold while a moderator's server has an unapplied or missing event | Chosen. With the default levels, such a server can end the call anyway |
+| Withhold while a moderator's server has an unapplied or missing event | Built in 0e70aa6, since such a server can end the call anyway. [Replaced](#retaining-instead-of-withholding) |
 
 A kicked moderator counts, because a new invite may be among the waiting events. A banned one does not.
 
@@ -50,3 +50,25 @@ A slow review would have let any server prolong the withholding after each promo
 kept, and each moderation event is checked against it on arrival. Only an event that arrives before its authority needs a review.
 
 On the ordinary path, a seal reads one pointer and one flag for each origin of a changed room. That cost was not measured.
+
+## Retaining instead of withholding
+
+The tenth review reproduced three ways in which that rule muted a server's senders, although no member of the call was banned:
+
+- The creator's server keeps renewing while ordinary joins of its users are slow to fetch.
+- It dies after pushing a ban whose sender's promotion has not arrived. The mute had no end: it was still there after a minute.
+- The server of a kicked moderator sends an unauthorised ban with an unknown parent.
+
+The first two need no malicious server, and P5 has no exception for them.
+
+| Option | Outcome |
+| --- | --- |
+| Withhold only while the moderator's server is connected, and its moderator is joined | Rejected unbuilt. The slow fetch and the accomplice account remain |
+| Withhold only after an authorised ban has been seen | Rejected unbuilt. A server that has seen one can as well apply it |
+| Apply an authorised ban whether or not it is stored or cached | Chosen. It mutes nobody, and has the 6 s margin of any applied ban instead of 1 s |
+
+The bound is 1 MiB for each origin in each room, which is less than the 40,000 entries that an origin may already have there.
+Unauthorised events are not retained, except during a load, which has no state to check them against.
+
+The price is that a ban which the receiver cannot authorise yet fails open again. Such a ban looks the same as an invented one, so
+any rule that fails closed on it lets a server mute the room. Also, a retained ban that is never stored is forgotten in a restart.
