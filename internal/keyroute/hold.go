@@ -12,9 +12,10 @@ import (
 
 const (
 	// holdTimeout is how long a peer's message waits for a member. It usually waits for one fsync.
-	holdTimeout = 2 * time.Second
+	// P5: after a heal, an entry can take seconds, and asking for its key again would take up to 7 s more.
+	holdTimeout = 10 * time.Second
 	// maxHeldSize bounds the held messages of one peer, so that a flood delays only its own members.
-	maxHeldSize = 4 << 20
+	maxHeldSize = 16 << 20
 	// heldOverheadSize is the memory of a held message beyond its encoded size.
 	heldOverheadSize = 384
 )

@@ -143,6 +143,17 @@ func TestEarlyMessagesWaitForTheirAuthor(t *testing.T) {
 	})
 }
 
+func TestKeyWaitsForAnEntryThatAHealDelays(t *testing.T) {
+	runCall(t, 2, 2, func(c *testCall) {
+		c.addMember(0, 1, false)
+		c.sendBundle(1, 0, 0)
+		time.Sleep(9 * time.Second)
+		c.requireKeys(0)
+		c.addMember(0, 1, true)
+		c.requireKeys(0, 1)
+	})
+}
+
 func TestEarlyKeyWaitsForSenderUpdateAndForRecipient(t *testing.T) {
 	runCall(t, 2, 2, func(c *testCall) {
 		c.addMember(0, 1, false)
