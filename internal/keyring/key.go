@@ -74,8 +74,7 @@ func ComputePublicKey(privateKey [32]byte) (publicKey [32]byte) {
 	return publicKey
 }
 
-// pairwiseKey encrypts media keys in one direction between two memberships. Only the 16 bytes are
-// kept, not the expanded cipher; see journal/sdk-memory.md.
+// pairwiseKey encrypts media keys in one direction between two memberships.
 type pairwiseKey [16]byte
 
 type agreementState uint8
@@ -125,6 +124,34 @@ func derivePairwiseKey(secret *kdf.Key, roomID string, senderID, recipientID *ev
 
 func (k *pairwiseKey) newCipher() cipher.AEAD {
 	return requireValue(cipher.NewGCM(requireValue(aes.NewCipher(k[:]))))
+}
+
+type direction int
+
+const (
+	directionSend direction = iota
+	directionReceive
+)
+
+// getPairwiseCipher keeps the cipher only in a large call, which rotates every few seconds. Expanding a key
+// costs more than using it; see journal/sdk-memory.md.
+func (r *Ring) getPairwiseCipher(peer *member, towards direction) cipher.AEAD {
+	key := &peer.sendKey
+	if towards == directionReceive {
+		key = &peer.receiveKey
+	}
+	if r.GetMemberCount() <= maxSmallCallSize {
+		r.pairwiseCiphers = nil
+		return key.newCipher()
+	}
+	for len(r.pairwiseCiphers) <= int(peer.slot) {
+		r.pairwiseCiphers = extendTable(r.pairwiseCiphers)
+	}
+	cached := &r.pairwiseCiphers[peer.slot][towards]
+	if *cached == nil {
+		*cached = key.newCipher()
+	}
+	return *cached
 }
 
 // keyNonce is four zero bytes and a key index. An index names one secret for the life of a

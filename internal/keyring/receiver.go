@@ -77,7 +77,7 @@ func (r *Ring) ReceiveKeys(now clock.Time, records []byte, observe func(Key)) {
 			continue
 		}
 		scratch.nonce.setIndex(index)
-		if _, err := source.receiveKey.newCipher().Open(scratch.secret[:0], scratch.nonce[:], record[12:], nil); err != nil {
+		if _, err := r.getPairwiseCipher(source, directionReceive).Open(scratch.secret[:0], scratch.nonce[:], record[12:], nil); err != nil {
 			continue
 		}
 		r.installKey(now, source, index, &scratch.secret)

@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"crypto/cipher"
 	"iter"
 
 	"github.com/rollcall/rollcall/internal/clock"
@@ -63,6 +64,7 @@ type member struct {
 	pruneAt clock.Time
 	// newestKey starts the list of received keys, in descending order of generation.
 	newestKey    keyReference
+	slot         int32
 	originIndex  int32
 	agreement    agreementState
 	requestCount uint8
@@ -101,12 +103,14 @@ const noSlot = -1
 
 type roster struct {
 	// members is indexed by slot. It includes departed members until their keys expire.
-	members     []member
-	freeSlots   []int32
-	origins     []origin
-	ownSlot     int32
-	senderCount int
-	hasSnapshot bool
+	members   []member
+	freeSlots []int32
+	// pairwiseCiphers is indexed by slot and direction, and may be shorter than members.
+	pairwiseCiphers [][2]cipher.AEAD
+	origins         []origin
+	ownSlot         int32
+	senderCount     int
+	hasSnapshot     bool
 	// isSender and ownOriginIndex repeat the member in ownSlot, so that Encrypt and Poll need not read members.
 	isSender       bool
 	ownOriginIndex int32
@@ -276,6 +280,7 @@ func (r *Ring) addMember(now clock.Time, entry Member) {
 		r.slotsByID.addSlot(hashID(&entry.ID), slot)
 	}
 	added := &r.members[slot]
+	added.slot = slot
 	added.Member, added.expiresAt = Member{ID: entry.ID, PublicKey: entry.PublicKey}, Never
 	if entry.ID == r.options.ID {
 		r.ownSlot = slot
@@ -384,6 +389,9 @@ func (r *Ring) freeMember(slot int32) {
 	r.dropKeys(freed, &freed.newestKey)
 	r.slotsByID.removeSlot(hashID(&freed.ID), slot)
 	*freed = member{}
+	if int(slot) < len(r.pairwiseCiphers) {
+		clear(r.pairwiseCiphers[slot][:])
+	}
 	r.freeSlots = append(r.freeSlots, slot)
 }
 

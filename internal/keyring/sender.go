@@ -372,7 +372,7 @@ func (r *Ring) sealBundle(sealed *generation, recipients []*member, needsReports
 			r.expectReport(recipient, sealed.lane, bundle.ReportID)
 		}
 		bundle.Recipients = append(bundle.Recipients, recipient.Handle)
-		bundle.Ciphertexts = recipient.sendKey.newCipher().Seal(bundle.Ciphertexts, nonce[:], sealed.secret[:], nil)
+		bundle.Ciphertexts = r.getPairwiseCipher(recipient, directionSend).Seal(bundle.Ciphertexts, nonce[:], sealed.secret[:], nil)
 	}
 	return bundle
 }

@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	// These three are two to three times what stays live, so that
-	// collections are rare.
+	// These three are about twice what stays live, so that collections are rare.
 	heapSizePerDevice      = 160 << 10
-	heapSizePerPair        = 2048
+	heapSizePerPair        = 3072
 	heapSizePerRosterEntry = 640
 	// headroomPerThread is for what a busy thread allocates during a collection.
 	headroomPerThread = 256 << 20
@@ -26,7 +25,7 @@ const (
 	// minReservedHeapSize is the least heap that is worth reserving.
 	minReservedHeapSize = 64 << 20
 	// maxReservedPercent is the workers' share of the available memory. Servers and sockets need the rest.
-	maxReservedPercent = 50
+	maxReservedPercent = 60
 )
 
 // planHeapSizes returns the bytes that each worker reserves, which are zero for a small one.
