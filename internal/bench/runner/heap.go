@@ -25,7 +25,7 @@ const (
 	// minReservedHeapSize is the least heap that is worth reserving.
 	minReservedHeapSize = 64 << 20
 	// maxReservedPercent is the workers' share of the available memory. Servers and sockets need the rest.
-	maxReservedPercent = 60
+	maxReservedPercent = 50
 )
 
 // planHeapSizes returns the bytes that each worker reserves, which are zero for a small one.
