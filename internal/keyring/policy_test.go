@@ -118,6 +118,16 @@ func TestChurnStaysWithinDeviceBandwidth(t *testing.T) {
 	requireAtMost(t, "key bytes a second", size/int(h.now.Sub(start).Seconds()), 27_000)
 }
 
+func TestJoinerInAReusedSlotGetsItsOwnPairwiseCiphers(t *testing.T) {
+	h := newLargeCall(t, maxSmallCallSize+10, 3, 6)
+	h.startMeasuring()
+	h.removeDevice(h.sample[2], true)
+	h.advanceTime(2 * time.Second)
+	h.joinDevice(1)
+	h.advanceTime(15 * time.Second)
+	h.requireNoLostFrame()
+}
+
 func TestBansRotatePromptlyAndAreBatched(t *testing.T) {
 	h := newLargeCall(t, 500, 4, 3)
 	h.startMeasuring()
