@@ -43,6 +43,6 @@ func newGarbagePolicy() governor.GarbagePolicy {
 		if time.Since(startedAt) < reconnectionDuration {
 			return max(liveSize*3/4, minGarbageSize)
 		}
-		return max(liveSize*45/100, minGarbageSize)
+		return max(liveSize*3/8, minGarbageSize)
 	}
 }

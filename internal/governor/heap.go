@@ -15,7 +15,7 @@ const (
 	heapSizePerThread = 32 << 20
 	// goalPercent is the runtime's limit on garbage, as a share of the policy's. The runtime starts a
 	// collection by itself at 70% of its limit or later.
-	goalPercent = 160
+	goalPercent = 150
 )
 
 // GarbagePolicy returns how many bytes are allocated between two collections.
