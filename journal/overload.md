@@ -52,4 +52,8 @@ On a quiet machine, alternately and three times each: a5ba353 reached 139,000 to
 A server that is itself 2.5 s behind still gets a second dial from each device. Those handshakes now wait, but accepting them is not free. Nothing sheds the
 load of calls that are already running, so a machine that cannot carry those breaks the timing promises.
 
-The bound of 50 ms also holds joins back on a machine that is busy and not saturated, as in `soak` on 8 cores. No other value was tried.
+One join for each pass also held joins back on a machine that was busy and not saturated, as in `soak` on 8 cores. A worker of small calls now starts 8 for each
+pass. With the bound of 50 ms that let one run of `peak` break P5 in its ramp, so the bound is 20 ms. The two changes were not timed separately.
+
+At nice 10 the worker of a draining hall got 1 to 2 cores while it was 10 s behind, since 20 other workers had 4 runnable threads each. A worker of a large call now has nice 2.
+In one pair of `peak` runs, nice 3 moved the hall's p99 from 1.8 to 1.3 s, and the meetings' from 0.3 to 0.9 s.

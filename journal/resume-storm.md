@@ -93,3 +93,30 @@ peer that returned no renewal. That fix alone took the schedule from 60 failures
 
 One run on real processes restarted a server of one thread with 6,000 devices. It was ready after 6.1 s, without a violation, so the extension was not needed. The run of the
 old version was starved from its start, and is no comparison. A storm that outlasts 6.5 s has not been measured on real processes with this rule.
+
+## The gate was the bottleneck
+
+Logging the count of resumes in each tick showed a steady 2,700 a second, with the server on 3 of its 8 threads and the machine partly idle. I had blamed the cost of a resume.
+The gate passed its turn from one caller to the next, so each admission needed a pass through the scheduler. It now admits a group at once.
+The scenario is the crash above with two halls, of 2,000 and 1,000 senders, beside other work.
+
+| Variant | All resumed after | Ready after | Frames withheld | Violations |
+| --- | --- | --- | --- | --- |
+| Before, two runs | 11.1 and 9.5 s | 11.9 and about 11.7 s | 846 and 1,868 | 732,229 and 233,910 |
+| The new gate; busy threads stay; an incomplete call waits while resumes keep arriving | 3.4 s | 6.5 s | 0 | 0 |
+
+The three changes were not timed separately.
+
+## Polling for a silent server
+
+From 5.5 to 14 s after a server's last confirmation, every sender that shared a call with it sent a keep-alive each second. For the largest server that is about
+45,000 devices, by calculation, which doubled the federation's keep-alives just when the rotations began. A server now pushes the next confirmation of any origin that it has reported
+as over 3 s old, and devices no longer ask. In the key ring's test, two senders send at most 2 extra keep-alives. It was not timed by itself.
+
+Not built: renewals for the rooms whose devices have all resumed, before the grace period ends. They would spare most calls their rotation after a short crash, but only if
+the resumes finish within 3 s, and they would change what a renewal promises.
+
+## Keys that overtake their entry after a heal
+
+One run lacked keys 10.4 s after the heal, from senders that had joined during the cut. My reading, not confirmed by a trace: the keys arrived before the entries, were dropped after
+2 s, and were requested only after a timeout of up to 7 s. A key is now held for 10 s.

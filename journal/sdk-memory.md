@@ -17,7 +17,11 @@ One seal of 32 bytes, over 400,000 pairwise keys visited out of order, on a mach
 
 I expected the cached cipher to be six times faster, as it is in a loop over one key. A key that is used
 once in 9 s is never in the CPU cache, and fetching 768 bytes costs most of what the key schedule does. The
-ring keeps raw keys. The price is 5 MB of garbage for each device and rotation.
+ring first kept raw keys, at the price of 5 MB of garbage for each device and rotation.
+
+That comparison left out the collector. In the generator a hall's rotation is 10 GB of garbage, and a busy worker did not finish marking before it
+had used up its resident heap: page faults were a third of its time. A call of over 128 members now keeps the objects. `BenchmarkRotation`
+went from 2.2 to 0.72 ms, and from 595 to 1,917 bytes for each member.
 
 ## Layout
 

@@ -41,3 +41,38 @@ The third row's tail was the garbage collector: on one thread it marked 147 MB i
 
 - X25519 for eight members at once with AVX-512. It might save the generator 4 cores, but it would be our own assembly for a primitive, and no phone has those instructions.
 - An event loop in place of a goroutine for each connection. It would remove the stacks, but not the cold TLS and kernel state.
+
+## One thread between collections
+
+Keeping a thread for each 32 MiB cost a quarter of the servers' CPU, for collections that run a tenth of the time. To compare variants under the same
+noise, one run of 100,000 devices and a hall of 1,000 switched between them every 10 s. Figures are cores, and ranges cover the repeats.
+
+| Variant | Servers | Workers of meetings |
+| --- | --- | --- |
+| As above | 6.6 to 7.8 | 5.4 to 6.0 |
+| Each process pinned to its own cores | 5.4 to 5.6 | 4.3 to 4.6 |
+| One thread | 5.2 to 5.7 | 4.1 to 4.7 |
+| One thread, pinned | 4.5 to 5.2 | 3.9 to 5.3 |
+| One thread that sleeps 1, 2 or 4 ms whenever it is idle | 5.4, 5.0, 4.8 | 4.4, 4.5, 4.0 |
+
+The runtime gives no notice of a collection, so the governor now starts each one itself, and adds threads just before. Workers use it too.
+On a quiet machine that alone (240b0e9) took `peak`'s servers from 11.9 to 9.4 cores, on the one seed of three that did not collapse.
+
+Not kept, each measured at `peak`'s load on top of that:
+
+| Variant | Result |
+| --- | --- |
+| Pinning | No gain. It had only stood in for fewer threads. |
+| The sleep of 2 ms | 8.0 cores against 8.7, but a join wakes servers about ten times. |
+| Huge pages for the servers' heaps | 8.3 against 8.7 to 9.6. It needs `madvise` on the runtime's own mappings. |
+| A timer slack of 300 µs, which slows the monitor thread | About 0.2 cores in the ramp. A process cannot set it for a thread that started before `main`. |
+
+Three mistakes made the first version worse than its predecessor, with up to 59 million violations:
+
+- **The governor waited for its own probe.** Behind a backlog of seconds it neither added threads nor collected. A server stayed on one thread until leases fired, and a
+  worker grew to 38 GB. The wait now ends after 100 ms.
+- **A short delay does not prove that threads are spare.** A restarted server lost threads in the middle of its handshakes. They are now halved only if half of them can carry the load.
+- **`runtime.GC` returns after the sweep**, which takes seconds in a busy process. The next collection no longer waits for that.
+
+Key messages are now decoded in place in the gateway and the router, and a payload is allocated once. The routing benchmark went from 1.21–1.28 to 1.35–1.43 million
+deliveries a CPU-second, not in alternating runs, and together with other changes to reports.
