@@ -70,6 +70,9 @@ func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 	if err != nil {
 		return nil, err
 	}
+	if isExcludingKind(body) {
+		e.pushAuthority(r, body.Sender)
+	}
 	e.applyEvent(r, signed, fromLocal)
 	r.outgoing = append(r.outgoing, signed)
 	return signed, nil
@@ -77,15 +80,15 @@ func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 
 // applyEvent stores a verified event and updates the room. It is the only way in for events, from
 // every source. It ignores an event that would leave a gap in its stream or exceed its origin's
-// quota, and reports whether the event was new.
+// quota, unless it is awaited or retainable, and reports whether the event was new.
 func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) bool {
 	writer := e.ensureOrigin(r, applied.Stream.Origin)
 	sequence, mark := applied.Body.Sequence, writer.streams.GetMark(applied.Stream)
 	if sequence > mark.Applied+1 {
-		return e.applyAwaited(writer, applied, source)
+		return e.applyAwaited(writer, applied, source) || e.applyRetainable(r, applied, source)
 	}
 	if writer != r.own && !e.isWithinQuota(writer, applied) {
-		if e.applyAwaited(writer, applied, source) {
+		if e.applyAwaited(writer, applied, source) || e.applyRetainable(r, applied, source) {
 			return true
 		}
 		e.options.Metrics.refusedEvents.WithLabelValues(writer.peer.Name).Inc()

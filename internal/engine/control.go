@@ -22,16 +22,14 @@ type controlGraph struct {
 	cache *paged.Cache
 	// waiting and cached are nil while every event is attached.
 	waiting *waitingSet
-	// cached has the waiting events that fit budget. The others are only in the store.
+	// cached has the waiting events that fit budget or are retained. The others are only in the store.
 	cached map[waitingIndex]*cachedEvent
 	budget *cacheBudget
-	// retained has the events that apply although cached lacked them on arrival.
-	retained retainedSet
-	// moderationCount counts the events of isModerationKind in cached and retained.
+	// moderationCount counts the elements of cached that have isModeration.
 	moderationCount int
-	// pending is the result of the last review, and of the events of isModerationKind that were cached since.
+	// pending is the result of the last review, and of the calls of startModeration since.
 	pending roomgraph.PendingState
-	// exclusions counts the authorised bans and kicks by user ID. The Graph indexes the removals.
+	// exclusions counts the authorised bans and kicks by ShortenUserID. The Graph indexes the removals.
 	exclusions map[string]int
 	// review is nil unless one is due or in progress.
 	review *exclusionReview
@@ -166,7 +164,7 @@ func (g *controlGraph) releaseEmptyWaitingSet() {
 
 // readEvent returns nil only if the store has failed.
 func (g *controlGraph) readEvent(index waitingIndex, unstored *event.Event) *event.Event {
-	if cached := g.cached[index]; cached != nil {
+	if cached := g.cached[index]; cached != nil && cached.Event != nil {
 		return cached.Event
 	}
 	if id := g.waiting.events.At(index).id; unstored == nil || unstored.ID != id {
@@ -194,10 +192,7 @@ func (g *controlGraph) attach(next *event.Event, index waitingIndex) {
 		g.adjustCharge(next, -1)
 	}
 	g.changes = append(g.changes, result.Changes...)
-	g.evictEvent(index)
-	if retained := g.retained.removeEvent(next.ID); retained != nil {
-		g.endModeration(retained)
-	}
+	g.evictEvent(index, next.Body)
 	g.scheduleReview()
 }
 

@@ -9,8 +9,8 @@ import (
 )
 
 // An authorised ban, kick or removal applies while it waits, or an origin could suspend a ban by
-// withholding one of the ban's parents. That needs its body in memory. The join or the promotion of its
-// sender may wait too, so a review authorises all cached events together.
+// withholding one of the ban's parents. The join or the promotion of its sender may wait too,
+// so a review authorises all cached events together.
 
 const (
 	// maxCachedSize bounds the waiting events of one origin that are in memory, over all rooms. Events
@@ -48,15 +48,22 @@ func (b *cacheBudget) hasSpace(serverName string) bool {
 	return b.sizes[serverName] < maxCachedSize
 }
 
+// releaseSpace accepts nil.
 func (b *cacheBudget) releaseSpace(cached *event.Event) {
+	if cached == nil {
+		return
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.sizes[cached.Stream.Origin] -= getCachedSize(cached)
 }
 
 type cachedEvent struct {
+	// Event is nil for a retained event beyond the budget, which each review reads from the store.
 	*event.Event
-	// isApplied is set while an event of isModerationKind counts as authorised.
+	// isModeration is set for an event of isModerationKind, and for a retained invite.
+	isModeration bool
+	// isApplied is set while such an event counts as authorised.
 	isApplied bool
 	// isAuthorized is the result of the latest review.
 	isAuthorized bool
@@ -73,35 +80,46 @@ func isModerationKind(body *pb.Event) bool {
 
 // cacheEvent keeps a waiting event in memory if it fits.
 func (g *controlGraph) cacheEvent(index waitingIndex, waiting *event.Event, creditSize int) {
-	if !g.budget.reserveSpace(waiting, creditSize) {
-		g.retainEvent(waiting)
-		return
+	if g.budget.reserveSpace(waiting, creditSize) {
+		cached := g.ensureCached(index)
+		cached.Event = waiting
+		defer g.scheduleReview()
+		if isModerationKind(waiting.Body) {
+			g.startModeration(cached, waiting.Body)
+			return
+		}
 	}
+	g.retainEvent(waiting)
+}
+
+func (g *controlGraph) ensureCached(index waitingIndex) *cachedEvent {
 	if g.cached == nil {
 		g.cached = make(map[waitingIndex]*cachedEvent)
 	}
-	g.cached[index] = &cachedEvent{Event: waiting}
-	if isModerationKind(waiting.Body) {
-		g.moderationCount++
-		g.setApplied(g.cached[index], g.AuthorizePending(&g.pending, waiting.Body))
+	if g.cached[index] == nil {
+		g.cached[index] = &cachedEvent{}
 	}
-	g.scheduleReview()
+	return g.cached[index]
 }
 
-func (g *controlGraph) evictEvent(index waitingIndex) {
+func (g *controlGraph) startModeration(started *cachedEvent, body *pb.Event) {
+	if !started.isModeration {
+		started.isModeration = true
+		g.moderationCount++
+	}
+	g.setApplied(started, body, g.AuthorizePending(&g.pending, body))
+}
+
+func (g *controlGraph) evictEvent(index waitingIndex, body *pb.Event) {
 	evicted := g.cached[index]
 	if evicted == nil {
 		return
 	}
 	delete(g.cached, index)
-	g.budget.releaseSpace(evicted.Event)
-	if isModerationKind(evicted.Body) {
-		g.endModeration(evicted)
+	if g.budget.releaseSpace(evicted.Event); !evicted.isModeration {
+		return
 	}
-}
-
-func (g *controlGraph) endModeration(ended *cachedEvent) {
-	g.setApplied(ended, false)
+	g.setApplied(evicted, body, false)
 	if g.moderationCount--; g.moderationCount == 0 {
 		g.pending, g.exclusions, g.review = roomgraph.PendingState{}, nil, nil
 	}
@@ -111,25 +129,39 @@ func (g *controlGraph) endModeration(ended *cachedEvent) {
 func (g *controlGraph) sumCachedSizes() map[string]int {
 	sizes := make(map[string]int)
 	for _, cached := range g.cached {
-		sizes[cached.Stream.Origin] += getCachedSize(cached.Event)
+		if cached.Event != nil {
+			sizes[cached.Stream.Origin] += getCachedSize(cached.Event)
+		}
 	}
 	return sizes
 }
 
-// loadExclusions follows a load, which caches nothing. It reads the waiting events of isModerationKind.
+// loadExclusions follows a load, which caches nothing. It reads the waiting invites and events of isModerationKind.
 // creditSizes is the result of sumCachedSizes for the graph that g will replace.
 func (g *controlGraph) loadExclusions(budget *cacheBudget, creditSizes map[string]int) {
 	g.budget = budget
 	g.scheduleReview()
-	for w := g.waiting; w != nil && w.loadedCount < w.events.Len(); w.loadedCount++ {
-		g.cache.Trim()
-		if waiting := w.events.At(w.loadedCount); waiting.isModeration && !waiting.isAttached {
-			if loaded := g.findStored(waiting.id); loaded != nil {
-				g.cacheEvent(w.loadedCount, loaded, creditSizes[loaded.Stream.Origin])
+	w := g.waiting
+	if w == nil {
+		return
+	}
+	// The order of the store can be a ban, its sender's invite, and then the promotion that makes both retainable.
+	const maxPassCount = 3
+	for range maxPassCount {
+		previousCount := len(g.cached)
+		for index := w.loadedCount; index < w.events.Len(); index++ {
+			g.cache.Trim()
+			if waiting := w.events.At(index); waiting.isModerationOrInvite && !waiting.isAttached && g.cached[index] == nil {
+				if loaded := g.findStored(waiting.id); loaded != nil {
+					g.cacheEvent(index, loaded, creditSizes[loaded.Stream.Origin])
+				}
 			}
 		}
+		if g.advanceReview(hasUnlimitedTime); len(g.cached) == previousCount {
+			break
+		}
 	}
-	g.advanceReview(hasUnlimitedTime)
+	w.loadedCount = w.events.Len()
 }
 
 // reviewStepCount is the number of waiting events that a review visits between two calls of hasTime.
@@ -163,13 +195,9 @@ func (g *controlGraph) advanceReview(hasTime func() bool) {
 			}
 		}
 		review := g.review
-		switch cached, isInRange := g.getReviewedEvent(review.index); {
-		case isInRange:
-			if cached != nil {
-				if g.reviewEvent(cached); cached.Body.GetPowerLevels() != nil {
-					stepCount += reviewStepCount / 4 // It decodes the resolved power levels.
-				}
-			}
+		switch {
+		case review.index < g.waiting.events.Len():
+			stepCount += g.reviewEvent(review.index)
 			review.index++
 		case !review.isSecondPass:
 			review.index, review.isSecondPass = 0, true
@@ -181,34 +209,29 @@ func (g *controlGraph) advanceReview(hasTime func() bool) {
 	}
 }
 
-// getReviewedEvent indexes the waiting events, which are nil unless cached, followed by the retained ones.
-// Each change that makes a review skip one schedules another review.
-func (g *controlGraph) getReviewedEvent(index waitingIndex) (reviewed *cachedEvent, isInRange bool) {
-	if g.waiting != nil {
-		if index < g.waiting.events.Len() {
-			return g.cached[index], true
-		}
-		index -= g.waiting.events.Len()
-	}
-	if int(index) < len(g.retained.events) {
-		return g.retained.events[index], true
-	}
-	return nil, false
-}
-
-func (g *controlGraph) reviewEvent(cached *cachedEvent) {
-	if g.review.isSecondPass && cached.isAuthorized {
-		return
+// reviewEvent returns its cost beyond one step.
+func (g *controlGraph) reviewEvent(index waitingIndex) (stepCount int) {
+	cached := g.cached[index]
+	if cached == nil || (g.review.isSecondPass && cached.isAuthorized) {
+		return 0
 	}
 	g.cache.Trim()
-	cached.isAuthorized = g.AuthorizePending(&g.review.pending, cached.Body)
-	if isModerationKind(cached.Body) && (cached.isAuthorized || g.review.isSecondPass) {
-		g.setApplied(cached, cached.isAuthorized)
+	reviewed := g.readEvent(index, nil)
+	if reviewed == nil {
+		return 0
 	}
+	cached.isAuthorized = g.AuthorizePending(&g.review.pending, reviewed.Body)
+	if cached.isModeration && (cached.isAuthorized || g.review.isSecondPass) {
+		g.setApplied(cached, reviewed.Body, cached.isAuthorized)
+	}
+	if cached.Event == nil || reviewed.Body.GetPowerLevels() != nil {
+		return reviewStepCount / 4 // It decodes the event or the resolved power levels.
+	}
+	return 0
 }
 
 // setApplied appends a change of TypeCallRemoval if an exclusion starts or ends.
-func (g *controlGraph) setApplied(updated *cachedEvent, isApplied bool) {
+func (g *controlGraph) setApplied(updated *cachedEvent, body *pb.Event, isApplied bool) {
 	if isApplied == updated.isApplied {
 		return
 	}
@@ -216,23 +239,30 @@ func (g *controlGraph) setApplied(updated *cachedEvent, isApplied bool) {
 	if updated.isApplied = isApplied; isApplied {
 		delta = 1
 	}
-	if !isExcludingKind(updated.Body) {
+	if !isExcludingKind(body) {
 		return
 	}
 	if g.exclusions == nil {
 		g.exclusions = make(map[string]int)
 	}
-	if member := updated.Body.GetMember(); member == nil {
-		g.CountPendingRemoval(updated.Body.GetCallRemoval(), delta)
-	} else if g.exclusions[member.UserId] += delta; g.exclusions[member.UserId] == 0 {
-		delete(g.exclusions, member.UserId)
+	if member := body.GetMember(); member == nil {
+		g.CountPendingRemoval(body.GetCallRemoval(), delta)
+	} else {
+		key := roomgraph.ShortenUserID(member.UserId)
+		if g.exclusions[key] += delta; g.exclusions[key] == 0 {
+			delete(g.exclusions, key)
+		}
 	}
 	g.changes = append(g.changes, roomgraph.Change{Type: roomgraph.TypeCallRemoval})
 }
 
+func (g *controlGraph) hasWaitingExclusion(userID string) bool {
+	return len(g.exclusions) > 0 && g.exclusions[roomgraph.ShortenUserID(userID)] > 0
+}
+
 // getExclusion returns why a moderator's event ends a membership of a joined user, or UNSPECIFIED.
 func (g *controlGraph) getExclusion(userID string, id event.MembershipID) pb.LeaveReason {
-	if g.exclusions[userID] > 0 || g.usage.isSuspended(event.GetServerName(userID)) {
+	if g.hasWaitingExclusion(userID) || g.usage.isSuspended(event.GetServerName(userID)) {
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	}
 	return g.GetRemovalReason(userID, id)

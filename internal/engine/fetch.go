@@ -185,7 +185,8 @@ func (e *Engine) finishFetch(source *origin, page []*event.Event) {
 func (e *Engine) serveHistory(reader *origin, cursors map[string][]stream.Mark) {
 	page := &pb.EventBatch{}
 	if e.mayRead(reader) {
-		page.Events = e.readEvents(reader, slices.Concat(slices.Collect(maps.Values(cursors))...), maxPageSize)
+		isCurrent := func(cursor stream.Mark) bool { return reader.room.getMark(cursor.Stream).Complete <= cursor.Complete }
+		page.Events = e.readEvents(reader, slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isCurrent), maxPageSize)
 	}
 	link := reader.peer.link
 	message := &pb.ReplicationMessage{RoomId: reader.room.id, Body: &pb.ReplicationMessage_HistoryPage{HistoryPage: page}}

@@ -51,8 +51,7 @@ type roomLoad struct {
 	busy *busyError
 	// ignoredPeers has the peers whose messages for the room were dropped.
 	ignoredPeers map[*peer]bool
-	// retained has the events of isModerationKind in those messages.
-	retained retainedSet
+	deferred     deferredEvents
 	// departureReports is nil unless the load began while reports count.
 	departureReports map[departureReport]bool
 }
@@ -132,8 +131,8 @@ func (e *Engine) startLoad(roomID string) *roomLoad {
 			for ignored := range load.ignoredPeers {
 				e.setAwaitingMarks(e.ensureOrigin(r, ignored.Name), true)
 			}
-			for _, retained := range load.retained.events {
-				e.retainUnstoredEvent(r, retained.Event)
+			for _, deferred := range load.deferred.events {
+				e.retainPeerEvent(r, deferred)
 			}
 			if e.readiness.isRecovered {
 				e.askFormerServers(r)

@@ -14,8 +14,8 @@ import (
 func (g *controlGraph) prepareExclusion(body *pb.Event) bool {
 	member := body.GetMember()
 	mayUnban := member.GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE &&
-		(g.exclusions[member.UserId] > 0 || g.GetMembership(member.UserId) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
-	if mayUnban || g.exclusions[body.Sender] > 0 || dependsOnEvent(body, g.tasks.localBody) || !g.budget.hasSpace(body.Origin) {
+		(g.hasWaitingExclusion(member.UserId) || g.GetMembership(member.UserId) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
+	if mayUnban || g.hasWaitingExclusion(body.Sender) || dependsOnEvent(body, g.tasks.localBody) || !g.budget.hasSpace(body.Origin) {
 		return false
 	}
 	chain := g.tasks.localExclusions

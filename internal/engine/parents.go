@@ -78,24 +78,29 @@ func (e *Engine) findControlEvent(hash store.RoomHash, id event.ID) *event.Event
 }
 
 // applyAwaited takes a control event that has no position in its stream yet, if another origin waits
-// for it, and reports whether it did. The event is new once more when its stream reaches it.
+// for it, and reports whether it did.
 func (e *Engine) applyAwaited(writer *origin, awaited *event.Event, source eventSource) bool {
-	r := writer.room
-	if !r.control.waiting.isAwaited(awaited) || !e.admitAwaited(writer, awaited, source) {
+	if !writer.room.control.waiting.isAwaited(awaited) || !e.admitAwaited(writer, awaited, source) {
 		return false
 	}
-	e.applyContent(writer, awaited, source, false)
-	e.storeEvent(r, awaited, source)
-	if writer.streams.HasCapacityFor(awaited.Stream) {
-		position := writer.streams.Ensure(awaited.Stream)
-		position.RecordOutOfOrder(awaited)
+	e.applyOutOfOrder(writer, awaited, source)
+	return true
+}
+
+// applyOutOfOrder stores a control event without advancing its stream. It is new once more when the stream reaches it.
+func (e *Engine) applyOutOfOrder(writer *origin, applied *event.Event, source eventSource) {
+	r := writer.room
+	e.applyContent(writer, applied, source, false)
+	e.storeEvent(r, applied, source)
+	if writer.streams.HasCapacityFor(applied.Stream) {
+		position := writer.streams.Ensure(applied.Stream)
+		position.RecordOutOfOrder(applied)
 		e.getWrites().PutPosition(r.hash, position)
 		e.markTimed(r)
 	}
 	if e.batch.recordSize >= maxLogRecordSize {
 		e.applyWrites()
 	}
-	return true
 }
 
 // exhaustedUnitCount replaces a count in Engine.revokedUnitCounts that has reached its limit.

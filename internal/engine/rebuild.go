@@ -102,9 +102,6 @@ func (e *Engine) replaceGraph(r *room, graph *controlGraph, localUserIDs map[str
 	}
 	r.rebuild.backlog.Release()
 	r.control, r.rebuild, graph.usage = graph, nil, previous.usage
-	for _, retained := range previous.retained.events {
-		graph.retainEvent(retained.Event)
-	}
 	e.closeGraph(r, previous)
 	e.adoptGraph(r)
 	for _, serverName := range append(previous.ListServers(), graph.ListServers()...) {

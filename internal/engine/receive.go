@@ -280,7 +280,7 @@ func (in *inbound) handleCheckpoint(roomID string, events []*event.Event, encode
 
 func (in *inbound) applyEvents(roomID string, events []*event.Event, source eventSource) error {
 	for chunk := range slices.Chunk(events, eventChunkSize) {
-		if err := in.retainDuringLoad(roomID, chunk); err != nil {
+		if err := in.deferDuringLoad(roomID, chunk); err != nil {
 			return err
 		}
 		if err := in.withOrigin(roomID, func(o *origin) { in.engine.applyPeerEvents(o, chunk, source, in.lane) }); err != nil {

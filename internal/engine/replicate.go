@@ -141,19 +141,24 @@ func (e *Engine) sendControlEvents(recipient *origin, marks map[string][]stream.
 	getRank := func(o *origin) int {
 		return slices.Index([]string{recipient.peer.Name, event.GetServerName(r.id)}, o.peer.Name)
 	}
-	var cursors []stream.Mark
+	// Events after a gap go last, since no mark shows that the recipient has them.
+	var cursors, gapCursors []stream.Mark
 	for _, writer := range slices.SortedFunc(slices.Values(r.origins), func(a, b *origin) int { return cmp.Compare(getRank(b), getRank(a)) }) {
 		if r.control.usage.isSuspended(writer.peer.Name) && len(marks[writer.peer.Name]) > 0 {
 			// The recipient would refuse them, or else fetches them after the summary.
 			continue
 		}
 		for _, position := range writer.streams {
-			if mark := stream.FindMark(marks[writer.peer.Name], position.Stream); position.Stream.Class == event.ClassControl && mark.Complete < position.Complete {
+			switch mark := stream.FindMark(marks[writer.peer.Name], position.Stream); {
+			case position.Stream.Class != event.ClassControl:
+			case mark.Complete < position.Complete:
 				cursors = append(cursors, mark)
+			case mark.Complete < position.Highest && writer != r.own:
+				gapCursors = append(gapCursors, mark)
 			}
 		}
 	}
-	if events := e.readEvents(recipient, cursors, maxAnswerSize); len(events) > 0 {
+	if events := e.readEvents(recipient, append(cursors, gapCursors...), maxAnswerSize); len(events) > 0 {
 		e.sendToPeer(recipient.peer, newEventsMessage(r, &pb.EventBatch{Events: events}))
 	}
 }
@@ -200,9 +205,6 @@ func (e *Engine) readEvents(reader *origin, cursors []stream.Mark, sizeLimit int
 		if sizeLimit <= 0 {
 			break
 		}
-		if reader.room.getMark(cursor.Stream).Complete <= cursor.Complete {
-			continue
-		}
 		read, size, err := e.getStore().ReadStream(reader.room.hash, cursor.Stream, cursor.Complete, sizeLimit)
 		e.checkStore(err)
 		events, sizeLimit = append(events, read...), sizeLimit-size
@@ -224,7 +226,7 @@ func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source e
 		// Before the mirrors are replayed, a push only raises the mark, and is fetched afterwards.
 		isNew := isAllowed && e.readiness.isRecovered && e.applyEvent(r, received, source)
 		if hasNewEvent = hasNewEvent || isNew; !isNew && isAllowed && e.readiness.isRecovered {
-			e.retainUnstoredEvent(r, received)
+			e.retainPeerEvent(r, received)
 		}
 		if isNew && isEntrant && received.Stream.Class == event.ClassControl {
 			// Passing an entrant's join on introduces it to those who are entering at the same time.

@@ -4,90 +4,123 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// P4: an authorised event of isModerationKind also applies if it exceeds its origin's budgets, follows a gap
-// in its stream, or arrives during a load. The room retains it in memory until it is attached.
+// P4: an authorised event of isModerationKind, or a moderator's invite, is retained: it is stored and applies even if
+// it exceeds its origin's budgets or follows a gap in its stream. Only the control quota bounds such events.
 
-// maxRetainedSize bounds the retained events of one origin in one room. No other room or origin can use it up.
-const maxRetainedSize = 1 << 20
+const (
+	// maxDeferredSize bounds the events of one peer that wait for the load of one room.
+	maxDeferredSize = 2 << 20
+	// maxPushedLevelsCount bounds the changes of the power levels that are pushed with an exclusion.
+	maxPushedLevelsCount = 8
+)
 
-// retainedSet has events in their order of arrival. Its zero value is empty.
-type retainedSet struct {
-	events []*cachedEvent
-	sizes  map[string]int
+func isInvite(body *pb.Event) bool {
+	return body.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE
 }
 
-func (s *retainedSet) findEvent(id event.ID) int {
-	return slices.IndexFunc(s.events, func(retained *cachedEvent) bool { return retained.ID == id })
+// isRetainableKind is false for a removal of the sender's own devices, whose leaves its origin writes anyway.
+func isRetainableKind(body *pb.Event) bool {
+	return isInvite(body) || (isModerationKind(body) && body.GetCallRemoval().GetUserId() != body.Sender)
 }
 
-// canAdd refuses a removal of the sender's own devices, with which any member could fill its server's space.
-func (s *retainedSet) canAdd(candidate *event.Event) bool {
-	return isModerationKind(candidate.Body) && candidate.Body.GetCallRemoval().GetUserId() != candidate.Body.Sender &&
-		s.sizes[candidate.Stream.Origin] < maxRetainedSize && s.findEvent(candidate.ID) < 0
+func (g *controlGraph) isRetainable(candidate *event.Event) bool {
+	body := candidate.Body
+	return isRetainableKind(body) && !g.usage.isRefused(candidate.Stream) && g.PermitsPending(&g.pending, body) &&
+		(!isInvite(body) || g.IsUninvitedModerator(&g.pending, body.GetMember().UserId))
 }
 
-func (s *retainedSet) addEvent(added *event.Event) *cachedEvent {
-	if s.sizes == nil {
-		s.sizes = make(map[string]int)
+// retainEvent applies a waiting event without a review, if it is retainable. An event that was not on arrival
+// can be when it is received again.
+func (g *controlGraph) retainEvent(candidate *event.Event) {
+	index := g.waiting.findEvent(candidate.ID)
+	if index == 0 || (g.cached[index] != nil && g.cached[index].isApplied) || !g.isRetainable(candidate) {
+		return
 	}
-	s.sizes[added.Stream.Origin] += getCachedSize(added)
-	s.events = append(s.events, &cachedEvent{Event: added})
-	return s.events[len(s.events)-1]
-}
-
-// removeEvent returns nil if the set lacks id.
-func (s *retainedSet) removeEvent(id event.ID) *cachedEvent {
-	index := s.findEvent(id)
-	if index < 0 {
-		return nil
+	if g.review != nil && index < g.review.index {
+		// The review has passed the event, and must not end the exclusions that depend on it.
+		g.AuthorizePending(&g.review.pending, candidate.Body)
 	}
-	removed := s.events[index]
-	s.sizes[removed.Stream.Origin] -= getCachedSize(removed.Event)
-	s.events = slices.Delete(s.events, index, index+1)
-	return removed
-}
-
-// retainEvent applies an event that is not cached, if it is authorised and fits, and reports whether it did.
-func (g *controlGraph) retainEvent(candidate *event.Event) bool {
-	if !g.retained.canAdd(candidate) || g.Has(candidate.ID) || g.cached[g.waiting.findEvent(candidate.ID)] != nil ||
-		g.usage.isRefused(candidate.Stream) || !g.AuthorizePending(&g.pending, candidate.Body) {
-		return false
-	}
-	g.moderationCount++
-	g.setApplied(g.retained.addEvent(candidate), true)
+	g.startModeration(g.ensureCached(index), candidate.Body)
 	g.scheduleReview()
-	return true
 }
 
-// retainUnstoredEvent also pushes the event to the room's other servers, since no mark tells them of it.
-func (e *Engine) retainUnstoredEvent(r *room, unstored *event.Event) {
-	if r.control.retainEvent(unstored) {
-		// A pushed event of this server would state a mark that it cannot serve.
-		if unstored.Stream.Origin != e.self.Name {
-			r.outgoing = append(r.outgoing, unstored)
-		}
+// retainPeerEvent follows each event of a peer that applyEvent ignored or was not given.
+func (e *Engine) retainPeerEvent(r *room, received *event.Event) {
+	if !isRetainableKind(received.Body) || r.control.Has(received.ID) {
+		return
+	}
+	e.applyRetainable(r, received, fromPeer)
+	if r.control.retainEvent(received); r.control.hasWork() {
 		e.applyStateChanges(r, r.control.takeChanges())
 		e.markDirty(r)
 		e.markTimed(r)
 	}
 }
 
-// retainDuringLoad keeps the peer's own events of isModerationKind for the end of the room's load, if there is one.
-func (in *inbound) retainDuringLoad(roomID string, events []*event.Event) error {
-	isRetainable := func(received *event.Event) bool {
-		return received.Stream.Origin == in.peer.Name && isModerationKind(received.Body)
+// applyRetainable stores a new event that its stream cannot take, if it is retainable, and reports whether it did.
+func (e *Engine) applyRetainable(r *room, candidate *event.Event, source eventSource) bool {
+	if !r.control.isRetainable(candidate) || r.control.isKnown(candidate.ID) {
+		return false
 	}
-	if !slices.ContainsFunc(events, isRetainable) {
+	e.applyOutOfOrder(e.ensureOrigin(r, candidate.Stream.Origin), candidate, source)
+	e.forwardEvent(r, candidate) // No mark tells the other servers of it.
+	return true
+}
+
+// forwardEvent pushes a stored event, unless that would state a mark of this server that it cannot serve.
+func (e *Engine) forwardEvent(r *room, stored *event.Event) {
+	if stored.Stream.Origin != e.self.Name || stored.Body.Sequence <= r.getMark(stored.Stream).Complete {
+		r.outgoing = append(r.outgoing, stored)
+	}
+}
+
+// pushAuthority precedes the push of a local exclusion, so that a peer need not fetch its sender's promotion or invite.
+func (e *Engine) pushAuthority(r *room, sender string) {
+	for _, id := range r.control.ListAuthority(sender, maxPushedLevelsCount) {
+		if slices.ContainsFunc(r.outgoing, func(queued *event.Event) bool { return queued.ID == id }) {
+			continue
+		}
+		if found := e.findControlEvent(r.hash, id); found != nil {
+			e.forwardEvent(r, found)
+		}
+	}
+}
+
+// deferredEvents has the events of isRetainableKind that arrived during a load, in order. Its zero value is empty.
+type deferredEvents struct {
+	events []*event.Event
+	sizes  map[*peer]int
+	ids    map[event.ID]bool
+}
+
+func (d *deferredEvents) addEvent(sender *peer, added *event.Event) {
+	if d.sizes == nil {
+		d.sizes, d.ids = make(map[*peer]int), make(map[event.ID]bool)
+	}
+	// Any member can cause invites and forwarded events, which must leave space for the sender's own bans.
+	sizeLimit := maxDeferredSize
+	if added.Stream.Origin != sender.Name || isInvite(added.Body) {
+		sizeLimit /= 2
+	}
+	if d.sizes[sender] < sizeLimit && !d.ids[added.ID] {
+		d.sizes[sender] += getCachedSize(added)
+		d.events, d.ids[added.ID] = append(d.events, added), true
+	}
+}
+
+// deferDuringLoad keeps events for the end of the room's load, if there is one. Nothing can authorise them earlier.
+func (in *inbound) deferDuringLoad(roomID string, events []*event.Event) error {
+	if !slices.ContainsFunc(events, func(received *event.Event) bool { return isRetainableKind(received.Body) }) {
 		return nil
 	}
 	return in.stage(func() error {
 		if _, isLoading := in.engine.findRoomForPeer(in.peer, roomID); isLoading {
-			retained := &in.engine.loads[roomID].retained
 			for _, received := range events {
-				if isRetainable(received) && retained.canAdd(received) {
-					retained.addEvent(received)
+				if isRetainableKind(received.Body) {
+					in.engine.loads[roomID].deferred.addEvent(in.peer, received)
 				}
 			}
 		}

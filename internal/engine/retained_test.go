@@ -3,11 +3,14 @@ package engine
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -162,6 +165,7 @@ func TestUnreviewedBanOfANewModeratorApplies(t *testing.T) {
 	h, _ := newControlHistory()
 	graph := loadControlGraph(h.roomID, "b", store.Room{ControlEvents: h.events}, nil, nil)
 	graph.loadExclusions(&cacheBudget{sizes: map[string]int{"a": maxCachedSize}}, nil)
+	graph.findStored = h.findEvent
 	addEvent := func(body *pb.Event, expectedCount int) {
 		t.Helper()
 		h.appendEvent(body, event.ID{})
@@ -177,21 +181,28 @@ func TestUnreviewedBanOfANewModeratorApplies(t *testing.T) {
 	}
 }
 
-func TestRetainedEventsAreBoundedForEachOrigin(t *testing.T) {
+func TestOnlyAuthorizedBansExceedTheBudgetsUpToTheControlQuota(t *testing.T) {
+	setControlQuota(t, 4096)
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, _ := f.startCall(abm)
 		must(f.servers["a"].engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:m", 50))
 		time.Sleep(time.Second)
 		f.dropMessages("b", "a")
 		f.dropMessages("b", "m")
-		expectedCount := 0
+		b, expectedCount := f.servers["b"], 0
+		inspectRoom(b, roomID, func(r *room) bool {
+			for _, name := range []string{"a", "m"} {
+				r.control.budget.sizes[name], r.findOrigin(name).peer.pendingSize = maxCachedSize, maxPendingSize
+			}
+			return true
+		})
 		for _, sender := range []string{"@unauthorised:m", "@u:m", "@owner:a"} {
 			writer := f.servers[event.GetServerName(sender)].newForger(roomID)
 			writer.sequence++
 			var bans []*event.Event
 			for size := 0; size < 2<<20; size += getCachedSize(bans[len(bans)-1]) {
 				bans = append(bans, writer.signEvent(newBan(sender, fmt.Sprintf("@%s%d:b", writer.server.name, len(bans))), event.ID{}))
-				if size < 1<<20 && sender != "@unauthorised:m" {
+				if sender != "@unauthorised:m" {
 					expectedCount++
 				}
 			}
@@ -200,14 +211,192 @@ func TestRetainedEventsAreBoundedForEachOrigin(t *testing.T) {
 				t.Errorf("%d exclusions after the bans of %s, expected %d", count, sender, expectedCount)
 			}
 		}
+		if b.rebuildGraph(roomID); b.countExclusions(roomID) != expectedCount {
+			t.Fatalf("%d exclusions after a rebuild, expected %d", b.countExclusions(roomID), expectedCount)
+		}
+		inspectRoom(b, roomID, func(r *room) bool {
+			if sizes := r.control.sumCachedSizes(); len(sizes) > 0 || r.control.waiting.count != expectedCount {
+				t.Errorf("%d events wait with cached sizes %v, expected %d and none", r.control.waiting.count, sizes, expectedCount)
+			}
+			return true
+		})
+
+		writer := f.servers["m"].newForger(roomID)
+		for writer.sequence++; writer.sequence < 2000; {
+			must(0, f.injectEvents("m", "b", roomID, writer.signEvent(newBan("@u:m", "@other:b"), event.ID{})))
+		}
+		if count := inspectRoom(b, roomID, func(r *room) int { return r.control.usage.countUnits("m") }); count != int(originControlQuota)+1 {
+			t.Errorf("server m has %d units, expected %d", count, originControlQuota+1)
+		}
+		time.Sleep(time.Second)
 	})
 }
 
 func TestRemovalOfOwnDevicesIsNotRetained(t *testing.T) {
 	for target, expected := range map[string]bool{"@u:a": false, "@other:a": true, "": true} {
 		removal := &pb.Event{Sender: "@u:a", Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{UserId: target}}}
-		if actual := new(retainedSet).canAdd(&event.Event{Body: removal}); actual != expected {
-			t.Errorf("canAdd is %t for a removal of %q, expected %t", actual, target, expected)
+		if actual := isRetainableKind(removal); actual != expected {
+			t.Errorf("isRetainableKind is %t for a removal of %q, expected %t", actual, target, expected)
+		}
+	}
+}
+
+func (s *testServer) countExclusions(roomID string) int {
+	return inspectRoom(s, roomID, func(r *room) int { return len(r.control.exclusions) })
+}
+
+// A moderator's server sends server a a ban after a gap that it never fills, while server b is down.
+func TestBanAfterAGapSurvivesARestartAndReachesAnAbsentServer(t *testing.T) {
+	for _, hasParents := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasParents=", hasParents), func(t *testing.T) {
+			runFederation(t, abm, func(f *testFederation) {
+				a, b := f.servers["a"], f.servers["b"]
+				roomID, _ := f.startCall(abm)
+				must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:m", 50))
+				b.crash()
+				writer, parents := f.servers["m"].newForger(roomID), []event.ID{{}}
+				if writer.sequence++; hasParents {
+					parents = a.listHeads(roomID)
+				}
+				f.muteServer("m")
+				must(0, f.injectEvents("m", "a", roomID, writer.signEvent(newBan("@u:m", "@other:b"), parents...)))
+				time.Sleep(time.Second)
+				f.servers["m"].crash()
+				a.crash()
+				a.start()
+				b.start()
+				time.Sleep(10 * time.Second)
+				for _, server := range []*testServer{a, b} {
+					if !inspectRoom(server, roomID, func(r *room) bool {
+						return r.control.exclusions["@other:b"] == 1 || r.control.GetMembership("@other:b") == pb.RoomMembership_ROOM_MEMBERSHIP_BAN
+					}) {
+						t.Errorf("server %s lacks the ban", server.name)
+					}
+				}
+			})
+		})
+	}
+}
+
+// Server b is cut off from the creator's server, and its fetches from the moderator's server do not finish.
+func TestPushedBanCarriesTheAuthorityOfItsSender(t *testing.T) {
+	for name, cachedSize := range map[string]int{"within the budget": 0, "beyond the budget": maxCachedSize} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				a, b, c, ctx := f.servers["a"], f.servers["b"], f.servers["c"], context.Background()
+				roomID, devices := f.startCall(abc)
+				b.join("banned", roomID)
+				devices[0].leave()
+				time.Sleep(time.Second)
+				must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+				time.Sleep(time.Second)
+				f.cut("a", "b")
+				f.dropMessages("b", "c")
+				inspectRoom(b, roomID, func(r *room) bool { r.control.budget.sizes["a"] = cachedSize; return true })
+				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@unrelated:a", ActionInvite, ""))
+				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@moderator:c", ActionInvite, ""))
+				must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:a", 100))
+				must(a.engine.SetPowerLevel(ctx, roomID, "@u:a", "@moderator:c", 50))
+				time.Sleep(time.Second)
+				must(c.engine.JoinRoom(ctx, roomID, "@moderator:c"))
+				must(c.engine.ChangeMember(ctx, roomID, "@moderator:c", "@banned:b", ActionBan, ""))
+				time.Sleep(linkDelay + viewDelay)
+				f.expectRoster(roomID, abc[1:2], "@u:b", "@u:c")
+				time.Sleep(lockoutDelay)
+				b.rebuildGraph(roomID)
+				if count := b.countExclusions(roomID); count != 1 {
+					t.Errorf("%d exclusions after a rebuild, expected 1", count)
+				}
+			})
+		})
+	}
+}
+
+// The invite arrived before the promotion, and a review is beyond it when the ban's push repeats it.
+func TestRepeatedInviteAuthorizesABanDuringAReview(t *testing.T) {
+	h, head := newControlHistory()
+	h.appendEvent(&pb.Event{Sender: "@creator:a", Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_INVITE}}}, head)
+	graph := loadControlGraph(h.roomID, "b", store.Room{ControlEvents: h.events}, nil, nil)
+	graph.loadExclusions(&cacheBudget{sizes: map[string]int{"a": maxOrdinaryCachedSize}}, nil)
+	graph.findStored = h.findEvent
+	addEvent := func(body *pb.Event) *event.Event {
+		added := h.findEvent(h.appendEvent(body, event.ID{}))
+		graph.add(added, false, hasUnlimitedTime)
+		return added
+	}
+	invite := addEvent(newMemberEvent("@creator:a", "@moderator:c", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""))
+	addEvent(newPromotion("@creator:a", "@moderator:c"))
+	for range reviewStepCount {
+		addEvent(newBan("@u:m", "@other:m"))
+	}
+	hasNoTime := func() bool { return false }
+	for !graph.review.isSecondPass || graph.review.index <= 1 {
+		graph.advanceReview(hasNoTime)
+	}
+	graph.retainEvent(invite)
+	for addEvent(newBan("@moderator:c", "@u:m")); graph.review != nil; graph.advanceReview(hasNoTime) {
+		if graph.exclusions["@u:m"] != 1 {
+			t.Fatalf("the exclusions are %v, expected @u:m", graph.exclusions)
+		}
+	}
+}
+
+func (h *controlHistory) findEvent(id event.ID) *event.Event {
+	return h.events[slices.IndexFunc(h.events, func(candidate *event.Event) bool { return candidate.ID == id })]
+}
+
+// newGraphBeyondBudget returns a graph that caches no event of server a, and a function that signs an event with an unknown parent.
+func newGraphBeyondBudget() (*controlGraph, func(*pb.Event) *event.Event) {
+	h, _ := newControlHistory()
+	graph := loadControlGraph(h.roomID, "b", store.Room{ControlEvents: h.events}, nil, nil)
+	graph.loadExclusions(&cacheBudget{sizes: map[string]int{"a": maxCachedSize}}, nil)
+	graph.findStored = h.findEvent
+	return graph, func(body *pb.Event) *event.Event { return h.findEvent(h.appendEvent(body, event.ID{})) }
+}
+
+func TestFetchedPowerLevelsDoNotReplaceLaterOnesOfTheirSender(t *testing.T) {
+	graph, signEvent := newGraphBeyondBudget()
+	earlier, later := signEvent(newPromotion("@creator:a", "@other:c")), signEvent(newPromotion("@creator:a", "@moderator:c"))
+	later.Body.CreatedAtMs = earlier.Body.CreatedAtMs + 1
+	for _, added := range []*event.Event{later, earlier, signEvent(newBan("@moderator:c", "@u:m"))} {
+		graph.add(added, false, hasUnlimitedTime)
+	}
+	if graph.advanceReview(hasUnlimitedTime); graph.exclusions["@u:m"] != 1 {
+		t.Errorf("the exclusions are %v, expected @u:m", graph.exclusions)
+	}
+}
+
+func TestOnlyTheFirstInviteOfAModeratorIsRetained(t *testing.T) {
+	graph, signEvent := newGraphBeyondBudget()
+	graph.add(signEvent(newPromotion("@creator:a", "@moderator:c")), false, hasUnlimitedTime)
+	for _, target := range []string{"@other:c", "@moderator:c", "@moderator:c"} {
+		graph.add(signEvent(newMemberEvent("@creator:a", target, pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")), false, hasUnlimitedTime)
+	}
+	if len(graph.cached) != 2 {
+		t.Errorf("%d events are retained, expected the promotion and one invite", len(graph.cached))
+	}
+}
+
+func TestWaitingBanDistinguishesLongUserIDs(t *testing.T) {
+	graph, signEvent := newGraphBeyondBudget()
+	prefix := "@" + strings.Repeat("u", 200)
+	graph.add(signEvent(newBan("@creator:a", prefix+":m")), false, hasUnlimitedTime)
+	if !graph.hasWaitingExclusion(prefix+":m") || graph.hasWaitingExclusion(prefix+":b") {
+		t.Errorf("the exclusions are %x, expected only the user of server m", graph.exclusions)
+	}
+}
+
+func TestDeferredEventsLeaveSpaceForThePeersOwnBans(t *testing.T) {
+	h, _ := newControlHistory()
+	var deferred deferredEvents
+	sender := &peer{Source: roster.Source{Name: "a"}}
+	for index, moderator := range []string{"@u:m", "@creator:a"} {
+		for range maxDeferredSize / cachedEventOverhead {
+			h.appendEvent(newBan(moderator, "@u:b"), event.ID{})
+			deferred.addEvent(sender, h.events[len(h.events)-1])
+		}
+		if size, expected := deferred.sizes[sender], (index+1)<<20; size < expected || size > expected+1<<10 {
+			t.Errorf("%d bytes are deferred after the bans of %s, expected about %d", size, moderator, expected)
 		}
 	}
 }

@@ -41,8 +41,8 @@ type waitingEvent struct {
 	size        uint32
 	originIndex uint16
 	// isRequired marks an event that another origin builds on. Only the hard limit refuses its parents.
-	isRequired               bool
-	isModeration, isAttached bool
+	isRequired                       bool
+	isModerationOrInvite, isAttached bool
 }
 
 // originMask has a bit for each index into waitingSet.origins, modulo 64. It only orders requests.
@@ -136,7 +136,8 @@ func (w *waitingSet) addEvent(added *event.Event) waitingIndex {
 	missing := w.missing[added.ID]
 	index := w.events.Append(waitingEvent{
 		id: added.ID, parentID: added.ID, dependents: missing.dependents | getOriginBit(originIndex), children: missing.children,
-		size: uint32(size), originIndex: uint16(originIndex), isRequired: w.isAwaited(added), isModeration: isModerationKind(added.Body),
+		size: uint32(size), originIndex: uint16(originIndex), isRequired: w.isAwaited(added),
+		isModerationOrInvite: isModerationKind(added.Body) || isInvite(added.Body),
 	})
 	w.byID.Insert(hashEventID(added.ID), uint32(index))
 	delete(w.missing, added.ID)
