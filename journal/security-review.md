@@ -303,7 +303,7 @@ That model wrote none of them.
 
 ## Tenth round
 
-A model that wrote none of the code reviewed the ninth round. Nobody has reviewed its own fix.
+A model that wrote none of the code reviewed the ninth round. The eleventh round checked its fix.
 
 | Change | Finding |
 | --- | --- |
@@ -314,6 +314,24 @@ A model that wrote none of the code reviewed the ninth round. Nobody has reviewe
 `retained_test.go` replaces `withholding_test.go`, and seven of its tests failed before the change. Where a former test expected
 an expired key, its successor expects the banned user off the roster and a fresh key. One assertion has no successor: that a ban which
 precedes its promotion stops the keys until a review.
+
+## Eleventh round
+
+A further model reproduced the three open authorisation findings; [timely-bans](timely-bans.md#storing-instead-of-retaining-in-memory)
+has the options. Each test failed before its fix. Nobody has reviewed these fixes.
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| P4: a ban waited for its sender's promotion and invite | The push carries them | `TestPushedBanCarriesTheAuthorityOfItsSender`, `TestRepeatedInviteAuthorizesABanDuringAReview` |
+| P4: 1,631 of an origin's 3,259 bans applied | Authorised events are stored beyond the budgets | `TestOnlyAuthorizedBansExceedTheBudgetsUpToTheControlQuota` |
+| P3: a restart forgot a ban after a gap, and an absent server never got it | It is stored, and answers repeat it | `TestBanAfterAGapSurvivesARestartAndReachesAnAbsentServer` |
+| New, P4: earlier power levels that arrived later undid a waiting promotion | A sender's later event stays | `TestFetchedPowerLevelsDoNotReplaceLaterOnesOfTheirSender` |
+
+The second test replaces `TestRetainedEventsAreBoundedForEachOrigin`, which demanded the finding. It still requires that no
+unauthorised ban is taken, and checks the new bound.
+
+It read three other changes without a finding: only resumes raise the bound of the grace period, a key is held for 10 s, and a large
+call keeps its pairwise ciphers. A cipher is cached only after a complete agreement, and `freeMember` alone frees a slot.
 
 ## Inherent in the trust model
 
@@ -339,13 +357,14 @@ The threat model states each, with the operator's remedy where there is one. The
 
 These come from reading. None follows from the trust model.
 
-Three concern authorisation, so they are open findings of this review. The [threat model](../docs/threat-model.md#delays-of-a-ban) states them.
+Three narrower cases of the eleventh round's findings remain. The threat model states them under
+[delays of a ban](../docs/threat-model.md#delays-of-a-ban) and [agreement](../docs/threat-model.md#what-honest-servers-agree-on).
 
 | Finding | A possible fix |
 | --- | --- |
-| P4: a ban does not apply until its sender's promotion or invite has arrived and been reviewed | A pushed ban carries the events that authorise it |
-| P4: a room retains only about 1,600 bans of each origin | Retained events are stored and paged |
-| P3: a moderator's server can leave a retained ban unstored for good, and a restart forgets it | The same, and summaries name them |
+| P4: a ban waits if its authority is longer than a push carries, or if power levels of different senders wait out of order | Events name their auth events, which changes the wire format |
+| P4: a load keeps 1 to 2 MiB of a peer's bans, and the catch-up that fetches the rest ends after 8 s | The load spills them to disk |
+| P3: a moderator's server leaves over 2 MiB of events behind gaps, and a server that was absent gets only the first | Marks name ranges beyond a gap |
 
 Three older ones concern availability only. They are defects, but outside authentication, authorisation, cryptography and the use of libraries.
 

@@ -72,3 +72,24 @@ Unauthorised events are not retained, except during a load, which has no state t
 
 The price is that a ban which the receiver cannot authorise yet fails open again. Such a ban looks the same as an invented one, so
 any rule that fails closed on it lets a server mute the room. Also, a retained ban that is never stored is forgotten in a restart.
+
+## Storing instead of retaining in memory
+
+The eleventh review reproduced both prices, and the bound: of 3,259 authorised bans after a gap, 1,631 applied.
+
+| Option | Outcome |
+| --- | --- |
+| Exempt every event of a moderation kind from the budgets | Rejected unbuilt. Any server could fill memory with unauthorised ones |
+| Keep the retained set without a bound | Rejected unbuilt. A quota is 128 MiB of bodies, and a restart still forgets them |
+| Store an authorised event out of order, like an awaited parent | Chosen. The store already has such rows, and the event attaches as soon as its parents are there, so an unban ends it |
+| Count a promoted user as invited | Rejected unbuilt. It grants what the auth rules refuse |
+| Push the whole auth chain with a ban | Rejected unbuilt. Members decide its length |
+| Push up to eight power levels and one invite | Chosen. They are ordinary events of a push, which an earlier release ignores or applies |
+
+A retained event beyond the cache budget has no body in memory. With 16,384 waiting bans of 255-byte user IDs and distinct missing
+parents, each took 798 bytes, and 350 once the maps had hashed keys. A review took 19 µs for each. These are single runs on a shared
+machine with an in-memory file system, and the threat model scales them to a quota. The bound for one origin in one room rose from
+1 MiB of events to 44 MiB of heap.
+
+Two mistakes were caught by tests. The first push listed its events by ID, so the ban was late in 13 of 20 runs. Also, any member
+could have repeated a moderator's invite to get events retained; only the first counts now.
