@@ -2,8 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -12,10 +10,6 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
-
-// lostJoinTimeout is how long after a start the resume of an unknown membership waits for a mirror
-// or a peer that answers late. P6: six round trips of under 1 s. P5: the rejoin begins within 10 s.
-const lostJoinTimeout = 8 * time.Second
 
 var errMoved = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the membership has moved to a newer connection")
 
@@ -57,7 +51,7 @@ func (s *session) handleJoin(requestID uint32, message *pb.Join, writtenAt clock
 	request.id = event.ComputeMembershipID(message.RoomId, s.userID, s.deviceID, message.PublicKey)
 	e := s.engine
 	request.confirmedAt = writtenAt.Add(-time.Duration(message.UnconfirmedMs) * time.Millisecond)
-	return s.engine.updateForDevice(func() error {
+	return e.updateForDevice(func() error {
 		if s.membership != nil && s.membership.room.id != message.RoomId {
 			return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.id)
 		}
@@ -249,38 +243,6 @@ func (e *Engine) cancelJoin(s *session) {
 		delete(e.parkedJoins, s.join.id)
 	}
 	s.join = nil
-}
-
-func (e *Engine) mayRecoverLostJoins() bool { return e.now.Sub(e.options.StartedAt) < lostJoinTimeout }
-
-// parkJoin holds a resume until recovery has brought its membership back, or cannot any more, and any
-// join until its room is loaded and its user has joined that.
-func (e *Engine) parkJoin(request *joinRequest) {
-	if parked := e.parkedJoins[request.id]; parked != nil && !parked.isVoid() && parked.session.number > request.session.number {
-		e.failJoin(request, errMoved)
-		return
-	}
-	e.parkedJoins[request.id] = request
-}
-
-// resumeParkedJoins answers the resumes whose memberships recovery did not bring back.
-func (e *Engine) resumeParkedJoins() {
-	for _, request := range slices.Collect(maps.Values(e.parkedJoins)) {
-		if !request.isVoid() {
-			delete(e.parkedJoins, request.id)
-			e.startJoin(request)
-		}
-	}
-}
-
-// expireParkedJoins also forgets the resumes of closed connections, once they could extend no lease.
-func (e *Engine) expireParkedJoins() {
-	if e.readiness.isReady && !e.mayRecoverLostJoins() {
-		e.resumeParkedJoins()
-	}
-	maps.DeleteFunc(e.parkedJoins, func(_ event.MembershipID, request *joinRequest) bool {
-		return request.isVoid() && e.now.Sub(request.session.keepAliveAt) > limits.LeaseDelay
-	})
 }
 
 func newMemberEvent(sender, userID string, membership pb.RoomMembership, reason string) *pb.Event {

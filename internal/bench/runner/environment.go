@@ -1,0 +1,80 @@
+package runner
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/driver"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/tcp"
+)
+
+// networkEnvironment is a driver.Environment on TCP and real time.
+type networkEnvironment struct {
+	federation *cluster.Federation
+	endpoints  []driver.Endpoint
+	addresses  []*net.TCPAddr
+	// clock is read without a system call. Unlike clock.System it stops during a suspend, as the run's does.
+	clock client.Clock
+}
+
+func newNetworkEnvironment(options cluster.Options) (*networkEnvironment, error) {
+	federation, err := cluster.New(options)
+	if err != nil {
+		return nil, err
+	}
+	// TCP keep-alives end a roster stream whose server lost power without closing it.
+	apiDialer := &net.Dialer{Timeout: time.Second, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3}}
+	httpClient := &http.Client{Transport: &http.Transport{
+		TLSClientConfig: federation.NewTLSConfig(), DialContext: apiDialer.DialContext, DisableCompression: true,
+		MaxIdleConnsPerHost: 32, IdleConnTimeout: 2 * time.Second,
+	}}
+	e := &networkEnvironment{federation: federation, clock: clock.NewRuntime()}
+	for _, server := range federation.Servers {
+		address, err := net.ResolveTCPAddr("tcp", server.DeviceAddress)
+		if err != nil {
+			return nil, err
+		}
+		e.addresses = append(e.addresses, address)
+		e.endpoints = append(e.endpoints, driver.Endpoint{
+			Name: server.Name, URL: server.URL, AdminToken: server.Secrets.AdminToken, TLSConfig: federation.NewTLSConfig(), HTTPClient: httpClient,
+		})
+	}
+	return e, nil
+}
+
+func (e *networkEnvironment) GetEndpoint(server int) driver.Endpoint { return e.endpoints[server] }
+
+func (e *networkEnvironment) IssueToken(server int, localpart string) (string, error) {
+	return e.federation.Servers[server].IssueToken(localpart)
+}
+
+func (e *networkEnvironment) DialDevice(ctx context.Context, server int) (net.Conn, error) {
+	dialer := &net.Dialer{KeepAlive: -1}
+	address := e.addresses[server]
+	if address.IP.IsLoopback() && address.IP.To4() != nil {
+		spreadSourceAddress(dialer)
+	}
+	socket, err := tcp.DialWith(ctx, dialer, "tcp", address.String())
+	if err != nil {
+		return nil, err
+	}
+	device := deviceSocket{socket.(*tcp.Conn)}
+	_ = device.SetLinger(0) // A failure only leaves a socket in TIME_WAIT.
+	return device, nil
+}
+
+// deviceSocket is reset when the worker exits, so that a run leaves no socket in TIME_WAIT for each
+// device. Close is the usual orderly one.
+type deviceSocket struct{ *tcp.Conn }
+
+func (s deviceSocket) Close() error {
+	_ = s.SetLinger(-1) // It fails only if the socket is closed already, which Close reports.
+	return s.Conn.Close()
+}
+
+func (e *networkEnvironment) GetDeviceClock() client.Clock { return e.clock }
