@@ -33,11 +33,11 @@ var frameDecoders = sync.Pool{New: func() any { return new(frameDecoder) }}
 // its application data and its messages without a roster stay valid.
 func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
 	fields := wire.Fields(d.input.Bytes())
-	stamp := fields.ReadBytes(1)
+	stamp := fields.ReadBytes(stampField)
 	d.stamp = pb.Stamp{SentAtUs: int64(stamp.ReadVarint(1)), NotBeforeUs: int64(stamp.ReadVarint(2))}
 	d.frame = pb.ServerFrame{Stamp: &d.stamp, Messages: d.frame.Messages[:0]}
 	hasRoster := false
-	for encoded := fields.ReadBytes(2); encoded != nil; encoded = fields.ReadBytes(2) {
+	for encoded := fields.ReadBytes(messagesField); encoded != nil; encoded = fields.ReadBytes(messagesField) {
 		message := &d.message
 		if !hasRoster && d.decodeRoster(encoded) {
 			hasRoster = true

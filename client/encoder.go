@@ -11,21 +11,29 @@ import (
 // scratchSize holds a Stamp or a KeyAcknowledgement.
 const scratchSize = 32
 
+// Field numbers of ClientFrame and ServerFrame.
+const stampField, messagesField = 1, 2
+
+// Field numbers of ClientMessage.
+const keepAliveField, acknowledgementField = 6, 9
+
 func appendStamp(frame []byte, stamp *pb.Stamp) []byte {
 	fields := appendVarintField(make([]byte, 0, scratchSize), 1, uint64(stamp.SentAtUs))
-	return appendBytesField(frame, 1, appendVarintField(fields, 2, uint64(stamp.NotBeforeUs)))
+	return appendBytesField(frame, stampField, appendVarintField(fields, 2, uint64(stamp.NotBeforeUs)))
 }
 
 // appendMessage appends an encoded ClientMessage.
-func appendMessage(frame, encoded []byte) []byte { return appendBytesField(frame, 2, encoded) }
+func appendMessage(frame, encoded []byte) []byte {
+	return appendBytesField(frame, messagesField, encoded)
+}
 
 func appendKeepAlive(frame []byte) []byte {
-	return appendMessage(frame, appendBytesField(make([]byte, 0, scratchSize), 6, nil))
+	return appendMessage(frame, appendBytesField(make([]byte, 0, scratchSize), keepAliveField, nil))
 }
 
 func appendAcknowledgement(frame []byte, keyCount uint64) []byte {
 	fields := appendVarintField(make([]byte, 0, scratchSize), 1, keyCount)
-	return appendMessage(frame, appendBytesField(make([]byte, 0, scratchSize), 9, fields))
+	return appendMessage(frame, appendBytesField(make([]byte, 0, scratchSize), acknowledgementField, fields))
 }
 
 // appendVarintField omits a zero value, as proto.Marshal does.

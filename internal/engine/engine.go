@@ -5,7 +5,8 @@
 // state at once, and adds its writes and its effects to the open batch. One goroutine seals the
 // batch, waits for its fsync, and only then releases the effects in order (batch.go). So nothing is
 // acknowledged, shown or sent before it is durable, and a renewal follows the events that it covers.
-// Signature checks and key routing run outside the mutex.
+// Signature checks, key routing and the loads of large rooms (load.go) run outside the mutex. A long
+// resolution is suspended between holds of it (task.go).
 //
 // When the store fails, memory is ahead of the disk. The engine then releases nothing more and Run
 // returns; the server starts a new Engine, exactly as after a crash.

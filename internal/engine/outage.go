@@ -46,8 +46,8 @@ func (e *Engine) handleReturnedRenewal(p *peer, renewal *pb.Renewal, dating cloc
 	}
 }
 
-// noteRecoveredLog runs when the mirrors have been replayed.
-func (e *Engine) noteRecoveredLog() {
+// recordRecoveredLog runs when the mirrors have been replayed.
+func (e *Engine) recordRecoveredLog() {
 	if outage := &e.readiness.outage; e.now.Sub(outage.loadedAt) < limits.RecoveryTimeout {
 		logs, err := e.getStore().ListLogs()
 		e.checkStore(err)

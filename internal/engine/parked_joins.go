@@ -25,7 +25,7 @@ func (e *Engine) parkJoin(request *joinRequest) {
 	e.parkedJoins[request.id] = request
 }
 
-// resumeParkedJoins answers the resumes whose memberships recovery did not bring back.
+// resumeParkedJoins starts each parked join again. One that must still wait is parked again.
 func (e *Engine) resumeParkedJoins() {
 	for _, request := range slices.Collect(maps.Values(e.parkedJoins)) {
 		if !request.isVoid() {

@@ -80,7 +80,7 @@ func (e *Engine) Replay(payload []byte) error {
 func (e *Engine) MarkRecovered() {
 	_ = e.update(func() error { // A stopped engine has nothing to recover.
 		e.readiness.isRecovered = true
-		e.noteRecoveredLog()
+		e.recordRecoveredLog()
 		// An empty record places this run in the log, and gives every receipt an index to wait for.
 		e.getWrites()
 		e.getLogRecord(0)

@@ -15,10 +15,10 @@ type Backend interface {
 
 // Session is the server's side of one connection. One goroutine calls its methods.
 type Session interface {
-	// HandleMessage processes any message but Hello, and takes ownership of it. writtenAt is a lower
-	// bound of when the device wrote it. The gateway reports an error to the device, as a Reply if
-	// the message has a request ID, and keeps the connection open. A key bundle or a key
-	// acknowledgement is valid only during the call.
+	// HandleMessage processes any message but Hello. It takes ownership of message, except that a key
+	// bundle or a key acknowledgement is valid only during the call, and a keep-alive is shared and
+	// read-only. writtenAt is a lower bound of when the device wrote it. The gateway reports an error
+	// to the device, as a Reply if the message has a request ID, and keeps the connection open.
 	HandleMessage(message *pb.ClientMessage, writtenAt clock.Time) error
 	// Close reports that the connection has ended. The lease keeps running.
 	Close()

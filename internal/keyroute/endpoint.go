@@ -36,8 +36,8 @@ type Endpoint struct {
 	urgentReportID uint32
 	// expectedReports bounds the reports of each server to those that this device asked for.
 	expectedReports map[*peer]expectedReports
-	// reports (in order of report ID) and requesters wait for the next flush. requesters has, by member handle,
-	// whether all its requests were conditional.
+	// reports (in order of report ID) and requesters wait for the next flush; a keep-alive also sends reports.
+	// requesters has, by member handle, whether all its requests were conditional.
 	reports       []*pb.DeliveryReport
 	requesters    map[uint32]bool
 	requestedAt   clock.Time

@@ -11,7 +11,7 @@ import (
 )
 
 // HandlePeerMessage routes a payload of peerName's key lane. An error means that the peer broke the
-// protocol; the messages before the bad one have been routed.
+// protocol; the messages before the bad one have been routed. It does not retain payload.
 func (r *Router) HandlePeerMessage(peerName string, payload []byte) error {
 	source := r.getPeer(peerName)
 	if source.isLocal {

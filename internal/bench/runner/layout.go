@@ -22,7 +22,7 @@ const (
 	pairsPerDevice = 40
 	// rosterEntriesPerDevice is the same for the entries of the devices' rosters.
 	rosterEntriesPerDevice = 1500
-	// sharedWorkerThreadCount is the most threads of a worker with many calls.
+	// sharedWorkerThreadCount is the most threads of a worker, unless its largest call needs more.
 	sharedWorkerThreadCount = 4
 	// devicesPerThread gives a worker the threads for a join of its largest call, which every device answers at once.
 	devicesPerThread = 128

@@ -18,7 +18,8 @@ import (
 // maxBacklogTime is how far a worker may be behind with its running devices and still start another.
 const maxBacklogTime = 20 * time.Millisecond
 
-// joinGroupSize is how many devices of small calls start together. A join of a large call is that much work alone.
+// joinGroupSize, divided by assignment.MinThreadCount, is how many devices start together, because the
+// work of a join grows with its call.
 const joinGroupSize = 8
 
 // runWorker drives the assigned calls. Their devices stay connected until the process exits.
