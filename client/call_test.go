@@ -316,6 +316,18 @@ func TestPins(t *testing.T) {
 	})
 }
 
+func TestUnpinningAdmitsARejectedMember(t *testing.T) {
+	runWithFederation(t, func(t *testing.T, f *testFederation) {
+		alice, bob := f.joinSender(0, "alice"), f.joinSender(1, "bob")
+		requireSuccess(alice.client.PinIdentity(bob.client.GetUserID(), "laptop", alice.client.GetIdentityKey()))
+		time.Sleep(5 * time.Second)
+		requireError(t, passFrame(bob, alice), client.ErrRejectedSender)
+		alice.client.UnpinIdentity(bob.client.GetUserID(), "laptop")
+		time.Sleep(time.Second)
+		requireFrames(t, alice, bob, time.Second)
+	})
+}
+
 func TestExportedKeyEncryptsForOtherMembers(t *testing.T) {
 	runWithFederation(t, func(t *testing.T, f *testFederation) {
 		alice, bob := f.joinSender(0, "alice"), f.joinSender(1, "bob")
