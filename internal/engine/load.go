@@ -131,10 +131,11 @@ func (e *Engine) startLoad(roomID string) *roomLoad {
 			for ignored := range load.ignoredPeers {
 				e.setAwaitingMarks(e.ensureOrigin(r, ignored.Name), true)
 			}
-			for _, deferred := range load.deferred.events {
-				e.retainPeerEvent(r, deferred)
-			}
+			// Nothing may be logged before the mirrors are replayed. The catch-up then fetches the deferred events.
 			if e.readiness.isRecovered {
+				for _, deferred := range load.deferred.events {
+					e.retainPeerEvent(r, deferred)
+				}
 				e.askFormerServers(r)
 				e.startRoomCatchUp(r)
 			}

@@ -29,7 +29,7 @@ func isRetainableKind(body *pb.Event) bool {
 func (g *controlGraph) isRetainable(candidate *event.Event) bool {
 	body := candidate.Body
 	return isRetainableKind(body) && !g.usage.isRefused(candidate.Stream) && g.PermitsPending(&g.pending, body) &&
-		(!isInvite(body) || g.IsUninvitedModerator(&g.pending, body.GetMember().UserId))
+		(!isInvite(body) || g.IsFirstModeratorInvite(&g.pending, body))
 }
 
 // retainEvent applies a waiting event without a review, if it is retainable. An event that was not on arrival

@@ -400,3 +400,64 @@ func TestDeferredEventsLeaveSpaceForThePeersOwnBans(t *testing.T) {
 		}
 	}
 }
+
+// The first Mirror.Append orders this run's segment after the known ones, so it must follow the replay.
+func TestBanDuringALoadIsNotLoggedBeforeTheMirrorsAreReplayed(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		a, b := f.servers["a"], f.servers["b"]
+		release := b.restartWithBlockedLoad(roomID)
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@other:b", ActionBan, ""))
+		ban := inspectRoom(a, roomID, func(r *room) *event.Event { return a.engine.findControlEvent(r.hash, r.control.GetHeads()[0]) })
+		must(0, f.injectEvents("a", "b", roomID, ban))
+		release()
+		inspectRoom(b, roomID, func(*room) bool {
+			if e := b.engine; e.readiness.isRecovered || e.mirrorIndex != 0 || e.batch.record != nil {
+				t.Errorf("isRecovered is %t, mirrorIndex is %d and the open record has %d events, expected false, 0 and 0",
+					e.readiness.isRecovered, e.mirrorIndex, len(e.batch.record.GetEvents()))
+			}
+			return true
+		})
+		time.Sleep(time.Second)
+		if actual := inspectRoom(b, roomID, func(r *room) pb.RoomMembership { return r.control.GetMembership("@other:b") }); actual != pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+			t.Errorf("the membership is %v after the replay, expected a ban", actual)
+		}
+	})
+}
+
+func TestWaitingPromotionAppliesAfterABackwardClockStep(t *testing.T) {
+	graph, signEvent := newGraphBeyondBudget()
+	earlier, later := signEvent(newPromotion("@creator:a", "@other:c")), signEvent(newPromotion("@creator:a", "@moderator:c"))
+	later.Body.CreatedAtMs = earlier.Body.CreatedAtMs - 1
+	for _, added := range []*event.Event{earlier, later, signEvent(newBan("@moderator:c", "@u:m")), signEvent(newBan("@other:c", "@u:b"))} {
+		graph.add(added, false, hasUnlimitedTime)
+	}
+	if graph.advanceReview(hasUnlimitedTime); graph.exclusions["@u:m"] != 1 || len(graph.exclusions) != 1 {
+		t.Errorf("the exclusions are %v, expected only @u:m", graph.exclusions)
+	}
+}
+
+func TestMemberCannotRepeatARetainedInvite(t *testing.T) {
+	newInvite := func() *pb.Event {
+		return newMemberEvent("@u:m", "@moderator:c", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
+	}
+	for name, isAttached := range map[string]bool{"after an attached invite": true, "after the sender's waiting leave": false} {
+		h, head := newControlHistory()
+		head = h.appendMember("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+		head = h.appendEvent(&pb.Event{Sender: "@creator:a", Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_INVITE}}}, head)
+		if head = h.appendEvent(newPromotion("@creator:a", "@moderator:c"), head); isAttached {
+			h.appendEvent(newInvite(), head)
+		} else {
+			h.appendMember("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, event.ID{})
+			h.appendEvent(newInvite(), event.ID{})
+		}
+		graph := newControlGraph(h.roomID)
+		graph.loadExclusions(&cacheBudget{sizes: map[string]int{}}, nil)
+		for _, added := range h.events {
+			graph.add(added, false, hasUnlimitedTime)
+		}
+		if graph.advanceReview(hasUnlimitedTime); graph.isRetainable(h.findEvent(h.appendEvent(newInvite(), event.ID{}))) {
+			t.Errorf("isRetainable is true for a second invite %s, expected false", name)
+		}
+	}
+}

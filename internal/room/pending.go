@@ -1,6 +1,7 @@
 package room
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"slices"
@@ -58,13 +59,18 @@ func (g *Graph) PermitsPending(pending *PendingState, body *pb.Event) bool {
 	return isPermitted
 }
 
-// IsUninvitedModerator reports whether, under pending, userID has the level to kick or to ban, and pending has neither
-// its invite nor its join. The graph must not be empty.
-func (g *Graph) IsUninvitedModerator(pending *PendingState, userID string) bool {
-	if membership := pending.memberships[ShortenUserID(userID)]; membership == membershipInvite || membership == membershipJoin {
+// IsFirstModeratorInvite reports whether AuthorizePending would add invite to pending, and its target has the level
+// to kick or to ban but is neither invited nor joined.
+func (g *Graph) IsFirstModeratorInvite(pending *PendingState, invite *pb.Event) bool {
+	checked := describeBody(invite)
+	if _, isPermittedUnderPending := g.checkPending(pending, &checked); !isPermittedUnderPending {
 		return false
 	}
-	levels := g.selectPowerLevels(g.keys.At(powerLevelsKey).current, &action{kind: kindMember, sender: userID, keyName: userID})
+	userID := checked.keyName
+	if membership := cmp.Or(pending.memberships[ShortenUserID(userID)], g.GetMembership(userID)); membership == membershipInvite || membership == membershipJoin {
+		return false
+	}
+	levels := g.selectPowerLevels(g.keys.At(powerLevelsKey).current, &checked)
 	levels.content = cmp.Or(pending.powerLevels.GetPowerLevels(), levels.content)
 	rules := authState{powerLevels: levels}
 	return rules.checkLevel(userID, "moderate", min(rules.getKickLevel(), rules.getBanLevel())) == nil
@@ -97,8 +103,8 @@ func (g *Graph) AuthorizePending(pending *PendingState, body *pb.Event) bool {
 	}
 	switch checked.kind {
 	case kindPowerLevels:
-		// A pushed change overtakes earlier ones. Times of different senders are not compared, or one could block the others.
-		if pending.powerLevels.GetSender() != body.Sender || pending.powerLevels.GetCreatedAtMs() <= body.CreatedAtMs {
+		// A pushed change overtakes earlier ones.
+		if !isEarlierEventOfSender(body, pending.powerLevels) {
 			pending.powerLevels = body
 		}
 	case kindJoinRules:
@@ -110,4 +116,16 @@ func (g *Graph) AuthorizePending(pending *PendingState, body *pb.Event) bool {
 		pending.memberships[ShortenUserID(checked.keyName)] = checked.membership
 	}
 	return true
+}
+
+// isEarlierEventOfSender is false if other is nil or has another sender, or one sender could block the others.
+// Only events of different streams are ordered by their origin's wall clock.
+func isEarlierEventOfSender(body, other *pb.Event) bool {
+	if other.GetSender() != body.Sender {
+		return false
+	}
+	if bytes.Equal(body.Incarnation, other.Incarnation) {
+		return body.Sequence < other.Sequence
+	}
+	return body.CreatedAtMs < other.CreatedAtMs
 }
