@@ -318,7 +318,7 @@ precedes its promotion stops the keys until a review.
 ## Eleventh round
 
 A further model reproduced the three open authorisation findings; [timely-bans](timely-bans.md#storing-instead-of-retaining-in-memory)
-has the options. Each test failed before its fix. Nobody has reviewed these fixes.
+has the options. Each test failed before its fix. The twelfth round checked these fixes.
 
 | Finding | Fix | Test |
 | --- | --- | --- |
@@ -332,6 +332,26 @@ unauthorised ban is taken, and checks the new bound.
 
 It read three other changes without a finding: only resumes raise the bound of the grace period, a key is held for 10 s, and a large
 call keeps its pairwise ciphers. A cipher is cached only after a complete agreement, and `freeMember` alone frees a slot.
+
+## Twelfth round
+
+A model that wrote none of the code reviewed the eleventh round. Each test failed before its fix. Nobody has reviewed these fixes.
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| P1: a load that ended before the mirrors were replayed logged its deferred bans, which orders the run's segment too early | They are dropped and fetched, like any push at that time | `TestBanDuringALoadIsNotLoggedBeforeTheMirrorsAreReplayed` |
+| P4: after a backward step of a sender's wall clock, its earlier waiting power levels won. The demoted user's ban applied, and the promoted user's did not | Sequence numbers order the events of one stream | `TestWaitingPromotionAppliesAfterABackwardClockStep` |
+| Any member's server could repeat a retained invite, once the first was attached or while its sender's leave waited | The resolved membership counts, and the invite must enter the pending state | `TestMemberCannotRepeatARetainedInvite` |
+
+- **Unauthorised events.** A ban of a user who never had the level is neither applied nor stored beyond the budgets. A demoted
+  moderator's can be, until a review ends; see [Still open](#still-open).
+- **Mutations.** The tests of `retained_test.go` and `exclusions_test.go` caught seven of ten.
+  `TestBanAfterAGapIsForwardedOnceAndNotByItsOrigin` now catches two more. The filter of current cursors in `serveHistory` still survives.
+- **The replaced test.** The successor is fair. It keeps the three senders and the load, fills both budgets, and fails without the
+  check of authority or of the quota. Its bound is looser by design: the quota instead of 1 MiB, with no body in memory.
+- **Mixed versions.** Three processes on loopback ran `beb643e` and `6f5f594`, once with the promoted moderator on each version and
+  the other two servers on the other. The target was off the rosters when read 1 s after the ban, and the digests agreed after the ban
+  and after an unban. These runs had no faults.
 
 ## Inherent in the trust model
 
@@ -355,16 +375,18 @@ The threat model states each, with the operator's remedy where there is one. The
 
 ## Still open
 
-These come from reading. None follows from the trust model.
+None follows from the trust model. Only the demoted moderator's ban was reproduced; the others come from reading.
 
-Three narrower cases of the eleventh round's findings remain. The threat model states them under
+Four concern authorisation, so this review has open findings. The first three are narrower cases of the eleventh round's. P3 and P4
+excuse none of them, and a larger limit would only move each threshold. The threat model states all four under
 [delays of a ban](../docs/threat-model.md#delays-of-a-ban) and [agreement](../docs/threat-model.md#what-honest-servers-agree-on).
 
 | Finding | A possible fix |
 | --- | --- |
 | P4: a ban waits if its authority is longer than a push carries, or if power levels of different senders wait out of order | Events name their auth events, which changes the wire format |
 | P4: a load keeps 1 to 2 MiB of a peer's bans, and the catch-up that fetches the rest ends after 8 s | The load spills them to disk |
-| P3: a moderator's server leaves over 2 MiB of events behind gaps, and a server that was absent gets only the first | Marks name ranges beyond a gap |
+| P3: a moderator's server leaves over 2 MiB of events behind gaps, and a server that was absent gets only the first. Any member's server can fill that space with invites that their parents reject, while a moderator is neither joined nor invited | Marks name ranges beyond a gap |
+| A demoted moderator whose own change of the power levels waits keeps its level until a review ends. Its bans are stored and apply meanwhile | Events name their auth events. Clearing the pending state at each change would delay honest bans instead |
 
 Three older ones concern availability only. They are defects, but outside authentication, authorisation, cryptography and the use of libraries.
 

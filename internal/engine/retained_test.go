@@ -461,3 +461,22 @@ func TestMemberCannotRepeatARetainedInvite(t *testing.T) {
 		}
 	}
 }
+
+func TestBanAfterAGapIsForwardedOnceAndNotByItsOrigin(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		writer := f.servers["a"].newForger(roomID)
+		for name, expectedCount := range map[string]int{"a": 0, "b": 1} {
+			writer.sequence++
+			server, ban := f.servers[name], writer.signEvent(newBan("@owner:a", "@other:b"), event.ID{})
+			if count := inspectRoom(server, roomID, func(r *room) int {
+				for range 2 {
+					server.engine.applyEvent(r, ban, fromPeer)
+				}
+				return len(r.outgoing)
+			}); count != expectedCount {
+				t.Errorf("server %s forwards %d events, expected %d", name, count, expectedCount)
+			}
+		}
+	})
+}
