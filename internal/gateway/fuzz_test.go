@@ -47,6 +47,7 @@ func FuzzWebSocket(f *testing.F) {
 		stream = append(stream, ws.MustCompileFrame(ws.MaskFrame(fragment))...)
 	}
 	f.Add(stream)
+	f.Add(stream[:1])
 	f.Add(ws.MustCompileFrame(ws.NewBinaryFrame(keepAlive)))
 	f.Add(append([]byte{0x82, 0xff, 0x7f}, bytes.Repeat([]byte{0xff}, 11)...))
 	secrets := config.GenerateSecrets()
@@ -60,6 +61,7 @@ func FuzzWebSocket(f *testing.F) {
 			c := g.newConnection(server, binaryCodec{}, clock.Epoch)
 			g.startTask(c)
 			go c.run(t.Context())
+			go g.runIdleChecks(t.Context())
 			go func() {
 				_, _ = client.Write(append(ws.MustCompileFrame(ws.MaskFrame(ws.NewBinaryFrame(hello))), input...))
 			}()

@@ -128,11 +128,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 			g.accounts.removeIdle(g.options.Clock.Now())
 		}
 	})
-	g.tasks.Go(func() {
-		for g.options.Clock.Sleep(ctx, idleCheckInterval) == nil {
-			g.checkIdleTimes()
-		}
-	})
+	g.tasks.Go(func() { g.runIdleChecks(ctx) })
 
 	// The listener closes before the connections do, so that no device redials this server.
 	stopAccepting := context.AfterFunc(ctx, func() { _ = listener.Close() })
@@ -189,6 +185,12 @@ func (g *Gateway) finishTask(c *connection) {
 		g.metrics.connections.Dec()
 	}
 	g.tasks.Done()
+}
+
+func (g *Gateway) runIdleChecks(ctx context.Context) {
+	for g.options.Clock.Sleep(ctx, idleCheckInterval) == nil {
+		g.checkIdleTimes()
+	}
 }
 
 func (g *Gateway) checkIdleTimes() {
