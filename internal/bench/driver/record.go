@@ -91,6 +91,8 @@ type callChecker struct {
 // userState says whether a user can read the room.
 type userState struct {
 	hasJoined, isBanned bool
+	// isJoinMirrored is false if the join of the room may have had only one copy.
+	isJoinMirrored bool
 }
 
 func newCallChecker(c *call, timeline *check.Timeline) *callChecker {
@@ -165,6 +167,9 @@ func (c *callChecker) addDeviceRecord(device *check.Device, r *record) {
 		device.RecordJoinRequest(r.at, r.membership, c.call.getSlot(r.subject).IsSender)
 	case recordJoinReceipt:
 		device.RecordJoinReceipt(r.at, r.receipt)
+		if r.receipt.GetIsMirrored() {
+			c.updateUser(r.subject, func(user *userState) { user.isJoinMirrored = true })
+		}
 	case recordJoinRefusal:
 		device.RecordJoinRefusal(r.at)
 	case recordSnapshot:
@@ -203,7 +208,8 @@ func (c *callChecker) updateUser(stepIndex int, update func(*userState)) {
 	c.users[number] = user
 }
 
-// findReader returns the localpart of a member of the room on server.
+// findReader returns the localpart of a member of the room on server, if possible one whose join no
+// single disk loss can have undone.
 func (c *callChecker) findReader(server int) (localpart string, isFound bool) {
 	if server == c.call.Servers[0] {
 		return c.call.formatCreatorLocalpart(), true
@@ -212,8 +218,10 @@ func (c *callChecker) findReader(server int) (localpart string, isFound bool) {
 	defer c.mutex.Unlock()
 	for _, device := range c.call.script.Devices {
 		if user := c.users[device.User]; c.call.Slots[device.Slot].Server == server && user.hasJoined && !user.isBanned {
-			return c.call.formatLocalpart(device.User), true
+			if localpart, isFound = c.call.formatLocalpart(device.User), true; user.isJoinMirrored {
+				break
+			}
 		}
 	}
-	return "", false
+	return localpart, isFound
 }
