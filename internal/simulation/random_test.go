@@ -23,6 +23,11 @@ func TestResumeAfterASlowHandshakeGetsAFullLease(t *testing.T) {
 	simulateScenario(t, GenerateScenario(70392, SingleDisk))
 }
 
+// In this schedule a server's first user joins during a cut, and the only copy of that join is wiped.
+func TestFinalStateIsReadByAUserWhoseJoinSurvived(t *testing.T) {
+	simulateScenario(t, GenerateScenario(121690, SingleDisk))
+}
+
 func simulateSeeds(t *testing.T, profile Profile) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
