@@ -48,6 +48,8 @@ type sentPush struct {
 	ranges     []recordRange
 	size       int
 	isComplete bool
+	// isToCurrentMirror is false throughout a refill, whose last chunk must delay no receipt either.
+	isToCurrentMirror bool
 }
 
 // runPushes sends new records to the mirrors. Records that become durable during one pass share the
@@ -76,7 +78,7 @@ func (m *Mirror) runPushes(ctx context.Context) error {
 				return err
 			}
 			if pushed.size > 0 {
-				hasPushed, hasBacklog = true, hasBacklog || !pushed.isComplete
+				hasPushed, hasBacklog = hasPushed || pushed.isToCurrentMirror, hasBacklog || !pushed.isComplete
 			}
 		}
 		if hasPushed && !hasBacklog {
@@ -138,6 +140,7 @@ func (m *Mirror) pushChunk(s *session) (sentPush, error) {
 		m.mutex.Unlock()
 		return sentPush{}, nil
 	}
+	pushed.isToCurrentMirror = state.isCurrent
 	for _, next := range pushed.ranges {
 		state.sent[next.incarnation] = next.endIndex
 	}
