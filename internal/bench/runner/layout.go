@@ -47,9 +47,9 @@ type shard struct {
 // getNiceness favours a large call, whose threads are busier than those of the many small workers.
 func (s *shard) getNiceness() int {
 	if s.minThreadCount > sharedWorkerThreadCount {
-		return 2
+		return 8
 	}
-	return 10
+	return 16
 }
 
 func countPairs(call *plan.Call) int { return len(call.Slots) * call.CountSenders() }
