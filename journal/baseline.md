@@ -28,3 +28,18 @@ recovery and the accept loop.
 
 The host was contended during the baseline's first run. Two figures got worse. The median join is about 30 ms slower, which is
 the price of the [flush grid](server-speed.md). The leave storm takes 11% more deliveries; that was not traced.
+
+## Against commit a0c11d1
+
+Alternating runs on the same kind of machine. The host was contended during the first pair, in which both of the baseline's runs had violations. No other run had one.
+
+| Figure | Baseline | a0c11d1 |
+| --- | --- | --- |
+| `join-storm`: join p99, ms | Failed; 774; 897 | 737; 438; 451 |
+| join p50, ms | Failed; 88; 91 | 157; 121; 121 |
+| server cores | 5.82; 6.28; 6.65 | 3.83; 2.72; 2.83 |
+| generator cores | 7.72; 7.73; 8.11 | 5.58; 4.91; 4.94 |
+| `leave-storm`: key deliveries, thousands | Failed; 279; 275 | 312; 355; 345 |
+| server cores | 2.88; 2.69; 2.82 | 1.89; 1.68; 1.58 |
+
+The leave storm now takes a quarter more deliveries than the baseline. That was not traced.

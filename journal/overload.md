@@ -55,5 +55,9 @@ load of calls that are already running, so a machine that cannot carry those bre
 One join for each pass also held joins back on a machine that was busy and not saturated, as in `soak` on 8 cores. A worker of small calls now starts 8 for each
 pass. With the bound of 50 ms that let one run of `peak` break P5 in its ramp, so the bound is 20 ms. The two changes were not timed separately.
 
-At nice 10 the worker of a draining hall got 1 to 2 cores while it was 10 s behind, since 20 other workers had 4 runnable threads each. A worker of a large call now has nice 2.
+At nice 10 the worker of a draining hall got 1 to 2 cores while it was 10 s behind, since 20 other workers had 4 runnable threads each. A worker of a large call then got nice 2.
 In one pair of `peak` runs, nice 3 moved the hall's p99 from 1.8 to 1.3 s, and the meetings' from 0.3 to 0.9 s.
+
+That gave the workers too much. `peak` had passed 2 of 3 runs at c5247d7, with nice 5 and 10. With 2 and 10, six runs in a row on a contended host did not finish; in the three with a log, 5,000 to
+16,000 joins were pending, because the servers lagged first and the gates stayed open. Nice 8 and 16 keep the ratio between the workers, and a run with them passed just after the sixth, on the same machine. The governor's probe timeout came
+with nice 2, so the cause is not isolated. Nothing in the servers sheds joins for lack of CPU once their handshakes are done, which is the deeper defect.

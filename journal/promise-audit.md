@@ -286,3 +286,14 @@ stall of 3 s, about 10 s more without them mute every sender. Only resumes now r
 
 A stall of 3 s and the bound of 9 s leave about 1 s of the key validity. A storm of real resumes still extends the period, as
 [failures](../docs/failures.md) states. P2 holds: a pause selects its 60 s limit, and no renewal is sent while a lease is overdue.
+
+## Runs on commit 2449a04
+
+| Run | Result |
+| --- | --- |
+| The auditing model's two new scenarios, of 4,800 and 59,600 devices (`faults-audit-small`, `faults-audit-large`) | No violation, one seed each |
+| `faults`, three seeds | No violation |
+| 2,000 random schedules from seed 120001 | All pass. Before, 121690 failed: the final comparison read as a user whose only copy of the join was wiped. It now prefers a mirrored user |
+| 25 fuzz targets, 10 minutes each, on slightly earlier commits | No finding in a decoder. `FuzzWebSocket` hung at once because it ran no idle checks. `FuzzRestoreGraph` first ended in the fuzzer's own timeout, with no failing input, and passed with minimisation bounded |
+
+A model that wrote neither test change read both, and found them as strict.
