@@ -22,3 +22,14 @@ leave the device unable to tell.
 
 **Chosen: wait**, for at most 2 s, and say in the receipt (`is_mirrored`) whether a mirror has the event. The last row
 shows a side effect on the benchmark: it times replication from the acknowledgement, so with the wait most samples are zero.
+
+## Spacing the pushes
+
+Pushes are 10 ms apart, so that commits share a mirror's fsync. The chunks of a refill must not be.
+
+| Option | Result |
+| --- | --- |
+| One pacer for both mirrors, skipped after a pass that sent part of a refill | The last chunk delayed the other mirror's next receipt by up to 10 ms. |
+| The same, also skipped after the last chunk (commit 2449a04) | A refill switched off the other mirror's spacing: 24 or 25 pushes in 200 ms instead of 21. |
+| A goroutine and a pacer for each mirror | Not built: two timers for each interval, and a directory change could hand one link to both goroutines. |
+| **Chosen:** a due time for each mirror, and one timer | At most 21 pushes, and no special case in the loop. |

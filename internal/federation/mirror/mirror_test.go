@@ -69,29 +69,59 @@ func TestAcknowledgementWaitsForOneMirrorSync(t *testing.T) {
 	})
 }
 
+// requireSharedPushes commits on server a several times in each minPushInterval, and counts the pushes to mirrorName.
+func (f *testFederation) requireSharedPushes(mirrorName string) {
+	f.t.Helper()
+	const intervalCount, commitsPerInterval = 20, 5
+	var pushCount, mirroredCount atomic.Int64
+	f.interceptMessages(func(from, to string, _ federation.Lane, message *pb.MirrorMessage) bool {
+		if from == "a" && to == mirrorName && message.GetPush() != nil {
+			pushCount.Add(1)
+		}
+		return true
+	})
+	for range intervalCount * commitsPerInterval {
+		go func() {
+			if f.commit("a", "payload") {
+				mirroredCount.Add(1)
+			}
+		}()
+		time.Sleep(minPushInterval / commitsPerInterval)
+	}
+	time.Sleep(minPushInterval + roundTrip)
+	if pushCount.Load() > intervalCount+1 || mirroredCount.Load() != intervalCount*commitsPerInterval {
+		f.t.Errorf("%d pushes mirrored %d commits, expected %d for %d", pushCount.Load(), mirroredCount.Load(), intervalCount+1, intervalCount*commitsPerInterval)
+	}
+}
+
 func TestFrequentCommitsSharePushes(t *testing.T) {
 	runFederation(t, 2, func(f *testFederation) {
-		const intervalCount, commitsPerInterval = 10, 5
 		time.Sleep(time.Second)
-		var pushCount, mirroredCount atomic.Int64
-		f.interceptMessages(func(_, _ string, _ federation.Lane, message *pb.MirrorMessage) bool {
-			if message.GetPush() != nil {
-				pushCount.Add(1)
-			}
-			return true
-		})
-		for range intervalCount * commitsPerInterval {
-			go func() {
-				if f.commit("a", "payload") {
-					mirroredCount.Add(1)
-				}
-			}()
-			time.Sleep(minPushInterval / commitsPerInterval)
+		f.requireSharedPushes("b")
+	})
+}
+
+func TestFrequentCommitsSharePushesWhileTheOtherMirrorRefills(t *testing.T) {
+	runFederation(t, 3, func(f *testFederation) {
+		f.commitMirrored("a", makePayloads("old", 2*maxLiveLag, 6000)...)
+		time.Sleep(time.Second)
+		f.wipe("b")
+		f.start("b")
+		f.requireSharedPushes("c")
+		if f.servers["a"].ListMirrors()[0].GetLagRecordCount() == 0 {
+			t.Error("the refill ended before the commits")
 		}
-		time.Sleep(minPushInterval + roundTrip)
-		if pushCount.Load() > intervalCount+1 || mirroredCount.Load() != intervalCount*commitsPerInterval {
-			t.Errorf("%d pushes mirrored %d commits, expected %d for %d", pushCount.Load(), mirroredCount.Load(), intervalCount+1, intervalCount*commitsPerInterval)
-		}
+	})
+}
+
+func TestLastChunkOfARefillDelaysNoAcknowledgement(t *testing.T) {
+	runFederation(t, 2, func(f *testFederation) {
+		f.commitMirrored("a", "old")
+		f.wipe("b")
+		f.start("b")
+		// The inventory of b arrives after oneWayDelay, and one chunk refills it.
+		time.Sleep(oneWayDelay + time.Millisecond)
+		f.requireCommit(true, roundTrip, roundTrip)
 	})
 }
 

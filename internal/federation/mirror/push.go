@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// minPushInterval makes a busy server's commits share a push, which costs each mirror an fsync. It
-	// delays only receipts, and does not apply between the chunks of a refill.
+	// delays only receipts, and does not follow any chunk of a refill.
 	minPushInterval = 10 * time.Millisecond
 	pushChunkSize   = 256 << 10
 	// pushWindowSize and maxUnacknowledgedPushCount bound what is in flight to one mirror.
@@ -33,6 +34,8 @@ type pushState struct {
 	// sentVersion is the ownLog.earlierVersion of the latest push that completed the copy, or -1.
 	sentVersion int
 	isLive      bool
+	// nextPushAt is the earliest time of the next push.
+	nextPushAt clock.Time
 	// inFlight has the unacknowledged pushes, oldest first. They all took the same lane.
 	inFlight          []sentPush
 	inFlightSize      int
@@ -48,43 +51,53 @@ type sentPush struct {
 	ranges     []recordRange
 	size       int
 	isComplete bool
-	// isToCurrentMirror is false throughout a refill, whose last chunk must delay no receipt either.
-	isToCurrentMirror bool
 }
 
-// runPushes sends new records to the mirrors. Records that become durable during one pass share the
-// next push.
+// runPushes sends new records to each mirror whose next push is due. Records that become durable
+// before then share that push.
 func (m *Mirror) runPushes(ctx context.Context) error {
-	pacer := &clock.Pacer{Clock: m.options.Clock, Interval: minPushInterval}
+	// One timer serves all mirrors, because a new nextPushAt is later than every existing one.
+	var isTimerSet atomic.Bool
+	handleTimer := func() {
+		isTimerSet.Store(false)
+		m.pushSignal.raise()
+	}
+	stopTimer := func() {}
+	defer func() { stopTimer() }()
 	for {
 		if err := m.pushSignal.wait(ctx); err != nil {
 			return err
 		}
-		if err := pacer.WaitUntilDue(ctx); err != nil {
-			return err
+		now := m.options.Clock.Now()
+		due, nextDelay := m.appendDueMirrors(make([]*session, 0, MirrorCount), now)
+		if nextDelay > 0 && !isTimerSet.Swap(true) {
+			stopTimer = clock.AfterFunc(m.options.Clock, nextDelay, handleTimer)
 		}
-		m.mutex.Lock()
-		var targets []*session
-		for _, name := range m.chosen {
-			if m.isReachable(name) {
-				targets = append(targets, m.sessions[name])
-			}
-		}
-		m.mutex.Unlock()
-		hasPushed, hasBacklog := false, false
-		for _, target := range targets {
-			pushed, err := m.pushChunk(target)
-			if err != nil {
+		for _, s := range due {
+			if err := m.pushChunk(s, now); err != nil {
 				return err
 			}
-			if pushed.size > 0 {
-				hasPushed, hasBacklog = hasPushed || pushed.isToCurrentMirror, hasBacklog || !pushed.isComplete
-			}
-		}
-		if hasPushed && !hasBacklog {
-			pacer.RecordRound(m.options.Clock.Now())
 		}
 	}
+}
+
+// appendDueMirrors appends the reachable mirrors that may be sent a push now. nextDelay is the time
+// until the first of the other reachable ones may, or zero if there is none.
+func (m *Mirror) appendDueMirrors(due []*session, now clock.Time) (_ []*session, nextDelay time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, name := range m.chosen {
+		if !m.isReachable(name) {
+			continue
+		}
+		s := m.sessions[name]
+		if delay := s.push.nextPushAt.Sub(now); delay <= 0 {
+			due = append(due, s)
+		} else if nextDelay == 0 || delay < nextDelay {
+			nextDelay = delay
+		}
+	}
+	return due, nextDelay
 }
 
 // requestPushes makes every durable record due. It needs m.mutex.
@@ -100,14 +113,13 @@ func (m *Mirror) isReachable(name string) bool {
 }
 
 // pushChunk sends s at most one push, so that a refill delays the other mirror by one chunk at most.
-// It returns the zero sentPush if it sent none.
-func (m *Mirror) pushChunk(s *session) (sentPush, error) {
+func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	state := &s.push
 	m.mutex.Lock()
 	// Before recovery has ended, the local log may be only a part of the whole.
 	if !m.isRecovered() || state.sent == nil || state.inFlightSize >= pushWindowSize || len(state.inFlight) >= maxUnacknowledgedPushCount {
 		m.mutex.Unlock()
-		return sentPush{}, nil
+		return nil
 	}
 	version := m.log.earlierVersion
 	missing := m.log.listMissing(state.sent, state.sentVersion != version)
@@ -121,12 +133,12 @@ func (m *Mirror) pushChunk(s *session) (sentPush, error) {
 	isUpToDate := state.sentVersion == version && (missingCount == 0 || state.isCurrent && state.sent[m.options.Incarnation] >= m.dueCount)
 	m.mutex.Unlock()
 	if mustWait || isUpToDate {
-		return sentPush{}, nil
+		return nil
 	}
 
 	runs, size, err := m.readChunk(store.OwnLog, missing, pushChunkSize)
 	if err != nil {
-		return sentPush{}, err
+		return err
 	}
 	pushed := sentPush{size: size}
 	for index, run := range runs {
@@ -138,21 +150,23 @@ func (m *Mirror) pushChunk(s *session) (sentPush, error) {
 	if len(runs) == 0 && missingCount > 0 {
 		m.stopPushes(s, fmt.Sprintf("record %d of segment %x is missing or larger than %d bytes", missing[0].firstIndex, missing[0].incarnation, maxRecordSize))
 		m.mutex.Unlock()
-		return sentPush{}, nil
+		return nil
 	}
-	pushed.isToCurrentMirror = state.isCurrent
 	for _, next := range pushed.ranges {
 		state.sent[next.incarnation] = next.endIndex
 	}
 	state.inFlight, state.inFlightSize, state.inFlightLane = append(state.inFlight, pushed), state.inFlightSize+size, lane
 	if pushed.isComplete {
+		if state.isLive {
+			state.nextPushAt = now.Add(minPushInterval)
+		}
 		state.sentVersion, state.isLive = version, true
 	} else {
 		m.pushSignal.raise()
 	}
 	m.mutex.Unlock()
 	s.send(lane, &pb.MirrorMessage{Body: &pb.MirrorMessage_Push{Push: &pb.MirrorPush{Runs: runs, IsComplete: pushed.isComplete}}})
-	return pushed, nil
+	return nil
 }
 
 // startPushes sets the position of s from its first inventory. It needs m.mutex.
