@@ -36,8 +36,8 @@ const maxNestingDepth = 16
 type codec interface {
 	// getOpCode returns the type of the WebSocket messages that carry frames.
 	getOpCode() ws.OpCode
-	// decodeFrame keeps no reference to encoded. Its errors are for the device.
-	decodeFrame(encoded []byte) (*pb.ClientFrame, error)
+	// decodeFrame returns a frame that is valid until the next use of input. Its errors are for the device.
+	decodeFrame(input *inboundFrame) (*pb.ClientFrame, error)
 	// writeFrame writes frame as one WebSocket message, and returns its size.
 	writeFrame(output *bufio.Writer, frame outboundFrame) (int, error)
 }
@@ -95,7 +95,15 @@ type binaryCodec struct{}
 
 func (binaryCodec) getOpCode() ws.OpCode { return ws.OpBinary }
 
-func (binaryCodec) decodeFrame(encoded []byte) (*pb.ClientFrame, error) {
+func (binaryCodec) decodeFrame(input *inboundFrame) (*pb.ClientFrame, error) {
+	if frame := input.decodeInPlace(); frame != nil {
+		return frame, nil
+	}
+	return unmarshalFrame(input.Bytes())
+}
+
+// unmarshalFrame decodes any binary frame, and keeps no reference to encoded.
+func unmarshalFrame(encoded []byte) (*pb.ClientFrame, error) {
 	for rest, count := encoded, 0; len(rest) > 0; {
 		field, wireType, size := protowire.ConsumeTag(rest)
 		if size > 0 && wireType != protowire.StartGroupType {
@@ -144,7 +152,8 @@ type jsonCodec struct{}
 
 func (jsonCodec) getOpCode() ws.OpCode { return ws.OpText }
 
-func (jsonCodec) decodeFrame(encoded []byte) (*pb.ClientFrame, error) {
+func (jsonCodec) decodeFrame(input *inboundFrame) (*pb.ClientFrame, error) {
+	encoded := input.Bytes()
 	// A message is two objects, so this bounds what decoding allocates, with room for braces in strings.
 	if bytes.Count(encoded, []byte("{")) > 4*maxFrameMessageCount {
 		return nil, errTooManyMessages

@@ -25,7 +25,7 @@ func FuzzDecodeFrame(f *testing.F) {
 	f.Add([]byte(`{"stamp":{"sentAtUs":"1"},"messages":[{"keyBundle":{"recipients":[1,2],"ciphertexts":"AAAA"}}]}`))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		for name, codec := range codecs {
-			frame, err := codec.decodeFrame(input)
+			frame, err := codec.decodeFrame(&inboundFrame{Buffer: *bytes.NewBuffer(input)})
 			if len(frame.GetMessages()) > maxFrameMessageCount {
 				t.Fatalf("%s decoded %d messages", name, len(frame.GetMessages()))
 			}

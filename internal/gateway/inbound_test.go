@@ -29,7 +29,7 @@ func FuzzDecodeInPlace(f *testing.F) {
 		frame.Reset()
 		frame.Write(encoded)
 		if actual := frame.decodeInPlace(); actual != nil {
-			if expected, err := (binaryCodec{}).decodeFrame(encoded); err != nil || !proto.Equal(actual, expected) {
+			if expected, err := unmarshalFrame(encoded); err != nil || !proto.Equal(actual, expected) {
 				t.Errorf("decoded %v, expected %v with error %v", actual, expected, err)
 			}
 		}

@@ -117,20 +117,11 @@ func (r *reader) handleFragment(ctx context.Context, header ws.Header) (messageC
 	r.gateway.metrics.framesReceived.Inc()
 	r.gateway.metrics.bytesReceived.Add(float64(r.frame.Len()))
 	defer r.releaseFrame()
-	frame, err := r.decodeFrame()
+	frame, err := r.codec.decodeFrame(r.frame)
 	if err != nil {
 		return 0, err
 	}
 	return len(frame.GetMessages()), r.handleFrame(ctx, frame)
-}
-
-func (r *reader) decodeFrame() (*pb.ClientFrame, error) {
-	if r.codec.getOpCode() == ws.OpBinary {
-		if frame := r.frame.decodeInPlace(); frame != nil {
-			return frame, nil
-		}
-	}
-	return r.codec.decodeFrame(r.frame.Bytes())
 }
 
 func (r *reader) releaseFrame() {
