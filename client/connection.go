@@ -16,6 +16,7 @@ import (
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -215,7 +216,8 @@ func (c *connection) takeFrame(buffer *bytes.Buffer) (frame []byte, extendsLease
 		return nil, false
 	}
 	buffer.Grow(bytes.MinRead + min(c.queuedSize, maxBatchSize))
-	frame = appendStamp(buffer.AvailableBuffer(), c.echo.CreateStamp(c.owner.clock.Now()))
+	stamp := c.echo.CreateStamp(c.owner.clock.Now())
+	frame = wire.AppendStamp(buffer.AvailableBuffer(), stamp.SentAtUs, stamp.NotBeforeUs)
 	for count := 0; len(c.queue) > 0 && count < maxBatchMessageCount && len(frame) < maxBatchSize; count++ {
 		next := c.queue[0]
 		c.queue, c.queuedSize = c.queue[1:], c.queuedSize-len(next.encoded)

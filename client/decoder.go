@@ -33,11 +33,10 @@ var frameDecoders = sync.Pool{New: func() any { return new(frameDecoder) }}
 // its application data and its messages without a roster stay valid.
 func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
 	fields := wire.Fields(d.input.Bytes())
-	stamp := fields.ReadBytes(stampField)
-	d.stamp = pb.Stamp{SentAtUs: int64(stamp.ReadVarint(1)), NotBeforeUs: int64(stamp.ReadVarint(2))}
+	hasStamp := fields.ReadStamp(&d.stamp)
 	d.frame = pb.ServerFrame{Stamp: &d.stamp, Messages: d.frame.Messages[:0]}
 	hasRoster := false
-	for encoded := fields.ReadBytes(messagesField); encoded != nil; encoded = fields.ReadBytes(messagesField) {
+	for encoded := fields.ReadBytes(wire.MessagesField); encoded != nil; encoded = fields.ReadBytes(wire.MessagesField) {
 		message := &d.message
 		if !hasRoster && d.decodeRoster(encoded) {
 			hasRoster = true
@@ -49,8 +48,8 @@ func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
 		}
 		d.frame.Messages = append(d.frame.Messages, message)
 	}
-	d.frame.Keys, d.frame.AcknowledgeKeys = fields.ReadBytes(3), fields.ReadVarint(4) != 0
-	if stamp != nil && len(stamp) == 0 && len(fields) == 0 {
+	d.frame.Keys, d.frame.AcknowledgeKeys = fields.ReadBytes(wire.KeysField), fields.ReadVarint(wire.AcknowledgeKeysField) != 0
+	if hasStamp && len(fields) == 0 {
 		return &d.frame, nil
 	}
 	frame := new(pb.ServerFrame)

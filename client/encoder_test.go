@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -17,7 +18,7 @@ func TestEncodingEqualsMarshal(t *testing.T) {
 			{Body: &pb.ClientMessage_KeyAcknowledgement{KeyAcknowledgement: &pb.KeyAcknowledgement{KeyCount: uint64(value)}}},
 			{Body: &pb.ClientMessage_KeepAlive{KeepAlive: &pb.KeepAlive{}}},
 		}})
-		if encoded := appendKeepAlive(appendAcknowledgement(appendStamp(nil, stamp), uint64(value))); err != nil || !bytes.Equal(encoded, expected) {
+		if encoded := appendKeepAlive(appendAcknowledgement(wire.AppendStamp(nil, stamp.SentAtUs, stamp.NotBeforeUs), uint64(value))); err != nil || !bytes.Equal(encoded, expected) {
 			t.Errorf("the frame for %d is %x, expected %x; error: %v", value, encoded, expected, err)
 		}
 	}

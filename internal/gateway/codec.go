@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -19,14 +20,6 @@ import (
 const (
 	binarySubprotocol = "rollcall.v1.proto"
 	jsonSubprotocol   = "rollcall.v1.json"
-)
-
-// Field numbers of ClientFrame and ServerFrame.
-const (
-	stampField           protowire.Number = 1
-	messagesField        protowire.Number = 2
-	keysField            protowire.Number = 3
-	acknowledgeKeysField protowire.Number = 4
 )
 
 // maxNestingDepth bounds the decoders' recursion. The schema nests three messages deep.
@@ -57,22 +50,14 @@ type outboundFrame struct {
 // appendPrefix appends the binary form of all but the keys' bytes and the messages, which must
 // follow in that order. Protobuf allows fields in any order.
 func (f outboundFrame) appendPrefix(output []byte) []byte {
-	const sentAtField, notBeforeField = 1, 2
-	var buffer [32]byte
-	stamp := appendVarintField(buffer[:0], sentAtField, uint64(f.sentAt))
-	stamp = appendVarintField(stamp, notBeforeField, uint64(f.notBefore))
-	output = protowire.AppendBytes(protowire.AppendTag(output, stampField, protowire.BytesType), stamp)
+	output = wire.AppendStamp(output, f.sentAt, f.notBefore)
 	if f.needsAcknowledgement {
-		output = appendVarintField(output, acknowledgeKeysField, 1)
+		output = wire.AppendVarint(output, wire.AcknowledgeKeysField, 1)
 	}
 	if len(f.keys) > 0 {
-		output = protowire.AppendVarint(protowire.AppendTag(output, keysField, protowire.BytesType), uint64(len(f.keys)))
+		output = wire.AppendHeader(output, wire.KeysField, len(f.keys))
 	}
 	return output
-}
-
-func appendVarintField(output []byte, field protowire.Number, value uint64) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(output, field, protowire.VarintType), value)
 }
 
 func checkFrameSize(size int) error {
@@ -115,7 +100,7 @@ func unmarshalFrame(encoded []byte) (*pb.ClientFrame, error) {
 		if size < 0 {
 			return nil, newInvalidError("the frame is not a ClientFrame: invalid protobuf wire format")
 		}
-		if rest = rest[size:]; field == messagesField {
+		if rest = rest[size:]; field == wire.MessagesField {
 			if count++; count > maxFrameMessageCount {
 				return nil, errTooManyMessages
 			}

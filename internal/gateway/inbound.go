@@ -41,31 +41,31 @@ const maxSlotCount = 8
 // the next use of f.
 func (f *inboundFrame) decodeInPlace() *pb.ClientFrame {
 	fields := wire.Fields(f.Bytes())
-	stamp := fields.ReadBytes(stampField)
-	f.stamp.SentAtUs, f.stamp.NotBeforeUs = int64(stamp.ReadVarint(1)), int64(stamp.ReadVarint(2))
+	if !fields.ReadStamp(&f.stamp) {
+		return nil
+	}
 	f.decoded.Stamp, f.decoded.Messages, f.slots = &f.stamp, f.decoded.Messages[:0], f.slots[:0]
 	for len(fields) > 0 && len(f.slots) < maxSlotCount {
-		message := wire.ExtendList(&f.slots).decodeMessage(fields.ReadBytes(messagesField))
+		message := wire.ExtendList(&f.slots).decodeMessage(fields.ReadBytes(wire.MessagesField))
 		if message == nil {
 			return nil
 		}
 		f.decoded.Messages = append(f.decoded.Messages, message)
 	}
-	if stamp == nil || len(stamp) > 0 || len(fields) > 0 {
+	if len(fields) > 0 {
 		return nil
 	}
 	return &f.decoded
 }
 
 func (s *messageSlot) decodeMessage(fields wire.Fields) *pb.ClientMessage {
-	const keepAliveField, bundleField, acknowledgementField = 6, 7, 9
-	message, body := &s.message, fields.ReadBytes(keepAliveField)
+	message, body := &s.message, fields.ReadBytes(wire.KeepAliveField)
 	if body != nil {
 		message = keepAliveMessage
-	} else if body = fields.ReadBytes(acknowledgementField); body != nil {
+	} else if body = fields.ReadBytes(wire.KeyAcknowledgementField); body != nil {
 		s.acknowledgement.KeyCount = body.ReadVarint(1)
 		s.acknowledgementBody.KeyAcknowledgement, message.Body = &s.acknowledgement, &s.acknowledgementBody
-	} else if body = fields.ReadBytes(bundleField); body != nil && decodeBundle(&body, &s.bundle) {
+	} else if body = fields.ReadBytes(wire.KeyBundleField); body != nil && decodeBundle(&body, &s.bundle) {
 		s.bundleBody.KeyBundle, message.Body = &s.bundle, &s.bundleBody
 	} else {
 		return nil

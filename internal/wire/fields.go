@@ -44,3 +44,21 @@ func (r *Fields) ReadBytes(number protowire.Number) Fields {
 	}
 	return nil
 }
+
+// AppendVarint appends an integer, a boolean or an enum. It omits a zero value, as proto.Marshal does.
+func AppendVarint(output []byte, number protowire.Number, value uint64) []byte {
+	if value == 0 {
+		return output
+	}
+	return protowire.AppendVarint(protowire.AppendTag(output, number, protowire.VarintType), value)
+}
+
+// AppendBytes appends a length-delimited field, even if value is empty.
+func AppendBytes(output []byte, number protowire.Number, value []byte) []byte {
+	return append(AppendHeader(output, number, len(value)), value...)
+}
+
+// AppendHeader appends the tag and the length of a length-delimited field, whose size bytes must follow.
+func AppendHeader(output []byte, number protowire.Number, size int) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(output, number, protowire.BytesType), uint64(size))
+}

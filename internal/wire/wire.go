@@ -1,6 +1,10 @@
-// Package wire bounds the memory that decoding a peer's protobuf message takes. An empty element has
-// 2 bytes on the wire and about 100 in memory, so a limit on bytes alone is 50 times too weak.
-// Fields decodes the most frequent messages with no allocation at all.
+// Package wire handles the protobuf messages for which the generated code is unsafe or too slow.
+//
+// Decode bounds the memory that decoding a peer's message takes. An empty element has 2 bytes on
+// the wire and about 100 in memory, so a limit on bytes alone is 50 times too weak.
+//
+// Fields and the Append functions read and write the most frequent messages with no allocation.
+// A caller of Fields must fall back to proto.Unmarshal if any input stays unread.
 package wire
 
 import (
