@@ -74,10 +74,10 @@ type connector struct {
 	// hasConnected is false while there can be no lease to lose, so a slow handshake needs no second one.
 	hasConnected bool
 	// lastErr is why the last connection or dial failed.
-	lastErr                   error
-	dialAt, keepAliveAt       clock.Time
-	timerAt, sleepingUntil    clock.Time
-	isTimerRunning, isStopped bool
+	lastErr                error
+	dialAt, keepAliveAt    clock.Time
+	timerAt, sleepingUntil clock.Time
+	isTimerRunning         bool
 	// stopSleep cancels the runChecks at sleepingUntil.
 	stopSleep func()
 }
@@ -91,7 +91,7 @@ func (c *connector) initialize(options *Options, observer *Observer, handler con
 func (c *connector) stop() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isStopped, c.sleepingUntil = true, 0
+	c.sleepingUntil = 0 // wakeBy then starts no timer.
 	c.stopSleep()
 	c.cancel()
 }
@@ -100,7 +100,7 @@ func (c *connector) stop() {
 func (c *connector) runChecks() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isStopped {
+	if c.ctx.Err() == nil {
 		now := c.clock.Now()
 		c.sleepUntil(now, min(c.checkConnection(now), c.checkTimer(now)))
 	}
