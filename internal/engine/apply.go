@@ -70,9 +70,6 @@ func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 	if err != nil {
 		return nil, err
 	}
-	if isExcludingKind(body) {
-		e.pushAuthority(r, body.Sender)
-	}
 	e.applyEvent(r, signed, fromLocal)
 	r.outgoing = append(r.outgoing, signed)
 	return signed, nil
@@ -80,15 +77,15 @@ func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 
 // applyEvent stores a verified event and updates the room. It is the only way in for events, from
 // every source. It ignores an event that would leave a gap in its stream or exceed its origin's
-// quota, unless it is awaited or retainable, and reports whether the event was new.
+// quota, unless it is awaited, and reports whether the event was new.
 func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) bool {
 	writer := e.ensureOrigin(r, applied.Stream.Origin)
 	sequence, mark := applied.Body.Sequence, writer.streams.GetMark(applied.Stream)
 	if sequence > mark.Applied+1 {
-		return e.applyAwaited(writer, applied, source) || e.applyRetainable(r, applied, source)
+		return e.applyAwaited(writer, applied, source)
 	}
 	if writer != r.own && !e.isWithinQuota(writer, applied) {
-		if e.applyAwaited(writer, applied, source) || e.applyRetainable(r, applied, source) {
+		if e.applyAwaited(writer, applied, source) {
 			return true
 		}
 		e.options.Metrics.refusedEvents.WithLabelValues(writer.peer.Name).Inc()
@@ -196,7 +193,9 @@ func (e *Engine) applyContent(writer *origin, applied *event.Event, source event
 		if !e.readiness.isRecovered {
 			hasTime = hasUnlimitedTime // Nothing is served before the mirrors are replayed.
 		}
-		e.applyStateChanges(r, r.control.add(applied, source == fromLocal, hasTime))
+		changes := r.control.add(applied, source == fromLocal, hasTime)
+		r.control.exclusions.observeEvent(applied)
+		e.applyStateChanges(r, append(changes, r.control.takeChanges()...))
 		if r.control.hasWork() {
 			e.markTimed(r)
 		}
@@ -237,6 +236,9 @@ func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
 	if mayExclude {
 		r.roster.HideExcluded()
 		r.mayExcludeOwn = true
+	}
+	if e.advanceRelay(r) {
+		e.markTimed(r)
 	}
 	if mayAdmitAny || wasParticipant != r.own.isParticipant {
 		for _, o := range r.origins {

@@ -8,7 +8,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
-// A background load drops the peers' messages, which may include a ban. P4: until the peers have repeated
+// A background load drops the peers' messages other than exclusions. Until the peers have repeated
 // them, the room gives no device a snapshot, and so no key, and answers no API request.
 
 // maxRoomCatchUpDuration replaces limits.RecoveryTimeout for a peer that has answered, and whose events are

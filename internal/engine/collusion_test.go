@@ -37,9 +37,13 @@ func (s *testServer) measureGraphSize(roomID string) int {
 	time.Sleep(time.Second)
 	defer synctest.Wait()
 	return inspectRoom(s, roomID, func(r *room) int {
+		// A rebuild keeps the exclusions, which an earlier call has released.
+		newExclusionRestore(r.control.exclusions, store.Room{HasProofLinks: true}, r.control).advanceRestore(hasUnlimitedTime)
 		sizeBefore, usage := readHeapSize(), r.control.usage
 		s.engine.closeGraph(r, r.control)
+		r.control.exclusions.releasePages()
 		r.control = newControlGraph(roomID)
+		s.engine.newExclusionTable(roomID).setGraph(r.control)
 		r.control.usage = usage
 		defer s.engine.startRebuild(r)
 		return sizeBefore - readHeapSize()
@@ -78,7 +82,7 @@ func TestAwaitedEventsStayWithinTheMemoryBound(t *testing.T) {
 				}
 				loadedSizes := make(chan int)
 				inspectRoom(a, roomID, func(*room) bool {
-					a.engine.loadInBackground(roomID, nil, func(stored store.Room, _ *controlGraph, _ *controlReader) error {
+					a.engine.loadInBackground(roomID, func(stored store.Room, _ *controlGraph, _ *controlReader) error {
 						size := 0
 						for _, loaded := range stored.ControlEvents {
 							size += len(loaded.Signed.Body)
@@ -211,11 +215,11 @@ func TestWaitingBanAppliesAfterARebuildAtTheCacheLimit(t *testing.T) {
 		roomID, _ := f.startCall(abc[:2])
 		f.muteServer("a")
 		b := f.servers["b"]
-		inspectRoom(b, roomID, func(r *room) bool { r.control.budget.sizes["a"] = maxCachedSize - 1; return true })
+		inspectRoom(b, roomID, func(r *room) bool { r.control.cachedSizes["a"] = maxCachedSize - 1; return true })
 		ban := newMemberEvent("@owner:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
 		must(0, f.injectEvents("a", "b", roomID, f.servers["a"].newForger(roomID).signEvent(ban, event.ID{})))
 		b.rebuildGraph(roomID)
-		if count := inspectRoom(b, roomID, func(r *room) int { return r.control.exclusions["@u:a"] }); count != 1 {
+		if count := b.countExclusions(roomID); count != 1 || !b.isExcluded(roomID, "@u:a") {
 			t.Errorf("%d waiting bans apply, expected 1", count)
 		}
 	})

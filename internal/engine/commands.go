@@ -234,7 +234,7 @@ func (e *Engine) RemoveFromCall(ctx context.Context, roomID, userID, targetID, d
 			if isMatch {
 				matchCount++
 			}
-			if isMatch || (entry.UserID == targetID && r.control.GetRemovalReason(targetID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) {
+			if isMatch || (entry.UserID == targetID && r.control.getExclusion(targetID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) {
 				removal.MembershipPrefixes = append(removal.MembershipPrefixes, entry.ID.GetPrefix())
 			}
 		}

@@ -22,17 +22,11 @@ type controlGraph struct {
 	cache *paged.Cache
 	// waiting and cached are nil while every event is attached.
 	waiting *waitingSet
-	// cached has the waiting events that fit budget or are retained. The others are only in the store.
-	cached map[waitingIndex]*cachedEvent
-	budget *cacheBudget
-	// moderationCount counts the elements of cached that have isModeration.
-	moderationCount int
-	// pending is the result of the last review, and of the calls of startModeration since.
-	pending roomgraph.PendingState
-	// exclusions counts the authorised bans and kicks by ShortenUserID. The Graph indexes the removals.
-	exclusions map[string]int
-	// review is nil unless one is due or in progress.
-	review *exclusionReview
+	cached  map[waitingIndex]*event.Event
+	// cachedSizes is Engine.cachedSizes, and nil until adoptGraph.
+	cachedSizes map[string]int
+	// exclusions is nil until the graph is built.
+	exclusions *exclusionTable
 
 	// changes has those of the resolved state, and one of TypeCallRemoval if exclusions changed, until takeChanges.
 	changes []roomgraph.Change
@@ -93,7 +87,7 @@ func (g *controlGraph) add(added *event.Event, isLocal bool, hasTime func() bool
 		g.enqueueEvent(added)
 	}
 	if index := g.waiting.findEvent(added.ID); index != 0 {
-		g.cacheEvent(index, added, 0)
+		g.cacheEvent(index, added)
 	}
 	return g.takeChanges()
 }
@@ -141,7 +135,7 @@ func (g *controlGraph) canAdvance() bool {
 
 // hasWork reports whether the graph needs advanceGraph.
 func (g *controlGraph) hasWork() bool {
-	return g.canAdvance() || g.isStale() || g.isBusy() || g.isReserved() || g.review != nil
+	return g.canAdvance() || g.isStale() || g.isBusy() || g.isReserved()
 }
 
 // attachReady attaches events while hasTime holds. unstored is nil, or an event that the store may lack.
@@ -164,8 +158,8 @@ func (g *controlGraph) releaseEmptyWaitingSet() {
 
 // readEvent returns nil only if the store has failed.
 func (g *controlGraph) readEvent(index waitingIndex, unstored *event.Event) *event.Event {
-	if cached := g.cached[index]; cached != nil && cached.Event != nil {
-		return cached.Event
+	if cached := g.cached[index]; cached != nil {
+		return cached
 	}
 	if id := g.waiting.events.At(index).id; unstored == nil || unstored.ID != id {
 		return g.findStored(id)
@@ -192,8 +186,8 @@ func (g *controlGraph) attach(next *event.Event, index waitingIndex) {
 		g.adjustCharge(next, -1)
 	}
 	g.changes = append(g.changes, result.Changes...)
-	g.evictEvent(index, next.Body)
-	g.scheduleReview()
+	g.evictEvent(index)
+	g.exclusions.observeAttached(next)
 }
 
 // canAttach reports whether add would attach candidate at once.
@@ -214,7 +208,7 @@ func (g *controlGraph) restoreSuspendedEvent(id event.ID) {
 // those of the room's previous graph.
 func (e *Engine) adoptGraph(r *room) {
 	graph := r.control
-	graph.changes, graph.taskCounts = nil, &e.taskCounts
+	graph.changes, graph.taskCounts, graph.cachedSizes = nil, &e.taskCounts, e.cachedSizes
 	graph.EnablePaging(e.graphPages)
 	e.graphPages.Trim()
 	graph.findStored, graph.chargePending = func(id event.ID) *event.Event { return e.findControlEvent(r.hash, id) }, e.chargePending
@@ -236,8 +230,8 @@ func (e *Engine) chargePending(serverName string, size int) {
 func (e *Engine) closeGraph(r *room, graph *controlGraph) {
 	graph.endTask()
 	graph.ReleasePages()
-	for _, cached := range graph.cached {
-		graph.budget.releaseSpace(cached.Event)
+	for index := range graph.cached {
+		graph.evictEvent(index)
 	}
 	if graph.waiting != nil {
 		graph.waiting.releasePages()
@@ -263,7 +257,6 @@ func (e *Engine) advanceGraph(r *room) bool {
 		r.control.endReservation()
 		e.resumeParkedJoins()
 	}
-	r.control.advanceReview(e.limitHoldTime(tickAttachTime / 2))
 	e.applyStateChanges(r, r.control.advance(e.limitHoldTime(tickAttachTime)))
 	e.markDirty(r)
 	e.checkEntry(r)

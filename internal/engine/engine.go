@@ -107,7 +107,6 @@ type Engine struct {
 	// loaders are the goroutines of background loads, which mediumLoadGate or largeLoadGate admits.
 	loaders                       sync.WaitGroup
 	mediumLoadGate, largeLoadGate gate
-	cacheBudget                   cacheBudget
 	// releasedNumber is the number of the last batch whose effects have run.
 	releasedNumber atomic.Uint64
 
@@ -135,6 +134,12 @@ type Engine struct {
 	graphPages *paged.Cache
 	// unloadedCharges is the part of each peer's pendingSize that unloaded rooms account for.
 	unloadedCharges map[store.RoomHash][]waitingOrigin
+	// cachedSizes counts the bytes of each origin's waiting events that are in memory.
+	cachedSizes map[string]int
+	// reviewedPeers has the peers with dueProofSets.
+	reviewedPeers []*peer
+	// proofMessageCount numbers the proof requests and the relayed pages.
+	proofMessageCount uint64
 	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
 	dirtyRooms []*room
 	timedRooms map[*room]struct{}
@@ -225,7 +230,7 @@ func New(options Options) (*Engine, error) {
 		loads:               make(map[string]*roomLoad),
 		mediumLoadGate:      make(gate, maxMediumLoadCount),
 		largeLoadGate:       make(gate, maxLargeLoadCount),
-		cacheBudget:         cacheBudget{sizes: make(map[string]int)},
+		cachedSizes:         make(map[string]int),
 	}
 	e.self = e.ensurePeer(options.ServerName)
 	e.self.incarnation = options.Incarnation
@@ -379,6 +384,7 @@ func (e *Engine) runTimers() error {
 			delete(e.timedRooms, timed)
 		}
 	}
+	e.advanceReviews()
 	if e.now >= e.nextForwardingAt {
 		e.nextForwardingAt = e.now.Add(comparisonInterval)
 		e.scheduleForwarding()
@@ -404,6 +410,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 	}
 	isAttaching, isHashing, isRefusing := e.advanceGraph(r), e.advanceDigests(r), e.advanceRevocations(r)
 	isEntering, isProbing, isFetching := e.advanceEntry(r), e.advanceProbe(r), e.advanceFetch(r)
-	isCatchingUp := e.advanceRoomCatchUp(r)
-	return e.advanceForwardedRenewals(r) || isCatchingUp || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching
+	isCatchingUp, isRelaying := e.advanceRoomCatchUp(r), e.advanceRelay(r)
+	return e.advanceForwardedRenewals(r) || isCatchingUp || isRelaying || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching
 }

@@ -2,13 +2,300 @@ package engine
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// lockoutDelay is the limit of P4.
+const lockoutDelay = 15 * time.Second
+
+func (d *testDevice) expectValidKey(phase string) {
+	f := d.server.federation
+	f.t.Helper()
+	if age := f.clock.Now().Sub(d.getView().homeConfirmation); age >= limits.KeyFreshness {
+		f.t.Errorf("%s: the home server's confirmation of %s is %v old, expected less than %v", phase, d.userID, age, limits.KeyFreshness)
+	}
+}
+
+func newBan(sender, target string) *pb.Event {
+	return newMemberEvent(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
+}
+
+// Server a has the creator but no device, so that its own confirmation limits no key.
+func TestBanAppliesWithoutBeingCachedOrStored(t *testing.T) {
+	for name, obstructBan := range map[string]func(*room, *forger){
+		"not cached":  func(r *room, _ *forger) { r.control.cachedSizes["a"] = maxCachedSize },
+		"not stored":  func(r *room, _ *forger) { r.findOrigin("a").peer.pendingSize = maxPendingSize },
+		"after a gap": func(_ *room, writer *forger) { writer.sequence++ },
+	} {
+		runFederation(t, abm, func(f *testFederation) {
+			roomID, devices := f.startCall(abm)
+			devices[0].leave()
+			time.Sleep(time.Second)
+			b, writer := f.servers["b"], f.servers["a"].newForger(roomID)
+			inspectRoom(b, roomID, func(r *room) bool { obstructBan(r, writer); return true })
+			f.dropMessages("b", "a")
+			f.dropMessages("b", "m")
+			parent := f.servers["m"].newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0]
+			gapLength := int(writer.sequence)
+			ban := writer.signEvent(newBan("@owner:a", "@u:m"), parent.ID)
+			unban := writer.signEvent(newMemberEvent("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, ""), ban.ID)
+			must(0, f.injectEvents("a", "b", roomID, ban, ban))
+			f.expectRoster(roomID, abm[1:2], "@u:b")
+			time.Sleep(lockoutDelay)
+			f.expectRoster(roomID, abm[1:2], "@u:b")
+			devices[1].expectValidKey(name)
+
+			writer.sequence = 0
+			must(0, f.injectEvents("a", "b", roomID, append(writer.signJoins(gapLength, parent.ID), parent, ban, unban, ban)...))
+			if count := b.countExclusions(roomID); count != 0 {
+				t.Errorf("%s: %d exclusions remain after the unban, expected none", name, count)
+			}
+			b.expectNoProofs(roomID)
+		})
+	}
+}
+
+// Server a keeps renewing, but its answer or its backlog does not arrive within the catch-up.
+func TestBanDuringALoadAppliesWithoutTheCatchUp(t *testing.T) {
+	for name, hasAnswered := range map[string]bool{"no answer": false, "slow fetch": true} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			roomID, devices := f.startCall(abc[:2])
+			b, sender := f.servers["b"], devices[1]
+			banned := b.join("banned", roomID)
+			devices[0].leave()
+			time.Sleep(time.Second)
+			release := b.restartWithBlockedLoad(roomID)
+			sender.connect(true)
+			banned.connect(true)
+			time.Sleep(2 * limits.ResumeGrace)
+			ban := f.servers["a"].signNext(roomID, newBan("@owner:a", banned.userID))
+			must(0, f.injectEvents("a", "b", roomID, ban))
+			f.dropMessages("b", "a")
+			release()
+			inspectRoom(b, roomID, func(r *room) bool {
+				if remote := r.findOrigin("a"); hasAnswered {
+					remote.hasStated = true
+					b.engine.raiseStatedMark(remote, ban)
+				}
+				return true
+			})
+			time.Sleep(maxRoomCatchUpDuration + time.Second)
+			sender.expectValidKey(name)
+			f.expectRoster(roomID, abc[1:2], "@u:b")
+		})
+	}
+}
+
+// Every server is honest in both cases.
+func TestEventsOfTheCreatorsServerThatDoNotApplyMuteNobody(t *testing.T) {
+	for name, injectFault := range map[string]func(*testFederation, *forger){
+		"a slow fetch of joins": func(f *testFederation, writer *forger) {
+			f.dropMessages("b", "a")
+			must(0, f.injectEvents("a", "b", writer.roomID, writer.signJoins(2, writer.server.listHeads(writer.roomID)...)[1]))
+		},
+		"a crash before the promotion of a ban's sender is fetched": func(f *testFederation, writer *forger) {
+			must(0, f.injectEvents("a", "b", writer.roomID, writer.signEvent(newBan("@u:a", "@other:b"), event.ID{})))
+			writer.server.crash()
+		},
+	} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			roomID, devices := f.startCall(abc[:2])
+			injectFault(f, f.servers["a"].newForger(roomID))
+			time.Sleep(time.Minute)
+			devices[1].expectValidKey(name)
+		})
+	}
+}
+
+func TestServerOfAKickedModeratorAffectsNobody(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a, ctx := f.servers["a"], context.Background()
+		roomID, devices := f.startCall(abm)
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
+		must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+		must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", ActionLeave, ""))
+		writer := f.servers["m"].newForger(roomID)
+		for range 2 {
+			must(0, f.injectEvents("m", "a", roomID, writer.signEvent(newBan("@u:m", "@u:a"), event.ID{})))
+			writer.sequence++
+		}
+		time.Sleep(lockoutDelay)
+		devices[0].expectValidKey("after the kick")
+		f.expectRoster(roomID, abm[:2], "@u:a", "@u:b")
+	})
+}
+
+// A moderator's server sends one server a ban after a gap that it never fills.
+func TestBanAfterAGapReachesEveryServerAndEndsWithItsAuthority(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a, ctx := f.servers["a"], context.Background()
+		roomID, _ := f.startCall(abm)
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
+		writer := f.servers["m"].newForger(roomID)
+		writer.sequence++
+		must(0, f.injectEvents("m", "a", roomID, writer.signEvent(newBan("@u:m", "@u:b"), event.ID{})))
+		expectExclusionCount := func(expected int) {
+			t.Helper()
+			time.Sleep(time.Second)
+			for _, name := range abm[:2] {
+				if count := f.servers[name].countExclusions(roomID); count != expected {
+					t.Errorf("server %s has %d exclusions, expected %d", name, count, expected)
+				}
+			}
+		}
+		expectExclusionCount(1)
+		inspectRoom(a, roomID, func(r *room) bool { a.engine.startRebuild(r); return true })
+		expectExclusionCount(1)
+		f.expectRoster(roomID, abm[:2], "@u:a", "@u:m")
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 0))
+		expectExclusionCount(0)
+	})
+}
+
+func TestOnlyAuthorizedBansExceedTheBudgetsUpToTheControlQuota(t *testing.T) {
+	setControlQuota(t, 8192)
+	runFederation(t, abm, func(f *testFederation) {
+		roomID, _ := f.startCall(abm)
+		must(f.servers["a"].engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:m", 50))
+		time.Sleep(time.Second)
+		f.dropMessages("b", "a")
+		f.dropMessages("b", "m")
+		b, expectedCount := f.servers["b"], 0
+		inspectRoom(b, roomID, func(r *room) bool {
+			for _, name := range []string{"a", "m"} {
+				r.control.cachedSizes[name], r.findOrigin(name).peer.pendingSize = maxCachedSize, maxPendingSize
+			}
+			return true
+		})
+		for _, sender := range []string{"@unauthorised:m", "@u:m", "@owner:a"} {
+			writer := f.servers[event.GetServerName(sender)].newForger(roomID)
+			writer.sequence++
+			var bans []*event.Event
+			for size := 0; size < 2<<20; size += getCachedSize(bans[len(bans)-1]) {
+				bans = append(bans, writer.signEvent(newBan(sender, fmt.Sprintf("@%s%d:b", writer.server.name, len(bans))), event.ID{}))
+				if sender != "@unauthorised:m" {
+					expectedCount++
+				}
+			}
+			must(0, f.injectEvents(writer.server.name, "b", roomID, bans...))
+			if count := b.countExclusions(roomID); count != expectedCount {
+				t.Errorf("%d exclusions after the bans of %s, expected %d", count, sender, expectedCount)
+			}
+		}
+		if b.rebuildGraph(roomID); b.countExclusions(roomID) != expectedCount {
+			t.Fatalf("%d exclusions after a rebuild, expected %d", b.countExclusions(roomID), expectedCount)
+		}
+		if count := b.countStoredLinks(roomID); count != expectedCount || inspectRoom(b, roomID, func(r *room) bool { return r.control.waiting != nil }) {
+			t.Errorf("%d links are stored, expected %d and no waiting event", count, expectedCount)
+		}
+
+		writer := f.servers["m"].newForger(roomID)
+		for writer.sequence++; writer.sequence < 2000; {
+			must(0, f.injectEvents("m", "b", roomID, writer.signEvent(newBan("@u:m", "@other:b"), event.ID{})))
+		}
+		countNodes := func(r *room) int { return int(r.control.exclusions.sets[0].nodes.Len()) - 1 }
+		if count := inspectRoom(b, roomID, countNodes); count != int(originControlQuota) {
+			t.Errorf("%d bans of server m are kept, expected %d", count, originControlQuota)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+// A moderator's server sends server a a ban after a gap that it never fills, while server b is down.
+func TestBanAfterAGapSurvivesARestartAndReachesAnAbsentServer(t *testing.T) {
+	for _, hasParents := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasParents=", hasParents), func(t *testing.T) {
+			runFederation(t, abm, func(f *testFederation) {
+				a, b := f.servers["a"], f.servers["b"]
+				roomID, _ := f.startCall(abm)
+				must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:m", 50))
+				b.crash()
+				writer, parents := f.servers["m"].newForger(roomID), []event.ID{{}}
+				if writer.sequence++; hasParents {
+					parents = a.listHeads(roomID)
+				}
+				f.muteServer("m")
+				must(0, f.injectEvents("m", "a", roomID, writer.signEvent(newBan("@u:m", "@other:b"), parents...)))
+				time.Sleep(time.Second)
+				f.servers["m"].crash()
+				a.crash()
+				a.start()
+				b.start()
+				time.Sleep(10 * time.Second)
+				for _, server := range []*testServer{a, b} {
+					if !server.isExcluded(roomID, "@other:b") {
+						t.Errorf("server %s lacks the ban", server.name)
+					}
+				}
+			})
+		})
+	}
+}
+
+// Server b is cut off from the creator's server, and its fetches from the moderator's server do not finish.
+func TestPushedBanCarriesTheAuthorityOfItsSender(t *testing.T) {
+	for name, cachedSize := range map[string]int{"within the budget": 0, "beyond the budget": maxCachedSize} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				a, b, c, ctx := f.servers["a"], f.servers["b"], f.servers["c"], context.Background()
+				roomID, devices := f.startCall(abc)
+				b.join("banned", roomID)
+				devices[0].leave()
+				time.Sleep(time.Second)
+				must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+				time.Sleep(time.Second)
+				f.cut("a", "b")
+				f.dropMessages("b", "c")
+				inspectRoom(b, roomID, func(r *room) bool { r.control.cachedSizes["a"] = cachedSize; return true })
+				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@unrelated:a", ActionInvite, ""))
+				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@moderator:c", ActionInvite, ""))
+				must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:a", 100))
+				must(a.engine.SetPowerLevel(ctx, roomID, "@u:a", "@moderator:c", 50))
+				time.Sleep(time.Second)
+				must(c.engine.JoinRoom(ctx, roomID, "@moderator:c"))
+				must(c.engine.ChangeMember(ctx, roomID, "@moderator:c", "@banned:b", ActionBan, ""))
+				time.Sleep(linkDelay + viewDelay)
+				f.expectRoster(roomID, abc[1:2], "@u:b", "@u:c")
+				time.Sleep(lockoutDelay)
+				b.rebuildGraph(roomID)
+				if count := b.countExclusions(roomID); count != 1 {
+					t.Errorf("%d exclusions after a rebuild, expected 1", count)
+				}
+			})
+		})
+	}
+}
+
+// The first Mirror.Append orders this run's segment after the known ones, so it must follow the replay.
+func TestBanDuringALoadIsNotLoggedBeforeTheMirrorsAreReplayed(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		a, b := f.servers["a"], f.servers["b"]
+		release := b.restartWithBlockedLoad(roomID)
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@other:b", ActionBan, ""))
+		ban := inspectRoom(a, roomID, func(r *room) *event.Event { return a.engine.findControlEvent(r.hash, r.control.GetHeads()[0]) })
+		must(0, f.injectEvents("a", "b", roomID, ban))
+		release()
+		inspectRoom(b, roomID, func(*room) bool {
+			if e := b.engine; e.readiness.isRecovered || e.mirrorIndex != 0 || e.batch.record != nil {
+				t.Errorf("isRecovered is %t, mirrorIndex is %d and the open record has %d events, expected false, 0 and 0",
+					e.readiness.isRecovered, e.mirrorIndex, len(e.batch.record.GetEvents()))
+			}
+			return true
+		})
+		time.Sleep(time.Second)
+		if actual := inspectRoom(b, roomID, func(r *room) pb.RoomMembership { return r.control.GetMembership("@other:b") }); actual != pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+			t.Errorf("the membership is %v after the replay, expected a ban", actual)
+		}
+	})
+}
 
 // Server m keeps server b supplied with slow events. Server a, which lacks them, gets a new moderator.
 func TestBanByANewModeratorAppliesDuringALongResolution(t *testing.T) {
@@ -40,97 +327,32 @@ func newPromotion(sender, userID string) *pb.Event {
 	return &pb.Event{Sender: sender, Content: &pb.Event_PowerLevels{PowerLevels: &pb.PowerLevels{Users: map[string]int64{userID: 50}}}}
 }
 
-func TestWaitingBanFollowsTheAuthorityOfItsSender(t *testing.T) {
-	for name, test := range map[string]struct {
-		promoter                             string
-		isAttached, isRebuilt, isDemotedNext bool
-		expectedCount                        int
-	}{
-		"attached promotion":          {promoter: "@owner:a", isAttached: true, expectedCount: 1},
-		"waiting promotion":           {promoter: "@owner:a", expectedCount: 1},
-		"waiting promotion, reloaded": {promoter: "@owner:a", isRebuilt: true, expectedCount: 1},
-		"unauthorised promotion":      {promoter: "@u:a"},
-		"demotion":                    {promoter: "@owner:a", isAttached: true, isDemotedNext: true},
-	} {
-		runFederation(t, abm, func(f *testFederation) {
-			roomID, _ := f.startCall(abm)
-			f.muteServer("a")
-			b, writer := f.servers["b"], f.servers["a"].newForger(roomID)
-			injectEvent := func(body *pb.Event, isAttached bool) {
-				parents := []event.ID{{}}
-				if isAttached {
-					parents = b.listHeads(roomID)
-				}
-				must(0, f.injectEvents("a", "b", roomID, writer.signEvent(body, parents...)))
-				time.Sleep(2 * tickInterval)
+func TestPeersRemovalOfOwnDevicesIsNotKept(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		writer := f.servers["a"].newForger(roomID)
+		for expectedCount, target := range []string{"@owner:a", "@other:a", ""} {
+			removal := &pb.Event{Sender: "@owner:a", Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{UserId: target}}}
+			must(0, f.injectEvents("a", "b", roomID, writer.signEvent(removal, event.ID{})))
+			if count := f.servers["b"].countExclusions(roomID); count != expectedCount {
+				t.Errorf("%d exclusions after a removal of %q, expected %d", count, target, expectedCount)
 			}
-			injectEvent(newMemberEvent("@u:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, ""), false)
-			injectEvent(newPromotion(test.promoter, "@u:a"), test.isAttached)
-			if test.isDemotedNext {
-				injectEvent(newPromotion("@owner:a", "@other:a"), true)
-			}
-			if test.isRebuilt {
-				b.rebuildGraph(roomID)
-			}
-			if count := inspectRoom(b, roomID, func(r *room) int { return r.control.exclusions["@u:m"] }); count != test.expectedCount {
-				t.Errorf("%s: %d waiting bans apply, expected %d", name, count, test.expectedCount)
-			}
-		})
-	}
+		}
+	})
 }
 
-func TestReviewDerivesAuthorityOnlyFromAuthorisedEvents(t *testing.T) {
-	const invite, join, ban = pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, pb.RoomMembership_ROOM_MEMBERSHIP_BAN
-	for inviter, expectedCount := range map[string]int{"@owner:a": 1, "@outsider:a": 0} {
-		runFederation(t, abm, func(f *testFederation) {
-			roomID, _ := f.startCall(abm)
-			must(f.servers["a"].engine.SetJoinRule(context.Background(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
-			time.Sleep(time.Second)
-			f.muteServer("a")
-			f.muteServer("m")
-			for _, body := range []*pb.Event{
-				newMemberEvent(inviter, "@moderator:a", invite, ""),
-				newMemberEvent("@moderator:a", "@moderator:a", join, ""),
-				newMemberEvent("@u:m", "@moderator:a", ban, ""),
-				// Only the resolved state permits this, and it must not replace the join.
-				newMemberEvent(inviter, "@moderator:a", invite, ""),
-				newPromotion("@owner:a", "@moderator:a"),
-				newMemberEvent("@moderator:a", "@u:m", ban, ""),
-			} {
-				origin := event.GetServerName(body.Sender)
-				must(0, f.injectEvents(origin, "b", roomID, f.servers[origin].newForger(roomID).signEvent(body, event.ID{})))
-			}
-			time.Sleep(2 * tickInterval)
-			if count := inspectRoom(f.servers["b"], roomID, func(r *room) int { return len(r.control.exclusions) }); count != expectedCount {
-				t.Errorf("after an invite by %s, %d users are excluded, expected %d", inviter, count, expectedCount)
-			}
-		})
-	}
+func (s *testServer) countExclusions(roomID string) int {
+	return inspectRoom(s, roomID, func(r *room) int {
+		if applied := r.control.exclusions.applied; applied != nil {
+			return len(applied.proofCounts)
+		}
+		return 0
+	})
 }
 
-// A load caches no waiting join, and neither does an origin beyond maxOrdinaryCachedSize.
-func TestWaitingBanNeedsNoCachedJoinOfASenderWhoMayJoin(t *testing.T) {
-	h, _ := newControlHistory()
-	head := h.appendMember("@moderator:a", "@moderator:a", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, event.ID{})
-	head = h.appendEvent(newPromotion("@creator:a", "@moderator:a"), head)
-	h.appendMember("@moderator:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, head)
-	graph := loadControlGraph(h.roomID, "b", store.Room{ControlEvents: h.events}, nil, nil)
-	if graph.loadExclusions(&cacheBudget{sizes: map[string]int{}}, nil); graph.exclusions["@u:m"] != 1 {
-		t.Errorf("the exclusions are %v, expected @u:m", graph.exclusions)
-	}
-}
-
-// BenchmarkReview reviews one origin's whole budget of unauthorised bans.
-func BenchmarkReview(b *testing.B) {
-	h, _ := newControlHistory()
-	for range maxCachedSize / cachedEventOverhead {
-		h.appendMember("@u:m", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, event.ID{})
-	}
-	graph := loadControlGraph(h.roomID, "a", store.Room{ControlEvents: h.events}, nil, nil)
-	graph.loadExclusions(&cacheBudget{sizes: map[string]int{}}, nil)
-	for b.Loop() {
-		graph.scheduleReview()
-		graph.advanceReview(hasUnlimitedTime)
-	}
-	b.ReportMetric(float64(len(graph.cached)), "events")
+func (s *testServer) countStoredLinks(roomID string) int {
+	return inspectRoom(s, roomID, func(r *room) int {
+		rows, _, err := s.engine.getStore().ListProofLinks(r.hash, nil, math.MaxInt)
+		return len(must(rows, err))
+	})
 }

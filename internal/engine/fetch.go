@@ -7,7 +7,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -185,10 +184,9 @@ func (e *Engine) finishFetch(source *origin, page []*event.Event) {
 func (e *Engine) serveHistory(reader *origin, cursors map[string][]stream.Mark) {
 	page := &pb.EventBatch{}
 	if e.mayRead(reader) {
+		// Events beyond a mark advance no cursor, so they must not displace those of other streams.
 		isCurrent := func(cursor stream.Mark) bool { return reader.room.getMark(cursor.Stream).Complete <= cursor.Complete }
 		page.Events = e.readEvents(reader, slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isCurrent), maxPageSize)
 	}
-	link := reader.peer.link
-	message := &pb.ReplicationMessage{RoomId: reader.room.id, Body: &pb.ReplicationMessage_HistoryPage{HistoryPage: page}}
-	e.addEffect(func() { link.Send(federation.LaneHistory, encodeFrame(message)) })
+	e.sendOnHistoryLane(reader.peer, &pb.ReplicationMessage{RoomId: reader.room.id, Body: &pb.ReplicationMessage_HistoryPage{HistoryPage: page}})
 }

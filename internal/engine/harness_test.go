@@ -219,6 +219,8 @@ type testLink struct {
 	mu sync.Mutex
 	// isDropping discards what is sent, as a link does just before it is noticed to be dead.
 	isDropping bool
+	// isDropped, if it is set, selects single messages to discard.
+	isDropped func(*pb.ReplicationMessage) bool
 	// extraDelay holds messages back, as a buffer would.
 	extraDelay time.Duration
 	sentSize   int
@@ -241,6 +243,12 @@ func (l *testLink) Send(lane federation.Lane, payload []byte) bool {
 	defer l.mu.Unlock()
 	if l.recording != nil {
 		l.recording.Write(payload)
+	}
+	if l.isDropped != nil {
+		frame := &pb.ReplicationFrame{}
+		must(0, proto.Unmarshal(payload, frame))
+		frame.Messages = slices.DeleteFunc(frame.Messages, l.isDropped)
+		payload = encodeMessage(frame)
 	}
 	if !l.isDropping {
 		l.sentSize += len(payload)

@@ -51,7 +51,8 @@ type roomLoad struct {
 	busy *busyError
 	// ignoredPeers has the peers whose messages for the room were dropped.
 	ignoredPeers map[*peer]bool
-	deferred     deferredEvents
+	// exclusions takes what the load must not drop.
+	exclusions *exclusionTable
 	// departureReports is nil unless the load began while reports count.
 	departureReports map[departureReport]bool
 }
@@ -113,46 +114,49 @@ func (e *Engine) retryWhileBusy(ctx context.Context, request func() error) error
 
 // loadSmallGraph needs the mutex only if cache is e.graphPages.
 func (e *Engine) loadSmallGraph(roomID string, stored store.Room, cache *paged.Cache) *controlGraph {
-	graph := loadControlGraph(roomID, e.options.ServerName, stored, nil, cache)
-	graph.loadExclusions(&e.cacheBudget, nil)
-	return graph
+	return loadControlGraph(roomID, e.options.ServerName, stored, nil, cache)
 }
 
 func (e *Engine) startLoad(roomID string) *roomLoad {
-	load := &roomLoad{busy: newBusyError(roomID), ignoredPeers: make(map[*peer]bool)}
+	load := &roomLoad{busy: newBusyError(roomID), ignoredPeers: make(map[*peer]bool), exclusions: e.newExclusionTable(roomID)}
 	if e.loads[roomID] = load; e.reportedDepartures != nil {
 		load.departureReports = make(map[departureReport]bool)
 	}
-	e.loadInBackground(roomID, nil, func(stored store.Room, graph *controlGraph, _ *controlReader) error {
-		return e.update(func() error {
-			delete(e.loads, roomID)
-			r := e.addRoom(roomID, stored, graph)
-			e.getWrites().SetRoomActive(roomID, true)
-			for ignored := range load.ignoredPeers {
-				e.setAwaitingMarks(e.ensureOrigin(r, ignored.Name), true)
-			}
-			// Nothing may be logged before the mirrors are replayed. The catch-up then fetches the deferred events.
-			if e.readiness.isRecovered {
-				for _, deferred := range load.deferred.events {
-					e.retainPeerEvent(r, deferred)
+	e.loadInBackground(roomID, func(stored store.Room, graph *controlGraph, reader *controlReader) (err error) {
+		restore := newExclusionRestore(load.exclusions, stored, graph)
+		for isRestoring := true; isRestoring && err == nil; {
+			err = e.update(func() error {
+				if isRestoring = restore.advanceRestore(e.limitHoldTime(tickReviewTime)); !isRestoring && reader.err == nil {
+					e.finishLoad(load, e.addRoom(roomID, stored, graph))
 				}
-				e.askFormerServers(r)
-				e.startRoomCatchUp(r)
-			}
-			e.applyDepartureReports(r, load)
-			e.resumeParkedJoins()
-			e.decideResumes()
-			e.clearLoss()
-			close(load.busy.done)
-			return nil
-		})
+				return reader.err
+			})
+		}
+		return err
 	})
 	return load
 }
 
+func (e *Engine) finishLoad(load *roomLoad, r *room) {
+	delete(e.loads, r.id)
+	e.getWrites().SetRoomActive(r.id, true)
+	for ignored := range load.ignoredPeers {
+		e.setAwaitingMarks(e.ensureOrigin(r, ignored.Name), true)
+	}
+	if e.readiness.isRecovered {
+		e.askFormerServers(r)
+		e.startRoomCatchUp(r)
+	}
+	e.applyDepartureReports(r, load)
+	e.resumeParkedJoins()
+	e.decideResumes()
+	e.clearLoss()
+	close(load.busy.done)
+}
+
 // loadInBackground builds a room's graph and calls finish, both without the mutex. An error of either
-// stops the engine. creditSizes is passed to loadExclusions.
-func (e *Engine) loadInBackground(roomID string, creditSizes map[string]int, finish func(store.Room, *controlGraph, *controlReader) error) {
+// stops the engine.
+func (e *Engine) loadInBackground(roomID string, finish func(store.Room, *controlGraph, *controlReader) error) {
 	e.applyWrites()
 	reader, cache := &controlReader{engine: e, hash: store.HashRoomID(roomID)}, e.graphPages.Fork(maxLoadPageCount)
 	runLoad := func(admission gate, readRoom func(store.RoomHash) (store.Room, error)) (err error) {
@@ -166,7 +170,6 @@ func (e *Engine) loadInBackground(roomID string, creditSizes map[string]int, fin
 			return err
 		}
 		graph := loadControlGraph(roomID, e.options.ServerName, stored, reader, cache)
-		graph.loadExclusions(&e.cacheBudget, creditSizes)
 		if reader.err != nil {
 			return reader.err
 		}

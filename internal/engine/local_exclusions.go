@@ -15,7 +15,7 @@ func (g *controlGraph) prepareExclusion(body *pb.Event) bool {
 	member := body.GetMember()
 	mayUnban := member.GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE &&
 		(g.hasWaitingExclusion(member.UserId) || g.GetMembership(member.UserId) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
-	if mayUnban || g.hasWaitingExclusion(body.Sender) || dependsOnEvent(body, g.tasks.localBody) || !g.budget.hasSpace(body.Origin) {
+	if mayUnban || g.hasWaitingExclusion(body.Sender) || dependsOnEvent(body, g.tasks.localBody) || g.waiting.getSize(body.Origin) >= maxPendingSize {
 		return false
 	}
 	chain := g.tasks.localExclusions

@@ -29,10 +29,9 @@ func (e *Engine) requestMissingParents(sender *origin) {
 	}
 }
 
-func validateParentRequest(request *pb.ParentRequest) error {
-	isMalformed := func(id []byte) bool { return len(id) != len(event.ID{}) }
-	if len(request.EventIds) > maxRequestedParentCount || slices.ContainsFunc(request.EventIds, isMalformed) {
-		return fmt.Errorf("a parent request must have at most %d event IDs of %d bytes", maxRequestedParentCount, len(event.ID{}))
+func validateEventIDs(fieldName string, ids [][]byte, countLimit int) error {
+	if len(ids) > countLimit || slices.ContainsFunc(ids, func(id []byte) bool { return len(id) != len(event.ID{}) }) {
+		return fmt.Errorf("the %s must be at most %d IDs of %d bytes", fieldName, countLimit, len(event.ID{}))
 	}
 	return nil
 }

@@ -64,6 +64,8 @@ type peer struct {
 	// limiter counts work units, and holdLimiter microseconds. They are safe for concurrent use.
 	limiter, holdLimiter *rate.Limiter
 	pendingSize          int
+	// dueProofSets has the peer's sets that need runReview, in their order of turns.
+	dueProofSets []*proofSet
 }
 
 func (e *Engine) ensurePeer(name string) *peer {
@@ -145,6 +147,13 @@ func encodeFrame(message *pb.ReplicationMessage) []byte {
 // sendToPeer queues a message on the events lane, if the peer has a link.
 func (e *Engine) sendToPeer(p *peer, message *pb.ReplicationMessage) {
 	e.sendEncodedToPeer(p, encodeFrame(message))
+}
+
+// sendOnHistoryLane is sendToPeer for a message that must delay no event and no key.
+func (e *Engine) sendOnHistoryLane(p *peer, message *pb.ReplicationMessage) {
+	if link := p.link; link != nil {
+		e.addEffect(func() { link.Send(federation.LaneHistory, encodeFrame(message)) })
+	}
 }
 
 func (e *Engine) sendEncodedToPeer(p *peer, frame []byte) {

@@ -51,8 +51,7 @@ func (e *Engine) startRebuild(r *room) {
 	rebuild := &graphRebuild{}
 	rebuild.backlog.Attach(e.graphPages)
 	r.rebuild = rebuild
-	creditSizes := r.control.sumCachedSizes()
-	e.loadInBackground(r.id, creditSizes, func(_ store.Room, graph *controlGraph, reader *controlReader) error {
+	e.loadInBackground(r.id, func(_ store.Room, graph *controlGraph, reader *controlReader) error {
 		// Only a user who has sent a control event can be joined.
 		localUserIDs := make(map[string]bool)
 		recordSender := func(scanned *event.Event) bool {
@@ -82,7 +81,6 @@ func (e *Engine) startRebuild(r *room) {
 					}
 				}
 			})
-			graph.loadExclusions(&e.cacheBudget, creditSizes)
 		}
 		return reader.err
 	})
@@ -103,6 +101,7 @@ func (e *Engine) replaceGraph(r *room, graph *controlGraph, localUserIDs map[str
 	r.rebuild.backlog.Release()
 	r.control, r.rebuild, graph.usage = graph, nil, previous.usage
 	e.closeGraph(r, previous)
+	previous.exclusions.setGraph(graph)
 	e.adoptGraph(r)
 	for _, serverName := range append(previous.ListServers(), graph.ListServers()...) {
 		e.setParticipant(e.ensureOrigin(r, serverName), graph.HasServer(serverName))

@@ -70,8 +70,8 @@ type inbound struct {
 
 func (in *inbound) handleMessage(message *pb.ReplicationMessage) error {
 	e, p := in.engine, in.peer
-	if (in.lane == federation.LaneHistory) != (message.GetHistoryPage() != nil) {
-		return errors.New("history pages, and nothing else, belong on the history lane")
+	if (in.lane == federation.LaneHistory) != (message.GetHistoryPage() != nil || message.GetProofPage().GetIsRelayed()) {
+		return errors.New("history pages and relayed proof pages, and nothing else, belong on the history lane")
 	}
 	if err := in.waitForQuota(1); err != nil {
 		return err
@@ -118,10 +118,16 @@ func (in *inbound) handleRoomMessage(message *pb.ReplicationMessage) error {
 		}
 		return in.withOrigin(roomID, func(o *origin) { e.serveHistory(o, cursors) })
 	case *pb.ReplicationMessage_ParentRequest:
-		if err := validateParentRequest(body.ParentRequest); err != nil {
+		if err := validateEventIDs("event_ids of a parent request", body.ParentRequest.EventIds, maxRequestedParentCount); err != nil {
 			return err
 		}
 		return in.withOrigin(roomID, func(o *origin) { e.serveParents(o, body.ParentRequest) })
+	case *pb.ReplicationMessage_ProofRequest:
+		return in.handleProofRequest(roomID, body.ProofRequest)
+	case *pb.ReplicationMessage_ProofPage:
+		return in.handleProofPage(roomID, body.ProofPage)
+	case *pb.ReplicationMessage_RelayAcknowledgement:
+		return in.withOrigin(roomID, func(o *origin) { e.handleRelayAcknowledgement(o, body.RelayAcknowledgement) })
 	case *pb.ReplicationMessage_RosterQuery:
 		return in.withOrigin(roomID, func(o *origin) { e.handleRosterQuery(o, body.RosterQuery) })
 	}
@@ -280,10 +286,18 @@ func (in *inbound) handleCheckpoint(roomID string, events []*event.Event, encode
 
 func (in *inbound) applyEvents(roomID string, events []*event.Event, source eventSource) error {
 	for chunk := range slices.Chunk(events, eventChunkSize) {
-		if err := in.deferDuringLoad(roomID, chunk); err != nil {
-			return err
-		}
-		if err := in.withOrigin(roomID, func(o *origin) { in.engine.applyPeerEvents(o, chunk, source, in.lane) }); err != nil {
+		err := in.stage(func() error {
+			e := in.engine
+			if r, isLoading := e.findRoomForPeer(in.peer, roomID); r != nil {
+				e.applyPeerEvents(e.ensureOrigin(r, in.peer.Name), chunk, source, in.lane)
+			} else if isLoading {
+				for _, received := range chunk {
+					e.loads[roomID].exclusions.observeEvent(received)
+				}
+			}
+			return nil
+		})
+		if err != nil {
 			return err
 		}
 	}

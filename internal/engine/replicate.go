@@ -28,6 +28,9 @@ const (
 func (e *Engine) replicateRoom(r *room) {
 	outgoing, pushes := r.outgoing, encodePushes(r, r.outgoing)
 	r.outgoing = nil
+	if proofs := e.encodePushedProofs(r, outgoing); proofs != nil {
+		pushes = append(pushes, proofs)
+	}
 	var marks []*pb.StreamMark
 	for _, remote := range r.listRemoteOrigins() {
 		if remote.peer.link == nil {
@@ -69,7 +72,9 @@ func (e *Engine) replicateRoom(r *room) {
 			e.sendToPeer(remote.peer, newSummaryMessage(r.id, &pb.RoomSummary{Marks: r.encodeMarks(), NeedsAnswer: true}))
 			e.sendRefusal(remote.peer, r.id, "", newNotResidentError(remote.peer.Name))
 		}
-		remote.needsSummary, remote.needsAnswer = false, false
+		if remote.needsSummary, remote.needsAnswer = false, false; mayRead {
+			e.relayExclusions(remote)
+		}
 	}
 }
 
@@ -141,24 +146,19 @@ func (e *Engine) sendControlEvents(recipient *origin, marks map[string][]stream.
 	getRank := func(o *origin) int {
 		return slices.Index([]string{recipient.peer.Name, event.GetServerName(r.id)}, o.peer.Name)
 	}
-	// Events after a gap go last, since no mark shows that the recipient has them.
-	var cursors, gapCursors []stream.Mark
+	var cursors []stream.Mark
 	for _, writer := range slices.SortedFunc(slices.Values(r.origins), func(a, b *origin) int { return cmp.Compare(getRank(b), getRank(a)) }) {
 		if r.control.usage.isSuspended(writer.peer.Name) && len(marks[writer.peer.Name]) > 0 {
 			// The recipient would refuse them, or else fetches them after the summary.
 			continue
 		}
 		for _, position := range writer.streams {
-			switch mark := stream.FindMark(marks[writer.peer.Name], position.Stream); {
-			case position.Stream.Class != event.ClassControl:
-			case mark.Complete < position.Complete:
+			if mark := stream.FindMark(marks[writer.peer.Name], position.Stream); position.Stream.Class == event.ClassControl && mark.Complete < position.Complete {
 				cursors = append(cursors, mark)
-			case mark.Complete < position.Highest && writer != r.own:
-				gapCursors = append(gapCursors, mark)
 			}
 		}
 	}
-	if events := e.readEvents(recipient, append(cursors, gapCursors...), maxAnswerSize); len(events) > 0 {
+	if events := e.readEvents(recipient, cursors, maxAnswerSize); len(events) > 0 {
 		e.sendToPeer(recipient.peer, newEventsMessage(r, &pb.EventBatch{Events: events}))
 	}
 }
@@ -225,8 +225,8 @@ func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source e
 		isAllowed := !isSendersOwn || !sender.isOutsider() || sender.isWithinOutsiderQuota(received)
 		// Before the mirrors are replayed, a push only raises the mark, and is fetched afterwards.
 		isNew := isAllowed && e.readiness.isRecovered && e.applyEvent(r, received, source)
-		if hasNewEvent = hasNewEvent || isNew; !isNew && isAllowed && e.readiness.isRecovered {
-			e.retainPeerEvent(r, received)
+		if hasNewEvent = hasNewEvent || isNew; !isNew {
+			r.control.exclusions.observeEvent(received)
 		}
 		if isNew && isEntrant && received.Stream.Class == event.ClassControl {
 			// Passing an entrant's join on introduces it to those who are entering at the same time.
@@ -236,6 +236,7 @@ func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source e
 			e.raiseStatedMark(sender, received)
 		}
 	}
+	r.control.exclusions.publishChanges()
 	// Without a new event, another probe would only bring the same answer again.
 	if hasNewEvent && r.control.waiting.hasMissingParents() {
 		e.scheduleProbe(sender)

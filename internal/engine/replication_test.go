@@ -320,3 +320,23 @@ func TestManyServersEnterAtOnce(t *testing.T) {
 		f.expectSameView(devices...)
 	})
 }
+
+// An event beyond the mark advances no cursor of the reader. A page full of those would end its fetch.
+func TestHistoryPageOmitsAStreamWithoutEventsBelowItsMark(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		roomID, _ := f.startCall(abm)
+		f.muteServer("m")
+		writer := f.servers["m"].newForger(roomID)
+		writer.sequence++
+		awaited := writer.signJoins(1, f.servers["a"].listHeads(roomID)...)[0]
+		must(0, f.injectEvents("m", "a", roomID, f.servers["b"].newForger(roomID).signJoins(1, awaited.ID)[0], awaited))
+		f.dropMessages("b", "a")
+		hasSent, request := f.recordMessages("a", "b"), &pb.HistoryRequest{Cursors: []*pb.StreamMark{{Origin: "m", Incarnation: writer.incarnation[:]}}}
+		must(0, f.inject("b", "a", &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_HistoryRequest{HistoryRequest: request}}))
+		time.Sleep(time.Second)
+		isStored := inspectRoom(f.servers["a"], roomID, func(r *room) bool { return r.control.Has(awaited.ID) })
+		if isSent := hasSent(awaited.Body.Sender); !isStored || isSent {
+			t.Errorf("isStored is %t and isSent is %t for the event after the gap, expected true and false", isStored, isSent)
+		}
+	})
+}

@@ -108,10 +108,15 @@ type exchange struct {
 	offersDueAt clock.Time
 	// refetchAt is zero unless a history request to the peer is unanswered.
 	refetchAt clock.Time
+	relay     relayCursor
 }
 
+// addRoom restores the exclusions of a small room at once. A background load has restored its own.
 func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph) *room {
 	r := &room{id: roomID, hash: store.HashRoomID(roomID), control: control, call: e.options.Router.OpenCall(roomID), usedAt: e.now, mayExcludeOwn: true}
+	if control.exclusions == nil {
+		newExclusionRestore(e.newExclusionTable(roomID), stored, control).advanceRestore(hasUnlimitedTime)
+	}
 	r.roster = roster.New(r.getExclusion)
 	r.leaves.isComplete = len(stored.Positions) == 0
 	r.own = e.ensureOrigin(r, e.self.Name)
@@ -129,6 +134,9 @@ func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph
 	}
 	for _, entry := range stored.LiveEntries {
 		e.applyEntry(e.ensureOrigin(r, entry.Stream.Origin), entry, false)
+	}
+	if e.advanceRelay(r) {
+		e.markTimed(r)
 	}
 	e.awaitRenewal(r.own)
 	e.markDirty(r)
@@ -254,6 +262,7 @@ func (e *Engine) unloadRoom(r *room) {
 		delete(o.peer.detached, o)
 	}
 	e.closeGraph(r, r.control)
+	r.control.exclusions.releasePages()
 	delete(e.rooms, r.id)
 	// A room with charges is loaded at the next start, which restores them.
 	if r.isCreated() && e.unloadedCharges[r.hash] == nil {
@@ -261,6 +270,7 @@ func (e *Engine) unloadRoom(r *room) {
 	}
 	r.call.Close()
 	r.control = newControlGraph(r.id) // A request that outlives the room must not read released pages.
+	e.newExclusionTable(r.id).setGraph(r.control)
 }
 
 // recoverPageError is deferred under mu. It turns a failure of the page file into a failure of the

@@ -48,6 +48,9 @@ func newSummaryMessage(roomID string, summary *pb.RoomSummary) *pb.ReplicationMe
 
 func (e *Engine) handleSummary(p *peer, roomID string, summary *pb.RoomSummary, marks map[string][]stream.Mark, dating clock.Dating) {
 	r, isLoading := e.findRoomForPeer(p, roomID)
+	if summary.IsAnswer || summary.NeedsAnswer {
+		e.restartProofExchange(p, roomID)
+	}
 	if isLoading {
 		return
 	}

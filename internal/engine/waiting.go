@@ -20,11 +20,9 @@ type waitingSet struct {
 	byID   paged.IndexTable
 	cache  *paged.Cache
 	// count excludes the attached events, which keep their elements until the set is released.
-	count int
-	// loadedCount is the number of elements that loadExclusions has examined.
-	loadedCount waitingIndex
-	origins     []waitingOrigin
-	ready       waitingList
+	count   int
+	origins []waitingOrigin
+	ready   waitingList
 	// missing has the parents that are not in the set. An awaited event replaces one element by at most
 	// one other, so maxPendingSize bounds their number.
 	missing map[event.ID]missingParent
@@ -41,8 +39,8 @@ type waitingEvent struct {
 	size        uint32
 	originIndex uint16
 	// isRequired marks an event that another origin builds on. Only the hard limit refuses its parents.
-	isRequired                       bool
-	isModerationOrInvite, isAttached bool
+	isRequired              bool
+	isExclusion, isAttached bool
 }
 
 // originMask has a bit for each index into waitingSet.origins, modulo 64. It only orders requests.
@@ -108,6 +106,14 @@ func (w *waitingSet) findOrigin(name string) int {
 	return slices.IndexFunc(w.origins, func(candidate waitingOrigin) bool { return candidate.name == name })
 }
 
+// getSize returns the bytes of an origin's events. The set may be nil.
+func (w *waitingSet) getSize(serverName string) int {
+	if w == nil || w.findOrigin(serverName) < 0 {
+		return 0
+	}
+	return w.origins[w.findOrigin(serverName)].size
+}
+
 // hasMissingParents and hasReadyEvents accept a nil set.
 func (w *waitingSet) hasMissingParents() bool { return w != nil && len(w.missing) > 0 }
 func (w *waitingSet) hasReadyEvents() bool    { return w != nil && w.ready.first != 0 }
@@ -137,7 +143,7 @@ func (w *waitingSet) addEvent(added *event.Event) waitingIndex {
 	index := w.events.Append(waitingEvent{
 		id: added.ID, parentID: added.ID, dependents: missing.dependents | getOriginBit(originIndex), children: missing.children,
 		size: uint32(size), originIndex: uint16(originIndex), isRequired: w.isAwaited(added),
-		isModerationOrInvite: isModerationKind(added.Body) || isInvite(added.Body),
+		isExclusion: isExcludingKind(added.Body),
 	})
 	w.byID.Insert(hashEventID(added.ID), uint32(index))
 	delete(w.missing, added.ID)

@@ -34,7 +34,7 @@ func TestWaitingEventsAgreeWithASearchInAnyOrder(t *testing.T) {
 		}
 		graph, stored, pendingSize := newControlGraph(h.roomID), make(map[event.ID]*event.Event), 0
 		graph.EnablePaging(paged.NewCache(memoryPageFile{}, 1, 0))
-		graph.budget = &cacheBudget{sizes: map[string]int{"m": maxCachedSize}}
+		graph.cachedSizes = map[string]int{"m": maxCachedSize}
 		graph.findStored = func(id event.ID) *event.Event { return stored[id] }
 		graph.chargePending = func(_ string, size int) { pendingSize += size }
 		for _, added := range rapid.Permutation(h.events).Draw(t, "order") {
@@ -76,8 +76,8 @@ func TestWaitingEventsAgreeWithASearchInAnyOrder(t *testing.T) {
 				}
 			}
 		}
-		if graph.advance(hasUnlimitedTime); graph.waiting != nil || pendingSize != 0 || graph.budget.sizes["a"] != 0 {
-			t.Fatalf("%d bytes are pending and %d cached after the last event, expected 0", pendingSize, graph.budget.sizes["a"])
+		if graph.advance(hasUnlimitedTime); graph.waiting != nil || pendingSize != 0 || graph.cachedSizes["a"] != 0 {
+			t.Fatalf("%d bytes are pending and %d cached after the last event, expected 0", pendingSize, graph.cachedSizes["a"])
 		}
 	})
 }

@@ -1,7 +1,7 @@
 // Package room holds one room's control graph. It applies the auth rules of Matrix room version 12
 // and state resolution v2.1 to Rollcall's control events.
 //
-// Every answer of a Graph is a pure function of the events and pending removals added to it. An event is
+// Every answer of a Graph is a pure function of the events added to it. An event is
 // authorised against the resolved state of its control parents, from which its auth events are
 // also computed. The room's state is the resolution of the states at the heads that heads.go selects.
 //
@@ -54,7 +54,7 @@ type Graph struct {
 	// LocalServer affects only Result.Changes.
 	LocalServer string
 	// Yield is nil, or is called regularly while Add or Prepare does work in proportion to the graph. Until
-	// it returns, the owner may trim the cache, count pending removals and read the graph, in which each
+	// it returns, the owner may trim the cache and read the graph, in which each
 	// key has its previous or its next value. Yield must be nil during those calls.
 	Yield     func()
 	stepCount uint32
@@ -249,9 +249,7 @@ func (g *Graph) insert(id event.ID, createdAtMs int64, added action, parents []n
 	previousCost := g.totalCost
 	result, rejection := g.computeOutcome(&added, parents)
 	g.loadCost += g.totalCost - previousCost
-	if g.appendEvent(id, createdAtMs, &added, parents, result); added.kind == kindCallRemoval {
-		g.compactRemovals() // It may have been pending, and need not enter the state.
-	}
+	g.appendEvent(id, createdAtMs, &added, parents, result)
 	if rejection != nil {
 		return Result{Rejection: rejection}
 	}

@@ -42,13 +42,12 @@ func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
 		g := drawGenerator(t)
 		pagedGraph := replayGraph(t, g.events)
 		file, cache := enablePaging(pagedGraph, rapid.SampledFrom([]int{0, 8, 1 << 20}).Draw(t, "maxPageCount"))
-		pending := &pb.CallRemoval{UserId: member, MembershipPrefixes: []uint64{1, 2}}
 		var yield func()
 		yield = func() {
 			pagedGraph.Yield = nil
-			pagedGraph.CountPendingRemoval(pending, 1)
+			cache.Trim()
 			_, _ = pagedGraph.GetHeads(), pagedGraph.Authorize(ban(creator, member))
-			pagedGraph.CountPendingRemoval(pending, -1)
+			cache.Trim()
 			pagedGraph.Yield = yield
 		}
 		for range paged.PageSize / 8 { // The table of IDs doubles once.

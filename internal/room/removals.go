@@ -25,7 +25,7 @@ func (d *removalDelta) compareTarget(other *removalDelta) int {
 // removalRun is sorted by target, and has each target at most once.
 type removalRun = paged.Array[uint32, removalDelta]
 
-// removalIndex counts the resolved and pending removals that name each membership. It is a log-structured
+// removalIndex counts the removals that name each membership. It is a log-structured
 // merge tree, because a hash table that exceeds the page cache would read one page for each prefix.
 type removalIndex struct {
 	// runs each have more than twice the length of the next, once compacted. A count is the sum over all of them.
@@ -64,47 +64,64 @@ func (x *removalIndex) addCounts(user keyIndex, prefixes []uint64, delta int32) 
 // compactRuns merges runs of at most maxLength. It calls countStep for each target, which may call
 // contains and addCounts.
 func (x *removalIndex) compactRuns(maxLength uint32, countStep func()) {
-	firstIndex := x.lockedCount
-	for index := len(x.runs) - 2; index >= firstIndex; index-- {
-		first, second := x.runs[index], x.runs[index+1]
-		if first.Len()/2 > second.Len() || max(first.Len(), second.Len()) > maxLength {
-			continue
+	for merge := x.startMerge(maxLength); merge != nil; merge = x.startMerge(maxLength) {
+		for x.advanceMerge(merge) {
+			countStep()
 		}
-		x.lockedCount = index + 2
-		merged := x.mergeRuns(first, second, countStep)
-		x.runs = slices.DeleteFunc(slices.Replace(x.runs, index, index+2, merged), func(run *removalRun) bool { return run.Len() == 0 })
-		x.lockedCount, index = firstIndex, len(x.runs)-1
 	}
 }
 
-// mergeRuns releases first and second. The result omits the targets whose deltas cancel.
-func (x *removalIndex) mergeRuns(first, second *removalRun, countStep func()) *removalRun {
-	merged := x.createRun()
-	for i, j := uint32(0), uint32(0); i < first.Len() || j < second.Len(); countStep() {
-		order := -1
-		if i == first.Len() {
-			order = 1
-		} else if j < second.Len() {
-			order = first.At(i).compareTarget(second.At(j))
-		}
-		var next removalDelta
-		if order <= 0 {
-			next = *first.At(i)
-			i++
-		}
-		if order >= 0 {
-			firstDelta := next.delta
-			next = *second.At(j)
-			next.delta += firstDelta
-			j++
-		}
-		if next.delta != 0 {
-			merged.Append(next)
+// runMerge is the merge of the runs at index and index+1, of which it has read firstCount and secondCount targets.
+type runMerge struct {
+	index, previousLockedCount int
+	firstCount, secondCount    uint32
+	// merged omits the targets whose deltas cancel.
+	merged *removalRun
+}
+
+// startMerge returns nil unless two unlocked runs of at most maxLength need a merge.
+func (x *removalIndex) startMerge(maxLength uint32) *runMerge {
+	for index := len(x.runs) - 2; index >= x.lockedCount; index-- {
+		if first, second := x.runs[index], x.runs[index+1]; first.Len()/2 <= second.Len() && max(first.Len(), second.Len()) <= maxLength {
+			merge := &runMerge{index: index, previousLockedCount: x.lockedCount, merged: x.createRun()}
+			x.lockedCount = index + 2
+			return merge
 		}
 	}
-	first.Release()
-	second.Release()
-	return merged
+	return nil
+}
+
+// advanceMerge merges one target. If none is left, it replaces both runs and returns false.
+func (x *removalIndex) advanceMerge(merge *runMerge) bool {
+	first, second := x.runs[merge.index], x.runs[merge.index+1]
+	order := -1
+	switch hasFirst, hasSecond := merge.firstCount < first.Len(), merge.secondCount < second.Len(); {
+	case hasFirst && hasSecond:
+		order = first.At(merge.firstCount).compareTarget(second.At(merge.secondCount))
+	case hasSecond:
+		order = 1
+	case !hasFirst:
+		first.Release()
+		second.Release()
+		x.runs = slices.DeleteFunc(slices.Replace(x.runs, merge.index, merge.index+2, merge.merged), func(run *removalRun) bool { return run.Len() == 0 })
+		x.lockedCount = merge.previousLockedCount
+		return false
+	}
+	var next removalDelta
+	if order <= 0 {
+		next = *first.At(merge.firstCount)
+		merge.firstCount++
+	}
+	if order >= 0 {
+		firstDelta := next.delta
+		next = *second.At(merge.secondCount)
+		next.delta += firstDelta
+		merge.secondCount++
+	}
+	if next.delta != 0 {
+		merge.merged.Append(next)
+	}
+	return true
 }
 
 func (x *removalIndex) createRun() *removalRun {

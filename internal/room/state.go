@@ -72,7 +72,7 @@ func (g *Graph) WasAdmitted(name string) bool { return slices.Contains(g.admitte
 // ListServers returns the servers that have a joined user, sorted.
 func (g *Graph) ListServers() []string { return slices.Sorted(maps.Keys(g.joinedCounts)) }
 
-// GetRemovalReason returns why a CallRemoval that is pending or in the resolved state ends the
+// GetRemovalReason returns why a CallRemoval in the resolved state ends the
 // membership id of userID, or UNSPECIFIED when none covers it.
 func (g *Graph) GetRemovalReason(userID string, id event.MembershipID) pb.LeaveReason {
 	switch prefix := id.GetPrefix(); {
@@ -83,12 +83,6 @@ func (g *Graph) GetRemovalReason(userID string, id event.MembershipID) pb.LeaveR
 	default:
 		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	}
-}
-
-// CountPendingRemoval makes GetRemovalReason start (delta +1) or stop (-1) to apply a removal that is
-// not in the graph yet.
-func (g *Graph) CountPendingRemoval(removal *pb.CallRemoval, delta int) {
-	g.removals.addCounts(g.internRemovedUser(removal.UserId), slices.Clone(removal.MembershipPrefixes), int32(delta))
 }
 
 func (g *Graph) internRemovedUser(userID string) keyIndex {

@@ -24,6 +24,7 @@ const (
 	prefixLive     = 'l' // room hash, membership ID: SignedEvent of the live entry
 	prefixLeave    = 't' // room hash, membership ID: reason, event ID
 	prefixSnapshot = 'g' // room hash: snapshot of the control graph
+	prefixProof    = 'p' // room hash, server name, zero byte, is_relayed, is_exclusion, event ID: ProofLink
 	prefixActive   = 'a' // room ID: nothing
 	prefixJoined   = 'u' // local user ID, zero byte, room hash: nothing
 	prefixAccess   = 'x' // user ID, zero byte, device ID: AccessRule

@@ -26,6 +26,8 @@ type Room struct {
 	LiveEntries []*event.Event
 	// GraphSnapshot is the last value of PutGraphSnapshot, or nil.
 	GraphSnapshot []byte
+	// HasProofLinks is set if ListProofLinks has a result.
+	HasProofLinks bool
 }
 
 // storedPosition is the value of a position row, in big-endian order.
@@ -73,7 +75,7 @@ func decodePosition(streamKey, value []byte) (*stream.Position, error) {
 	}, nil
 }
 
-// ReadRoom returns a room whose control events and live entries have at most sizeLimit bytes.
+// ReadRoom returns a room whose control events, live entries and proof links have at most sizeLimit bytes.
 func (s *Store) ReadRoom(room RoomHash, sizeLimit int) (Room, error) {
 	return s.fillRoom(room, Room{}, sizeLimit)
 }
@@ -103,6 +105,9 @@ func (s *Store) fillRoom(room RoomHash, stored Room, sizeLimit int) (Room, error
 		return Room{}, err
 	}
 	if stored.LiveEntries, err = s.readEvents(encodeRoomKey(prefixLive, room), &sizeLimit); err != nil {
+		return Room{}, err
+	}
+	if stored.HasProofLinks, err = s.hasProofLinks(room, sizeLimit); err != nil {
 		return Room{}, err
 	}
 	return stored, nil

@@ -84,6 +84,9 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_RosterReport
 	//	*ReplicationMessage_ParentRequest
 	//	*ReplicationMessage_ReturnedRenewal
+	//	*ReplicationMessage_ProofRequest
+	//	*ReplicationMessage_ProofPage
+	//	*ReplicationMessage_RelayAcknowledgement
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
 	// With `refusal`: the `entering_user_id` of the summary that is refused, if any.
 	RefusedUserId string `protobuf:"bytes,13,opt,name=refused_user_id,json=refusedUserId,proto3" json:"refused_user_id,omitempty"`
@@ -243,6 +246,33 @@ func (x *ReplicationMessage) GetReturnedRenewal() *Renewal {
 	return nil
 }
 
+func (x *ReplicationMessage) GetProofRequest() *ProofRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_ProofRequest); ok {
+			return x.ProofRequest
+		}
+	}
+	return nil
+}
+
+func (x *ReplicationMessage) GetProofPage() *ProofPage {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_ProofPage); ok {
+			return x.ProofPage
+		}
+	}
+	return nil
+}
+
+func (x *ReplicationMessage) GetRelayAcknowledgement() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_RelayAcknowledgement); ok {
+			return x.RelayAcknowledgement
+		}
+	}
+	return 0
+}
+
 func (x *ReplicationMessage) GetRefusedUserId() string {
 	if x != nil {
 		return x.RefusedUserId
@@ -308,6 +338,19 @@ type ReplicationMessage_ReturnedRenewal struct {
 	ReturnedRenewal *Renewal `protobuf:"bytes,14,opt,name=returned_renewal,json=returnedRenewal,proto3,oneof"`
 }
 
+type ReplicationMessage_ProofRequest struct {
+	ProofRequest *ProofRequest `protobuf:"bytes,15,opt,name=proof_request,json=proofRequest,proto3,oneof"`
+}
+
+type ReplicationMessage_ProofPage struct {
+	ProofPage *ProofPage `protobuf:"bytes,16,opt,name=proof_page,json=proofPage,proto3,oneof"`
+}
+
+type ReplicationMessage_RelayAcknowledgement struct {
+	// The `relay_page_id` of a ProofPage that the sender has taken.
+	RelayAcknowledgement uint64 `protobuf:"varint,17,opt,name=relay_acknowledgement,json=relayAcknowledgement,proto3,oneof"`
+}
+
 func (*ReplicationMessage_Events) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Summary) isReplicationMessage_Body() {}
@@ -331,6 +374,12 @@ func (*ReplicationMessage_RosterReport) isReplicationMessage_Body() {}
 func (*ReplicationMessage_ParentRequest) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_ReturnedRenewal) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_ProofRequest) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_ProofPage) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_RelayAcknowledgement) isReplicationMessage_Body() {}
 
 type EventBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -945,6 +994,223 @@ func (x *ParentRequest) GetEventIds() [][]byte {
 	return nil
 }
 
+// ProofRequest asks for events of the proof of a ban, kick or removal that the sender has not attached.
+type ProofRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	EventIds [][]byte               `protobuf:"bytes,1,rep,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
+	// The answer repeats both.
+	RequestId uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	IsRelayed bool   `protobuf:"varint,3,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	// Events that the sender has attached. The answer omits them, and does not follow their auth events.
+	AttachedEventIds [][]byte `protobuf:"bytes,4,rep,name=attached_event_ids,json=attachedEventIds,proto3" json:"attached_event_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ProofRequest) Reset() {
+	*x = ProofRequest{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProofRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProofRequest) ProtoMessage() {}
+
+func (x *ProofRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
+func (*ProofRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ProofRequest) GetEventIds() [][]byte {
+	if x != nil {
+		return x.EventIds
+	}
+	return nil
+}
+
+func (x *ProofRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ProofRequest) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
+}
+
+func (x *ProofRequest) GetAttachedEventIds() [][]byte {
+	if x != nil {
+		return x.AttachedEventIds
+	}
+	return nil
+}
+
+// ProofPage answers a ProofRequest, follows the push of a ban, kick or removal, or relays some.
+type ProofPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each auth event follows an event that names it.
+	Links []*ProofLink `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	// Set if the proofs are of events that the sender relays, and unset if it is their origin. A page
+	// with it travels on the history lane.
+	IsRelayed bool   `protobuf:"varint,2,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// How many of the request's `event_ids` the page covers. It omits those that the sender cannot prove.
+	AnsweredCount uint32 `protobuf:"varint,4,opt,name=answered_count,json=answeredCount,proto3" json:"answered_count,omitempty"`
+	// Unless it is 0, the sender relays no further page until it is acknowledged.
+	RelayPageId   uint64 `protobuf:"varint,5,opt,name=relay_page_id,json=relayPageId,proto3" json:"relay_page_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProofPage) Reset() {
+	*x = ProofPage{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProofPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProofPage) ProtoMessage() {}
+
+func (x *ProofPage) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProofPage.ProtoReflect.Descriptor instead.
+func (*ProofPage) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ProofPage) GetLinks() []*ProofLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *ProofPage) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
+}
+
+func (x *ProofPage) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ProofPage) GetAnsweredCount() uint32 {
+	if x != nil {
+		return x.AnsweredCount
+	}
+	return 0
+}
+
+func (x *ProofPage) GetRelayPageId() uint64 {
+	if x != nil {
+		return x.RelayPageId
+	}
+	return 0
+}
+
+// ProofLink is a control event, and the events that authorise it according to the sender.
+type ProofLink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Event *SignedEvent           `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
+	// None if they are unknown. Otherwise the IDs of the power levels, the join rules, and the
+	// memberships of the event's sender and of its target. An ID that is not needed is empty.
+	AuthEventIds [][]byte `protobuf:"bytes,2,rep,name=auth_event_ids,json=authEventIds,proto3" json:"auth_event_ids,omitempty"`
+	// Set if the event is a ban, kick or removal to apply, and not only an auth event.
+	IsExclusion   bool `protobuf:"varint,3,opt,name=is_exclusion,json=isExclusion,proto3" json:"is_exclusion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProofLink) Reset() {
+	*x = ProofLink{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProofLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProofLink) ProtoMessage() {}
+
+func (x *ProofLink) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProofLink.ProtoReflect.Descriptor instead.
+func (*ProofLink) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ProofLink) GetEvent() *SignedEvent {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *ProofLink) GetAuthEventIds() [][]byte {
+	if x != nil {
+		return x.AuthEventIds
+	}
+	return nil
+}
+
+func (x *ProofLink) GetIsExclusion() bool {
+	if x != nil {
+		return x.IsExclusion
+	}
+	return false
+}
+
 type RosterReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -956,7 +1222,7 @@ type RosterReport struct {
 
 func (x *RosterReport) Reset() {
 	*x = RosterReport{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1234,7 @@ func (x *RosterReport) String() string {
 func (*RosterReport) ProtoMessage() {}
 
 func (x *RosterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1247,7 @@ func (x *RosterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterReport.ProtoReflect.Descriptor instead.
 func (*RosterReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RosterReport) GetRequestId() uint64 {
@@ -1017,7 +1283,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1295,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1308,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogRecord) GetEvents() []*SignedEvent {
@@ -1072,7 +1338,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1350,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1363,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -1134,7 +1400,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"O\n" +
 	"\x10ReplicationFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xf3\x05\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xa5\a\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -1149,7 +1415,11 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\vrosterQuery\x12@\n" +
 	"\rroster_report\x18\v \x01(\v2\x19.rollcall.v1.RosterReportH\x00R\frosterReport\x12C\n" +
 	"\x0eparent_request\x18\f \x01(\v2\x1a.rollcall.v1.ParentRequestH\x00R\rparentRequest\x12A\n" +
-	"\x10returned_renewal\x18\x0e \x01(\v2\x14.rollcall.v1.RenewalH\x00R\x0freturnedRenewal\x12&\n" +
+	"\x10returned_renewal\x18\x0e \x01(\v2\x14.rollcall.v1.RenewalH\x00R\x0freturnedRenewal\x12@\n" +
+	"\rproof_request\x18\x0f \x01(\v2\x19.rollcall.v1.ProofRequestH\x00R\fproofRequest\x127\n" +
+	"\n" +
+	"proof_page\x18\x10 \x01(\v2\x16.rollcall.v1.ProofPageH\x00R\tproofPage\x125\n" +
+	"\x15relay_acknowledgement\x18\x11 \x01(\x04H\x00R\x14relayAcknowledgement\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
 	"\x04body\"w\n" +
 	"\n" +
@@ -1197,7 +1467,26 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0eHistoryRequest\x121\n" +
 	"\acursors\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\acursors\",\n" +
 	"\rParentRequest\x12\x1b\n" +
-	"\tevent_ids\x18\x01 \x03(\fR\beventIds\"h\n" +
+	"\tevent_ids\x18\x01 \x03(\fR\beventIds\"\x97\x01\n" +
+	"\fProofRequest\x12\x1b\n" +
+	"\tevent_ids\x18\x01 \x03(\fR\beventIds\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18\x03 \x01(\bR\tisRelayed\x12,\n" +
+	"\x12attached_event_ids\x18\x04 \x03(\fR\x10attachedEventIds\"\xc2\x01\n" +
+	"\tProofPage\x12,\n" +
+	"\x05links\x18\x01 \x03(\v2\x16.rollcall.v1.ProofLinkR\x05links\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18\x02 \x01(\bR\tisRelayed\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\x12%\n" +
+	"\x0eanswered_count\x18\x04 \x01(\rR\ransweredCount\x12\"\n" +
+	"\rrelay_page_id\x18\x05 \x01(\x04R\vrelayPageId\"\x84\x01\n" +
+	"\tProofLink\x12.\n" +
+	"\x05event\x18\x01 \x01(\v2\x18.rollcall.v1.SignedEventR\x05event\x12$\n" +
+	"\x0eauth_event_ids\x18\x02 \x03(\fR\fauthEventIds\x12!\n" +
+	"\fis_exclusion\x18\x03 \x01(\bR\visExclusion\"h\n" +
 	"\fRosterReport\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
@@ -1226,7 +1515,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -1239,38 +1528,45 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*RoomOffer)(nil),          // 8: rollcall.v1.RoomOffer
 	(*HistoryRequest)(nil),     // 9: rollcall.v1.HistoryRequest
 	(*ParentRequest)(nil),      // 10: rollcall.v1.ParentRequest
-	(*RosterReport)(nil),       // 11: rollcall.v1.RosterReport
-	(*LogRecord)(nil),          // 12: rollcall.v1.LogRecord
-	(*AccessRule)(nil),         // 13: rollcall.v1.AccessRule
-	(*Error)(nil),              // 14: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 15: rollcall.v1.SignedEvent
+	(*ProofRequest)(nil),       // 11: rollcall.v1.ProofRequest
+	(*ProofPage)(nil),          // 12: rollcall.v1.ProofPage
+	(*ProofLink)(nil),          // 13: rollcall.v1.ProofLink
+	(*RosterReport)(nil),       // 14: rollcall.v1.RosterReport
+	(*LogRecord)(nil),          // 15: rollcall.v1.LogRecord
+	(*AccessRule)(nil),         // 16: rollcall.v1.AccessRule
+	(*Error)(nil),              // 17: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 18: rollcall.v1.SignedEvent
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	4,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	5,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	14, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	17, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	8,  // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
 	9,  // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
-	11, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
+	14, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
 	10, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
 	5,  // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
-	15, // 11: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	3,  // 12: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	3,  // 13: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	7,  // 14: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	6,  // 15: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	6,  // 16: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	3,  // 17: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	15, // 18: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	13, // 19: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
+	12, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
+	18, // 13: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	3,  // 14: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	3,  // 15: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	7,  // 16: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	6,  // 17: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	6,  // 18: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	3,  // 19: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	13, // 20: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	18, // 21: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	18, // 22: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	16, // 23: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -1293,6 +1589,9 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_RosterReport)(nil),
 		(*ReplicationMessage_ParentRequest)(nil),
 		(*ReplicationMessage_ReturnedRenewal)(nil),
+		(*ReplicationMessage_ProofRequest)(nil),
+		(*ReplicationMessage_ProofPage)(nil),
+		(*ReplicationMessage_RelayAcknowledgement)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1300,7 +1599,7 @@ func file_rollcall_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
