@@ -83,7 +83,7 @@ func (s *testServer) listHeads(roomID string) []event.ID {
 }
 
 func (s *testServer) countMembers(roomID string) int {
-	return inspectRoom(s, roomID, func(r *room) int { return len(must(r.control.ListMembers())) })
+	return inspectRoom(s, roomID, func(r *room) int { return len(must(listMembers(r.control.Graph))) })
 }
 
 func (s *testServer) createPrivateRoom() string {

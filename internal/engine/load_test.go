@@ -75,7 +75,7 @@ func TestLoadOfALongForkIsLinear(t *testing.T) {
 	measureLoad := func(branchLength int) uint64 {
 		h := newForkedHistory(branchLength)
 		return measureAllocatedSize(func() {
-			if memberCount := len(must(loadControlGraph(h.roomID, "a", store.Room{ControlEvents: h.events}, nil, nil).ListMembers())); memberCount != 2*branchLength+3 {
+			if memberCount := len(must(listMembers(loadControlGraph(h.roomID, "a", store.Room{ControlEvents: h.events}, nil, nil).Graph))); memberCount != 2*branchLength+3 {
 				t.Errorf("the room has %d members, expected %d", memberCount, 2*branchLength+3)
 			}
 		})

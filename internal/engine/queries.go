@@ -11,6 +11,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -31,28 +32,47 @@ func (e *Engine) readRoom(ctx context.Context, roomID, userID string, read func(
 	})
 }
 
-// GetRoom returns a room's resolved state.
+// GetRoom returns a room's resolved state. It releases the mutex after each page of members, so a later page
+// can show a later state.
 func (e *Engine) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRoomResponse, error) {
 	var response *pb.GetRoomResponse
-	var listErr error
-	err := e.readRoom(ctx, roomID, userID, func(r *room) {
-		response = &pb.GetRoomResponse{
-			Name:        r.control.GetName(),
-			Creator:     r.control.GetCreator(),
-			JoinRule:    r.control.GetJoinRule(),
-			PowerLevels: r.control.GetPowerLevels(),
-			Servers:     r.control.ListServers(),
-			Entries: e.listEntries(r, func(entry *roster.Entry) bool {
-				return r.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
-			}),
+	var graph *controlGraph
+	var members roomgraph.MemberList
+	for isComplete := false; !isComplete; {
+		err := e.await(ctx, func() (err error) {
+			// The list starts again after a rebuild or a load, which number the keys anew.
+			if r := e.rooms[roomID]; r == nil || r.control != graph {
+				if r, err = e.findMemberRoom(roomID, userID); err != nil {
+					return err
+				}
+				response, graph, members = e.describeRoom(r), r.control, roomgraph.MemberList{}
+			} else if _, err = e.findJoinedRoom(roomID, userID); err != nil {
+				return err
+			}
+			isComplete, err = graph.ReadMemberPage(&members)
+			return err
+		})
+		if err != nil {
+			return nil, err
 		}
-		response.Members, listErr = r.control.ListMembers()
-	})
-	if err := cmp.Or(err, listErr); err != nil {
-		return nil, err
 	}
+	response.Members = members.SortMembers()
 	sortEntries(response.Entries)
 	return response, nil
+}
+
+// describeRoom omits the members.
+func (e *Engine) describeRoom(r *room) *pb.GetRoomResponse {
+	return &pb.GetRoomResponse{
+		Name:        r.control.GetName(),
+		Creator:     r.control.GetCreator(),
+		JoinRule:    r.control.GetJoinRule(),
+		PowerLevels: r.control.GetPowerLevels(),
+		Servers:     r.control.ListServers(),
+		Entries: e.listEntries(r, func(entry *roster.Entry) bool {
+			return r.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+		}),
+	}
 }
 
 // GetRoster returns a room's roster and heads.

@@ -175,3 +175,11 @@ func must[Value any](value Value, err error) Value {
 	}
 	return value
 }
+
+func listMembers(graph *Graph) (_ []*pb.RoomMember, err error) {
+	var list MemberList
+	for isComplete := false; !isComplete && err == nil; {
+		isComplete, err = graph.ReadMemberPage(&list)
+	}
+	return list.SortMembers(), err
+}

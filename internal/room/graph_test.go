@@ -40,7 +40,7 @@ func TestQueries(t *testing.T) {
 	if expected := []Change{{TypeMember, member, membershipJoin, membershipBan}}; !slices.Equal(result.Changes, expected) {
 		t.Errorf("changes are %v, expected %v", result.Changes, expected)
 	}
-	if members := must(f.ListMembers()); len(members) != 3 || members[1].UserId != member || members[1].Reason != "spam" {
+	if members := must(listMembers(f.Graph)); len(members) != 3 || members[1].UserId != member || members[1].Reason != "spam" {
 		t.Errorf("members are %v", members)
 	}
 	if !slices.Equal(f.ListServers(), []string{"a", "b"}) || f.HasServer("c") || !f.HasServer("a") {
@@ -142,8 +142,8 @@ func TestHonestEventIsValidAtAnyHeadCount(t *testing.T) {
 			f.sendAt(join(fmt.Sprintf("@flood%d:d%d", i, i/MaxOriginHeadCount)), base)
 		}
 		f.sendAt(join(outsider), banned) // The honest events are now below a head of another server.
-		if len(f.heads) != headCount || len(f.GetHeads()) != limits.MaxControlParentCount || len(must(f.ListMembers())) != headCount+3 {
-			t.Fatalf("%d heads gave %d parents and %d members", len(f.heads), len(f.GetHeads()), len(must(f.ListMembers())))
+		if len(f.heads) != headCount || len(f.GetHeads()) != limits.MaxControlParentCount || len(must(listMembers(f.Graph))) != headCount+3 {
+			t.Fatalf("%d heads gave %d parents and %d members", len(f.heads), len(f.GetHeads()), len(must(listMembers(f.Graph))))
 		}
 		f.send(ban(moderator, "@flood7:d0"))
 		f.expectMembership("@flood7:d0", membershipBan)
@@ -190,13 +190,13 @@ func TestMemberListIsRefusedJustAboveItsLimit(t *testing.T) {
 	f, reason := newFixture(t), strings.Repeat("r", 1<<20-memberOverhead-len("@user00:b")-100)
 	for index := range maxMemberListSize>>20 + 1 {
 		if index == maxMemberListSize>>20 {
-			must(f.ListMembers())
+			must(listMembers(f.Graph))
 		}
 		body := join(fmt.Sprintf("@user%02d:b", index))
 		body.GetMember().Reason = reason
 		f.insert(event.ID{byte(index)}, 0, describeBody(body), slices.Clone(f.heads))
 	}
-	_, err := f.ListMembers()
+	_, err := listMembers(f.Graph)
 	expectError(t, err, "exceeds 32 MiB")
 }
 

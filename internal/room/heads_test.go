@@ -18,13 +18,13 @@ func TestHeadsWithTheLowestIDsAreResolved(t *testing.T) {
 		for i := range headCount {
 			heads = append(heads, f.sendAt(join(fmt.Sprintf("@flood%d:d", i)), base...))
 		}
-		if !slices.Equal(f.GetHeads(), sortIDs(heads)[:MaxOriginHeadCount]) || len(must(f.ListMembers())) != MaxOriginHeadCount+3 {
-			t.Errorf("%d heads gave %d members and the heads %v", headCount, len(must(f.ListMembers())), f.GetHeads())
+		if !slices.Equal(f.GetHeads(), sortIDs(heads)[:MaxOriginHeadCount]) || len(must(listMembers(f.Graph))) != MaxOriginHeadCount+3 {
+			t.Errorf("%d heads gave %d members and the heads %v", headCount, len(must(listMembers(f.Graph))), f.GetHeads())
 		}
 		for len(f.GetHeads()) > 1 {
 			f.send(join(member))
 		}
-		if memberCount := len(must(f.ListMembers())); memberCount != headCount+3 {
+		if memberCount := len(must(listMembers(f.Graph))); memberCount != headCount+3 {
 			t.Errorf("%d heads gave %d members after they were merged", headCount, memberCount)
 		}
 	}

@@ -66,7 +66,7 @@ func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
 			t.Fatalf("the removals or the power levels differ")
 		}
 		isEqual := func(a, b *pb.RoomMember) bool { return proto.Equal(a, b) }
-		if file.readCount == 0 || !slices.Equal(pagedGraph.GetHeads(), g.GetHeads()) || !slices.EqualFunc(must(pagedGraph.ListMembers()), must(g.ListMembers()), isEqual) {
+		if file.readCount == 0 || !slices.Equal(pagedGraph.GetHeads(), g.GetHeads()) || !slices.EqualFunc(must(listMembers(pagedGraph)), must(listMembers(g.Graph)), isEqual) {
 			t.Fatalf("after %d page reads, the heads or the members differ", file.readCount)
 		}
 	})

@@ -5,20 +5,13 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
-	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-const (
-	// maxMemberListSize bounds the time and the result of ListMembers. Each key counts as memberOverhead.
-	maxMemberListSize = 32 << 20
-	memberOverhead    = 100
-	// maxChangeCount is the number of changes of one event that are all reported.
-	maxChangeCount = 1 << 12
-)
+// maxChangeCount is the number of changes of one event that are all reported.
+const maxChangeCount = 1 << 12
 
 // GetCreator returns the sender of the create event, or "" for an empty graph.
 func (g *Graph) GetCreator() string { return g.creator }
@@ -42,25 +35,6 @@ func (g *Graph) GetMembership(userID string) pb.RoomMembership {
 		return g.nodes.At(index).getMembership()
 	}
 	return membershipNone
-}
-
-// ListMembers returns every user who has a membership of any value, sorted by user ID. It fails with
-// LIMIT_EXCEEDED beyond maxMemberListSize.
-func (g *Graph) ListMembers() ([]*pb.RoomMember, error) {
-	var members []*pb.RoomMember
-	size := memberOverhead * int(g.keys.Len())
-	for index := keyIndex(0); index < g.keys.Len() && size <= maxMemberListSize; index++ {
-		g.countStep()
-		if key := g.keys.At(index); key.current != noNode && g.nodes.At(key.current).kind == kindMember {
-			member := &pb.RoomMember{UserId: g.copyKeyName(index), Membership: g.nodes.At(key.current).getMembership(), Reason: g.readText(key.current)}
-			members, size = append(members, member), size+len(member.UserId)+len(member.Reason)
-		}
-	}
-	if size > maxMemberListSize {
-		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the member list of room %s exceeds %d MiB", g.roomID, maxMemberListSize>>20)
-	}
-	slices.SortFunc(members, func(a, b *pb.RoomMember) int { return strings.Compare(a.UserId, b.UserId) })
-	return members, nil
 }
 
 // HasServer reports whether a user of the server is joined.

@@ -1,0 +1,46 @@
+package room
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// maxMemberListSize bounds a MemberList. Each key counts as memberOverhead.
+	maxMemberListSize = 32 << 20
+	memberOverhead    = 100
+	// MemberPageLength is the number of keys that one ReadMemberPage visits.
+	MemberPageLength = 4096
+)
+
+// MemberList collects every user who has a membership of any value in one graph. Its zero value is empty.
+type MemberList struct {
+	members  []*pb.RoomMember
+	next     keyIndex
+	textSize int
+}
+
+// ReadMemberPage extends list, and reports whether it is complete. The graph may change between two pages. It
+// fails with LIMIT_EXCEEDED beyond maxMemberListSize.
+func (g *Graph) ReadMemberPage(list *MemberList) (isComplete bool, err error) {
+	for end := min(list.next+MemberPageLength, g.keys.Len()); list.next < end; list.next++ {
+		g.countStep()
+		if key := g.keys.At(list.next); key.current != noNode && g.nodes.At(key.current).kind == kindMember {
+			member := &pb.RoomMember{UserId: g.copyKeyName(list.next), Membership: g.nodes.At(key.current).getMembership(), Reason: g.readText(key.current)}
+			list.members, list.textSize = append(list.members, member), list.textSize+len(member.UserId)+len(member.Reason)
+		}
+	}
+	if memberOverhead*int(g.keys.Len())+list.textSize > maxMemberListSize {
+		return false, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the member list of room %s exceeds %d MiB", g.roomID, maxMemberListSize>>20)
+	}
+	return list.next == g.keys.Len(), nil
+}
+
+// SortMembers returns the members in the order of their user IDs. It does not use the graph.
+func (l *MemberList) SortMembers() []*pb.RoomMember {
+	slices.SortFunc(l.members, func(a, b *pb.RoomMember) int { return strings.Compare(a.UserId, b.UserId) })
+	return l.members
+}
