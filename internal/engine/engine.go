@@ -136,8 +136,8 @@ type Engine struct {
 	unloadedCharges map[store.RoomHash][]waitingOrigin
 	// cachedSizes counts the bytes of each origin's waiting events that are in memory.
 	cachedSizes map[string]int
-	// reviewedPeers has the peers with dueProofSets.
-	reviewedPeers []*peer
+	// dueProofSets has the sets that need runReview, in their order of turns.
+	dueProofSets map[store.ProofSource][]*proofSet
 	// proofMessageCount numbers the proof requests and the relayed pages.
 	proofMessageCount uint64
 	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
@@ -230,6 +230,7 @@ func New(options Options) (*Engine, error) {
 		loads:               make(map[string]*roomLoad),
 		mediumLoadGate:      make(gate, maxMediumLoadCount),
 		largeLoadGate:       make(gate, maxLargeLoadCount),
+		dueProofSets:        make(map[store.ProofSource][]*proofSet),
 		cachedSizes:         make(map[string]int),
 	}
 	e.self = e.ensurePeer(options.ServerName)

@@ -64,8 +64,8 @@ type peer struct {
 	// limiter counts work units, and holdLimiter microseconds. They are safe for concurrent use.
 	limiter, holdLimiter *rate.Limiter
 	pendingSize          int
-	// dueProofSets has the peer's sets that need runReview, in their order of turns.
-	dueProofSets []*proofSet
+	// reviewDeadline is that of reviewOnArrival.
+	reviewDeadline clock.Time
 }
 
 func (e *Engine) ensurePeer(name string) *peer {

@@ -25,28 +25,44 @@ const (
 
 // proofFetch is a set's one request in flight.
 type proofFetch struct {
-	// next is the first node that no answer has covered.
+	// next is the first node that no request has covered.
 	next proofIndex
 	// requestID is 0 while no request is in flight.
 	requestID uint64
 	requested []proofIndex
 	// attachedIDs has the last nodes that next has passed as attached.
 	attachedIDs [][]byte
-	// The fetch starts again at retryAt for disputed nodes, and at timeoutAt without an answer. Each is zero when unset.
+	// Disputed nodes are requested at retryAt, and unanswered ones at timeoutAt. Each is zero when unset.
 	retryAt, timeoutAt clock.Time
+}
+
+// endRequest leaves all but the first answeredCount nodes to the next request.
+func (f *proofFetch) endRequest(answeredCount int) {
+	if answeredCount < len(f.requested) {
+		f.next = f.requested[answeredCount]
+	}
+	f.requestID, f.requested, f.timeoutAt = 0, nil, 0
+}
+
+func (s *proofSet) canRequestProofs() bool {
+	return !s.isReleased && s.fetch.requestID == 0 && s.peer.link != nil && s.fetch.next < s.nodes.Len()
 }
 
 // requestProofs asks the set's server for the next unattached nodes whose auth events are unknown or disputed.
 func (s *proofSet) requestProofs() {
 	e, fetch := s.table.engine, &s.fetch
-	if restartAt := cmp.Or(fetch.timeoutAt, fetch.retryAt); restartAt != 0 && e.now >= restartAt {
+	if fetch.timeoutAt != 0 && e.now >= fetch.timeoutAt {
+		fetch.endRequest(0)
+	}
+	if fetch.retryAt != 0 && e.now >= fetch.retryAt && fetch.requestID == 0 && !s.canRequestProofs() {
 		*fetch = proofFetch{}
 	}
-	if fetch.requestID != 0 || s.peer.link == nil {
+	if !s.canRequestProofs() {
 		return
 	}
 	request := &pb.ProofRequest{IsRelayed: s.source.IsRelayed}
-	for fetch.next = max(fetch.next, 1); fetch.next < s.nodes.Len() && len(fetch.requested) < maxRequestedProofCount; fetch.next++ {
+	fetch.next = max(fetch.next, 1)
+	for end := min(s.nodes.Len(), fetch.next+maxRequestedProofCount); fetch.next < end; fetch.next++ {
 		e.graphPages.Trim()
 		if node := s.nodes.At(fetch.next); s.table.isAttached(node.id) {
 			fetch.attachedIDs = append(fetch.attachedIDs[max(len(fetch.attachedIDs)+1-maxAttachedIDCount, 0):], slices.Clone(node.id[:]))
@@ -57,7 +73,6 @@ func (s *proofSet) requestProofs() {
 	if len(fetch.requested) > 0 {
 		if e.proofMessageCount++; s.source.IsRelayed {
 			fetch.timeoutAt = e.now.Add(relayTimeout)
-			s.enqueueSet()
 		}
 		fetch.requestID, request.RequestId, request.AttachedEventIds = e.proofMessageCount, e.proofMessageCount, fetch.attachedIDs
 		e.sendToPeer(s.peer, &pb.ReplicationMessage{RoomId: s.table.roomID, Body: &pb.ReplicationMessage_ProofRequest{ProofRequest: request}})
@@ -81,8 +96,8 @@ func (e *Engine) restartProofExchange(p *peer, roomID string) {
 	}
 	for _, set := range t.sets {
 		if set.peer == p {
-			set.fetch = proofFetch{}
-			set.requestProofs()
+			set.fetch.endRequest(0)
+			set.enqueueSet()
 		}
 	}
 	if r := e.rooms[roomID]; r != nil && t.applied != nil {
@@ -218,8 +233,10 @@ func (in *inbound) handleProofPage(roomID string, page *pb.ProofPage) error {
 			e.sendToPeer(in.peer, &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_RelayAcknowledgement{RelayAcknowledgement: page.RelayPageId}})
 		}
 		if set := t.findSet(source); set != nil {
-			set.finishFetch(page)
-			set.runReview(e.limitHoldTime(maxAttachTime))
+			if page.RequestId == set.fetch.requestID {
+				set.fetch.endRequest(int(min(max(page.AnsweredCount, 1), maxRequestedProofCount)))
+			}
+			set.reviewOnArrival()
 		}
 	})
 }
@@ -247,14 +264,5 @@ func (t *exclusionTable) addProofLink(source store.ProofSource, link *pb.ProofLi
 				set.addEvent(linked, isExclusion, link.AuthEventIds)
 			}
 		}
-	}
-}
-
-func (s *proofSet) finishFetch(page *pb.ProofPage) {
-	if fetch := &s.fetch; fetch.requestID != 0 && fetch.requestID == page.RequestId {
-		if count := int(max(page.AnsweredCount, 1)); count < len(fetch.requested) {
-			fetch.next = fetch.requested[count]
-		}
-		fetch.requestID, fetch.requested, fetch.timeoutAt = 0, nil, 0
 	}
 }

@@ -1,14 +1,13 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 )
 
 const (
-	// tickReviewTime is how long each tick reviews proofs. The servers that gave them take turns.
+	// tickReviewTime is how long each tick reviews proofs.
 	tickReviewTime = tickAttachTime / 2
 	// reviewSkipCount is how many nodes one step of a review may pass without checking one.
 	reviewSkipCount = 256
@@ -44,31 +43,42 @@ func (s *proofSet) scheduleReview() {
 }
 
 func (s *proofSet) enqueueSet() {
-	if s.isQueued {
-		return
+	if queues := s.table.engine.dueProofSets; !s.isQueued {
+		s.isQueued, queues[s.source] = true, append(queues[s.source], s)
 	}
-	if e := s.table.engine; len(s.peer.dueProofSets) == 0 {
-		e.reviewedPeers = append(e.reviewedPeers, s.peer)
-	}
-	s.isQueued, s.peer.dueProofSets = true, append(s.peer.dueProofSets, s)
 }
 
-// advanceReviews divides tickReviewTime equally among the peers, whose sets take turns.
+// advanceReviews divides tickReviewTime equally among the sources, whose rooms take turns.
 func (e *Engine) advanceReviews() {
-	for _, p := range e.reviewedPeers {
-		deadline := e.options.Clock.Now().Add(tickReviewTime / time.Duration(len(e.reviewedPeers)))
+	share := tickReviewTime / time.Duration(max(len(e.dueProofSets), 1))
+	for source, queue := range e.dueProofSets {
+		deadline := e.options.Clock.Now().Add(share)
 		hasTime := func() bool { return e.options.Clock.Now() < deadline }
-		for range len(p.dueProofSets) {
-			set := p.dueProofSets[0]
+		for range len(queue) {
+			set := queue[0]
 			if set.isQueued = set.runReview(hasTime); set.isQueued {
-				p.dueProofSets = append(p.dueProofSets, set)
+				queue = append(queue, set)
 			}
-			if p.dueProofSets[0], p.dueProofSets = nil, p.dueProofSets[1:]; !hasTime() {
+			if queue[0], queue = nil, queue[1:]; !hasTime() {
 				break
 			}
 		}
+		if e.dueProofSets[source] = queue; len(queue) == 0 {
+			delete(e.dueProofSets, source)
+		}
 	}
-	e.reviewedPeers = slices.DeleteFunc(e.reviewedPeers, func(p *peer) bool { return len(p.dueProofSets) == 0 })
+}
+
+// reviewOnArrival spares a page the wait for the next tick. A peer's pages get tickReviewTime in each
+// tickInterval, or their reviews could use up its share of the mutex.
+func (s *proofSet) reviewOnArrival() {
+	e, p := s.table.engine, s.peer
+	if e.now.Sub(p.reviewDeadline) >= tickInterval {
+		p.reviewDeadline = e.now.Add(tickReviewTime)
+	}
+	if s.runReview(func() bool { return e.options.Clock.Now() < p.reviewDeadline }) {
+		s.enqueueSet()
+	}
 }
 
 // runReview requests what the set lacks, and reviews it while hasTime holds. It reports whether work remains.
@@ -83,7 +93,7 @@ func (s *proofSet) runReview(hasTime func() bool) bool {
 			return true
 		}
 	}
-	return s.fetch.retryAt != 0 || s.fetch.timeoutAt != 0
+	return s.canRequestProofs() || s.fetch.retryAt != 0 || s.fetch.timeoutAt != 0
 }
 
 // advanceReview does one step, and reports whether there was one. It deletes a set whose exclusions are all attached.
@@ -137,7 +147,7 @@ func (s *proofSet) advanceScan(scan *proofScan, isApplied bool) {
 	for end := min(scan.end, scan.next+reviewSkipCount); scan.next < end; {
 		index := scan.next
 		scan.next++
-		if node := s.nodes.At(index); node.isExclusion && node.isAuthorized == isApplied {
+		if node := s.nodes.At(index); node.isExclusion && node.isAuthorized == isApplied && (isApplied || !s.table.isAttached(node.id)) {
 			s.visitNode(index)
 			return
 		}

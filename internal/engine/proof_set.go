@@ -29,7 +29,7 @@ type proofSet struct {
 	unitCounts map[proofQuotaKey]int
 	review     proofReview
 	fetch      proofFetch
-	// isQueued is set while the set is in peer.dueProofSets.
+	// isQueued is set while the set is in Engine.dueProofSets.
 	isQueued, isReleased, hasStoredLinks bool
 }
 

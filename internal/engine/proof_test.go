@@ -297,9 +297,31 @@ func TestReviewOfAnotherServersBansDelaysNoBan(t *testing.T) {
 		slow.step.Store(int64(time.Millisecond))
 		must(f.servers["a"].engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:a", 50))
 		time.Sleep(time.Second)
-		isReviewing := inspectRoom(b, roomID, func(r *room) bool { return len(r.findOrigin("m").peer.dueProofSets) > 0 })
+		isReviewing := inspectRoom(b, roomID, func(r *room) bool { return len(b.engine.dueProofSets[store.ProofSource{ServerName: "m"}]) > 0 })
 		if isExcluded := b.isExcluded(roomID, "@target:b"); !isExcluded || !isReviewing {
 			t.Errorf("isExcluded is %t and isReviewing is %t, expected both", isExcluded, isReviewing)
+		}
+	})
+}
+
+// The review is charged to the page's sender, whose renewals wait once it exceeds its share of the mutex.
+func TestProofPagesOfOneTickShareTheirReviewTime(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		slow := f.servers["b"].restartWithSlowClock()
+		roomID, _ := f.startCall(abc[:2])
+		f.muteServer("a")
+		var bans []*event.Event
+		for writer := f.servers["a"].newForger(roomID); len(bans) < 3000; writer.sequence++ {
+			bans = append(bans, writer.signEvent(newBan("@owner:a", "@target:b"), event.ID{}))
+		}
+		must(0, f.injectEvents("a", "b", roomID, bans...))
+		slow.step.Store(int64(100 * time.Microsecond))
+		startedAt := slow.Now()
+		for _, ban := range bans[:10] {
+			must(0, f.injectProof("a", "b", roomID, false, newLink(ban)))
+		}
+		if elapsed := slow.Now().Sub(startedAt); elapsed > 2*tickReviewTime {
+			t.Errorf("10 pages took %v, expected at most %v", elapsed, 2*tickReviewTime)
 		}
 	})
 }
