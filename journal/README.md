@@ -11,7 +11,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [state-resolution](state-resolution.md) | Work in proportion to the fork |
 | | [graph-contents](graph-contents.md) | Event contents are paged, and the page cache has a cap |
 | | [large-graphs](large-graphs.md) | A huge graph has bounded memory and stalls no other room, and a revocation ends a split |
-| | [timely-bans](timely-bans.md) | A ban waits for no resolution, no budget and no fetch |
+| | [timely-bans](timely-bans.md) | A ban applies by its proof, before it is attached |
 | | [graph-loading](graph-loading.md) | A long fork loads in linear time |
 | | [flat-memory](flat-memory.md) | Idle pages of a graph move to disk |
 | | [commit-pipeline](commit-pipeline.md) | One mutex, and effects held back until the fsync |

@@ -344,7 +344,7 @@ A model that wrote none of the code reviewed the eleventh round. Each test faile
 | Any member's server could repeat a retained invite, once the first was attached or while its sender's leave waited | The resolved membership counts, and the invite must enter the pending state | `TestMemberCannotRepeatARetainedInvite` |
 
 - **Unauthorised events.** A ban of a user who never had the level is neither applied nor stored beyond the budgets. A demoted
-  moderator's can be, until a review ends; see [Still open](#still-open).
+  moderator's can be, until a review ends; see the [thirteenth round](#thirteenth-round).
 - **Mutations.** The tests of `retained_test.go` and `exclusions_test.go` caught seven of ten.
   `TestBanAfterAGapIsForwardedOnceAndNotByItsOrigin` now catches two more. The filter of current cursors in `serveHistory` still survives.
 - **The replaced test.** The successor is fair. It keeps the three senders and the load, fills both budgets, and fails without the
@@ -352,6 +352,30 @@ A model that wrote none of the code reviewed the eleventh round. Each test faile
 - **Mixed versions.** Three processes on loopback ran `beb643e` and `6f5f594`, once with the promoted moderator on each version and
   the other two servers on the other. The target was off the rosters when read 1 s after the ban, and the digests agreed after the ban
   and after an unban. These runs had no faults.
+
+## Thirteenth round
+
+A further model replaced the mechanism behind the four open authorisation findings; [timely-bans](timely-bans.md#proofs-instead-of-a-pending-state)
+has the options. Each test failed before the change. Nobody has reviewed it.
+
+| Finding | Test in `authority_test.go` |
+| --- | --- |
+| P4: a ban waited if its authority was longer than a push carried, or arrived out of order | `TestBanAppliesWithAuthorityOfAnyLength` |
+| P4: a load kept 1 to 2 MiB of a peer's bans | `TestEveryBanDuringALoadAppliesAtItsEnd` |
+| P3: an absent server got only 2 MiB of the events behind gaps | `TestAbsentServerGetsEveryExclusionAfterAGap` |
+| A demoted moderator kept its level under its own waiting power levels | `TestDemotedModeratorCannotBanUnderItsOwnWaitingPowerLevels` |
+
+- **The invariant.** `TestExclusionsApplyExactlyWithTheirAuthority` draws histories without forks, arrival orders, gaps, loads, rebuilds and
+  false proofs. It also checks every intermediate state while the history is attached.
+- **Mutations.** The tests caught 11 of 18 at first, and five new tests catch the others. The filter in `serveHistory` is needed, or events
+  beyond a mark could fill a page, and now has a test.
+- **Replaced tests.** `retained_test.go` became `exclusions_test.go`. Eleven tests of the deleted internals went: those of the pending state's
+  order and review, retained invites, the assumed join, the buffer of a load and forwarding. `proof_test.go` tests their subjects
+  with proofs. A waiting promotion no longer authorises a ban unless a proof names it.
+- **A changed assertion.** `TestOnlyAuthorizedBansExceedTheBudgetsUpToTheControlQuota` counts stored links and kept bans, since a ban after
+  a gap no longer enters the log. Its quota is doubled, because unauthorised bans now count against their own origin.
+- **Listing members** takes the mutex for 4,096 at a time, and sorts without it. With 250,000 members and a load average of 50, the longest
+  page took 5 to 9 ms, and the whole list 250 to 334 ms.
 
 ## Inherent in the trust model
 
@@ -375,23 +399,13 @@ The threat model states each, with the operator's remedy where there is one. The
 
 ## Still open
 
-None follows from the trust model. Only the demoted moderator's ban was reproduced; the others come from reading.
+The thirteenth round's change needs a review by a model that did not write it. That includes its claim that the two
+[remaining limits](../docs/threat-model.md#delays-of-a-ban) are inherent, and the space that an outsider can now take in the page file.
 
-Four concern authorisation, so this review has open findings. The first three are narrower cases of the eleventh round's. P3 and P4
-excuse none of them, and a larger limit would only move each threshold. The threat model states all four under
-[delays of a ban](../docs/threat-model.md#delays-of-a-ban) and [agreement](../docs/threat-model.md#what-honest-servers-agree-on).
-
-| Finding | A possible fix |
-| --- | --- |
-| P4: a ban waits if its authority is longer than a push carries, or if power levels of different senders wait out of order | Events name their auth events, which changes the wire format |
-| P4: a load keeps 1 to 2 MiB of a peer's bans, and the catch-up that fetches the rest ends after 8 s | The load spills them to disk |
-| P3: a moderator's server leaves over 2 MiB of events behind gaps, and a server that was absent gets only the first. Any member's server can fill that space with invites that their parents reject, while a moderator is neither joined nor invited | Marks name ranges beyond a gap |
-| A demoted moderator whose own change of the power levels waits keeps its level until a review ends. Its bans are stored and apply meanwhile | Events name their auth events. Clearing the pending state at each change would delay honest bans instead |
-
-Three older ones concern availability only. They are defects, but outside authentication, authorisation, cryptography and the use of libraries.
+Three older findings concern availability only. They are defects, but outside authentication, authorisation, cryptography and the use of libraries.
 
 | Defect | A possible fix |
 | --- | --- |
 | One server's slow events delay all other peers' room joins there, and two colluders suffice for a split | Origins take turns, and events are charged to chains of origins |
-| Hostile rooms delay the loads of honest ones above 4 MiB. A rebuild keeps its slot while it waits for the previous graph | Loads take turns |
-| Some steps cannot be suspended. With 250,000 members in memory and a load average of 63, listing them took 182 to 204 ms, a snapshot 68 to 94 ms, and the slowest join 27 ms. A member can repeat the first at its API rate | List members in pages |
+| Hostile rooms delay the loads of honest ones above 4 MiB. A rebuild keeps its slot while it waits for the previous graph | Loads take turns. That needs a bound on the memory of suspended loads, each of which holds its resolution |
+| Some steps cannot be suspended. With 250,000 members in memory and a load average of 63, a snapshot took 68 to 94 ms, and the slowest join 27 ms | Take the snapshot in a task |

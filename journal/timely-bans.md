@@ -93,3 +93,48 @@ machine with an in-memory file system, and the threat model scales them to a quo
 
 Two mistakes were caught by tests. The first push listed its events by ID, so the ban was late in 13 of 20 runs. Also, any member
 could have repeated a moderator's invite to get events retained; only the first counts now.
+
+## Proofs instead of a pending state
+
+The twelfth review left four findings with one cause. A room had one overlay of all waiting events, so whether a ban applied depended
+on which events had fitted a push or a buffer, on their order, and on the age of the last review. The
+[threat model](../docs/threat-model.md#delays-of-a-ban) has the invariant that replaces it.
+
+| Option | Outcome |
+| --- | --- |
+| Events name their auth events | Rejected unbuilt, although the review proposed it. Stored events name none and must stay valid, so a malicious promoter would omit them and delay an honest moderator's ban |
+| A ban lists or carries its whole auth chain | Rejected unbuilt. The size of an event or a message becomes the threshold, and each ban repeats what the receiver has |
+| A separate stream of each origin's bans and their authority | Rejected unbuilt. Copying another server's chain uses up the honest origin's quota |
+| An exclusion is a lease that its origin renews | Rejected unbuilt. A moderator's server could renew it on one server only, and relayed leases would renew each other |
+| The banning server removes by a message that is checked against the resolved state | It is the case of an empty proof, and fails for a new moderator |
+| One table of auth events that any peer may fill | Rejected unbuilt. A peer could route an honest ban through its own moderator, and end it by a demotion |
+| The receiver fetches the auth events that the origin names, into a set for that origin | Chosen. The names are outside the signed event, so they work for old events and need only the banning server to be honest |
+
+This deleted the pending state and its ordering rules, the assumed join, retained events and invites, the eight pushed power levels, the
+buffer of a load, the events after a gap in answers, the cache's reserve for moderation, and its credit during a rebuild. The code is
+longer nevertheless, since it has a fetch and a relay of its own.
+
+| Finding | Before | After |
+| --- | --- | --- |
+| A chain of 2, 12 or 300 moderators, each invited and promoted by the last | The ban did not apply | It applies within 1 s of virtual time, and after a restart |
+| 5,000 bans during a load | The first 3,244 applied | All apply |
+| 4 MiB of removals after gaps, and then a ban | An absent server lacked the ban after 10 s | It has the ban |
+| A demoted moderator bans under its own waiting power levels | The target lost its membership | No effect |
+
+A replay takes 21 µs for each event, in three runs at a load average of 34.
+
+The price is that a proof arrives from the ban backwards, so the receiver holds it before it can check it. A limit for servers
+that never joined would be one more threshold, since the join can be in the proof. Unchecked events therefore go to the page file, which
+no restart has to read, and only authorised ones to the store.
+
+Mistakes on the way:
+
+- The first version copied stored events into the set. `TestAwaitedEventsStayWithinTheMemoryBound` showed 74 MiB against its limit of 72.
+- A second local removal no longer repeated the devices of a waiting first one, which an existing test caught.
+- Each page started a review of up to 100 ms, charged to its sender. A mass ban would have throttled the honest origin's lane.
+- Relayed pages were on the events lane, where another server's bans could delay the relay's own. The history lane drops messages, so they
+  needed a timeout.
+- A relayed proof was final. After a demotion, the relay could apply the ban by another proof that its peer never got. A receiver now
+  requests a relayed event again for as long as it disagrees.
+
+A ban's proof omits the target's membership, because the target decides how long that chain is.
