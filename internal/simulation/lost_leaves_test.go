@@ -13,6 +13,29 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// expireLeaseDuringCut has server A replicate one more join and leave, and then cuts it off until the
+// lease of absent has fired. It returns the membership that ended.
+func (f *fixture) expireLeaseDuringCut(absent, other *device) client.MembershipID {
+	f.Helper()
+	f.join(serverA, "leaver").hangUp()
+	f.waitUntil(10*time.Second, f.verifyCall(absent, other))
+	departedID := absent.GetMembershipID()
+	f.cutServer(serverA)
+	absent.disconnect()
+	time.Sleep(25 * time.Second)
+	return departedID
+}
+
+// healAndRequireRejoin requires that absent returns to the call of other under a new membership.
+func (f *fixture) healAndRequireRejoin(absent *device, departedID client.MembershipID, other *device) {
+	f.Helper()
+	f.Network.HealAll()
+	f.waitUntil(10*time.Second, f.verifyCall(absent, other))
+	if absent.GetMembershipID() == departedID {
+		f.Error("the membership whose lease had fired was resumed")
+	}
+}
+
 func TestLostLeaveWithoutAWitnessRevivesNoMembership(t *testing.T) {
 	const nonMirror = 3
 	recoveries := map[string]func(*fixture){
@@ -46,21 +69,12 @@ func TestLostLeaveWithoutAWitnessRevivesNoMembership(t *testing.T) {
 			simulateRoom(t, 4, func(f *fixture) {
 				absent, b := f.join(serverA, "absent"), f.join(nonMirror, "b")
 				f.requireNoError(f.Servers[serverA].CopyData(0))
-				f.join(serverA, "leaver").hangUp()
-				f.waitUntil(10*time.Second, f.verifyCall(absent, b))
-				departedID := absent.GetMembershipID()
-				f.cutServer(serverA)
-				absent.disconnect()
-				time.Sleep(25 * time.Second)
+				departedID := f.expireLeaseDuringCut(absent, b)
 				if _, leaveCounts := f.countCallEvents(); leaveCounts["absent"] != 1 {
 					f.Fatalf("the device has %d leaves, expected 1", leaveCounts["absent"])
 				}
 				recoverServer(f)
-				f.Network.HealAll()
-				f.waitUntil(10*time.Second, f.verifyCall(absent, b))
-				if absent.GetMembershipID() == departedID {
-					f.Error("the membership whose lease had fired was resumed")
-				}
+				f.healAndRequireRejoin(absent, departedID, b)
 				f.requireSameMembership(b)
 			})
 		})
@@ -87,19 +101,10 @@ func TestRollbackThatOnlyAServerOfTheRoomShowsRevivesNoMembership(t *testing.T) 
 				f.requireNoError(f.Servers[serverA].CopyData(0))
 				f.cutServer(serverB)
 				f.cutServer(serverC)
-				f.join(serverA, "leaver").hangUp()
-				f.waitUntil(10*time.Second, f.verifyCall(absent, b))
-				departedID := absent.GetMembershipID()
-				f.cutServer(serverA)
-				absent.disconnect()
-				time.Sleep(25 * time.Second)
+				departedID := f.expireLeaseDuringCut(absent, b)
 				f.restartServer(serverA, restoreFirstCopy)
 				recoverServer(f)
-				f.Network.HealAll()
-				f.waitUntil(10*time.Second, f.verifyCall(absent, b))
-				if absent.GetMembershipID() == departedID {
-					f.Error("the membership whose lease had fired was resumed")
-				}
+				f.healAndRequireRejoin(absent, departedID, b)
 			})
 		})
 	}

@@ -311,11 +311,7 @@ func TestRollbackWithoutMirrorsRevivesNoMembershipThatADeviceSawEnd(t *testing.T
 			mirror.CutPower()
 		}
 		f.restartServer(serverA, restoreFirstCopy)
-		f.Network.HealAll()
-		f.waitUntil(10*time.Second, f.verifyCall(a, absent))
-		if absent.GetMembershipID() == departedID {
-			f.Error("the membership whose lease had fired was resumed")
-		}
+		f.healAndRequireRejoin(absent, departedID, a)
 		f.requireSameMembership(a)
 	})
 }
@@ -339,11 +335,7 @@ func TestRollbackWithoutMirrorsRevivesNoMembershipThatASnapshotLacked(t *testing
 			mirror.CutPower()
 		}
 		f.restartServer(serverA, restoreFirstCopy)
-		f.Network.HealAll()
-		f.waitUntil(10*time.Second, f.verifyCall(a, absent))
-		if absent.GetMembershipID() == departedID {
-			f.Error("the membership whose lease had fired was resumed")
-		}
+		f.healAndRequireRejoin(absent, departedID, a)
 		f.requireSameMembership(a)
 	})
 }

@@ -1,6 +1,10 @@
 package check
 
-import "testing"
+import (
+	"testing"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
 
 func TestLongOutageMayCostAMembershipOnlyAfterADiskLoss(t *testing.T) {
 	// The last answered keep-alive is that of 20 s.
@@ -193,42 +197,42 @@ func TestSecondHandAdditionOfAMemberWhoseLeaveItsHomeServerLost(t *testing.T) {
 	})
 }
 
-func TestReceiptIsNotDatedBeforeItsConnection(t *testing.T) {
-	for _, hasReconnected := range []bool{false, true} {
-		h := newHistory(t, newFault(Partition, 10, 25, 1), newFault(Wipe, 20, 21, 1))
-		h.advanceTo(15)
-		h.bob.RecordInterruption(h.now)
-		h.bob.RecordLeaveRequest(h.now)
-		h.RecordServerChange(h.now, 1, h.bob.id, hangUp)
-		h.advanceTo(40)
-		h.bob.RecordResumption(h.now)
-		if hasReconnected {
-			h.bob.RecordConnect(h.now)
-		}
-		unmirrored := h.newReceipt()
-		unmirrored.IsMirrored = false
-		h.bob.RecordLeaveReceipt(h.now, unmirrored)
-		if isExcused := h.isLossExcused(h.receipts[len(h.receipts)-1]); isExcused == hasReconnected {
-			t.Errorf("with hasReconnected %t, isLossExcused is %t", hasReconnected, isExcused)
-		}
+// resumeWithUnmirroredReceipt ends bob's interruption at 40 s, and returns a receipt for bob to read.
+func (h *history) resumeWithUnmirroredReceipt(hasReconnected bool) *pb.Receipt {
+	h.advanceTo(40)
+	h.bob.RecordResumption(h.now)
+	if hasReconnected {
+		h.bob.RecordConnect(h.now)
 	}
+	unmirrored := h.newReceipt()
+	unmirrored.IsMirrored = false
+	return unmirrored
 }
 
-func TestJoinReceiptIsNotDatedBeforeItsConnection(t *testing.T) {
-	for _, hasReconnected := range []bool{false, true} {
-		h := newHistory(t, newFault(Partition, 1, 25, 1), newFault(Wipe, 20, 21, 1))
-		h.advanceTo(15)
-		h.bob.RecordInterruption(h.now)
-		h.advanceTo(40)
-		h.bob.RecordResumption(h.now)
-		if hasReconnected {
-			h.bob.RecordConnect(h.now)
-		}
-		unmirrored := h.newReceipt()
-		unmirrored.IsMirrored = false
-		h.bob.RecordJoinReceipt(h.now, unmirrored)
-		if isExcused := h.isLossExcused(h.receipts[len(h.receipts)-1]); isExcused == hasReconnected {
-			t.Errorf("with hasReconnected %t, isLossExcused is %t", hasReconnected, isExcused)
+func TestReceiptIsNotDatedBeforeItsConnection(t *testing.T) {
+	for name, test := range map[string]struct {
+		partitionAt float64
+		readReceipt func(h *history, hasReconnected bool)
+	}{
+		"join": {1, func(h *history, hasReconnected bool) {
+			unmirrored := h.resumeWithUnmirroredReceipt(hasReconnected)
+			h.bob.RecordJoinReceipt(h.now, unmirrored)
+		}},
+		"leave": {10, func(h *history, hasReconnected bool) {
+			h.bob.RecordLeaveRequest(h.now)
+			h.RecordServerChange(h.now, 1, h.bob.id, hangUp)
+			unmirrored := h.resumeWithUnmirroredReceipt(hasReconnected)
+			h.bob.RecordLeaveReceipt(h.now, unmirrored)
+		}},
+	} {
+		for _, hasReconnected := range []bool{false, true} {
+			h := newHistory(t, newFault(Partition, test.partitionAt, 25, 1), newFault(Wipe, 20, 21, 1))
+			h.advanceTo(15)
+			h.bob.RecordInterruption(h.now)
+			test.readReceipt(h, hasReconnected)
+			if isExcused := h.isLossExcused(h.receipts[len(h.receipts)-1]); isExcused == hasReconnected {
+				t.Errorf("%s: with hasReconnected %t, isLossExcused is %t", name, hasReconnected, isExcused)
+			}
 		}
 	}
 }
