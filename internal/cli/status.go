@@ -3,11 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
-	"strings"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/terminal"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -97,88 +93,4 @@ func addCallRows(table terminal.Table, calls []*pb.CallStatus) {
 		}
 		table.AddRow(call.RoomId, call.MemberCount, call.LocalMemberCount, len(call.Servers), agreement, call.Name)
 	}
-}
-
-// maxConcurrentDiagnoses keeps doctor quick when many peers time out.
-const maxConcurrentDiagnoses = 16
-
-type doctorCommand struct {
-	adminFlags
-	Peers []string `arg:"" optional:"" name:"peer" help:"Server names. The default is every other server that is not revoked."`
-}
-
-func (c *doctorCommand) Run(ctx context.Context, console *Console) error {
-	admin, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
-	peers := c.Peers
-	if len(peers) == 0 {
-		if peers, err = listPeerNames(ctx, admin); err != nil {
-			return err
-		}
-	}
-	if len(peers) == 0 {
-		console.printLine("The directory lists no other server.")
-		return nil
-	}
-
-	diagnoses := make([]*pb.DiagnosePeerResponse, len(peers))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentDiagnoses)
-	for index, peer := range peers {
-		group.Go(func() (err error) {
-			diagnoses[index], err = admin.DiagnosePeer(ctx, &pb.DiagnosePeerRequest{ServerName: peer})
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-
-	var failedPeers []string
-	table := terminal.NewTable(console.Stdout, "PEER", "STEP", "RESULT", "DETAIL")
-	for index, peer := range peers {
-		hasFailed := false
-		for _, step := range diagnoses[index].Steps {
-			result := "ok"
-			if !step.HasPassed {
-				result, hasFailed = "FAILED", true
-			}
-			table.AddRow(peer, step.Name, result, step.Detail)
-		}
-		if hasFailed {
-			failedPeers = append(failedPeers, peer)
-		}
-	}
-	if err := table.Flush(); err != nil || len(failedPeers) == 0 {
-		return err
-	}
-	return fmt.Errorf("a step failed for %s", strings.Join(failedPeers, ", "))
-}
-
-func listPeerNames(ctx context.Context, admin adminClient) ([]string, error) {
-	status, err := admin.GetStatus(ctx, &pb.GetStatusRequest{})
-	if err != nil {
-		return nil, err
-	}
-	installed, err := fetchDirectory(ctx, admin)
-	if err != nil {
-		return nil, err
-	}
-	var names []string
-	for _, server := range installed.ListServers() {
-		if !server.IsRevoked && server.Name != status.ServerName {
-			names = append(names, server.Name)
-		}
-	}
-	return names, nil
-}
-
-func fetchDirectory(ctx context.Context, admin adminClient) (*directory.Directory, error) {
-	response, err := admin.GetDirectory(ctx, &pb.GetDirectoryRequest{})
-	if err != nil {
-		return nil, err
-	}
-	return directory.ParseSelfSigned(response.Directory)
 }
