@@ -15,6 +15,8 @@ import (
 
 	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/report"
+	// The server's code is linked in so that a change to it invalidates the cached test result.
+	_ "github.com/rollcall/rollcall/internal/cli"
 )
 
 const testScenario = `{
