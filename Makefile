@@ -1,8 +1,11 @@
 # Everything here needs only Go and make, except check-deploy (promtool) and test-race (a C compiler).
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
-BUILD   := CGO_ENABLED=0 go build -trimpath
 LDFLAGS := -X main.version=$(VERSION)
+
+# Builds and tests have the same settings, so each package is compiled once. They are in the
+# environment because some tests run "go build" themselves.
+GO := CGO_ENABLED=0 GOFLAGS='$(strip $(GOFLAGS) -trimpath)' go
 
 # Each tool has its version in its path, so a new version is installed without any clean-up.
 TOOLS              := $(CURDIR)/.tools
@@ -14,10 +17,10 @@ PROTOC_GEN_CONNECT := $(TOOLS)/v1.21.1/protoc-gen-connect-go
 .PHONY: build test test-race lint generate check-generated check-deploy dist clean
 
 build:
-	$(BUILD) -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
+	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
 
 test:
-	CGO_ENABLED=0 go test ./...
+	$(GO) test ./...
 
 test-race:
 	go test -race -short ./...
@@ -41,7 +44,7 @@ check-deploy:
 dist:
 	rm -rf dist
 	for architecture in amd64 arm64; do \
-		GOOS=linux GOARCH=$$architecture $(BUILD) -ldflags '-s -w $(LDFLAGS)' \
+		GOOS=linux GOARCH=$$architecture $(GO) build -ldflags '-s -w $(LDFLAGS)' \
 			-o dist/rollcall-linux-$$architecture ./cmd/rollcall || exit 1; \
 	done
 	cp -R LICENSE deploy/rollcall.service deploy/prometheus/alerts.yml deploy/grafana/dashboard.json dist/

@@ -59,6 +59,8 @@ export class Cluster {
     const binaryDirectory = await mkdtemp(join(tmpdir(), "rollcall-web-"));
     await runCommand("go", ["build", "-o", `${binaryDirectory}/`, "./cmd/rollcall", "./web/test/godevices"], {
       cwd: repositoryRoot,
+      // The Makefile's settings, so that its compiled packages are reused.
+      env: { ...process.env, CGO_ENABLED: "0", GOFLAGS: `${process.env.GOFLAGS ?? ""} -trimpath` },
     });
     const child = spawn(join(binaryDirectory, "rollcall"), ["cluster", "--plain-http", "--json"], {
       stdio: ["ignore", "pipe", "inherit"],
