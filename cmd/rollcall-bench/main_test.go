@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +15,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/report"
 	// The server's code is linked in so that a change to it invalidates the cached test result.
 	_ "github.com/rollcall/rollcall/internal/cli"
+	"github.com/rollcall/rollcall/internal/cluster"
 )
 
 const testScenario = `{
@@ -75,19 +74,14 @@ func createDirectory(t *testing.T, files map[string]string) string {
 	return directory
 }
 
-// findFreePorts returns the first of portCount consecutive free ports. They lie below those that
-// cluster.ReservePort gives to other tests.
-func findFreePorts(portCount int) int {
-	firstPort := 7100 + rand.N(2000)
-	for port := firstPort; port < firstPort+portCount; port++ {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
-		if err != nil {
-			firstPort = port + 1
-			continue
-		}
-		listener.Close()
+// reservePorts returns the first of portCount consecutive ports, which stay reserved until the test ends.
+func reservePorts(t *testing.T, portCount int) int {
+	reservation, err := cluster.ReservePorts("127.0.0.1", portCount)
+	if err != nil {
+		t.Fatal(err)
 	}
-	return firstPort
+	t.Cleanup(func() { reservation.Close() })
+	return reservation.Port
 }
 
 func TestBadInputExitsWith2(t *testing.T) {
@@ -139,7 +133,7 @@ func TestInterruptRemovesTemporaryFiles(t *testing.T) {
 func TestCallRunsOnSeveralHosts(t *testing.T) {
 	t.Parallel()
 	directory := createDirectory(t, map[string]string{"scenario.json": strings.Replace(testScenario, `"count": 4, "devices": 6`, `"count": 1, "devices": 12`, 1)})
-	start, basePort := time.Now().Add(7*time.Second), findFreePorts(7)
+	start, basePort := time.Now().Add(7*time.Second), reservePorts(t, 7)
 	var hosts []*process
 	for index := range 3 {
 		hosts = append(hosts, startBench(t, directory, fmt.Sprintf("run scenario.json --hosts 127.0.0.1,127.0.0.1,127.0.0.1 --call-parts 2 "+
@@ -172,7 +166,7 @@ func TestSeveralHostsSurviveTheLossOfAServerHost(t *testing.T) {
 		"scenario.json": testScenario,
 		"faults.json":   `{"faults": [{"at_s": 1.4, "kind": "kill", "servers": [1], "for_s": 0.6}]}`,
 	})
-	start, basePort := time.Now().Add(7*time.Second).Truncate(time.Second), findFreePorts(7)
+	start, basePort := time.Now().Add(7*time.Second).Truncate(time.Second), reservePorts(t, 7)
 	startHost := func(index int) *process {
 		return startBench(t, directory, fmt.Sprintf("run scenario.json --hosts localhost,127.0.0.1,127.0.0.1 --server-hosts 0,1 --load-hosts 0,2 "+
 			"--secret s --start %d --base-port %d --external-faults faults.json --host-index %d --output out%[3]d --data-directory data%[3]d",

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -14,40 +15,56 @@ const (
 	maxPort = 16_383
 )
 
-// PortReservation keeps a TCP port from every other reservation on the machine, whether or not
-// anything listens on it. The lock is a UDP socket on the same port number, which does not
+// PortReservation keeps consecutive TCP ports from every other reservation on the machine, whether or
+// not anything listens on them. Each lock is a UDP socket on the same port number, which does not
 // conflict with the TCP listener and which the kernel releases when the process dies.
 type PortReservation struct {
-	Port int
-	lock net.PacketConn
+	// Port is the first of the ports.
+	Port  int
+	locks []net.PacketConn
 }
 
 // ReservePort returns a reservation of a TCP port that is free on host.
-func ReservePort(host string) (*PortReservation, error) {
-	const portCount = maxPort - minPort + 1
-	var lastErr error
-	start := rand.N(portCount)
+func ReservePort(host string) (*PortReservation, error) { return ReservePorts(host, 1) }
+
+// ReservePorts returns a reservation of portCount consecutive TCP ports that are free on host.
+func ReservePorts(host string, portCount int) (*PortReservation, error) {
+	var err error
+	candidateCount := maxPort - minPort + 2 - portCount
+	start := rand.N(candidateCount)
+	for offset := range candidateCount {
+		reservation := &PortReservation{Port: minPort + (start+offset)%candidateCount}
+		if err = reservation.lockPorts(host, portCount); err == nil {
+			return reservation, nil
+		}
+		reservation.Close()
+	}
+	return nil, fmt.Errorf("no range of %d ports from %d to %d is free on host %q: %w", portCount, minPort, maxPort, host, err)
+}
+
+func (r *PortReservation) lockPorts(host string, portCount int) error {
 	for offset := range portCount {
-		port := minPort + (start+offset)%portCount
-		address := joinHostPort(host, port)
+		address := joinHostPort(host, r.Port+offset)
 		lock, err := net.ListenPacket("udp", address)
 		if err != nil {
-			lastErr = err
-			continue
+			return err
 		}
+		r.locks = append(r.locks, lock)
 		listener, err := net.Listen("tcp", address)
 		if err != nil {
-			lastErr = err
-			lock.Close()
-			continue
+			return err
 		}
 		listener.Close()
-		return &PortReservation{Port: port, lock: lock}, nil
 	}
-	return nil, fmt.Errorf("no port from %d to %d is free on host %q: %w", minPort, maxPort, host, lastErr)
+	return nil
 }
 
 // Close ends the reservation.
-func (r *PortReservation) Close() error { return r.lock.Close() }
+func (r *PortReservation) Close() (err error) {
+	for _, lock := range r.locks {
+		err = errors.Join(err, lock.Close())
+	}
+	return err
+}
 
 func joinHostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
