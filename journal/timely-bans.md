@@ -121,7 +121,9 @@ longer nevertheless, since it has a fetch and a relay of its own.
 | 4 MiB of removals after gaps, and then a ban | An absent server lacked the ban after 10 s | It has the ban |
 | A demoted moderator bans under its own waiting power levels | The target lost its membership | No effect |
 
-A replay takes 21 µs for each event, in three runs at a load average of 34.
+A replay takes 21 µs for each event, in three runs at a load average of 34. Three alternating runs at a load average of 60 showed no change
+on the ordinary path: a room join took 5.0 to 5.4 µs before and 5.0 to 5.3 µs after. A start with 10,000 rooms took 0.7 to 1.3 s
+before and 1.1 to 1.3 s after, and 0.9 MiB more. Keep-alives and keys run no new code.
 
 The price is that a proof arrives from the ban backwards, so the receiver holds it before it can check it. A limit for servers
 that never joined would be one more threshold, since the join can be in the proof. Unchecked events therefore go to the page file, which
@@ -131,6 +133,7 @@ Mistakes on the way:
 
 - The first version copied stored events into the set. `TestAwaitedEventsStayWithinTheMemoryBound` showed 74 MiB against its limit of 72.
 - A second local removal no longer repeated the devices of a waiting first one, which an existing test caught.
+- A background load handed its graph to the exclusions without the mutex. The race detector found it.
 - Each page started a review of up to 100 ms, charged to its sender. A mass ban would have throttled the honest origin's lane.
 - Relayed pages were on the events lane, where another server's bans could delay the relay's own. The history lane drops messages, so they
   needed a timeout.

@@ -20,6 +20,7 @@ type exclusionRestore struct {
 	unreviewed   []*proofSet
 }
 
+// newExclusionRestore needs the mutex, and so does every later use of graph.
 func newExclusionRestore(table *exclusionTable, stored store.Room, graph *controlGraph) *exclusionRestore {
 	table.setGraph(graph)
 	restore := &exclusionRestore{table: table}

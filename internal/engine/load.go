@@ -123,7 +123,8 @@ func (e *Engine) startLoad(roomID string) *roomLoad {
 		load.departureReports = make(map[departureReport]bool)
 	}
 	e.loadInBackground(roomID, func(stored store.Room, graph *controlGraph, reader *controlReader) (err error) {
-		restore := newExclusionRestore(load.exclusions, stored, graph)
+		var restore *exclusionRestore
+		err = e.stage(func() error { restore = newExclusionRestore(load.exclusions, stored, graph); return nil })
 		for isRestoring := true; isRestoring && err == nil; {
 			err = e.update(func() error {
 				if isRestoring = restore.advanceRestore(e.limitHoldTime(tickReviewTime)); !isRestoring && reader.err == nil {
