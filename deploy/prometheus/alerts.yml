@@ -99,7 +99,9 @@ groups:
           summary: The link to a peer is too slow, and messages were dropped.
 
       - alert: RollcallJoinsShed
-        expr: increase(rollcall_joins_shed_total[1m]) > 0
+        expr: >-
+          increase(rollcall_joins_shed_total[1m]) > 0
+          or sum without (reason) (increase(rollcall_gateway_connections_closed_total{reason="overloaded"}[1m])) > 0
         for: 2m
         labels: {severity: warning}
         annotations:

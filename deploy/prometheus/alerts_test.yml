@@ -312,6 +312,17 @@ tests:
           - exp_labels: {job: rollcall, instance: a, severity: warning}
             exp_annotations:
               summary: The server is overloaded and tells new devices to retry.
+  - name: RollcallJoinsShed fires for lack of CPU
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_gateway_connections_closed_total{job="rollcall",instance="a",reason="overloaded"}', values: 0+5x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallJoinsShed
+        exp_alerts:
+          - exp_labels: {job: rollcall, instance: a, severity: warning}
+            exp_annotations:
+              summary: The server is overloaded and tells new devices to retry.
   - name: RollcallJoinsShed does not fire
     interval: 15s
     input_series:

@@ -6,39 +6,43 @@
 package admission
 
 import (
+	"container/list"
 	"context"
-	"errors"
-	"fmt"
-	"os"
-	"runtime"
 	"sync"
 	"time"
 )
 
-// Gate admits callers in order, a group at a time. Each group waits behind the sockets that are
-// readable and the goroutines that are runnable, so an idle process adds no delay. A nil Gate admits
-// everything at once.
-type Gate struct {
-	groupSize      int
-	maxDelay       time.Duration
-	reader, writer *os.File
-
-	mutex sync.Mutex // guards the fields below
-	// groups has the channel of each waiting group, oldest first.
-	groups        []chan struct{}
-	lastGroupSize int
-	// isPassing is set while runPass runs, which owns the pipe.
-	isPassing, isSuspended bool
+// Policy sets how many callers a Gate admits between two measurements of the backlog.
+type Policy struct {
+	MinGroupSize, MaxGroupSize int
+	// After a backlog above TargetBacklog, half as many callers are admitted. Any other adds a quarter to the group.
+	TargetBacklog time.Duration
 }
 
-// NewGate returns a Gate for groups of groupSize. A group waits again for as long as its wait exceeds
-// maxDelay, unless that is zero. The Gate holds a pipe until Close.
-func NewGate(groupSize int, maxDelay time.Duration) (*Gate, error) {
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		return nil, fmt.Errorf("create an admission gate: %w", err)
+func (p Policy) resizeGroup(size, admittedCount int, backlog time.Duration) int {
+	if backlog > p.TargetBacklog {
+		return max(admittedCount/2, p.MinGroupSize)
 	}
-	return &Gate{groupSize: groupSize, maxDelay: maxDelay, reader: reader, writer: writer}, nil
+	return min(size+max(size/4, 1), p.MaxGroupSize)
+}
+
+// Gate admits callers in order, a group at a time. A group starts when the process has handled the input that
+// preceded the previous one, so an idle process adds no delay. A nil Gate admits everything at once.
+type Gate struct {
+	policy         Policy
+	waitForBacklog func()
+
+	mutex sync.Mutex // guards the fields below
+	// waiters has a chan struct{} for each waiting caller, oldest first.
+	waiters list.List
+	// freeCount is the unused part of the present group.
+	groupSize, freeCount     int
+	isMeasuring, isSuspended bool
+}
+
+// NewGate returns a Gate whose backlog is the duration of waitForBacklog.
+func NewGate(policy Policy, waitForBacklog func()) *Gate {
+	return &Gate{policy: policy, waitForBacklog: waitForBacklog, groupSize: policy.MaxGroupSize, freeCount: policy.MaxGroupSize}
 }
 
 // Wait returns when the caller is admitted, or the error of ctx.
@@ -46,79 +50,49 @@ func (g *Gate) Wait(ctx context.Context) error {
 	if g == nil {
 		return nil
 	}
+	admitted := make(chan struct{})
+	var waiter *list.Element
+	g.update(func() { waiter = g.waiters.PushBack(admitted) })
 	select {
-	case <-g.joinGroup():
+	case <-admitted:
 		return nil
 	case <-ctx.Done():
+		g.update(func() { g.waiters.Remove(waiter) })
 		return ctx.Err()
 	}
 }
 
-// joinGroup returns a channel that is closed when the caller's group is admitted.
-func (g *Gate) joinGroup() <-chan struct{} {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if len(g.groups) == 0 || g.lastGroupSize == g.groupSize {
-		g.groups, g.lastGroupSize = append(g.groups, make(chan struct{})), 0
-	}
-	g.lastGroupSize++
-	g.startPass()
-	return g.groups[len(g.groups)-1]
-}
-
-// startPass needs g.mutex.
-func (g *Gate) startPass() {
-	if len(g.groups) > 0 && !g.isPassing && !g.isSuspended {
-		g.isPassing = true
-		go g.runPass()
-	}
-}
-
-// runPass waits behind the present work, and admits the oldest group unless that took too long.
-func (g *Gate) runPass() {
-	start := time.Now()
-	g.waitForPoller()
-	runtime.Gosched()
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.maxDelay == 0 || time.Since(start) <= g.maxDelay {
-		close(g.groups[0])
-		g.groups = g.groups[1:]
-	}
-	g.isPassing = false
-	g.startPass()
-}
-
 // Suspend makes later callers wait until resume is called.
 func (g *Gate) Suspend() (resume func()) {
-	g.setSuspended(true)
-	return func() { g.setSuspended(false) }
+	if g == nil {
+		return func() {}
+	}
+	g.update(func() { g.isSuspended = true })
+	return func() { g.update(func() { g.isSuspended = false }) }
 }
 
-func (g *Gate) setSuspended(isSuspended bool) {
-	if g == nil {
-		return
-	}
+// update runs change under g.mutex, and then admits the waiters that fit the group.
+func (g *Gate) update(change func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.isSuspended = isSuspended
-	g.startPass()
+	if change(); g.isSuspended || g.waiters.Len() == 0 {
+		return
+	}
+	for ; g.freeCount > 0 && g.waiters.Len() > 0; g.freeCount-- {
+		close(g.waiters.Remove(g.waiters.Front()).(chan struct{}))
+	}
+	if !g.isMeasuring {
+		g.isMeasuring = true
+		go g.startNextGroup()
+	}
 }
 
-// waitForPoller makes the pipe readable and waits for the poller to report that, which it does in order
-// of readiness. The errors that it ignores mean that the Gate is closed.
-func (g *Gate) waitForPoller() {
-	raw, _ := g.reader.SyscallConn()
-	var token [1]byte
-	isWritten := false
-	_ = raw.Read(func(uintptr) (isDone bool) {
-		if isDone, isWritten = isWritten, true; !isDone {
-			_, _ = g.writer.Write(token[:])
-		}
-		return isDone
+func (g *Gate) startNextGroup() {
+	start := time.Now()
+	g.waitForBacklog()
+	backlog := time.Since(start)
+	g.update(func() {
+		g.groupSize = g.policy.resizeGroup(g.groupSize, g.groupSize-g.freeCount, backlog)
+		g.freeCount, g.isMeasuring = g.groupSize, false
 	})
-	_, _ = g.reader.Read(token[:])
 }
-
-// Close makes the Gate admit everything at once.
-func (g *Gate) Close() error { return errors.Join(g.reader.Close(), g.writer.Close()) }

@@ -3,84 +3,69 @@ package admission
 import (
 	"context"
 	"errors"
-	"os"
-	"runtime"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
-func newTestGate(t *testing.T, maxDelay time.Duration) *Gate {
-	t.Helper()
-	threadCount := runtime.GOMAXPROCS(1)
-	gate, err := NewGate(1, maxDelay)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		gate.Close()
-		runtime.GOMAXPROCS(threadCount)
+const targetBacklog = 10 * time.Millisecond
+
+// listGroupSizes returns how many of 1,000 callers are admitted at first, and then after each of backlogs.
+func listGroupSizes(t *testing.T, policy Policy, backlogs ...time.Duration) (sizes []int) {
+	synctest.Test(t, func(t *testing.T) {
+		passes := make(chan struct{})
+		gate := NewGate(policy, func() { <-passes })
+		var admittedCount atomic.Int32
+		for range 1000 {
+			go func() {
+				if gate.Wait(t.Context()) == nil {
+					admittedCount.Add(1)
+				}
+			}()
+		}
+		recordGroup := func() {
+			synctest.Wait()
+			sizes = append(sizes, int(admittedCount.Swap(0)))
+		}
+		recordGroup()
+		for _, backlog := range backlogs {
+			time.Sleep(backlog)
+			passes <- struct{}{}
+			recordGroup()
+		}
+		close(passes)
 	})
-	return gate
+	return sizes
 }
 
-func TestInputThatHasArrivedGoesFirst(t *testing.T) {
-	// The poller reports up to 128 files at once, in no fixed order.
-	const readerCount, pollSize = 400, 128
-	gate := newTestGate(t, 0)
-	var readCount atomic.Int32
-	var started sync.WaitGroup
-	var writers []*os.File
-	for range readerCount {
-		reader, writer, err := os.Pipe()
-		if err != nil {
-			t.Fatal(err)
+func TestGroupSizeFollowsTheBacklog(t *testing.T) {
+	const low, high = targetBacklog, targetBacklog + 1
+	backlogs := []time.Duration{low, high, low, high, high, high, high, high, low, low}
+	for minSize, expected := range map[int][]int{0: {16, 16, 8, 10, 5, 2, 1, 0, 0, 1, 2}, 4: {16, 16, 8, 10, 5, 4, 4, 4, 4, 5, 6}} {
+		actual := listGroupSizes(t, Policy{MinGroupSize: minSize, MaxGroupSize: 16, TargetBacklog: targetBacklog}, backlogs...)
+		if !slices.Equal(actual, expected) {
+			t.Errorf("MinGroupSize %d: groups of %v, expected %v", minSize, actual, expected)
 		}
-		defer reader.Close()
-		defer writer.Close()
-		writers = append(writers, writer)
-		started.Add(1)
-		go func() {
-			started.Done()
-			_, _ = reader.Read(make([]byte, 1))
-			readCount.Add(1)
-		}()
-	}
-	started.Wait()
-	for _, writer := range writers {
-		_, _ = writer.Write([]byte{0})
-	}
-	if err := gate.Wait(t.Context()); err != nil || readCount.Load() < readerCount-pollSize {
-		t.Errorf("admitted with error %v after %d of %d reads", err, readCount.Load(), readerCount)
-	}
-}
-
-func TestNobodyIsAdmittedWhileTheProcessIsBehind(t *testing.T) {
-	gate := newTestGate(t, 2*time.Millisecond)
-	busyContext, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	go func() {
-		for busyContext.Err() == nil {
-		}
-	}()
-	if err := gate.Wait(busyContext); busyContext.Err() == nil || err != nil && !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("Wait returned %v while the only thread was busy", err)
-	}
-	if err := gate.Wait(t.Context()); err != nil {
-		t.Errorf("Wait returned %v in an idle process", err)
 	}
 }
 
 func TestSuspendedGateAdmitsNobodyUntilItResumes(t *testing.T) {
-	gate := newTestGate(t, 0)
-	resume := gate.Suspend()
-	shortContext, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	if err := gate.Wait(shortContext); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("Wait returned %v while the gate was suspended, expected a timeout", err)
-	}
-	if resume(); gate.Wait(t.Context()) != nil {
-		t.Error("Wait failed after the gate resumed")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Policy{MaxGroupSize: 1}, func() { <-t.Context().Done() })
+		resume := gate.Suspend()
+		waitBriefly := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return gate.Wait(ctx)
+		}
+		if err := waitBriefly(); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("Wait returned %v while the gate was suspended, expected a timeout", err)
+		}
+		// There is no second group, so this also fails if the caller that gave up takes a turn.
+		if resume(); waitBriefly() != nil {
+			t.Error("Wait failed after the gate resumed")
+		}
+	})
 }

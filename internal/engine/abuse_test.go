@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -451,7 +452,12 @@ func TestKeepAliveDoesNotQueueBehindEveryRequest(t *testing.T) {
 func TestKeepAliveOlderThanALeaseDoesNotQueue(t *testing.T) {
 	runFederation(t, abc[:1], func(f *testFederation) {
 		_, devices := f.startCall(abc[:1])
-		defer f.servers["a"].engine.keepAliveGate.enter().leave()
+		queue := &f.servers["a"].engine.keepAliveQueue
+		synctest.Wait()
+		queue.mutex.Lock()
+		queue.isDraining = true
+		queue.mutex.Unlock()
+		defer queue.drainChanges()
 		results := make(chan error, 2)
 		for _, age := range []time.Duration{limits.LeaseDelay, limits.LeaseDelay - time.Second} {
 			go func() {
@@ -461,7 +467,7 @@ func TestKeepAliveOlderThanALeaseDoesNotQueue(t *testing.T) {
 		}
 		time.Sleep(time.Millisecond)
 		if len(results) != 1 {
-			t.Fatalf("%d keep-alives passed the closed gate, expected only the older one", len(results))
+			t.Fatalf("%d keep-alives passed the stopped queue, expected only the older one", len(results))
 		}
 		must(0, <-results)
 	})

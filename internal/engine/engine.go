@@ -6,7 +6,7 @@
 // batch, waits for its fsync, and only then releases the effects in order (batch.go). So nothing is
 // acknowledged, shown or sent before it is durable, and a renewal follows the events that it covers.
 // Signature checks, key routing and the loads of large rooms (load.go) run outside the mutex. A long
-// resolution is suspended between holds of it (task.go).
+// resolution is suspended between holds of it (task.go). Devices that find it taken share a hold (queue.go).
 //
 // When the store fails, memory is ahead of the disk. The engine then releases nothing more and Run
 // returns; the server starts a new Engine, exactly as after a crash.
@@ -101,9 +101,8 @@ type Engine struct {
 	// readGate and writeGate admit API requests to mu, so that a keep-alive or a commit waits for a
 	// few of them and not for all. They are separate so that a ban does not queue behind reads.
 	readGate, writeGate gate
-	// Devices queue in the same way, or the mutex would have thousands of waiters ahead of each peer
-	// message. Keep-alives have their own gate, so that none waits behind joins.
-	deviceGate, keepAliveGate gate
+	// Keep-alives have their own queue, so that none waits behind joins.
+	deviceQueue, keepAliveQueue changeQueue
 	// loaders are the goroutines of background loads, which mediumLoadGate or largeLoadGate admits.
 	loaders                       sync.WaitGroup
 	mediumLoadGate, largeLoadGate gate
@@ -113,7 +112,7 @@ type Engine struct {
 	// mu guards the fields below and everything reachable from them.
 	mu  sync.Mutex
 	err error
-	// now is read once each time mu is taken.
+	// now is read once for each change.
 	now   clock.Time
 	batch *batch
 	// commitStartedAt is when the batch that is being committed was sealed, or zero.
@@ -201,8 +200,6 @@ func New(options Options) (*Engine, error) {
 	e := &Engine{
 		options:       options,
 		wakeup:        make(chan struct{}, 1),
-		deviceGate:    make(gate, 1),
-		keepAliveGate: make(gate, 1),
 		stopped:       make(chan struct{}),
 		readGate:      make(gate, maxQueuedReadCount),
 		writeGate:     make(gate, maxQueuedWriteCount),
@@ -233,6 +230,8 @@ func New(options Options) (*Engine, error) {
 		dueProofSets:        make(map[store.ProofSource][]*proofSet),
 		cachedSizes:         make(map[string]int),
 	}
+	e.deviceQueue = changeQueue{engine: e, maxGroupSize: maxDeviceGroupSize}
+	e.keepAliveQueue = changeQueue{engine: e, maxGroupSize: maxKeepAliveGroupSize}
 	e.self = e.ensurePeer(options.ServerName)
 	e.self.incarnation = options.Incarnation
 	if err := e.loadAccessRules(); err != nil {
@@ -281,19 +280,18 @@ func (e *Engine) Close() {
 	}
 }
 
-// lock takes mu and reads the clock. It returns an error, without mu, once the engine has stopped.
-func (e *Engine) lock() error {
-	e.mu.Lock()
-	if err := e.err; err != nil {
-		e.mu.Unlock()
-		return err
+// runChange reads the clock and runs change, unless the engine has stopped. It needs mu.
+func (e *Engine) runChange(change func() error) (err error) {
+	if e.err != nil {
+		return e.err
 	}
+	defer e.recoverPageError(&err)
 	previous := e.now
 	e.now = e.options.Clock.Now()
 	if isLoaded := e.readiness.grace.minEndsAt != 0; isLoaded {
 		e.detectStall(e.now.Sub(previous))
 	}
-	return nil
+	return change()
 }
 
 // update runs change under mu, and has the batch committed.
@@ -303,13 +301,10 @@ func (e *Engine) update(change func() error) error {
 }
 
 // stage is update for a caller that has more changes to make before it wakes the committer.
-func (e *Engine) stage(change func() error) (err error) {
-	if err := e.lock(); err != nil {
-		return err
-	}
+func (e *Engine) stage(change func() error) error {
+	e.mu.Lock()
 	defer e.mu.Unlock()
-	defer e.recoverPageError(&err)
-	return change()
+	return e.runChange(change)
 }
 
 // updateForRequest is update for a request, which waits at admission before it waits for mu.
@@ -320,7 +315,8 @@ func (e *Engine) updateForRequest(admission gate, change func() error) error {
 
 // updateForDevice is update for a device's message other than a keep-alive.
 func (e *Engine) updateForDevice(change func() error) error {
-	return e.updateForRequest(e.deviceGate, change)
+	defer e.wakeCommitter()
+	return e.deviceQueue.stage(change)
 }
 
 // await runs change under mu, and returns once all that it saw or wrote is durable.

@@ -25,7 +25,8 @@ type session struct {
 	// number orders sessions by age, so that an old connection cannot take a membership back.
 	number uint64
 	// endpoint is set by effects from the snapshot on. Keys use it without the engine's mutex.
-	endpoint atomic.Pointer[keyroute.Endpoint]
+	endpoint  atomic.Pointer[keyroute.Endpoint]
+	keepAlive keepAlive
 
 	// The engine's mutex guards the remaining fields.
 	membership *membership
@@ -39,11 +40,20 @@ type session struct {
 	isAwaitingConfirmations bool
 }
 
+// keepAlive is the one that a session is handling. It is reused, so that queueing it allocates nothing.
+type keepAlive struct {
+	// apply is the method value of session.applyKeepAlive.
+	apply     func() error
+	writtenAt clock.Time
+	// reply stays nil if the answer waits for the seal.
+	reply []byte
+}
+
 // OpenSession implements gateway.Backend.
 func (e *Engine) OpenSession(userID, deviceID string, connection gateway.Connection) (gateway.Session, error) {
 	opened := &session{engine: e, userID: userID, deviceID: deviceID, connection: connection}
-	defer e.deviceGate.enter().leave()
-	err := e.stage(func() error {
+	opened.keepAlive.apply = opened.applyKeepAlive
+	err := e.deviceQueue.stage(func() error {
 		e.sessionCount++
 		opened.number = e.sessionCount
 		e.sessions[opened] = struct{}{}
@@ -119,31 +129,39 @@ func (s *session) handleKeepAlive(writtenAt clock.Time) error {
 		s.connection.Send(emptyDelta, keyroute.MinFlushDelay)
 		return nil
 	}
-	defer e.keepAliveGate.enter().leave()
-	if err := e.lock(); err != nil {
+	s.keepAlive.writtenAt = writtenAt
+	if err := e.keepAliveQueue.stage(s.keepAlive.apply); err != nil {
 		return err
 	}
-	s.recordKeepAlive(writtenAt)
-	reply := emptyDelta
-	if s.isSubscribed && e.isServingDevices() {
-		r := s.membership.room
-		if r.isDirty || r.batchNumber > e.releasedNumber.Load() {
-			if !s.isAwaitingConfirmations {
-				s.isAwaitingConfirmations, r.awaitingConfirmations = true, append(r.awaitingConfirmations, s)
-			}
-			e.markDirty(r)
-			e.mu.Unlock()
-			e.wakeCommitter()
-			// The confirmations normally take this along. Behind a slow fsync it goes alone, so that the
-			// device does not give up the connection as silent.
-			s.connection.Send(emptyDelta, maxKeepAliveReplyDelay)
-			return nil
-		}
-		reply = r.encodeConfirmations()
+	if s.keepAlive.reply == nil {
+		e.wakeCommitter()
+		// The confirmations normally take this along. Behind a slow fsync it goes alone, so that the
+		// device does not give up the connection as silent.
+		s.connection.Send(emptyDelta, maxKeepAliveReplyDelay)
+		return nil
 	}
-	e.mu.Unlock()
 	// Without a delay the write finds the connection still in the processor's caches.
-	s.connection.Send(reply, 0)
+	s.connection.Send(s.keepAlive.reply, 0)
+	s.keepAlive.reply = nil
+	return nil
+}
+
+func (s *session) applyKeepAlive() error {
+	e := s.engine
+	s.recordKeepAlive(s.keepAlive.writtenAt)
+	if !s.isSubscribed || !e.isServingDevices() {
+		s.keepAlive.reply = emptyDelta
+		return nil
+	}
+	r := s.membership.room
+	if !r.isDirty && r.batchNumber <= e.releasedNumber.Load() {
+		s.keepAlive.reply = r.encodeConfirmations()
+		return nil
+	}
+	if !s.isAwaitingConfirmations {
+		s.isAwaitingConfirmations, r.awaitingConfirmations = true, append(r.awaitingConfirmations, s)
+	}
+	e.markDirty(r)
 	return nil
 }
 

@@ -17,10 +17,7 @@ import (
 func TestJoinIsExpectedWhileAConnectionWaitsForTheServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const serverDelay = 4 * time.Second
-		gate, err := admission.NewGate(1, 0)
-		checkNoError(t, err)
-		// Virtual time cannot wait for the gate's pipe.
-		checkNoError(t, gate.Close())
+		gate := admission.NewGate(admission.Policy{MaxGroupSize: 1}, func() {})
 		time.AfterFunc(serverDelay, gate.Suspend())
 		h := startHarness(t, func(options *Options) {
 			options.Config.Devices, options.HandshakeGate = newTLSSettings(t.TempDir()), gate

@@ -38,8 +38,8 @@ type Options struct {
 	Rooms         rollcallv1connect.RoomServiceHandler
 	Admin         rollcallv1connect.AdminServiceHandler
 	Authenticator *auth.Authenticator
-	// HandshakeGate, if set, delays TLS handshakes while the open connections need the CPU.
-	HandshakeGate *admission.Gate
+	// HandshakeGate and JoinGate, if set, delay TLS handshakes and new joins while the open connections need the CPU.
+	HandshakeGate, JoinGate *admission.Gate
 	// Arrivals, if set, is told the progress of each connection up to its first Join.
 	Arrivals *arrival.Tracker
 	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
@@ -59,6 +59,7 @@ type Gateway struct {
 	options    Options
 	metrics    *metrics
 	accounts   *accountTable
+	retries    retrySchedule
 	// certificate is nil for plain HTTP.
 	certificate *certificateReloader
 

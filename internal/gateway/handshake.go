@@ -38,14 +38,19 @@ func (g handshakeGate) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, 
 		return nil, errAbandoned
 	}
 	// The context ends with the handshake, and at shutdown.
+	ctx, cancel := context.WithTimeout(hello.Context(), helloTimeout)
+	defer cancel()
+	if err := g.admission.Wait(ctx); err != nil {
+		return nil, err
+	}
 	if err := g.holdSlot(hello.Context()); err != nil {
 		return nil, err
 	}
-	err := g.admission.Wait(hello.Context())
-	if err == nil && tcp.IsClosedByPeer(hello.Conn) {
-		err = errAbandoned
+	if tcp.IsClosedByPeer(hello.Conn) {
+		return nil, errAbandoned
 	}
-	return nil, err
+	// The wait must not count against the client, or a key exchange could end just after its deadline.
+	return nil, hello.Conn.SetDeadline(time.Now().Add(helloTimeout))
 }
 
 // holdSlot takes a slot until ctx ends or maxHandshakeSlotTime passes.

@@ -153,7 +153,7 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 			return errClosing
 		}
 		requestID := message.GetRequestId() // The session takes ownership of message.
-		if err := r.handleMessage(message, writtenAt, now); err != nil {
+		if err := r.handleMessage(ctx, message, writtenAt, now); err != nil {
 			r.Send(encodeError(requestID, r.gateway.recordRefusal(err)), 0)
 		}
 	}
@@ -198,7 +198,7 @@ func (r *reader) closeSession() {
 	}
 }
 
-func (r *reader) handleMessage(message *pb.ClientMessage, writtenAt, now clock.Time) error {
+func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, writtenAt, now clock.Time) error {
 	// Whatever keeps or ends a membership is exempt from the account's rate, so that one device
 	// cannot cost another its lease.
 	isRateLimited := false
@@ -220,6 +220,13 @@ func (r *reader) handleMessage(message *pb.ClientMessage, writtenAt, now clock.T
 	if isRateLimited {
 		if err := r.gateway.accounts.admitRequest(r.userID, now); err != nil {
 			return err
+		}
+	}
+	if join := message.GetJoin(); join != nil && !join.GetIsResume() && !join.GetIsRejoin() {
+		// The connection closes, because an idle one costs the server almost as much as a member does.
+		if err := r.gateway.admitJoin(ctx); err != nil {
+			r.beginClose(reasonOverloaded, err)
+			return nil
 		}
 	}
 	return r.session.HandleMessage(message, writtenAt)

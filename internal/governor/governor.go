@@ -7,7 +7,6 @@ package governor
 
 import (
 	"context"
-	"math"
 	"runtime"
 	"time"
 
@@ -35,8 +34,7 @@ type Options struct {
 
 // Run governs the process until ctx ends. GOMAXPROCS stays within GetMaxThreadCount.
 func Run(ctx context.Context, options Options) error {
-	// A probe joins the group of one that has timed out.
-	probe, err := admission.NewGate(math.MaxInt, 0)
+	probe, err := admission.NewProbe()
 	if err != nil {
 		return err
 	}
@@ -51,9 +49,10 @@ func Run(ctx context.Context, options Options) error {
 			return nil //nolint:nilerr // The end of ctx is a normal shutdown.
 		}
 		// A backlog of seconds must delay neither more threads nor a collection.
-		probeContext, cancel := context.WithTimeout(ctx, stormDelay)
-		_ = probe.Wait(probeContext)
-		cancel()
+		select {
+		case <-probe.Start():
+		case <-time.After(stormDelay):
+		}
 		elapsed := time.Since(start)
 		load := (readCPUTime() - startCPUTime).Seconds() / elapsed.Seconds()
 		count := max(threads.observeProbe(elapsed-probeInterval, load), options.MinThreadCount)

@@ -43,9 +43,6 @@ const reopenInterval = time.Second
 // maxHandshakeDelay is how long a start may load its store before it answers TLS handshakes.
 const maxHandshakeDelay = time.Second
 
-// handshakeGroupSize handshakes, about 200 ms of CPU time, alternate with the work of the open connections.
-const handshakeGroupSize = 256
-
 // Options configure a server. Those after Logger default to the operating system's.
 type Options struct {
 	Config  config.Config
@@ -84,13 +81,14 @@ func Run(ctx context.Context, options Options) error {
 	s := &server{Options: options, loaded: make(chan struct{})}
 	s.secrets.Store(options.Secrets)
 	// A gate waits for the operating system's poller, which another network does not use.
-	var handshakeGate *admission.Gate
+	var gates gateSet
 	if s.Listen == nil {
-		var err error
-		if handshakeGate, err = admission.NewGate(handshakeGroupSize, 0); err != nil {
+		probe, err := admission.NewProbe()
+		if err != nil {
 			return err
 		}
-		defer handshakeGate.Close()
+		defer probe.Close()
+		gates = s.newGates(probe)
 	}
 	if err := s.applyDefaults(); err != nil {
 		return err
@@ -105,7 +103,8 @@ func Run(ctx context.Context, options Options) error {
 		Rooms:         roomService{s},
 		Admin:         adminService{s},
 		Authenticator: authenticator,
-		HandshakeGate: handshakeGate,
+		HandshakeGate: gates.handshakes,
+		JoinGate:      gates.joins,
 		Arrivals:      s.arrivals,
 		CheckReady:    s.checkReady,
 		Gatherer:      prometheus.Gatherers{registry, prometheus.GathererFunc(s.gatherRunMetrics)},
@@ -124,11 +123,12 @@ func Run(ctx context.Context, options Options) error {
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
 	if sockets, isTCP := listener.(*tcp.Listener); isTCP {
 		limitConnections(sockets)
+		sockets.SetGate(gates.accepts)
 		sockets.SetOverflowHandler(s.arrivals.RecordOverflow)
 	}
 	// Handshakes would take the cores from the loading. Connections are accepted meanwhile, because one
 	// that overflows the listener's queue costs its device seconds.
-	resumeHandshakes := handshakeGate.Suspend()
+	resumeHandshakes := gates.handshakes.Suspend()
 	group.Go(func() error {
 		defer resumeHandshakes()
 		select {

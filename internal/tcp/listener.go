@@ -6,6 +6,8 @@ import (
 	"net"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/rollcall/rollcall/internal/admission"
 )
 
 // Listener is a TCP listener whose connections are of type *Conn.
@@ -15,8 +17,9 @@ type Listener struct {
 	slots  *semaphore.Weighted
 	ctx    context.Context
 	cancel context.CancelFunc
-	// handleOverflow may be nil.
+	// handleOverflow and gate may be nil.
 	handleOverflow func()
+	gate           *admission.Gate
 }
 
 // NewListener wraps a TCP listener.
@@ -34,9 +37,12 @@ func (l *Listener) SetLimit(connectionCount int) {
 // the queue, so it misses no overflow. It must precede Accept.
 func (l *Listener) SetOverflowHandler(handle func()) { l.handleOverflow = handle }
 
+// SetGate makes Accept wait at gate. It must precede Accept.
+func (l *Listener) SetGate(gate *admission.Gate) { l.gate = gate }
+
 // Accept implements net.Listener.
 func (l *Listener) Accept() (net.Conn, error) {
-	if l.slots.Acquire(l.ctx, 1) != nil {
+	if l.gate.Wait(l.ctx) != nil || l.slots.Acquire(l.ctx, 1) != nil {
 		return nil, net.ErrClosed
 	}
 	if l.handleOverflow != nil && isAcceptQueueFull(l.Listener) {

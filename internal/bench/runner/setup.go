@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -89,6 +90,9 @@ func (r *run) deriveFederation() (err error) {
 			server = cluster.ServerOptions{
 				Host: h.Names[host], ListenHost: "0.0.0.0", IsRemote: host != h.Index,
 				DevicePort: h.getDevicePort(index), FederationPort: h.getFederationPort(index),
+			}
+			if net.ParseIP(server.Host).IsLoopback() {
+				server.ListenHost = server.Host
 			}
 		} else {
 			for _, port := range []*int{&server.DevicePort, &server.FederationPort} {

@@ -32,12 +32,13 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	if err != nil {
 		return err
 	}
-	joinGate, err := admission.NewGate(max(1, joinGroupSize/max(task.MinThreadCount, 1)), maxBacklogTime)
+	probe, err := admission.NewProbe()
 	if err != nil {
 		return err
 	}
+	joinPolicy := admission.Policy{MaxGroupSize: max(1, joinGroupSize/max(task.MinThreadCount, 1)), TargetBacklog: maxBacklogTime}
 	options := driver.Options{
-		JoinGate: joinGate,
+		JoinGate: admission.NewGate(joinPolicy, func() { <-probe.Start() }),
 		Plan:     wholePlan, Environment: environment, Clock: &parent.clock, Split: task.Split,
 		ExternalFaults: fault.NewSchedule(task.Scenario, task.ExternalFaults).Faults,
 	}

@@ -1,0 +1,77 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func newTestProbe(t *testing.T) *Probe {
+	t.Helper()
+	threadCount := runtime.GOMAXPROCS(1)
+	probe, err := NewProbe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		probe.Close()
+		runtime.GOMAXPROCS(threadCount)
+	})
+	return probe
+}
+
+func TestInputThatHasArrivedGoesFirst(t *testing.T) {
+	// The poller reports up to 128 files at once, in no fixed order.
+	const readerCount, pollSize = 400, 128
+	probe := newTestProbe(t)
+	var readCount atomic.Int32
+	var started sync.WaitGroup
+	var writers []*os.File
+	for range readerCount {
+		reader, writer, err := os.Pipe()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reader.Close()
+		defer writer.Close()
+		writers = append(writers, writer)
+		started.Add(1)
+		go func() {
+			started.Done()
+			_, _ = reader.Read(make([]byte, 1))
+			readCount.Add(1)
+		}()
+	}
+	started.Wait()
+	for _, writer := range writers {
+		_, _ = writer.Write([]byte{0})
+	}
+	if <-probe.Start(); readCount.Load() < readerCount-pollSize {
+		t.Errorf("the pass ended after %d of %d reads", readCount.Load(), readerCount)
+	}
+}
+
+func TestNoSecondGroupIsAdmittedWhileTheProcessIsBehind(t *testing.T) {
+	probe := newTestProbe(t)
+	gate := NewGate(Policy{MaxGroupSize: 1, TargetBacklog: 2 * time.Millisecond}, func() { <-probe.Start() })
+	busyContext, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	go func() {
+		for busyContext.Err() == nil {
+		}
+	}()
+	if err := gate.Wait(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if err := gate.Wait(busyContext); busyContext.Err() == nil || err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("Wait returned %v while the only thread was busy", err)
+	}
+	if err := gate.Wait(t.Context()); err != nil {
+		t.Errorf("Wait returned %v in an idle process", err)
+	}
+}

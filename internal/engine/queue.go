@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"slices"
+	"sync"
+)
+
+// Each bound keeps one hold of the engine's mutex to a few milliseconds.
+const (
+	maxDeviceGroupSize    = 32
+	maxKeepAliveGroupSize = 512
+)
+
+// changeQueue makes the changes of many devices one waiter for the engine's mutex, so that no peer message
+// waits behind thousands. One goroutine runs them in order, a group for each hold. If they took turns instead,
+// each turn would wait for all runnable goroutines; see journal/lock-convoys.md.
+type changeQueue struct {
+	engine       *Engine
+	maxGroupSize int
+
+	mutex      sync.Mutex // guards the fields below
+	waiting    []*queuedChange
+	isDraining bool
+}
+
+type queuedChange struct {
+	change func() error
+	// err is valid once done is closed.
+	err  error
+	done chan struct{}
+}
+
+// tryLock takes the engine's mutex if that passes no change of the queue, and reports whether it did.
+func (q *changeQueue) tryLock() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return !q.isDraining && q.engine.mu.TryLock()
+}
+
+// stage is Engine.stage in the order of the queue. change may run on another goroutine.
+func (q *changeQueue) stage(change func() error) error {
+	if q.tryLock() {
+		defer q.engine.mu.Unlock()
+		return q.engine.runChange(change)
+	}
+	queued := &queuedChange{change: change, done: make(chan struct{})}
+	q.mutex.Lock()
+	if q.waiting = append(q.waiting, queued); !q.isDraining {
+		q.isDraining = true
+		go q.drainChanges()
+	}
+	q.mutex.Unlock()
+	<-queued.done
+	return queued.err
+}
+
+func (q *changeQueue) drainChanges() {
+	for waiting := q.takeWaiting(); len(waiting) > 0; waiting = q.takeWaiting() {
+		for group := range slices.Chunk(waiting, q.maxGroupSize) {
+			q.engine.mu.Lock()
+			for _, queued := range group {
+				queued.err = q.engine.runChange(queued.change)
+			}
+			q.engine.mu.Unlock()
+			for _, queued := range group {
+				close(queued.done)
+			}
+		}
+	}
+}
+
+// takeWaiting ends the draining if it returns nothing.
+func (q *changeQueue) takeWaiting() (waiting []*queuedChange) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	waiting, q.waiting, q.isDraining = q.waiting, nil, len(q.waiting) > 0
+	return waiting
+}
+
+// WaitForQueues returns when the device messages that are waiting for the engine have been applied.
+func (e *Engine) WaitForQueues() {
+	for _, queue := range [...]*changeQueue{&e.deviceQueue, &e.keepAliveQueue} {
+		_ = queue.stage(func() error { return nil }) // A stopped engine has no backlog.
+	}
+}

@@ -1,0 +1,44 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+)
+
+func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const changeCount, groupSize = 10, 4
+		e := &Engine{options: Options{Clock: clock.System{}}}
+		e.deviceQueue = changeQueue{engine: e, maxGroupSize: groupSize, isDraining: true}
+		e.keepAliveQueue = changeQueue{engine: e, maxGroupSize: groupSize}
+		var returnedCount atomic.Int32
+		appliedCount := 0
+		for index := range changeCount {
+			go func() {
+				defer returnedCount.Add(1)
+				expected := fmt.Errorf("change %d", index)
+				err := e.deviceQueue.stage(func() error {
+					if synctest.Wait(); appliedCount != index || int(returnedCount.Load()) != index/groupSize*groupSize || e.mu.TryLock() {
+						t.Errorf("change %d ran without the mutex, or after %d changes and %d returns", index, appliedCount, returnedCount.Load())
+					}
+					appliedCount++
+					return expected
+				})
+				if !errors.Is(err, expected) {
+					t.Errorf("stage returned %v, expected %v", err, expected)
+				}
+			}()
+			synctest.Wait()
+		}
+		time.AfterFunc(time.Second, e.deviceQueue.drainChanges)
+		if e.WaitForQueues(); appliedCount != changeCount {
+			t.Errorf("WaitForQueues returned after %d of %d changes", appliedCount, changeCount)
+		}
+	})
+}
