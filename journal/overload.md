@@ -47,10 +47,7 @@ On a quiet machine, alternately and three times each: a5ba353 reached 139,000 to
   These are single runs on a busy host. In three alternating runs of `peak`, the hall's p99 was 32, 32 and 17 s with it (1,103, 0 and 2 violations),
   and 72, 4.5 and 7.8 s without (89,149, 0 and 0). Removed.
 
-## What is not solved
-
-A server that is itself 2.5 s behind still gets a second dial from each device. Those handshakes now wait, but accepting them is not free. Nothing sheds the
-load of calls that are already running, so a machine that cannot carry those breaks the timing promises.
+## The generator's share
 
 One join for each pass also held joins back on a machine that was busy and not saturated, as in `soak` on 8 cores. A worker of small calls now starts 8 for each
 pass. With the bound of 50 ms that let one run of `peak` break P5 in its ramp, so the bound is 20 ms. The two changes were not timed separately.
@@ -60,4 +57,31 @@ In one pair of `peak` runs, nice 3 moved the hall's p99 from 1.8 to 1.3 s, and t
 
 That gave the workers too much. `peak` had passed 2 of 3 runs at c5247d7, with nice 5 and 10. With 2 and 10, six runs in a row on a contended host did not finish; in the three with a log, 5,000 to
 16,000 joins were pending, because the servers lagged first and the gates stayed open. Nice 8 and 16 keep the ratio between the workers, and a run with them passed just after the sixth, on the same machine. The governor's probe timeout came
-with nice 2, so the cause is not isolated. Nothing in the servers sheds joins for lack of CPU once their handshakes are done, which is the deeper defect.
+with nice 2, so the cause is not isolated.
+
+## Shedding in the server
+
+Priorities only shielded the benchmark. To overload the servers alone, three of them with 3,350 devices in calls were pinned to one core with `taskset`, and 16,000 more devices, with six halls of 500,
+then joined within 10 s. The generator had other cores. Each row is one run, and adds to the one above.
+
+| Variant | Threads of a server | Joined 65 s after the flood began | Running calls: wrongful leaves in the run; frames lost; slowest replication |
+| --- | --- | --- | --- |
+| 256 handshakes for each pass (4758caf) | 8 | 570 | 3,978; 159,000; 25 s |
+| Groups that follow the backlog, and a gate for joins with a retry hint | 8 | 610 | 4,070; 147,000; 34 s |
+| A gate before `accept`, with a larger target than the handshakes' | 8 | 8,200 | 0; 0; 1.5 s |
+| | 1 | 260 | 3,618; 105,000; 14 s |
+| `accept` has the smallest target (kept) | 8 | 9,100 | 0; 0; 0.6 s |
+| | 1 | 870 | 4,341; 144,000; 14 s |
+
+- I expected the key exchange to be the cost to ration. On a third of a core, accepting 900 connections a second, parsing their hellos and scanning their stacks was enough to
+  starve everything else. With the accept gate yielding last, 11,000 handshakes waited in memory. The kernel's queue is the only free one.
+- The last row is another defect, a [lock convoy](lock-convoys.md). With that fixed, no run of 1 or 4 threads lost a frame or a membership.
+- A gate now admits its first group at once and measures afterwards, so an idle server adds no pass to a join.
+- A shed join's connection is closed. Left open, it sends keep-alives, which are most of a member's cost.
+- These runs end while joins are still being admitted, so their final comparisons read a changing roster and report differences.
+
+| Not built | Reason |
+| --- | --- |
+| A mark in ALPN that lets a resume pass the joiners | Reading it needs the accept that was too expensive, and browsers cannot set it. |
+| Shedding when a peer or the devices are late | Whoever fakes lateness could then stop other servers' joins. |
+| Holding back leases while input is unread | A server must not renew with an overdue lease, so all its members would expire elsewhere. |

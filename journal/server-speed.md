@@ -75,3 +75,8 @@ Deferred reports confirm a key up to 5 s later, so a fault repeats more keys. On
 | Delayed acknowledgements of link probes | They are 21% of the remaining link writes | The send window's round trip would need a correction. |
 | Separate tables for mirror records, so that compactions skip them | Part of 0.48 | The number of files would grow faster with history. Compaction is not visible after the ramp. |
 | A cached list of each room's confirmations | 0.10, and 0.21 after the ramp | One missed invalidation would break P4. |
+
+## Profile-guided builds
+
+Both programs were built with profiles of a ramp to 33,000 devices on ten servers, and ran beside the ordinary build on another seed, once. The servers used 4.72 cores instead of 4.78,
+and the generator 4.20 instead of 4.07. Not kept: the time is in the kernel, in assembly and in cache misses.

@@ -65,7 +65,7 @@ Not kept, each measured at `peak`'s load on top of that:
 | Pinning | No gain. It had only stood in for fewer threads. |
 | The sleep of 2 ms | 8.0 cores against 8.7, but a join wakes servers about ten times. |
 | Huge pages for the servers' heaps | 8.3 against 8.7 to 9.6. It needs `madvise` on the runtime's own mappings. |
-| A timer slack of 300 µs, which slows the monitor thread | About 0.2 cores in the ramp. A process cannot set it for a thread that started before `main`. |
+| A timer slack of 300 µs, which slows the monitor thread | About 0.2 cores in the ramp. With 1 ms, ten servers used 3.56 cores instead of 3.80, in one run side by side. A process cannot set it for a thread that started before `main`. |
 
 Three mistakes made the first version worse than its predecessor, with up to 59 million violations:
 
