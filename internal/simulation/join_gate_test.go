@@ -20,10 +20,7 @@ func (f *fixture) playGatedJoins(openAt time.Duration) *driver.Result {
 	f.requireNoError(err)
 	planned, err := plan.New(s)
 	f.requireNoError(err)
-	gate, err := admission.NewGate(1, 0)
-	f.requireNoError(err)
-	// Virtual time cannot wait for the gate's pipe.
-	f.requireNoError(gate.Close())
+	gate := admission.NewGate(admission.Policy{MaxGroupSize: 1}, func() {})
 	defer time.AfterFunc(openAt, gate.Suspend()).Stop()
 	calls, err := driver.New(driver.Options{Plan: planned, Calls: planned.Calls, Environment: f.Federation, Clock: &f.Clock, JoinGate: gate})
 	f.requireNoError(err)
