@@ -70,8 +70,8 @@ func (e *Engine) findMemberRoom(roomID, userID string) (*room, error) {
 	return r, r.control.checkIdle(roomID)
 }
 
-// findJoinedRoom returns a room that userID has joined. Anyone else gets the same error whether or
-// not the room exists.
+// findJoinedRoom returns a room that userID has joined, and from which no waiting ban or kick excludes it. Anyone
+// else gets the same error whether or not the room exists.
 func (e *Engine) findJoinedRoom(roomID, userID string) (*room, error) {
 	if err := cmp.Or(newInvalidArgumentError(event.ValidateRoomID(roomID)), e.requireReady(), e.checkAccess(userID, "")); err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func (e *Engine) findJoinedRoom(roomID, userID string) (*room, error) {
 	case r == nil:
 	case r.catchUp != nil:
 		err = r.catchUp.busy
-	case r.control.GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN:
+	case r.control.GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && !r.control.hasWaitingExclusion(userID):
 		return r, nil
 	default:
 		err = r.control.checkIdle(roomID)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -320,6 +321,25 @@ func TestBanByANewModeratorAppliesDuringALongResolution(t *testing.T) {
 			t.Fatal("the moderator's join is attached, expected it to wait")
 		}
 		f.expectRoster(roomID, abm[1:2], "@u:a", "@u:b")
+	})
+}
+
+func TestUnattachedBanEndsItsTargetsAccessToTheRoom(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		e, ctx := f.servers["b"].engine, context.Background()
+		roomID, _ := f.startCall(abc[:2])
+		must(f.servers["a"].engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:b", 50))
+		time.Sleep(time.Second)
+		must(0, f.injectEvents("a", "b", roomID, f.signUnattachable(roomID, newBan("@owner:a", "@u:b"))))
+		errorsByCall := make(map[string]error)
+		_, errorsByCall["GetRoster"] = e.GetRoster(ctx, roomID, "@u:b")
+		_, errorsByCall["JoinRoom"] = e.JoinRoom(ctx, roomID, "@u:b")
+		_, errorsByCall["ChangeMember"] = e.ChangeMember(ctx, roomID, "@u:b", "@u:a", ActionBan, "")
+		for name, err := range errorsByCall {
+			if err == nil || apierror.Encode(err).Code != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
+				t.Errorf("%s returned the error %v, expected FORBIDDEN", name, err)
+			}
+		}
 	})
 }
 

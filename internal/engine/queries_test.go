@@ -3,9 +3,11 @@ package engine
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -48,4 +50,31 @@ func TestGetRoomReleasesTheMutexBetweenPagesAndSurvivesARebuild(t *testing.T) {
 			t.Errorf("%d members were listed in %d pages, expected %d in 1 page before the rebuild and 3 after it", len(actual), waitCount, len(expected))
 		}
 	})
+}
+
+func TestGetRoomFailsIfAccessEndsBetweenPages(t *testing.T) {
+	for name, endAccess := range map[string]func(*testServer, string){
+		"ban": func(a *testServer, roomID string) {
+			must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:a", ActionBan, ""))
+		},
+		"unattached ban": func(a *testServer, roomID string) {
+			must(0, a.federation.injectEvents("m", "a", roomID, a.federation.signUnattachable(roomID, newBan("@u:m", "@u:a"))))
+		},
+		"suspension": func(a *testServer, _ string) {
+			must(a.engine.SetAccess(context.Background(), &pb.SetAccessRequest{UserId: "@u:a", IsDenied: true}))
+		},
+	} {
+		runFederation(t, []string{"a", "m"}, func(f *testFederation) {
+			a := f.servers["a"]
+			roomID, _ := f.startCall([]string{"a", "m"})
+			f.muteServer("m")
+			must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:m", 50))
+			must(0, f.injectEvents("m", "a", roomID, f.servers["m"].newForger(roomID).signChain(roomgraph.MemberPageLength, a.listHeads(roomID)...)...))
+			time.Sleep(time.Second)
+			ctx := callbackContext{context.Background(), sync.OnceFunc(func() { endAccess(a, roomID) })}
+			if response, err := a.engine.GetRoom(ctx, roomID, "@u:a"); response != nil || apierror.Encode(err).GetCode() != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
+				t.Errorf("%s: GetRoom returned %d members and the error %v, expected FORBIDDEN", name, len(response.GetMembers()), err)
+			}
+		})
+	}
 }
