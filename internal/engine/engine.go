@@ -137,6 +137,8 @@ type Engine struct {
 	cachedSizes map[string]int
 	// dueProofSets has the sets that need runReview, in their order of turns.
 	dueProofSets map[store.ProofSource][]*proofSet
+	// outsiderUnitCounts has the units of the proofs that each source gave in rooms that it was not known to have joined.
+	outsiderUnitCounts map[store.ProofSource]int
 	// proofMessageCount numbers the proof requests and the relayed pages.
 	proofMessageCount uint64
 	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
@@ -228,6 +230,7 @@ func New(options Options) (*Engine, error) {
 		mediumLoadGate:      make(gate, maxMediumLoadCount),
 		largeLoadGate:       make(gate, maxLargeLoadCount),
 		dueProofSets:        make(map[store.ProofSource][]*proofSet),
+		outsiderUnitCounts:  make(map[store.ProofSource]int),
 		cachedSizes:         make(map[string]int),
 	}
 	e.deviceQueue = changeQueue{engine: e, maxGroupSize: maxDeviceGroupSize}

@@ -57,6 +57,16 @@ type roomLoad struct {
 	departureReports map[departureReport]bool
 }
 
+// readSmallRoom fails with store.ErrRoomTooLarge if the room needs a background load. That includes any room with
+// stored proofs, whose size does not bound the time of their replay.
+func readSmallRoom(source *store.Store, roomID string) (store.Room, error) {
+	stored, err := source.ReadRoom(store.HashRoomID(roomID), maxSmallRoomSize)
+	if stored.HasProofLinks {
+		return store.Room{}, store.ErrRoomTooLarge
+	}
+	return stored, err
+}
+
 // findRoom returns a room, which it loads if needed, or nil if the store has none of its events. The
 // error is a *busyError.
 func (e *Engine) findRoom(roomID string) (*room, error) {
@@ -67,7 +77,7 @@ func (e *Engine) findRoom(roomID string) (*room, error) {
 	if load := e.loads[roomID]; load != nil {
 		return nil, load.busy
 	}
-	stored, err := e.getStore().ReadRoom(store.HashRoomID(roomID), maxSmallRoomSize)
+	stored, err := readSmallRoom(e.getStore(), roomID)
 	if errors.Is(err, store.ErrRoomTooLarge) {
 		return nil, e.startLoad(roomID).busy
 	}
@@ -213,7 +223,7 @@ func (e *Engine) loadActiveRooms() error {
 // loadActiveRoom resolves a small room outside the mutex. An error stops the engine.
 func (e *Engine) loadActiveRoom(roomID string) error {
 	var graph *controlGraph
-	stored, err := e.options.Store.ReadRoom(store.HashRoomID(roomID), maxSmallRoomSize)
+	stored, err := readSmallRoom(e.options.Store, roomID)
 	if err == nil {
 		graph = e.loadSmallGraph(roomID, stored, nil)
 	}

@@ -150,13 +150,15 @@ func (e *Engine) encodePushedProofs(r *room, events []*event.Event) []byte {
 	return encodeFrame(newProofMessage(r.id, e.buildProofPage(r, ids, nil, pushedProofSize)))
 }
 
-// buildProofPage returns about sizeLimit bytes of the events in ids and of their auth events, breadth first.
+// buildProofPage returns about sizeLimit bytes of the events in ids and of their auth events, breadth first. After
+// the first link it also ends at maxAttachTime, because the time of a link depends on the size of the power levels.
 func (e *Engine) buildProofPage(r *room, ids, omittedIDs [][]byte, sizeLimit int) *pb.ProofPage {
 	page, queue, isVisited := &pb.ProofPage{}, slices.Clone(ids), make(map[event.ID]bool)
 	for _, id := range omittedIDs {
 		isVisited[event.ID(id)] = true
 	}
-	for index := 0; index < len(queue) && sizeLimit > 0; index++ {
+	hasTime := e.limitHoldTime(maxAttachTime)
+	for index := 0; index < len(queue) && sizeLimit > 0 && (len(page.Links) == 0 || hasTime()); index++ {
 		page.AnsweredCount = uint32(min(index+1, len(ids)))
 		if len(queue[index]) == 0 || isVisited[event.ID(queue[index])] {
 			continue
@@ -233,8 +235,9 @@ func (in *inbound) handleProofPage(roomID string, page *pb.ProofPage) error {
 			e.sendToPeer(in.peer, &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_RelayAcknowledgement{RelayAcknowledgement: page.RelayPageId}})
 		}
 		if set := t.findSet(source); set != nil {
-			if page.RequestId == set.fetch.requestID {
+			if page.RequestId != 0 && page.RequestId == set.fetch.requestID {
 				set.fetch.endRequest(int(min(max(page.AnsweredCount, 1), maxRequestedProofCount)))
+				set.scheduleReview() // disputeNode ignored the checks that failed during the request.
 			}
 			set.reviewOnArrival()
 		}

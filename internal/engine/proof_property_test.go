@@ -24,6 +24,22 @@ type authoritySchedule struct {
 	bannedIDs []string
 }
 
+var authorityServerNames = []string{"a", "b", "c", "m"}
+
+// startAuthoritySchedule creates a room in which the user of server m is a former moderator.
+func (f *testFederation) startAuthoritySchedule(seed uint64) *authoritySchedule {
+	s := &authoritySchedule{testFederation: f, random: rand.New(rand.NewPCG(seed, 0))}
+	s.roomID, _ = f.startCall(authorityServerNames)
+	for _, level := range []int64{100, 0} {
+		must(f.servers["a"].engine.SetPowerLevel(context.Background(), s.roomID, "@owner:a", "@u:m", level))
+	}
+	time.Sleep(time.Second)
+	f.muteServer("m")
+	f.cut("a", "b")
+	f.blockFetches("b", "c")
+	return s
+}
+
 func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
 	return elements[random.IntN(len(elements))]
 }
@@ -68,9 +84,24 @@ func (s *authoritySchedule) injectNoise() {
 	must(0, s.injectProof("m", "b", s.roomID, s.random.IntN(2) == 0, links...))
 }
 
-func (s *authoritySchedule) checkInvariant(phase string) {
+// attachNextEvent gives server b the first event of missing that it can attach, and returns the others.
+func (s *authoritySchedule) attachNextEvent(missing []*event.Event) []*event.Event {
+	index := inspectRoom(s.servers["b"], s.roomID, func(r *room) int {
+		return slices.IndexFunc(missing, func(next *event.Event) bool {
+			return r.control.canAttach(next) && next.Body.Sequence <= r.getMark(next.Stream).Applied+1
+		})
+	})
+	if index < 0 {
+		s.t.Fatalf("server b can attach none of %d events, of which the first is %v", len(missing), missing[0].Body)
+	}
+	must(0, s.injectEvents("m", "b", s.roomID, missing[index]))
+	return slices.Delete(missing, index, index+1)
+}
+
+// expectExclusions checks that server b excludes bannedIDs, and not the target of the forged bans.
+func (s *authoritySchedule) expectExclusions(phase string, bannedIDs []string) {
 	s.t.Helper()
-	for _, userID := range append([]string{"@u:b"}, s.bannedIDs...) {
+	for _, userID := range append([]string{"@u:b"}, bannedIDs...) {
 		if actual := s.servers["b"].isExcluded(s.roomID, userID); actual != (userID != "@u:b") {
 			s.t.Fatalf("%s: isExcluded is %t for %s, expected %t", phase, actual, userID, !actual)
 		}
@@ -81,17 +112,8 @@ func TestExclusionsApplyExactlyWithTheirAuthority(t *testing.T) {
 	banCount := 0
 	for seed := range uint64(*authoritySeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			names := []string{"a", "b", "c", "m"}
-			runFederation(t, names, func(f *testFederation) {
-				s, b := &authoritySchedule{testFederation: f, random: rand.New(rand.NewPCG(seed, 0))}, f.servers["b"]
-				s.roomID, _ = f.startCall(names)
-				for _, level := range []int64{100, 0} {
-					must(f.servers["a"].engine.SetPowerLevel(context.Background(), s.roomID, "@owner:a", "@u:m", level))
-				}
-				time.Sleep(time.Second)
-				f.muteServer("m")
-				f.cut("a", "b")
-				f.blockFetches("b", "c")
+			runFederation(t, authorityServerNames, func(f *testFederation) {
+				s, b := f.startAuthoritySchedule(seed), f.servers["b"]
 				if link := f.getLink("c", "b"); seed%2 == 0 { // Server b has to request every proof.
 					link.configure(func() {
 						link.isDropped = func(message *pb.ReplicationMessage) bool {
@@ -115,15 +137,13 @@ func TestExclusionsApplyExactlyWithTheirAuthority(t *testing.T) {
 						s.injectNoise()
 					}
 					release()
-					s.checkInvariant("before the fetch")
+					s.expectExclusions("before the fetch", s.bannedIDs)
 				}
 				banCount += b.countExclusions(s.roomID)
 				// No intermediate state may end a ban.
 				for missing := s.listControlEvents(); len(missing) > 0; time.Sleep(tickInterval) {
-					index := inspectRoom(b, s.roomID, func(r *room) int { return slices.IndexFunc(missing, r.control.canAttach) })
-					must(0, f.injectEvents("m", "b", s.roomID, missing[index]))
-					missing = slices.Delete(missing, index, index+1)
-					s.checkInvariant("during the fetch")
+					missing = s.attachNextEvent(missing)
+					s.expectExclusions("during the fetch", s.bannedIDs)
 				}
 				if count := b.countExclusions(s.roomID); count != 0 {
 					t.Errorf("%d exclusions are unattached at the end, expected none", count)
@@ -133,5 +153,61 @@ func TestExclusionsApplyExactlyWithTheirAuthority(t *testing.T) {
 	}
 	if t.Logf("%d exclusions applied unattached", banCount); banCount < *authoritySeedCount {
 		t.Error("expected at least one for each seed on average")
+	}
+}
+
+// forkHistory has servers a and c change the state during a partition, and reports whether that forked the graph.
+func (s *authoritySchedule) forkHistory() bool {
+	s.cut("a", "c")
+	for range 2 + s.random.IntN(12) {
+		previousCount := len(s.bannedIDs)
+		s.changeState()
+		s.injectNoise()
+		// Server b has attached no event that server c lacks. An earlier ban may have lost a resolution.
+		s.expectExclusions("during a partition", s.bannedIDs[previousCount:])
+	}
+	s.connect("a", "c")
+	time.Sleep(3 * time.Second)
+	s.injectNoise()
+	return len(s.servers["c"].listHeads(s.roomID)) > 1
+}
+
+func TestForkedHistoriesAuthorizeNoFalseBanAndConverge(t *testing.T) {
+	forkCount, lostBanCount := 0, 0
+	for seed := range uint64(*authoritySeedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runFederation(t, authorityServerNames, func(f *testFederation) {
+				s, b, c := f.startAuthoritySchedule(seed), f.servers["b"], f.servers["c"]
+				for _, userID := range []string{"@0:c", "@1:c"} {
+					must(c.engine.JoinRoom(context.Background(), s.roomID, userID))
+					must(f.servers["a"].engine.SetPowerLevel(context.Background(), s.roomID, "@owner:a", userID, 100))
+				}
+				time.Sleep(time.Second)
+				for range 4 {
+					if s.forkHistory() {
+						forkCount++
+					}
+				}
+				for missing := s.listControlEvents(); len(missing) > 0; time.Sleep(tickInterval) {
+					s.random.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
+					missing = s.attachNextEvent(missing)
+					s.injectNoise()
+					s.expectExclusions("during the fetch", nil)
+				}
+				if count := b.countExclusions(s.roomID); count != 0 || !slices.Equal(b.listHeads(s.roomID), c.listHeads(s.roomID)) {
+					t.Errorf("%d exclusions are unattached at the end, expected none and equal heads", count)
+				}
+				for _, userID := range s.bannedIDs {
+					if actual, expected := b.isExcluded(s.roomID, userID), c.isExcluded(s.roomID, userID); actual != expected {
+						t.Errorf("isExcluded is %t for %s at the end, expected %t", actual, userID, expected)
+					} else if !expected {
+						lostBanCount++
+					}
+				}
+			})
+		})
+	}
+	if t.Logf("%d forks dropped %d bans", forkCount, lostBanCount); min(forkCount, lostBanCount) < *authoritySeedCount {
+		t.Error("expected at least one of each for each seed on average")
 	}
 }

@@ -73,8 +73,9 @@ func (e *Engine) relayExclusions(recipient *origin) {
 	if cursor.pageID != 0 {
 		return
 	}
-	page, size := &pb.ProofPage{IsRelayed: true}, 0
-	for cursor.sentCount = cursor.acknowledgedCount; cursor.sentCount < cursor.log.dueCount && size < maxPageSize; cursor.sentCount++ {
+	page, size, hasTime := &pb.ProofPage{IsRelayed: true}, 0, e.limitHoldTime(maxAttachTime)
+	hasCapacity := func() bool { return size == 0 || (size < maxPageSize && hasTime()) }
+	for cursor.sentCount = cursor.acknowledgedCount; cursor.sentCount < cursor.log.dueCount && hasCapacity(); cursor.sentCount++ {
 		e.graphPages.Trim()
 		if id := *cursor.log.ids.At(cursor.sentCount); t.getProofCount(id) > 0 {
 			if link := e.findProofLink(r, id); link != nil {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,16 +28,12 @@ type proofSet struct {
 	// events has the encoded SignedEvent of each node that is not in the room's log.
 	events     paged.Bytes
 	unitCounts map[proofQuotaKey]int
-	review     proofReview
-	fetch      proofFetch
+	// outsiderUnitCount is the set's part of Engine.outsiderUnitCounts.
+	outsiderUnitCount int
+	review            proofReview
+	fetch             proofFetch
 	// isQueued is set while the set is in Engine.dueProofSets.
 	isQueued, isReleased, hasStoredLinks bool
-}
-
-// proofQuotaKey names the nodes that share one control quota.
-type proofQuotaKey struct {
-	origin      string
-	isExclusion bool
 }
 
 // proofNode is an exclusion, or an auth event of another node. An event that is both has two nodes.
@@ -65,6 +62,7 @@ func newProofSet(table *exclusionTable, source store.ProofSource) *proofSet {
 
 func (s *proofSet) releasePages() {
 	s.isReleased = true
+	s.addOutsiderUnits(-s.outsiderUnitCount)
 	s.nodes.Release()
 	s.byID.Release()
 	s.events.Release()
@@ -87,29 +85,30 @@ func (s *proofSet) ensureNode(id event.ID, isExclusion bool) proofIndex {
 	return index
 }
 
-// addEvent gives the node of added its event and, unless authIDs is empty, its auth events. It ignores the events
-// of an origin beyond the control quota, which no honest one reaches. It trims the cache.
+// addEvent gives the node of added its event and, unless authIDs is empty, its auth events. It ignores what
+// exceeds a quota, and trims the cache.
 func (s *proofSet) addEvent(added *event.Event, isExclusion bool, authIDs [][]byte) {
 	s.table.engine.graphPages.Trim()
-	isNew, quotaKey := !s.nodes.At(s.findNode(added.ID, isExclusion)).hasEvent, proofQuotaKey{added.Stream.Origin, isExclusion}
-	if isNew && s.unitCounts[quotaKey] >= int(originControlQuota) {
+	if isExclusion && len(authIDs) > 0 {
+		authIDs = authIDs[:roomgraph.ExclusionRoleCount]
+	}
+	previous := s.nodes.At(s.findNode(added.ID, isExclusion))
+	isNew, setsAuth := !previous.hasEvent, len(authIDs) > 0 && (!previous.hasAuth || previous.isDisputed)
+	// No node is deleted, so a replaced proof that adds nodes is charged again.
+	needsNode := func(id []byte) bool { return len(id) > 0 && s.findNode(event.ID(id), false) == 0 }
+	if (isNew || (previous.isDisputed && slices.ContainsFunc(authIDs, needsNode))) && !s.chargeEvent(added, isExclusion) {
 		return
 	}
 	index := s.ensureNode(added.ID, isExclusion)
 	node := *s.nodes.At(index)
-	if isNew {
-		s.unitCounts[quotaKey] += countControlUnits(added)
-		if node.hasEvent = true; s.table.graph == nil || !s.table.graph.isKnown(added.ID) {
-			encoded := encodeMessage(stripSignedEvent(added))
-			node.offset, node.size = s.events.Len(), uint32(len(encoded))
-			s.events.Append(encoded)
-		}
+	if node.hasEvent = true; isNew && (s.table.graph == nil || !s.table.graph.isKnown(added.ID)) {
+		encoded := encodeMessage(stripSignedEvent(added))
+		node.offset, node.size = s.events.Len(), uint32(len(encoded))
+		s.events.Append(encoded)
 	}
-	if len(authIDs) > 0 && (!node.hasAuth || node.isDisputed) {
+	if setsAuth {
 		clear(node.auth[:])
-		if node.hasAuth, node.isStored, node.isDisputed = true, false, false; node.isExclusion {
-			authIDs = authIDs[:roomgraph.ExclusionRoleCount]
-		}
+		node.hasAuth, node.isStored, node.isDisputed = true, false, false
 		for role, id := range authIDs {
 			if len(id) > 0 {
 				node.auth[role] = s.ensureNode(event.ID(id), false)

@@ -211,18 +211,25 @@ func TestWaitingBanFollowsTheResolvedAuthorityOfItsSender(t *testing.T) {
 	})
 }
 
-// Server b relays a ban that needs no proof. After the demotion, it applies by a promotion that only b was given.
+// relayBanWithTwoProofs has server b relay a ban that needs no proof. After a demotion of its sender, the ban
+// applies by a promotion that only b was given.
+func (f *testFederation) relayBanWithTwoProofs() (string, *event.Event) {
+	a, ctx := f.servers["a"], context.Background()
+	roomID, _ := f.startCall(abm)
+	must(f.servers["m"].engine.JoinRoom(ctx, roomID, "@admin:m"))
+	must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@admin:m", 100))
+	must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
+	time.Sleep(time.Second)
+	f.muteServer("m")
+	promotion, ban := f.signUnattachable(roomID, newPromotion("@admin:m", "@u:m")), f.signUnattachable(roomID, newBan("@u:m", "@target:b"))
+	must(0, f.injectProof("m", "b", roomID, true, newLink(ban, promotion), newLink(promotion)))
+	return roomID, ban
+}
+
 func TestServersAgreeWhenTheProofOfARelayedBanChanges(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		a, ctx := f.servers["a"], context.Background()
-		roomID, _ := f.startCall(abm)
-		must(f.servers["m"].engine.JoinRoom(ctx, roomID, "@admin:m"))
-		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@admin:m", 100))
-		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
-		time.Sleep(time.Second)
-		f.muteServer("m")
-		promotion, ban := f.signUnattachable(roomID, newPromotion("@admin:m", "@u:m")), f.signUnattachable(roomID, newBan("@u:m", "@target:b"))
-		must(0, f.injectProof("m", "b", roomID, true, newLink(ban, promotion), newLink(promotion)))
+		roomID, ban := f.relayBanWithTwoProofs()
 		for index, demoted := range []string{"@u:m", "@admin:m"} {
 			time.Sleep(time.Second)
 			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", demoted, 0))
@@ -235,6 +242,59 @@ func TestServersAgreeWhenTheProofOfARelayedBanChanges(t *testing.T) {
 			hasRequested, hasRelayed := f.recordMessages("a", "b"), f.recordMessages("b", "a")
 			if time.Sleep(5 * time.Second); hasRequested(string(ban.ID[:])) || hasRelayed("@target:b") {
 				t.Errorf("the servers still exchange the ban after the demotion of %s", demoted)
+			}
+		}
+	})
+}
+
+// The demotion is attached while server a awaits an answer of server b, which then has no event.
+func TestServersAgreeWhenAProofChangesDuringARequest(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a, ctx := f.servers["a"], context.Background()
+		roomID, _ := f.relayBanWithTwoProofs()
+		time.Sleep(time.Second)
+		link := f.getLink("b", "a")
+		link.configure(func() {
+			link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetProofPage().GetRequestId() != 0 }
+		})
+		other := f.signUnattachable(roomID, newBan("@other:m", "@other:b"))
+		must(0, f.injectProof("b", "a", roomID, true, newLink(other, other)))
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 0))
+		time.Sleep(time.Second)
+		link.configure(func() { link.isDropped = nil })
+		time.Sleep(9 * time.Second)
+		for _, name := range abm[:2] {
+			if !f.servers[name].isExcluded(roomID, "@target:b") {
+				t.Errorf("the ban does not apply on server %s", name)
+			}
+		}
+	})
+}
+
+// The creator's power levels are concurrent with the demotion, and repeat the former level. That the ban applies
+// until they are attached is an open defect; see docs/threat-model.md.
+func TestBanUnderStalePowerLevelsEndsWhenTheyAreAttached(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
+		roomID, _ := f.startCall(abm)
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:b", 100))
+		time.Sleep(time.Second)
+		f.muteServer("m")
+		f.cut("a", "b")
+		must(b.engine.SetPowerLevel(ctx, roomID, "@u:b", "@u:m", 0))
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@other:a", 1))
+		levels := inspectRoom(a, roomID, func(r *room) *event.Event { return a.engine.findControlEvent(r.hash, r.control.GetHeads()[0]) })
+		must(0, f.injectProof("m", "b", roomID, true, newLink(f.signUnattachable(roomID, newBan("@u:m", "@target:b")), levels), newLink(levels)))
+		time.Sleep(time.Second)
+		if !b.isExcluded(roomID, "@target:b") {
+			t.Fatal("the ban never applied, so this test and the threat model are outdated")
+		}
+		f.connect("a", "b")
+		time.Sleep(5 * time.Second)
+		for _, name := range abm[:2] {
+			if f.servers[name].isExcluded(roomID, "@target:b") {
+				t.Errorf("the ban applies on server %s after the partition", name)
 			}
 		}
 	})
@@ -334,6 +394,7 @@ func TestMalformedProofMessagesAreRefusedAndOutsidersGetNoProof(t *testing.T) {
 		for name, link := range map[string]*pb.ProofLink{
 			"no event":      {},
 			"bad signature": {Event: &pb.SignedEvent{Body: ban.Signed.Body, Signature: leave.Signed.Signature}},
+			"another room":  newLink(f.signUnattachable(f.servers["a"].createPrivateRoom(), newBan("@owner:a", "@u:a"))),
 			"call event":    newLink(leave),
 			"one role":      {Event: ban.Signed, AuthEventIds: [][]byte{nil}},
 			"short ID":      {Event: ban.Signed, AuthEventIds: [][]byte{nil, nil, {1}, nil}},
