@@ -356,7 +356,7 @@ A model that wrote none of the code reviewed the eleventh round. Each test faile
 ## Thirteenth round
 
 A further model replaced the mechanism behind the four open authorisation findings; [timely-bans](timely-bans.md#proofs-instead-of-a-pending-state)
-has the options. Each test failed before the change. Nobody has reviewed it.
+has the options. Each test failed before the change. The fourteenth round checked it.
 
 | Finding | Test in `authority_test.go` |
 | --- | --- |
@@ -376,6 +376,34 @@ has the options. Each test failed before the change. Nobody has reviewed it.
   a gap no longer enters the log. Its quota is doubled, because unauthorised bans now count against their own origin.
 - **Listing members** takes the mutex for 4,096 at a time, and sorts without it. With 250,000 members and a load average of 50, the longest
   page took 5 to 9 ms, and the whole list 250 to 334 ms.
+
+## Fourteenth round
+
+A model that wrote none of the code reviewed commits `56e493e` to `e0d4399`. `auth` and the dependencies had not changed since the
+twelfth round, and neither they nor the cryptography were read again. The four findings are closed as they were stated.
+Each test below failed before its fix. Nobody has reviewed these fixes.
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| A user whose ban applied unattached still read the room, also between two pages of `GetRoom`, and its honest server signed its bans | Requests check the waiting bans | `TestUnattachedBanEndsItsTargetsAccessToTheRoom`, `TestGetRoomFailsIfAccessEndsBetweenPages` |
+| An outsider's 512 MiB of false proofs were for each room whose ID it knew, so it could fill the disk | One quota over all rooms, and a small allowance in each | `TestProofsOfAnOutsiderShareOneQuotaOverAllRooms` |
+| A relay could replace a disputed proof without end, and no quota counted the new nodes | A replacement that adds nodes is charged | `TestReplacedProofsOfARelayedBanCountTowardsTheQuota` |
+| P3: a check that failed during a request was never disputed, so two honest servers differed until the graph changed | The end of a request schedules a review | `TestServersAgreeWhenAProofChangesDuringARequest` |
+| P6: a small room replayed its stored proofs in one hold of the mutex. Replaying 1,000 bans under power levels of 127 KiB took 14.7 s | Such a room loads in the background | `TestSmallRoomWithStoredProofsLoadsInTheBackground` |
+| P6: under those power levels, one page of 201 links took 3.0 s to build, which holds the mutex | A page ends after 100 ms | `TestProofPageEndsAtItsTimeLimit` |
+
+Both times are single runs at the lowest priority and a load average of about 160, so they overstate an idle machine's.
+
+- **The outsider's quota.** One quota over all rooms, joined or not, was rejected unbuilt: a hostile room's long proofs would
+  displace an honest origin's in other rooms. A load cannot tell who has joined, so it has a threshold again, of 131,072 units for each origin.
+- **Forks.** `TestForkedHistoriesAuthorizeNoFalseBanAndConverge` partitions two writers while a former moderator's server replays their events
+  in false proofs. In 200 seeds, 685 forks dropped 658 bans. Each ban applied when it was made, no forged one did, and the servers converged. It fails
+  if auth events go unchecked. Its demotion precedes the forks; one inside a fork is [still open](#still-open).
+- **Changed tests.** `TestOnlyAuthorizedBansExceedTheBudgetsUpToTheControlQuota` fails without the quota and without the check of authority.
+  `measureGraphSize` counts the proofs: its test fails if a set copies stored events. `TestPagedGraphAgreesWithResidentGraph` trims
+  where the deleted calls did. The deleted tests were read. Each has a successor or tested a deleted mechanism, except that a waiting
+  promotion used to authorise a ban without a proof. That loss is in the first availability defect below.
+- **The two limits.** Each has an inherent part, and each included a case that is not inherent.
 
 ## Inherent in the trust model
 
@@ -397,15 +425,29 @@ The threat model states each, with the operator's remedy where there is one. The
   deleted. Colluders can make each take minutes, or fill the graph. The remedy is a new room.
 - Each run after a revocation lets the graph grow by one hard limit. Ending a split needs the refused events.
 
+The fourteenth round agreed with two more, for which the threat model has [the arguments](../docs/threat-model.md#inherent-limits).
+
+- The resolved state decides a conflict with an unattached event. Only their ancestors show the order, and P4 leaves no time for any number of them.
+- A ban waits for the delegations on which it depends. A chain with an unchecked event looks like a forged one.
+
 ## Still open
 
-The thirteenth round's change needs a review by a model that did not write it. That includes its claim that the two
-[remaining limits](../docs/threat-model.md#delays-of-a-ban) are inherent, and the space that an outsider can now take in the page file.
+Two findings concern authorisation, so this review has open findings. Neither follows from the trust model, since an honest signer knows
+what it changed, and an honest origin holds the shorter proof. The [threat model](../docs/threat-model.md#open-defects) has their effects.
+
+| Finding | Evidence | A possible fix |
+| --- | --- | --- |
+| A demoted moderator bans under an honest user's unattached power levels that are concurrent with the demotion. An unattached second unban likewise counts as a kick | `TestBanUnderStalePowerLevelsEndsWhenTheyAreAttached`. The demotion won the resolution, but a target's device had lost its membership. The unban comes from reading | An event signs which entries it changes, and from which values, and a replay applies only those. That changes the event format |
+| P4: a moderator's server lengthens the proof of its own ban by a new moderator | After 300 unrelated changes of the power levels by the target, the proof had 302 events where 2 suffice. The 22 s for a quota are computed | With that format, a proof names the last change of each level that it reads |
+
+Three smaller fixes were rejected unbuilt. Refusing a waiting promotion of a demoted user delays an honest reinstated moderator's ban.
+Timestamps do not show concurrency. A search for a shorter proof walks the whole chain under the mutex, and can end at an event that the
+receiver has attached and replaced.
 
 Three older findings concern availability only. They are defects, but outside authentication, authorisation, cryptography and the use of libraries.
 
 | Defect | A possible fix |
 | --- | --- |
-| One server's slow events delay all other peers' room joins there, and two colluders suffice for a split | Origins take turns, and events are charged to chains of origins |
-| Hostile rooms delay the loads of honest ones above 4 MiB. A rebuild keeps its slot while it waits for the previous graph | Loads take turns. That needs a bound on the memory of suspended loads, each of which holds its resolution |
+| One server's slow events delay all other peers' room joins there, and a new moderator's ban whose origin is unreachable. Two colluders suffice for a split | Origins take turns, and events are charged to chains of origins. Any peer that has attached a ban proves it |
+| Hostile rooms delay the loads of honest ones above 4 MiB or with stored proofs. A rebuild keeps its slot while it waits for the previous graph | Loads take turns. That needs a bound on the memory of suspended loads, each of which holds its resolution |
 | Some steps cannot be suspended. With 250,000 members in memory and a load average of 63, a snapshot took 68 to 94 ms, and the slowest join 27 ms | Take the snapshot in a task |

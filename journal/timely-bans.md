@@ -127,7 +127,8 @@ before and 1.1 to 1.3 s after, and 0.9 MiB more. Keep-alives and keys run no new
 
 The price is that a proof arrives from the ban backwards, so the receiver holds it before it can check it. A limit for servers
 that never joined would be one more threshold, since the join can be in the proof. Unchecked events therefore go to the page file, which
-no restart has to read, and only authorised ones to the store.
+no restart has to read, and only authorised ones to the store. That bound was for each room, so the
+[fourteenth review](security-review.md#fourteenth-round) added one over all rooms.
 
 Mistakes on the way:
 
