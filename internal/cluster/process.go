@@ -90,9 +90,9 @@ func (p *Process) Start() error {
 	started := make(chan error)
 	go func() {
 		// Linux sends the parent-death signal when the forking thread exits, so this goroutine
-		// keeps that thread for as long as the child lives.
+		// keeps that thread for as long as the child lives. The thread then ends with the goroutine.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		setTimerSlack()
 		err := command.Start()
 		started <- err
 		if err == nil {
