@@ -127,3 +127,8 @@ not reading it. What remains is mostly outside our code: X25519, which is half o
 
 One starved run of the old code reported `P7.earlier_key_shared` once. The checker charged a frame to the device's current membership, so a frame recorded after a rejoin
 counted as a use of the new membership's first key. A test reproduces that report, and the checker now goes by the frame's sender. That this caused the run's report is an inference.
+
+## Reading ahead in a rotation
+
+A hall's worker spends 4 µs on each received key, nearly all of it on cache misses. Reading the ciphers and held keys of 32 members ahead, in short loops, took the worker of 1,500 rotating
+senders from 1.82 to 1.70 cores, in one run side by side. That is about 0.2 of the 25 cores of `peak`, and was not kept.
