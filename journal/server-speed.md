@@ -80,3 +80,7 @@ Deferred reports confirm a key up to 5 s later, so a fault repeats more keys. On
 
 Both programs were built with profiles of a ramp to 33,000 devices on ten servers, and ran beside the ordinary build on another seed, once. The servers used 4.72 cores instead of 4.78,
 and the generator 4.20 instead of 4.07. Not kept: the time is in the kernel, in assembly and in cache misses.
+
+## A longer time between fsyncs
+
+In the same scenario, 14 ms instead of 4 took the servers from 4.18 to 4.01 cores, and the median join of a meeting from 107 to 126 ms, in one run side by side. Not kept.

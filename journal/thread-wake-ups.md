@@ -65,7 +65,6 @@ Not kept, each measured at `peak`'s load on top of that:
 | Pinning | No gain. It had only stood in for fewer threads. |
 | The sleep of 2 ms | 8.0 cores against 8.7, but a join wakes servers about ten times. |
 | Huge pages for the servers' heaps | 8.3 against 8.7 to 9.6. It needs `madvise` on the runtime's own mappings. |
-| A timer slack of 300 µs, which slows the monitor thread | About 0.2 cores in the ramp. With 1 ms, ten servers used 3.56 cores instead of 3.80, in one run side by side. A process cannot set it for a thread that started before `main`. |
 
 Three mistakes made the first version worse than its predecessor, with up to 59 million violations:
 
@@ -76,3 +75,9 @@ Three mistakes made the first version worse than its predecessor, with up to 59 
 
 Key messages are now decoded in place in the gateway and the router, and a payload is allocated once. The routing benchmark went from 1.21–1.28 to 1.35–1.43 million
 deliveries a CPU-second, not in alternating runs, and together with other changes to reports.
+
+## Timer slack
+
+Each fsync wakes the monitor thread, which then polls every 20 µs plus the kernel's timer slack of 50 µs. It took 0.96 of the servers' 15.3 cores in the ramp of `peak`. A slack of 300 µs
+saved about 0.2 cores there. With 1 ms, ten servers used 3.56 cores instead of 3.80, in one run side by side. I first rejected it, because a process cannot set it for a thread that started
+before `main`. Its parent can, so the systemd unit and local federations set 500 µs, which adds less to the 4 ms between two fsyncs. That value was not timed by itself.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/roster"
@@ -32,6 +33,19 @@ type publishedMember struct {
 	snapshotField []byte
 }
 
+// subscriber repeats its session's connection, so that a delta need not read the session.
+type subscriber struct {
+	gateway.Connection
+	session *session
+}
+
+func (r *room) removeFormerSubscribers() {
+	if r.hasFormerSubscriber {
+		isFormer := func(s subscriber) bool { return !s.session.isSubscribed || s.session.membership.room != r }
+		r.subscribers, r.hasFormerSubscriber = slices.DeleteFunc(slices.Clone(r.subscribers), isFormer), false
+	}
+}
+
 // publication is what one seal tells the devices of one room. It is immutable once it is an effect.
 type publication struct {
 	// delta goes to the earlier subscribers, snapshot to the joiners and confirmations to the
@@ -45,6 +59,7 @@ type publication struct {
 
 // publishRoster queues a room's roster changes for its devices, the key router and the watchers.
 func (e *Engine) publishRoster(r *room) {
+	r.removeFormerSubscribers()
 	out := &publication{}
 	changes := r.roster.TakeChanges()
 	e.notifyWatchers(r, changes)
@@ -185,7 +200,7 @@ func (e *Engine) subscribeJoiners(r *room, out *publication) {
 		hasNewOrigin = s.membership.entry.TakeOriginChange() || hasNewOrigin
 		s.join, s.isSubscribed = nil, true
 		// Appending leaves alone the elements that earlier effects hold.
-		r.subscribers = append(r.subscribers, s.connection)
+		r.subscribers = append(r.subscribers, subscriber{s.connection, s})
 		s.acknowledge(request.requestID, s.membership.entry.EventID)
 	}
 	if hasNewOrigin {

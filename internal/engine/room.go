@@ -5,7 +5,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/roster"
@@ -36,7 +35,9 @@ type room struct {
 	leaves  leaveFilter
 
 	// subscribers have had a snapshot. The slice is replaced, never changed, because effects hold it.
-	subscribers []gateway.Connection
+	subscribers []subscriber
+	// hasFormerSubscriber makes the next publication replace subscribers, once for any number of departures.
+	hasFormerSubscriber bool
 	// awaitingSnapshot and awaitingConfirmations are answered at a seal.
 	awaitingSnapshot      []*joinRequest
 	awaitingConfirmations []*session

@@ -234,7 +234,8 @@ func (e *Engine) unbindSession(s *session) {
 		return
 	}
 	if r := s.membership.room; s.isSubscribed {
-		r.subscribers = slices.DeleteFunc(slices.Clone(r.subscribers), func(subscriber gateway.Connection) bool { return subscriber == s.connection })
+		r.hasFormerSubscriber = true
+		e.markDirty(r)
 		e.addEffect(func() {
 			if endpoint := s.endpoint.Swap(nil); endpoint != nil {
 				endpoint.Detach()
