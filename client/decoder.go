@@ -17,13 +17,19 @@ import (
 type frameDecoder struct {
 	input bytes.Buffer
 
-	frame         pb.ServerFrame
-	stamp         pb.Stamp
-	message       pb.ServerMessage
-	deltaBody     pb.ServerMessage_Delta
-	delta         pb.RosterDelta
+	frame   pb.ServerFrame
+	stamp   pb.Stamp
+	rosters []*rosterMessage
+	// members and confirmations are those of all rosters, in their order.
 	members       []*pb.Member
 	confirmations []*pb.Confirmation
+}
+
+// rosterMessage is the storage of one snapshot or delta.
+type rosterMessage struct {
+	message   pb.ServerMessage
+	deltaBody pb.ServerMessage_Delta
+	delta     pb.RosterDelta
 }
 
 // frameDecoders keeps decoders out of idle connections.
@@ -35,12 +41,10 @@ func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
 	fields := wire.Fields(d.input.Bytes())
 	hasStamp := fields.ReadStamp(&d.stamp)
 	d.frame = pb.ServerFrame{Stamp: &d.stamp, Messages: d.frame.Messages[:0]}
-	hasRoster := false
+	d.rosters, d.members, d.confirmations = d.rosters[:0], d.members[:0], d.confirmations[:0]
 	for encoded := fields.ReadBytes(wire.MessagesField); encoded != nil; encoded = fields.ReadBytes(wire.MessagesField) {
-		message := &d.message
-		if !hasRoster && d.decodeRoster(encoded) {
-			hasRoster = true
-		} else {
+		message := d.decodeRoster(encoded)
+		if message == nil {
 			message = new(pb.ServerMessage)
 			if err := proto.Unmarshal(encoded, message); err != nil {
 				return nil, err
@@ -56,21 +60,25 @@ func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
 	return frame, proto.Unmarshal(d.input.Bytes(), frame)
 }
 
-// decodeRoster sets d.message and reports true if message is a snapshot, or a delta without removals.
-func (d *frameDecoder) decodeRoster(message wire.Fields) (isDecoded bool) {
-	if snapshot := message.ReadBytes(3); snapshot != nil {
+// decodeRoster returns nil unless encoded is a snapshot, or a delta without removals.
+func (d *frameDecoder) decodeRoster(encoded wire.Fields) *pb.ServerMessage {
+	decoded, isDecoded := wire.ExtendList(&d.rosters), false
+	memberStart, confirmationStart := len(d.members), len(d.confirmations)
+	if snapshot := encoded.ReadBytes(3); snapshot != nil {
 		isDecoded = d.decodeMembers(&snapshot, 1) && d.decodeConfirmations(&snapshot, 2) && len(snapshot) == 0
-		d.message.Body = &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{Members: d.members, Confirmations: d.confirmations}}
-	} else if delta := message.ReadBytes(4); delta != nil {
+		decoded.message.Body = &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{Members: d.members[memberStart:], Confirmations: d.confirmations[confirmationStart:]}}
+	} else if delta := encoded.ReadBytes(4); delta != nil {
 		isDecoded = d.decodeMembers(&delta, 2) && d.decodeConfirmations(&delta, 3) && len(delta) == 0
-		d.delta.Members, d.delta.Confirmations = d.members, d.confirmations
-		d.deltaBody.Delta, d.message.Body = &d.delta, &d.deltaBody
+		decoded.delta.Members, decoded.delta.Confirmations = d.members[memberStart:], d.confirmations[confirmationStart:]
+		decoded.deltaBody.Delta, decoded.message.Body = &decoded.delta, &decoded.deltaBody
 	}
-	return isDecoded && len(message) == 0
+	if !isDecoded || len(encoded) > 0 {
+		return nil
+	}
+	return &decoded.message
 }
 
 func (d *frameDecoder) decodeMembers(parent *wire.Fields, number protowire.Number) bool {
-	d.members = d.members[:0]
 	for fields := parent.ReadBytes(number); fields != nil; fields = parent.ReadBytes(number) {
 		*wire.ExtendList(&d.members) = pb.Member{
 			Handle: uint32(fields.ReadVarint(1)), Origin: uint32(fields.ReadVarint(2)), UserId: string(fields.ReadBytes(3)), DeviceId: string(fields.ReadBytes(4)),
@@ -84,7 +92,6 @@ func (d *frameDecoder) decodeMembers(parent *wire.Fields, number protowire.Numbe
 }
 
 func (d *frameDecoder) decodeConfirmations(parent *wire.Fields, number protowire.Number) bool {
-	d.confirmations = d.confirmations[:0]
 	for fields := parent.ReadBytes(number); fields != nil; fields = parent.ReadBytes(number) {
 		*wire.ExtendList(&d.confirmations) = pb.Confirmation{
 			Origin: uint32(fields.ReadVarint(1)), ConfirmedAtUs: int64(fields.ReadVarint(2)), LinkEpoch: uint32(fields.ReadVarint(3)),

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -20,12 +19,12 @@ func FuzzFrameDecoder(f *testing.F) {
 	removal := &pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{Removals: []*pb.Removal{{Handle: 1}}, Members: members}}}
 	// One decoder serves all inputs, so that a value left by an earlier frame shows.
 	decoder := new(frameDecoder)
-	for _, messages := range [][]*pb.ServerMessage{{answer}, {snapshot, answer}, {removal, newDelta(1, 2)}} {
+	for _, messages := range [][]*pb.ServerMessage{{answer}, {snapshot, answer}, {removal, newDelta(1, 2)}, {newDelta(1, 2), newDelta(3, 4)}} {
 		encoded, _ := proto.Marshal(&pb.ServerFrame{Stamp: stamp, Messages: messages, Keys: []byte("keys"), AcknowledgeKeys: true})
 		decoder.input.Reset()
 		decoder.input.Write(encoded)
-		if frame, err := decoder.decodeFrame(); err != nil || !slices.Contains(frame.Messages, &decoder.message) {
-			f.Errorf("no message of %v was decoded in place; error: %v", messages, err)
+		if frame, err := decoder.decodeFrame(); err != nil || frame.Messages[len(messages)-1] != &decoder.rosters[len(messages)-1].message {
+			f.Errorf("the last message of %v was not decoded in place; error: %v", messages, err)
 		}
 		f.Add(bytes.ReplaceAll(encoded, []byte("@"), []byte{0xff}))
 		for size := range len(encoded) + 1 {

@@ -9,11 +9,17 @@ import (
 // profileTable holds the text of each member by handle, in one array. Strings would give the garbage
 // collector three pointers to follow for each member. The zero value is empty.
 type profileTable struct {
-	spans map[uint32]profileSpan
+	// pages is keyed by handle / spansPerPage, and has no empty page.
+	pages map[uint32]spanPage
 	data  []byte
 	// unusedSize counts the bytes of data that no span covers. It is at most half of data.
 	unusedSize int
 }
+
+// spansPerPage lets the consecutive handles of new members share a cache miss.
+const spansPerPage = 8
+
+type spanPage [spansPerPage]profileSpan
 
 // profileSpan locates a user ID, a device ID and application data, which follow each other.
 type profileSpan struct {
@@ -23,24 +29,40 @@ type profileSpan struct {
 
 func (s profileSpan) getSize() int { return int(s.userIDSize + s.deviceIDSize + s.applicationSize) }
 
+func (t *profileTable) getSpan(handle uint32) profileSpan {
+	return t.pages[handle/spansPerPage][handle%spansPerPage]
+}
+
+func (t *profileTable) setSpan(handle uint32, span profileSpan) {
+	if span.getSize() == 0 {
+		span = profileSpan{}
+	}
+	page := t.pages[handle/spansPerPage]
+	if page[handle%spansPerPage] = span; page == (spanPage{}) {
+		delete(t.pages, handle/spansPerPage)
+	} else {
+		t.pages[handle/spansPerPage] = page
+	}
+}
+
 // reserve sizes an empty table for members.
 func (t *profileTable) reserve(members []*pb.Member) {
 	size := 0
 	for _, member := range members {
 		size += len(member.UserId) + len(member.DeviceId) + len(member.ApplicationData)
 	}
-	t.spans, t.data = make(map[uint32]profileSpan, len(members)), make([]byte, 0, size)
+	t.pages, t.data = make(map[uint32]spanPage, len(members)/spansPerPage), make([]byte, 0, size)
 }
 
 // setProfile needs a reserved table and a member whose sizes are within their limits.
 func (t *profileTable) setProfile(member *pb.Member) {
 	t.deleteProfile(member.Handle)
-	t.spans[member.Handle] = profileSpan{uint32(len(t.data)), uint16(len(member.UserId)), uint16(len(member.DeviceId)), uint16(len(member.ApplicationData))}
+	t.setSpan(member.Handle, profileSpan{uint32(len(t.data)), uint16(len(member.UserId)), uint16(len(member.DeviceId)), uint16(len(member.ApplicationData))})
 	t.data = append(append(append(t.data, member.UserId...), member.DeviceId...), member.ApplicationData...)
 }
 
 func (t *profileTable) getProfile(handle uint32) (userID, deviceID string, applicationData []byte) {
-	span := t.spans[handle]
+	span := t.getSpan(handle)
 	if span.applicationSize > 0 {
 		applicationData = bytes.Clone(t.getApplicationData(handle))
 	}
@@ -50,21 +72,25 @@ func (t *profileTable) getProfile(handle uint32) (userID, deviceID string, appli
 
 // getApplicationData returns a part of the table's array.
 func (t *profileTable) getApplicationData(handle uint32) []byte {
-	span := t.spans[handle]
+	span := t.getSpan(handle)
 	return t.data[span.offset:][span.userIDSize+span.deviceIDSize : span.getSize()]
 }
 
 func (t *profileTable) deleteProfile(handle uint32) {
-	t.unusedSize += t.spans[handle].getSize()
-	delete(t.spans, handle)
+	t.unusedSize += t.getSpan(handle).getSize()
+	t.setSpan(handle, profileSpan{})
 	if 2*t.unusedSize <= len(t.data) {
 		return
 	}
 	compacted := make([]byte, 0, len(t.data)-t.unusedSize)
-	for handle, span := range t.spans {
-		profile := t.data[span.offset:][:span.getSize()]
-		span.offset = uint32(len(compacted))
-		compacted, t.spans[handle] = append(compacted, profile...), span
+	for number, page := range t.pages {
+		for index, span := range page {
+			if span.getSize() > 0 {
+				page[index].offset = uint32(len(compacted))
+				compacted = append(compacted, t.data[span.offset:][:span.getSize()]...)
+			}
+		}
+		t.pages[number] = page
 	}
 	t.data, t.unusedSize = compacted, 0
 }

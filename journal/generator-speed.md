@@ -132,3 +132,15 @@ counted as a use of the new membership's first key. A test reproduces that repor
 
 A hall's worker spends 4 µs on each received key, nearly all of it on cache misses. Reading the ciphers and held keys of 32 members ahead, in short loops, took the worker of 1,500 rotating
 senders from 1.82 to 1.70 cores, in one run side by side. That is about 0.2 of the 25 cores of `peak`, and was not kept.
+
+## Frames with several deltas
+
+In `broadcast` a frame has up to 20 deltas, and only the first was decoded in place. One run each, beside other work, from profiles at 50 s:
+
+| Change | Before | After |
+| --- | --- | --- |
+| Every delta is decoded in place | Reading frames: 1.88 cores | 1.24 |
+| Members' profiles are stored in pages of 8 handles | Storing them: 0.78 cores | 0.39 |
+| The join gate admits up to 8 devices in a large call too, now that its group follows the backlog | Median lag 909 ms, with 6 cores idle | 69 ms |
+
+Together they took the join p99 from 6.5 to 2.5 s. The last row's figure includes the other two changes.

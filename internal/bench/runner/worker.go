@@ -15,12 +15,8 @@ import (
 	"github.com/rollcall/rollcall/internal/governor"
 )
 
-// maxBacklogTime is how far a worker may be behind with its running devices and still start another.
-const maxBacklogTime = 20 * time.Millisecond
-
-// joinGroupSize, divided by assignment.MinThreadCount, is how many devices start together, because the
-// work of a join grows with its call.
-const joinGroupSize = 8
+// joinPolicy starts no device while a worker stays behind with its running ones.
+var joinPolicy = admission.Policy{MaxGroupSize: 8, TargetBacklog: 20 * time.Millisecond}
 
 // runWorker drives the assigned calls. Their devices stay connected until the process exits.
 func runWorker(ctx context.Context, task *assignment, parent *parentConnection) error {
@@ -36,7 +32,6 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	if err != nil {
 		return err
 	}
-	joinPolicy := admission.Policy{MaxGroupSize: max(1, joinGroupSize/max(task.MinThreadCount, 1)), TargetBacklog: maxBacklogTime}
 	options := driver.Options{
 		JoinGate: admission.NewGate(joinPolicy, func() { <-probe.Start() }),
 		Plan:     wholePlan, Environment: environment, Clock: &parent.clock, Split: task.Split,
