@@ -46,6 +46,8 @@ type Call struct {
 	servers        []*roomServer
 	receipts       []receipt
 	heals          []heal
+	// finalReadAt is when the latest read of the final states began, or never.
+	finalReadAt time.Duration
 	// report collects the figures and checks that are not counted per device.
 	report Report
 }
@@ -74,7 +76,7 @@ type receipt struct {
 
 // NewCall returns the checker of a call whose room exists, or is about to be created.
 func NewCall(options CallOptions) *Call {
-	c := &Call{options: options, timeline: options.Timeline, users: map[string]*user{}}
+	c := &Call{options: options, timeline: options.Timeline, users: map[string]*user{}, finalReadAt: never}
 	c.report.Checks = map[Promise]int64{}
 	c.memberships.Store(new([]*membership))
 	c.members.Store(new([]*membership))

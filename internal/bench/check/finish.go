@@ -13,6 +13,20 @@ type FinalState struct {
 	EventIDs [][]byte
 }
 
+// RecordFinalRead must precede each read of the final states. They need not show what is acknowledged later.
+func (c *Call) RecordFinalRead(now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.finalReadAt = now
+}
+
+// IsFinalReadOutdated reports whether an event was acknowledged after the latest read began.
+func (c *Call) IsFinalReadOutdated() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.receipts, func(r receipt) bool { return r.at > c.finalReadAt })
+}
+
 // Finish checks every state that is still open, compares the final states, which are keyed by
 // server, and returns the report. Call it once, before the devices are closed.
 func (c *Call) Finish(now time.Duration, states map[int]FinalState) *Report {
@@ -68,8 +82,11 @@ func (d *deviceCounters) export(report *Report) {
 func (c *Call) checkFinalStates(now time.Duration, states map[int]FinalState) []int {
 	var servers []int
 	for _, server := range c.listRoomServers() {
-		c.report.Checks[P3]++
 		state, isFound := states[server]
+		if !isFound && c.getServer(server).enteredAt > c.finalReadAt {
+			continue
+		}
+		c.report.Checks[P3]++
 		if !isFound {
 			c.violations.add(RuleRosterUnavailable, now, nil, "server %d returned no final state", server)
 			continue
@@ -132,9 +149,12 @@ func (c *Call) checkReceipts(now time.Duration, servers []int, states map[int]Fi
 			c.violations.add(RuleRosterUnavailable, now, r.subject, "server %d is not in the room, although its event %.4x has survived", r.server, r.eventID)
 		}
 		for _, server := range servers {
-			rule := RuleEventMissing
+			rule, dueAt := RuleEventMissing, r.at
 			if server == r.server {
-				rule = RuleEventNotDurable
+				rule, dueAt = RuleEventNotDurable, min(r.at, r.sightedAt)
+			}
+			if dueAt > c.finalReadAt {
+				continue
 			}
 			c.report.Checks[rule.getPromise()]++
 			if !found.contains(server) {

@@ -44,7 +44,7 @@ func (d *Driver) finishCalls(ctx context.Context) error {
 		err := forEachCall(ctx, unfinished, func(c *call, ctx context.Context) error {
 			states, err := c.readFinalStates(ctx)
 			mayRetry := lateRoundCount == 0 || lateRoundCount <= extraComparisonCount && c.hasSilentDevice(now-leaseFiringLimit)
-			if mayRetry && (err != nil || !areEqual(states)) {
+			if mayRetry && (err != nil || !areEqual(states) || c.checker.IsFinalReadOutdated()) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				unsettled = append(unsettled, c)
@@ -109,6 +109,7 @@ func (c *call) readFinalStates(ctx context.Context) (map[int]check.FinalState, e
 		states    = map[int]check.FinalState{}
 		lastError error
 	)
+	c.checker.RecordFinalRead(c.driver.Clock.GetElapsed())
 	for _, server := range c.checker.ListServers() {
 		readers.Go(func() {
 			state, err := c.readFinalState(ctx, server)
