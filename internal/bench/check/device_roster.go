@@ -7,7 +7,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// watchDelay is how much later than a device's change the same change may be seen on its server's stream.
+// watchDelay is the least time that a server's stream gets to show a device's change where P3's own limit
+// gives it less: for a join whose agreementLimit is about to end, and at the end of the run.
 const watchDelay = time.Second
 
 // deviceRoster is a device's roster, at two bits for each membership.
@@ -147,7 +148,7 @@ func (d *Device) checkRoster(now time.Duration) {
 	}
 	d.counters.rosterChecks.Add(checkCount)
 	d.roster.checkedUntil = now
-	maps.DeleteFunc(d.roster.changedAt, func(_ int, at time.Duration) bool { return at+watchDelay <= now })
+	maps.DeleteFunc(d.roster.changedAt, func(_ int, at time.Duration) bool { return at+agreementLimit <= now })
 }
 
 // checkRosterEntry checks the state in which the roster has held m up to the end of checked.
@@ -192,7 +193,7 @@ func (d *Device) findRosterViolation(m *membership, held interval) finding {
 		return finding{}
 	}
 	if changedAt, isDated := d.roster.changedAt[m.index]; isDated {
-		at = max(at, changedAt+watchDelay)
+		at = max(at, changedAt+agreementLimit)
 	}
 	if at < held.end {
 		return finding{RuleRostersDisagree, at, max(view.changedAt, m.requestedAt)}

@@ -92,6 +92,7 @@ func (c *Call) checkFinalStates(now time.Duration, states map[int]FinalState) []
 			continue
 		}
 		servers = append(servers, server)
+		c.checkDueChanges(now, c.getServer(server), state)
 		first := states[servers[0]]
 		if id, isFound := findDifference(first.Members, state.Members); isFound {
 			c.violations.add(RuleFinalRostersDiffer, now, c.findMembership(id),
@@ -105,6 +106,16 @@ func (c *Call) checkFinalStates(now time.Duration, states map[int]FinalState) []
 		}
 	}
 	return servers
+}
+
+// checkDueChanges judges by the server's final roster the devices' changes that its stream had yet to show.
+func (c *Call) checkDueChanges(now time.Duration, server *roomServer, state FinalState) {
+	for _, m := range c.listMemberships() {
+		view := m.getView(server.slot)
+		if view.changeDueAt-agreementLimit+watchDelay < min(now, c.finalReadAt) && slices.Contains(state.Members, m.id) == view.isPresent {
+			c.reportMissingChange(now, server, m)
+		}
+	}
 }
 
 // findDifference returns an ID that occurs more often in one list than in the other.

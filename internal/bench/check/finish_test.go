@@ -48,3 +48,18 @@ func TestServerThatEntersAfterTheFinalReadNeedsNoState(t *testing.T) {
 		expectRules(t, call.Finish(toDuration(21), map[int]FinalState{0: {}}), expected...)
 	}
 }
+
+func TestFinalRosterDecidesAChangeThatTheStreamHasYetToShow(t *testing.T) {
+	for isOnFinalRosters, expected := range map[bool][]Rule{true: {RuleRostersDisagree}, false: nil} {
+		h := newHistory(t, newFault(Partition, 20, 200, 2))
+		h.advanceTo(40)
+		h.alice.RecordRosterRemoval(h.now, h.carol.id, entryExpired)
+		h.advanceTo(41.001)
+		for _, roster := range h.rosters {
+			if !isOnFinalRosters {
+				delete(roster, h.carol.id)
+			}
+		}
+		expectRules(t, h.finish(), expected...)
+	}
+}

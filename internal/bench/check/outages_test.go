@@ -243,7 +243,7 @@ func TestKillOfZeroLengthIsARestart(t *testing.T) {
 	}
 }
 
-func TestDeviceMayBeAheadOfItsServersStreamOnlyBriefly(t *testing.T) {
+func TestDeviceMayBeAheadOfItsServersStreamByTheAgreementLimit(t *testing.T) {
 	expireOnDeviceFirst := func(h *history, seconds float64) {
 		h.advanceTo(55)
 		h.alice.isListening = false
@@ -258,7 +258,7 @@ func TestDeviceMayBeAheadOfItsServersStreamOnlyBriefly(t *testing.T) {
 	}
 	runBoundaryTests(t, []boundaryTest{{
 		name: "expiry", faults: []Fault{newFault(Partition, 20, 200, 2)}, script: expireOnDeviceFirst,
-		allowed: 56, forbidden: 56.001, expected: []Rule{RuleRostersDisagree},
+		allowed: 65, forbidden: 65.001, expected: []Rule{RuleRostersDisagree},
 	}})
 }
 
@@ -334,12 +334,12 @@ func TestDeviceMayBeAheadOnlyOfAChangeThatItsServerMakes(t *testing.T) {
 		h.advanceTo(seconds)
 		h.RecordServerChange(h.now, 0, h.carol.id, entryExpired)
 		h.RecordServerChange(h.now, 0, h.carol.id, added)
-		h.advanceTo(45)
+		h.advanceTo(55)
 	}
 	cut := newFault(Partition, 20, 200, 2)
 	runBoundaryTests(t, []boundaryTest{{
 		name: "brief removal", faults: []Fault{cut}, script: expireAndRestore,
-		allowed: 41, forbidden: 41.001, expected: []Rule{RuleRostersDisagree},
+		allowed: 50, forbidden: 50.001, expected: []Rule{RuleRostersDisagree},
 	}})
 	h := newHistory(t, cut, newFault(Pause, 40.6, 43, 0))
 	expireAndRestore(h, 43)

@@ -220,10 +220,8 @@ func (c *Call) checkViews(m *membership, now time.Duration) {
 			view.changeDueAt = never
 			continue
 		}
-		if dueAt := view.changeDueAt; dueAt < now {
-			view.changeDueAt = never
-			c.violations.add(RuleRostersDisagree, dueAt, m,
-				"a device of server %d added or removed %v at %v, and the server did not", server.number, m, seconds(dueAt-watchDelay))
+		if view.changeDueAt < now {
+			c.reportMissingChange(view.changeDueAt, server, m)
 		}
 		hasPresence, hasAbsence = hasPresence || view.isPresent, hasAbsence || !view.isPresent
 		if view.isReported {
@@ -240,6 +238,13 @@ func (c *Call) checkViews(m *membership, now time.Duration) {
 	}
 	m.divergedAt = min(m.divergedAt, held.start)
 	c.checkDisagreements(m, held)
+}
+
+func (c *Call) reportMissingChange(at time.Duration, server *roomServer, m *membership) {
+	view := m.getView(server.slot)
+	c.violations.add(RuleRostersDisagree, at, m,
+		"a device of server %d added or removed %v at %v, and the server did not", server.number, m, seconds(view.changeDueAt-agreementLimit))
+	view.changeDueAt = never
 }
 
 func (c *Call) findServerViolation(m *membership, server *roomServer, held interval) finding {
