@@ -163,7 +163,9 @@ func (c *Call) Leave(ctx context.Context) (Receipt, error) {
 			c.leave.isDone = true
 			c.endCall(ErrLeft)
 		}
-		c.advance(c.readClock())
+		now := c.readClock()
+		c.connector.cancelRetryHint(now)
+		c.advance(now)
 	}
 	err := c.waitUntil(ctx, func() bool { return c.leave.isDone })
 	c.endCall(ErrLeft)

@@ -217,6 +217,16 @@ func (c *connector) postponeDial(until clock.Time) {
 	c.dialAt = max(c.dialAt, until)
 }
 
+// cancelRetryHint undoes postponeDial.
+func (c *connector) cancelRetryHint(now clock.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if latest := now.Add(limits.RedialInterval); c.dialAt > latest {
+		c.dialAt = latest
+		c.wakeBy(latest)
+	}
+}
+
 // requestKeepAlive sends an extra keep-alive.
 func (c *connector) requestKeepAlive(now clock.Time) {
 	c.mutex.Lock()

@@ -86,7 +86,10 @@ func (c *Call) handleConnect(opened *connection) {
 		return // A later connection replaced opened while this goroutine waited for the lock.
 	}
 	c.connection, c.isSynchronized, c.keyCount, c.request = opened, false, 0, request{id: c.request.id}
-	c.advance(c.readClock())
+	now := c.readClock()
+	// P6: opened may have been dialled before a hint, which must not delay a resume.
+	c.connector.cancelRetryHint(now)
+	c.advance(now)
 }
 
 // handleDialError gives up on a first join if the server's certificate is wrong, which a retry does
@@ -181,7 +184,7 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 func (c *Call) applyError(refusal *ServerError, now clock.Time) error {
 	switch refusal.Code {
 	case pb.ErrorCode_ERROR_CODE_UNAVAILABLE:
-		if c.hasJoined() {
+		if c.hasJoined() || c.leave != nil {
 			refusal.RetryAfter = min(refusal.RetryAfter, limits.RedialInterval) // P6
 		}
 		c.connector.postponeDial(now.Add(refusal.RetryAfter))

@@ -3,8 +3,12 @@ package client
 import (
 	"context"
 	"fmt"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,7 +21,7 @@ import (
 // newOfflineCall returns a call that has sent its Join and has a roster of itself. It has no
 // goroutines: its connection only queues.
 func newOfflineCall(t testing.TB) *Call {
-	device, err := New(Options{ServerURL: "https://a.test", Token: NewStaticToken(""), UserID: "@own:a.test", DeviceID: "device"})
+	device, err := New(Options{ServerURL: "https://a.test", Token: NewStaticToken(""), UserID: "@own:a.test", DeviceID: "device", Clock: clock.NewRuntime()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -136,4 +140,50 @@ func FuzzServerFrame(f *testing.F) {
 			}
 		}
 	})
+}
+
+// shedJoin refuses the Join of call's connection with a hint of one minute.
+func shedJoin(call *Call) {
+	call.membership.hasSnapshot = false
+	_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Error{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, RetryAfterMs: 60_000}}})
+	call.connector.runChecks()
+}
+
+func TestRetryHintDelaysOnlyTheJoin(t *testing.T) {
+	startLeave := func(call *Call) {
+		go func() { _, _ = call.Leave(context.Background()) }()
+		synctest.Wait()
+	}
+	for name, test := range map[string]struct {
+		script    func(*Call)
+		isDelayed bool
+	}{
+		"join":                    {shedJoin, true},
+		"hang-up after the hint":  {func(call *Call) { shedJoin(call); startLeave(call) }, false},
+		"hang-up before the hint": {func(call *Call) { startLeave(call); shedJoin(call) }, false},
+		"loss of a connection that was dialled before the hint": {func(call *Call) {
+			shedJoin(call)
+			opened := &connection{owner: &call.connector, isWriting: true}
+			opened.ctx, opened.close = context.WithCancelCause(context.Background())
+			call.connector.activateConnection(opened)
+			call.connector.forgetConnection(opened, errSilent)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				call := newOfflineCall(t)
+				defer call.Close()
+				var hasDialled atomic.Bool
+				call.client.options.Dial = func(context.Context, string, string) (net.Conn, error) {
+					hasDialled.Store(true)
+					return nil, net.ErrClosed
+				}
+				test.script(call)
+				time.Sleep(limits.RedialInterval)
+				if synctest.Wait(); hasDialled.Load() == test.isDelayed {
+					t.Errorf("hasDialled is %t after %v", hasDialled.Load(), limits.RedialInterval)
+				}
+			})
+		})
+	}
 }

@@ -95,6 +95,7 @@ export class Session implements TransportListener {
     this.endReason = LeaveReason.HANG_UP;
     this.membership?.stop();
     this.#leaveTimer.start(leaveTimeout);
+    this.transport.cancelRedialDelay();
     if (!this.membership) this.#end();
     else if (this.transport.active) this.#sendLeave(this.transport.active, this.membership);
     this.listener.handleChange();
@@ -199,9 +200,8 @@ export class Session implements TransportListener {
 
   #handleError(connection: Connection, error: ServerError): void {
     if (error.code === ErrorCode.UNAVAILABLE) {
-      this.transport.delayRedial(
-        Math.min(error.retryAfterMs * millisecond, this.#hasJoined ? maxResumeDelay : Infinity),
-      );
+      const maxDelay = this.#hasJoined || this.stage === "leaving" ? maxResumeDelay : Infinity;
+      this.transport.delayRedial(Math.min(error.retryAfterMs * millisecond, maxDelay));
     }
     // These are about a key or identity message, which is requested again.
     if (connection.hasSnapshot || error.code === ErrorCode.NOT_IN_CALL) return;

@@ -10,6 +10,7 @@ const keepAliveInterval = 3.9 * second;
 const silenceTimeout = 2.5 * second;
 /** A script sees no bytes until a whole message has arrived, and a snapshot can be large. */
 const snapshotSilenceTimeout = 10 * second;
+const maxRedialInterval = second;
 const redialTimeout = 6 * second;
 const firstDialTimeout = 15 * second;
 /**
@@ -95,6 +96,12 @@ export class Transport implements ConnectionListener {
     if (this.#redialTimer.isRunning) this.#scheduleDial();
   }
 
+  /** Undoes `delayRedial`. */
+  cancelRedialDelay(): void {
+    this.#earliestDialTime = Math.min(this.#earliestDialTime, this.options.clock.getTime() + maxRedialInterval);
+    if (this.#redialTimer.isRunning) this.#scheduleDial();
+  }
+
   close(): void {
     this.#cancelDial();
     this.#keepAliveTimer.stop();
@@ -108,6 +115,8 @@ export class Transport implements ConnectionListener {
     const dial = this.#dial;
     if (dial?.connection !== connection || dial.token === undefined) return;
     this.#endDial();
+    // P6: the dial may have preceded a hint, which must not delay a resume.
+    this.cancelRedialDelay();
     this.#needsEcho = this.options.clock.getTime() - dial.startedAt >= keepAliveInterval;
     if (this.#standby) this.active?.close();
     else this.#standby = this.active;
@@ -168,7 +177,7 @@ export class Transport implements ConnectionListener {
     const { clock, serverUrl, socketConstructor, probeServer } = this.options;
     const dial: Dial = { startedAt: clock.getTime(), abortController: new AbortController() };
     this.#dial = dial;
-    this.#earliestDialTime = clock.getTime() + ((1 + Math.random()) * second) / 2;
+    this.#earliestDialTime = clock.getTime() + ((1 + Math.random()) * maxRedialInterval) / 2;
     this.#dialTimeoutTimer.start(this.#hasConnected ? redialTimeout : firstDialTimeout);
     if (this.#hasConnected) this.#probeTimer.start(probeInterval);
     try {

@@ -232,6 +232,56 @@ test("a hang-up is repeated after a storage failure, and on a new connection wit
   assert.equal(clock.timers.size, 0);
 });
 
+async function startShedJoin() {
+  const clock = new VirtualClock();
+  const { sockets, WebSocket } = createSocketClass();
+  const call = new Client({ ...options, clock, WebSocket }).startJoin("!room:a");
+  const socket = await waitUntil("a dial", 5_000, () => sockets[0]);
+  await socket.open();
+  const shedJoin = async () => {
+    socket.deliver({ case: "error", value: { code: ErrorCode.UNAVAILABLE, retryAfterMs: 60_000 } });
+    socket.dispatchEvent(new Event("close"));
+    await clock.advance(0);
+  };
+  return { call, clock, sockets, shedJoin };
+}
+
+test("a shed join is repeated after its hint", async () => {
+  const { call, clock, sockets, shedJoin } = await startShedJoin();
+  await shedJoin();
+  await clock.advance(59.9 * second);
+  assert.deepEqual([call.getState().phase, sockets.length], ["joining", 1]);
+  await clock.advance(0.2 * second);
+  assert.equal(sockets.length, 2);
+});
+
+for (const order of ["before", "after"]) {
+  test(`a hang-up ${order} a join is shed does not wait for the hint`, async () => {
+    const { call, clock, sockets, shedJoin } = await startShedJoin();
+    if (order === "after") await shedJoin();
+    void call.leave();
+    if (order === "before") await shedJoin();
+    await clock.advance(second);
+    assert.equal(sockets.length, 2);
+  });
+}
+
+test("a hint that is handled during a dial does not delay the dial after that connection", async () => {
+  const clock = new VirtualClock();
+  const { sockets, WebSocket } = createSocketClass();
+  const ignoreEvent = () => undefined;
+  const transport = new Transport(
+    { ...options, clock, socketConstructor: WebSocket, probeServer: undefined },
+    { handleConnection: ignoreEvent, handleFrame: ignoreEvent, handleStatus: ignoreEvent },
+  );
+  const socket = await waitUntil("a dial", 5_000, () => sockets[0]);
+  transport.delayRedial(60 * second);
+  socket.dispatchEvent(new Event("open"));
+  socket.dispatchEvent(new Event("close"));
+  await clock.advance(second);
+  assert.equal(sockets.length, 2);
+});
+
 test("an expired token does not end a running call", async () => {
   const { call, clock, sockets, socket } = await joinCall();
   socket.deliver({ case: "error", value: { code: ErrorCode.TOKEN_EXPIRED } });
