@@ -106,6 +106,16 @@ func (s *session) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time)
 	}
 }
 
+// MayHaveMembership implements gateway.Session.
+func (s *session) MayHaveMembership(join *pb.Join) (mayHave bool) {
+	e, id := s.engine, event.ComputeMembershipID(join.RoomId, s.userID, s.deviceID, join.PublicKey)
+	_ = e.deviceQueue.stage(func() error { // A stopped engine has closed the session already.
+		mayHave = e.memberships[id] != nil || !e.readiness.hasCaughtUp || e.loads[join.RoomId] != nil
+		return nil
+	})
+	return mayHave
+}
+
 func (s *session) routeKeys(route func(*keyroute.Endpoint) error) error {
 	endpoint := s.endpoint.Load()
 	if endpoint == nil {

@@ -268,3 +268,19 @@ func TestModerationEndsMembershipsOnOtherServers(t *testing.T) {
 		f.expectRoster(roomID, abc, "@u:b")
 	})
 }
+
+func TestOnlyARepeatedJoinMayHaveAMembershipAfterTheCatchUp(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		_, devices := f.startCall(abc[:1])
+		device, server := devices[0], f.servers["a"]
+		repeated, other := device.newJoin(false).GetJoin(), &pb.Join{RoomId: device.roomID}
+		if !device.session.MayHaveMembership(repeated) || device.session.MayHaveMembership(other) {
+			t.Error("MayHaveMembership is not true for exactly the public key of the member")
+		}
+		server.crash()
+		server.start()
+		if device.connect(false); !device.session.MayHaveMembership(other) {
+			t.Error("MayHaveMembership is false before the mirrors have answered")
+		}
+	})
+}

@@ -20,6 +20,8 @@ type Session interface {
 	// read-only. writtenAt is a lower bound of when the device wrote it. The gateway reports an error
 	// to the device, as a Reply if the message has a request ID, and keeps the connection open.
 	HandleMessage(message *pb.ClientMessage, writtenAt clock.Time) error
+	// MayHaveMembership reports whether an earlier copy of join may have started a lease that still runs.
+	MayHaveMembership(join *pb.Join) bool
 	// Close reports that the connection has ended. The lease keeps running.
 	Close()
 }

@@ -96,6 +96,11 @@ func (b *fakeBackend) getSession(deviceID string) *fakeSession {
 // sessionHandle separates Session.Close from Connection.Close.
 type sessionHandle struct{ *fakeSession }
 
+// joinedRoomID names the room in whose call every device has a membership.
+const joinedRoomID = "!joined"
+
+func (sessionHandle) MayHaveMembership(join *pb.Join) bool { return join.GetRoomId() == joinedRoomID }
+
 func (s sessionHandle) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -224,7 +224,7 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 	}
 	if join := message.GetJoin(); join != nil && !join.GetIsResume() && !join.GetIsRejoin() {
 		// The connection closes, because an idle one costs the server almost as much as a member does.
-		if err := r.gateway.admitJoin(ctx); err != nil {
+		if err := r.gateway.admitJoin(ctx, r.session, join); err != nil {
 			r.beginClose(reasonOverloaded, err)
 			return nil
 		}

@@ -38,10 +38,11 @@ func (s *retrySchedule) reserveDelay(now clock.Time) time.Duration {
 }
 
 // admitJoin waits until the running calls leave CPU time for a new join, or returns an error with a retry hint.
-func (g *Gateway) admitJoin(ctx context.Context) error {
+func (g *Gateway) admitJoin(ctx context.Context, session Session, join *pb.Join) error {
 	ctx, cancel := context.WithTimeout(ctx, maxJoinDelay)
 	defer cancel()
-	if g.options.JoinGate.Wait(ctx) == nil {
+	// P6: a device that lost its connection before the snapshot repeats its Join, and a hint can outlast its lease.
+	if g.options.JoinGate.Wait(ctx) == nil || session.MayHaveMembership(join) {
 		return nil
 	}
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, g.retries.reserveDelay(g.options.Clock.Now()),

@@ -31,6 +31,7 @@ func TestOverloadShedsOnlyNewJoins(t *testing.T) {
 		if messageCount, _, isClosed := h.getSession("shed").getState(); messageCount != 0 || !isClosed {
 			t.Errorf("the shed session got %d messages and isClosed is %t, expected 0 and true", messageCount, isClosed)
 		}
+		sendJoin("repeated", &pb.Join{RoomId: joinedRoomID}).checkKeepAlive()
 		time.AfterFunc(maxJoinDelay-1, resume)
 		sendJoin("delayed", &pb.Join{}).checkKeepAlive()
 	})
