@@ -69,3 +69,31 @@ func TestSuspendedGateAdmitsNobodyUntilItResumes(t *testing.T) {
 		}
 	})
 }
+
+func TestOldestWaitersFillHalfOfWhatAPartialGroupAdmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		passes := make(chan struct{})
+		defer close(passes)
+		gate := NewGate(Policy{MaxGroupSize: 16, TargetBacklog: targetBacklog}, func() { <-passes })
+		const callerCount, firstGroupCount = 20, 4
+		var isAdmitted [callerCount]atomic.Bool
+		var resume func()
+		for index := range callerCount {
+			if index == firstGroupCount {
+				resume = gate.Suspend()
+			}
+			go func() { isAdmitted[index].Store(gate.Wait(t.Context()) == nil) }()
+			synctest.Wait()
+		}
+		time.Sleep(targetBacklog + 1)
+		passes <- struct{}{}
+		synctest.Wait()
+		resume()
+		synctest.Wait()
+		for index := range callerCount {
+			if expected := index < firstGroupCount+firstGroupCount/2; isAdmitted[index].Load() != expected {
+				t.Errorf("isAdmitted of caller %d is %t, expected %t", index, !expected, expected)
+			}
+		}
+	})
+}

@@ -42,3 +42,16 @@ func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitingKeepAlivesCountAsBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := &Engine{options: Options{Clock: clock.System{}}}
+		e.deviceQueue = changeQueue{engine: e, maxGroupSize: 1}
+		e.keepAliveQueue = changeQueue{engine: e, maxGroupSize: 1, isDraining: true}
+		start := time.Now()
+		time.AfterFunc(time.Second, e.keepAliveQueue.drainChanges)
+		if e.WaitForQueues(); time.Since(start) != time.Second {
+			t.Errorf("WaitForQueues returned after %v, expected 1s", time.Since(start))
+		}
+	})
+}
