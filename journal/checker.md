@@ -83,3 +83,12 @@ frame leaves before the call returns, so P7 now uses the time after it.
 A run of 110 s with seven overlapping faults reported no violation. With the faults withheld from the
 checker, the same scenario reported 311 for P1, 141 for P2, 2,010 for P3, 797 for P4, 35,633 for P5 and
 192 for P6. No fault can break P7, so only the scripted histories exercise its reports.
+
+## Two reports that no promise backs
+
+**An event that is acknowledged during the final read** was reported as lost, and a server that entered the room then as unavailable. The end of a run is now the start of the last read, and
+such a receipt causes another read while time remains. The home server must still return an event that was sighted earlier. The comparison of rosters and heads is unchanged, so a
+run that ends while joins are admitted can still report a difference that is under 10 s old. Skipping it would hide the old ones too.
+
+**A server's stream had 1 s to follow its device**, where P3 allows 10 s. It now has 10 s. Changing only the constant would have dated every addition on every device, and left the last 10 s of a run
+unchecked, so the final roster decides a change that is over 1 s old. A change that a fault or a broken stream follows within 10 s is no longer judged.

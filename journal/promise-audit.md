@@ -297,3 +297,40 @@ A stall of 3 s and the bound of 9 s leave about 1 s of the key validity. A storm
 | 25 fuzz targets, 10 minutes each, on slightly earlier commits | No finding in a decoder. `FuzzWebSocket` hung at once because it ran no idle checks. `FuzzRestoreGraph` first ended in the fuzzer's own timeout, with no failing input, and passed with minimisation bounded |
 
 A model that wrote neither test change read both, and found them as strict.
+
+## Seventh review: overload
+
+By a model that wrote none of the [overload work](overload.md#shedding-in-the-server). Its own fixes have had no review. It found no race or lost wake-up in the gates or the engine's queues.
+
+| Finding | Fix |
+| --- | --- |
+| **P6.** A device that loses its connection before the snapshot repeats a plain `Join`. That was shed, with a hint that can outlast the membership's lease. | The gateway asks the engine before it sheds. Asking before the wait would add a hold of the mutex to every join. |
+| **P6.** In both SDKs, a hint outlived a dial that was in progress. If that dial led to a membership, the next resume waited for up to a minute. | A new connection cancels the hint. |
+| A hang-up waited for the hint of its shed join. The TypeScript SDK gives up after 20 s. | A hang-up cancels the hint. |
+
+All three came from reading, and were reproduced on virtual time only.
+
+### Claims on real processes
+
+Three servers shared one core from 10 s on, at nice 19 on a busy machine. Each row is one run. About 2,700 devices were in running calls, unless stated.
+
+| Claim | Scenario and seed | Result |
+| --- | --- | --- |
+| A ready server readmits its devices | 1,200 calls of 6 on average reconnect at once; 7101 | No violation |
+| A restart keeps memberships | The largest server is killed for 2 s during about 3,000 joins; 7103, with the fixes | No violation |
+| | The same during 12,500 joins in 6 s; 7101 | **930 wrongful leaves.** Ready after 19 s |
+| A pause keeps memberships | A pause of 11 s, in which 30% of the server's devices lose their connection, during about 3,000 joins; 7102, with the fixes | No violation |
+| | The same during 12,500 joins; 7101 | **402 wrongful leaves**, and one `ghost`, 5.9 s after its leave |
+| | The same at 4758caf | The server evicted every device, and the run timed out |
+| Running calls come first | 12,500 joins, while 30% of the members reconnect; 7104, with the fixes | Settled devices lost no frame, and replication took at most 2.1 s |
+| A device that outwaits its lease rejoins | The same run | **446 took over 10 s** |
+
+Two more runs were discarded, because the machine starved their generator. No run recorded how many joins were shed, so the 1 s and the hint are checked only by tests.
+
+The failures are an open [limit](../docs/failures.md#known-limits). After the pause the server was ready within 2 s, so the accept gate applied for most of its grace period. I did not lift it there, because
+the restarted server, which accepts freely, did worse.
+
+### Tests
+
+The changed tests of `admission`, of old keep-alives, of shared pushes and of late receipts are as strict as before, except that a gate now admits its first group by design. Of 23 mutations of
+the reviewed code, 18 were caught. Four more now are: a gate's order, the halving of a partial group, the handshake's timeout, and the keep-alives' part of the backlog. No test fails without the probe's `Gosched`.
