@@ -112,12 +112,12 @@ func TestNoFrameIsLostThroughHomeServerOutage(t *testing.T) {
 	for name, interrupt := range map[string]func(*testFederation) (restore func()){
 		"crash": func(f *testFederation) func() {
 			f.network.GetHost("server1.test").Crash()
-			f.stops[1]()
+			f.stopCrashedServer(1)
 			return func() { f.startServer(1) }
 		},
 		"power loss": func(f *testFederation) func() {
 			f.network.GetHost("server1.test").PowerOff()
-			f.stops[1]()
+			f.stopCrashedServer(1)
 			return func() { f.network.GetHost("server1.test").PowerOn(); f.startServer(1) }
 		},
 		"cut": func(f *testFederation) func() {

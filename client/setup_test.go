@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -33,12 +34,12 @@ func requireSuccess(err error) {
 	}
 }
 
-// startServer runs a server in this process, and returns the function that stops it.
-func startServer(options server.Options) (stop func()) {
+// startServer runs a server in this process, and returns the function that stops it and returns its error.
+func startServer(options server.Options) (stop func() error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() { requireSuccess(server.Run(ctx, options)) })
-	return func() { cancel(); running.Wait() }
+	result := make(chan error, 1)
+	go func() { result <- server.Run(ctx, options) }()
+	return sync.OnceValue(func() error { cancel(); return <-result })
 }
 
 // createRoom retries while the server starts.
@@ -62,7 +63,7 @@ func startExampleServer() (serverURL, aliceToken, bobToken, roomID string, stop 
 	services := requireValue(client.NewServices(client.Options{ServerURL: home.URL, Token: client.NewStaticToken(aliceToken)}))
 	defer services.Close()
 	return home.URL, aliceToken, bobToken, createRoom(services), func() {
-		stopServer()
+		requireSuccess(stopServer())
 		requireSuccess(federation.Close())
 		requireSuccess(os.RemoveAll(directory))
 	}
@@ -74,7 +75,7 @@ type testFederation struct {
 	t         *testing.T
 	network   *memnet.Network
 	disks     []vfs.FS
-	stops     []func()
+	stops     []func() error
 	moderator *client.Services
 	roomID    string
 }
@@ -92,7 +93,7 @@ func runWithFederation(t *testing.T, run func(t *testing.T, f *testFederation)) 
 			requireSuccess(prepared.WriteFiles())
 			requireSuccess(store.Create(store.Options{Directory: prepared.Config.DataDirectory, FS: f.disks[index]}))
 			f.startServer(index)
-			t.Cleanup(func() { f.stops[index]() })
+			t.Cleanup(func() { requireSuccess(f.stops[index]()) })
 		}
 		f.moderator = requireValue(client.NewServices(f.newOptions(0, "moderator")))
 		t.Cleanup(f.moderator.Close)
@@ -108,6 +109,13 @@ func (f *testFederation) startServer(index int) {
 		Config: started.Config, Secrets: started.Secrets, Clock: clock.NewRuntime(), FS: f.disks[index], Dial: host.Dial,
 		Listen: func(address string) (net.Listener, error) { return host.Listen("tcp", address) },
 	})
+}
+
+// stopCrashedServer stops a server whose host has closed its listeners, which the server may report first.
+func (f *testFederation) stopCrashedServer(index int) {
+	if err := f.stops[index](); !errors.Is(err, net.ErrClosed) {
+		requireSuccess(err)
+	}
 }
 
 // newOptions puts the user's device on a host that has the user's name.
