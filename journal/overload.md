@@ -85,3 +85,8 @@ then joined within 10 s. The generator had other cores. Each row is one run, and
 | A mark in ALPN that lets a resume pass the joiners | Reading it needs the accept that was too expensive, and browsers cannot set it. |
 | Shedding when a peer or the devices are late | Whoever fakes lateness could then stop other servers' joins. |
 | Holding back leases while input is unread | A server must not renew with an overdue lease, so all its members would expire elsewhere. |
+
+## More threads for a late worker
+
+On a contended host, `peak` had 27,622 violations, and single workers were up to 24 s late while the others went on joining. Linux shares a saturated machine by threads, so I let a late
+worker have 16 instead of 4. The next run of the same seed had 91,437: the meetings lost a tenth as many frames, and the draining hall's worker fell behind instead. Not kept.
