@@ -171,7 +171,8 @@ func (e *Engine) JoinRoom(ctx context.Context, roomID, userID string) (*pb.Recei
 // MemberAction is a change of a user's relation to a room.
 type MemberAction struct {
 	result pb.RoomMembership
-	// A kick and an unban are the same event, so each checks that it is not taken for the other.
+	intent pb.Intent
+	// A kick and an unban have the same content, so each checks that it is not taken for the other.
 	needsBan, refusesBan bool
 }
 
@@ -180,7 +181,7 @@ var (
 	ActionInvite = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_INVITE}
 	ActionLeave  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, refusesBan: true}
 	ActionBan    = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_BAN}
-	ActionUnban  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, needsBan: true}
+	ActionUnban  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, intent: pb.Intent_INTENT_UNBAN, needsBan: true}
 )
 
 // ChangeMember applies action to targetID on behalf of userID.
@@ -192,7 +193,9 @@ func (e *Engine) ChangeMember(ctx context.Context, roomID, userID, targetID stri
 		case action.refusesBan && isBanned:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %s is banned already", targetID)
 		}
-		return newMemberEvent(userID, targetID, action.result, reason), nil
+		body := newMemberEvent(userID, targetID, action.result, reason)
+		body.Intent = action.intent
+		return body, nil
 	})
 }
 
@@ -215,10 +218,20 @@ func (e *Engine) SetPowerLevel(ctx context.Context, roomID, userID, targetID str
 	return e.commitControl(ctx, roomID, userID, func(r *room) (*pb.Event, error) {
 		levels := &pb.PowerLevels{Users: make(map[string]int64)}
 		proto.Merge(levels, r.control.GetPowerLevels())
+		previousLevel, isListed := levels.Users[targetID]
+		if !isListed {
+			previousLevel = levels.GetUsersDefault()
+		}
+		body := &pb.Event{Content: &pb.Event_PowerLevels{PowerLevels: levels}}
+		if level > previousLevel {
+			body.Intent, body.IntentUserId = pb.Intent_INTENT_PROMOTE, []byte(targetID)
+		} else if level < previousLevel {
+			body.Intent, body.IntentUserId = pb.Intent_INTENT_DEMOTE, []byte(targetID)
+		}
 		if levels.Users[targetID] = level; level == levels.GetUsersDefault() {
 			delete(levels.Users, targetID)
 		}
-		return &pb.Event{Content: &pb.Event_PowerLevels{PowerLevels: levels}}, newInvalidArgumentError(event.ValidateUserID(targetID))
+		return body, newInvalidArgumentError(event.ValidateUserID(targetID))
 	})
 }
 

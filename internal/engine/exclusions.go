@@ -15,11 +15,15 @@ import (
 //
 // Invariant: an unattached exclusion applies if and only if replaying one server's proof on the resolved state
 // authorises it. Parents, positions in streams, budgets and the messages of other servers are no input.
-// docs/threat-model.md has the argument.
+// Each event of a proof has only the effect that its signer stated. docs/threat-model.md has the argument.
 
 func isExcludingKind(body *pb.Event) bool {
 	member := body.GetMember()
-	return body.GetCallRemoval() != nil || (member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && member.UserId != body.Sender)
+	return body.GetCallRemoval() != nil || (member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && member.UserId != body.Sender && !isUnban(body))
+}
+
+func isUnban(body *pb.Event) bool {
+	return body.Intent == pb.Intent_INTENT_UNBAN && body.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE
 }
 
 // isOwnRemoval reports whether body removes its sender's devices. Peers need no proof, as its origin writes their leaves.

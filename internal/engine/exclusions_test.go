@@ -344,7 +344,8 @@ func TestUnattachedBanEndsItsTargetsAccessToTheRoom(t *testing.T) {
 }
 
 func newPromotion(sender, userID string) *pb.Event {
-	return &pb.Event{Sender: sender, Content: &pb.Event_PowerLevels{PowerLevels: &pb.PowerLevels{Users: map[string]int64{userID: 50}}}}
+	levels := &pb.PowerLevels{Users: map[string]int64{userID: 50}}
+	return &pb.Event{Sender: sender, Intent: pb.Intent_INTENT_PROMOTE, IntentUserId: []byte(userID), Content: &pb.Event_PowerLevels{PowerLevels: levels}}
 }
 
 func TestPeersRemovalOfOwnDevicesIsNotKept(t *testing.T) {

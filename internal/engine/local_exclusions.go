@@ -34,7 +34,7 @@ func (g *controlGraph) prepareExclusion(body *pb.Event) bool {
 // dependsOnEvent reports whether an exclusion has to descend from earlier, which may be nil.
 func dependsOnEvent(exclusion, earlier *pb.Event) bool {
 	if changed := earlier.GetMember(); changed != nil {
-		isDefeated := exclusion.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_BAN && !isExcludingKind(earlier)
+		isDefeated := exclusion.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_BAN && !isExcludingKind(earlier) && !isUnban(earlier)
 		return changed.UserId == exclusion.Sender || (changed.UserId == exclusion.GetMember().GetUserId() && !isDefeated)
 	}
 	if previous, next := earlier.GetCallRemoval(), exclusion.GetCallRemoval(); previous != nil && next != nil {

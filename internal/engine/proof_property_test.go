@@ -22,6 +22,8 @@ type authoritySchedule struct {
 	roomID string
 	// bannedIDs has the targets of server c's acknowledged bans.
 	bannedIDs []string
+	// isDemotionConcurrent is set by forkStaleEvents.
+	isDemotionConcurrent bool
 }
 
 var authorityServerNames = []string{"a", "b", "c", "m"}
@@ -80,7 +82,12 @@ func (s *authoritySchedule) injectNoise() {
 	for range 8 {
 		links = append(links, newLink(drawEvent(), drawEvent(), drawEvent(), drawEvent(), drawEvent()))
 	}
-	must(0, s.injectEvents("m", "b", s.roomID, drawEvent(), drawEvent()))
+	if levels := slices.DeleteFunc(slices.Clone(history), func(listed *event.Event) bool { return listed.Body.GetPowerLevels() == nil }); s.isDemotionConcurrent {
+		cited := drawElement(s.random, levels...)
+		links = append(links, newLink(s.signUnattachable(s.roomID, newBan("@demoted:m", "@u:b")), cited), newLink(cited))
+	} else { // Once attached, concurrent power levels can win against the demotion.
+		must(0, s.injectEvents("m", "b", s.roomID, drawEvent(), drawEvent()))
+	}
 	must(0, s.injectProof("m", "b", s.roomID, s.random.IntN(2) == 0, links...))
 }
 
@@ -163,13 +170,70 @@ func (s *authoritySchedule) forkHistory() bool {
 		previousCount := len(s.bannedIDs)
 		s.changeState()
 		s.injectNoise()
-		// Server b has attached no event that server c lacks. An earlier ban may have lost a resolution.
+		// Server b has attached no concurrent change of their authority. An earlier ban may have lost a resolution.
 		s.expectExclusions("during a partition", s.bannedIDs[previousCount:])
 	}
 	s.connect("a", "c")
 	time.Sleep(3 * time.Second)
 	s.injectNoise()
 	return len(s.servers["c"].listHeads(s.roomID)) > 1
+}
+
+// forkStaleEvents has server b alone demote a moderator, and unban a user who then joins. Every later event of
+// servers a and c is concurrent with those, including a second unban of that user.
+func (s *authoritySchedule) forkStaleEvents() {
+	a, b, c, ctx := s.servers["a"].engine, s.servers["b"].engine, s.servers["c"].engine, context.Background()
+	s.connect("a", "b")
+	must(0, s.injectEvents("m", "a", s.roomID, s.servers["m"].newForger(s.roomID).signEvent(
+		newMemberEvent("@demoted:m", "@demoted:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""), s.servers["a"].listHeads(s.roomID)...)))
+	must(a.SetPowerLevel(ctx, s.roomID, "@owner:a", "@demoted:m", 50))
+	for _, userID := range []string{"@admin:b", "@0:c", "@1:c"} {
+		must(s.servers[event.GetServerName(userID)].engine.JoinRoom(ctx, s.roomID, userID))
+		must(a.SetPowerLevel(ctx, s.roomID, "@owner:a", userID, 100))
+	}
+	must(a.ChangeMember(ctx, s.roomID, "@owner:a", "@unbanned:b", ActionBan, ""))
+	time.Sleep(5 * time.Second)
+	s.cut("a", "b")
+	link := s.getLink("b", "c")
+	link.configure(func() {
+		link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetProofRequest() == nil }
+	})
+	must(b.SetPowerLevel(ctx, s.roomID, "@admin:b", "@demoted:m", 0))
+	must(b.ChangeMember(ctx, s.roomID, "@admin:b", "@unbanned:b", ActionUnban, ""))
+	must(b.JoinRoom(ctx, s.roomID, "@unbanned:b"))
+	must(a.SetPowerLevel(ctx, s.roomID, "@owner:a", "@other:a", 1))
+	time.Sleep(time.Second)
+	must(c.ChangeMember(ctx, s.roomID, "@0:c", "@unbanned:b", ActionUnban, ""))
+	time.Sleep(time.Second)
+	s.isDemotionConcurrent = true
+}
+
+func TestForkedHistoriesHaveOnlyTheirIntendedEffects(t *testing.T) {
+	for seed := range uint64(*authoritySeedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runFederation(t, authorityServerNames, func(f *testFederation) {
+				s := f.startAuthoritySchedule(seed)
+				s.forkStaleEvents()
+				for index := range 3 {
+					if f.servers["b"].isExcluded(s.roomID, "@unbanned:b") {
+						t.Errorf("the second unban applies as a kick before fork %d", index)
+					}
+					must(f.servers["a"].engine.SetPowerLevel(context.Background(), s.roomID, "@owner:a", "@other:a", int64(2+index)))
+					s.forkHistory()
+				}
+				for _, listed := range s.listControlEvents() {
+					if !slices.Contains(s.bannedIDs, listed.Body.GetMember().GetUserId()) {
+						continue
+					}
+					for _, link := range f.servers["c"].buildProof(s.roomID, listed.ID[:]) {
+						if body := must(event.Decode(link.Event)).Body; string(body.IntentUserId) == "@other:a" {
+							t.Fatalf("the proof of %v has the unrelated event %v", listed.Body, body)
+						}
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestForkedHistoriesAuthorizeNoFalseBanAndConverge(t *testing.T) {

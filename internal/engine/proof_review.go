@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"time"
 
 	roomgraph "github.com/rollcall/rollcall/internal/room"
@@ -166,28 +167,39 @@ func (s *proofSet) visitNode(index proofIndex) {
 	}
 }
 
-// advanceSearch visits the next auth event of the top node, or else checks that node under the authorised ones.
+// searchOrder has first the roles that are most often needed. Anyone may have lengthened the proof of one that is not.
+var searchOrder = [roomgraph.AuthRoleCount]int{
+	roomgraph.RoleJoinRules, roomgraph.RoleSenderMembership, roomgraph.RolePromotion, roomgraph.RoleDemotion, roomgraph.RoleTargetMembership,
+}
+
+// advanceSearch checks the top node under its auth events that are authorised so far. If that fails, it visits the next.
 func (s *proofSet) advanceSearch() {
 	index := s.review.top
 	auth := s.nodes.At(index).auth
-	for role, authIndex := range auth {
-		switch named := s.nodes.At(authIndex); {
-		case !named.hasEvent || named.isOnStack || s.table.isAttached(named.id):
-			auth[role] = 0 // The resolved state decides. Only a false proof has a cycle.
-		case named.visitEpoch != s.review.epoch:
-			s.visitNode(authIndex)
-			return
-		}
-	}
 	var authority roomgraph.Authority
-	for role, authIndex := range auth {
-		if s.nodes.At(authIndex).isAuthorized {
-			authority[role] = s.readEvent(authIndex).Body
+	var unvisited proofIndex
+	for _, role := range searchOrder {
+		switch named := s.nodes.At(auth[role]); {
+		case !named.hasEvent || named.isOnStack || s.table.isAttached(named.id):
+			// The resolved state decides. Only a false proof has a cycle.
+		case named.visitEpoch != s.review.epoch:
+			unvisited = cmp.Or(unvisited, auth[role])
+		case named.isAuthorized:
+			authority[role] = s.readEvent(auth[role]).Body
 		}
 	}
-	checked, node := s.readEvent(index), s.nodes.At(index)
-	node.isOnStack, s.review.top = false, node.caller
+	if unvisited != 0 && authority == (roomgraph.Authority{}) {
+		s.visitNode(unvisited) // The check would repeat that of visitNode.
+		return
+	}
+	checked := s.readEvent(index)
 	isAuthorized := s.permitsNode(index, checked, authority)
+	if !isAuthorized && unvisited != 0 {
+		s.visitNode(unvisited)
+		return
+	}
+	node := s.nodes.At(index)
+	node.isOnStack, s.review.top = false, node.caller
 	if s.setAuthorized(index, checked, isAuthorized); !isAuthorized {
 		s.disputeNode(index)
 	}

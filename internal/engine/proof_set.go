@@ -90,7 +90,8 @@ func (s *proofSet) ensureNode(id event.ID, isExclusion bool) proofIndex {
 func (s *proofSet) addEvent(added *event.Event, isExclusion bool, authIDs [][]byte) {
 	s.table.engine.graphPages.Trim()
 	if isExclusion && len(authIDs) > 0 {
-		authIDs = authIDs[:roomgraph.ExclusionRoleCount]
+		authIDs = slices.Clone(authIDs)
+		authIDs[roomgraph.RoleTargetMembership] = nil
 	}
 	previous := s.nodes.At(s.findNode(added.ID, isExclusion))
 	isNew, setsAuth := !previous.hasEvent, len(authIDs) > 0 && (!previous.hasAuth || previous.isDisputed)

@@ -90,7 +90,9 @@ func TestBannedModeratorCannotBeInvitedByTheUnbanOfAnotherUser(t *testing.T) {
 			roomID, _ := f.startCall(abm)
 			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
 			must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", ActionBan, ""))
-			unban := f.signUnattachable(roomID, newMemberEvent("@owner:a", unbannedID, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, ""))
+			body := newMemberEvent("@owner:a", unbannedID, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "")
+			body.Intent = pb.Intent_INTENT_UNBAN
+			unban := f.signUnattachable(roomID, body)
 			invite := f.signUnattachable(roomID, newMemberEvent("@u:b", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""))
 			join := f.signUnattachable(roomID, newMemberEvent("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 			ban := f.signUnattachable(roomID, newBan("@u:m", "@target:b"))
@@ -266,35 +268,6 @@ func TestServersAgreeWhenAProofChangesDuringARequest(t *testing.T) {
 		for _, name := range abm[:2] {
 			if !f.servers[name].isExcluded(roomID, "@target:b") {
 				t.Errorf("the ban does not apply on server %s", name)
-			}
-		}
-	})
-}
-
-// The creator's power levels are concurrent with the demotion, and repeat the former level. That the ban applies
-// until they are attached is an open defect; see docs/threat-model.md.
-func TestBanUnderStalePowerLevelsEndsWhenTheyAreAttached(t *testing.T) {
-	runFederation(t, abm, func(f *testFederation) {
-		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
-		roomID, _ := f.startCall(abm)
-		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
-		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:b", 100))
-		time.Sleep(time.Second)
-		f.muteServer("m")
-		f.cut("a", "b")
-		must(b.engine.SetPowerLevel(ctx, roomID, "@u:b", "@u:m", 0))
-		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@other:a", 1))
-		levels := inspectRoom(a, roomID, func(r *room) *event.Event { return a.engine.findControlEvent(r.hash, r.control.GetHeads()[0]) })
-		must(0, f.injectProof("m", "b", roomID, true, newLink(f.signUnattachable(roomID, newBan("@u:m", "@target:b")), levels), newLink(levels)))
-		time.Sleep(time.Second)
-		if !b.isExcluded(roomID, "@target:b") {
-			t.Fatal("the ban never applied, so this test and the threat model are outdated")
-		}
-		f.connect("a", "b")
-		time.Sleep(5 * time.Second)
-		for _, name := range abm[:2] {
-			if f.servers[name].isExcluded(roomID, "@target:b") {
-				t.Errorf("the ban applies on server %s after the partition", name)
 			}
 		}
 	})

@@ -1,23 +1,33 @@
 package room
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// The roles of the events that authorise an unattached event.
 const (
-	// AuthRoleCount is the number of an event's auth events: the power levels, the join rules, and the
-	// memberships of its sender and of its target, in that order.
-	AuthRoleCount = len(authEvents{})
-	// ExclusionRoleCount omits the target, whose membership PermitsExclusion does not read.
-	ExclusionRoleCount = authTarget
+	// RolePromotion raises the level of the event's sender.
+	RolePromotion = iota
+	RoleJoinRules
+	RoleSenderMembership
+	// RoleTargetMembership is not read by PermitsExclusion.
+	RoleTargetMembership
+	// RoleDemotion lowers the level of the event's target.
+	RoleDemotion
+	AuthRoleCount
 )
 
-// Authority has, by role, the events that replace those of the resolved state. An element may be nil.
+// Authority has, by role, the unattached events that change the resolved state. An element may be nil.
+//
+// Each has only the effect that its signer stated. Power levels raise or lower the level of the one user
+// that their intent names, and a LEAVE ends a ban only with INTENT_UNBAN.
 type Authority [AuthRoleCount]*pb.Event
 
-// ListAuthEvents returns the IDs of the auth events of listed by role, and nil for a role that its rules do not
-// read. If the graph lacks listed, they are those of the resolved state.
+// ListAuthEvents returns the IDs of the events that authorise listed by role, and nil for a role that it does not
+// need. If the graph lacks listed, they are those of the resolved state. It trims the cache.
 func (g *Graph) ListAuthEvents(listed *event.Event) [][]byte {
 	described := describeBody(listed.Body)
 	var auth authEvents
@@ -26,11 +36,20 @@ func (g *Graph) ListAuthEvents(listed *event.Event) [][]byte {
 	} else {
 		auth, _ = g.authorizeAt(&described, nil, g.current)
 	}
-	if described.sender == g.creator || described.sender == described.keyName {
-		auth[authPowerLevels] = noNode
+	named := [AuthRoleCount]nodeIndex{RoleSenderMembership: auth[authSender], RoleTargetMembership: auth[authTarget]}
+	if described.membership == membershipJoin && g.readJoinRule(auth[authJoinRules]) == pb.JoinRule_JOIN_RULE_PUBLIC {
+		named[RoleJoinRules] = auth[authJoinRules]
+	}
+	if sender, levels := described.sender, auth[authPowerLevels]; sender != g.creator && sender != described.keyName {
+		named[RolePromotion] = g.findLevelChange(levels, sender, func(previous, next int64) bool { return previous < next })
+		if target := described.getSubject(); target != sender && needsRank(listed.Body) {
+			// A later demotion is not needed, and the target can sign any number of them.
+			senderLevel := g.readUserLevel(levels, sender)
+			named[RoleDemotion] = g.findLevelChange(levels, target, func(previous, next int64) bool { return previous >= senderLevel && next < senderLevel })
+		}
 	}
 	ids := make([][]byte, AuthRoleCount)
-	for role, index := range auth {
+	for role, index := range named {
 		if id := g.nodes.At(index).id; index != noNode {
 			ids[role] = id[:]
 		}
@@ -38,14 +57,45 @@ func (g *Graph) ListAuthEvents(listed *event.Event) [][]byte {
 	return ids
 }
 
-// PermitsEvent reports whether the auth rules permit body in the resolved state, as changed by authority. It
-// ignores an element of authority that has another state key than its role.
-func (g *Graph) PermitsEvent(body *pb.Event, authority Authority) bool {
-	checked := describeBody(body)
-	return g.nodes.Len() > 0 && checked.kind != kindCreate && g.overlayState(&checked, authority).checkAction(&checked) == nil
+// needsRank reports whether the effect of body needs a sender with a higher level than its target's.
+func needsRank(body *pb.Event) bool {
+	return body.GetMember().GetMembership() >= membershipLeave || body.GetCallRemoval().GetUserId() != "" || body.Intent == pb.Intent_INTENT_DEMOTE
 }
 
-// PermitsExclusion is PermitsEvent for the effect of a ban, kick or removal on the call. An unban counts as a kick.
+// findLevelChange returns the last event, among the power levels at index and those that they replaced, whose
+// intent names userID and whose change of that user's level satisfies isMatch. It returns noNode for none.
+func (g *Graph) findLevelChange(index nodeIndex, userID string, isMatch func(previous, next int64) bool) nodeIndex {
+	for userHash := hashIntentUser(userID); index != noNode; g.countStep() {
+		candidate := g.nodes.At(index)
+		replaced := candidate.auth[authPowerLevels]
+		if candidate.intentUserHash == userHash && isMatch(g.readUserLevel(replaced, userID), g.readUserLevel(index, userID)) {
+			break
+		}
+		index = replaced
+	}
+	return index
+}
+
+// PermitsEvent reports whether the auth rules permit the stated effect of body in the resolved state, as changed
+// by authority. It ignores an element of authority that does not state the effect of its role.
+func (g *Graph) PermitsEvent(body *pb.Event, authority Authority) bool {
+	checked := describeBody(body)
+	if g.nodes.Len() == 0 || checked.kind == kindCreate {
+		return false
+	}
+	state := g.overlayState(&checked, authority)
+	if checked.membership == membershipLeave && state.targetMembership == membershipBan && body.Intent != pb.Intent_INTENT_UNBAN {
+		return false
+	}
+	if checked.kind == kindPowerLevels {
+		next := powerLevels{content: proto.CloneOf(state.content)}
+		next.setUserLevel(checked.intentUserID, getIntendedLevel(body))
+		checked.content = next.content
+	}
+	return state.checkAction(&checked) == nil
+}
+
+// PermitsExclusion is PermitsEvent for the effect of a ban, kick or removal on the call.
 func (g *Graph) PermitsExclusion(body *pb.Event, authority Authority) bool {
 	if g.nodes.Len() == 0 {
 		return false
@@ -57,21 +107,35 @@ func (g *Graph) PermitsExclusion(body *pb.Event, authority Authority) bool {
 }
 
 func (g *Graph) overlayState(checked *action, authority Authority) *authState {
+	sender, subject := checked.sender, checked.getSubject()
 	state := &authState{
-		powerLevels: g.selectPowerLevels(g.keys.At(powerLevelsKey).current, checked), joinRule: g.GetJoinRule(),
-		senderMembership: g.GetMembership(checked.sender), targetMembership: g.GetMembership(checked.keyName),
+		powerLevels: powerLevels{creator: g.creator, content: g.readPartialLevels(g.keys.At(powerLevelsKey).current, sender, subject, checked.keyName)},
+		joinRule:    g.GetJoinRule(), senderMembership: g.GetMembership(sender), targetMembership: g.GetMembership(checked.keyName),
 	}
-	if levels := authority[authPowerLevels].GetPowerLevels(); levels != nil {
-		state.content = levels
+	if promotion := authority[RolePromotion]; hasLevelIntent(promotion, pb.Intent_INTENT_PROMOTE, sender) && getIntendedLevel(promotion) > state.getUserLevel(sender) {
+		state.setUserLevel(sender, getIntendedLevel(promotion))
 	}
-	if rules := authority[authJoinRules].GetJoinRules(); rules != nil {
+	if demotion := authority[RoleDemotion]; hasLevelIntent(demotion, pb.Intent_INTENT_DEMOTE, subject) && getIntendedLevel(demotion) < state.getUserLevel(subject) {
+		state.setUserLevel(subject, getIntendedLevel(demotion))
+	}
+	if rules := authority[RoleJoinRules].GetJoinRules(); rules != nil {
 		state.joinRule = rules.JoinRule
 	}
-	if member := authority[authSender].GetMember(); member != nil && member.UserId == checked.sender {
+	if member := authority[RoleSenderMembership].GetMember(); member != nil && member.UserId == sender {
 		state.senderMembership = member.Membership
 	}
-	if member := authority[authTarget].GetMember(); member != nil && member.UserId == checked.keyName {
+	if member := authority[RoleTargetMembership].GetMember(); member != nil && member.UserId == checked.keyName {
 		state.targetMembership = member.Membership
 	}
 	return state
+}
+
+// hasLevelIntent accepts a nil body.
+func hasLevelIntent(body *pb.Event, intent pb.Intent, userID string) bool {
+	return body.GetPowerLevels() != nil && body.Intent == intent && string(body.IntentUserId) == userID
+}
+
+// getIntendedLevel returns the level that the power levels in body give to the user of its intent.
+func getIntendedLevel(body *pb.Event) int64 {
+	return powerLevels{content: body.GetPowerLevels()}.getStatedLevel(string(body.IntentUserId))
 }

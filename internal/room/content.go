@@ -180,6 +180,11 @@ func (g *Graph) readPartialLevels(index nodeIndex, names ...string) *pb.PowerLev
 	return content
 }
 
+// readUserLevel returns the level of userID under the power levels at index.
+func (g *Graph) readUserLevel(index nodeIndex, userID string) int64 {
+	return powerLevels{creator: g.creator, content: g.readPartialLevels(index, userID)}.getUserLevel(userID)
+}
+
 func (g *Graph) readAllRows(rows levelRows) map[string]int64 {
 	levels := make(map[string]int64, rows.rowCount)
 	for i := range rows.rowCount {

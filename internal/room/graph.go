@@ -289,7 +289,7 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 
 	appended.sender, appended.key = g.internKey(added.sender), g.internKey(added.keyName)
 	appended.auth, appended.state = result.auth, result.state
-	appended.content = g.storeContent(added.content)
+	appended.content, appended.intentUserHash = g.storeContent(added.content), hashIntentUser(added.intentUserID)
 	if added.kind == kindCallRemoval {
 		g.internRemovedUser(added.getSubject()) // Key indexes must not depend on when the heads are resolved.
 	}

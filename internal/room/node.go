@@ -2,6 +2,7 @@ package room
 
 import (
 	"cmp"
+	"hash/crc32"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/paged"
@@ -99,7 +100,11 @@ type node struct {
 	// isIsolatedJoin marks a join that is the only event of its key and no event's auth event. It
 	// cannot influence another event in a resolution.
 	isIsolatedJoin bool
+	// intentUserHash lets findLevelChange skip power levels without reading their content.
+	intentUserHash uint32
 }
+
+func hashIntentUser(userID string) uint32 { return crc32.ChecksumIEEE([]byte(userID)) }
 
 func (n *node) getMembership() pb.RoomMembership { return pb.RoomMembership(n.membership) }
 
@@ -133,6 +138,8 @@ type action struct {
 	membership    pb.RoomMembership
 	content       any
 	followsCreate bool
+	// intentUserID is set by describeBody for kindPowerLevels. Only proofs read it.
+	intentUserID string
 }
 
 // describeBody returns the action of a control event. Its content shares memory with body.
@@ -141,6 +148,7 @@ func describeBody(body *pb.Event) action {
 	switch content := body.Content.(type) {
 	case *pb.Event_PowerLevels:
 		described.kind, described.keyName, described.content = kindPowerLevels, TypePowerLevels, cmp.Or(content.PowerLevels, &pb.PowerLevels{})
+		described.intentUserID = string(body.IntentUserId)
 	case *pb.Event_JoinRules:
 		described.kind, described.keyName, described.content = kindJoinRules, TypeJoinRules, content.JoinRules.GetJoinRule()
 	case *pb.Event_Name:

@@ -38,26 +38,42 @@ func (g *Graph) selectPowerLevels(index nodeIndex, checked *action) powerLevels 
 
 // getSubject returns the user ID or the event type whose level is compared with the sender's.
 func (a *action) getSubject() string {
-	if a.kind == kindCallRemoval {
+	switch a.kind {
+	case kindCallRemoval:
 		return a.content.(*callRemoval).userID
+	case kindPowerLevels:
+		return a.intentUserID
+	default:
+		return a.keyName
 	}
-	return a.keyName
 }
 
 // readSenderLevel returns the level of an event's sender under the event's own auth events.
 func (g *Graph) readSenderLevel(source *node) int64 {
-	sender := g.getKeyName(source.sender)
-	return powerLevels{creator: g.creator, content: g.readPartialLevels(source.auth[authPowerLevels], sender)}.getUserLevel(sender)
+	return g.readUserLevel(source.auth[authPowerLevels], g.getKeyName(source.sender))
 }
 
 func (p powerLevels) getUserLevel(userID string) int64 {
 	if userID == p.creator {
 		return creatorLevel
 	}
+	return p.getStatedLevel(userID)
+}
+
+// getStatedLevel is getUserLevel without the rule for the creator.
+func (p powerLevels) getStatedLevel(userID string) int64 {
 	if level, isSet := p.content.GetUsers()[userID]; isSet {
 		return level
 	}
 	return p.content.GetUsersDefault()
+}
+
+// setUserLevel modifies p.content, which the caller must own.
+func (p *powerLevels) setUserLevel(userID string, level int64) {
+	if p.content = cmp.Or(p.content, &pb.PowerLevels{}); p.content.Users == nil {
+		p.content.Users = make(map[string]int64)
+	}
+	p.content.Users[userID] = level
 }
 
 func (p powerLevels) getEventLevel(eventType string) int64 {

@@ -21,6 +21,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Intent states a change that an event's content does not show without the state that it replaces.
+type Intent int32
+
+const (
+	// Unattached power levels have no effect, and an unattached LEAVE of another user is a kick.
+	Intent_INTENT_UNSPECIFIED Intent = 0
+	// The power levels raise the level of `intent_user_id`.
+	Intent_INTENT_PROMOTE Intent = 1
+	// The power levels lower the level of `intent_user_id`.
+	Intent_INTENT_DEMOTE Intent = 2
+	// The LEAVE ends a ban.
+	Intent_INTENT_UNBAN Intent = 3
+)
+
+// Enum value maps for Intent.
+var (
+	Intent_name = map[int32]string{
+		0: "INTENT_UNSPECIFIED",
+		1: "INTENT_PROMOTE",
+		2: "INTENT_DEMOTE",
+		3: "INTENT_UNBAN",
+	}
+	Intent_value = map[string]int32{
+		"INTENT_UNSPECIFIED": 0,
+		"INTENT_PROMOTE":     1,
+		"INTENT_DEMOTE":      2,
+		"INTENT_UNBAN":       3,
+	}
+)
+
+func (x Intent) Enum() *Intent {
+	p := new(Intent)
+	*p = x
+	return p
+}
+
+func (x Intent) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Intent) Descriptor() protoreflect.EnumDescriptor {
+	return file_rollcall_v1_event_proto_enumTypes[0].Descriptor()
+}
+
+func (Intent) Type() protoreflect.EnumType {
+	return &file_rollcall_v1_event_proto_enumTypes[0]
+}
+
+func (x Intent) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Intent.Descriptor instead.
+func (Intent) EnumDescriptor() ([]byte, []int) {
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{0}
+}
+
 type JoinRule int32
 
 const (
@@ -54,11 +111,11 @@ func (x JoinRule) String() string {
 }
 
 func (JoinRule) Descriptor() protoreflect.EnumDescriptor {
-	return file_rollcall_v1_event_proto_enumTypes[0].Descriptor()
+	return file_rollcall_v1_event_proto_enumTypes[1].Descriptor()
 }
 
 func (JoinRule) Type() protoreflect.EnumType {
-	return &file_rollcall_v1_event_proto_enumTypes[0]
+	return &file_rollcall_v1_event_proto_enumTypes[1]
 }
 
 func (x JoinRule) Number() protoreflect.EnumNumber {
@@ -67,7 +124,7 @@ func (x JoinRule) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JoinRule.Descriptor instead.
 func (JoinRule) EnumDescriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{0}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{1}
 }
 
 // RoomMembership is a user's relation to a room. UNSPECIFIED means that there is none.
@@ -110,11 +167,11 @@ func (x RoomMembership) String() string {
 }
 
 func (RoomMembership) Descriptor() protoreflect.EnumDescriptor {
-	return file_rollcall_v1_event_proto_enumTypes[1].Descriptor()
+	return file_rollcall_v1_event_proto_enumTypes[2].Descriptor()
 }
 
 func (RoomMembership) Type() protoreflect.EnumType {
-	return &file_rollcall_v1_event_proto_enumTypes[1]
+	return &file_rollcall_v1_event_proto_enumTypes[2]
 }
 
 func (x RoomMembership) Number() protoreflect.EnumNumber {
@@ -123,7 +180,7 @@ func (x RoomMembership) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RoomMembership.Descriptor instead.
 func (RoomMembership) EnumDescriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{1}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{2}
 }
 
 // LeaveReason says why a membership left a roster.
@@ -184,11 +241,11 @@ func (x LeaveReason) String() string {
 }
 
 func (LeaveReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_rollcall_v1_event_proto_enumTypes[2].Descriptor()
+	return file_rollcall_v1_event_proto_enumTypes[3].Descriptor()
 }
 
 func (LeaveReason) Type() protoreflect.EnumType {
-	return &file_rollcall_v1_event_proto_enumTypes[2]
+	return &file_rollcall_v1_event_proto_enumTypes[3]
 }
 
 func (x LeaveReason) Number() protoreflect.EnumNumber {
@@ -197,7 +254,7 @@ func (x LeaveReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LeaveReason.Descriptor instead.
 func (LeaveReason) EnumDescriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{2}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{3}
 }
 
 // SignedEvent is the unit of storage and replication. Its ID is the SHA-256 of `body`.
@@ -277,6 +334,12 @@ type Event struct {
 	Sender string `protobuf:"bytes,8,opt,name=sender,proto3" json:"sender,omitempty"`
 	// The origin's wall clock. It breaks ties in state resolution and never decides an expiry.
 	CreatedAtMs int64 `protobuf:"varint,9,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	// The change that the sender requested. It limits the event's effect until the event is attached.
+	// The auth rules and state resolution ignore it.
+	Intent Intent `protobuf:"varint,10,opt,name=intent,proto3,enum=rollcall.v1.Intent" json:"intent,omitempty"`
+	// The user of INTENT_PROMOTE or INTENT_DEMOTE. Its type is bytes so that no stored event in which
+	// this field was unknown fails to decode.
+	IntentUserId []byte `protobuf:"bytes,11,opt,name=intent_user_id,json=intentUserId,proto3" json:"intent_user_id,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//
 	//	*Event_Create
@@ -383,6 +446,20 @@ func (x *Event) GetCreatedAtMs() int64 {
 		return x.CreatedAtMs
 	}
 	return 0
+}
+
+func (x *Event) GetIntent() Intent {
+	if x != nil {
+		return x.Intent
+	}
+	return Intent_INTENT_UNSPECIFIED
+}
+
+func (x *Event) GetIntentUserId() []byte {
+	if x != nil {
+		return x.IntentUserId
+	}
+	return nil
 }
 
 func (x *Event) GetContent() isEvent_Content {
@@ -1056,7 +1133,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x17rollcall/v1/event.proto\x12\vrollcall.v1\"?\n" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe0\x05\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb3\x06\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1066,7 +1143,10 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x0eprevious_event\x18\x06 \x01(\fR\rpreviousEvent\x12'\n" +
 	"\x0fcontrol_parents\x18\a \x03(\fR\x0econtrolParents\x12\x16\n" +
 	"\x06sender\x18\b \x01(\tR\x06sender\x12\"\n" +
-	"\rcreated_at_ms\x18\t \x01(\x03R\vcreatedAtMs\x121\n" +
+	"\rcreated_at_ms\x18\t \x01(\x03R\vcreatedAtMs\x12+\n" +
+	"\x06intent\x18\n" +
+	" \x01(\x0e2\x13.rollcall.v1.IntentR\x06intent\x12$\n" +
+	"\x0eintent_user_id\x18\v \x01(\fR\fintentUserId\x121\n" +
 	"\x06create\x18\x10 \x01(\v2\x17.rollcall.v1.RoomCreateH\x00R\x06create\x12=\n" +
 	"\fpower_levels\x18\x11 \x01(\v2\x18.rollcall.v1.PowerLevelsH\x00R\vpowerLevels\x127\n" +
 	"\n" +
@@ -1132,7 +1212,12 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x120\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason*Q\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason*Y\n" +
+	"\x06Intent\x12\x16\n" +
+	"\x12INTENT_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eINTENT_PROMOTE\x10\x01\x12\x11\n" +
+	"\rINTENT_DEMOTE\x10\x02\x12\x10\n" +
+	"\fINTENT_UNBAN\x10\x03*Q\n" +
 	"\bJoinRule\x12\x19\n" +
 	"\x15JOIN_RULE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10JOIN_RULE_PUBLIC\x10\x01\x12\x14\n" +
@@ -1168,44 +1253,46 @@ func file_rollcall_v1_event_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_event_proto_rawDescData
 }
 
-var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_rollcall_v1_event_proto_goTypes = []any{
-	(JoinRule)(0),       // 0: rollcall.v1.JoinRule
-	(RoomMembership)(0), // 1: rollcall.v1.RoomMembership
-	(LeaveReason)(0),    // 2: rollcall.v1.LeaveReason
-	(*SignedEvent)(nil), // 3: rollcall.v1.SignedEvent
-	(*Event)(nil),       // 4: rollcall.v1.Event
-	(*RoomCreate)(nil),  // 5: rollcall.v1.RoomCreate
-	(*PowerLevels)(nil), // 6: rollcall.v1.PowerLevels
-	(*JoinRules)(nil),   // 7: rollcall.v1.JoinRules
-	(*RoomMember)(nil),  // 8: rollcall.v1.RoomMember
-	(*RoomName)(nil),    // 9: rollcall.v1.RoomName
-	(*CallRemoval)(nil), // 10: rollcall.v1.CallRemoval
-	(*CallEntry)(nil),   // 11: rollcall.v1.CallEntry
-	(*CallLeave)(nil),   // 12: rollcall.v1.CallLeave
-	nil,                 // 13: rollcall.v1.PowerLevels.UsersEntry
-	nil,                 // 14: rollcall.v1.PowerLevels.EventsEntry
+	(Intent)(0),         // 0: rollcall.v1.Intent
+	(JoinRule)(0),       // 1: rollcall.v1.JoinRule
+	(RoomMembership)(0), // 2: rollcall.v1.RoomMembership
+	(LeaveReason)(0),    // 3: rollcall.v1.LeaveReason
+	(*SignedEvent)(nil), // 4: rollcall.v1.SignedEvent
+	(*Event)(nil),       // 5: rollcall.v1.Event
+	(*RoomCreate)(nil),  // 6: rollcall.v1.RoomCreate
+	(*PowerLevels)(nil), // 7: rollcall.v1.PowerLevels
+	(*JoinRules)(nil),   // 8: rollcall.v1.JoinRules
+	(*RoomMember)(nil),  // 9: rollcall.v1.RoomMember
+	(*RoomName)(nil),    // 10: rollcall.v1.RoomName
+	(*CallRemoval)(nil), // 11: rollcall.v1.CallRemoval
+	(*CallEntry)(nil),   // 12: rollcall.v1.CallEntry
+	(*CallLeave)(nil),   // 13: rollcall.v1.CallLeave
+	nil,                 // 14: rollcall.v1.PowerLevels.UsersEntry
+	nil,                 // 15: rollcall.v1.PowerLevels.EventsEntry
 }
 var file_rollcall_v1_event_proto_depIdxs = []int32{
-	5,  // 0: rollcall.v1.Event.create:type_name -> rollcall.v1.RoomCreate
-	6,  // 1: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
-	7,  // 2: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
-	8,  // 3: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
-	9,  // 4: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
-	10, // 5: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
-	11, // 6: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
-	12, // 7: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
-	13, // 8: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
-	14, // 9: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
-	0,  // 10: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
-	1,  // 11: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
-	2,  // 12: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	0,  // 0: rollcall.v1.Event.intent:type_name -> rollcall.v1.Intent
+	6,  // 1: rollcall.v1.Event.create:type_name -> rollcall.v1.RoomCreate
+	7,  // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
+	8,  // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
+	9,  // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
+	10, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
+	11, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
+	12, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
+	13, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
+	14, // 9: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
+	15, // 10: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
+	1,  // 11: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
+	2,  // 12: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
+	3,  // 13: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_event_proto_init() }
@@ -1229,7 +1316,7 @@ func file_rollcall_v1_event_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_event_proto_rawDesc), len(file_rollcall_v1_event_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -1151,8 +1151,9 @@ func (x *ProofPage) GetRelayPageId() uint64 {
 type ProofLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Event *SignedEvent           `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
-	// None if they are unknown. Otherwise the IDs of the power levels, the join rules, and the
-	// memberships of the event's sender and of its target. An ID that is not needed is empty.
+	// None if they are unknown. Otherwise the IDs of the promotion of the event's sender, the join rules,
+	// the memberships of its sender and of its target, and the demotion of its target. An ID that is
+	// not needed is empty.
 	AuthEventIds [][]byte `protobuf:"bytes,2,rep,name=auth_event_ids,json=authEventIds,proto3" json:"auth_event_ids,omitempty"`
 	// Set if the event is a ban, kick or removal to apply, and not only an auth event.
 	IsExclusion   bool `protobuf:"varint,3,opt,name=is_exclusion,json=isExclusion,proto3" json:"is_exclusion,omitempty"`

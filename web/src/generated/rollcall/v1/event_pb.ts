@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/event.proto.
  */
 export const file_rollcall_v1_event: GenFile = /*@__PURE__*/
-  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiLgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwirQQKBUV2ZW50Eg8KB3Jvb21faWQYASABKAkSDgoGb3JpZ2luGAIgASgJEg4KBmtleV9pZBgDIAEoBxITCgtpbmNhcm5hdGlvbhgEIAEoDBIQCghzZXF1ZW5jZRgFIAEoBBIWCg5wcmV2aW91c19ldmVudBgGIAEoDBIXCg9jb250cm9sX3BhcmVudHMYByADKAwSDgoGc2VuZGVyGAggASgJEhUKDWNyZWF0ZWRfYXRfbXMYCSABKAMSKQoGY3JlYXRlGBAgASgLMhcucm9sbGNhbGwudjEuUm9vbUNyZWF0ZUgAEjAKDHBvd2VyX2xldmVscxgRIAEoCzIYLnJvbGxjYWxsLnYxLlBvd2VyTGV2ZWxzSAASLAoKam9pbl9ydWxlcxgSIAEoCzIWLnJvbGxjYWxsLnYxLkpvaW5SdWxlc0gAEikKBm1lbWJlchgTIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21NZW1iZXJIABIlCgRuYW1lGBQgASgLMhUucm9sbGNhbGwudjEuUm9vbU5hbWVIABIwCgxjYWxsX3JlbW92YWwYFSABKAsyGC5yb2xsY2FsbC52MS5DYWxsUmVtb3ZhbEgAEiwKCmNhbGxfZW50cnkYFiABKAsyFi5yb2xsY2FsbC52MS5DYWxsRW50cnlIABIsCgpjYWxsX2xlYXZlGBcgASgLMhYucm9sbGNhbGwudjEuQ2FsbExlYXZlSABCCQoHY29udGVudCIxCgpSb29tQ3JlYXRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDRINCgVub25jZRgCIAEoDCKGAwoLUG93ZXJMZXZlbHMSMgoFdXNlcnMYASADKAsyIy5yb2xsY2FsbC52MS5Qb3dlckxldmVscy5Vc2Vyc0VudHJ5EhoKDXVzZXJzX2RlZmF1bHQYAiABKANIAIgBARI0CgZldmVudHMYAyADKAsyJC5yb2xsY2FsbC52MS5Qb3dlckxldmVscy5FdmVudHNFbnRyeRIaCg1zdGF0ZV9kZWZhdWx0GAQgASgDSAGIAQESEwoGaW52aXRlGAUgASgDSAKIAQESEQoEa2ljaxgGIAEoA0gDiAEBEhAKA2JhbhgHIAEoA0gEiAEBGiwKClVzZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ARotCgtFdmVudHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBQhAKDl91c2Vyc19kZWZhdWx0QhAKDl9zdGF0ZV9kZWZhdWx0QgkKB19pbnZpdGVCBwoFX2tpY2tCBgoEX2JhbiI1CglKb2luUnVsZXMSKAoJam9pbl9ydWxlGAEgASgOMhUucm9sbGNhbGwudjEuSm9pblJ1bGUiXgoKUm9vbU1lbWJlchIPCgd1c2VyX2lkGAEgASgJEi8KCm1lbWJlcnNoaXAYAiABKA4yGy5yb2xsY2FsbC52MS5Sb29tTWVtYmVyc2hpcBIOCgZyZWFzb24YAyABKAkiGAoIUm9vbU5hbWUSDAoEbmFtZRgBIAEoCSI7CgtDYWxsUmVtb3ZhbBIPCgd1c2VyX2lkGAEgASgJEhsKE21lbWJlcnNoaXBfcHJlZml4ZXMYAiADKAYiywEKCUNhbGxFbnRyeRIRCglkZXZpY2VfaWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIUCgxpZGVudGl0eV9rZXkYAyABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAQgASgMEhEKCWlzX3NlbmRlchgFIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAYgASgMEhAKCHJldmlzaW9uGAcgASgEEhYKDmxlYXNlX2RlbGF5X21zGAggASgNEg4KBnR0bF9tcxgJIAEoDSJcCglDYWxsTGVhdmUSEQoJZGV2aWNlX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSKAoGcmVhc29uGAMgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24qUQoISm9pblJ1bGUSGQoVSk9JTl9SVUxFX1VOU1BFQ0lGSUVEEAASFAoQSk9JTl9SVUxFX1BVQkxJQxABEhQKEEpPSU5fUlVMRV9JTlZJVEUQAiqbAQoOUm9vbU1lbWJlcnNoaXASHwobUk9PTV9NRU1CRVJTSElQX1VOU1BFQ0lGSUVEEAASGgoWUk9PTV9NRU1CRVJTSElQX0lOVklURRABEhgKFFJPT01fTUVNQkVSU0hJUF9KT0lOEAISGQoVUk9PTV9NRU1CRVJTSElQX0xFQVZFEAMSFwoTUk9PTV9NRU1CRVJTSElQX0JBThAEKqYCCgtMZWF2ZVJlYXNvbhIcChhMRUFWRV9SRUFTT05fVU5TUEVDSUZJRUQQABIYChRMRUFWRV9SRUFTT05fSEFOR19VUBABEh4KGkxFQVZFX1JFQVNPTl9MRUFTRV9FWFBJUkVEEAISGQoVTEVBVkVfUkVBU09OX1JFUExBQ0VEEAMSIgoeTEVBVkVfUkVBU09OX1JFTU9WRURfRlJPTV9ST09NEAQSIgoeTEVBVkVfUkVBU09OX1JFTU9WRURfRlJPTV9DQUxMEAUSGwoXTEVBVkVfUkVBU09OX0NBTExfRU5ERUQQBhIfChtMRUFWRV9SRUFTT05fQUNDRVNTX1JFVk9LRUQQBxIeChpMRUFWRV9SRUFTT05fRU5UUllfRVhQSVJFRBAIYgZwcm90bzM");
+  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiLgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwi6gQKBUV2ZW50Eg8KB3Jvb21faWQYASABKAkSDgoGb3JpZ2luGAIgASgJEg4KBmtleV9pZBgDIAEoBxITCgtpbmNhcm5hdGlvbhgEIAEoDBIQCghzZXF1ZW5jZRgFIAEoBBIWCg5wcmV2aW91c19ldmVudBgGIAEoDBIXCg9jb250cm9sX3BhcmVudHMYByADKAwSDgoGc2VuZGVyGAggASgJEhUKDWNyZWF0ZWRfYXRfbXMYCSABKAMSIwoGaW50ZW50GAogASgOMhMucm9sbGNhbGwudjEuSW50ZW50EhYKDmludGVudF91c2VyX2lkGAsgASgMEikKBmNyZWF0ZRgQIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21DcmVhdGVIABIwCgxwb3dlcl9sZXZlbHMYESABKAsyGC5yb2xsY2FsbC52MS5Qb3dlckxldmVsc0gAEiwKCmpvaW5fcnVsZXMYEiABKAsyFi5yb2xsY2FsbC52MS5Kb2luUnVsZXNIABIpCgZtZW1iZXIYEyABKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVySAASJQoEbmFtZRgUIAEoCzIVLnJvbGxjYWxsLnYxLlJvb21OYW1lSAASMAoMY2FsbF9yZW1vdmFsGBUgASgLMhgucm9sbGNhbGwudjEuQ2FsbFJlbW92YWxIABIsCgpjYWxsX2VudHJ5GBYgASgLMhYucm9sbGNhbGwudjEuQ2FsbEVudHJ5SAASLAoKY2FsbF9sZWF2ZRgXIAEoCzIWLnJvbGxjYWxsLnYxLkNhbGxMZWF2ZUgAQgkKB2NvbnRlbnQiMQoKUm9vbUNyZWF0ZRIUCgxyb29tX3ZlcnNpb24YASABKA0SDQoFbm9uY2UYAiABKAwihgMKC1Bvd2VyTGV2ZWxzEjIKBXVzZXJzGAEgAygLMiMucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuVXNlcnNFbnRyeRIaCg11c2Vyc19kZWZhdWx0GAIgASgDSACIAQESNAoGZXZlbnRzGAMgAygLMiQucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuRXZlbnRzRW50cnkSGgoNc3RhdGVfZGVmYXVsdBgEIAEoA0gBiAEBEhMKBmludml0ZRgFIAEoA0gCiAEBEhEKBGtpY2sYBiABKANIA4gBARIQCgNiYW4YByABKANIBIgBARosCgpVc2Vyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEaLQoLRXZlbnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4AUIQCg5fdXNlcnNfZGVmYXVsdEIQCg5fc3RhdGVfZGVmYXVsdEIJCgdfaW52aXRlQgcKBV9raWNrQgYKBF9iYW4iNQoJSm9pblJ1bGVzEigKCWpvaW5fcnVsZRgBIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlIl4KClJvb21NZW1iZXISDwoHdXNlcl9pZBgBIAEoCRIvCgptZW1iZXJzaGlwGAIgASgOMhsucm9sbGNhbGwudjEuUm9vbU1lbWJlcnNoaXASDgoGcmVhc29uGAMgASgJIhgKCFJvb21OYW1lEgwKBG5hbWUYASABKAkiOwoLQ2FsbFJlbW92YWwSDwoHdXNlcl9pZBgBIAEoCRIbChNtZW1iZXJzaGlwX3ByZWZpeGVzGAIgAygGIssBCglDYWxsRW50cnkSEQoJZGV2aWNlX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIQCghyZXZpc2lvbhgHIAEoBBIWCg5sZWFzZV9kZWxheV9tcxgIIAEoDRIOCgZ0dGxfbXMYCSABKA0iXAoJQ2FsbExlYXZlEhEKCWRldmljZV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEigKBnJlYXNvbhgDIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uKlkKBkludGVudBIWChJJTlRFTlRfVU5TUEVDSUZJRUQQABISCg5JTlRFTlRfUFJPTU9URRABEhEKDUlOVEVOVF9ERU1PVEUQAhIQCgxJTlRFTlRfVU5CQU4QAypRCghKb2luUnVsZRIZChVKT0lOX1JVTEVfVU5TUEVDSUZJRUQQABIUChBKT0lOX1JVTEVfUFVCTElDEAESFAoQSk9JTl9SVUxFX0lOVklURRACKpsBCg5Sb29tTWVtYmVyc2hpcBIfChtST09NX01FTUJFUlNISVBfVU5TUEVDSUZJRUQQABIaChZST09NX01FTUJFUlNISVBfSU5WSVRFEAESGAoUUk9PTV9NRU1CRVJTSElQX0pPSU4QAhIZChVST09NX01FTUJFUlNISVBfTEVBVkUQAxIXChNST09NX01FTUJFUlNISVBfQkFOEAQqpgIKC0xlYXZlUmVhc29uEhwKGExFQVZFX1JFQVNPTl9VTlNQRUNJRklFRBAAEhgKFExFQVZFX1JFQVNPTl9IQU5HX1VQEAESHgoaTEVBVkVfUkVBU09OX0xFQVNFX0VYUElSRUQQAhIZChVMRUFWRV9SRUFTT05fUkVQTEFDRUQQAxIiCh5MRUFWRV9SRUFTT05fUkVNT1ZFRF9GUk9NX1JPT00QBBIiCh5MRUFWRV9SRUFTT05fUkVNT1ZFRF9GUk9NX0NBTEwQBRIbChdMRUFWRV9SRUFTT05fQ0FMTF9FTkRFRBAGEh8KG0xFQVZFX1JFQVNPTl9BQ0NFU1NfUkVWT0tFRBAHEh4KGkxFQVZFX1JFQVNPTl9FTlRSWV9FWFBJUkVEEAhiBnByb3RvMw");
 
 /**
  * SignedEvent is the unit of storage and replication. Its ID is the SHA-256 of `body`.
@@ -109,6 +109,22 @@ export type Event = Message<"rollcall.v1.Event"> & {
    * @generated from field: int64 created_at_ms = 9;
    */
   createdAtMs: bigint;
+
+  /**
+   * The change that the sender requested. It limits the event's effect until the event is attached.
+   * The auth rules and state resolution ignore it.
+   *
+   * @generated from field: rollcall.v1.Intent intent = 10;
+   */
+  intent: Intent;
+
+  /**
+   * The user of INTENT_PROMOTE or INTENT_DEMOTE. Its type is bytes so that no stored event in which
+   * this field was unknown fails to decode.
+   *
+   * @generated from field: bytes intent_user_id = 11;
+   */
+  intentUserId: Uint8Array;
 
   /**
    * @generated from oneof rollcall.v1.Event.content
@@ -447,6 +463,47 @@ export const CallLeaveSchema: GenMessage<CallLeave> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_event, 9);
 
 /**
+ * Intent states a change that an event's content does not show without the state that it replaces.
+ *
+ * @generated from enum rollcall.v1.Intent
+ */
+export enum Intent {
+  /**
+   * Unattached power levels have no effect, and an unattached LEAVE of another user is a kick.
+   *
+   * @generated from enum value: INTENT_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * The power levels raise the level of `intent_user_id`.
+   *
+   * @generated from enum value: INTENT_PROMOTE = 1;
+   */
+  PROMOTE = 1,
+
+  /**
+   * The power levels lower the level of `intent_user_id`.
+   *
+   * @generated from enum value: INTENT_DEMOTE = 2;
+   */
+  DEMOTE = 2,
+
+  /**
+   * The LEAVE ends a ban.
+   *
+   * @generated from enum value: INTENT_UNBAN = 3;
+   */
+  UNBAN = 3,
+}
+
+/**
+ * Describes the enum rollcall.v1.Intent.
+ */
+export const IntentSchema: GenEnum<Intent> = /*@__PURE__*/
+  enumDesc(file_rollcall_v1_event, 0);
+
+/**
  * @generated from enum rollcall.v1.JoinRule
  */
 export enum JoinRule {
@@ -470,7 +527,7 @@ export enum JoinRule {
  * Describes the enum rollcall.v1.JoinRule.
  */
 export const JoinRuleSchema: GenEnum<JoinRule> = /*@__PURE__*/
-  enumDesc(file_rollcall_v1_event, 0);
+  enumDesc(file_rollcall_v1_event, 1);
 
 /**
  * RoomMembership is a user's relation to a room. UNSPECIFIED means that there is none.
@@ -508,7 +565,7 @@ export enum RoomMembership {
  * Describes the enum rollcall.v1.RoomMembership.
  */
 export const RoomMembershipSchema: GenEnum<RoomMembership> = /*@__PURE__*/
-  enumDesc(file_rollcall_v1_event, 1);
+  enumDesc(file_rollcall_v1_event, 2);
 
 /**
  * LeaveReason says why a membership left a roster.
@@ -578,5 +635,5 @@ export enum LeaveReason {
  * Describes the enum rollcall.v1.LeaveReason.
  */
 export const LeaveReasonSchema: GenEnum<LeaveReason> = /*@__PURE__*/
-  enumDesc(file_rollcall_v1_event, 2);
+  enumDesc(file_rollcall_v1_event, 3);
 
