@@ -110,8 +110,8 @@ func TestTargetCannotLengthenTheProofOfANewModerator(t *testing.T) {
 				t.Errorf("target %s: %d events were replayed, expected the ban to apply with 2", targetID, linkCount)
 			}
 			for _, link := range c.buildProof(roomID, receipt.EventId) {
-				if sender := must(event.Decode(link.Event)).Body.Sender; !isDemoted && sender != "@owner:a" && sender != "@u:c" {
-					f.t.Fatalf("the proof has an event of %s, expected only those of the creator and the moderator", sender)
+				if body := must(event.Decode(link.Event)).Body; !isDemoted && body.GetPowerLevels() != nil && string(body.IntentUserId) != "@u:c" {
+					f.t.Fatalf("the proof has a level change of %q, expected only the moderator's promotion", body.IntentUserId)
 				}
 			}
 		})

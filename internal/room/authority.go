@@ -41,11 +41,9 @@ func (g *Graph) ListAuthEvents(listed *event.Event) [][]byte {
 		named[RoleJoinRules] = auth[authJoinRules]
 	}
 	if sender, levels := described.sender, auth[authPowerLevels]; sender != g.creator && sender != described.keyName {
-		named[RolePromotion] = g.findLevelChange(levels, sender, func(previous, next int64) bool { return previous < next })
+		named[RolePromotion] = g.findPromotion(levels, sender)
 		if target := described.getSubject(); target != sender && needsRank(listed.Body) {
-			// A later demotion is not needed, and the target can sign any number of them.
-			senderLevel := g.readUserLevel(levels, sender)
-			named[RoleDemotion] = g.findLevelChange(levels, target, func(previous, next int64) bool { return previous >= senderLevel && next < senderLevel })
+			named[RoleDemotion] = g.findDemotion(levels, target, g.readUserLevel(levels, sender))
 		}
 	}
 	ids := make([][]byte, AuthRoleCount)
@@ -60,20 +58,6 @@ func (g *Graph) ListAuthEvents(listed *event.Event) [][]byte {
 // needsRank reports whether the effect of body needs a sender with a higher level than its target's.
 func needsRank(body *pb.Event) bool {
 	return body.GetMember().GetMembership() >= membershipLeave || body.GetCallRemoval().GetUserId() != "" || body.Intent == pb.Intent_INTENT_DEMOTE
-}
-
-// findLevelChange returns the last event, among the power levels at index and those that they replaced, whose
-// intent names userID and whose change of that user's level satisfies isMatch. It returns noNode for none.
-func (g *Graph) findLevelChange(index nodeIndex, userID string, isMatch func(previous, next int64) bool) nodeIndex {
-	for userHash := hashIntentUser(userID); index != noNode; g.countStep() {
-		candidate := g.nodes.At(index)
-		replaced := candidate.auth[authPowerLevels]
-		if candidate.intentUserHash == userHash && isMatch(g.readUserLevel(replaced, userID), g.readUserLevel(index, userID)) {
-			break
-		}
-		index = replaced
-	}
-	return index
 }
 
 // PermitsEvent reports whether the auth rules permit the stated effect of body in the resolved state, as changed

@@ -70,7 +70,8 @@ type Graph struct {
 	nodesByID paged.IndexTable
 	parents   paged.Array[uint32, nodeIndex]
 	// contents holds the variable-size contents that nodes refer to.
-	contents paged.Bytes
+	contents     paged.Bytes
+	levelChanges paged.Array[levelChangeIndex, levelChange]
 
 	keys       paged.Array[keyIndex, stateKey]
 	keyNames   paged.Strings
@@ -120,7 +121,7 @@ type pagedArray interface {
 }
 
 func (g *Graph) listArrays() []pagedArray {
-	arrays := []pagedArray{&g.nodes, &g.nodesByID, &g.parents, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks, &g.contents, &g.removals}
+	arrays := []pagedArray{&g.nodes, &g.nodesByID, &g.parents, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks, &g.contents, &g.levelChanges, &g.removals}
 	for _, origin := range g.origins {
 		if origin.surplus != nil {
 			arrays = append(arrays, &origin.surplus.indexes)
@@ -289,12 +290,15 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 
 	appended.sender, appended.key = g.internKey(added.sender), g.internKey(added.keyName)
 	appended.auth, appended.state = result.auth, result.state
-	appended.content, appended.intentUserHash = g.storeContent(added.content), hashIntentUser(added.intentUserID)
+	appended.content = g.storeContent(added.content)
 	if added.kind == kindCallRemoval {
 		g.internRemovedUser(added.getSubject()) // Key indexes must not depend on when the heads are resolved.
 	}
 	index := g.appendNode(appended)
 	g.linkNode(index)
+	if added.kind == kindPowerLevels {
+		g.indexLevelChange(index, added.intentUserID)
+	}
 	if serverName := event.GetServerName(added.sender); added.membership == membershipJoin && !g.WasAdmitted(serverName) {
 		g.admittedServers = append(g.admittedServers, serverName)
 	}

@@ -2,7 +2,6 @@ package room
 
 import (
 	"cmp"
-	"hash/crc32"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/paged"
@@ -100,11 +99,9 @@ type node struct {
 	// isIsolatedJoin marks a join that is the only event of its key and no event's auth event. It
 	// cannot influence another event in a resolution.
 	isIsolatedJoin bool
-	// intentUserHash lets findLevelChange skip power levels without reading their content.
-	intentUserHash uint32
+	// lastLevelChange is set for power levels.
+	lastLevelChange levelChangeIndex
 }
-
-func hashIntentUser(userID string) uint32 { return crc32.ChecksumIEEE([]byte(userID)) }
 
 func (n *node) getMembership() pb.RoomMembership { return pb.RoomMembership(n.membership) }
 

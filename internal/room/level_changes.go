@@ -1,0 +1,76 @@
+package room
+
+import "hash/maphash"
+
+// Graph.levelChanges is a persistent binary trie of promotions and demotions, so that finding a user's last one
+// does not depend on the number of other users' changes. Each element is also the root of the version that
+// has it and the changes of the power levels before it.
+
+// levelChangeIndex is one more than an index into Graph.levelChanges, or 0 for none.
+type levelChangeIndex uint32
+
+// levelChange is the change that accepted power levels made to the level of the user of their intent.
+type levelChange struct {
+	previousLevel, nextLevel int64
+	event                    nodeIndex
+	// hash covers the user and the direction. previous is the last earlier change with that hash.
+	hash     uint32
+	previous levelChangeIndex
+	// branches[i] is the last earlier change whose hash first differs from this one in bit i.
+	branches [32]levelChangeIndex
+}
+
+// linkLevelChange returns a change that has only its hash, and its links into the version root.
+func (g *Graph) linkLevelChange(root levelChangeIndex, userID string, isPromotion bool) levelChange {
+	linked := levelChange{hash: uint32(maphash.String(g.seed, userID)) << 1, previous: root}
+	if isPromotion {
+		linked.hash++
+	}
+	for bit := 0; bit < len(linked.branches) && linked.previous != 0; bit++ {
+		if visited := g.levelChanges.At(linked.previous - 1); (visited.hash^linked.hash)>>bit&1 == 0 {
+			linked.branches[bit] = visited.branches[bit]
+		} else {
+			linked.branches[bit], linked.previous = linked.previous, visited.branches[bit]
+		}
+	}
+	return linked
+}
+
+// indexLevelChange sets lastLevelChange of the accepted power levels at index, whose intent names userID.
+func (g *Graph) indexLevelChange(index nodeIndex, userID string) {
+	replaced := g.nodes.At(index).auth[authPowerLevels]
+	root := g.nodes.At(replaced).lastLevelChange
+	if previousLevel, nextLevel := g.readLevelChange(index, userID); userID != "" && previousLevel != nextLevel {
+		change := g.linkLevelChange(root, userID, previousLevel < nextLevel)
+		change.event, change.previousLevel, change.nextLevel = index, previousLevel, nextLevel
+		root = g.levelChanges.Append(change) + 1
+	}
+	g.nodes.At(index).lastLevelChange = root
+}
+
+func (g *Graph) readLevelChange(index nodeIndex, userID string) (previousLevel, nextLevel int64) {
+	return g.readUserLevel(g.nodes.At(index).auth[authPowerLevels], userID), g.readUserLevel(index, userID)
+}
+
+// findPromotion returns the last promotion of userID up to the power levels at index, or noNode.
+func (g *Graph) findPromotion(index nodeIndex, userID string) nodeIndex {
+	return g.findLevelChange(index, userID, true, func(previousLevel, nextLevel int64) bool { return previousLevel < nextLevel })
+}
+
+// findDemotion returns the last demotion that took userID below level, or noNode. A proof needs no further
+// demotion, of which the user can sign any number.
+func (g *Graph) findDemotion(index nodeIndex, userID string, level int64) nodeIndex {
+	return g.findLevelChange(index, userID, false, func(previousLevel, nextLevel int64) bool { return previousLevel >= level && nextLevel < level })
+}
+
+func (g *Graph) findLevelChange(index nodeIndex, userID string, isPromotion bool, isMatch func(previousLevel, nextLevel int64) bool) nodeIndex {
+	for next := g.linkLevelChange(g.nodes.At(index).lastLevelChange, userID, isPromotion).previous; next != 0; g.countStep() {
+		change := g.levelChanges.At(next - 1)
+		// The second check excludes a collision of hashes.
+		if isMatch(change.previousLevel, change.nextLevel) && isMatch(g.readLevelChange(change.event, userID)) {
+			return change.event
+		}
+		next = change.previous
+	}
+	return noNode
+}
