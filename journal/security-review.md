@@ -398,12 +398,43 @@ Both times are single runs at the lowest priority and a load average of about 16
   displace an honest origin's in other rooms. A load cannot tell who has joined, so it has a threshold again, of 131,072 units for each origin.
 - **Forks.** `TestForkedHistoriesAuthorizeNoFalseBanAndConverge` partitions two writers while a former moderator's server replays their events
   in false proofs. In 200 seeds, 685 forks dropped 658 bans. Each ban applied when it was made, no forged one did, and the servers converged. It fails
-  if auth events go unchecked. Its demotion precedes the forks; one inside a fork is [still open](#still-open).
+  if auth events go unchecked. Its demotion precedes the forks; the fifteenth round added one inside a fork.
 - **Changed tests.** `TestOnlyAuthorizedBansExceedTheBudgetsUpToTheControlQuota` fails without the quota and without the check of authority.
   `measureGraphSize` counts the proofs: its test fails if a set copies stored events. `TestPagedGraphAgreesWithResidentGraph` trims
   where the deleted calls did. The deleted tests were read. Each has a successor or tested a deleted mechanism, except that a waiting
   promotion used to authorise a ban without a proof. That loss is in the first availability defect below.
 - **The two limits.** Each has an inherent part, and each included a case that is not inherent.
+
+## Fifteenth round
+
+A further model closed two findings: stale power levels or a second unban counted as a change, and any moderator could lengthen a
+new moderator's proof. It read the fourteenth round's fixes without a finding. Nobody has reviewed this round.
+
+**Invariant.** An unattached event has only the effect that its signer stated, and only if the signer may cause that effect.
+Events now sign an [intent](../docs/rooms.md#intents).
+
+| Option | Outcome |
+| --- | --- |
+| Sign the changed entry and its new value | Rejected unbuilt. A demotion from 60 to 50 would undo a concurrent one to 0 |
+| Also sign the replaced value, and require it | Rejected unbuilt. A proof would need every earlier change of that user, which any moderator can make before the promotion |
+| Sign the user and the direction | Chosen. The last promotion is enough |
+| Power levels without an intent count as a whole | Rejected unbuilt. It keeps the finding for old events. A malicious signer can instead delay a ban that needs its own change |
+| A leave without an intent has no effect | Rejected unbuilt. A stored waiting kick would end at the upgrade |
+| Search the chain of power levels for the promotion | Built first. After 131,072 changes of another user, one link took 25 to 77 ms under the mutex |
+| A persistent trie of level changes | Chosen. That link takes 2.7 to 3.2 µs, or 13 to 14 ms if all changes demote the ban's target. Each change takes 160 bytes of pages |
+
+Each range covers three runs at a load average above 30. A replay of 10,000 events took 0.27 to 0.30 s, against 0.21 s in earlier runs.
+
+- **Further cases.** Attacking the invariant showed that a concurrent kick passed as an unban, that stale power levels also lowered a
+  target, and that a target could lengthen the replay by an unneeded demotion of itself. `intent_test.go` has each.
+- **Tests.** Five new tests fail under the former rules, where the target made the receiver replay 601 events instead of 2.
+  Three mutations fail too: ignoring the direction, replaying unneeded events, and omitting a demotion's own demotion.
+- **A replaced test.** `TestStalePowerLevelsAuthorizeNoBan` replaces `TestBanUnderStalePowerLevelsEndsWhenTheyAreAttached`, which demanded the defect.
+- **A narrowed assertion.** Seed 75 of 200 failed in `TestForkedHistoriesAuthorizeNoFalseBanAndConverge`. The receiver had attached a demotion that
+  lost to stale power levels on the origin, so the ban had applied through the defect. The receiver cannot tell that case from the attack,
+  which is the first of the fourteenth round's inherent limits. `hasConflictingDemotion` exempts it.
+- **A wrong guess.** The new fork test at first let the receiver attach the stale power levels, which then won the resolution and
+  restored the moderator. Intents do not change that.
 
 ## Inherent in the trust model
 
@@ -432,17 +463,13 @@ The fourteenth round agreed with two more, for which the threat model has [the a
 
 ## Still open
 
-Two findings concern authorisation, so this review has open findings. Neither follows from the trust model, since an honest signer knows
-what it changed, and an honest origin holds the shorter proof. The [threat model](../docs/threat-model.md#open-defects) has their effects.
+Three [limits of intents](../docs/threat-model.md#limits-of-intents) remain. They follow from room version 1, not from the trust model.
 
-| Finding | Evidence | A possible fix |
-| --- | --- | --- |
-| A demoted moderator bans under an honest user's unattached power levels that are concurrent with the demotion. An unattached second unban likewise counts as a kick | `TestBanUnderStalePowerLevelsEndsWhenTheyAreAttached`. The demotion won the resolution, but a target's device had lost its membership. The unban comes from reading | An event signs which entries it changes, and from which values, and a replay applies only those. That changes the event format |
-| P4: a moderator's server lengthens the proof of its own ban by a new moderator | After 300 unrelated changes of the power levels by the target, the proof had 302 events where 2 suffice. The 22 s for a quota are computed | With that format, a proof names the last change of each level that it reads |
-
-Three smaller fixes were rejected unbuilt. Refusing a waiting promotion of a demoted user delays an honest reinstated moderator's ban.
-Timestamps do not show concurrency. A search for a shorter proof walks the whole chain under the mutex, and can end at an event that the
-receiver has attached and replaced.
+| Limit | A possible fix |
+| --- | --- |
+| P4: a ban waits for a change that it needs and that has no intent | A room version that rejects power levels which differ from their intent |
+| An unattached unban from before the upgrade counts as a kick | None. Its signer stated nothing else |
+| Attached concurrent power levels can win against a demotion that they did not mean to undo | A room version with one state key for each user's level |
 
 Three older findings concern availability only. They are defects, but outside authentication, authorisation, cryptography and the use of libraries.
 

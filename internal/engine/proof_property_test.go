@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -163,6 +164,17 @@ func TestExclusionsApplyExactlyWithTheirAuthority(t *testing.T) {
 	}
 }
 
+// hasConflictingDemotion reports whether server b has attached the last promotion of the user who banned bannedID, and
+// a demotion of that user to 0. That demotion lost a resolution on server c, and the ban waits until it does so on b.
+func (s *authoritySchedule) hasConflictingDemotion(bannedID string) bool {
+	history := s.listControlEvents()
+	ban := history[slices.IndexFunc(history, func(listed *event.Event) bool { return listed.Body.GetMember().GetUserId() == bannedID })]
+	promotionID := s.servers["c"].buildProof(s.roomID, ban.ID[:])[0].AuthEventIds[roomgraph.RolePromotion]
+	return inspectRoom(s.servers["b"], s.roomID, func(r *room) bool {
+		return r.control.Has(event.ID(promotionID)) && r.control.GetPowerLevels().Users[ban.Body.Sender] == 0
+	})
+}
+
 // forkHistory has servers a and c change the state during a partition, and reports whether that forked the graph.
 func (s *authoritySchedule) forkHistory() bool {
 	s.cut("a", "c")
@@ -170,8 +182,8 @@ func (s *authoritySchedule) forkHistory() bool {
 		previousCount := len(s.bannedIDs)
 		s.changeState()
 		s.injectNoise()
-		// Server b has attached no concurrent change of their authority. An earlier ban may have lost a resolution.
-		s.expectExclusions("during a partition", s.bannedIDs[previousCount:])
+		// An earlier ban may have lost a resolution.
+		s.expectExclusions("during a partition", slices.DeleteFunc(slices.Clone(s.bannedIDs[previousCount:]), s.hasConflictingDemotion))
 	}
 	s.connect("a", "c")
 	time.Sleep(3 * time.Second)
