@@ -164,3 +164,24 @@ func TestUnattachedPowerLevelsHaveOnlyTheEffectOfAPermittedIntent(t *testing.T) 
 		})
 	}
 }
+
+// The second proof also names a leave of the ban's sender. A replay skips it only if the first has authorised the promotion.
+func TestProofResultIsIndependentOfOtherProofs(t *testing.T) {
+	for _, firstTargetID := range []string{"", "@owner:a", "@first:b"} {
+		runFederation(t, abm, func(f *testFederation) {
+			roomID, _ := f.startCall(abm)
+			promotion := f.signUnattachable(roomID, newPromotion("@owner:a", "@u:m"))
+			leave := f.signUnattachable(roomID, newMemberEvent("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, ""))
+			var links []*pb.ProofLink
+			if firstTargetID != "" {
+				links = append(links, newLink(f.signUnattachable(roomID, newBan("@u:m", firstTargetID)), promotion))
+			}
+			ban := f.signUnattachable(roomID, newBan("@u:m", "@target:b"))
+			must(0, f.injectProof("m", "a", roomID, true, append(links, newLink(ban, promotion, nil, leave), newLink(promotion), newLink(leave))...))
+			time.Sleep(15 * time.Second)
+			if onA, onB := f.servers["a"].isExcluded(roomID, "@target:b"), f.servers["b"].isExcluded(roomID, "@target:b"); !onA || !onB {
+				t.Errorf("after a ban of %q, isExcluded is %t on server a and %t on server b, expected true on both", firstTargetID, onA, onB)
+			}
+		})
+	}
+}

@@ -24,6 +24,9 @@ const (
 //
 // Each has only the effect that its signer stated. Power levels raise or lower the level of the one user
 // that their intent names, and a LEAVE ends a ban only with INTENT_UNBAN.
+//
+// An element can only grant a permission. A replay stops at the first subset of the elements that permits an
+// event, and that subset depends on earlier replays, which differ between servers.
 type Authority [AuthRoleCount]*pb.Event
 
 // ListAuthEvents returns the IDs of the events that authorise listed by role, and nil for a role that it does not
@@ -99,19 +102,34 @@ func (g *Graph) overlayState(checked *action, authority Authority) *authState {
 	if promotion := authority[RolePromotion]; hasLevelIntent(promotion, pb.Intent_INTENT_PROMOTE, sender) && getIntendedLevel(promotion) > state.getUserLevel(sender) {
 		state.setUserLevel(sender, getIntendedLevel(promotion))
 	}
-	if demotion := authority[RoleDemotion]; hasLevelIntent(demotion, pb.Intent_INTENT_DEMOTE, subject) && getIntendedLevel(demotion) < state.getUserLevel(subject) {
+	if demotion := authority[RoleDemotion]; subject != sender && hasLevelIntent(demotion, pb.Intent_INTENT_DEMOTE, subject) &&
+		getIntendedLevel(demotion) < min(state.getUserLevel(subject), state.getUserLevel(sender)) {
 		state.setUserLevel(subject, getIntendedLevel(demotion))
 	}
-	if rules := authority[RoleJoinRules].GetJoinRules(); rules != nil {
+	if rules := authority[RoleJoinRules].GetJoinRules(); rules.GetJoinRule() == pb.JoinRule_JOIN_RULE_PUBLIC {
 		state.joinRule = rules.JoinRule
 	}
 	if member := authority[RoleSenderMembership].GetMember(); member != nil && member.UserId == sender {
-		state.senderMembership = member.Membership
+		state.senderMembership = selectMembership(senderMembershipRanks, state.senderMembership, member.Membership)
 	}
 	if member := authority[RoleTargetMembership].GetMember(); member != nil && member.UserId == checked.keyName {
-		state.targetMembership = member.Membership
+		state.targetMembership = selectMembership(targetMembershipRanks, state.targetMembership, member.Membership)
 	}
 	return state
+}
+
+// A membership permits every event that one of a lower rank permits. An absent membership has rank 0.
+var (
+	senderMembershipRanks = map[pb.RoomMembership]int{membershipBan: -1, membershipInvite: 1, membershipJoin: 2}
+	targetMembershipRanks = map[pb.RoomMembership]int{membershipBan: -2, membershipJoin: -1}
+)
+
+// selectMembership returns the membership with the higher rank.
+func selectMembership(ranks map[pb.RoomMembership]int, resolved, unattached pb.RoomMembership) pb.RoomMembership {
+	if ranks[unattached] > ranks[resolved] {
+		return unattached
+	}
+	return resolved
 }
 
 // hasLevelIntent accepts a nil body.

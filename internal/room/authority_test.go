@@ -59,3 +59,45 @@ func BenchmarkListAuthEvents(b *testing.B) {
 		})
 	}
 }
+
+// A replay checks an event under those of its auth events that other replays have authorised already.
+func TestFurtherAuthEventRevokesNoPermission(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 0))
+	drawUser := func() string { return [...]string{moderator, member, outsider}[random.IntN(3)] }
+	drawLevel := func() int64 { return 25 * random.Int64N(5) }
+	drawBody := func() *pb.Event {
+		body := &pb.Event{Sender: drawUser(), Intent: pb.Intent(random.IntN(4)), IntentUserId: []byte(drawUser())}
+		switch random.IntN(5) {
+		case 0:
+			body.Content = &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule(1 + random.IntN(2))}}
+		case 1, 2:
+			body.Content = setUserLevels(body.Sender, map[string]int64{string(body.IntentUserId): drawLevel()}).Content
+		default:
+			body.Content = &pb.Event_Member{Member: &pb.RoomMember{UserId: drawUser(), Membership: pb.RoomMembership(1 + random.IntN(4))}}
+		}
+		return body
+	}
+	for range 200 {
+		levels, change := setUserLevels(creator, map[string]int64{drawUser(): drawLevel(), drawUser(): drawLevel()}), drawBody()
+		levels.GetPowerLevels().UsersDefault, change.Sender = new(drawLevel()), creator
+		if change.GetMember().GetMembership() == membershipJoin {
+			change.Sender = change.GetMember().UserId
+		}
+		for _, body := range []*pb.Event{levels, change} {
+			if f.PermitsEvent(body, Authority{}) {
+				f.send(body)
+			}
+		}
+		for range 1000 {
+			body, authority := drawBody(), Authority{drawBody(), drawBody(), drawBody(), drawBody(), drawBody()}
+			if body.GetPowerLevels() != nil && getIntendedLevel(body) == f.readUserLevel(f.keys.At(powerLevelsKey).current, string(body.IntentUserId)) {
+				continue // It has no effect, whether or not it is permitted.
+			}
+			subset := authority
+			subset[random.IntN(AuthRoleCount)] = nil
+			if f.PermitsEvent(body, subset) && !f.PermitsEvent(body, authority) {
+				t.Fatalf("%v is permitted under %v, and refused under its superset %v", body, subset, authority)
+			}
+		}
+	}
+}
