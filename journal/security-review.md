@@ -381,7 +381,7 @@ has the options. Each test failed before the change. The fourteenth round checke
 
 A model that wrote none of the code reviewed commits `56e493e` to `e0d4399`. `auth` and the dependencies had not changed since the
 twelfth round, and neither they nor the cryptography were read again. The four findings are closed as they were stated.
-Each test below failed before its fix. Nobody has reviewed these fixes.
+Each test below failed before its fix.
 
 | Finding | Fix | Test |
 | --- | --- | --- |
@@ -408,7 +408,7 @@ Both times are single runs at the lowest priority and a load average of about 16
 ## Fifteenth round
 
 A further model closed two findings: stale power levels or a second unban counted as a change, and any moderator could lengthen a
-new moderator's proof. It read the fourteenth round's fixes without a finding. Nobody has reviewed this round.
+new moderator's proof. It read the fourteenth round's fixes without a finding. The sixteenth round checked it.
 
 **Invariant.** An unattached event has only the effect that its signer stated, and only if the signer may cause that effect.
 Events now sign an [intent](../docs/rooms.md#intents).
@@ -435,6 +435,28 @@ Each range covers three runs at a load average above 30. A replay of 10,000 even
   which is the first of the fourteenth round's inherent limits. `hasConflictingDemotion` exempts it.
 - **A wrong guess.** The new fork test at first let the receiver attach the stale power levels, which then won the resolution and
   restored the moderator. Intents do not change that.
+
+## Sixteenth round
+
+A model that wrote none of the code reviewed the intents, up to commit `5957f79`. It did not read authentication, the cryptography or the
+use of libraries again. Nobody has reviewed its fix.
+
+**Fixed: a false proof made two honest servers differ.** A replay stopped at the first subset of auth events that permitted a ban, and that
+subset included whatever earlier replays had authorised. An auth event could also revoke a permission. A new moderator that named its promotion and its
+own leave, after a refused ban that named only the promotion, had its ban applied on one server. The other still refused it 15 s later.
+An auth event now only grants, so the order is no input. `TestProofResultIsIndependentOfOtherProofs` and `TestFurtherAuthEventRevokesNoPermission` failed before.
+Always replaying every named event was rejected unbuilt, because the target could lengthen the proof again.
+
+- **False intents.** The auth rules and state resolution read no intent. A replay checks the stated change by the auth rules and ignores the other content,
+  so an intent grants only what its signer could grant with a valid event.
+- **The narrowed assertion.** In 200 seeds, `hasConflictingDemotion` exempted 8 of 5,103 bans, all in seed 75, and 7 of those waited. It never exempts
+  the forged ban or the final comparison.
+- **The replaced test.** Its predecessor demanded a false ban. It and both fork tests fail if a replay ignores intents.
+- **The upgrade.** Two processes of `4758caf` wrote promotions, a demotion, bans and an unban, and were killed during a call. The current code opened both databases with the
+  same 18 events, state, history and memberships. The listener decrypted every line, the bans held, and only the remaining moderator could ban. No event was waiting at the kill.
+- **The checker.** Commits `89e3836` and `a928e81` were read without a finding. What a fault now excuses is a difference between a device and its server that is under
+  10 s old, which P3 allows. The rules for overdue presence and absence did not change. An event that is acknowledged during the last read goes unchecked only
+  once the time for further reads has ended.
 
 ## Inherent in the trust model
 
@@ -463,13 +485,21 @@ The fourteenth round agreed with two more, for which the threat model has [the a
 
 ## Still open
 
-Three [limits of intents](../docs/threat-model.md#limits-of-intents) remain. They follow from room version 1, not from the trust model.
+The sixteenth round classified the five limits of bans in the [threat model](../docs/threat-model.md#inherent-limits).
+**Two are open findings in authorisation.** Neither grants a permission, and neither follows from state resolution v2.1 or from whom the design trusts.
 
-| Limit | A possible fix |
+| Open finding | Argument | A possible fix |
+| --- | --- | --- |
+| P4: a ban waits for a change that it needs and that has no intent | A moderator demoted itself without an intent, and a former equal banned it. A receiver that could not attach the demotion had not applied the ban after 20 s; with the intent it had. The signer could also cause a delay by a long chain, which is inherent, but this takes one event, and it also affects honest events from before the upgrade | A room version that rejects power levels which differ from their intent, with intents for the default and required levels. State resolution stays as it is |
+| An unattached unban from before the upgrade counts as a kick | It can remove a member whom no moderator meant to remove. It needs an unban that is still unattached and concurrent with the target's return. Its signer was allowed to kick, and no upgraded server writes such an event | None for the stored events, whose signers stated nothing else. Ignoring them would delay the kicks from before the upgrade instead |
+
+The other three are inherent in the design, and are no findings.
+
+| Inherent limit | Argument |
 | --- | --- |
-| P4: a ban waits for a change that it needs and that has no intent | A room version that rejects power levels which differ from their intent |
-| An unattached unban from before the upgrade counts as a kick | None. Its signer stated nothing else |
-| Attached concurrent power levels can win against a demotion that they did not mean to undo | A room version with one state key for each user's level |
+| Attached concurrent power levels can restore a demoted moderator | The design keeps Matrix's event types and state resolution v2.1, in which all levels are one state value and one event wins. Every server gets the same result. One state key for each user would end it, but is another design |
+| A demoted moderator can ban under an explicit concurrent promotion | Someone with the authority signed that promotion, and it may win. Only its ancestors show whether it does, and another server can withhold those for longer than P4 allows |
+| A moderator's own promoters can lengthen its proof | Any moderator may delegate, and the ban's origin is trusted only for its own users. So it cannot vouch for the chain, and the receiver has to verify every event |
 
 Three older findings concern availability only. They are defects, but outside authentication, authorisation, cryptography and the use of libraries.
 
