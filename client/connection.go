@@ -86,7 +86,7 @@ func (c *connection) dial() error {
 	if err != nil {
 		return fmt.Errorf("get token: %w", err)
 	}
-	stream, err := dialWebSocket(c.ctx, options, c.dialTCP)
+	stream, err := dialWebSocket(c.ctx, options, c.dialTCP, c.owner.isReturning.Load())
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,8 @@ import (
 	"sync"
 
 	"github.com/gobwas/ws"
+
+	"github.com/rollcall/rollcall/internal/wire"
 )
 
 const (
@@ -40,16 +42,20 @@ type webSocket struct {
 }
 
 // dialWebSocket opens the device WebSocket of options.ServerURL on a TCP connection from dial.
-func dialWebSocket(ctx context.Context, options *Options, dial dialFunc) (io.ReadWriter, error) {
+func dialWebSocket(ctx context.Context, options *Options, dial dialFunc, isReturning bool) (io.ReadWriter, error) {
 	target, err := url.Parse(options.ServerURL + devicePath)
 	if err != nil {
 		return nil, err
+	}
+	var protocols []string
+	if isReturning {
+		target.RawQuery, protocols = wire.ResumeMark, []string{"http/1.1", wire.ResumeMark}
 	}
 	if options.Dial == nil {
 		if proxy, err := http.ProxyFromEnvironment(&http.Request{URL: target}); err != nil {
 			return nil, err
 		} else if proxy != nil {
-			return dialThroughProxy(ctx, target, proxy, options.TLSConfig, dial)
+			return dialThroughProxy(ctx, target, proxy, prepareTLSConfig(options.TLSConfig, "", protocols), dial)
 		}
 	}
 	port := target.Port()
@@ -61,7 +67,7 @@ func dialWebSocket(ctx context.Context, options *Options, dial dialFunc) (io.Rea
 		return nil, err
 	}
 	if target.Scheme == "https" {
-		stream = tls.Client(stream, prepareTLSConfig(options.TLSConfig, target.Hostname()))
+		stream = tls.Client(stream, prepareTLSConfig(options.TLSConfig, target.Hostname(), protocols))
 	}
 	unread, _, err := ws.Dialer{Protocols: []string{subprotocol}}.Upgrade(stream, target)
 	if err != nil {
@@ -76,12 +82,12 @@ func dialWebSocket(ctx context.Context, options *Options, dial dialFunc) (io.Rea
 	return stream, nil
 }
 
-// prepareTLSConfig returns a copy of config that names the server and offers HTTP/1.1 only.
-func prepareTLSConfig(config *tls.Config, hostname string) *tls.Config {
+// prepareTLSConfig returns a copy of config that names the server and offers only protocols.
+func prepareTLSConfig(config *tls.Config, hostname string, protocols []string) *tls.Config {
 	if config = config.Clone(); config == nil {
 		config = new(tls.Config)
 	}
-	if config.NextProtos = nil; config.ServerName == "" {
+	if config.NextProtos = protocols; config.ServerName == "" {
 		config.ServerName = hostname
 	}
 	return config
@@ -92,7 +98,7 @@ func prepareTLSConfig(config *tls.Config, hostname string) *tls.Config {
 func dialThroughProxy(ctx context.Context, target, proxy *url.URL, tlsConfig *tls.Config, dial dialFunc) (io.ReadWriter, error) {
 	const acceptSuffix = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"
 	key := base64.StdEncoding.EncodeToString([]byte(rand.Text()[:16]))
-	transport := &http.Transport{Proxy: http.ProxyURL(proxy), DialContext: dial, TLSClientConfig: prepareTLSConfig(tlsConfig, "")}
+	transport := &http.Transport{Proxy: http.ProxyURL(proxy), DialContext: dial, TLSClientConfig: tlsConfig}
 	request := &http.Request{Method: http.MethodGet, URL: target, Header: http.Header{
 		"Connection": {"Upgrade"}, "Upgrade": {"websocket"},
 		"Sec-Websocket-Version": {"13"}, "Sec-Websocket-Key": {key}, "Sec-Websocket-Protocol": {subprotocol},

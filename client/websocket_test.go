@@ -14,8 +14,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/gobwas/ws"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 func encodeFrames(frames ...ws.Frame) (encoded []byte) {
@@ -101,5 +104,27 @@ func TestDialThroughProxy(t *testing.T) {
 	var message bytes.Buffer
 	if err := new(webSocket).initialize(stream, stream).readMessage(&message, 4); err != nil || message.String() != "data" || tunnelCount.Load() != 1 {
 		t.Errorf("got %q, error %v and %d tunnels, expected data through 1", message.String(), err, tunnelCount.Load())
+	}
+}
+
+func TestDialsAreMarkedAfterAJoinUnlessItIsShed(t *testing.T) {
+	for _, serverURL := range []string{"https://a.test", "http://a.test"} {
+		for _, hasSnapshot := range []bool{true, false} {
+			call := newOfflineCall(t)
+			dialled, accepted := net.Pipe()
+			call.client.options.ServerURL = serverURL
+			call.client.options.Dial = func(context.Context, string, string) (net.Conn, error) { return dialled, nil }
+			if !hasSnapshot {
+				call.membership.hasSnapshot = false
+				_ = call.applyError(&ServerError{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, RetryAfter: time.Minute}, call.readClock())
+			}
+			go func() { _ = (&connection{owner: &call.connector, ctx: t.Context()}).dial() }()
+			firstInput := make([]byte, 2048)
+			_, err := accepted.Read(firstInput)
+			if isMarked := bytes.Contains(firstInput, []byte("rollcall-resume")); err != nil || isMarked != hasSnapshot {
+				t.Errorf("%s: isMarked is %t with error %v, expected %t", serverURL, isMarked, err, hasSnapshot)
+			}
+			call.Close()
+		}
 	}
 }

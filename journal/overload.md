@@ -70,7 +70,7 @@ then joined within 10 s. The generator had other cores. Each row is one run, and
 | Groups that follow the backlog, and a gate for joins with a retry hint | 8 | 610 | 4,070; 147,000; 34 s |
 | A gate before `accept`, with a larger target than the handshakes' | 8 | 8,200 | 0; 0; 1.5 s |
 | | 1 | 260 | 3,618; 105,000; 14 s |
-| `accept` has the smallest target (kept) | 8 | 9,100 | 0; 0; 0.6 s |
+| `accept` has the smallest target | 8 | 9,100 | 0; 0; 0.6 s |
 | | 1 | 870 | 4,341; 144,000; 14 s |
 
 - I expected the key exchange to be the cost to ration. On a third of a core, accepting 900 connections a second, parsing their hellos and scanning their stacks was enough to
@@ -82,9 +82,27 @@ then joined within 10 s. The generator had other cores. Each row is one run, and
 
 | Not built | Reason |
 | --- | --- |
-| A mark in ALPN that lets a resume pass the joiners | Reading it needs the accept that was too expensive, and browsers cannot set it. |
 | Shedding when a peer or the devices are late | Whoever fakes lateness could then stop other servers' joins. |
 | Holding back leases while input is unread | A server must not renew with an overdue lease, so all its members would expire elsewhere. |
+
+## Returning devices pass the joiners
+
+I had rejected a mark for resumes, because reading it needs the accept that was too expensive. The [audit](promise-audit.md#seventh-review-overload) then restarted a server during the flood, and 930 members lost
+their leases in the queue. The expense had been the state of `net/http` and TLS, not the accept. The server now accepts at once, peeks at the first bytes, and holds only a small goroutine until the gate opens.
+
+The same flood, with the three servers on two cores and the joiners hanging up from 60 s on. Single runs, on a host that took about a tenth of the CPU time.
+
+| Variant | The largest server restarts: ready after; wrongful leaves and expiries | It pauses for 11 s while 30% of the members reconnect: wrongful leaves |
+| --- | --- | --- |
+| No mark | 37 s; 2,184 | 504 |
+| The mark, beside the row above. Six runs at once starved the generators | 18 s; 0 | 22 |
+| The same, two runs at once | 23 s; 0 | 0 |
+| Without a third gate, of 100 ms, for unmarked connections in a grace period (kept) | 14 s; 7 | 0 |
+
+The 7 were in a flood call, probably committed without a snapshot, so the mark now starts with the `Join`. Every run broke P3 and P5: a server on 0.6 cores does not catch up within 10 s, and
+one that has admitted joins up to its last spare cycle has none for a wave of leaves. On one core, the restarted server lost about a third of its devices even with the mark.
+
+The price is the turnover of the waiting connections, which redial every 10 s: 18% of the servers' core for about 13,000 of them.
 
 ## More threads for a late worker
 

@@ -45,7 +45,7 @@ func NewGate(policy Policy, waitForBacklog func()) *Gate {
 	return &Gate{policy: policy, waitForBacklog: waitForBacklog, groupSize: policy.MaxGroupSize, freeCount: policy.MaxGroupSize}
 }
 
-// Wait returns when the caller is admitted, or the error of ctx.
+// Wait returns when the caller is admitted, or the error of ctx if it still waits when that ends.
 func (g *Gate) Wait(ctx context.Context) error {
 	if g == nil {
 		return nil
@@ -58,6 +58,11 @@ func (g *Gate) Wait(ctx context.Context) error {
 		return nil
 	case <-ctx.Done():
 		g.update(func() { g.waiters.Remove(waiter) })
+	}
+	select {
+	case <-admitted:
+		return nil
+	default:
 		return ctx.Err()
 	}
 }

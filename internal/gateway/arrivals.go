@@ -6,14 +6,12 @@ import (
 	"net/http"
 )
 
-// trackArrivals reports each connection of server to Options.Arrivals, up to its WebSocket upgrade.
+// trackArrivals reports each connection of server to Options.Arrivals, from its admission up to its WebSocket upgrade.
 func (g *Gateway) trackArrivals(server *http.Server) {
 	arrivals := g.options.Arrivals
 	server.ConnState = func(socket net.Conn, state http.ConnState) {
 		switch socket = unwrapSocket(socket); state {
-		case http.StateNew:
-			arrivals.Add(socket)
-		case http.StateActive, http.StateHijacked:
+		case http.StateNew, http.StateActive, http.StateHijacked:
 			arrivals.AwaitInput(socket)
 		case http.StateIdle, http.StateClosed:
 			arrivals.RecordEnd(socket)

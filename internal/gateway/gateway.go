@@ -20,7 +20,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/arrival"
 	"github.com/rollcall/rollcall/internal/auth"
@@ -38,8 +37,7 @@ type Options struct {
 	Rooms         rollcallv1connect.RoomServiceHandler
 	Admin         rollcallv1connect.AdminServiceHandler
 	Authenticator *auth.Authenticator
-	// HandshakeGate and JoinGate, if set, delay TLS handshakes and new joins while the open connections need the CPU.
-	HandshakeGate, JoinGate *admission.Gate
+	Gates         Gates
 	// Arrivals, if set, is told the progress of each connection up to its first Join.
 	Arrivals *arrival.Tracker
 	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
@@ -119,7 +117,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	serve := server.Serve
 	if g.certificate != nil {
-		server.TLSConfig = g.certificate.newTLSConfig(newHandshakeGate(g.options.HandshakeGate))
+		server.TLSConfig = g.certificate.newTLSConfig(newHandshakeGate())
 		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
 		g.tasks.Go(func() { g.certificate.run(ctx) })
 	}
@@ -131,10 +129,10 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	})
 	g.tasks.Go(func() { g.runIdleChecks(ctx) })
 
+	err := serve(g.startGatedListener(ctx, listener))
 	// The listener closes before the connections do, so that no device redials this server.
-	stopAccepting := context.AfterFunc(ctx, func() { _ = listener.Close() })
-	err := serve(listener)
-	if stopAccepting() {
+	_ = listener.Close()
+	if ctx.Err() == nil {
 		err = fmt.Errorf("device listener: %w", err)
 	} else {
 		err = nil

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/tcp"
 )
 
@@ -19,38 +18,25 @@ const (
 
 var errAbandoned = errors.New("the client closed the connection before the key exchange")
 
-// handshakeGate admits TLS handshakes in order of arrival, so that a reconnection storm sets neither
-// the server's peak memory nor the latency of running calls.
+// handshakeGate admits TLS handshakes in order of arrival, so that a reconnection storm does not set
+// the server's peak memory.
 type handshakeGate struct {
 	// slots bounds the handshakes in progress, each of which has a stack of tens of KiB.
-	slots     chan struct{}
-	admission *admission.Gate
+	slots chan struct{}
 }
 
-func newHandshakeGate(gate *admission.Gate) handshakeGate {
-	return handshakeGate{slots: make(chan struct{}, maxHandshakeCount), admission: gate}
+func newHandshakeGate() handshakeGate {
+	return handshakeGate{slots: make(chan struct{}, maxHandshakeCount)}
 }
 
 // admitHandshake is a tls.Config.GetConfigForClient, which runs before the key exchange.
 func (g handshakeGate) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	// After a pause the accept queue holds little but dials that their devices have given up.
-	if tcp.IsClosedByPeer(hello.Conn) {
-		return nil, errAbandoned
-	}
 	// The context ends with the handshake, and at shutdown.
-	ctx, cancel := context.WithTimeout(hello.Context(), helloTimeout)
-	defer cancel()
-	if err := g.admission.Wait(ctx); err != nil {
-		return nil, err
+	err := g.holdSlot(hello.Context())
+	if err == nil && tcp.IsClosedByPeer(hello.Conn) {
+		err = errAbandoned
 	}
-	if err := g.holdSlot(hello.Context()); err != nil {
-		return nil, err
-	}
-	if tcp.IsClosedByPeer(hello.Conn) {
-		return nil, errAbandoned
-	}
-	// The wait must not count against the client, or a key exchange could end just after its deadline.
-	return nil, hello.Conn.SetDeadline(time.Now().Add(helloTimeout))
+	return nil, err
 }
 
 // holdSlot takes a slot until ctx ends or maxHandshakeSlotTime passes.

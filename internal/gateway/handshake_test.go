@@ -4,19 +4,17 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/tcp"
 )
 
 func TestHandshakeSlotIsFreedByCompletionOrTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate, start := newHandshakeGate(nil), time.Now()
+		gate, start := newHandshakeGate(), time.Now()
 		hold := func(ctx context.Context) {
 			checkNoError(t, gate.holdSlot(ctx))
 		}
@@ -54,22 +52,8 @@ func TestAbandonedConnectionGetsNoKeyExchange(t *testing.T) {
 	for !tcp.IsClosedByPeer(accepted) {
 		time.Sleep(time.Millisecond)
 	}
-	err = tls.Server(accepted, &tls.Config{GetConfigForClient: newHandshakeGate(nil).admitHandshake}).HandshakeContext(t.Context())
+	err = tls.Server(accepted, &tls.Config{GetConfigForClient: newHandshakeGate().admitHandshake}).HandshakeContext(t.Context())
 	if !errors.Is(err, errAbandoned) {
 		t.Errorf("the handshake ended with %v, expected %v", err, errAbandoned)
 	}
-}
-
-func TestHandshakeAtAClosedGateTimesOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate, start := admission.NewGate(admission.Policy{MaxGroupSize: 1}, func() {}), time.Now()
-		defer gate.Suspend()()
-		dialled, accepted := net.Pipe()
-		defer accepted.Close()
-		go func() { _ = tls.Client(dialled, &tls.Config{ServerName: "a.test"}).Handshake() }()
-		err := tls.Server(accepted, &tls.Config{GetConfigForClient: newHandshakeGate(gate).admitHandshake}).HandshakeContext(t.Context())
-		if !errors.Is(err, context.DeadlineExceeded) || time.Since(start) != helloTimeout {
-			t.Errorf("the handshake ended with %v after %v, expected a timeout after %v", err, time.Since(start), helloTimeout)
-		}
-	})
 }

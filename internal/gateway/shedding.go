@@ -42,7 +42,7 @@ func (g *Gateway) admitJoin(ctx context.Context, session Session, join *pb.Join)
 	ctx, cancel := context.WithTimeout(ctx, maxJoinDelay)
 	defer cancel()
 	// P6: a device that lost its connection before the snapshot repeats its Join, and a hint can outlast its lease.
-	if g.options.JoinGate.Wait(ctx) == nil || session.MayHaveMembership(join) {
+	if g.options.Gates.Joins.Wait(ctx) == nil || session.MayHaveMembership(join) {
 		return nil
 	}
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, g.retries.reserveDelay(g.options.Clock.Now()),

@@ -14,7 +14,7 @@ func TestOverloadShedsOnlyNewJoins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := admission.NewGate(admission.Policy{MaxGroupSize: 1}, func() {})
 		resume := gate.Suspend()
-		h := startHarness(t, func(options *Options) { options.JoinGate = gate })
+		h := startHarness(t, func(options *Options) { options.Gates.Joins = gate })
 		sendJoin := func(deviceID string, join *pb.Join) *device {
 			d := h.connect(binarySubprotocol, deviceID)
 			d.send(&pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Join{Join: join}})

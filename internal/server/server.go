@@ -81,7 +81,7 @@ func Run(ctx context.Context, options Options) error {
 	s := &server{Options: options, loaded: make(chan struct{})}
 	s.secrets.Store(options.Secrets)
 	// A gate waits for the operating system's poller, which another network does not use.
-	var gates gateSet
+	var gates gateway.Gates
 	if s.Listen == nil {
 		probe, err := admission.NewProbe()
 		if err != nil {
@@ -103,8 +103,7 @@ func Run(ctx context.Context, options Options) error {
 		Rooms:         roomService{s},
 		Admin:         adminService{s},
 		Authenticator: authenticator,
-		HandshakeGate: gates.handshakes,
-		JoinGate:      gates.joins,
+		Gates:         gates,
 		Arrivals:      s.arrivals,
 		CheckReady:    s.checkReady,
 		Gatherer:      prometheus.Gatherers{registry, prometheus.GathererFunc(s.gatherRunMetrics)},
@@ -123,14 +122,14 @@ func Run(ctx context.Context, options Options) error {
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
 	if sockets, isTCP := listener.(*tcp.Listener); isTCP {
 		limitConnections(sockets)
-		sockets.SetGate(gates.accepts)
 		sockets.SetOverflowHandler(s.arrivals.RecordOverflow)
 	}
 	// Handshakes would take the cores from the loading. Connections are accepted meanwhile, because one
 	// that overflows the listener's queue costs its device seconds.
-	resumeHandshakes := gates.handshakes.Suspend()
+	resumeMarked, resumeUnmarked := gates.Marked.Suspend(), gates.Unmarked.Suspend()
 	group.Go(func() error {
-		defer resumeHandshakes()
+		defer resumeUnmarked()
+		defer resumeMarked()
 		select {
 		case <-s.loaded:
 		case <-time.After(maxHandshakeDelay):

@@ -6,8 +6,6 @@ import (
 	"net"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/rollcall/rollcall/internal/admission"
 )
 
 // Listener is a TCP listener whose connections are of type *Conn.
@@ -17,9 +15,8 @@ type Listener struct {
 	slots  *semaphore.Weighted
 	ctx    context.Context
 	cancel context.CancelFunc
-	// handleOverflow and gate may be nil.
+	// handleOverflow may be nil.
 	handleOverflow func()
-	gate           *admission.Gate
 }
 
 // NewListener wraps a TCP listener.
@@ -37,12 +34,18 @@ func (l *Listener) SetLimit(connectionCount int) {
 // the queue, so it misses no overflow. It must precede Accept.
 func (l *Listener) SetOverflowHandler(handle func()) { l.handleOverflow = handle }
 
-// SetGate makes Accept wait at gate. It must precede Accept.
-func (l *Listener) SetGate(gate *admission.Gate) { l.gate = gate }
+// IsFull reports whether the next Accept has to wait for a connection to close.
+func (l *Listener) IsFull() bool {
+	isFree := l.slots.TryAcquire(1)
+	if isFree {
+		l.slots.Release(1)
+	}
+	return !isFree
+}
 
 // Accept implements net.Listener.
 func (l *Listener) Accept() (net.Conn, error) {
-	if l.gate.Wait(l.ctx) != nil || l.slots.Acquire(l.ctx, 1) != nil {
+	if l.slots.Acquire(l.ctx, 1) != nil {
 		return nil, net.ErrClosed
 	}
 	if l.handleOverflow != nil && isAcceptQueueFull(l.Listener) {

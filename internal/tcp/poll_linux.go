@@ -1,8 +1,12 @@
 package tcp
 
 import (
+	"bytes"
+	"errors"
 	"net"
+	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,6 +16,31 @@ func IsClosedByPeer(connection net.Conn) bool { return hasEvent(connection, unix
 
 // HasInput reports whether a read of the socket would return at once.
 func HasInput(connection net.Conn) bool { return hasEvent(connection, unix.POLLIN) }
+
+// peekBuffers fit a TLS hello with a post-quantum key share.
+var peekBuffers = sync.Pool{New: func() any { return new([2048]byte) }}
+
+// FindInFirstInput waits until deadline for input, and reports whether what has arrived contains text. It
+// consumes nothing, and reports false at once for a connection without a socket.
+func FindInFirstInput(connection net.Conn, text string, deadline time.Time) (isFound bool, err error) {
+	socket, isSocket := connection.(syscall.Conn)
+	if !isSocket {
+		return false, nil
+	}
+	raw, err := socket.SyscallConn()
+	if err := errors.Join(err, connection.SetReadDeadline(deadline)); err != nil {
+		return false, err
+	}
+	err = raw.Read(func(descriptor uintptr) (isDone bool) {
+		buffer := peekBuffers.Get().(*[2048]byte)
+		defer peekBuffers.Put(buffer)
+		// The next read reports the end of a failed connection.
+		size, _, peekErr := unix.Recvfrom(int(descriptor), buffer[:], unix.MSG_PEEK)
+		isFound = size > 0 && bytes.Contains(buffer[:size], []byte(text))
+		return !errors.Is(peekErr, unix.EAGAIN)
+	})
+	return isFound, errors.Join(err, connection.SetReadDeadline(time.Time{}))
+}
 
 // hasEvent reports false for a connection without a socket, and on an error.
 func hasEvent(connection net.Conn, event int16) (isSet bool) {

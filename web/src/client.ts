@@ -47,7 +47,7 @@ export class Client {
       clock: options.clock ?? new SystemClock(),
       socketConstructor: options.WebSocket ?? WebSocket,
       // Another class may have TLS settings that `fetch` lacks, and has no delay to avoid.
-      probeServer: options.WebSocket ? undefined : (signal) => probeServer(serverUrl, signal),
+      probeServer: options.WebSocket ? undefined : (signal, query) => probeServer(serverUrl, signal, query),
       getIdentityKey: () => (identityKey ??= generateIdentityKey()),
       findPin: (userId, deviceId) => this.#pins.get(formatPinKey(userId, deviceId)),
     };
@@ -108,8 +108,8 @@ function formatPinKey(userId: string, deviceId: string): string {
   return JSON.stringify([userId, deviceId]);
 }
 
-async function probeServer(serverUrl: string, signal: AbortSignal): Promise<void> {
-  const url = `${serverUrl}/healthz`;
+async function probeServer(serverUrl: string, signal: AbortSignal, query: string): Promise<void> {
+  const url = `${serverUrl}/healthz${query}`;
   const response = await fetch(url, { method: "HEAD", mode: "no-cors", cache: "no-store", signal }).catch(
     () => undefined,
   );

@@ -29,7 +29,7 @@ export interface TransportOptions extends ServerOptions {
    * Rejects unless the server answers HTTP. Browsers delay each WebSocket by up to 5 s after repeated
    * failures, so a redial probes first and opens one only when it can succeed.
    */
-  readonly probeServer: ((signal: AbortSignal) => Promise<void>) | undefined;
+  readonly probeServer: ((signal: AbortSignal, query: string) => Promise<void>) | undefined;
 }
 
 export interface TransportListener {
@@ -61,6 +61,7 @@ export class Transport implements ConnectionListener {
   #dialCount = 0;
   #earliestDialTime = 0;
   #hasConnected = false;
+  #query = "";
   /** P6: until it is echoed, the server dates frames by the WebSocket upgrade, which a slow dial may have read late. */
   #needsEcho = false;
   readonly #keepAliveTimer: Timer;
@@ -96,6 +97,11 @@ export class Transport implements ConnectionListener {
     if (this.#redialTimer.isRunning) this.#scheduleDial();
   }
 
+  /** Gives later dials priority on a busy server. It sees the mark in time only behind a proxy that ends TLS. */
+  setResumeMark(isMarked: boolean): void {
+    this.#query = isMarked ? "?rollcall-resume" : "";
+  }
+
   /** Undoes `delayRedial`. */
   cancelRedialDelay(): void {
     this.#earliestDialTime = Math.min(this.#earliestDialTime, this.options.clock.getTime() + maxRedialInterval);
@@ -115,6 +121,7 @@ export class Transport implements ConnectionListener {
     const dial = this.#dial;
     if (dial?.connection !== connection || dial.token === undefined) return;
     this.#endDial();
+    this.setResumeMark(true);
     // P6: the dial may have preceded a hint, which must not delay a resume.
     this.cancelRedialDelay();
     this.#needsEcho = this.options.clock.getTime() - dial.startedAt >= keepAliveInterval;
@@ -181,10 +188,15 @@ export class Transport implements ConnectionListener {
     this.#dialTimeoutTimer.start(this.#hasConnected ? redialTimeout : firstDialTimeout);
     if (this.#hasConnected) this.#probeTimer.start(probeInterval);
     try {
-      if (needsProbe) await probeServer?.(dial.abortController.signal);
+      if (needsProbe) await probeServer?.(dial.abortController.signal, this.#query);
       dial.token = await getToken(this.options);
       if (this.#dial !== dial) return;
-      dial.connection = new Connection(socketConstructor, `${serverUrl.replace(/^http/, "ws")}/v1/device`, clock, this);
+      dial.connection = new Connection(
+        socketConstructor,
+        `${serverUrl.replace(/^http/, "ws")}/v1/device${this.#query}`,
+        clock,
+        this,
+      );
     } catch (error) {
       if (this.#dial === dial) this.#failDial(convertToError(error));
     }
@@ -206,7 +218,7 @@ export class Transport implements ConnectionListener {
       this.#cancelDial();
       void this.#startDial(false);
     };
-    this.options.probeServer(signal).then(handleAnswer, () => undefined);
+    this.options.probeServer(signal, this.#query).then(handleAnswer, () => undefined);
   }
 
   #failDial(error: Error): void {
