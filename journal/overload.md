@@ -97,12 +97,28 @@ The same flood, with the three servers on two cores and the joiners hanging up f
 | No mark | 37 s; 2,184 | 504 |
 | The mark, beside the row above. Six runs at once starved the generators | 18 s; 0 | 22 |
 | The same, two runs at once | 23 s; 0 | 0 |
-| Without a third gate, of 100 ms, for unmarked connections in a grace period (kept) | 14 s; 7 | 0 |
+| Without a third gate, of 100 ms, for unmarked connections in a grace period | 14 s; 7 | 0 |
 
 The 7 were in a flood call, probably committed without a snapshot, so the mark now starts with the `Join`. Every run broke P3 and P5: a server on 0.6 cores does not catch up within 10 s, and
 one that has admitted joins up to its last spare cycle has none for a wave of leaves. On one core, the restarted server lost about a third of its devices even with the mark.
 
-The price is the turnover of the waiting connections, which redial every 10 s: 18% of the servers' core for about 13,000 of them.
+### The gates slowed an ordinary restart
+
+I had tuned only against floods. `peak-faults` at 2503d62 had its crashed server ready after 11, 11 and 25 s. To compare, a server of 10,900 devices restarted on three cores. The runs of a column were side by side.
+
+| Variant | Ready after, s | | |
+| --- | --- | --- | --- |
+| 4758caf | 8.3 | 6.8 | 7.1 |
+| Every gate waits for the engine's queues, which run 32 changes in a hold | 11.0 | | |
+| The same with 256 changes | | 7.1 | |
+| The marked gate waits only for the scheduler | | 6.6 | |
+| The same with fixed groups of 256 | | 8.7 | |
+| The marked gate waits only for the scheduler, and 128 changes (kept) | | | 6.6 |
+| The same, but no device sends the mark | | | 10.0 |
+
+The last row is a server whose devices are browsers, so the third gate is back. With it they were ready after 6.2 s, marked devices after 6.4 s, and 4758caf after 6.8 s.
+
+The mark's price is the turnover of the waiting connections, which redial every 10 s: 18% of the servers' core for about 13,000 of them.
 
 ## More threads for a late worker
 

@@ -48,12 +48,13 @@ func NewTracker(source clock.Clock) *Tracker {
 	return &Tracker{clock: source, pending: map[net.Conn]connection{}}
 }
 
-// Add records an accepted connection.
-func (t *Tracker) Add(socket net.Conn) {
+// Add records an accepted connection, and reports whether it is in time to count.
+func (t *Tracker) Add(socket net.Conn) bool {
 	now := t.clock.Now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.pending[socket] = connection{acceptedAt: now, inputDueAt: now.Add(inputTimeout)}
+	return now <= t.deadline
 }
 
 // AwaitServer records that the server has read input of socket, and has yet to answer it.

@@ -13,7 +13,8 @@ func TestJoinIsExpectedUntil(t *testing.T) {
 	const deadline = 6500 * time.Millisecond
 	// steps maps a time in milliseconds to a call.
 	type steps map[int]func(*Tracker, net.Conn)
-	add, awaitServer, awaitInput := (*Tracker).Add, (*Tracker).AwaitServer, (*Tracker).AwaitInput
+	add := func(tracker *Tracker, socket net.Conn) { tracker.Add(socket) }
+	awaitServer, awaitInput := (*Tracker).AwaitServer, (*Tracker).AwaitInput
 	recordJoin, recordEnd := (*Tracker).RecordRequest, (*Tracker).RecordEnd
 	for name, test := range map[string]struct {
 		steps      steps

@@ -5,9 +5,9 @@ import (
 	"sync"
 )
 
-// Each bound keeps one hold of the engine's mutex to a few milliseconds.
+// Each bound keeps one hold of the engine's mutex to about 20 ms.
 const (
-	maxDeviceGroupSize    = 32
+	maxDeviceGroupSize    = 128
 	maxKeepAliveGroupSize = 512
 )
 

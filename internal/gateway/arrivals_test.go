@@ -20,7 +20,7 @@ func TestJoinIsExpectedWhileAConnectionWaitsForTheServer(t *testing.T) {
 		gate := admission.NewGate(admission.Policy{MaxGroupSize: 1}, func() {})
 		time.AfterFunc(serverDelay, gate.Suspend())
 		h := startHarness(t, func(options *Options) {
-			options.Config.Devices, options.Gates.Unmarked = newTLSSettings(t.TempDir()), gate
+			options.Config.Devices, options.Gates.Grace = newTLSSettings(t.TempDir()), gate
 			writeCertificate(t, options.Config.Devices, "a.example")
 		})
 		options := &h.gateway.options

@@ -12,8 +12,9 @@ import (
 
 // Gates delay new work while the open connections need the CPU. The zero value delays nothing.
 type Gates struct {
-	// A connection passes Marked if its first bytes have wire.ResumeMark, and Unmarked otherwise.
-	Marked, Unmarked *admission.Gate
+	// A connection passes Marked if its first bytes have wire.ResumeMark. Any other passes Grace if it arrives
+	// in a grace period, when it is likely to be a returning browser, and Unmarked otherwise.
+	Marked, Grace, Unmarked *admission.Gate
 	// Joins admits the joins that are neither a resume nor a rejoin.
 	Joins *admission.Gate
 }
@@ -53,16 +54,16 @@ func (l *gatedListener) acceptUntilFull(startTask func(func())) {
 			}
 			continue
 		}
-		l.options.Arrivals.Add(socket)
-		startTask(func() { l.deliverConnection(unmarkedContext, socket) })
+		isInGrace := l.options.Arrivals.Add(socket)
+		startTask(func() { l.deliverConnection(unmarkedContext, socket, isInGrace) })
 		if limited, isLimited := l.Listener.(*tcp.Listener); isLimited && limited.IsFull() {
 			return
 		}
 	}
 }
 
-func (l *gatedListener) deliverConnection(unmarkedContext context.Context, socket net.Conn) {
-	if l.waitForAdmission(unmarkedContext, socket) == nil {
+func (l *gatedListener) deliverConnection(unmarkedContext context.Context, socket net.Conn, isInGrace bool) {
+	if l.waitForAdmission(unmarkedContext, socket, isInGrace) == nil {
 		select {
 		case l.admitted <- socket:
 			return
@@ -73,7 +74,7 @@ func (l *gatedListener) deliverConnection(unmarkedContext context.Context, socke
 	closeSocket(socket)
 }
 
-func (l *gatedListener) waitForAdmission(unmarkedContext context.Context, socket net.Conn) error {
+func (l *gatedListener) waitForAdmission(unmarkedContext context.Context, socket net.Conn, isInGrace bool) error {
 	defer context.AfterFunc(l.ctx, func() { closeSocket(socket) })()
 	deadline := time.Now().Add(helloTimeout)
 	isMarked, err := tcp.FindInFirstInput(socket, wire.ResumeMark, deadline)
@@ -88,6 +89,8 @@ func (l *gatedListener) waitForAdmission(unmarkedContext context.Context, socket
 	ctx, gate := unmarkedContext, l.options.Gates.Unmarked
 	if isMarked {
 		ctx, gate = l.ctx, l.options.Gates.Marked
+	} else if isInGrace {
+		gate = l.options.Gates.Grace
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()

@@ -11,19 +11,23 @@ import (
 // a resume or a ban. journal/overload.md has the measurements.
 var (
 	markedPolicy   = admission.Policy{MinGroupSize: 16, MaxGroupSize: 256, TargetBacklog: 200 * time.Millisecond}
+	gracePolicy    = admission.Policy{MinGroupSize: 8, MaxGroupSize: 256, TargetBacklog: 120 * time.Millisecond}
 	unmarkedPolicy = admission.Policy{MinGroupSize: 2, MaxGroupSize: 128, TargetBacklog: 40 * time.Millisecond}
 	joinPolicy     = admission.Policy{MaxGroupSize: 64, TargetBacklog: 100 * time.Millisecond}
 )
 
 func (s *server) newGates(probe *admission.Probe) gateway.Gates {
+	waitForScheduler := func() { <-probe.Start() }
 	waitForBacklog := func() {
-		<-probe.Start()
+		waitForScheduler()
 		if current, err := s.peekRun(); err == nil {
 			current.engine.WaitForQueues()
 		}
 	}
 	return gateway.Gates{
-		Marked:   admission.NewGate(markedPolicy, waitForBacklog),
+		// The handshakes of a restart use the other cores while the engine is busy.
+		Marked:   admission.NewGate(markedPolicy, waitForScheduler),
+		Grace:    admission.NewGate(gracePolicy, waitForScheduler),
 		Unmarked: admission.NewGate(unmarkedPolicy, waitForBacklog),
 		Joins:    admission.NewGate(joinPolicy, waitForBacklog),
 	}

@@ -31,6 +31,7 @@ import (
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/engine"
 	"github.com/rollcall/rollcall/internal/gateway"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/pages"
 	"github.com/rollcall/rollcall/internal/tcp"
 	"github.com/rollcall/rollcall/internal/textfile"
@@ -126,9 +127,10 @@ func Run(ctx context.Context, options Options) error {
 	}
 	// Handshakes would take the cores from the loading. Connections are accepted meanwhile, because one
 	// that overflows the listener's queue costs its device seconds.
-	resumeMarked, resumeUnmarked := gates.Marked.Suspend(), gates.Unmarked.Suspend()
+	s.arrivals.ExtendDeadline(s.Clock.Now().Add(limits.ResumeGrace))
+	resumeMarked, resumeGrace := gates.Marked.Suspend(), gates.Grace.Suspend()
 	group.Go(func() error {
-		defer resumeUnmarked()
+		defer resumeGrace()
 		defer resumeMarked()
 		select {
 		case <-s.loaded:
