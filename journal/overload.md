@@ -118,6 +118,9 @@ I had tuned only against floods. `peak-faults` at 2503d62 had its crashed server
 
 The last row is a server whose devices are browsers, so the third gate is back. With it they were ready after 6.2 s, marked devices after 6.4 s, and 4758caf after 6.8 s.
 
+In most of these runs the engine reported a stall of over 1 s. My reading is that its mutex's holder is preempted, and waits behind the handshakes. A target of 70 ms with groups of 128 ended the stalls, but
+took 7.2 and 7.5 s instead of 6.0 and 6.0. Not kept.
+
 The mark's price is the turnover of the waiting connections, which redial every 10 s: 18% of the servers' core for about 13,000 of them.
 
 ## More threads for a late worker
