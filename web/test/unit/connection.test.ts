@@ -44,6 +44,7 @@ class VirtualClock implements Clock {
 }
 
 class ScriptedSocket extends EventTarget {
+  url = "";
   binaryType = "";
   isClosed = false;
   readonly messages: ClientMessage[] = [];
@@ -81,8 +82,9 @@ class ScriptedSocket extends EventTarget {
 function createSocketClass() {
   const sockets: ScriptedSocket[] = [];
   const WebSocket = class extends ScriptedSocket {
-    constructor() {
+    constructor(url: string) {
       super();
+      this.url = url;
       sockets.push(this);
     }
   } as unknown as new () => Socket;
@@ -253,6 +255,28 @@ test("a shed join is repeated after its hint", async () => {
   assert.deepEqual([call.getState().phase, sockets.length], ["joining", 1]);
   await clock.advance(0.2 * second);
   assert.equal(sockets.length, 2);
+});
+
+const unmarkedUrl = "wss://a.example/v1/device";
+const markedUrl = `${unmarkedUrl}?rollcall-resume`;
+
+test("a member's dials have the resume mark, even after a long retry hint", async () => {
+  const { clock, sockets, socket } = await joinCall();
+  socket.deliver({ case: "error", value: { code: ErrorCode.UNAVAILABLE, retryAfterMs: 60_000 } });
+  socket.dispatchEvent(new Event("close"));
+  await clock.advance(second);
+  assert.deepEqual([socket.url, sockets[1]?.url], [unmarkedUrl, markedUrl]);
+});
+
+test("a shed join clears the resume mark, and an unanswered join sets it", async () => {
+  const { clock, sockets, shedJoin } = await startShedJoin();
+  await shedJoin();
+  await clock.advance(60.1 * second);
+  assert.ok(sockets[1]);
+  await sockets[1].open();
+  sockets[1].dispatchEvent(new Event("close"));
+  await clock.advance(second);
+  assert.deepEqual([sockets[1].url, sockets[2]?.url], [unmarkedUrl, markedUrl]);
 });
 
 for (const order of ["before", "after"]) {
