@@ -161,7 +161,7 @@ type Engine struct {
 	membershipsOf map[string][]*membership
 	leases        lease.Table[*membership]
 	// parkedJoins are resumes of memberships that recovery may still bring back. One whose
-	// connection has closed stays, void, because its keep-alives still count.
+	// connection has closed stays, void, because its keep-alives still count. So does a session's refusedJoin.
 	parkedJoins map[event.MembershipID]*joinRequest
 	// reportedDepartures is nil once recovery is over.
 	reportedDepartures   map[departure]bool

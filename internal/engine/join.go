@@ -77,6 +77,7 @@ func (e *Engine) startJoin(request *joinRequest) {
 			e.parkJoin(request)
 		} else {
 			e.failJoin(request, err)
+			e.retainRefusedJoin(request)
 		}
 		return
 	}
@@ -241,11 +242,21 @@ func (e *Engine) failJoin(request *joinRequest, cause error) {
 	request.session.send(&pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: reply}})
 }
 
-func (e *Engine) cancelJoin(s *session) {
-	if s.join != nil && e.parkedJoins[s.join.id] == s.join {
-		delete(e.parkedJoins, s.join.id)
+// retainRefusedJoin lets request count as a keep-alive if recovery brings its membership back. P6: a device
+// that got no snapshot before a crash repeats its Join without is_resume.
+func (e *Engine) retainRefusedJoin(request *joinRequest) {
+	if parked := e.parkedJoins[request.id]; parked == nil || parked.isVoid() {
+		e.parkedJoins[request.id], request.session.refusedJoin = request, request
 	}
-	s.join = nil
+}
+
+func (e *Engine) cancelJoin(s *session) {
+	for _, request := range [...]*joinRequest{s.join, s.refusedJoin} {
+		if request != nil && e.parkedJoins[request.id] == request {
+			delete(e.parkedJoins, request.id)
+		}
+	}
+	s.join, s.refusedJoin = nil, nil
 }
 
 func newMemberEvent(sender, userID string, membership pb.RoomMembership, reason string) *pb.Event {

@@ -32,6 +32,8 @@ type session struct {
 	membership *membership
 	// join is the request that has not been answered with a snapshot or an error yet.
 	join *joinRequest
+	// refusedJoin is the last Join, if the server refused it because it was not ready.
+	refusedJoin *joinRequest
 	// keepAliveAt is a lower bound of when the device last wrote a keep-alive or a join.
 	keepAliveAt clock.Time
 	// isSubscribed is set while the connection is in its room's subscribers.

@@ -284,3 +284,46 @@ func TestOnlyARepeatedJoinMayHaveAMembershipAfterTheCatchUp(t *testing.T) {
 		}
 	})
 }
+
+// A device that got no snapshot before the crash repeats its Join without is_resume.
+func TestJoinThatPrecedesTheRecoveryOfItsMembershipCountsAsAKeepAlive(t *testing.T) {
+	for _, isResume := range []bool{true, false} {
+		runFederation(t, abc, func(f *testFederation) {
+			roomID, devices := f.startCall(abc)
+			a := f.servers["a"]
+			backup := a.copyDisk()
+			device := a.join("late", roomID)
+			time.Sleep(time.Second)
+			a.crash()
+			a.disk = backup
+			a.start()
+			devices[0].connect(true)
+			device.connect(isResume)
+			device.stopKeepAlives()
+			device.session.Close()
+			time.Sleep(14 * time.Second)
+			f.expectRoster(roomID, abc, "@late:a", "@u:a", "@u:b", "@u:c")
+			time.Sleep(16 * time.Second)
+			f.expectRoster(roomID, abc, "@u:a", "@u:b", "@u:c")
+		})
+	}
+}
+
+func TestUnreadyServerKeepsOneRefusedJoinForEachSession(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID, _ := f.startCall(abc)
+		a := f.servers["a"]
+		a.crash()
+		a.start()
+		device := a.join("joiner", roomID)
+		for index := range 5 {
+			device.publicKey = append([]byte{byte(index)}, device.publicKey[1:]...)
+			device.send(device.newJoin(false))
+		}
+		a.engine.mu.Lock()
+		defer a.engine.mu.Unlock()
+		if count := len(a.engine.parkedJoins); count != 1 {
+			t.Errorf("parkedJoins has %d requests, expected 1", count)
+		}
+	})
+}
