@@ -334,3 +334,33 @@ the restarted server, which accepts freely, did worse.
 
 The changed tests of `admission`, of old keep-alives, of shared pushes and of late receipts are as strict as before, except that a gate now admits its first group by design. Of 23 mutations of
 the reviewed code, 18 were caught. Four more now are: a gate's order, the halving of a partial group, the handshake's timeout, and the keep-alives' part of the backlog. No test fails without the probe's `Gosched`.
+
+## Eighth review: the resume mark
+
+By a model that wrote none of 6a1c0a1, 58501e7, b67454d, 117b0f0 and 86a7984. It found no race, leak, shutdown hang or busy loop in them. Its own fix has had no review.
+
+| Check | Result |
+| --- | --- |
+| `TestConnectionAtAClosedGateTimesOut` | **Weaker than the test that it replaced.** It passed without any gate, because the HTTP server closes a silent connection after the same 10 s. It now sends a request. |
+| That test, and new ones for the choice of a gate, shutdown and the TypeScript SDK's mark | 9 of 9 mutations caught |
+| A real server with a limit of 100 connections, given 150 silent and 1,000 abandoned ones | About 1% of a core while full; 24 descriptors before and after; shutdown in 55 ms. Silent connections delay a health check until they time out. |
+| Health checks over HTTP/1.1 and HTTP/2; the Chromium tests | Passed |
+| 14 fuzz targets whose decoder or message changed since 4758caf, 10 minutes each on 1f57360 | No finding. They shared six busy cores: 9,500 (the mirror) to 2.3 million inputs each. |
+
+From reading only: after a stall, a connection can be accepted before the engine has noticed the stall. Without the mark it then waits at the Unmarked gate, not at Grace.
+
+### `faults-admission` on real processes
+
+All at nice 19, beside benchmarks. The servers used under one core in all, so the scenario does not test overload.
+
+| Code | Seed | Longest lag of the generator | Result |
+| --- | --- | --- | --- |
+| 1f57360 | 93301 | 0.9 s | No violation |
+| | 93302 | 2.1 s | **One `wrongful_leave` (P6)** |
+| | 93302, to reproduce it | 0.5 s | No violation |
+| With the fix below | 93301, 93302 | 1.3 s, 1.4 s | No violation |
+
+A rolled-back server started at 59.5 s. The device sent its last keep-alive at 60.7 s, about 0.2 s before the mirrors' replay ended, and was removed when the grace period ended, at 66.1 s.
+
+One defect gives that result in an engine test. A device without a snapshot repeats a plain `Join`. The unready server refused and forgot it, and then recovered the membership with an overdue lease. Each session's last refused
+join now counts as a keep-alive, as a parked resume does. **That the real run had this cause is inferred**: it kept no history of the device, and the seed also passed without the fix.
