@@ -2,12 +2,13 @@ package engine
 
 import (
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rollcall/rollcall/internal/wire"
 )
 
 // Field numbers of device.proto. Snapshots and deltas are assembled from encoded fields, so that a
 // joiner costs no encoding for each member, and a keep-alive one allocation.
 const (
-	serverFrameMessagesField   protowire.Number = 2
 	serverMessageSnapshotField protowire.Number = 3
 	serverMessageDeltaField    protowire.Number = 4
 	snapshotConfirmationsField protowire.Number = 2
@@ -57,7 +58,7 @@ func (r *room) encodeSnapshot() []byte {
 // beginServerMessage returns a ServerFrame of one message, which lacks the bodySize bytes of its body.
 func beginServerMessage(bodyField protowire.Number, bodySize int) []byte {
 	messageSize := protowire.SizeTag(bodyField) + protowire.SizeBytes(bodySize)
-	frame := make([]byte, 0, protowire.SizeTag(serverFrameMessagesField)+protowire.SizeBytes(messageSize))
-	frame = protowire.AppendVarint(protowire.AppendTag(frame, serverFrameMessagesField, protowire.BytesType), uint64(messageSize))
+	frame := make([]byte, 0, protowire.SizeTag(wire.MessagesField)+protowire.SizeBytes(messageSize))
+	frame = protowire.AppendVarint(protowire.AppendTag(frame, wire.MessagesField, protowire.BytesType), uint64(messageSize))
 	return protowire.AppendVarint(protowire.AppendTag(frame, bodyField, protowire.BytesType), uint64(bodySize))
 }

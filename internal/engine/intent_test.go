@@ -35,12 +35,7 @@ func TestStalePowerLevelsAuthorizeNoBan(t *testing.T) {
 	} {
 		runFederation(t, abm, func(f *testFederation) {
 			a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
-			roomID, _ := f.startCall(abm)
-			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 60))
-			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:b", 100))
-			time.Sleep(time.Second)
-			f.muteServer("m")
-			f.cut("a", "b")
+			roomID := f.startPartitionedCall(60)
 			must(b.engine.SetPowerLevel(ctx, roomID, "@u:b", test.attached.userID, test.attached.level))
 			levels := a.findEventOfReceipt(roomID, must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", test.concurrent.userID, test.concurrent.level)))
 			ban := f.signUnattachable(roomID, newBan("@u:m", "@target:b"))
@@ -59,12 +54,7 @@ func TestStalePowerLevelsAuthorizeNoBan(t *testing.T) {
 func TestConcurrentKickDoesNotUnbanAModerator(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
-		roomID, _ := f.startCall(abm)
-		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
-		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:b", 100))
-		time.Sleep(time.Second)
-		f.muteServer("m")
-		f.cut("a", "b")
+		roomID := f.startPartitionedCall(50)
 		must(b.engine.ChangeMember(ctx, roomID, "@u:b", "@u:m", ActionBan, ""))
 		kick := a.findEventOfReceipt(roomID, must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", ActionLeave, "")))
 		join := f.signUnattachable(roomID, newMemberEvent("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
@@ -184,4 +174,16 @@ func TestProofResultIsIndependentOfOtherProofs(t *testing.T) {
 			}
 		})
 	}
+}
+
+// startPartitionedCall gives @u:m moderatorLevel and @u:b 100, and then mutes m and cuts a from b.
+func (f *testFederation) startPartitionedCall(moderatorLevel int64) string {
+	a, ctx := f.servers["a"], context.Background()
+	roomID, _ := f.startCall(abm)
+	must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", moderatorLevel))
+	must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:b", 100))
+	time.Sleep(time.Second)
+	f.muteServer("m")
+	f.cut("a", "b")
+	return roomID
 }

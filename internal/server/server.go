@@ -126,7 +126,8 @@ func Run(ctx context.Context, options Options) error {
 		sockets.SetOverflowHandler(s.arrivals.RecordOverflow)
 	}
 	// Handshakes would take the cores from the loading. Connections are accepted meanwhile, because one
-	// that overflows the listener's queue costs its device seconds.
+	// that overflows the listener's queue costs its device seconds. The deadline sends unmarked ones to gates.Grace
+	// before the engine has started its grace period.
 	s.arrivals.ExtendDeadline(s.Clock.Now().Add(limits.ResumeGrace))
 	resumeMarked, resumeGrace := gates.Marked.Suspend(), gates.Grace.Suspend()
 	group.Go(func() error {
