@@ -201,6 +201,8 @@ func (*discardingFile) WritePage(uint32, *Page) {}
 
 func TestEvictedArrayKeepsATenthOfAPercentInMemory(t *testing.T) {
 	const pageCount = 100_000
+	// The heap includes the runtime's threads, about 5 KB each, and a collection can start one for each processor.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	readHeapSize := func() int {
 		var stats runtime.MemStats
 		runtime.GC()
