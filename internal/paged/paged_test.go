@@ -206,6 +206,7 @@ func TestEvictedArrayKeepsATenthOfAPercentInMemory(t *testing.T) {
 	readHeapSize := func() int {
 		var stats runtime.MemStats
 		runtime.GC()
+		runtime.GC() // The second collection empties every sync.Pool, whose content would inflate initialSize.
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc)
 	}
