@@ -265,7 +265,7 @@ func TestStartDoesNotWaitForASlowLoad(t *testing.T) {
 		defer loaded.Close()
 		file := (&testServer{engine: loaded}).usePausingPageFile()
 		h, head := newControlHistory()
-		for index := range maxSmallRoomSize/(100<<10) + 1 {
+		for index := range largePowerLevelsCount {
 			head = h.appendEvent(newLargePowerLevels("@creator:a", index), head)
 		}
 		h.storeEvents(opened)

@@ -5,8 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -171,30 +169,31 @@ func (e *Engine) JoinRoom(ctx context.Context, roomID, userID string) (*pb.Recei
 // MemberAction is a change of a user's relation to a room.
 type MemberAction struct {
 	result pb.RoomMembership
+	// intent distinguishes a kick from an unban, which has the same content. A user's own leave has none.
 	intent pb.Intent
-	// A kick and an unban have the same content, so each checks that it is not taken for the other.
-	needsBan, refusesBan bool
 }
 
 // The member actions.
 var (
 	ActionInvite = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_INVITE}
-	ActionLeave  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, refusesBan: true}
+	ActionLeave  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, intent: pb.Intent_INTENT_KICK}
 	ActionBan    = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_BAN}
-	ActionUnban  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, intent: pb.Intent_INTENT_UNBAN, needsBan: true}
+	ActionUnban  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, intent: pb.Intent_INTENT_UNBAN}
 )
 
 // ChangeMember applies action to targetID on behalf of userID.
 func (e *Engine) ChangeMember(ctx context.Context, roomID, userID, targetID string, action MemberAction, reason string) (*pb.Receipt, error) {
 	return e.commitControl(ctx, roomID, userID, func(r *room) (*pb.Event, error) {
 		switch isBanned := r.control.GetMembership(targetID) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
-		case action.needsBan && !isBanned:
+		case action == ActionUnban && !isBanned:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %.80q is not banned", targetID)
-		case action.refusesBan && isBanned:
+		case action == ActionLeave && isBanned:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %s is banned already", targetID)
 		}
 		body := newMemberEvent(userID, targetID, action.result, reason)
-		body.Intent = action.intent
+		if targetID != userID {
+			body.Intent = action.intent
+		}
 		return body, nil
 	})
 }
@@ -216,22 +215,7 @@ func (e *Engine) SetJoinRule(ctx context.Context, roomID, userID string, joinRul
 // SetPowerLevel changes the level of targetID.
 func (e *Engine) SetPowerLevel(ctx context.Context, roomID, userID, targetID string, level int64) (*pb.Receipt, error) {
 	return e.commitControl(ctx, roomID, userID, func(r *room) (*pb.Event, error) {
-		levels := &pb.PowerLevels{Users: make(map[string]int64)}
-		proto.Merge(levels, r.control.GetPowerLevels())
-		previousLevel, isListed := levels.Users[targetID]
-		if !isListed {
-			previousLevel = levels.GetUsersDefault()
-		}
-		body := &pb.Event{Content: &pb.Event_PowerLevels{PowerLevels: levels}}
-		if level > previousLevel {
-			body.Intent, body.IntentUserId = pb.Intent_INTENT_PROMOTE, []byte(targetID)
-		} else if level < previousLevel {
-			body.Intent, body.IntentUserId = pb.Intent_INTENT_DEMOTE, []byte(targetID)
-		}
-		if levels.Users[targetID] = level; level == levels.GetUsersDefault() {
-			delete(levels.Users, targetID)
-		}
-		return body, newInvalidArgumentError(event.ValidateUserID(targetID))
+		return r.control.BuildLevelChange(targetID, level), newInvalidArgumentError(event.ValidateUserID(targetID))
 	})
 }
 

@@ -24,6 +24,12 @@ func (d *testDevice) expectValidKey(phase string) {
 	}
 }
 
+func newLeave(sender, target string, intent pb.Intent) *pb.Event {
+	body := newMemberEvent(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "")
+	body.Intent = intent
+	return body
+}
+
 func newBan(sender, target string) *pb.Event {
 	return newMemberEvent(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
 }
@@ -46,7 +52,7 @@ func TestBanAppliesWithoutBeingCachedOrStored(t *testing.T) {
 			parent := f.servers["m"].newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0]
 			gapLength := int(writer.sequence)
 			ban := writer.signEvent(newBan("@owner:a", "@u:m"), parent.ID)
-			unban := writer.signEvent(newMemberEvent("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, ""), ban.ID)
+			unban := writer.signEvent(newLeave("@owner:a", "@u:m", pb.Intent_INTENT_UNBAN), ban.ID)
 			must(0, f.injectEvents("a", "b", roomID, ban, ban))
 			f.expectRoster(roomID, abm[1:2], "@u:b")
 			time.Sleep(lockoutDelay)
@@ -346,6 +352,11 @@ func TestUnattachedBanEndsItsTargetsAccessToTheRoom(t *testing.T) {
 func newPromotion(sender, userID string) *pb.Event {
 	levels := &pb.PowerLevels{Users: map[string]int64{userID: 50}}
 	return &pb.Event{Sender: sender, Intent: pb.Intent_INTENT_PROMOTE, IntentUserId: []byte(userID), Content: &pb.Event_PowerLevels{PowerLevels: levels}}
+}
+
+// newDemotion returns power levels without userID, who was the only listed user.
+func newDemotion(sender, userID string) *pb.Event {
+	return &pb.Event{Sender: sender, Intent: pb.Intent_INTENT_DEMOTE, IntentUserId: []byte(userID), Content: &pb.Event_PowerLevels{PowerLevels: &pb.PowerLevels{}}}
 }
 
 func TestPeersRemovalOfOwnDevicesIsNotKept(t *testing.T) {

@@ -27,24 +27,32 @@ func newDistinctRemoval(sender string, index int) *pb.Event {
 	return &pb.Event{Sender: sender, Content: &pb.Event_CallRemoval{CallRemoval: removal}}
 }
 
+// largePowerLevelsCount results of newLargePowerLevels have 6.7 MB together.
+const largePowerLevelsCount = 250
+
+// newLargePowerLevels promotes one more user than the result for the previous index.
 func newLargePowerLevels(sender string, index int) *pb.Event {
-	levels := &pb.PowerLevels{Users: map[string]int64{}}
-	for i := range 500 {
-		levels.Users[fmt.Sprintf("@%s%d:a", strings.Repeat("u", 200), i)] = int64(index)
+	formatUserID := func(index int) string { return fmt.Sprintf("@%s%d:a", strings.Repeat("u", 200), index) }
+	body := newPromotion(sender, formatUserID(index))
+	for earlier := range index {
+		body.GetPowerLevels().Users[formatUserID(earlier)] = 50
 	}
-	return &pb.Event{Sender: sender, Content: &pb.Event_PowerLevels{PowerLevels: levels}}
+	return body
 }
 
 func TestContentsOfAttachedEventsLeaveMemory(t *testing.T) {
-	const eventCount, sizeLimit = 50, 1 << 20 // The events have 5 to 8 MB.
-	for name, newBody := range map[string]func(string, int) *pb.Event{"removals": newDistinctRemoval, "power levels": newLargePowerLevels} {
+	const sizeLimit = 1 << 20 // The events have 6 to 8 MB.
+	for name, test := range map[string]struct {
+		newBody    func(string, int) *pb.Event
+		eventCount int
+	}{"removals": {newDistinctRemoval, 50}, "power levels": {newLargePowerLevels, largePowerLevelsCount}} {
 		t.Run(name, func(t *testing.T) {
 			runFederation(t, abc[:2], func(f *testFederation) {
 				roomID, _ := f.startCall(abc[:2])
 				f.muteServer("a")
 				b, writer := f.servers["b"], f.servers["a"].newForger(roomID)
-				for index := range eventCount {
-					signed := writer.signEvent(newBody("@owner:a", index), b.listHeads(roomID)...)
+				for index := range test.eventCount {
+					signed := writer.signEvent(test.newBody("@owner:a", index), b.listHeads(roomID)...)
 					if must(0, f.injectEvents("a", "b", roomID, signed)); b.listHeads(roomID)[0] != signed.ID {
 						t.Errorf("event %d was not accepted", index)
 					}

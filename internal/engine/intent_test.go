@@ -51,6 +51,54 @@ func TestStalePowerLevelsAuthorizeNoBan(t *testing.T) {
 	}
 }
 
+// A moderator demotes itself on server c only, where its former equal then bans it. Server b can attach neither event.
+func TestAcknowledgedBanWaitsForNoLevelChange(t *testing.T) {
+	for name, modify := range map[string]func(*pb.Event){
+		"valid":           func(*pb.Event) {},
+		"no intent":       func(body *pb.Event) { body.Intent, body.IntentUserId = pb.Intent_INTENT_UNSPECIFIED, nil },
+		"wrong direction": func(body *pb.Event) { body.Intent = pb.Intent_INTENT_PROMOTE },
+		"another user": func(body *pb.Event) {
+			body.IntentUserId, body.GetPowerLevels().Users["@other:m"] = []byte("@other:m"), -1
+		},
+	} {
+		runFederation(t, authorityServerNames, func(f *testFederation) {
+			c, ctx := f.servers["c"], context.Background()
+			roomID, _ := f.startCall(authorityServerNames)
+			for _, userID := range []string{"@u:c", "@u:m"} {
+				must(f.servers["a"].engine.SetPowerLevel(ctx, roomID, "@owner:a", userID, 50))
+			}
+			time.Sleep(time.Second)
+			f.muteServer("m")
+			f.cut("a", "b")
+			f.blockFetches("b", "c")
+			body := inspectRoom(c, roomID, func(r *room) *pb.Event { return r.control.BuildLevelChange("@u:m", 0) })
+			body.Sender = "@u:m"
+			modify(body)
+			must(0, f.injectEvents("m", "c", roomID, f.servers["m"].newForger(roomID).signEvent(body, c.listHeads(roomID)...)))
+			_, err := c.engine.ChangeMember(ctx, roomID, "@u:c", "@u:m", ActionBan, "")
+			time.Sleep(time.Second)
+			if isExcluded, expected := f.servers["b"].isExcluded(roomID, "@u:m"), name == "valid"; (err == nil) != expected || isExcluded != expected {
+				t.Errorf("%s: the ban returned %v and isExcluded is %t on server b, expected success and isExcluded to be %t", name, err, isExcluded, expected)
+			}
+		})
+	}
+}
+
+func TestUnattachedLeaveKicksOnlyWithThatIntent(t *testing.T) {
+	for intent := range pb.Intent(len(pb.Intent_name) + 1) {
+		runFederation(t, abc, func(f *testFederation) {
+			roomID, _ := f.startCall(abc)
+			must(0, f.injectEvents("a", "b", roomID, f.signUnattachable(roomID, newLeave("@owner:a", "@u:c", intent))))
+			time.Sleep(2 * time.Second)
+			expected := []string{"@u:a", "@u:b", "@u:c"}
+			if intent == pb.Intent_INTENT_KICK {
+				expected = expected[:2]
+			}
+			f.expectRoster(roomID, abc, expected...)
+		})
+	}
+}
+
 func TestConcurrentKickDoesNotUnbanAModerator(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()

@@ -12,10 +12,7 @@ import (
 
 // prepareExclusion completes body while a task is suspended, or reports that it must wait.
 func (g *controlGraph) prepareExclusion(body *pb.Event) bool {
-	member := body.GetMember()
-	mayUnban := member.GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE &&
-		(g.hasWaitingExclusion(member.UserId) || g.GetMembership(member.UserId) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
-	if mayUnban || g.hasWaitingExclusion(body.Sender) || dependsOnEvent(body, g.tasks.localBody) || g.waiting.getSize(body.Origin) >= maxPendingSize {
+	if g.mayUnban(body.GetMember()) || g.hasWaitingExclusion(body.Sender) || dependsOnEvent(body, g.tasks.localBody) || g.waiting.getSize(body.Origin) >= maxPendingSize {
 		return false
 	}
 	chain := g.tasks.localExclusions
@@ -29,6 +26,14 @@ func (g *controlGraph) prepareExclusion(body *pb.Event) bool {
 	last := chain[len(chain)-1]
 	body.ControlParents, body.CreatedAtMs = [][]byte{slices.Clone(last.ID[:])}, max(body.CreatedAtMs, last.Body.CreatedAtMs+1)
 	return true
+}
+
+// mayUnban reports whether member, which may be nil, is a kick whose target could be banned at its parent. That
+// includes a ban in the chain that no longer applies. PrepareAtHead checks the attached part of the chain.
+func (g *controlGraph) mayUnban(member *pb.RoomMember) bool {
+	isOfTarget := func(earlier *event.Event) bool { return earlier.Body.GetMember().GetUserId() == member.UserId }
+	return member.GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && (g.hasWaitingExclusion(member.UserId) ||
+		g.GetMembership(member.UserId) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN || slices.ContainsFunc(g.tasks.localExclusions, isOfTarget))
 }
 
 // dependsOnEvent reports whether an exclusion has to descend from earlier, which may be nil.
@@ -53,10 +58,14 @@ func (g *controlGraph) appendLocalExclusion(added *event.Event) {
 
 // attachLocalExclusions ends each task. The chain can grow whenever the task is suspended.
 func (g *controlGraph) attachLocalExclusions() {
-	for tasks := g.tasks; len(tasks.localExclusions) > 0; {
-		next := tasks.localExclusions[0]
-		g.attach(next, g.waiting.findEvent(next.ID))
-		tasks.localExclusions[0], tasks.localExclusions = nil, tasks.localExclusions[1:]
-		g.releaseEmptyWaitingSet()
+	for len(g.tasks.localExclusions) > 0 {
+		g.attachNextLocalExclusion()
 	}
+}
+
+func (g *controlGraph) attachNextLocalExclusion() {
+	tasks, next := g.tasks, g.tasks.localExclusions[0]
+	g.attach(next, g.waiting.findEvent(next.ID))
+	tasks.localExclusions[0], tasks.localExclusions, tasks.chainParent = nil, tasks.localExclusions[1:], next.ID
+	g.releaseEmptyWaitingSet()
 }

@@ -132,11 +132,47 @@ func TestLocalExclusionsDuringATaskKeepTheirOrderAndSurviveACrash(t *testing.T) 
 	}
 }
 
+// The first ban of the chain stops applying during the task, because a peer's event bans its sender. It stays valid at
+// its parents, so the auth rules would reject a kick of its target that extended the chain.
+func TestKickDoesNotExtendAChainThatBansItsTarget(t *testing.T) {
+	for _, isBanAttached := range []bool{false, true} {
+		runFederation(t, []string{"a", "m"}, func(f *testFederation) {
+			a, ctx := f.servers["a"], context.Background()
+			roomID, _ := f.startCall([]string{"a", "m"})
+			must(a.engine.JoinRoom(ctx, roomID, "@target:a"))
+			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:a", 50))
+			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 100))
+			f.muteServer("m")
+			concurrent := f.servers["m"].newForger(roomID).signEvent(newBan("@u:m", "@u:a"), a.listHeads(roomID)...)
+			release := a.suspendGraph(roomID)
+			must(a.engine.ChangeMember(ctx, roomID, "@u:a", "@target:a", ActionBan, ""))
+			must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@other:a", ActionBan, ""))
+			inspectRoom(a, roomID, func(r *room) bool { // These are steps of the task.
+				g, yield := r.control, r.control.Yield
+				g.Yield = nil
+				if must(g.Add(concurrent)); isBanAttached {
+					g.attachNextLocalExclusion()
+				}
+				g.Yield = yield
+				g.exclusions.scheduleReviews()
+				return true
+			})
+			if time.Sleep(time.Second); a.isExcluded(roomID, "@target:a") {
+				t.Fatal("the ban still applies, expected it to end")
+			}
+			go func() { time.Sleep(time.Second); release() }()
+			must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@target:a", ActionLeave, ""))
+			time.Sleep(3 * time.Second)
+			a.expectMembership(roomID, "@target:a", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
+		})
+	}
+}
+
 // The earlier event is acknowledged, but the resolved state lacks it while its own task is suspended.
 func TestLocalExclusionFollowsTheLocalEventThatItDependsOn(t *testing.T) {
 	setControlQuota(t, 8192)
 	for name, earlier := range map[string]*pb.Event{
-		"demotion": newPromotion("@owner:a", "@other:a"),
+		"demotion": newDemotion("@owner:a", "@u:a"),
 		"leave":    newMemberEvent("@u:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, ""),
 	} {
 		runFederation(t, []string{"a", "m"}, func(f *testFederation) {
@@ -167,7 +203,7 @@ func TestOnlyABanIsSignedAtAHeadWithoutTheTargetsJoin(t *testing.T) {
 			writer, parents := f.servers["m"].newForger(roomID), a.listHeads(roomID)
 			must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:a", 60))
 			if wasKicked {
-				kick := writer.signEvent(newMemberEvent("@u:m", "@target:m", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, ""), parents...)
+				kick := writer.signEvent(newLeave("@u:m", "@target:m", pb.Intent_INTENT_KICK), parents...)
 				must(0, f.injectEvents("m", "a", roomID, kick))
 				parents[0] = kick.ID
 			}

@@ -77,7 +77,10 @@ func (s *authoritySchedule) listControlEvents() []*event.Event {
 // injectNoise has server m send server b real events in any order, and real and forged ones with false proofs.
 func (s *authoritySchedule) injectNoise() {
 	history := s.listControlEvents()
-	forged := []*event.Event{s.signUnattachable(s.roomID, newBan("@u:m", "@u:b")), s.signUnattachable(s.roomID, newPromotion("@u:m", "@u:m"))}
+	forged := []*event.Event{
+		s.signUnattachable(s.roomID, newBan("@u:m", "@u:b")), s.signUnattachable(s.roomID, newPromotion("@u:m", "@u:m")),
+		s.signUnattachable(s.roomID, newLeave("@owner:a", "@u:b", pb.Intent_INTENT_UNSPECIFIED)),
+	}
 	drawEvent := func() *event.Event { return drawElement(s.random, drawElement(s.random, history, forged)...) }
 	var links []*pb.ProofLink
 	for range 8 {

@@ -90,9 +90,7 @@ func TestBannedModeratorCannotBeInvitedByTheUnbanOfAnotherUser(t *testing.T) {
 			roomID, _ := f.startCall(abm)
 			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
 			must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", ActionBan, ""))
-			body := newMemberEvent("@owner:a", unbannedID, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "")
-			body.Intent = pb.Intent_INTENT_UNBAN
-			unban := f.signUnattachable(roomID, body)
+			unban := f.signUnattachable(roomID, newLeave("@owner:a", unbannedID, pb.Intent_INTENT_UNBAN))
 			invite := f.signUnattachable(roomID, newMemberEvent("@u:b", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""))
 			join := f.signUnattachable(roomID, newMemberEvent("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 			ban := f.signUnattachable(roomID, newBan("@u:m", "@target:b"))

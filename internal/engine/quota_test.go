@@ -195,13 +195,12 @@ func TestModeratorsCannotUseUpTheReserveForModeration(t *testing.T) {
 			return commitEvent(newMemberEvent(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, ""))
 		}
 		var moderators []string
-		levels := &pb.PowerLevels{Users: make(map[string]int64)}
 		for index := range 8 {
 			userID := fmt.Sprintf("@moderator%d:a", index)
-			moderators, levels.Users[userID] = append(moderators, userID), 50
+			moderators = append(moderators, userID)
 			must(0, commitEvent(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
+			must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", userID, 50))
 		}
-		must(0, commitEvent(&pb.Event{Sender: "@owner:a", Content: &pb.Event_PowerLevels{PowerLevels: levels}}))
 
 		var actual []int
 		for _, moderator := range moderators {

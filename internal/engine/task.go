@@ -50,7 +50,7 @@ type graphTasks struct {
 	reservation *busyError
 	// localBody is the local event for which the task started, until it is attached.
 	localBody *pb.Event
-	// localExclusions is the unattached part of a chain of local events that began at chainParent.
+	// localExclusions is the unattached part of a chain of local events. chainParent is the parent of that part.
 	localExclusions []*event.Event
 	chainParent     event.ID
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// RoomVersion is the version of the auth rules that this code implements.
-	RoomVersion = 1
+	// RoomVersion is the version of the auth rules of a new room. Every earlier version stays valid.
+	RoomVersion = 2
 	// PublicKeySize is the size of a membership's X25519 public key.
 	PublicKeySize = 32
 	// maxSequence keeps arithmetic on sequence numbers from overflowing.
@@ -63,10 +63,7 @@ func validateParents(body *pb.Event) error {
 func ValidateContent(body *pb.Event) error {
 	switch content := body.Content.(type) {
 	case *pb.Event_Create:
-		if content.Create.RoomVersion != RoomVersion {
-			return fmt.Errorf("room_version is %d, expected %d", content.Create.RoomVersion, RoomVersion)
-		}
-		return nil
+		return checkRange("room_version", content.Create.RoomVersion, RoomVersion)
 	case *pb.Event_PowerLevels:
 		return validatePowerLevels(content.PowerLevels)
 	case *pb.Event_JoinRules:
@@ -136,7 +133,7 @@ func checkLimit(field string, size, limit int) error {
 	return nil
 }
 
-func checkRange[Enum ~int32](field string, value, last Enum) error {
+func checkRange[Enum ~int32 | ~uint32](field string, value, last Enum) error {
 	if value < 1 || value > last {
 		return fmt.Errorf("%s is %d, expected 1 to %d", field, value, last)
 	}

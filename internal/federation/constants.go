@@ -8,7 +8,7 @@ import (
 )
 
 // protocolName is the ALPN name. An incompatible change of the protocol gets a new one.
-const protocolName = "rollcall-federation/3"
+const protocolName = "rollcall-federation/4"
 
 // Timers.
 const (

@@ -24,7 +24,14 @@ func selectAuthKeys(checked *action, sender, key keyIndex) [len(authEvents{})]ke
 // events. It sets checked.followsCreate.
 func (g *Graph) authorizeAt(checked *action, parents []nodeIndex, state stateSet) (authEvents, error) {
 	checked.followsCreate = isCreateOnly(parents)
-	var auth authEvents
+	auth := g.findAuthEvents(checked, state)
+	if err := g.checkRules(checked, auth); err != nil {
+		return auth, err
+	}
+	return auth, g.checkIntent(checked, auth)
+}
+
+func (g *Graph) findAuthEvents(checked *action, state stateSet) (auth authEvents) {
 	for role, key := range selectAuthKeys(checked, g.findKey(checked.sender), g.findKey(checked.keyName)) {
 		if state == g.current {
 			auth[role] = g.keys.At(key).current
@@ -32,7 +39,7 @@ func (g *Graph) authorizeAt(checked *action, parents []nodeIndex, state stateSet
 			auth[role] = g.lookup(state, key)
 		}
 	}
-	return auth, g.checkRules(checked, auth)
+	return auth
 }
 
 func isCreateOnly(parents []nodeIndex) bool { return len(parents) > 0 && slices.Max(parents) == noNode }

@@ -3,9 +3,12 @@ package room
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// These rules hold in every room version. Version 1 has no others, so the events need no intent.
 func TestAuthRules(t *testing.T) {
 	type users = map[string]int64
 	type events = []*pb.Event
@@ -20,7 +23,7 @@ func TestAuthRules(t *testing.T) {
 
 	for _, test := range []struct {
 		name string
-		// events are sent in order after newFixture. Only the last may be refused.
+		// events are sent in order after newFixture.
 		events        events
 		expectedError string
 	}{
@@ -80,18 +83,23 @@ func TestAuthRules(t *testing.T) {
 		{"remove an equal's device", events{promoteMember(), removeDevices(moderator, member, 1)}, "not above"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			f := newFixture(t)
-			last := len(test.events) - 1
-			for _, body := range test.events[:last] {
-				f.send(body)
-			}
-			expectError(t, f.Authorize(test.events[last]), test.expectedError)
-			result := f.addEvent(f.buildEvent(test.events[last], f.GetHeads()...))
-			expectError(t, result.Rejection, test.expectedError)
-			if (len(result.Changes) == 1) != (test.expectedError == "") {
-				t.Fatalf("changes are %v with rejection %v", result.Changes, result.Rejection)
-			}
+			newFixtureOfVersion(t, 1).expectLastOutcome(test.events, test.expectedError)
 		})
+	}
+}
+
+// expectLastOutcome sends bodies in order. Only the last may be refused.
+func (f *fixture) expectLastOutcome(bodies []*pb.Event, expectedError string) {
+	f.t.Helper()
+	last := len(bodies) - 1
+	for _, body := range bodies[:last] {
+		f.send(proto.CloneOf(body))
+	}
+	expectError(f.t, f.Authorize(bodies[last]), expectedError)
+	result := f.addEvent(f.buildEvent(proto.CloneOf(bodies[last]), f.GetHeads()...))
+	expectError(f.t, result.Rejection, expectedError)
+	if (len(result.Changes) == 1) != (expectedError == "") {
+		f.t.Fatalf("changes are %v with rejection %v", result.Changes, result.Rejection)
 	}
 }
 

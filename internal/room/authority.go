@@ -37,7 +37,7 @@ func (g *Graph) ListAuthEvents(listed *event.Event) [][]byte {
 	if index, isPresent := g.findNode(listed.ID); isPresent {
 		auth = g.nodes.At(index).auth
 	} else {
-		auth, _ = g.authorizeAt(&described, nil, g.current)
+		auth = g.findAuthEvents(&described, g.current)
 	}
 	named := [AuthRoleCount]nodeIndex{RoleSenderMembership: auth[authSender], RoleTargetMembership: auth[authTarget]}
 	if described.membership == membershipJoin && g.readJoinRule(auth[authJoinRules]) == pb.JoinRule_JOIN_RULE_PUBLIC {
@@ -67,7 +67,7 @@ func needsRank(body *pb.Event) bool {
 // by authority. It ignores an element of authority that does not state the effect of its role.
 func (g *Graph) PermitsEvent(body *pb.Event, authority Authority) bool {
 	checked := describeBody(body)
-	if g.nodes.Len() == 0 || checked.kind == kindCreate {
+	if g.nodes.Len() == 0 || checked.kind == kindCreate || g.lacksLeaveIntent(&checked) {
 		return false
 	}
 	state := g.overlayState(&checked, authority)
@@ -84,10 +84,10 @@ func (g *Graph) PermitsEvent(body *pb.Event, authority Authority) bool {
 
 // PermitsExclusion is PermitsEvent for the effect of a ban, kick or removal on the call.
 func (g *Graph) PermitsExclusion(body *pb.Event, authority Authority) bool {
-	if g.nodes.Len() == 0 {
+	checked := describeBody(body)
+	if g.nodes.Len() == 0 || g.lacksLeaveIntent(&checked) {
 		return false
 	}
-	checked := describeBody(body)
 	state := g.overlayState(&checked, authority)
 	state.targetMembership = membershipNone
 	return state.checkAction(&checked) == nil

@@ -2,7 +2,6 @@ package room
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"testing"
 
@@ -20,11 +19,9 @@ func TestLevelChangeIndexAgreesWithALinearSearch(t *testing.T) {
 	}
 	indexes := []nodeIndex{f.keys.At(powerLevelsKey).current}
 	for range 300 {
-		parent, userID, levels := indexes[max(len(indexes)-1-random.IntN(3), 0)], drawUser(), map[string]int64{}
-		maps.Copy(levels, f.readPowerLevels(parent).Users)
-		levels[userID] = random.Int64N(5)
-		body := setUserLevels(creator, levels)
-		body.IntentUserId = []byte(userID)
+		parent := indexes[max(len(indexes)-1-random.IntN(3), 0)]
+		body := buildLevelChange(f.readPowerLevels(parent), drawUser(), random.Int64N(5))
+		body.Sender = creator
 		index, _ := f.findNode(f.sendAt(body, f.nodes.At(parent).id))
 		indexes = append(indexes, index)
 	}
@@ -62,11 +59,17 @@ func BenchmarkListAuthEvents(b *testing.B) {
 
 // A replay checks an event under those of its auth events that other replays have authorised already.
 func TestFurtherAuthEventRevokesNoPermission(t *testing.T) {
-	f, random := newFixture(t), rand.New(rand.NewPCG(1, 0))
+	for _, roomVersion := range roomVersions {
+		checkFurtherAuthEvents(t, newFixtureOfVersion(t, roomVersion))
+	}
+}
+
+func checkFurtherAuthEvents(t *testing.T, f *fixture) {
+	random := rand.New(rand.NewPCG(1, 0))
 	drawUser := func() string { return [...]string{moderator, member, outsider}[random.IntN(3)] }
 	drawLevel := func() int64 { return 25 * random.Int64N(5) }
 	drawBody := func() *pb.Event {
-		body := &pb.Event{Sender: drawUser(), Intent: pb.Intent(random.IntN(4)), IntentUserId: []byte(drawUser())}
+		body := &pb.Event{Sender: drawUser(), Intent: pb.Intent(random.IntN(len(pb.Intent_name))), IntentUserId: []byte(drawUser())}
 		switch random.IntN(5) {
 		case 0:
 			body.Content = &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule(1 + random.IntN(2))}}
@@ -80,11 +83,15 @@ func TestFurtherAuthEventRevokesNoPermission(t *testing.T) {
 	for range 200 {
 		levels, change := setUserLevels(creator, map[string]int64{drawUser(): drawLevel(), drawUser(): drawLevel()}), drawBody()
 		levels.GetPowerLevels().UsersDefault, change.Sender = new(drawLevel()), creator
+		if f.requiresIntents() {
+			levels = f.BuildLevelChange(drawUser(), drawLevel())
+			levels.Sender = creator
+		}
 		if change.GetMember().GetMembership() == membershipJoin {
 			change.Sender = change.GetMember().UserId
 		}
 		for _, body := range []*pb.Event{levels, change} {
-			if f.PermitsEvent(body, Authority{}) {
+			if f.Authorize(body) == nil {
 				f.send(body)
 			}
 		}

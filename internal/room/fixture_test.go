@@ -18,6 +18,12 @@ const (
 
 	public     = pb.JoinRule_JOIN_RULE_PUBLIC
 	inviteOnly = pb.JoinRule_JOIN_RULE_INVITE
+
+	intentNone    = pb.Intent_INTENT_UNSPECIFIED
+	intentPromote = pb.Intent_INTENT_PROMOTE
+	intentDemote  = pb.Intent_INTENT_DEMOTE
+	intentUnban   = pb.Intent_INTENT_UNBAN
+	intentKick    = pb.Intent_INTENT_KICK
 )
 
 type failer interface {
@@ -33,19 +39,26 @@ type fixture struct {
 }
 
 // newEmptyFixture returns a room that has only its create event.
-func newEmptyFixture(t failer) *fixture {
+func newEmptyFixture(t failer) *fixture { return newEmptyFixtureOfVersion(t, event.RoomVersion) }
+
+func newEmptyFixtureOfVersion(t failer, roomVersion uint32) *fixture {
 	f := &fixture{t: t, Graph: NewGraph("")}
-	create := f.buildEvent(&pb.Event{Sender: creator, Content: &pb.Event_Create{Create: &pb.RoomCreate{RoomVersion: event.RoomVersion}}})
+	create := f.buildEvent(&pb.Event{Sender: creator, Content: &pb.Event_Create{Create: &pb.RoomCreate{RoomVersion: roomVersion}}})
 	f.Graph = NewGraph(create.RoomID)
 	f.addEvent(create)
 	return f
 }
 
 // newFixture returns a public room with a creator, a moderator at level 50 and a member.
-func newFixture(t failer) *fixture {
-	f := newEmptyFixture(t)
+func newFixture(t failer) *fixture { return newFixtureOfVersion(t, event.RoomVersion) }
+
+func newFixtureOfVersion(t failer, roomVersion uint32) *fixture {
+	f, levels := newEmptyFixtureOfVersion(t, roomVersion), setUserLevels(creator, map[string]int64{moderator: 50})
+	if f.requiresIntents() {
+		setIntent(levels, intentPromote, moderator)
+	}
 	f.send(join(creator))
-	f.send(setUserLevels(creator, map[string]int64{moderator: 50}))
+	f.send(levels)
 	f.send(setJoinRule(creator, public))
 	f.send(join(moderator))
 	f.send(join(member))
@@ -162,6 +175,11 @@ func setName(sender, name string) *pb.Event {
 
 func removeDevices(sender, target string, prefixes ...uint64) *pb.Event {
 	return &pb.Event{Sender: sender, Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{UserId: target, MembershipPrefixes: prefixes}}}
+}
+
+func setIntent(body *pb.Event, intent pb.Intent, userID string) *pb.Event {
+	body.Intent, body.IntentUserId = intent, []byte(userID)
+	return body
 }
 
 func setTimestamp(body *pb.Event, createdAtMs int64) *pb.Event {

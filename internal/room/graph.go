@@ -59,9 +59,10 @@ type Graph struct {
 	Yield     func()
 	stepCount uint32
 
-	roomID  string
-	creator string
-	seed    maphash.Seed
+	roomID      string
+	roomVersion uint32
+	creator     string
+	seed        maphash.Seed
 	// cache is nil until EnablePaging.
 	cache *paged.Cache
 
@@ -275,7 +276,7 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	g.cache.Trim()
 	appended := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership)}
 	if added.kind == kindCreate {
-		appended.sender, g.creator = g.internKey(added.sender), added.sender
+		appended.sender, g.creator, g.roomVersion = g.internKey(added.sender), added.sender, added.roomVersion
 		g.heads = append(g.heads, g.appendNode(appended))
 		return
 	}

@@ -67,7 +67,7 @@ func TestCallRemovalFollowsResolvedState(t *testing.T) {
 	expectReason(member, first, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL)
 	expectReason(creator, first, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
 	expectReason(member, second, pb.LeaveReason_LEAVE_REASON_CALL_ENDED)
-	f.sendAt(setUserLevels(creator, nil), base...) // A concurrent demotion revokes the removal.
+	f.sendAt(setIntent(setUserLevels(creator, nil), intentDemote, moderator), base...) // A concurrent demotion revokes the removal.
 	expectReason(member, first, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
 }
 

@@ -135,14 +135,18 @@ type action struct {
 	membership    pb.RoomMembership
 	content       any
 	followsCreate bool
-	// intentUserID is set by describeBody for kindPowerLevels. Only proofs read it.
+	// Only describeBody sets these: intentUserID for kindPowerLevels, and roomVersion for kindCreate.
+	intent       pb.Intent
 	intentUserID string
+	roomVersion  uint32
 }
 
 // describeBody returns the action of a control event. Its content shares memory with body.
 func describeBody(body *pb.Event) action {
-	described := action{sender: body.Sender}
+	described := action{sender: body.Sender, intent: body.Intent}
 	switch content := body.Content.(type) {
+	case *pb.Event_Create:
+		described.roomVersion = content.Create.GetRoomVersion()
 	case *pb.Event_PowerLevels:
 		described.kind, described.keyName, described.content = kindPowerLevels, TypePowerLevels, cmp.Or(content.PowerLevels, &pb.PowerLevels{})
 		described.intentUserID = string(body.IntentUserId)

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -23,9 +24,9 @@ type generator struct {
 	window, maxParentCount int
 }
 
-func newGenerator(t failer, seed uint64, window, maxParentCount int) *generator {
+func newGenerator(t failer, roomVersion uint32, seed uint64, window, maxParentCount int) *generator {
 	return &generator{
-		fixture:        newFixture(t),
+		fixture:        newFixtureOfVersion(t, roomVersion),
 		random:         rand.New(rand.NewPCG(seed, 0)),
 		users:          []string{creator, moderator, member, outsider, "@e:a", "@f:b"},
 		window:         window,
@@ -33,8 +34,10 @@ func newGenerator(t failer, seed uint64, window, maxParentCount int) *generator 
 	}
 }
 
+var roomVersions = []uint32{1, 2}
+
 func drawGenerator(t *rapid.T) *generator {
-	return newGenerator(t, rapid.Uint64().Draw(t, "seed"),
+	return newGenerator(t, rapid.SampledFrom(roomVersions).Draw(t, "roomVersion"), rapid.Uint64().Draw(t, "seed"),
 		rapid.SampledFrom([]int{3, 5, 8, 20, 1000}).Draw(t, "window"), rapid.IntRange(1, 4).Draw(t, "maxParentCount"))
 }
 
@@ -42,7 +45,8 @@ func pick[Element any](random *rand.Rand, elements ...Element) Element {
 	return elements[random.IntN(len(elements))]
 }
 
-func (g *generator) generateBody() *pb.Event {
+// generateBody returns a body for the parents whose state is given.
+func (g *generator) generateBody(state stateSet) *pb.Event {
 	sender, target := pick(g.random, g.users...), pick(g.random, g.users...)
 	levels := map[string]int64{}
 	for _, userID := range g.users[1:] {
@@ -53,8 +57,36 @@ func (g *generator) generateBody() *pb.Event {
 		invite(sender, target), kick(sender, target), ban(sender, target), setName(sender, target),
 		setUserLevels(sender, levels), setJoinRule(sender, pick(g.random, public, public, inviteOnly)),
 		removeDevices(sender, pick(g.random, target, ""), g.random.Uint64N(3)))
+	if g.requiresIntents() {
+		body = g.generateIntent(body, target, state)
+	}
 	now := int64(len(g.events))
 	return setTimestamp(body, pick(g.random, now, now, now, now-g.random.Int64N(10), 0, math.MinInt64, math.MaxInt64))
+}
+
+// generateIntent gives power levels and another user's leave an intent, which is wrong about 1 time in 4.
+func (g *generator) generateIntent(body *pb.Event, target string, state stateSet) *pb.Event {
+	if levels := body.GetPowerLevels(); levels != nil {
+		sender := body.Sender
+		body = buildLevelChange(cmp.Or(g.readPowerLevels(g.lookup(state, powerLevelsKey)), &pb.PowerLevels{}), target, levels.Users[target])
+		body.Sender = sender
+		switch changed := (powerLevels{content: body.GetPowerLevels()}); g.random.IntN(16) {
+		case 0:
+			changed.setUserLevel(pick(g.random, g.users...), pick[int64](g.random, 0, 50))
+		case 1:
+			*listScalarLevels(changed.content)[g.random.IntN(scalarLevelCount)] = new(pick[int64](g.random, 0, 50))
+		case 2:
+			changed.content.Events = map[string]int64{TypePowerLevels: 0}
+		}
+	} else if member := body.GetMember(); member.GetMembership() == membershipLeave && member.UserId != body.Sender {
+		if body.Intent = intentKick; g.nodes.At(g.lookup(state, g.findKey(member.UserId))).getMembership() == membershipBan {
+			body.Intent = intentUnban
+		}
+	}
+	if g.random.IntN(6) == 0 {
+		body.Intent = pb.Intent(g.random.IntN(len(pb.Intent_name) + 1))
+	}
+	return body
 }
 
 // generateEvent returns an event that is valid at its parents about 9 times in 10.
@@ -68,7 +100,7 @@ func (g *generator) generateEvent() *event.Event {
 	state := g.resolveEvents(indexes)
 	defer g.sets.release(state)
 	for {
-		body := g.generateBody()
+		body := g.generateBody(state)
 		checked := describeBody(body)
 		if _, err := g.authorizeAt(&checked, indexes, state); err == nil || g.random.IntN(15) == 0 {
 			return g.buildEvent(body, parents...)
@@ -115,8 +147,8 @@ func TestGraphAgreesWithReference(t *testing.T) {
 
 // A wide graph has more heads than one batch of the auth difference, and more events than one leaf.
 func TestWideGraphAgreesWithReference(t *testing.T) {
-	for seed := range uint64(6) {
-		g := newGenerator(t, seed, 4, 2)
+	for seed := range uint64(9) {
+		g := newGenerator(t, roomVersions[seed/6], seed, 4, 2)
 		for len(g.heads) <= 2*maxBatchSize || len(g.events) < 300 {
 			if len(g.events) == 40 {
 				g.window = math.MaxInt
@@ -196,7 +228,7 @@ func (g *generator) checkAuthorizedEvents(eventCount int) {
 		g.addEvent(g.generateEvent())
 	}
 	for range 10 {
-		if body := g.generateBody(); g.Authorize(body) == nil {
+		if body := g.generateBody(g.current); g.Authorize(body) == nil {
 			g.send(body)
 		}
 	}
@@ -211,7 +243,7 @@ func TestAuthorizedEventIsAccepted(t *testing.T) {
 // In these graphs, the first 64 ranked heads do not authorise an event that all heads do.
 func TestPrepareSearchesForParents(t *testing.T) {
 	for _, seed := range []uint64{0xf80, 0x865ffcf5d9a} {
-		newGenerator(t, seed, 1000, 1).checkAuthorizedEvents(160)
+		newGenerator(t, 1, seed, 1000, 1).checkAuthorizedEvents(160)
 	}
 }
 

@@ -5,14 +5,17 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // referenceRoom follows the text of the specification with full maps and no optimisation. It shares
-// only the auth rules with Graph.
+// only Matrix's auth rules with Graph.
 type referenceRoom struct {
-	events map[event.ID]*referenceEvent
+	events      map[event.ID]*referenceEvent
+	roomVersion uint32
 }
 
 type referenceEvent struct {
@@ -37,6 +40,7 @@ func (r *referenceRoom) addEvent(source *event.Event) *referenceEvent {
 	}
 	r.events[source.ID] = added
 	if source.Body.GetCreate() != nil {
+		r.roomVersion = source.Body.GetCreate().RoomVersion
 		return added
 	}
 	var states []referenceState
@@ -54,7 +58,7 @@ func (r *referenceRoom) addEvent(source *event.Event) *referenceEvent {
 			maps.Copy(added.authChain, auth.authChain)
 		}
 	}
-	if added.isRejected = !added.isAllowed(added.auth); !added.isRejected {
+	if added.isRejected = !added.isAllowed(added.auth) || (r.roomVersion > 1 && !added.hasCompleteIntent()); !added.isRejected {
 		added.state[added.action.keyName] = added
 	}
 	return added
@@ -114,6 +118,26 @@ func (e *referenceEvent) isAllowed(state referenceState) bool {
 		targetMembership: state.getBody(e.Body.GetMember().GetUserId()).GetMember().GetMembership(),
 	}
 	return rules.checkAction(&e.action) == nil
+}
+
+// hasCompleteIntent applies the intent to the event's auth events, and compares the result with its content.
+func (e *referenceEvent) hasCompleteIntent() bool {
+	if member := e.Body.GetMember(); member.GetMembership() == membershipLeave && member.UserId != e.Body.Sender {
+		wasBanned := e.auth.getBody(member.UserId).GetMember().GetMembership() == membershipBan
+		return e.Body.Intent == map[bool]pb.Intent{false: intentKick, true: intentUnban}[wasBanned]
+	}
+	actual, userID := e.Body.GetPowerLevels(), string(e.Body.IntentUserId)
+	if actual == nil {
+		return true
+	}
+	expected := &pb.PowerLevels{Users: map[string]int64{}}
+	maps.Copy(expected.Users, e.auth.getPowerLevels().content.GetUsers())
+	direction := cmp.Compare(actual.Users[userID], expected.Users[userID])
+	delete(expected.Users, userID)
+	if level, isListed := actual.Users[userID]; isListed {
+		expected.Users[userID] = level
+	}
+	return proto.Equal(actual, expected) && e.Body.Intent == [...]pb.Intent{intentDemote, intentNone, intentPromote}[direction+1]
 }
 
 func (e *referenceEvent) isPowerEvent() bool {

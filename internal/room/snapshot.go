@@ -21,7 +21,7 @@ import (
 //	each block  its words
 
 const (
-	// snapshotVersion must change with the encoding, the auth rules or state resolution.
+	// snapshotVersion must change with the encoding, or with the auth rules or state resolution of an existing room version.
 	snapshotVersion = 1
 
 	wordSize           = 4

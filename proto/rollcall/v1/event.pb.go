@@ -25,7 +25,7 @@ const (
 type Intent int32
 
 const (
-	// Unattached power levels have no effect, and an unattached LEAVE of another user is a kick.
+	// The power levels change no level, or the event needs no intent.
 	Intent_INTENT_UNSPECIFIED Intent = 0
 	// The power levels raise the level of `intent_user_id`.
 	Intent_INTENT_PROMOTE Intent = 1
@@ -33,6 +33,8 @@ const (
 	Intent_INTENT_DEMOTE Intent = 2
 	// The LEAVE ends a ban.
 	Intent_INTENT_UNBAN Intent = 3
+	// The LEAVE removes another user, who is not banned.
+	Intent_INTENT_KICK Intent = 4
 )
 
 // Enum value maps for Intent.
@@ -42,12 +44,14 @@ var (
 		1: "INTENT_PROMOTE",
 		2: "INTENT_DEMOTE",
 		3: "INTENT_UNBAN",
+		4: "INTENT_KICK",
 	}
 	Intent_value = map[string]int32{
 		"INTENT_UNSPECIFIED": 0,
 		"INTENT_PROMOTE":     1,
 		"INTENT_DEMOTE":      2,
 		"INTENT_UNBAN":       3,
+		"INTENT_KICK":        4,
 	}
 )
 
@@ -335,7 +339,8 @@ type Event struct {
 	// The origin's wall clock. It breaks ties in state resolution and never decides an expiry.
 	CreatedAtMs int64 `protobuf:"varint,9,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	// The change that the sender requested. It limits the event's effect until the event is attached.
-	// The auth rules and state resolution ignore it.
+	// From room version 2 on, power levels and another user's LEAVE are rejected unless it is the
+	// whole change at their parents. State resolution ignores it.
 	Intent Intent `protobuf:"varint,10,opt,name=intent,proto3,enum=rollcall.v1.Intent" json:"intent,omitempty"`
 	// The user of INTENT_PROMOTE or INTENT_DEMOTE. Its type is bytes so that no stored event in which
 	// this field was unknown fails to decode.
@@ -596,7 +601,7 @@ func (*Event_CallLeave) isEvent_Content() {}
 // RoomCreate is m.room.create. Its sender outranks every power level.
 type RoomCreate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of the auth rules. Must be 1.
+	// The version of the auth rules: 2, or 1 in an older room, whose rules ignore intents.
 	RoomVersion uint32 `protobuf:"varint,1,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// Makes the event ID, and so the room ID, unique.
 	Nonce         []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -648,7 +653,8 @@ func (x *RoomCreate) GetNonce() []byte {
 	return nil
 }
 
-// PowerLevels is m.room.power_levels. An absent level has its Matrix default.
+// PowerLevels is m.room.power_levels. An absent level has its Matrix default. From room version 2 on,
+// only `users` may be set.
 type PowerLevels struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Users        map[string]int64       `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -1212,12 +1218,13 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x120\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason*Y\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason*j\n" +
 	"\x06Intent\x12\x16\n" +
 	"\x12INTENT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eINTENT_PROMOTE\x10\x01\x12\x11\n" +
 	"\rINTENT_DEMOTE\x10\x02\x12\x10\n" +
-	"\fINTENT_UNBAN\x10\x03*Q\n" +
+	"\fINTENT_UNBAN\x10\x03\x12\x0f\n" +
+	"\vINTENT_KICK\x10\x04*Q\n" +
 	"\bJoinRule\x12\x19\n" +
 	"\x15JOIN_RULE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10JOIN_RULE_PUBLIC\x10\x01\x12\x14\n" +

@@ -1,0 +1,91 @@
+package room
+
+import (
+	"maps"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// From room version 2 on, an accepted event's intent is the whole change that it makes at its parents, so a proof
+// can replay that change without them. State resolution does not check intents: under concurrent power levels
+// each event would differ from its intent, and a backdated one would drop every later demotion.
+
+func (g *Graph) requiresIntents() bool { return g.roomVersion >= 2 }
+
+// BuildLevelChange returns the content and the intent of power levels that give userID level in the resolved state.
+func (g *Graph) BuildLevelChange(userID string, level int64) *pb.Event {
+	return buildLevelChange(g.GetPowerLevels(), userID, level)
+}
+
+// buildLevelChange takes ownership of content, which must not be nil.
+func buildLevelChange(content *pb.PowerLevels, userID string, level int64) *pb.Event {
+	levels := powerLevels{content: content}
+	body := &pb.Event{Content: &pb.Event_PowerLevels{PowerLevels: content}, Intent: getLevelIntent(levels.getStatedLevel(userID), level)}
+	if body.Intent != pb.Intent_INTENT_UNSPECIFIED {
+		body.IntentUserId = []byte(userID)
+		if levels.setUserLevel(userID, level); level == content.GetUsersDefault() {
+			delete(content.Users, userID)
+		}
+	}
+	return body
+}
+
+func getLevelIntent(previousLevel, nextLevel int64) pb.Intent {
+	switch {
+	case nextLevel > previousLevel:
+		return pb.Intent_INTENT_PROMOTE
+	case nextLevel < previousLevel:
+		return pb.Intent_INTENT_DEMOTE
+	default:
+		return pb.Intent_INTENT_UNSPECIFIED
+	}
+}
+
+// checkIntent compares the intent of checked with the change that it makes to auth, its auth events.
+func (g *Graph) checkIntent(checked *action, auth authEvents) error {
+	var expected pb.Intent
+	switch {
+	case !g.requiresIntents():
+		return nil
+	case checked.kind == kindPowerLevels:
+		return checkLevelIntent(checked, g.readPowerLevels(auth[authPowerLevels]))
+	case !checked.isKickOrUnban():
+		return nil
+	case g.nodes.At(auth[authTarget]).getMembership() == membershipBan:
+		expected = pb.Intent_INTENT_UNBAN
+	default:
+		expected = pb.Intent_INTENT_KICK
+	}
+	return checked.requireIntent(expected)
+}
+
+// checkLevelIntent refuses any change of previous but that of one user's level in the stated direction.
+func checkLevelIntent(checked *action, previous *pb.PowerLevels) error {
+	next, userID := checked.content.(*pb.PowerLevels), checked.intentUserID
+	if !maps.Equal(listNamedLevels(previous), listNamedLevels(next)) || !maps.Equal(previous.GetEvents(), next.Events) {
+		return newForbiddenError("power levels must not change a default or required level")
+	}
+	for _, changedID := range listChangedNames(previous.GetUsers(), next.Users) {
+		if changedID != userID {
+			return newForbiddenError("power levels change the entry of %s, but intent_user_id is %.255q", changedID, userID)
+		}
+	}
+	return checked.requireIntent(getLevelIntent(powerLevels{content: previous}.getStatedLevel(userID), powerLevels{content: next}.getStatedLevel(userID)))
+}
+
+func (a *action) requireIntent(expected pb.Intent) error {
+	if a.intent != expected {
+		return newForbiddenError("the intent for %.255q is %v, expected %v", a.getSubject(), a.intent, expected)
+	}
+	return nil
+}
+
+func (a *action) isKickOrUnban() bool {
+	return a.membership == membershipLeave && a.keyName != a.sender
+}
+
+// lacksLeaveIntent reports whether checked is a kick or an unban that checkIntent refuses at any parents.
+// In room version 1 that event counts as a kick until it is attached, or a stored waiting kick would end.
+func (g *Graph) lacksLeaveIntent(checked *action) bool {
+	return g.requiresIntents() && checked.isKickOrUnban() && checked.intent != pb.Intent_INTENT_KICK && checked.intent != pb.Intent_INTENT_UNBAN
+}
