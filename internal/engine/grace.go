@@ -50,10 +50,10 @@ func (e *Engine) startGrace(minEndsAt clock.Time) {
 func (e *Engine) countKeepAlive(m *membership) { e.extendDeadlineOnce(&m.countedGrace) }
 
 // countResume counts the first resume of m in the grace period. A keep-alive that was buffered during the
-// stall may precede it.
+// stall may precede it. The one that follows it must not count, or the server would be ready 4 s later.
 func (e *Engine) countResume(m *membership) {
 	if grace := &e.readiness.grace; e.extendDeadlineOnce(&m.resumedGrace) {
-		grace.lastResumeAt = e.now
+		grace.lastResumeAt, m.countedGrace = e.now, grace.minEndsAt
 		grace.resumeCount++
 	}
 }

@@ -165,3 +165,28 @@ func (s *testServer) restartInShortOutage() {
 	time.Sleep(tickInterval)
 	_ = s.engine.update(func() error { s.engine.readiness.outage.segments = []store.LogSegment{segment}; return nil })
 }
+
+// P3: a device's first keep-alive follows its resume by limits.KeepAliveInterval, and announces no further resume.
+func TestKeepAliveAfterAResumeDoesNotExtendTheGracePeriod(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		const deviceCount = 60
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		var devices []*testDevice
+		for index := range deviceCount {
+			devices = append(devices, a.join(fmt.Sprint("u", index), roomID))
+		}
+		a.join("absent", roomID)
+		time.Sleep(time.Second)
+		a.crash()
+		a.start()
+		for _, device := range devices {
+			time.Sleep((resumeTimeout - resumeGraceExtension) / deviceCount)
+			device.connect(true)
+		}
+		time.Sleep(resumeGraceExtension + 2*tickInterval)
+		if err := a.engine.CheckReady(); err != nil {
+			t.Errorf("%v after the start: %v", resumeTimeout+2*tickInterval, err)
+		}
+	})
+}
