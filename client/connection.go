@@ -86,7 +86,7 @@ func (c *connection) dial() error {
 	if err != nil {
 		return fmt.Errorf("get token: %w", err)
 	}
-	stream, err := dialWebSocket(c.ctx, options, c.dialTCP, c.owner.isReturning.Load())
+	stream, err := dialWebSocket(c.ctx, options, c.dialTCP, c.owner.resumeMark.Load().GetText())
 	if err != nil {
 		return err
 	}

@@ -62,8 +62,8 @@ type connector struct {
 	goroutines sync.WaitGroup
 	// isSilent is true while active has not answered in time.
 	isSilent atomic.Bool
-	// isReturning gives dials priority on the server. It is set from a Join on, unless that is shed.
-	isReturning atomic.Bool
+	// resumeMark gives dials priority on the server. It is the last one received, or nil.
+	resumeMark atomic.Pointer[pb.ResumeMark]
 
 	// mutex guards the fields below. It may be taken under Call.mutex, and connection.mutex under it.
 	mutex  sync.Mutex

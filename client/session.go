@@ -153,6 +153,8 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 		} else if c.membership == nil {
 			c.startMembership(body.Welcome.UserId)
 		}
+	case *pb.ServerMessage_ResumeMark:
+		c.connector.resumeMark.Store(body.ResumeMark)
 	case *pb.ServerMessage_Error:
 		return c.applyError(decodeError(body.Error), now)
 	case *pb.ServerMessage_Reply:
@@ -186,8 +188,6 @@ func (c *Call) applyError(refusal *ServerError, now clock.Time) error {
 	case pb.ErrorCode_ERROR_CODE_UNAVAILABLE:
 		if c.hasJoined() || c.leave != nil {
 			refusal.RetryAfter = min(refusal.RetryAfter, limits.RedialInterval) // P6
-		} else if refusal.RetryAfter >= limits.RedialInterval {
-			c.connector.isReturning.Store(false)
 		}
 		c.connector.postponeDial(now.Add(refusal.RetryAfter))
 		return refusal
@@ -320,7 +320,6 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 			c.observer.JoinSent(own.id, own.hasSnapshot)
 		}
 		own.isRequested, c.isSynchronized = true, false
-		c.connector.isReturning.Store(true)
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{
 			RoomId: c.roomID, PublicKey: own.publicKey, IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
 			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, IsRejoin: own.isRejoin,

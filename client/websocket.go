@@ -16,8 +16,6 @@ import (
 	"sync"
 
 	"github.com/gobwas/ws"
-
-	"github.com/rollcall/rollcall/internal/wire"
 )
 
 const (
@@ -42,14 +40,14 @@ type webSocket struct {
 }
 
 // dialWebSocket opens the device WebSocket of options.ServerURL on a TCP connection from dial.
-func dialWebSocket(ctx context.Context, options *Options, dial dialFunc, isReturning bool) (io.ReadWriter, error) {
+func dialWebSocket(ctx context.Context, options *Options, dial dialFunc, resumeMark string) (io.ReadWriter, error) {
 	target, err := url.Parse(options.ServerURL + devicePath)
 	if err != nil {
 		return nil, err
 	}
 	var protocols []string
-	if isReturning {
-		target.RawQuery, protocols = wire.ResumeMark, []string{"http/1.1", wire.ResumeMark}
+	if resumeMark != "" {
+		target.RawQuery, protocols = resumeMark, []string{"http/1.1", resumeMark}
 	}
 	if options.Dial == nil {
 		if proxy, err := http.ProxyFromEnvironment(&http.Request{URL: target}); err != nil {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -107,22 +108,24 @@ func TestDialThroughProxy(t *testing.T) {
 	}
 }
 
-func TestDialsAreMarkedAfterAJoinUnlessItIsShed(t *testing.T) {
+func TestDialsCarryTheLastMarkThatTheServerSent(t *testing.T) {
 	for _, serverURL := range []string{"https://a.test", "http://a.test"} {
-		for _, hasSnapshot := range []bool{true, false} {
+		for _, lastMark := range []string{"issued-mark-2", ""} {
 			call := newOfflineCall(t)
 			dialled, accepted := net.Pipe()
 			call.client.options.ServerURL = serverURL
 			call.client.options.Dial = func(context.Context, string, string) (net.Conn, error) { return dialled, nil }
-			if !hasSnapshot {
-				call.membership.hasSnapshot = false
-				_ = call.applyError(&ServerError{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, RetryAfter: time.Minute}, call.readClock())
+			for _, text := range []string{"issued-mark-1", lastMark} {
+				_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{Text: text}}})
 			}
+			// A long retry hint says nothing about the mark.
+			call.membership.hasSnapshot = false
+			_ = call.applyError(&ServerError{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, RetryAfter: time.Minute}, call.readClock())
 			go func() { _ = (&connection{owner: &call.connector, ctx: t.Context()}).dial() }()
 			firstInput := make([]byte, 2048)
 			_, err := accepted.Read(firstInput)
-			if isMarked := bytes.Contains(firstInput, []byte("rollcall-resume")); err != nil || isMarked != hasSnapshot {
-				t.Errorf("%s: isMarked is %t with error %v, expected %t", serverURL, isMarked, err, hasSnapshot)
+			if mark := string(regexp.MustCompile(`issued-mark-\d`).Find(firstInput)); err != nil || mark != lastMark {
+				t.Errorf("%s: the dial has the mark %q and error %v, expected %q", serverURL, mark, err, lastMark)
 			}
 			call.Close()
 		}

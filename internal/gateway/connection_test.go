@@ -310,9 +310,12 @@ func TestAccountRateSparesKeepAlivesLeavesAndResumes(t *testing.T) {
 		join := &pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Join{Join: &pb.Join{}}}
 		resume := &pb.ClientMessage{RequestId: 2, Body: &pb.ClientMessage_Join{Join: &pb.Join{IsResume: true}}}
 		first.send(join, join)
+		first.checkMark()
+		first.checkMark()
 		first.checkKeepAlive()
 
 		second.send(resume, join, resume, &pb.ClientMessage{Body: &pb.ClientMessage_Leave{Leave: &pb.Leave{}}})
+		second.checkMark()
 		var retryAfter time.Duration
 		for _, requestID := range []uint32{1, 2} {
 			reply := second.receiveMessage().GetReply()
@@ -327,6 +330,7 @@ func TestAccountRateSparesKeepAlivesLeavesAndResumes(t *testing.T) {
 		second.checkKeepAlive()
 		time.Sleep(retryAfter)
 		second.send(join)
+		second.checkMark()
 		second.checkKeepAlive()
 	})
 }

@@ -29,7 +29,7 @@ import (
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
-// Options configures a Gateway. Config, Backend, Rooms, Admin and Authenticator are required.
+// Options configures a Gateway. Config, Backend, Rooms, Admin, Authenticator and MarkSecret are required.
 type Options struct {
 	// Config supplies the server name, the TLS files and the limits.
 	Config        config.Config
@@ -37,7 +37,9 @@ type Options struct {
 	Rooms         rollcallv1connect.RoomServiceHandler
 	Admin         rollcallv1connect.AdminServiceHandler
 	Authenticator *auth.Authenticator
-	Gates         Gates
+	// MarkSecret is the secret from which the keys of resume marks are derived. It must survive a restart.
+	MarkSecret []byte
+	Gates      Gates
 	// Arrivals, if set, is told the progress of each connection up to its first Join.
 	Arrivals *arrival.Tracker
 	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
@@ -57,6 +59,7 @@ type Gateway struct {
 	options    Options
 	metrics    *metrics
 	accounts   *accountTable
+	marks      *markAuthority
 	retries    retrySchedule
 	// certificate is nil for plain HTTP.
 	certificate *certificateReloader
@@ -95,6 +98,7 @@ func New(options Options) (*Gateway, error) {
 			return nil, err
 		}
 	}
+	g.marks = newMarkAuthority(options.MarkSecret, options.Config.Limits)
 	return g, nil
 }
 
@@ -107,6 +111,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:           g.trackRequests(g.newRouter(ctx)),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       attachSocket,
 		ReadHeaderTimeout: helloTimeout,
 		ReadTimeout:       idleTimeout,
 		WriteTimeout:      idleTimeout,
@@ -125,6 +130,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	g.tasks.Go(func() {
 		for g.options.Clock.Sleep(ctx, idleTimeout) == nil {
 			g.accounts.removeIdle(g.options.Clock.Now())
+			g.marks.removeFullBudgets(g.options.Clock.Now())
 		}
 	})
 	g.tasks.Go(func() { g.runIdleChecks(ctx) })

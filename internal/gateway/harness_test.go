@@ -163,6 +163,7 @@ func newTestOptions(secrets *config.Secrets, clock clock.Clock) Options {
 		Rooms:         fakeServices{},
 		Admin:         fakeServices{},
 		Authenticator: auth.New(auth.Options{ServerName: settings.ServerName, Secrets: secrets, Clock: clock}),
+		MarkSecret:    secrets.StorageSecret,
 		Clock:         clock,
 		Gatherer:      registry,
 		Registerer:    registry,
@@ -303,6 +304,13 @@ func (d *device) checkKeepAlive() {
 	d.send(newKeepAlive())
 	if message := d.receiveMessage(); message.GetDelta() == nil {
 		d.Fatalf("answer to a keep-alive = %v", message)
+	}
+}
+
+func (d *device) checkMark() {
+	d.Helper()
+	if message := d.receiveMessage(); message.GetResumeMark().GetText() == "" {
+		d.Fatalf("message = %v, expected a resume mark", message)
 	}
 }
 

@@ -1,131 +1,226 @@
 package gateway
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/admission"
-	"github.com/rollcall/rollcall/internal/arrival"
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/tcp"
-	"github.com/rollcall/rollcall/internal/wire"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
-func TestMarkedConnectionPassesUnmarkedOnesThatHoldEveryDescriptor(t *testing.T) {
-	for _, connectionLimit := range []int{3, 100} {
-		listener, err := tcp.Listen("127.0.0.1:0")
-		checkNoError(t, err)
-		listener.(*tcp.Listener).SetLimit(connectionLimit)
-		g := &Gateway{options: Options{Arrivals: arrival.NewTracker(clock.System{}), Gates: Gates{Unmarked: newSuspendedGate()}}}
-		// The context ends before the unmarked connections time out.
-		ctx, cancel := context.WithTimeout(t.Context(), helloTimeout/2)
-		gated := g.startGatedListener(ctx, listener)
-		const marked = "GET /v1/device?" + wire.ResumeMark
-		for _, request := range []string{"GET /", "GET /", "GET /", marked} {
-			dialled, err := tcp.Dial(ctx, "tcp", listener.Addr().String())
-			checkNoError(t, err)
-			_, err = io.WriteString(dialled, request)
-			checkNoError(t, errors.Join(err, dialled.Close()))
-		}
-		accepted, err := gated.Accept()
-		checkNoError(t, err)
-		if request, err := io.ReadAll(accepted); err != nil || string(request) != marked {
-			t.Errorf("limit %d: the admitted connection has %q and error %v, expected %q", connectionLimit, request, err, marked)
-		}
-		cancel()
-		checkNoError(t, errors.Join(accepted.Close(), listener.Close()))
-		g.tasks.Wait()
-	}
+// tcpHarness is a Gateway on a loopback socket, in real time.
+type tcpHarness struct {
+	*harness
+	address string
 }
 
-func TestGateIsSelectedByMarkAndGracePeriod(t *testing.T) {
-	for _, test := range []struct {
-		text         string
-		isInGrace    bool
-		expectedGate string
-	}{
-		{wire.ResumeMark, false, "marked"},
-		{wire.ResumeMark, true, "marked"},
-		{"h2", true, "grace"},
-		{"h2", false, "unmarked"},
-	} {
-		for _, hasTLS := range []bool{false, true} {
-			if gate := findSelectedGate(t, test.text, test.isInGrace, hasTLS); gate != test.expectedGate {
-				t.Errorf("%+v, hasTLS %t: the connection passed the gate %q", test, hasTLS, gate)
-			}
-		}
-	}
+func startTCPHarness(t *testing.T, connectionLimit int, gates Gates) tcpHarness {
+	listener, err := tcp.Listen("127.0.0.1:0")
+	checkNoError(t, err)
+	listener.(*tcp.Listener).SetLimit(connectionLimit)
+	h := tcpHarness{&harness{T: t, secrets: config.GenerateSecrets()}, listener.Addr().String()}
+	options := newTestOptions(h.secrets, clock.System{})
+	options.Gates = gates
+	h.gateway, err = New(options)
+	checkNoError(t, err)
+	h.client = &http.Client{Transport: &http.Transport{
+		DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return tcp.Dial(ctx, network, h.address)
+		},
+	}}
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- h.gateway.Serve(ctx, listener) }()
+	h.stop = sync.OnceFunc(func() { cancel(); checkNoError(t, <-result) })
+	t.Cleanup(h.stop)
+	return h
 }
 
-// findSelectedGate dials with text in ALPN or as the query, and returns the name of the gate that admits the connection.
-func findSelectedGate(t *testing.T, text string, isInGrace, hasTLS bool) string {
+// sendInput returns a new connection that has sent input. Its reads time out before the server's helloTimeout does.
+func (h tcpHarness) sendInput(input string) net.Conn {
+	dialled, err := tcp.Dial(h.Context(), "tcp", h.address)
+	checkNoError(h, err)
+	h.Cleanup(func() { _ = dialled.Close() })
+	_, err = io.WriteString(dialled, input)
+	checkNoError(h, errors.Join(err, dialled.SetReadDeadline(time.Now().Add(helloTimeout-time.Second))))
+	return dialled
+}
+
+func (h tcpHarness) issueMark() string {
+	return h.gateway.marks.issueMark("@alice:a.example", time.Now())
+}
+
+func formatHealthRequest(query string) string {
+	return "HEAD /healthz?" + query + " HTTP/1.1\r\nHost: a.example\r\n\r\n"
+}
+
+func checkResponse(t *testing.T, dialled net.Conn) {
 	t.Helper()
+	response, err := http.ReadResponse(bufio.NewReader(dialled), &http.Request{Method: http.MethodHead})
+	checkNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		t.Fatalf("the status is %d, expected 200", response.StatusCode)
+	}
+}
+
+func createTLSHello(t *testing.T, settings *tls.Config) string {
+	client, server := net.Pipe()
+	defer server.Close()
+	go func() { _ = tls.Client(client, settings).HandshakeContext(t.Context()) }()
+	hello := make([]byte, 4096)
+	size, err := server.Read(hello)
+	checkNoError(t, err)
+	return string(hello[:size])
+}
+
+func TestMarkedConnectionPassesUnauthenticatedOnesThatHoldEveryDescriptor(t *testing.T) {
+	const connectionLimit = 3
+	for name, test := range map[string]struct {
+		input string
+		gates Gates
+	}{
+		"silent":             {},
+		"partial TLS hello":  {input: createTLSHello(t, &tls.Config{ServerName: "a.example"})[:100]},
+		"waiting at a gate":  {input: formatHealthRequest(""), gates: Gates{Unmarked: newSuspendedGate()}},
+		"partial request":    {input: "GET /"},
+		"idle after request": {input: formatHealthRequest("")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := startTCPHarness(t, connectionLimit, test.gates)
+			for range connectionLimit {
+				h.sendInput(test.input)
+			}
+			checkResponse(t, h.sendInput(formatHealthRequest(h.issueMark())))
+		})
+	}
+}
+
+func TestEvictionSparesAuthenticatedAndMarkedConnections(t *testing.T) {
+	t.Parallel()
+	markedGate := admission.NewGate(admission.Policy{MaxGroupSize: 1}, func() {})
+	resumeGate := markedGate.Suspend()
+	h := startTCPHarness(t, 5, Gates{Marked: markedGate})
+	d, token := h.dial(binarySubprotocol), h.issueToken("alice", time.Hour)
+	d.send(newHello(token, "laptop"))
+	d.receiveMessage()
+	var callers []net.Conn
+	for procedure, token := range map[string]string{
+		rollcallv1connect.RoomServiceGetRoomProcedure: token, rollcallv1connect.AdminServicePublishDirectoryProcedure: h.secrets.AdminToken,
+	} {
+		caller := h.sendInput("POST " + procedure + " HTTP/1.1\r\nHost: a.example\r\nContent-Type: application/proto\r\nAuthorization: Bearer " + token + "\r\n\r\n")
+		checkResponse(t, caller)
+		callers = append(callers, caller)
+	}
+	marked := h.sendInput(formatHealthRequest(h.issueMark()))
+	// This connection is the newest, and ends by eviction.
+	_, err := io.ReadAll(h.sendInput(formatHealthRequest("")))
+	checkNoError(t, err)
+
+	resumeGate()
+	checkResponse(t, marked)
+	d.checkKeepAlive()
+	for _, caller := range callers {
+		if tcp.IsClosedByPeer(caller) {
+			t.Error("the connection of an authenticated request was evicted")
+		}
+	}
+}
+
+// startGateRecorder returns a harness whose gates send their name when they admit a connection.
+func startGateRecorder(t *testing.T) (tcpHarness, <-chan string) {
 	selected := make(chan string, 3)
 	newGate := func(name string) *admission.Gate {
 		return admission.NewGate(admission.Policy{MaxGroupSize: 1}, func() { selected <- name })
 	}
-	g := &Gateway{options: Options{
-		Arrivals: arrival.NewTracker(clock.System{}),
-		Gates:    Gates{Marked: newGate("marked"), Grace: newGate("grace"), Unmarked: newGate("unmarked")},
-	}}
-	if isInGrace {
-		g.options.Arrivals.ExtendDeadline(clock.System{}.Now().Add(time.Hour))
-	}
-	defer g.tasks.Wait()
-	listener, err := tcp.Listen("127.0.0.1:0")
-	checkNoError(t, err)
-	defer listener.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), helloTimeout)
-	defer cancel()
-	g.startGatedListener(ctx, listener)
-	dialled, err := tcp.Dial(ctx, "tcp", listener.Addr().String())
-	checkNoError(t, err)
-	defer dialled.Close()
-	if hasTLS {
-		config := &tls.Config{ServerName: "a.test", NextProtos: []string{"http/1.1", text}}
-		go func() { _ = tls.Client(dialled, config).HandshakeContext(ctx) }()
-	} else {
-		_, err = io.WriteString(dialled, "GET /v1/device?"+text)
-		checkNoError(t, err)
-	}
+	return startTCPHarness(t, 100, Gates{Marked: newGate("marked"), Grace: newGate("grace"), Unmarked: newGate("unmarked")}), selected
+}
+
+func checkSelectedGate(t *testing.T, selected <-chan string, expected string) {
+	t.Helper()
 	select {
 	case name := <-selected:
-		return name
-	case <-ctx.Done():
-		return ""
+		if name != expected {
+			t.Errorf("the connection passed the gate %q, expected %q", name, expected)
+		}
+	case <-time.After(helloTimeout):
+		t.Errorf("the connection passed no gate, expected %q", expected)
+	}
+}
+
+func TestGateIsSelectedByMarkAndGracePeriod(t *testing.T) {
+	forgeMark := func(tcpHarness) string { return markPrefix + strings.Repeat("0", 32) }
+	exhaustMark := func(h tcpHarness) string {
+		account, _ := h.gateway.marks.verifyMark([]byte(h.issueMark()), time.Now())
+		h.gateway.marks.admitConnection(account, clock.System{}.Now().Add(time.Hour))
+		return h.issueMark()
+	}
+	carriers := map[string]func(mark string) string{
+		"query":       formatHealthRequest,
+		"server name": func(mark string) string { return createTLSHello(t, &tls.Config{ServerName: mark + ".a.example"}) },
+		"ALPN": func(mark string) string {
+			return createTLSHello(t, &tls.Config{ServerName: "a.example", NextProtos: []string{"http/1.1", mark}})
+		},
+	}
+	for name, test := range map[string]struct {
+		createMark   func(tcpHarness) string
+		isInGrace    bool
+		expectedGate string
+	}{
+		"valid":           {tcpHarness.issueMark, false, "marked"},
+		"valid in grace":  {tcpHarness.issueMark, true, "marked"},
+		"forged in grace": {forgeMark, true, "grace"},
+		"forged":          {forgeMark, false, "unmarked"},
+		"over budget":     {exhaustMark, false, "unmarked"},
+	} {
+		for carrierName, formatInput := range carriers {
+			t.Run(name+"/"+carrierName, func(t *testing.T) {
+				h, selected := startGateRecorder(t)
+				if test.isInGrace {
+					h.gateway.options.Arrivals.ExtendDeadline(clock.System{}.Now().Add(time.Hour))
+				}
+				h.sendInput(formatInput(test.createMark(h)))
+				checkSelectedGate(t, selected, test.expectedGate)
+			})
+		}
+	}
+}
+
+func TestMarkIsFoundInALaterPacketOfATLSHello(t *testing.T) {
+	h, selected := startGateRecorder(t)
+	hello := createTLSHello(t, &tls.Config{ServerName: h.issueMark() + ".a.example"})
+	for _, firstSize := range []int{1, strings.Index(hello, markPrefix) + len(markPrefix) + 1} {
+		dialled := h.sendInput(hello[:firstSize])
+		time.Sleep(50 * time.Millisecond)
+		_, err := io.WriteString(dialled, hello[firstSize:])
+		checkNoError(t, err)
+		checkSelectedGate(t, selected, "marked")
 	}
 }
 
 func TestShutdownClosesSilentAndWaitingConnections(t *testing.T) {
-	listener, err := tcp.Listen("127.0.0.1:0")
-	checkNoError(t, err)
-	g := &Gateway{options: Options{Arrivals: arrival.NewTracker(clock.System{}), Gates: Gates{Unmarked: newSuspendedGate()}}}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	gated, deadline := g.startGatedListener(ctx, listener), time.Now().Add(helloTimeout/2)
-	sockets := map[string]io.Reader{}
-	for _, request := range []string{"", "GET /", wire.ResumeMark} {
-		dialled, err := tcp.Dial(ctx, "tcp", listener.Addr().String())
-		checkNoError(t, err)
-		defer dialled.Close()
-		_, err = io.WriteString(dialled, request)
-		checkNoError(t, errors.Join(err, dialled.SetReadDeadline(deadline)))
-		sockets[request] = dialled
-	}
+	h := startTCPHarness(t, 100, Gates{Unmarked: newSuspendedGate()})
+	sockets := map[string]net.Conn{"silent": h.sendInput(""), "waiting": h.sendInput("GET /")}
 	// The marked connection is the last in the accept queue.
-	accepted, err := gated.Accept()
-	checkNoError(t, err)
-	cancel()
-	checkNoError(t, errors.Join(accepted.Close(), listener.Close()))
-	g.tasks.Wait()
-	for request, dialled := range sockets {
+	checkResponse(t, h.sendInput(formatHealthRequest(h.issueMark())))
+	h.stop()
+	for name, dialled := range sockets {
 		if _, err := dialled.Read(make([]byte, 1)); !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
-			t.Errorf("a read after the request %q returned %v, expected a close", request, err)
+			t.Errorf("a read of the %s connection returned %v, expected a close", name, err)
 		}
 	}
 }

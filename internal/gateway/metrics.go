@@ -28,6 +28,7 @@ type metrics struct {
 	closes, refusals           *prometheus.CounterVec
 	framesReceived, framesSent prometheus.Counter
 	bytesReceived, bytesSent   prometheus.Counter
+	markedConnections          prometheus.Counter
 	throttledSeconds           prometheus.Counter
 }
 
@@ -39,14 +40,15 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	frames := newCounters("rollcall_gateway_frames_total", "Frames on device WebSockets.", "direction")
 	bytes := newCounters("rollcall_gateway_bytes_total", "Bytes of frames on device WebSockets.", "direction")
 	m := &metrics{
-		connections:      factory.NewGauge(prometheus.GaugeOpts{Name: "rollcall_gateway_connections", Help: "Open device WebSockets."}),
-		closes:           newCounters("rollcall_gateway_connections_closed_total", "Device WebSockets that ended.", "reason"),
-		refusals:         newCounters("rollcall_gateway_refusals_total", "Device messages and API calls that were answered with an error.", "code"),
-		throttledSeconds: newCounters("rollcall_gateway_throttled_seconds_total", "Time for which flooding WebSockets were not read.").WithLabelValues(),
-		framesReceived:   frames.WithLabelValues("received"),
-		framesSent:       frames.WithLabelValues("sent"),
-		bytesReceived:    bytes.WithLabelValues("received"),
-		bytesSent:        bytes.WithLabelValues("sent"),
+		connections:       factory.NewGauge(prometheus.GaugeOpts{Name: "rollcall_gateway_connections", Help: "Open device WebSockets."}),
+		closes:            newCounters("rollcall_gateway_connections_closed_total", "Device WebSockets that ended.", "reason"),
+		refusals:          newCounters("rollcall_gateway_refusals_total", "Device messages and API calls that were answered with an error.", "code"),
+		throttledSeconds:  newCounters("rollcall_gateway_throttled_seconds_total", "Time for which flooding WebSockets were not read.").WithLabelValues(),
+		markedConnections: newCounters("rollcall_gateway_marked_connections_total", "Connections that got priority by a resume mark.").WithLabelValues(),
+		framesReceived:    frames.WithLabelValues("received"),
+		framesSent:        frames.WithLabelValues("sent"),
+		bytesReceived:     bytes.WithLabelValues("received"),
+		bytesSent:         bytes.WithLabelValues("sent"),
 	}
 	// A series that starts at zero lets an alert see its first increase.
 	for _, reason := range []closeReason{reasonDevice, reasonNetwork, reasonTimeout, reasonRefused, reasonBackend, reasonOverflow, reasonOverloaded, reasonShutdown} {

@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -34,6 +35,8 @@ type reader struct {
 	session         Session
 	hasJoinedOrLeft bool
 	hasResumed      bool
+	// markSentAt is zero until the connection has had a resume mark.
+	markSentAt clock.Time
 }
 
 // serve processes input until it must stop, and returns the cause.
@@ -173,6 +176,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, isPipelined b
 		return err
 	}
 	r.userID = identity.UserID
+	tcp.ForbidEviction(unwrapSocket(r.socket))
 
 	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName}
 	var delay time.Duration
@@ -222,12 +226,28 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 			return err
 		}
 	}
-	if join := message.GetJoin(); join != nil && !join.GetIsResume() && !join.GetIsRejoin() {
+	switch join := message.GetJoin(); {
+	case join != nil && !join.GetIsResume() && !join.GetIsRejoin():
 		// The connection closes, because an idle one costs the server almost as much as a member does.
 		if err := r.gateway.admitJoin(ctx, r.session, join); err != nil {
+			r.Send(markRevocation, welcomeDelay)
 			r.beginClose(reasonOverloaded, err)
 			return nil
 		}
+		// P6: the mark does not wait for the snapshot, because the lease may start without one being delivered.
+		r.sendMark(now, welcomeDelay)
+	case r.markSentAt == 0 && join != nil, r.markSentAt != 0 && now.Sub(r.markSentAt) >= markRefreshInterval:
+		// The device has an earlier mark, so this one needs no write of its own.
+		r.sendMark(now, markRefreshInterval)
 	}
 	return r.session.HandleMessage(message, writtenAt)
+}
+
+var markRevocation = encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{}}})
+
+func (r *reader) sendMark(now clock.Time, maxDelay time.Duration) {
+	options := &r.gateway.options
+	mark := &pb.ResumeMark{Text: r.gateway.marks.issueMark(r.userID, options.Clock.WallTime()), IsSubdomain: options.Config.Devices.HasWildcardDomain}
+	r.Send(encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: mark}}), maxDelay)
+	r.markSentAt = now
 }

@@ -82,6 +82,7 @@ func (g *Gateway) requireUser(next http.Handler) http.Handler {
 			g.writeError(writer, request, err)
 			return
 		}
+		forbidEviction(request)
 		next.ServeHTTP(writer, request.WithContext(auth.WithIdentity(request.Context(), identity)))
 	})
 }
@@ -94,6 +95,7 @@ func (g *Gateway) requireAdmin(next http.Handler) http.Handler {
 			g.writeError(writer, request, err)
 			return
 		}
+		forbidEviction(request)
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{}) // A failure shows in the first write.
 		next.ServeHTTP(writer, request)
 	})

@@ -20,10 +20,21 @@ func TestOverloadShedsOnlyNewJoins(t *testing.T) {
 			d.send(&pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Join{Join: join}})
 			return d
 		}
+		checkAdmitted := func(d *device) {
+			t.Helper()
+			d.send(newKeepAlive())
+			if mark, answer := d.receiveMessage(), d.receiveMessage(); mark.GetResumeMark().GetText() == "" || answer.GetDelta() == nil {
+				t.Fatalf("got %v and %v, expected a resume mark and the answer to a keep-alive", mark, answer)
+			}
+		}
 		start := time.Now()
-		sendJoin("resumed", &pb.Join{IsResume: true}).checkKeepAlive()
-		sendJoin("rejoined", &pb.Join{IsRejoin: true}).checkKeepAlive()
-		refusal := sendJoin("shed", &pb.Join{}).receiveMessage().GetError()
+		checkAdmitted(sendJoin("resumed", &pb.Join{IsResume: true}))
+		checkAdmitted(sendJoin("rejoined", &pb.Join{IsRejoin: true}))
+		shed := sendJoin("shed", &pb.Join{})
+		if mark := shed.receiveMessage().GetResumeMark(); mark == nil || mark.GetText() != "" {
+			t.Errorf("a new join got the mark %v, expected an empty one", mark)
+		}
+		refusal := shed.receiveMessage().GetError()
 		if refusal.GetCode() != pb.ErrorCode_ERROR_CODE_UNAVAILABLE || refusal.GetRetryAfterMs() != 1000 || time.Since(start) != maxJoinDelay {
 			t.Errorf("a new join got %v after %v, expected UNAVAILABLE with a hint of 1 s after %v", refusal, time.Since(start), maxJoinDelay)
 		}
@@ -31,9 +42,9 @@ func TestOverloadShedsOnlyNewJoins(t *testing.T) {
 		if messageCount, _, isClosed := h.getSession("shed").getState(); messageCount != 0 || !isClosed {
 			t.Errorf("the shed session got %d messages and isClosed is %t, expected 0 and true", messageCount, isClosed)
 		}
-		sendJoin("repeated", &pb.Join{RoomId: joinedRoomID}).checkKeepAlive()
+		checkAdmitted(sendJoin("repeated", &pb.Join{RoomId: joinedRoomID}))
 		time.AfterFunc(maxJoinDelay-1, resume)
-		sendJoin("delayed", &pb.Join{}).checkKeepAlive()
+		checkAdmitted(sendJoin("delayed", &pb.Join{}))
 	})
 }
 

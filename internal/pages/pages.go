@@ -13,14 +13,15 @@ import (
 // contentSecurityPolicy permits no inline code and no resource from another host. WebSockets may go
 // elsewhere, because a link names its media forwarder.
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
-	"connect-src 'self' wss: ws://127.0.0.1:* ws://localhost:*; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
+	"connect-src 'self' wss: ws://127.0.0.1:* ws://localhost:*"
 
 //go:embed static
 var files embed.FS
 
-// NewHandler returns the handler of the pages, for the root of a server.
-func NewHandler() http.Handler {
+// NewHandler returns the handler of the pages, for the root of a server. With hasWildcardDomain, they may
+// also send requests to its subdomains, as the SDK does with a resume mark.
+func NewHandler(hasWildcardDomain bool) http.Handler {
 	root, err := fs.Sub(files, "static")
 	if err != nil {
 		panic(err) // fs.Sub fails only for an invalid path.
@@ -28,8 +29,11 @@ func NewHandler() http.Handler {
 	fileServer := http.FileServerFS(root)
 	router := http.NewServeMux()
 	router.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) {
-		header := writer.Header()
-		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header, policy := writer.Header(), contentSecurityPolicy
+		if hasWildcardDomain {
+			policy += " https://*." + request.Host
+		}
+		header.Set("Content-Security-Policy", policy)
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cross-Origin-Opener-Policy", "same-origin")

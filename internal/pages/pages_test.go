@@ -23,7 +23,7 @@ func TestHandler(t *testing.T) {
 		{http.MethodPost, "/", http.StatusMethodNotAllowed, "text/plain"},
 	} {
 		response := httptest.NewRecorder()
-		NewHandler().ServeHTTP(response, httptest.NewRequest(test.method, test.path, nil))
+		NewHandler(false).ServeHTTP(response, httptest.NewRequest(test.method, test.path, nil))
 		contentType := response.Header().Get("Content-Type")
 		if response.Code != test.expectedStatus || !strings.HasPrefix(contentType, test.expectedType) {
 			t.Errorf("%s %s: got %d %q, expected %d %q", test.method, test.path, response.Code, contentType, test.expectedStatus, test.expectedType)
@@ -31,6 +31,17 @@ func TestHandler(t *testing.T) {
 		policy := response.Header().Get("Content-Security-Policy")
 		if response.Code == http.StatusOK && (!strings.HasPrefix(policy, "default-src 'none';") || strings.Contains(policy, "unsafe")) {
 			t.Errorf("%s: Content-Security-Policy is %q, expected one that denies by default", test.path, policy)
+		}
+	}
+}
+
+func TestOnlyAWildcardDomainAllowsRequestsToSubdomains(t *testing.T) {
+	for _, hasWildcardDomain := range []bool{false, true} {
+		response := httptest.NewRecorder()
+		NewHandler(hasWildcardDomain).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "https://a.example:8443/", nil))
+		_, sources, _ := strings.Cut(response.Header().Get("Content-Security-Policy"), "connect-src")
+		if sources, _, _ = strings.Cut(sources, ";"); strings.Contains(sources, " https://*.a.example:8443") != hasWildcardDomain {
+			t.Errorf("hasWildcardDomain is %t, and connect-src is %q", hasWildcardDomain, sources)
 		}
 	}
 }

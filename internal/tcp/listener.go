@@ -17,15 +17,19 @@ type Listener struct {
 	cancel context.CancelFunc
 	// handleOverflow may be nil.
 	handleOverflow func()
+	evictions      evictionSet
 }
 
 // NewListener wraps a TCP listener.
 func NewListener(listener net.Listener) *Listener {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Listener{Listener: listener, slots: semaphore.NewWeighted(math.MaxInt64), ctx: ctx, cancel: cancel}
+	return &Listener{
+		Listener: listener, slots: semaphore.NewWeighted(math.MaxInt64), ctx: ctx, cancel: cancel,
+		evictions: evictionSet{candidates: map[*Conn]evictionCandidate{}},
+	}
 }
 
-// SetLimit makes Accept wait while connectionCount connections are open. It must precede Accept.
+// SetLimit makes Accept wait while connectionCount connections are open, and none can be evicted. It must precede Accept.
 func (l *Listener) SetLimit(connectionCount int) {
 	l.slots = semaphore.NewWeighted(int64(connectionCount))
 }
@@ -34,18 +38,21 @@ func (l *Listener) SetLimit(connectionCount int) {
 // the queue, so it misses no overflow. It must precede Accept.
 func (l *Listener) SetOverflowHandler(handle func()) { l.handleOverflow = handle }
 
-// IsFull reports whether the next Accept has to wait for a connection to close.
-func (l *Listener) IsFull() bool {
-	isFree := l.slots.TryAcquire(1)
-	if isFree {
-		l.slots.Release(1)
+// acquireSlot reports false if the listener closes first.
+func (l *Listener) acquireSlot() bool {
+	isAcquired := l.slots.TryAcquire(1)
+	for !isAcquired && l.ctx.Err() == nil {
+		l.evictions.evictConnections()
+		ctx, cancel := context.WithTimeout(l.ctx, evictionInterval)
+		isAcquired = l.slots.Acquire(ctx, 1) == nil
+		cancel()
 	}
-	return !isFree
+	return isAcquired
 }
 
 // Accept implements net.Listener.
 func (l *Listener) Accept() (net.Conn, error) {
-	if l.slots.Acquire(l.ctx, 1) != nil {
+	if !l.acquireSlot() {
 		return nil, net.ErrClosed
 	}
 	if l.handleOverflow != nil && isAcceptQueueFull(l.Listener) {
@@ -57,7 +64,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	accepted := newConn(socket)
-	accepted.slots.Store(l.slots)
+	accepted.listener = l
 	return accepted, nil
 }
 

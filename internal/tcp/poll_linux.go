@@ -1,7 +1,6 @@
 package tcp
 
 import (
-	"bytes"
 	"errors"
 	"net"
 	"sync"
@@ -17,29 +16,33 @@ func IsClosedByPeer(connection net.Conn) bool { return hasEvent(connection, unix
 // HasInput reports whether a read of the socket would return at once.
 func HasInput(connection net.Conn) bool { return hasEvent(connection, unix.POLLIN) }
 
-// peekBuffers fit a TLS hello with a post-quantum key share.
-var peekBuffers = sync.Pool{New: func() any { return new([2048]byte) }}
+var peekBuffers = sync.Pool{New: func() any { return new([maxPeekSize]byte) }}
 
-// FindInFirstInput waits until deadline for input, and reports whether what has arrived contains text. It
-// consumes nothing, and reports false at once for a connection without a socket.
-func FindInFirstInput(connection net.Conn, text string, deadline time.Time) (isFound bool, err error) {
+// maxPeekSize fits a browser's TLS hello with a post-quantum key share.
+const maxPeekSize = 4096
+
+// PeekInput calls inspect with all the input so far whenever more arrives, until that reports true, maxPeekSize
+// bytes have arrived or deadline passes. It consumes nothing, and returns at once for a connection without a socket.
+func PeekInput(connection net.Conn, deadline time.Time, inspect func(input []byte) (isDone bool)) error {
 	socket, isSocket := connection.(syscall.Conn)
 	if !isSocket {
-		return false, nil
+		return nil
 	}
 	raw, err := socket.SyscallConn()
 	if err := errors.Join(err, connection.SetReadDeadline(deadline)); err != nil {
-		return false, err
+		return err
 	}
 	err = raw.Read(func(descriptor uintptr) (isDone bool) {
-		buffer := peekBuffers.Get().(*[2048]byte)
+		buffer := peekBuffers.Get().(*[maxPeekSize]byte)
 		defer peekBuffers.Put(buffer)
-		// The next read reports the end of a failed connection.
 		size, _, peekErr := unix.Recvfrom(int(descriptor), buffer[:], unix.MSG_PEEK)
-		isFound = size > 0 && bytes.Contains(buffer[:size], []byte(text))
-		return !errors.Is(peekErr, unix.EAGAIN)
+		if size <= 0 {
+			// The next read reports the end of a failed connection.
+			return !errors.Is(peekErr, unix.EAGAIN)
+		}
+		return inspect(buffer[:size]) || size == maxPeekSize
 	})
-	return isFound, errors.Join(err, connection.SetReadDeadline(time.Time{}))
+	return errors.Join(err, connection.SetReadDeadline(time.Time{}))
 }
 
 // hasEvent reports false for a connection without a socket, and on an error.

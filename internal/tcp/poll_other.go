@@ -13,7 +13,7 @@ func IsClosedByPeer(net.Conn) bool { return false }
 // HasInput reports false, which callers must allow for anyway.
 func HasInput(net.Conn) bool { return false }
 
-// FindInFirstInput reports false at once.
-func FindInFirstInput(net.Conn, string, time.Time) (isFound bool, err error) { return false, nil }
+// PeekInput returns at once.
+func PeekInput(net.Conn, time.Time, func(input []byte) (isDone bool)) error { return nil }
 
 func isAcceptQueueFull(net.Listener) bool { return false }

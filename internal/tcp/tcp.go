@@ -10,8 +10,6 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // Listen listens on address.
@@ -41,8 +39,9 @@ func DialWith(ctx context.Context, dialer *net.Dialer, network, address string) 
 type Conn struct {
 	*net.TCPConn
 	transfers
-	// slots is that of the Listener, until Close.
-	slots atomic.Pointer[semaphore.Weighted]
+	// listener is nil for a dialled connection.
+	listener *Listener
+	isClosed atomic.Bool
 }
 
 func newConn(socket net.Conn) *Conn {
@@ -53,8 +52,9 @@ func newConn(socket net.Conn) *Conn {
 
 // Close implements net.Conn.
 func (c *Conn) Close() error {
-	if slots := c.slots.Swap(nil); slots != nil {
-		defer slots.Release(1)
+	if c.listener != nil && !c.isClosed.Swap(true) {
+		ForbidEviction(c)
+		defer c.listener.slots.Release(1)
 	}
 	return c.TCPConn.Close()
 }

@@ -47,7 +47,7 @@ export class Client {
       clock: options.clock ?? new SystemClock(),
       socketConstructor: options.WebSocket ?? WebSocket,
       // Another class may have TLS settings that `fetch` lacks, and has no delay to avoid.
-      probeServer: options.WebSocket ? undefined : (signal, query) => probeServer(serverUrl, signal, query),
+      probeServer: options.WebSocket ? undefined : probeServer,
       getIdentityKey: () => (identityKey ??= generateIdentityKey()),
       findPin: (userId, deviceId) => this.#pins.get(formatPinKey(userId, deviceId)),
     };
@@ -108,11 +108,10 @@ function formatPinKey(userId: string, deviceId: string): string {
   return JSON.stringify([userId, deviceId]);
 }
 
-async function probeServer(serverUrl: string, signal: AbortSignal, query: string): Promise<void> {
-  const url = `${serverUrl}/healthz${query}`;
+async function probeServer(url: string, signal: AbortSignal): Promise<void> {
   const response = await fetch(url, { method: "HEAD", mode: "no-cors", cache: "no-store", signal }).catch(
     () => undefined,
   );
   // A response from another origin is opaque, and has status 0.
-  if (!response || response.status >= 500) throw new Error(`${serverUrl} is unreachable`);
+  if (!response || response.status >= 500) throw new Error(`${new URL(url).origin} is unreachable`);
 }

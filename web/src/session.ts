@@ -137,6 +137,9 @@ export class Session implements TransportListener {
       case "welcome":
         await this.#handleWelcome(connection, body.value.userId);
         break;
+      case "resumeMark":
+        this.transport.setResumeMark(body.value);
+        break;
       case "reply":
         connection.handleReply(body.value);
         break;
@@ -202,7 +205,6 @@ export class Session implements TransportListener {
     if (error.code === ErrorCode.UNAVAILABLE) {
       const maxDelay = this.#hasJoined || this.stage === "leaving" ? maxResumeDelay : Infinity;
       this.transport.delayRedial(Math.min(error.retryAfterMs * millisecond, maxDelay));
-      if (maxDelay === Infinity && error.retryAfterMs * millisecond >= second) this.transport.setResumeMark(false);
     }
     // These are about a key or identity message, which is requested again.
     if (connection.hasSnapshot || error.code === ErrorCode.NOT_IN_CALL) return;

@@ -2,7 +2,7 @@ import { type Clock, millisecond, second, Timer } from "./clock.js";
 import { Connection, type ConnectionListener, type SocketConstructor } from "./connection.js";
 import type { FrameDates } from "./dating.js";
 import { convertToError } from "./errors.js";
-import type { ServerFrame } from "./generated/rollcall/v1/device_pb.js";
+import type { ResumeMark, ServerFrame } from "./generated/rollcall/v1/device_pb.js";
 import { getToken, type ServerOptions } from "./services.js";
 
 /** The protocol's 4 s, less a margin for a late timer. */
@@ -15,9 +15,9 @@ const redialTimeout = 6 * second;
 const firstDialTimeout = 15 * second;
 /**
  * P6: TCP repeats a dropped connection attempt after 1, 3 and 7 s, which can miss a restarted server's
- * grace period. A dial that hangs is therefore probed at this interval, which is below the first of those.
+ * grace period. While a dial hangs, another therefore starts at this interval, which is below the first of those.
  */
-const probeInterval = 0.9 * second;
+const overlapInterval = 0.9 * second;
 /** One in this many dials skips the probe, in case something blocks HTTP requests but not WebSockets. */
 const unprobedDialPeriod = 32;
 
@@ -29,7 +29,7 @@ export interface TransportOptions extends ServerOptions {
    * Rejects unless the server answers HTTP. Browsers delay each WebSocket by up to 5 s after repeated
    * failures, so a redial probes first and opens one only when it can succeed.
    */
-  readonly probeServer: ((signal: AbortSignal, query: string) => Promise<void>) | undefined;
+  readonly probeServer: ((url: string, signal: AbortSignal) => Promise<void>) | undefined;
 }
 
 export interface TransportListener {
@@ -41,10 +41,14 @@ export interface TransportListener {
 }
 
 interface Dial {
+  /** Counts the dials since the last frame. */
+  readonly index: number;
+  /** The option `serverUrl`, or its subdomain with the resume mark. */
+  readonly serverUrl: string;
   readonly startedAt: number;
   readonly abortController: AbortController;
-  /** Aborts the latest probe that the dial's delay has caused. */
-  probeAbortController?: AbortController;
+  readonly timeoutTimer: Timer;
+  probe: "skipped" | "pending" | "answered";
   connection?: Connection;
   token?: string;
 }
@@ -57,18 +61,19 @@ export class Transport implements ConnectionListener {
   active: Connection | undefined;
   /** A silent connection that still gets keep-alives, until its replacement has delivered a frame. */
   #standby: Connection | undefined;
-  #dial: Dial | undefined;
+  /** The dials in progress. The first to open ends the others. */
+  readonly #dials = new Set<Dial>();
   #dialCount = 0;
   #earliestDialTime = 0;
-  #hasConnected = false;
-  #query = "";
+  /** True from the first connection on, unless its Join is shed. */
+  #mayHaveLease = false;
+  #markQuery = "";
+  #markServerUrl: string | undefined;
   /** P6: until it is echoed, the server dates frames by the WebSocket upgrade, which a slow dial may have read late. */
   #needsEcho = false;
   readonly #keepAliveTimer: Timer;
   readonly #silenceTimer: Timer;
   readonly #redialTimer: Timer;
-  readonly #dialTimeoutTimer: Timer;
-  readonly #probeTimer: Timer;
 
   constructor(
     private readonly options: TransportOptions,
@@ -79,10 +84,8 @@ export class Transport implements ConnectionListener {
     this.#silenceTimer = new Timer(clock, () =>
       this.#handleFailure(new Error("the server does not answer keep-alives")),
     );
-    this.#redialTimer = new Timer(clock, () => void this.#startDial());
-    this.#dialTimeoutTimer = new Timer(clock, () => this.#failDial(new Error("the connection attempt timed out")));
-    this.#probeTimer = new Timer(clock, () => this.#probeDuringDial());
-    void this.#startDial();
+    this.#redialTimer = new Timer(clock, () => this.#startNextDial());
+    this.#startNextDial();
   }
 
   sendKeepAlive(): void {
@@ -97,9 +100,11 @@ export class Transport implements ConnectionListener {
     if (this.#redialTimer.isRunning) this.#scheduleDial();
   }
 
-  /** Gives later dials priority on a busy server. It sees the mark in time only behind a proxy that ends TLS. */
-  setResumeMark(isMarked: boolean): void {
-    this.#query = isMarked ? "?rollcall-resume" : "";
+  /** A script cannot set ALPN, so a server that ends TLS itself sees the mark in time only as a subdomain. */
+  setResumeMark({ text, isSubdomain }: Pick<ResumeMark, "text" | "isSubdomain">): void {
+    this.#mayHaveLease = text !== "";
+    this.#markQuery = text && `?${text}`;
+    this.#markServerUrl = isSubdomain ? this.options.serverUrl.replace("https://", `https://${text}.`) : undefined;
   }
 
   /** Undoes `delayRedial`. */
@@ -109,7 +114,7 @@ export class Transport implements ConnectionListener {
   }
 
   close(): void {
-    this.#cancelDial();
+    this.#cancelDials();
     this.#keepAliveTimer.stop();
     this.#silenceTimer.stop();
     this.#standby?.close();
@@ -118,17 +123,17 @@ export class Transport implements ConnectionListener {
   }
 
   handleOpen(connection: Connection): void {
-    const dial = this.#dial;
-    if (dial?.connection !== connection || dial.token === undefined) return;
-    this.#endDial();
-    this.setResumeMark(true);
+    const dial = this.#findDial(connection);
+    if (dial?.token === undefined) return;
+    this.#endDial(dial);
+    this.#cancelDials();
     // P6: the dial may have preceded a hint, which must not delay a resume.
     this.cancelRedialDelay();
     this.#needsEcho = this.options.clock.getTime() - dial.startedAt >= keepAliveInterval;
     if (this.#standby) this.active?.close();
     else this.#standby = this.active;
     this.active = connection;
-    this.#hasConnected = true;
+    this.#mayHaveLease = true;
     connection.send({ case: "hello", value: { token: dial.token, deviceId: this.options.deviceId } });
     this.#silenceTimer.stop();
     this.#expectAnswer();
@@ -138,7 +143,7 @@ export class Transport implements ConnectionListener {
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates): void {
     if (connection !== this.active) return;
     this.#silenceTimer.stop();
-    this.#cancelDial();
+    this.#cancelDials();
     this.#standby?.close();
     this.#standby = undefined;
     this.#dialCount = 0;
@@ -151,8 +156,9 @@ export class Transport implements ConnectionListener {
   }
 
   handleLoss(connection: Connection, error: Error): void {
-    if (connection === this.#dial?.connection) {
-      this.#failDial(error);
+    const dial = this.#findDial(connection);
+    if (dial) {
+      this.#failDial(dial, error);
     } else if (connection === this.#standby) {
       this.#standby = undefined;
     } else if (connection === this.active) {
@@ -170,7 +176,7 @@ export class Transport implements ConnectionListener {
 
   #handleFailure(error: Error): void {
     this.failure = error;
-    if (!this.#dial && !this.#redialTimer.isRunning) this.#scheduleDial();
+    if (this.#dials.size === 0) this.#scheduleDial();
     this.listener.handleStatus();
   }
 
@@ -180,63 +186,87 @@ export class Transport implements ConnectionListener {
     );
   }
 
-  async #startDial(needsProbe = this.#dialCount++ % unprobedDialPeriod !== 0): Promise<void> {
-    const { clock, serverUrl, socketConstructor, probeServer } = this.options;
-    const dial: Dial = { startedAt: clock.getTime(), abortController: new AbortController() };
-    this.#dial = dial;
-    this.#earliestDialTime = clock.getTime() + ((1 + Math.random()) * maxRedialInterval) / 2;
-    this.#dialTimeoutTimer.start(this.#hasConnected ? redialTimeout : firstDialTimeout);
-    if (this.#hasConnected) this.#probeTimer.start(probeInterval);
+  #startNextDial(): void {
+    this.#earliestDialTime = this.options.clock.getTime() + ((1 + Math.random()) * maxRedialInterval) / 2;
+    if (this.#mayHaveLease) this.#redialTimer.start(overlapInterval);
+    void this.#runDial(this.#dialCount++, this.#getPreferredUrl());
+  }
+
+  #getPreferredUrl(): string {
+    return this.#markServerUrl ?? this.options.serverUrl;
+  }
+
+  async #runDial(index: number, serverUrl: string): Promise<void> {
+    const { clock, socketConstructor, probeServer } = this.options;
+    const dial: Dial = {
+      index,
+      serverUrl,
+      startedAt: clock.getTime(),
+      abortController: new AbortController(),
+      timeoutTimer: new Timer(clock, () => this.#failDial(dial, new Error("the connection attempt timed out"))),
+      probe: "skipped",
+    };
+    this.#dials.add(dial);
+    this.#startDialTimeout(dial);
     try {
-      if (needsProbe) await probeServer?.(dial.abortController.signal, this.#query);
+      if (probeServer && index % unprobedDialPeriod !== 0) {
+        dial.probe = "pending";
+        await probeServer(`${serverUrl}/healthz${this.#markQuery}`, dial.abortController.signal);
+        if (this.#dials.has(dial)) this.#handleProbeAnswer(dial);
+        if (!this.#dials.has(dial)) return;
+      }
       dial.token = await getToken(this.options);
-      if (this.#dial !== dial) return;
-      dial.connection = new Connection(
-        socketConstructor,
-        `${serverUrl.replace(/^http/, "ws")}/v1/device${this.#query}`,
-        clock,
-        this,
-      );
+      if (!this.#dials.has(dial)) return;
+      const url = `${serverUrl.replace(/^http/, "ws")}/v1/device${this.#markQuery}`;
+      dial.connection = new Connection(socketConstructor, url, clock, this);
     } catch (error) {
-      if (this.#dial === dial) this.#failDial(convertToError(error));
+      if (this.#dials.has(dial)) this.#failDial(dial, convertToError(error));
     }
   }
 
-  /** Replaces the dial once a probe is answered after one that was not: the server has then just returned. */
-  #probeDuringDial(): void {
-    const dial = this.#dial;
-    if (!dial || !this.options.probeServer) return;
-    const unanswered = dial.probeAbortController;
-    unanswered?.abort();
-    dial.probeAbortController = new AbortController();
-    const { signal } = dial.probeAbortController;
-    this.#probeTimer.start(probeInterval);
-    const handleAnswer = () => {
-      if (signal.aborted) return;
-      this.#probeTimer.stop();
-      if (!unanswered) return;
-      this.#cancelDial();
-      void this.#startDial(false);
-    };
-    this.options.probeServer(signal, this.#query).then(handleAnswer, () => undefined);
+  /**
+   * Keeps one dial, because a browser connects one WebSocket at a time. An earlier WebSocket to the same name stays
+   * if its own probe or the next one was answered. Otherwise the server has just returned, and it may have been dropped.
+   */
+  #handleProbeAnswer(answered: Dial): void {
+    const isReachable = ({ serverUrl, probe, index }: Dial) =>
+      serverUrl === answered.serverUrl &&
+      (probe === "answered" || (probe === "skipped" && index === answered.index - 1));
+    const kept = [...this.#dials].find(isReachable) ?? answered;
+    kept.probe = "answered";
+    if (kept === answered) this.#startDialTimeout(kept);
+    if (kept.serverUrl === this.#getPreferredUrl()) this.#redialTimer.stop();
+    for (const dial of this.#dials) if (dial !== kept) this.#cancelDial(dial);
   }
 
-  #failDial(error: Error): void {
-    this.#cancelDial();
-    this.#handleFailure(error);
+  #startDialTimeout(dial: Dial): void {
+    dial.timeoutTimer.start(this.#mayHaveLease ? redialTimeout : firstDialTimeout);
   }
 
-  #cancelDial(): void {
+  #findDial(connection: Connection): Dial | undefined {
+    return [...this.#dials].find((dial) => dial.connection === connection);
+  }
+
+  #failDial(dial: Dial, error: Error): void {
+    this.#cancelDial(dial);
+    // P6: a resolver or a Content-Security-Policy may block the subdomain.
+    if (dial.serverUrl !== this.options.serverUrl) void this.#runDial(dial.index, this.options.serverUrl);
+    else this.#handleFailure(error);
+  }
+
+  #cancelDials(): void {
     this.#redialTimer.stop();
-    this.#dial?.connection?.close();
-    this.#endDial();
+    for (const dial of this.#dials) this.#cancelDial(dial);
   }
 
-  #endDial(): void {
-    this.#dialTimeoutTimer.stop();
-    this.#probeTimer.stop();
-    this.#dial?.abortController.abort();
-    this.#dial?.probeAbortController?.abort();
-    this.#dial = undefined;
+  #cancelDial(dial: Dial): void {
+    dial.connection?.close();
+    this.#endDial(dial);
+  }
+
+  #endDial(dial: Dial): void {
+    dial.timeoutTimer.stop();
+    dial.abortController.abort();
+    this.#dials.delete(dial);
   }
 }

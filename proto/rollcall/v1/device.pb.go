@@ -911,6 +911,7 @@ type ServerMessage struct {
 	//	*ServerMessage_KeyRequest
 	//	*ServerMessage_Identities
 	//	*ServerMessage_Error
+	//	*ServerMessage_ResumeMark
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1034,6 +1035,15 @@ func (x *ServerMessage) GetError() *Error {
 	return nil
 }
 
+func (x *ServerMessage) GetResumeMark() *ResumeMark {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_ResumeMark); ok {
+			return x.ResumeMark
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -1075,6 +1085,10 @@ type ServerMessage_Error struct {
 	Error *Error `protobuf:"bytes,9,opt,name=error,proto3,oneof"`
 }
 
+type ServerMessage_ResumeMark struct {
+	ResumeMark *ResumeMark `protobuf:"bytes,10,opt,name=resume_mark,json=resumeMark,proto3,oneof"`
+}
+
 func (*ServerMessage_Welcome) isServerMessage_Body() {}
 
 func (*ServerMessage_Reply) isServerMessage_Body() {}
@@ -1092,6 +1106,8 @@ func (*ServerMessage_KeyRequest) isServerMessage_Body() {}
 func (*ServerMessage_Identities) isServerMessage_Body() {}
 
 func (*ServerMessage_Error) isServerMessage_Body() {}
+
+func (*ServerMessage_ResumeMark) isServerMessage_Body() {}
 
 // Welcome answers Hello. The device needs its user ID to sign a join; a device that knows it
 // already need not wait.
@@ -1147,6 +1163,62 @@ func (x *Welcome) GetServerName() string {
 	return ""
 }
 
+// ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
+// server sends one when it admits or sheds a Join, and then every hour.
+type ResumeMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A DNS label. Empty if the Join was shed: the call has no lease, and dials without a mark.
+	Text string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	// The server also answers at the subdomain `text` of its host name.
+	IsSubdomain   bool `protobuf:"varint,2,opt,name=is_subdomain,json=isSubdomain,proto3" json:"is_subdomain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeMark) Reset() {
+	*x = ResumeMark{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeMark) ProtoMessage() {}
+
+func (x *ResumeMark) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeMark.ProtoReflect.Descriptor instead.
+func (*ResumeMark) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ResumeMark) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *ResumeMark) GetIsSubdomain() bool {
+	if x != nil {
+		return x.IsSubdomain
+	}
+	return false
+}
+
 type Reply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint32                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1161,7 +1233,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[14]
+	mi := &file_rollcall_v1_device_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1245,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[14]
+	mi := &file_rollcall_v1_device_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1258,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reply) GetRequestId() uint32 {
@@ -1256,7 +1328,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[15]
+	mi := &file_rollcall_v1_device_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1340,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[15]
+	mi := &file_rollcall_v1_device_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1353,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Member) GetHandle() uint32 {
@@ -1348,7 +1420,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[16]
+	mi := &file_rollcall_v1_device_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1432,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[16]
+	mi := &file_rollcall_v1_device_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1445,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Confirmation) GetOrigin() uint32 {
@@ -1408,7 +1480,7 @@ type RosterSnapshot struct {
 
 func (x *RosterSnapshot) Reset() {
 	*x = RosterSnapshot{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[17]
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1492,7 @@ func (x *RosterSnapshot) String() string {
 func (*RosterSnapshot) ProtoMessage() {}
 
 func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[17]
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1505,7 @@ func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterSnapshot.ProtoReflect.Descriptor instead.
 func (*RosterSnapshot) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RosterSnapshot) GetMembers() []*Member {
@@ -1463,7 +1535,7 @@ type RosterDelta struct {
 
 func (x *RosterDelta) Reset() {
 	*x = RosterDelta{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1547,7 @@ func (x *RosterDelta) String() string {
 func (*RosterDelta) ProtoMessage() {}
 
 func (x *RosterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1560,7 @@ func (x *RosterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDelta.ProtoReflect.Descriptor instead.
 func (*RosterDelta) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RosterDelta) GetRemovals() []*Removal {
@@ -1524,7 +1596,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1608,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1621,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Removal) GetHandle() uint32 {
@@ -1586,7 +1658,7 @@ type MembershipEnded struct {
 
 func (x *MembershipEnded) Reset() {
 	*x = MembershipEnded{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1670,7 @@ func (x *MembershipEnded) String() string {
 func (*MembershipEnded) ProtoMessage() {}
 
 func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1683,7 @@ func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEnded.ProtoReflect.Descriptor instead.
 func (*MembershipEnded) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MembershipEnded) GetReason() LeaveReason {
@@ -1643,7 +1715,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1727,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1740,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeliveryReport) GetReportId() uint32 {
@@ -1701,7 +1773,7 @@ type IdentityList struct {
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1785,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1798,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IdentityList) GetIdentities() []*MemberIdentity {
@@ -1747,7 +1819,7 @@ type MemberIdentity struct {
 
 func (x *MemberIdentity) Reset() {
 	*x = MemberIdentity{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1831,7 @@ func (x *MemberIdentity) String() string {
 func (*MemberIdentity) ProtoMessage() {}
 
 func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1844,7 @@ func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberIdentity.ProtoReflect.Descriptor instead.
 func (*MemberIdentity) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MemberIdentity) GetHandle() uint32 {
@@ -1865,7 +1937,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x126\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ServerMessageR\bmessages\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12)\n" +
-	"\x10acknowledge_keys\x18\x04 \x01(\bR\x0facknowledgeKeys\"\x9a\x04\n" +
+	"\x10acknowledge_keys\x18\x04 \x01(\bR\x0facknowledgeKeys\"\xd6\x04\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -1878,12 +1950,19 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\n" +
 	"identities\x18\b \x01(\v2\x19.rollcall.v1.IdentityListH\x00R\n" +
 	"identities\x12*\n" +
-	"\x05error\x18\t \x01(\v2\x12.rollcall.v1.ErrorH\x00R\x05errorB\x06\n" +
+	"\x05error\x18\t \x01(\v2\x12.rollcall.v1.ErrorH\x00R\x05error\x12:\n" +
+	"\vresume_mark\x18\n" +
+	" \x01(\v2\x17.rollcall.v1.ResumeMarkH\x00R\n" +
+	"resumeMarkB\x06\n" +
 	"\x04body\"C\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
-	"serverName\"\x8e\x01\n" +
+	"serverName\"C\n" +
+	"\n" +
+	"ResumeMark\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12!\n" +
+	"\fis_subdomain\x18\x02 \x01(\bR\visSubdomain\"\x8e\x01\n" +
 	"\x05Reply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x120\n" +
@@ -1945,7 +2024,7 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_device_proto_rawDescData
 }
 
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ClientFrame)(nil),        // 0: rollcall.v1.ClientFrame
 	(*ClientMessage)(nil),      // 1: rollcall.v1.ClientMessage
@@ -1961,23 +2040,24 @@ var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ServerFrame)(nil),        // 11: rollcall.v1.ServerFrame
 	(*ServerMessage)(nil),      // 12: rollcall.v1.ServerMessage
 	(*Welcome)(nil),            // 13: rollcall.v1.Welcome
-	(*Reply)(nil),              // 14: rollcall.v1.Reply
-	(*Member)(nil),             // 15: rollcall.v1.Member
-	(*Confirmation)(nil),       // 16: rollcall.v1.Confirmation
-	(*RosterSnapshot)(nil),     // 17: rollcall.v1.RosterSnapshot
-	(*RosterDelta)(nil),        // 18: rollcall.v1.RosterDelta
-	(*Removal)(nil),            // 19: rollcall.v1.Removal
-	(*MembershipEnded)(nil),    // 20: rollcall.v1.MembershipEnded
-	(*DeliveryReport)(nil),     // 21: rollcall.v1.DeliveryReport
-	(*IdentityList)(nil),       // 22: rollcall.v1.IdentityList
-	(*MemberIdentity)(nil),     // 23: rollcall.v1.MemberIdentity
-	(*Stamp)(nil),              // 24: rollcall.v1.Stamp
-	(*Error)(nil),              // 25: rollcall.v1.Error
-	(*Receipt)(nil),            // 26: rollcall.v1.Receipt
-	(LeaveReason)(0),           // 27: rollcall.v1.LeaveReason
+	(*ResumeMark)(nil),         // 14: rollcall.v1.ResumeMark
+	(*Reply)(nil),              // 15: rollcall.v1.Reply
+	(*Member)(nil),             // 16: rollcall.v1.Member
+	(*Confirmation)(nil),       // 17: rollcall.v1.Confirmation
+	(*RosterSnapshot)(nil),     // 18: rollcall.v1.RosterSnapshot
+	(*RosterDelta)(nil),        // 19: rollcall.v1.RosterDelta
+	(*Removal)(nil),            // 20: rollcall.v1.Removal
+	(*MembershipEnded)(nil),    // 21: rollcall.v1.MembershipEnded
+	(*DeliveryReport)(nil),     // 22: rollcall.v1.DeliveryReport
+	(*IdentityList)(nil),       // 23: rollcall.v1.IdentityList
+	(*MemberIdentity)(nil),     // 24: rollcall.v1.MemberIdentity
+	(*Stamp)(nil),              // 25: rollcall.v1.Stamp
+	(*Error)(nil),              // 26: rollcall.v1.Error
+	(*Receipt)(nil),            // 27: rollcall.v1.Receipt
+	(LeaveReason)(0),           // 28: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	24, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	25, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
 	1,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
 	2,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
 	3,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
@@ -1988,32 +2068,33 @@ var file_rollcall_v1_device_proto_depIdxs = []int32{
 	8,  // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
 	9,  // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
 	10, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
-	24, // 11: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	25, // 11: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
 	12, // 12: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
 	13, // 13: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
-	14, // 14: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	17, // 15: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	18, // 16: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	20, // 17: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	21, // 18: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	15, // 14: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
+	18, // 15: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	19, // 16: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	21, // 17: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	22, // 18: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
 	8,  // 19: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	22, // 20: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	25, // 21: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
-	26, // 22: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	25, // 23: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	15, // 24: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
-	16, // 25: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	19, // 26: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	15, // 27: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	16, // 28: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	27, // 29: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	27, // 30: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	23, // 31: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	23, // 20: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	26, // 21: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	14, // 22: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
+	27, // 23: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	26, // 24: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	16, // 25: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
+	17, // 26: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
+	20, // 27: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	16, // 28: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	17, // 29: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	28, // 30: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	28, // 31: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	24, // 32: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -2044,8 +2125,9 @@ func file_rollcall_v1_device_proto_init() {
 		(*ServerMessage_KeyRequest)(nil),
 		(*ServerMessage_Identities)(nil),
 		(*ServerMessage_Error)(nil),
+		(*ServerMessage_ResumeMark)(nil),
 	}
-	file_rollcall_v1_device_proto_msgTypes[14].OneofWrappers = []any{
+	file_rollcall_v1_device_proto_msgTypes[15].OneofWrappers = []any{
 		(*Reply_Receipt)(nil),
 		(*Reply_Error)(nil),
 	}
@@ -2055,7 +2137,7 @@ func file_rollcall_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,7 +2,7 @@ import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { type Browser, type BrowserContextOptions, chromium, type Locator, type Page } from "playwright-core";
 
-export function launchBrowser(): Promise<Browser> {
+export function launchBrowser(extraArguments: string[] = []): Promise<Browser> {
   const directories = process.env.PATH?.split(delimiter) ?? [];
   const executablePath =
     process.env.CHROMIUM ?? directories.map((directory) => join(directory, "chromium")).find(existsSync);
@@ -15,7 +15,7 @@ export function launchBrowser(): Promise<Browser> {
       "--disable-backgrounding-occluded-windows",
       "--disable-renderer-backgrounding",
     ],
-    args: ["--enable-features=IntensiveWakeUpThrottling:grace_period_seconds/2"],
+    args: ["--enable-features=IntensiveWakeUpThrottling:grace_period_seconds/2", ...extraArguments],
   });
 }
 

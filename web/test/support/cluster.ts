@@ -20,6 +20,7 @@ export interface ServerDescription {
   config_file: string;
   user_id: string;
   token: string;
+  admin_token: string;
   call_page_url: string;
   federation_view_url: string;
 }
@@ -55,14 +56,14 @@ export class Cluster {
     readonly description: ClusterDescription,
   ) {}
 
-  static async start(): Promise<Cluster> {
+  static async start({ hasTls = false } = {}): Promise<Cluster> {
     const binaryDirectory = await mkdtemp(join(tmpdir(), "rollcall-web-"));
     await runCommand("go", ["build", "-o", `${binaryDirectory}/`, "./cmd/rollcall", "./web/test/godevices"], {
       cwd: repositoryRoot,
       // The Makefile's settings, so that its compiled packages are reused.
       env: { ...process.env, CGO_ENABLED: "0", GOFLAGS: `${process.env.GOFLAGS ?? ""} -trimpath` },
     });
-    const child = spawn(join(binaryDirectory, "rollcall"), ["cluster", "--plain-http", "--json"], {
+    const child = spawn(join(binaryDirectory, "rollcall"), ["cluster", ...(hasTls ? [] : ["--plain-http"]), "--json"], {
       stdio: ["ignore", "pipe", "inherit"],
     });
     for await (const line of createInterface(child.stdout)) {
@@ -98,10 +99,11 @@ export class Cluster {
   }
 
   /** Starts a killed server again, and returns when it is ready. */
-  async startServer(index: number): Promise<void> {
+  async startServer(index: number, environment: NodeJS.ProcessEnv = {}): Promise<void> {
     const server = this.getServer(index);
     const child = spawn(join(this.binaryDirectory, "rollcall"), ["serve", "--config", server.config_file], {
       stdio: "ignore",
+      env: { ...process.env, ...environment },
     });
     this.children.push(child);
     assert.ok(child.pid);

@@ -123,14 +123,20 @@ test("an answer on the silent connection cancels the dial", async () => {
   assert.deepEqual([call.getState().phase, socket.isClosed, sockets[1]?.isClosed], ["joined", false, true]);
 });
 
-test("dials that hang are replaced", async () => {
+test("without probes, dials that hang overlap at most 0.9 s apart, and time out after 6 s", async () => {
   const { clock, sockets, socket } = await joinCall();
+  await clock.advance(second);
   socket.dispatchEvent(new Event("close"));
-  await clock.advance(15 * second);
-  assert.deepEqual(
-    sockets.map(({ isClosed }) => isClosed),
-    [true, true, true, false],
-  );
+  await clock.advance(0.25 * second);
+  for (let expectedCount = 3; expectedCount < 20; expectedCount++) {
+    await clock.advance(0.9 * second);
+    assert.equal(sockets.length, expectedCount);
+  }
+  const listOpenIndexes = () => sockets.flatMap(({ isClosed }, index) => (isClosed ? [] : [index]));
+  assert.deepEqual(listOpenIndexes(), [12, 13, 14, 15, 16, 17, 18]);
+  assert.equal((await sockets[14]?.open())?.isResume, true);
+  await clock.advance(2 * second);
+  assert.deepEqual(listOpenIndexes(), [14]);
 });
 
 test("only a slow handshake is followed by a keep-alive at once", async () => {
@@ -149,12 +155,17 @@ test("only a slow handshake is followed by a keep-alive at once", async () => {
   }
 });
 
+const unmarkedUrl = "wss://a.example/v1/device";
+const markedUrl = `${unmarkedUrl}?mark`;
+const subdomainUrl = "wss://mark.a.example/v1/device?mark";
+
 /** Returns a Transport's sockets and probes, once it has begun to replace a lost connection. */
-async function startRedial() {
+async function startRedial(isSubdomain = false) {
   const clock = new VirtualClock();
   const { sockets, WebSocket } = createSocketClass();
-  const probes: { signal: AbortSignal; resolve: () => void }[] = [];
-  const probeServer = (signal: AbortSignal) => new Promise<void>((resolve) => probes.push({ signal, resolve }));
+  const probes: { url: string; signal: AbortSignal; startedAt: number; resolve: () => void; reject: () => void }[] = [];
+  const probeServer = (url: string, signal: AbortSignal) =>
+    new Promise<void>((resolve, reject) => probes.push({ url, signal, startedAt: clock.now, resolve, reject }));
   const ignore = () => undefined;
   const transport = new Transport(
     { ...options, clock, socketConstructor: WebSocket, probeServer },
@@ -163,6 +174,7 @@ async function startRedial() {
   await clock.advance(second);
   sockets[0]?.dispatchEvent(new Event("open"));
   sockets[0]?.deliver({ case: "welcome", value: {} });
+  transport.setResumeMark({ text: "mark", isSubdomain });
   sockets[0]?.dispatchEvent(new Event("close"));
   await clock.advance(0.25 * second);
   return { transport, clock, sockets, probes };
@@ -194,6 +206,44 @@ test("a slow dial to a server that answers HTTP is kept, and probed once", async
   probes[0]?.resolve();
   await clock.advance(4 * second);
   assert.deepEqual([sockets.length, sockets[1]?.isClosed, probes.length], [2, false, 1]);
+});
+
+test("a probe may take three round trips of 1 s, and its WebSocket another three", async () => {
+  const { clock, sockets, probes } = await startRedial();
+  await clock.advance(9.5 * second);
+  const droppedProbeCount = probes.length;
+  await clock.advance(0.9 * second);
+  const probe = probes[droppedProbeCount];
+  assert.ok(probe);
+  await clock.advance(probe.startedAt + 3.1 * second - clock.now);
+  probe.resolve();
+  await clock.advance(3.1 * second);
+  assert.deepEqual(
+    sockets.map(({ isClosed }) => isClosed),
+    [true, true, false],
+  );
+});
+
+test("a dial to the plain name follows a failed one to the subdomain, and yields only when that answers", async () => {
+  const { clock, sockets, probes } = await startRedial(true);
+  const listOpenUrls = () => sockets.filter(({ isClosed }) => !isClosed).map(({ url }) => url);
+  assert.deepEqual(listOpenUrls(), [subdomainUrl]);
+  sockets[1]?.dispatchEvent(new Event("error"));
+  await clock.advance(0);
+  assert.deepEqual(listOpenUrls(), [markedUrl]);
+  for (let step = 0; step < 3; step++) {
+    await clock.advance(0.9 * second);
+    probes.at(-1)?.reject();
+    await clock.advance(0);
+    assert.equal(probes.at(-1)?.url, "https://a.example/healthz?mark");
+    probes.at(-1)?.resolve();
+  }
+  await clock.advance(0.9 * second);
+  assert.deepEqual([sockets.length, listOpenUrls()], [3, [markedUrl]]);
+  assert.equal(probes.at(-1)?.url, "https://mark.a.example/healthz?mark");
+  probes.at(-1)?.resolve();
+  await clock.advance(0);
+  assert.deepEqual(listOpenUrls(), [subdomainUrl]);
 });
 
 test("a frame that does not decode replaces the connection", async () => {
@@ -240,7 +290,9 @@ async function startShedJoin() {
   const call = new Client({ ...options, clock, WebSocket }).startJoin("!room:a");
   const socket = await waitUntil("a dial", 5_000, () => sockets[0]);
   await socket.open();
+  socket.deliver({ case: "resumeMark", value: { text: "mark" } });
   const shedJoin = async () => {
+    socket.deliver({ case: "resumeMark", value: {} });
     socket.deliver({ case: "error", value: { code: ErrorCode.UNAVAILABLE, retryAfterMs: 60_000 } });
     socket.dispatchEvent(new Event("close"));
     await clock.advance(0);
@@ -257,26 +309,22 @@ test("a shed join is repeated after its hint", async () => {
   assert.equal(sockets.length, 2);
 });
 
-const unmarkedUrl = "wss://a.example/v1/device";
-const markedUrl = `${unmarkedUrl}?rollcall-resume`;
-
-test("a member's dials have the resume mark, even after a long retry hint", async () => {
-  const { clock, sockets, socket } = await joinCall();
-  socket.deliver({ case: "error", value: { code: ErrorCode.UNAVAILABLE, retryAfterMs: 60_000 } });
-  socket.dispatchEvent(new Event("close"));
-  await clock.advance(second);
-  assert.deepEqual([socket.url, sockets[1]?.url], [unmarkedUrl, markedUrl]);
+test("dials have the server's resume mark, even before a snapshot and after a long retry hint", async () => {
+  const { clock, sockets } = await startShedJoin();
+  sockets[0]?.deliver({ case: "error", value: { code: ErrorCode.UNAVAILABLE, retryAfterMs: 60_000 } });
+  sockets[0]?.dispatchEvent(new Event("close"));
+  await clock.advance(60.1 * second);
+  assert.deepEqual([sockets[0]?.url, sockets[1]?.url], [unmarkedUrl, markedUrl]);
 });
 
-test("a shed join clears the resume mark, and an unanswered join sets it", async () => {
+test("the dials of a shed join have no resume mark, and do not overlap", async () => {
   const { clock, sockets, shedJoin } = await startShedJoin();
   await shedJoin();
-  await clock.advance(60.1 * second);
-  assert.ok(sockets[1]);
-  await sockets[1].open();
-  sockets[1].dispatchEvent(new Event("close"));
-  await clock.advance(second);
-  assert.deepEqual([sockets[1].url, sockets[2]?.url], [unmarkedUrl, markedUrl]);
+  await clock.advance(70 * second);
+  assert.deepEqual(
+    sockets.map(({ url }) => url),
+    [unmarkedUrl, unmarkedUrl],
+  );
 });
 
 for (const order of ["before", "after"]) {

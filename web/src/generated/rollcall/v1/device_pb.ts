@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/device.proto.
  */
 export const file_rollcall_v1_device: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIsUDCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIAEIGCgRib2R5IikKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCSLjAQoESm9pbhIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIRCglpc19yZXN1bWUYByABKAgSEQoJaXNfcmVqb2luGAggASgIEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhYKDnVuY29uZmlybWVkX21zGAogASgNIjUKBlVwZGF0ZRIRCglpc19zZW5kZXIYASABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgCIAEoDCIsCgVMZWF2ZRIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwiCwoJS2VlcEFsaXZlInQKCUtleUJ1bmRsZRIRCglrZXlfaW5kZXgYASABKAQSEgoKcmVjaXBpZW50cxgCIAMoDRITCgtjaXBoZXJ0ZXh0cxgDIAEoDBIRCglyZXBvcnRfaWQYBCABKA0SGAoQY2FuX2RlZmVyX3JlcG9ydBgFIAEoCCI1CgpLZXlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SFgoOaXNfY29uZGl0aW9uYWwYAiABKAgiJwoSS2V5QWNrbm93bGVkZ2VtZW50EhEKCWtleV9jb3VudBgBIAEoBCIiCg9JZGVudGl0eVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDSKGAQoLU2VydmVyRnJhbWUSIQoFc3RhbXAYASABKAsyEi5yb2xsY2FsbC52MS5TdGFtcBIsCghtZXNzYWdlcxgCIAMoCzIaLnJvbGxjYWxsLnYxLlNlcnZlck1lc3NhZ2USDAoEa2V5cxgDIAEoDBIYChBhY2tub3dsZWRnZV9rZXlzGAQgASgIIrkDCg1TZXJ2ZXJNZXNzYWdlEicKB3dlbGNvbWUYASABKAsyFC5yb2xsY2FsbC52MS5XZWxjb21lSAASIwoFcmVwbHkYAiABKAsyEi5yb2xsY2FsbC52MS5SZXBseUgAEi8KCHNuYXBzaG90GAMgASgLMhsucm9sbGNhbGwudjEuUm9zdGVyU25hcHNob3RIABIpCgVkZWx0YRgEIAEoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckRlbHRhSAASOAoQbWVtYmVyc2hpcF9lbmRlZBgFIAEoCzIcLnJvbGxjYWxsLnYxLk1lbWJlcnNoaXBFbmRlZEgAEjYKD2RlbGl2ZXJ5X3JlcG9ydBgGIAEoCzIbLnJvbGxjYWxsLnYxLkRlbGl2ZXJ5UmVwb3J0SAASLgoLa2V5X3JlcXVlc3QYByABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASLwoKaWRlbnRpdGllcxgIIAEoCzIZLnJvbGxjYWxsLnYxLklkZW50aXR5TGlzdEgAEiMKBWVycm9yGAkgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIAEIGCgRib2R5Ii8KB1dlbGNvbWUSDwoHdXNlcl9pZBgBIAEoCRITCgtzZXJ2ZXJfbmFtZRgCIAEoCSJzCgVSZXBseRISCgpyZXF1ZXN0X2lkGAEgASgNEicKB3JlY2VpcHQYAiABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0SAASIwoFZXJyb3IYAyABKAsyEi5yb2xsY2FsbC52MS5FcnJvckgAQggKBnJlc3VsdCKNAQoGTWVtYmVyEg4KBmhhbmRsZRgBIAEoDRIOCgZvcmlnaW4YAiABKA0SDwoHdXNlcl9pZBgDIAEoCRIRCglkZXZpY2VfaWQYBCABKAkSEgoKcHVibGljX2tleRgFIAEoDBIRCglpc19zZW5kZXIYBiABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgHIAEoDCJLCgxDb25maXJtYXRpb24SDgoGb3JpZ2luGAEgASgNEhcKD2NvbmZpcm1lZF9hdF91cxgCIAEoAxISCgpsaW5rX2Vwb2NoGAMgASgNImgKDlJvc3RlclNuYXBzaG90EiQKB21lbWJlcnMYASADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgCIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbiKNAQoLUm9zdGVyRGVsdGESJgoIcmVtb3ZhbHMYASADKAsyFC5yb2xsY2FsbC52MS5SZW1vdmFsEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgDIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbiJcCgdSZW1vdmFsEg4KBmhhbmRsZRgBIAEoDRIoCgZyZWFzb24YAiABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhIXCg9jb25maXJtZWRfYXRfdXMYAyABKAMiTwoPTWVtYmVyc2hpcEVuZGVkEigKBnJlYXNvbhgBIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhIKCnB1YmxpY19rZXkYAiABKAwiUQoORGVsaXZlcnlSZXBvcnQSEQoJcmVwb3J0X2lkGAEgASgNEg8KB29yaWdpbnMYAiADKA0SGwoTdW5jb25maXJtZWRfbWVtYmVycxgDIAMoDSI/CgxJZGVudGl0eUxpc3QSLwoKaWRlbnRpdGllcxgBIAMoCzIbLnJvbGxjYWxsLnYxLk1lbWJlcklkZW50aXR5IlIKDk1lbWJlcklkZW50aXR5Eg4KBmhhbmRsZRgBIAEoDRIUCgxpZGVudGl0eV9rZXkYAiABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAMgASgMYgZwcm90bzM", [file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIsUDCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIAEIGCgRib2R5IikKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCSLjAQoESm9pbhIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIRCglpc19yZXN1bWUYByABKAgSEQoJaXNfcmVqb2luGAggASgIEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhYKDnVuY29uZmlybWVkX21zGAogASgNIjUKBlVwZGF0ZRIRCglpc19zZW5kZXIYASABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgCIAEoDCIsCgVMZWF2ZRIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwiCwoJS2VlcEFsaXZlInQKCUtleUJ1bmRsZRIRCglrZXlfaW5kZXgYASABKAQSEgoKcmVjaXBpZW50cxgCIAMoDRITCgtjaXBoZXJ0ZXh0cxgDIAEoDBIRCglyZXBvcnRfaWQYBCABKA0SGAoQY2FuX2RlZmVyX3JlcG9ydBgFIAEoCCI1CgpLZXlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SFgoOaXNfY29uZGl0aW9uYWwYAiABKAgiJwoSS2V5QWNrbm93bGVkZ2VtZW50EhEKCWtleV9jb3VudBgBIAEoBCIiCg9JZGVudGl0eVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDSKGAQoLU2VydmVyRnJhbWUSIQoFc3RhbXAYASABKAsyEi5yb2xsY2FsbC52MS5TdGFtcBIsCghtZXNzYWdlcxgCIAMoCzIaLnJvbGxjYWxsLnYxLlNlcnZlck1lc3NhZ2USDAoEa2V5cxgDIAEoDBIYChBhY2tub3dsZWRnZV9rZXlzGAQgASgIIukDCg1TZXJ2ZXJNZXNzYWdlEicKB3dlbGNvbWUYASABKAsyFC5yb2xsY2FsbC52MS5XZWxjb21lSAASIwoFcmVwbHkYAiABKAsyEi5yb2xsY2FsbC52MS5SZXBseUgAEi8KCHNuYXBzaG90GAMgASgLMhsucm9sbGNhbGwudjEuUm9zdGVyU25hcHNob3RIABIpCgVkZWx0YRgEIAEoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckRlbHRhSAASOAoQbWVtYmVyc2hpcF9lbmRlZBgFIAEoCzIcLnJvbGxjYWxsLnYxLk1lbWJlcnNoaXBFbmRlZEgAEjYKD2RlbGl2ZXJ5X3JlcG9ydBgGIAEoCzIbLnJvbGxjYWxsLnYxLkRlbGl2ZXJ5UmVwb3J0SAASLgoLa2V5X3JlcXVlc3QYByABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASLwoKaWRlbnRpdGllcxgIIAEoCzIZLnJvbGxjYWxsLnYxLklkZW50aXR5TGlzdEgAEiMKBWVycm9yGAkgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIABIuCgtyZXN1bWVfbWFyaxgKIAEoCzIXLnJvbGxjYWxsLnYxLlJlc3VtZU1hcmtIAEIGCgRib2R5Ii8KB1dlbGNvbWUSDwoHdXNlcl9pZBgBIAEoCRITCgtzZXJ2ZXJfbmFtZRgCIAEoCSIwCgpSZXN1bWVNYXJrEgwKBHRleHQYASABKAkSFAoMaXNfc3ViZG9tYWluGAIgASgIInMKBVJlcGx5EhIKCnJlcXVlc3RfaWQYASABKA0SJwoHcmVjZWlwdBgCIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHRIABIjCgVlcnJvchgDIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySABCCAoGcmVzdWx0Io0BCgZNZW1iZXISDgoGaGFuZGxlGAEgASgNEg4KBm9yaWdpbhgCIAEoDRIPCgd1c2VyX2lkGAMgASgJEhEKCWRldmljZV9pZBgEIAEoCRISCgpwdWJsaWNfa2V5GAUgASgMEhEKCWlzX3NlbmRlchgGIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAcgASgMIksKDENvbmZpcm1hdGlvbhIOCgZvcmlnaW4YASABKA0SFwoPY29uZmlybWVkX2F0X3VzGAIgASgDEhIKCmxpbmtfZXBvY2gYAyABKA0iaAoOUm9zdGVyU25hcHNob3QSJAoHbWVtYmVycxgBIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAIgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uIo0BCgtSb3N0ZXJEZWx0YRImCghyZW1vdmFscxgBIAMoCzIULnJvbGxjYWxsLnYxLlJlbW92YWwSJAoHbWVtYmVycxgCIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAMgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uIlwKB1JlbW92YWwSDgoGaGFuZGxlGAEgASgNEigKBnJlYXNvbhgCIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhcKD2NvbmZpcm1lZF9hdF91cxgDIAEoAyJPCg9NZW1iZXJzaGlwRW5kZWQSKAoGcmVhc29uGAEgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SEgoKcHVibGljX2tleRgCIAEoDCJRCg5EZWxpdmVyeVJlcG9ydBIRCglyZXBvcnRfaWQYASABKA0SDwoHb3JpZ2lucxgCIAMoDRIbChN1bmNvbmZpcm1lZF9tZW1iZXJzGAMgAygNIj8KDElkZW50aXR5TGlzdBIvCgppZGVudGl0aWVzGAEgAygLMhsucm9sbGNhbGwudjEuTWVtYmVySWRlbnRpdHkiUgoOTWVtYmVySWRlbnRpdHkSDgoGaGFuZGxlGAEgASgNEhQKDGlkZW50aXR5X2tleRgCIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYAyABKAxiBnByb3RvMw", [file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * @generated from message rollcall.v1.ClientFrame
@@ -494,6 +494,12 @@ export type ServerMessage = Message<"rollcall.v1.ServerMessage"> & {
      */
     value: Error;
     case: "error";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.ResumeMark resume_mark = 10;
+     */
+    value: ResumeMark;
+    case: "resumeMark";
   } | { case: undefined; value?: undefined };
 };
 
@@ -530,6 +536,35 @@ export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_device, 13);
 
 /**
+ * ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
+ * server sends one when it admits or sheds a Join, and then every hour.
+ *
+ * @generated from message rollcall.v1.ResumeMark
+ */
+export type ResumeMark = Message<"rollcall.v1.ResumeMark"> & {
+  /**
+   * A DNS label. Empty if the Join was shed: the call has no lease, and dials without a mark.
+   *
+   * @generated from field: string text = 1;
+   */
+  text: string;
+
+  /**
+   * The server also answers at the subdomain `text` of its host name.
+   *
+   * @generated from field: bool is_subdomain = 2;
+   */
+  isSubdomain: boolean;
+};
+
+/**
+ * Describes the message rollcall.v1.ResumeMark.
+ * Use `create(ResumeMarkSchema)` to create a new message.
+ */
+export const ResumeMarkSchema: GenMessage<ResumeMark> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 14);
+
+/**
  * @generated from message rollcall.v1.Reply
  */
 export type Reply = Message<"rollcall.v1.Reply"> & {
@@ -561,7 +596,7 @@ export type Reply = Message<"rollcall.v1.Reply"> & {
  * Use `create(ReplySchema)` to create a new message.
  */
 export const ReplySchema: GenMessage<Reply> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 14);
+  messageDesc(file_rollcall_v1_device, 15);
 
 /**
  * Member is a roster entry. The device computes the membership ID from it.
@@ -615,7 +650,7 @@ export type Member = Message<"rollcall.v1.Member"> & {
  * Use `create(MemberSchema)` to create a new message.
  */
 export const MemberSchema: GenMessage<Member> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 15);
+  messageDesc(file_rollcall_v1_device, 16);
 
 /**
  * Confirmation says that the device has been sent every leave that `origin` recorded before
@@ -649,7 +684,7 @@ export type Confirmation = Message<"rollcall.v1.Confirmation"> & {
  * Use `create(ConfirmationSchema)` to create a new message.
  */
 export const ConfirmationSchema: GenMessage<Confirmation> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 16);
+  messageDesc(file_rollcall_v1_device, 17);
 
 /**
  * RosterSnapshot replaces the roster. It includes the device's own membership.
@@ -673,7 +708,7 @@ export type RosterSnapshot = Message<"rollcall.v1.RosterSnapshot"> & {
  * Use `create(RosterSnapshotSchema)` to create a new message.
  */
 export const RosterSnapshotSchema: GenMessage<RosterSnapshot> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 17);
+  messageDesc(file_rollcall_v1_device, 18);
 
 /**
  * RosterDelta is applied in field order: removals, then members, then confirmations.
@@ -704,7 +739,7 @@ export type RosterDelta = Message<"rollcall.v1.RosterDelta"> & {
  * Use `create(RosterDeltaSchema)` to create a new message.
  */
 export const RosterDeltaSchema: GenMessage<RosterDelta> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 18);
+  messageDesc(file_rollcall_v1_device, 19);
 
 /**
  * @generated from message rollcall.v1.Removal
@@ -733,7 +768,7 @@ export type Removal = Message<"rollcall.v1.Removal"> & {
  * Use `create(RemovalSchema)` to create a new message.
  */
 export const RemovalSchema: GenMessage<Removal> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 19);
+  messageDesc(file_rollcall_v1_device, 20);
 
 /**
  * MembershipEnded says that the device's own membership is over. After LEASE_EXPIRED the device
@@ -760,7 +795,7 @@ export type MembershipEnded = Message<"rollcall.v1.MembershipEnded"> & {
  * Use `create(MembershipEndedSchema)` to create a new message.
  */
 export const MembershipEndedSchema: GenMessage<MembershipEnded> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 20);
+  messageDesc(file_rollcall_v1_device, 21);
 
 /**
  * DeliveryReport says that each recipient of a bundle on these origins has acknowledged its key,
@@ -793,7 +828,7 @@ export type DeliveryReport = Message<"rollcall.v1.DeliveryReport"> & {
  * Use `create(DeliveryReportSchema)` to create a new message.
  */
 export const DeliveryReportSchema: GenMessage<DeliveryReport> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 21);
+  messageDesc(file_rollcall_v1_device, 22);
 
 /**
  * @generated from message rollcall.v1.IdentityList
@@ -810,7 +845,7 @@ export type IdentityList = Message<"rollcall.v1.IdentityList"> & {
  * Use `create(IdentityListSchema)` to create a new message.
  */
 export const IdentityListSchema: GenMessage<IdentityList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 22);
+  messageDesc(file_rollcall_v1_device, 23);
 
 /**
  * @generated from message rollcall.v1.MemberIdentity
@@ -837,5 +872,5 @@ export type MemberIdentity = Message<"rollcall.v1.MemberIdentity"> & {
  * Use `create(MemberIdentitySchema)` to create a new message.
  */
 export const MemberIdentitySchema: GenMessage<MemberIdentity> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 23);
+  messageDesc(file_rollcall_v1_device, 24);
 

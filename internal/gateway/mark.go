@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"encoding/hex"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/kdf"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+const (
+	markPrefix = "rollcall-resume-"
+	// markLifetime bounds the use of a mark that was seen on the network. It applies in both directions,
+	// because the wall clock may step back across a restart.
+	markLifetime = 24 * time.Hour
+	// markRefreshInterval is how often a connection gets a new mark.
+	markRefreshInterval = time.Hour
+	// markBurst is the time of dials that an account's budget holds.
+	markBurst = 4 * time.Second
+
+	// A mark's plaintext is one AES block: an accountDigest, the issue time in Unix seconds, and zeros.
+	markTimeOffset, markZerosOffset = 6, 10
+)
+
+// accountDigest is a keyed hash of a user ID.
+type accountDigest [markTimeOffset]byte
+
+// markAuthority issues and checks resume marks, which give a connection priority before its TLS handshake. A mark is
+// markPrefix and one encrypted block in hexadecimal, which fits a DNS label. Its zeros authenticate it, and its
+// key survives a restart. Marks travel in clear and can be replayed, so each account has a budget of marked
+// connections. See journal/resume-mark.md. It is safe for concurrent use.
+type markAuthority struct {
+	cipher         cipher.Block
+	accountKey     kdf.Key
+	connectionCost time.Duration
+
+	mutex sync.Mutex
+	// budgets may omit a full budget.
+	budgets map[accountDigest]budget
+}
+
+func newMarkAuthority(secret []byte, settings config.Limits) *markAuthority {
+	rootKey := kdf.Extract(secret)
+	cipherKey := kdf.Expand(&rootKey, []byte("rollcall.v1 resume mark cipher"))
+	block, _ := aes.NewCipher(cipherKey[:]) // It fails only for a key of another size.
+	return &markAuthority{
+		cipher:         block,
+		accountKey:     kdf.Expand(&rootKey, []byte("rollcall.v1 resume mark account")),
+		connectionCost: limits.RedialInterval / 2 / time.Duration(settings.MaxDevicesPerUser),
+		budgets:        map[accountDigest]budget{},
+	}
+}
+
+func (a *markAuthority) issueMark(userID string, wallTime time.Time) string {
+	var block [aes.BlockSize]byte
+	digest := kdf.Expand(&a.accountKey, []byte(userID))
+	copy(block[:markTimeOffset], digest[:])
+	binary.BigEndian.PutUint32(block[markTimeOffset:], uint32(wallTime.Unix()))
+	a.cipher.Encrypt(block[:], block[:])
+	return markPrefix + hex.EncodeToString(block[:])
+}
+
+// verifyMark returns the account of the first mark in input, if that is authentic and has not expired.
+func (a *markAuthority) verifyMark(input []byte, wallTime time.Time) (account accountDigest, isValid bool) {
+	const encodedSize = 2 * aes.BlockSize
+	_, encoded, _ := bytes.Cut(input, []byte(markPrefix))
+	if len(encoded) < encodedSize {
+		return account, false
+	}
+	block, err := hex.AppendDecode(nil, encoded[:encodedSize])
+	if err != nil {
+		return account, false
+	}
+	a.cipher.Decrypt(block, block)
+	issuedAt := time.Unix(int64(binary.BigEndian.Uint32(block[markTimeOffset:])), 0)
+	var zeros [aes.BlockSize - markZerosOffset]byte
+	return accountDigest(block), bytes.Equal(block[markZerosOffset:], zeros[:]) && wallTime.Sub(issuedAt).Abs() <= markLifetime
+}
+
+// admitConnection counts one marked connection of account, or reports false without counting.
+func (a *markAuthority) admitConnection(account accountDigest, now clock.Time) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	rest, overdraft := a.budgets[account].spend(now, a.connectionCost, markBurst)
+	if overdraft == 0 {
+		a.budgets[account] = rest
+	}
+	return overdraft == 0
+}
+
+func (a *markAuthority) removeFullBudgets(now clock.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	maps.DeleteFunc(a.budgets, func(_ accountDigest, b budget) bool { return b.fullAt <= now })
+}

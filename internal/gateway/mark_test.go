@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/config"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+var markIssueTime = time.Unix(1_800_000_000, 0)
+
+func newTestAuthority(secret string) *markAuthority {
+	return newMarkAuthority([]byte(secret), config.NewDefault().Limits)
+}
+
+func TestMarkIsValidOnlyUnchangedUnderItsSecretAndWithinItsLifetime(t *testing.T) {
+	mark := newTestAuthority("secret").issueMark("@alice:a.example", markIssueTime)
+	if !regexp.MustCompile(`^[a-z][a-z0-9-]{0,62}$`).MatchString(mark) {
+		t.Errorf("the mark %q is no DNS label", mark)
+	}
+	checkValidity := func(secret, input string, age time.Duration, expected bool) {
+		t.Helper()
+		if _, isValid := newTestAuthority(secret).verifyMark([]byte(input), markIssueTime.Add(age)); isValid != expected {
+			t.Errorf("secret %q, input %q, age %v: isValid is %t", secret, input, age, isValid)
+		}
+	}
+	for _, sign := range []time.Duration{1, -1} {
+		checkValidity("secret", mark, sign*markLifetime, true)
+		checkValidity("secret", mark, sign*(markLifetime+time.Second), false)
+	}
+	checkValidity("another secret", mark, 0, false)
+	for index := range len(mark) {
+		checkValidity("secret", mark[:index], 0, false)
+		for _, digit := range "0123456789abcdefx" {
+			changed := mark[:index] + string(digit) + mark[index+1:]
+			checkValidity("secret", changed, 0, changed == mark)
+		}
+	}
+}
+
+func TestMarksOfOneAccountShareABudget(t *testing.T) {
+	marks := newTestAuthority("secret")
+	checkAdmittedCount := func(userID string, elapsed time.Duration, expected int) {
+		t.Helper()
+		now, admittedCount := clock.Epoch.Add(elapsed), 0
+		marks.removeFullBudgets(now)
+		for index := range 1000 {
+			mark := marks.issueMark(userID, markIssueTime.Add(time.Duration(index)*time.Second))
+			if account, isValid := marks.verifyMark([]byte(mark), markIssueTime); isValid && marks.admitConnection(account, now) {
+				admittedCount++
+			}
+		}
+		if admittedCount != expected {
+			t.Errorf("%s after %v: admittedCount is %d, expected %d", userID, elapsed, admittedCount, expected)
+		}
+	}
+	checkAdmittedCount("@alice:a.example", 0, 256)
+	checkAdmittedCount("@bob:a.example", 0, 256)
+	checkAdmittedCount("@alice:a.example", time.Second, 64)
+	if marks.removeFullBudgets(clock.Epoch.Add(time.Second + markBurst)); len(marks.budgets) != 0 {
+		t.Errorf("%d full budgets remain, expected 0", len(marks.budgets))
+	}
+}
+
+func TestConnectionAlwaysHasAMarkThatOutlastsAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := startHarness(t, func(options *Options) { options.Config.Devices.HasWildcardDomain = true })
+		d := h.connect(binarySubprotocol, "laptop")
+		d.send(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: &pb.Join{}}})
+		mark, markCount := d.receiveMessage().GetResumeMark(), 1
+		const interval = idleTimeout / 2
+		for range 3 * markRefreshInterval / interval {
+			time.Sleep(interval)
+			d.send(newKeepAlive())
+			for message := d.receiveMessage(); message.GetDelta() == nil; message = d.receiveMessage() {
+				mark, markCount = message.GetResumeMark(), markCount+1
+			}
+			_, isValid := h.gateway.marks.verifyMark([]byte(mark.GetText()), time.Now().Add(markLifetime-markRefreshInterval))
+			if !isValid || !mark.GetIsSubdomain() {
+				t.Fatalf("mark %d is %v and isValid is %t, expected a valid subdomain", markCount, mark, isValid)
+			}
+		}
+		if markCount != 4 {
+			t.Errorf("markCount is %d, expected 4", markCount)
+		}
+	})
+}
+
+func FuzzVerifyMark(f *testing.F) {
+	marks := newTestAuthority("secret")
+	mark := marks.issueMark("@alice:a.example", markIssueTime)
+	f.Add("GET /v1/device?" + mark + " HTTP/1.1")
+	f.Add("\x16\x03\x01\x00\x20" + markPrefix)
+	f.Fuzz(func(t *testing.T, input string) {
+		isPartialTLSRecord([]byte(input))
+		if _, isValid := marks.verifyMark([]byte(input), markIssueTime); isValid && !strings.Contains(strings.ToLower(input), mark) {
+			t.Errorf("the input %q is valid without the issued mark", input)
+		}
+	})
+}
+
+// BenchmarkMark is the server's work on marks for one resume.
+func BenchmarkMark(b *testing.B) {
+	marks := newTestAuthority("secret")
+	hello := []byte(strings.Repeat("x", 1900) + marks.issueMark("@alice:a.example", markIssueTime))
+	for b.Loop() {
+		account, _ := marks.verifyMark(hello, markIssueTime)
+		marks.admitConnection(account, clock.Epoch)
+		encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{Text: marks.issueMark("@alice:a.example", markIssueTime)}}})
+	}
+}
