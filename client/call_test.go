@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/memnet"
 	"github.com/rollcall/rollcall/internal/sframe"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -227,6 +228,30 @@ func TestRedialsAtLeastEverySecond(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOneHandshakeStartsWithinHalfASecondOfANewPath(t *testing.T) {
+	const roundTrip = 990 * time.Millisecond
+	runWithFederation(t, func(t *testing.T, f *testFederation) {
+		// The server's certificate arrives two round trips after the start of a dial.
+		certificateTimes, options := make(chan time.Time, 100), f.newOptions(0, "alice")
+		options.TLSConfig.VerifyConnection = func(tls.ConnectionState) error { certificateTimes <- time.Now(); return nil }
+		f.joinWith(options, client.JoinOptions{})
+		<-certificateTimes
+		f.network.SetConditions("alice", f.Servers[0].Name, memnet.Conditions{Latency: roundTrip / 2})
+		for outage := 5 * time.Second; outage < 17*time.Second; outage += 230 * time.Millisecond {
+			f.network.Cut("alice", f.Servers[0].Name)
+			f.network.GetHost("alice").Crash()
+			time.Sleep(outage)
+			f.network.HealAll()
+			healedAt := time.Now()
+			if delay := (<-certificateTimes).Sub(healedAt) - 2*roundTrip; delay > 500*time.Millisecond {
+				t.Errorf("outage %v: the dial started %v after the heal", outage, delay)
+			}
+			time.Sleep(10 * time.Second)
+			requireEqual(t, "count of further handshakes", len(certificateTimes), 0)
+		}
+	})
 }
 
 func TestSlowHandshakeCompletes(t *testing.T) {

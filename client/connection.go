@@ -53,8 +53,10 @@ type connection struct {
 	stream io.Reader
 	socket webSocket
 
-	// isReached is set once the TCP connection exists, and isWelcomed once the server has sent a frame.
-	isReached, isWelcomed atomic.Bool
+	// isReached is set once the TCP connection exists. The owner's mutex guards it.
+	isReached bool
+	// isWelcomed is set once the server has sent a frame.
+	isWelcomed atomic.Bool
 	// unansweredAt is when the oldest keep-alive was queued that no received byte has followed, or zero.
 	unansweredAt atomic.Int64
 	// isHandlingFrame is set while the reader is away from the socket, which must not count as silence.
@@ -105,7 +107,7 @@ func (c *connection) dialTCP(_ context.Context, network, address string) (net.Co
 	raw, err := dial(c.ctx, network, address)
 	if err == nil {
 		c.raw = raw
-		c.isReached.Store(true)
+		c.owner.recordTCPConnection(c)
 		context.AfterFunc(c.ctx, func() { _ = raw.Close() })
 	}
 	return raw, err

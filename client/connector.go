@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
@@ -27,6 +28,11 @@ const (
 	silenceTimeout = 2500 * time.Millisecond
 	// firstRedialJitter spreads the first dial after a connection is lost.
 	firstRedialJitter = 250 * time.Millisecond
+	// dialSpacing is the time between two dials that get no answer from the server's host. P6: a server accepts a
+	// connection at most this and 1.5 round trips after the device has a path to it.
+	dialSpacing = limits.RedialInterval / 2
+	// connectTimeout is the longest round trip of a connected device. No dial is replaced sooner.
+	connectTimeout = time.Second
 	// handshakeTimeout ends the oldest dial, which no later one replaces.
 	handshakeTimeout = 15 * time.Second
 )
@@ -71,7 +77,7 @@ type connector struct {
 	// previous is a silent connection that active replaced. It gets keep-alives until active has
 	// been read from, because a device that only stops reading must keep its lease.
 	previous *connection
-	// dials are the handshakes in progress, oldest first: at most two.
+	// dials are the handshakes in progress, oldest first: at most three.
 	dials []*connection
 	// hasConnected is false while there can be no lease to lose, so a slow handshake needs no second one.
 	hasConnected bool
@@ -144,7 +150,7 @@ func drawKeepAliveTime(now clock.Time) clock.Time {
 }
 
 func (c *connector) checkDials(now clock.Time) clock.Time {
-	if count := len(c.dials); count > 0 && c.dials[count-1].isReached.Load() {
+	if count := len(c.dials); count > 0 && c.dials[count-1].isReached {
 		spacing := limits.HandshakeSpacing
 		if !c.hasConnected {
 			spacing = handshakeTimeout
@@ -156,18 +162,38 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	if now < c.dialAt {
 		return c.dialAt
 	}
-	if len(c.dials) == 2 {
-		c.dials[1].close(errSuperseded)
-		c.dials, c.lastErr = c.dials[:1], errSuperseded
+	for len(c.dials) > 1 && now >= c.dials[1].startedAt.Add(connectTimeout) {
+		c.cancelDial(c.dials[1])
+		c.lastErr = errSuperseded
 	}
-	if len(c.dials) == 1 && now >= c.dials[0].startedAt.Add(handshakeTimeout) {
-		c.cancelDials()
+	if len(c.dials) > 0 && now >= c.dials[0].startedAt.Add(handshakeTimeout) {
+		c.cancelDial(c.dials[0])
 	}
 	dialled := &connection{owner: c, startedAt: now, echo: clock.NewEcho(now)}
 	dialled.ctx, dialled.close = context.WithCancelCause(c.ctx)
-	c.dials, c.dialAt = append(c.dials, dialled), now.Add(limits.RedialInterval-rand.N(limits.RedialInterval/2))
+	c.dials, c.dialAt = append(c.dials, dialled), now.Add(dialSpacing)
 	c.goroutines.Go(func() { c.runDial(dialled) })
 	return c.dialAt
+}
+
+// recordTCPConnection cancels the dials that have none yet, each of which would cost another handshake.
+func (c *connector) recordTCPConnection(reached *connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if reached.ctx.Err() != nil {
+		return
+	}
+	reached.isReached = true
+	for _, dialled := range c.dials {
+		if !dialled.isReached {
+			c.cancelDial(dialled)
+		}
+	}
+}
+
+func (c *connector) cancelDial(dialled *connection) {
+	dialled.close(errSuperseded)
+	c.dials = removeElement(c.dials, dialled)
 }
 
 func (c *connector) cancelDials() {
@@ -359,6 +385,10 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 	now := c.clock.Now()
 	if remaining := removeElement(c.dials, ended); len(remaining) < len(c.dials) {
 		c.dials, c.lastErr, c.timerAt = remaining, cause, now
+		// The path works, so the next dial is in time for a server that starts.
+		if ended.isReached || errors.Is(cause, syscall.ECONNREFUSED) {
+			c.dialAt = max(c.dialAt, ended.startedAt.Add(limits.RedialInterval-rand.N(dialSpacing)))
+		}
 	}
 	if ended == c.previous {
 		c.previous = nil
