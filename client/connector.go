@@ -395,7 +395,9 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 	}
 	if wasActive = ended == c.active; wasActive {
 		c.active, c.lastErr, c.timerAt = nil, cause, now
-		c.dialAt = max(c.dialAt, now.Add(rand.N(firstRedialJitter)))
+		if len(c.dials) == 0 {
+			c.dialAt = max(c.dialAt, now.Add(rand.N(firstRedialJitter)))
+		}
 	}
 	c.wakeBy(now)
 	return wasActive

@@ -187,3 +187,24 @@ func TestRetryHintDelaysOnlyTheJoin(t *testing.T) {
 		})
 	}
 }
+
+func TestEndOfASilentConnectionDelaysNoDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := newOfflineCall(t)
+		defer call.Close()
+		dialTimes := make(chan time.Time, 2)
+		call.client.options.Dial = func(ctx context.Context, _, _ string) (net.Conn, error) {
+			dialTimes <- time.Now()
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		silent := call.connection
+		call.connector.activateConnection(silent)
+		firstTime := <-dialTimes
+		time.Sleep(dialSpacing - time.Millisecond)
+		call.connector.forgetConnection(silent, net.ErrClosed)
+		if spacing := (<-dialTimes).Sub(firstTime); spacing != dialSpacing {
+			t.Errorf("the dials are %v apart, expected %v", spacing, dialSpacing)
+		}
+	})
+}
