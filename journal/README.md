@@ -12,6 +12,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [graph-contents](graph-contents.md) | Event contents are paged, and the page cache has a cap |
 | | [large-graphs](large-graphs.md) | A huge graph has bounded memory and stalls no other room, and a revocation ends a split |
 | | [timely-bans](timely-bans.md) | A ban applies by its proof, before it is attached |
+| | [required-intents](required-intents.md) | Room version 2 rejects an event that differs from its intent |
 | | [graph-loading](graph-loading.md) | A long fork loads in linear time |
 | | [flat-memory](flat-memory.md) | Idle pages of a graph move to disk |
 | | [commit-pipeline](commit-pipeline.md) | One mutex, and effects held back until the fsync |

@@ -485,15 +485,16 @@ The fourteenth round agreed with two more, for which the threat model has [the a
 
 ## Still open
 
-The sixteenth round classified the five limits of bans in the [threat model](../docs/threat-model.md#inherent-limits).
-**Two are open findings in authorisation.** Neither grants a permission, and neither follows from state resolution v2.1 or from whom the design trusts.
+The sixteenth round classified five limits of bans, of which two were findings in authorisation. Room version 2
+[closes both](required-intents.md) in every room that this code creates. They remain in rooms of version 1, which only
+development builds created.
 
-| Open finding | Argument | A possible fix |
+| Closed finding | Fix | Test |
 | --- | --- | --- |
-| P4: a ban waits for a change that it needs and that has no intent | A moderator demoted itself without an intent, and a former equal banned it. A receiver that could not attach the demotion had not applied the ban after 20 s; with the intent it had. The signer could also cause a delay by a long chain, which is inherent, but this takes one event, and it also affects honest events from before the upgrade | A room version that rejects power levels which differ from their intent, with intents for the default and required levels. State resolution stays as it is |
-| An unattached unban from before the upgrade counts as a kick | It can remove a member whom no moderator meant to remove. It needs an unban that is still unattached and concurrent with the target's return. Its signer was allowed to kick, and no upgraded server writes such an event | None for the stored events, whose signers stated nothing else. Ignoring them would delay the kicks from before the upgrade instead |
+| P4: a ban waited for a change that it needed and that had no intent | Power levels are rejected unless their intent is their whole change | `TestAcknowledgedBanWaitsForNoLevelChange`, `TestEveryAcceptedExclusionHasAProof` (`room`) |
+| An unattached unban without an intent counted as a kick | Another user's leave states `KICK` or `UNBAN`. Otherwise it has no effect, and is rejected | `TestUnattachedLeaveKicksOnlyWithThatIntent` |
 
-The other three are inherent in the design, and are no findings.
+The other three are [inherent in the design](../docs/threat-model.md#inherent-limits), and are no findings.
 
 | Inherent limit | Argument |
 | --- | --- |
