@@ -29,6 +29,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [sdk-reconnection](sdk-reconnection.md) | Reconnecting without losing the lease |
 | | [resume-storm](resume-storm.md) | 18,000 devices return at once |
 | | [overload](overload.md) | New work waits behind open connections |
+| | [resume-mark](resume-mark.md) | The server issues the mark that gives a returning device priority |
 | | [lock-convoys](lock-convoys.md) | Devices share a hold of the engine's mutex |
 | Interfaces | [device-connections](device-connections.md) | The cost of an idle connection |
 | | [browser-client](browser-client.md) | The TypeScript SDK and the pages |

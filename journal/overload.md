@@ -102,6 +102,8 @@ The same flood, with the three servers on two cores and the joiners hanging up f
 The 7 were in a flood call, probably committed without a snapshot, so the mark now starts with the `Join`. Every run broke P3 and P5: a server on 0.6 cores does not catch up within 10 s, and
 one that has admitted joins up to its last spare cycle has none for a wave of leaves. On one core, the restarted server lost about a third of its devices even with the mark.
 
+This mark was a fixed text. The server now [issues it](resume-mark.md).
+
 ### The gates slowed an ordinary restart
 
 I had tuned only against floods. `peak-faults` at 2503d62 had its crashed server ready after 11, 11 and 25 s. To compare, a server of 10,900 devices restarted on three cores. The runs of a column were side by side.

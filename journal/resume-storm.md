@@ -94,6 +94,31 @@ peer that returned no renewal. That fix alone took the schedule from 60 failures
 One run on real processes restarted a server of one thread with 6,000 devices. It was ready after 6.1 s, without a violation, so the extension was not needed. The run of the
 old version was starved from its start, and is no comparison. A storm that outlasts 6.5 s has not been measured on real processes with this rule.
 
+## A late path with a long round trip
+
+A server accepts a connection 1.5 round trips after its SYN, and has the `Join` after 3.5. With a path from 5 s on and a round trip of 1 s, a deadline of 6.5 s leaves no time between
+dials, so no schedule meets it. The SDKs were also worse than they had to be:
+
+| Defect | Change |
+| --- | --- |
+| The Go SDK replaced a dial after 0.5 to 1 s, so one with a longer round trip never connected. | Each dial gets 1 s. They start 0.5 s apart while the host does not answer, and the first to connect cancels the others. |
+| The reset of its silent connection added the first dial's jitter to a later one. I found that only in the sweep below. | No jitter while dials are in progress. |
+| The TypeScript SDK aborted each probe after 0.9 s, which is under three round trips from 300 ms on. With a custom `WebSocket` class it had no probes. | Dials overlap, 0.9 s apart, and each gets 6 s. |
+
+In the simulation, a Go device was cut off from its server's crash until 5 s after the start, with outages of 0 and 3 s and 40 phases of its keep-alives. The in-memory network
+accepts after one round trip and has no TLS, so I added the missing 1.5 for these runs.
+
+| Memberships lost of 80, at a round trip of | 300 ms | 480 ms | 650 ms | 800 ms | 990 ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0 | 1 | 37 | 54 | 78 |
+| After | 0 | 0 | 2 | 41 | 71 |
+| After, with a deadline of 7 s | 0 | 0 | 0 | 0 | 0 |
+
+The 2 had no outage. A device can then still be waiting for the answer to a keep-alive when its path returns.
+
+Not built: dials 250 ms apart. They would reach 830 ms, but 18,000 devices would send 72,000 SYNs a second, more than the network above forwards. A browser needs 6.5 round trips
+for its `Join`, because a probe precedes its WebSocket.
+
 ## The gate was the bottleneck
 
 Logging the count of resumes in each tick showed a steady 2,700 a second, with the server on 3 of its 8 threads and the machine partly idle. I had blamed the cost of a resume.
