@@ -2,9 +2,11 @@ package paged
 
 // IndexTable is an insert-only hash table of the indexes of an array that holds the keys.
 type IndexTable struct {
-	// slots has a length that is a power of two, and is at most 3/4 in use.
-	slots     *Array[uint32, indexSlot]
-	usedCount uint32
+	// slots has every index. Its length is a power of two, and it is at most 4/5 in use.
+	slots *Array[uint32, indexSlot]
+	// doubled is nil unless it is being built to replace slots. It has the first copiedCount of those.
+	doubled                *Array[uint32, indexSlot]
+	usedCount, copiedCount uint32
 	// cache is nil until Attach.
 	cache *Cache
 }
@@ -16,22 +18,21 @@ type indexSlot struct {
 	position uint32
 }
 
-// minSlotCount fills one page.
-const minSlotCount = PageSize / 8
+const pageSlotCount = PageSize / 8
 
 // NewIndexTable returns an empty table.
-func NewIndexTable() IndexTable { return IndexTable{slots: newSlots(minSlotCount)} }
+func NewIndexTable() IndexTable { return IndexTable{slots: newSlots()} }
 
-func newSlots(slotCount uint32) *Array[uint32, indexSlot] {
+func newSlots() *Array[uint32, indexSlot] {
 	slots := new(Array[uint32, indexSlot])
-	slots.Grow(slotCount)
+	slots.Grow(pageSlotCount)
 	return slots
 }
 
 // Find returns the index with the given hash for which isMatch holds, or 0 and false.
 func (t *IndexTable) Find(hash uint32, isMatch func(index uint32) bool) (uint32, bool) {
 	for probe := hash; ; probe++ {
-		slot := t.getSlot(probe)
+		slot := t.slots.At(probe & (t.slots.Len() - 1))
 		if slot.position == 0 {
 			return 0, false
 		}
@@ -41,43 +42,61 @@ func (t *IndexTable) Find(hash uint32, isMatch func(index uint32) bool) (uint32,
 	}
 }
 
-// Insert adds an index that the table does not have.
+// Insert adds an index that the table does not have. It uses a few pages, whatever the size of the table.
 func (t *IndexTable) Insert(hash, index uint32) {
-	if t.usedCount++; t.usedCount > t.slots.Len()/4*3 {
-		t.doubleSlots()
+	inserted := indexSlot{hash: hash, position: index + 1}
+	if storeSlot(t.slots, inserted) < t.copiedCount {
+		storeSlot(t.doubled, inserted)
 	}
-	t.storeSlot(indexSlot{hash: hash, position: index + 1})
+	if t.usedCount++; t.usedCount > t.slots.Len()/4*3 {
+		t.advanceDoubling()
+	}
 }
 
-func (t *IndexTable) doubleSlots() {
-	previous := t.slots
-	t.slots = newSlots(2 * previous.Len())
-	if t.cache != nil {
-		t.slots.Attach(t.cache)
-	}
-	for i := range previous.Len() {
-		if slot := *previous.At(i); slot.position != 0 {
-			t.storeSlot(slot)
+// advanceDoubling allocates or copies one page, so a doubling takes three insertions for each page of slots.
+func (t *IndexTable) advanceDoubling() {
+	switch {
+	case t.doubled == nil:
+		if t.doubled = newSlots(); t.cache != nil {
+			t.doubled.Attach(t.cache)
+		}
+	case t.doubled.Len() < 2*t.slots.Len():
+		t.doubled.Grow(pageSlotCount)
+	default:
+		for end := t.copiedCount + pageSlotCount; t.copiedCount < end; t.copiedCount++ {
+			if slot := *t.slots.At(t.copiedCount); slot.position != 0 {
+				storeSlot(t.doubled, slot)
+			}
+		}
+		if t.copiedCount == t.slots.Len() {
+			t.slots.Release()
+			t.slots, t.doubled, t.copiedCount = t.doubled, nil, 0
 		}
 	}
-	previous.Release()
 }
 
-func (t *IndexTable) storeSlot(stored indexSlot) {
-	probe := stored.hash
-	for t.getSlot(probe).position != 0 {
-		probe++
+// storeSlot returns the index in slots at which it stored the slot.
+func storeSlot(slots *Array[uint32, indexSlot], stored indexSlot) uint32 {
+	for probe := stored.hash; ; probe++ {
+		slotIndex := probe & (slots.Len() - 1)
+		if slot := slots.At(slotIndex); slot.position == 0 {
+			*slot = stored
+			return slotIndex
+		}
 	}
-	*t.getSlot(probe) = stored
 }
-
-func (t *IndexTable) getSlot(probe uint32) *indexSlot { return t.slots.At(probe & (t.slots.Len() - 1)) }
 
 // Attach and Release are those of an Array.
 
 func (t *IndexTable) Attach(cache *Cache) {
 	t.cache = cache
-	t.slots.Attach(cache)
+	if t.slots.Attach(cache); t.doubled != nil {
+		t.doubled.Attach(cache)
+	}
 }
 
-func (t *IndexTable) Release() { t.slots.Release() }
+func (t *IndexTable) Release() {
+	if t.slots.Release(); t.doubled != nil {
+		t.doubled.Release()
+	}
+}
