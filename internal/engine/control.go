@@ -36,6 +36,8 @@ type controlGraph struct {
 	taskCounts *taskCounts
 	// hasTime is that of the last runTask or resumeTask.
 	hasTime func() bool
+	// snapshot is nil unless one is being written.
+	snapshot *snapshotWriter
 
 	usage quotaUsage
 	// loadedSuspendedCount is usage.suspendedCount when the graph was built.

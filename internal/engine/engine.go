@@ -410,6 +410,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 	}
 	isAttaching, isHashing, isRefusing := e.advanceGraph(r), e.advanceDigests(r), e.advanceRevocations(r)
 	isEntering, isProbing, isFetching := e.advanceEntry(r), e.advanceProbe(r), e.advanceFetch(r)
-	isCatchingUp, isRelaying := e.advanceRoomCatchUp(r), e.advanceRelay(r)
-	return e.advanceForwardedRenewals(r) || isCatchingUp || isRelaying || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching
+	isCatchingUp, isRelaying, isSaving := e.advanceRoomCatchUp(r), e.advanceRelay(r), e.advanceGraphSnapshot(r)
+	return e.advanceForwardedRenewals(r) || isCatchingUp || isRelaying || isSaving || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching
 }

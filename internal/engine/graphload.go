@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -99,13 +98,4 @@ func (g *controlGraph) loadEvents(events iter.Seq[*event.Event]) {
 		}
 		g.attachReady(nil)
 	})
-}
-
-// TakeSnapshot returns a snapshot that is valid until the next suspension, which removes events.
-func (g *controlGraph) TakeSnapshot() []byte {
-	return append(g.encodeSnapshotPrefix(), g.Graph.TakeSnapshot()...)
-}
-
-func (g *controlGraph) encodeSnapshotPrefix() []byte {
-	return binary.AppendUvarint(nil, uint64(g.loadedSuspendedCount))
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"testing"
@@ -163,7 +164,9 @@ func BenchmarkLoadFork(b *testing.B) {
 			h, base := newControlHistory()
 			h.appendBranch("b", 2*branchLength, base, base)
 			stored := store.Room{ControlEvents: h.events}
-			stored.GraphSnapshot = loadControlGraph(h.roomID, "a", stored, nil, nil).TakeSnapshot()
+			graph := loadControlGraph(h.roomID, "a", stored, nil, nil)
+			snapshot, _ := graph.StartSnapshot().EncodeChunk(math.MaxInt)
+			stored.GraphSnapshot = append(graph.encodeSnapshotPrefix(), snapshot...)
 			for b.Loop() {
 				loadControlGraph(h.roomID, "a", stored, nil, nil)
 			}

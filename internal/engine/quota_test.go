@@ -126,8 +126,7 @@ func TestStoredEventOfASuspendedOriginAttachesForItsChild(t *testing.T) {
 		must(0, f.injectEvents("m", "b", roomID, chain[:100]...))
 		// The snapshot has events that the suspension removes.
 		must(0, b.engine.update(func() error {
-			r := must(b.engine.findRoom(roomID))
-			b.engine.getWrites().PutGraphSnapshot(r.hash, r.control.TakeSnapshot())
+			b.engine.startGraphSnapshot(must(b.engine.findRoom(roomID)))
 			return nil
 		}))
 		must(0, f.injectEvents("m", "b", roomID, chain[100:]...))

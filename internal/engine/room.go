@@ -144,13 +144,6 @@ func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph
 	return r
 }
 
-// saveGraphSnapshot keeps the time of the room's next load linear in its graph.
-func (e *Engine) saveGraphSnapshot(r *room) {
-	if r.control.NeedsSnapshot() && !r.control.isBusy() {
-		e.getWrites().PutGraphSnapshot(r.hash, r.control.TakeSnapshot())
-	}
-}
-
 // getExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because
 // its peers no longer tell it of leaves.
 func (r *room) getExclusion(entry *roster.Entry) pb.LeaveReason {

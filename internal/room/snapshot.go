@@ -49,23 +49,38 @@ func (g *Graph) getSnapshotSize() int {
 	return snapshotHeaderSize + int(g.nodes.Len())*snapshotNodeSize + int(g.sets.blocks.Len())*snapshotBlockSize
 }
 
-// TakeSnapshot returns the input of RestoreGraph.
-func (g *Graph) TakeSnapshot() []byte {
+// SnapshotEncoder encodes the events that a graph had at StartSnapshot. The graph may change between two
+// chunks: an event's outcome and the blocks of its state never do, and RestoreGraph ignores every other block.
+type SnapshotEncoder struct {
+	graph                 *Graph
+	nextNode, nodeCount   nodeIndex
+	nextBlock, blockCount stateSet
+}
+
+// StartSnapshot may also be called during a Yield, and so may the methods of its result.
+func (g *Graph) StartSnapshot() *SnapshotEncoder {
 	g.loadCost = 0
-	encoded := make([]byte, 0, g.getSnapshotSize())
-	encoded = appendWords(encoded, snapshotVersion, uint32(g.nodes.Len()))
-	for index := range g.nodes.Len() {
-		source, rejectedFlag := g.nodes.At(index), uint32(0)
+	return &SnapshotEncoder{graph: g, nodeCount: g.nodes.Len(), blockCount: g.sets.blocks.Len()}
+}
+
+// EncodeChunk returns about sizeLimit further bytes of the input of RestoreGraph. sizeLimit must exceed 8.
+func (s *SnapshotEncoder) EncodeChunk(sizeLimit int) (chunk []byte, isLast bool) {
+	chunk = make([]byte, 0, min(sizeLimit, s.graph.getSnapshotSize())+snapshotNodeSize)
+	if s.nextNode == 0 {
+		chunk = appendWords(chunk, snapshotVersion, uint32(s.nodeCount))
+	}
+	for ; s.nextNode < s.nodeCount && len(chunk) < sizeLimit; s.nextNode++ {
+		source, rejectedFlag := s.graph.nodes.At(s.nextNode), uint32(0)
 		if source.kind == kindRejected {
 			rejectedFlag = 1
 		}
-		encoded = appendWords(append(encoded, source.id[:]...), uint32(source.state), rejectedFlag)
-		encoded = appendWords(encoded, source.auth[:]...)
+		chunk = appendWords(append(chunk, source.id[:]...), uint32(source.state), rejectedFlag)
+		chunk = appendWords(chunk, source.auth[:]...)
 	}
-	for index := range g.sets.blocks.Len() {
-		encoded = appendWords(encoded, g.sets.blocks.At(index)[:]...)
+	for ; s.nextBlock < s.blockCount && len(chunk) < sizeLimit; s.nextBlock++ {
+		chunk = appendWords(chunk, s.graph.sets.blocks.At(s.nextBlock)[:]...)
 	}
-	return encoded
+	return chunk, s.nextNode == s.nodeCount && s.nextBlock == s.blockCount
 }
 
 // RestoreGraph returns the graph that snapshot was taken of. findEvent returns nil for an unknown ID.

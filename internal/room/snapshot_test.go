@@ -56,7 +56,7 @@ func TestRestoredGraphEqualsTheOriginalAndGrowsAlike(t *testing.T) {
 				expectError(t, err, "")
 			}
 			var err error
-			restored, err = RestoreGraph(g.roomID, restored.TakeSnapshot(), newEventFinder(g.events), nil)
+			restored, err = RestoreGraph(g.roomID, restored.takeSnapshot(), newEventFinder(g.events), nil)
 			expectError(t, err, "")
 			expectEqualGraphs(t, restored, g.Graph)
 		}
@@ -72,7 +72,7 @@ func TestShortForksNeedNoSnapshot(t *testing.T) {
 
 func TestSnapshotOfAnAbsentEventIsRefused(t *testing.T) {
 	f := newFixture(t)
-	if _, err := RestoreGraph(f.roomID, f.TakeSnapshot(), newEventFinder(f.events[:3]), nil); !errors.Is(err, errMalformedSnapshot) {
+	if _, err := RestoreGraph(f.roomID, f.takeSnapshot(), newEventFinder(f.events[:3]), nil); !errors.Is(err, errMalformedSnapshot) {
 		t.Errorf("RestoreGraph = %v, expected %v", err, errMalformedSnapshot)
 	}
 }
@@ -82,13 +82,13 @@ func FuzzRestoreGraph(f *testing.F) {
 	for range 20 {
 		g.addEvent(g.generateEvent())
 	}
-	f.Add(g.TakeSnapshot())
+	f.Add(g.takeSnapshot())
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
 		restored, err := RestoreGraph(g.roomID, snapshot, newEventFinder(g.events), nil)
 		if err != nil {
 			return
 		}
-		if !bytes.Equal(restored.TakeSnapshot()[:snapshotHeaderSize], snapshot[:snapshotHeaderSize]) {
+		if !bytes.Equal(restored.takeSnapshot()[:snapshotHeaderSize], snapshot[:snapshotHeaderSize]) {
 			t.Error("the restored graph has another version or number of nodes")
 		}
 	})
@@ -102,4 +102,29 @@ func TestNoSnapshotIsNeededJustAboveItsSizeLimit(t *testing.T) {
 	if f.sets.blocks.Grow(1); !isNeededAtLimit || f.NeedsSnapshot() {
 		t.Errorf("NeedsSnapshot is %t at the limit and %t above it, expected true and false", isNeededAtLimit, f.NeedsSnapshot())
 	}
+}
+
+func (g *Graph) takeSnapshot() []byte {
+	snapshot, _ := g.StartSnapshot().EncodeChunk(maxSnapshotSize)
+	return snapshot
+}
+
+func TestSnapshotIgnoresTheEventsAddedBetweenItsChunks(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		g := drawGenerator(t)
+		for range 30 {
+			g.addEvent(g.generateEvent())
+		}
+		expected, encoder := replayGraph(t, g.events), g.StartSnapshot()
+		var snapshot, chunk []byte
+		for isLast := false; !isLast; g.addEvent(g.generateEvent()) {
+			chunk, isLast = encoder.EncodeChunk(rapid.IntRange(9, 500).Draw(t, "sizeLimit"))
+			snapshot = append(snapshot, chunk...)
+			// A crash can leave the first chunks only.
+			if restored, err := RestoreGraph(g.roomID, snapshot, newEventFinder(g.events), nil); err == nil || isLast {
+				expectError(t, err, "")
+				expectEqualGraphs(t, restored, expected)
+			}
+		}
+	})
 }

@@ -23,7 +23,7 @@ const (
 	prefixPosition = 's' // room hash, stream: storedPosition
 	prefixLive     = 'l' // room hash, membership ID: SignedEvent of the live entry
 	prefixLeave    = 't' // room hash, membership ID: reason, event ID
-	prefixSnapshot = 'g' // room hash: snapshot of the control graph
+	prefixSnapshot = 'g' // room hash, generation, chunk index: part of a snapshot of the control graph
 	prefixProof    = 'p' // room hash, server name, zero byte, is_relayed, is_exclusion, event ID: ProofLink
 	prefixActive   = 'a' // room ID: nothing
 	prefixJoined   = 'u' // local user ID, zero byte, room hash: nothing

@@ -24,7 +24,7 @@ type Room struct {
 	ControlEvents []*event.Event
 	// LiveEntries have no Signed.
 	LiveEntries []*event.Event
-	// GraphSnapshot is the last value of PutGraphSnapshot, or nil.
+	// GraphSnapshot is the result of ReadGraphSnapshot.
 	GraphSnapshot []byte
 	// HasProofLinks is set if ListProofLinks has a result.
 	HasProofLinks bool
@@ -101,7 +101,7 @@ func (s *Store) fillRoom(room RoomHash, stored Room, sizeLimit int) (Room, error
 			return Room{}, err
 		}
 	}
-	if stored.GraphSnapshot, err = s.getRow(encodeRoomKey(prefixSnapshot, room)); err != nil {
+	if stored.GraphSnapshot, err = s.ReadGraphSnapshot(room); err != nil {
 		return Room{}, err
 	}
 	if stored.LiveEntries, err = s.readEvents(encodeRoomKey(prefixLive, room), &sizeLimit); err != nil {
@@ -111,11 +111,6 @@ func (s *Store) fillRoom(room RoomHash, stored Room, sizeLimit int) (Room, error
 		return Room{}, err
 	}
 	return stored, nil
-}
-
-// PutGraphSnapshot stores derived data that shortens the next load of a room.
-func (b *Batch) PutGraphSnapshot(room RoomHash, snapshot []byte) {
-	b.putRow(encodeRoomKey(prefixSnapshot, room), snapshot)
 }
 
 func encodeMembershipKey(prefix byte, room RoomHash, id event.MembershipID) []byte {
