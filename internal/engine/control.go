@@ -32,8 +32,8 @@ type controlGraph struct {
 	changes []roomgraph.Change
 	// tasks is nil until the graph is large.
 	tasks *graphTasks
-	// taskCounts is nil until adoptGraph.
-	taskCounts *taskCounts
+	// taskClasses is nil until adoptGraph.
+	taskClasses *taskClasses
 	// hasTime is that of the last runTask or resumeTask.
 	hasTime func() bool
 	// snapshot is nil unless one is being written.
@@ -71,7 +71,12 @@ func (g *controlGraph) add(added *event.Event, isLocal bool, hasTime func() bool
 	switch {
 	case isLocal && g.isBusy():
 		g.appendLocalExclusion(added)
-	case isLocal || (hasTime() && !g.IsFull() && !g.isBusy() && !g.isReserved() && g.hasTaskCapacity(false)):
+	case !isLocal && (!hasTime() || g.IsFull() || g.isBusy() || g.isReserved() || !g.requestPeerTask()):
+		g.enqueueEvent(added)
+	case !isLocal && g.waiting.hasReadyEvents():
+		g.enqueueEvent(added)
+		g.runTask(hasTime, func() { g.attachReady(added) })
+	default:
 		var index waitingIndex
 		if g.usage.isLarge() {
 			index = g.addWaiting(added) // It waits while its task is suspended.
@@ -85,8 +90,6 @@ func (g *controlGraph) add(added *event.Event, isLocal bool, hasTime func() bool
 		if isLocal && g.isBusy() && g.waiting.findEvent(added.ID) != 0 {
 			g.tasks.localBody = added.Body
 		}
-	default:
-		g.enqueueEvent(added)
 	}
 	if index := g.waiting.findEvent(added.ID); index != 0 {
 		g.cacheEvent(index, added)
@@ -98,7 +101,7 @@ func (g *controlGraph) add(added *event.Event, isLocal bool, hasTime func() bool
 func (g *controlGraph) advance(hasTime func() bool) []roomgraph.Change {
 	if g.isBusy() {
 		g.resumeTask(hasTime)
-	} else if g.endReservation(); g.canAdvance() && g.hasTaskCapacity(false) {
+	} else if g.endReservation(); g.canAdvance() && g.requestPeerTask() {
 		g.runTask(hasTime, func() { g.attachReady(nil) })
 	}
 	return g.takeChanges()
@@ -140,15 +143,40 @@ func (g *controlGraph) hasWork() bool {
 	return g.canAdvance() || g.isStale() || g.isBusy() || g.isReserved()
 }
 
-// attachReady attaches events while hasTime holds. unstored is nil, or an event that the store may lack.
+// attachReady runs one round, and further ones while hasTime holds and no other graph waits for a task. unstored
+// is nil, or an event that the store may lack.
 func (g *controlGraph) attachReady(unstored *event.Event) {
-	for g.canAdvance() && g.hasTime() {
-		index := g.waiting.popReady()
-		if next := g.readEvent(index, unstored); next != nil {
-			g.attach(next, index)
-		}
+	for isFirst := true; g.canAdvance() && (isFirst || (g.hasTime() && !g.isTaskContended())); isFirst = false {
+		g.attachRound(unstored)
 	}
 	g.releaseEmptyWaitingSet()
+}
+
+// attachRound gives each origin one turn, and then resolves the heads. One origin's long fork makes every such
+// resolution slow, so the events of a round share it. Without a task, the round ends early unless hasTime holds.
+func (g *controlGraph) attachRound(unstored *event.Event) {
+	var inserted []*event.Event
+	changes := g.Load(func() {
+		for turnCount := len(g.waiting.origins); turnCount > 0 && g.canAdvance() && (g.Yield != nil || g.hasTime()); {
+			index := g.waiting.popReady()
+			if index == 0 {
+				turnCount--
+			} else if next := g.readEvent(index, unstored); next != nil {
+				g.yieldTask()
+				previousStepCount := g.GetStepCount()
+				if g.insertEvent(next, index) {
+					inserted = append(inserted, next)
+				}
+				g.waiting.ready.turnCost += countControlUnits(next) + int((g.GetStepCount()-previousStepCount)/stepsPerUnit)
+			}
+		}
+	})
+	g.changes = append(g.changes, changes...)
+	for _, resolved := range inserted {
+		if g.finishAttachment(resolved, g.waiting.findEvent(resolved.ID)); isExcludingKind(resolved.Body) {
+			g.yieldTask() // Ending a large removal takes milliseconds.
+		}
+	}
 }
 
 func (g *controlGraph) releaseEmptyWaitingSet() {
@@ -171,25 +199,37 @@ func (g *controlGraph) readEvent(index waitingIndex, unstored *event.Event) *eve
 
 // attach adds an event to the graph, unless it lacks a parent. index is 0 unless the event is waiting.
 func (g *controlGraph) attach(next *event.Event, index waitingIndex) {
+	if g.insertEvent(next, index) {
+		g.finishAttachment(next, index)
+	}
+}
+
+// insertEvent is the first part of attach, and reports whether the event had its parents.
+func (g *controlGraph) insertEvent(next *event.Event, index waitingIndex) bool {
 	if missing := g.FindMissingParents(next); len(missing) > 0 {
 		if index == 0 {
 			index = g.addWaiting(next)
 		}
 		g.restoreSuspendedEvent(missing[0])
-		g.waiting.awaitParent(index, missing[0], g.Yield)
-		return
+		g.waiting.awaitParent(index, missing[0], g.yieldTask)
+		return false
 	}
 	// Add fails only for a foreign event or a missing parent.
 	result, _ := g.Add(next)
-	if g.waiting != nil {
-		g.waiting.markAttached(next.ID, index)
+	if g.changes = append(g.changes, result.Changes...); g.waiting != nil {
+		g.waiting.releaseChildren(next.ID, index, g.yieldTask)
 	}
+	return true
+}
+
+// finishAttachment leaves an event to the resolved state. Until then an exclusion applies as a waiting one.
+func (g *controlGraph) finishAttachment(resolved *event.Event, index waitingIndex) {
 	if index != 0 {
-		g.adjustCharge(next, -1)
+		g.waiting.markAttached(index)
+		g.adjustCharge(resolved, -1)
+		g.evictEvent(index)
 	}
-	g.changes = append(g.changes, result.Changes...)
-	g.evictEvent(index)
-	g.exclusions.observeAttached(next)
+	g.exclusions.observeAttached(resolved)
 }
 
 // canAttach reports whether add would attach candidate at once.
@@ -210,7 +250,7 @@ func (g *controlGraph) restoreSuspendedEvent(id event.ID) {
 // those of the room's previous graph.
 func (e *Engine) adoptGraph(r *room) {
 	graph := r.control
-	graph.changes, graph.taskCounts, graph.cachedSizes = nil, &e.taskCounts, e.cachedSizes
+	graph.changes, graph.taskClasses, graph.cachedSizes = nil, &e.taskClasses, e.cachedSizes
 	graph.EnablePaging(e.graphPages)
 	e.graphPages.Trim()
 	graph.findStored, graph.chargePending = func(id event.ID) *event.Event { return e.findControlEvent(r.hash, id) }, e.chargePending

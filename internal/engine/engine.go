@@ -128,7 +128,7 @@ type Engine struct {
 	loads map[string]*roomLoad
 	// revokedUnitCounts is what this run has taken beyond each room's hard limit.
 	revokedUnitCounts map[store.RoomHash]int
-	taskCounts        taskCounts
+	taskClasses       taskClasses
 	// graphPages evicts the parts of the rooms' graphs that are not in use.
 	graphPages *paged.Cache
 	// unloadedCharges is the part of each peer's pendingSize that unloaded rooms account for.

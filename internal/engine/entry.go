@@ -144,7 +144,7 @@ func (e *Engine) observeEntrySummary(sender *origin, marks map[string][]stream.M
 // checkEntry resumes the waiters once the control graph has reached the resident's marks.
 func (e *Engine) checkEntry(r *room) {
 	entry := r.entry
-	if entry == nil || entry.target == nil || r.control.hasWork() {
+	if entry == nil || entry.target == nil {
 		return
 	}
 	for _, marks := range entry.target {
@@ -154,9 +154,10 @@ func (e *Engine) checkEntry(r *room) {
 			}
 		}
 	}
-	// Marks do not cover a suspended origin, whose events are fetched by ID when they are parents. One
-	// may be withheld, so after entryTimeout it is enough that the graph authorises entry.userID.
-	if r.control.usage.suspendedCount > 0 && r.control.waiting.hasMissingParents() && (e.now < entry.waiters[0].timeoutAt || r.authorizeJoin(entry.userID) != nil) {
+	// Marks do not cover a suspended origin, whose events are fetched by ID when they are parents. One may be withheld,
+	// and any origin's events may be slow to attach. So after entryTimeout it is enough that the graph authorises entry.userID.
+	isIncomplete := r.control.hasWork() || (r.control.usage.suspendedCount > 0 && r.control.waiting.hasMissingParents())
+	if isIncomplete && (e.now < entry.waiters[0].timeoutAt || r.control.isStale() || r.authorizeJoin(entry.userID) != nil || r.control.checkIdle(r.id) != nil) {
 		return
 	}
 	waiters := entry.waiters
@@ -228,7 +229,8 @@ func (e *Engine) advanceEntry(r *room) bool {
 		e.endEntry(r)
 		return false
 	}
-	if len(entry.waiters) > 0 && e.now >= entry.waiters[0].timeoutAt {
+	// checkEntry has reserved the graph if the waiters need only the end of its task.
+	if len(entry.waiters) > 0 && e.now >= entry.waiters[0].timeoutAt && !r.control.isReserved() {
 		err := apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "no server of room %s answered within %v", r.id, entryTimeout)
 		if !e.failWaiters(r, err, func(waiter entryWaiter) bool { return e.now >= waiter.timeoutAt }) {
 			return false

@@ -5,30 +5,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/event"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
-
-// signSlowEvents returns count rejected events, each of which needs a resolution of parents.
-func (g *forger) signSlowEvents(count int, parents ...event.ID) (events []*event.Event) {
-	for range count {
-		body := newMemberEvent(g.server.getUserID("outsider"), g.server.getUserID("invited"), pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
-		events = append(events, g.signEvent(body, parents...))
-	}
-	return events
-}
 
 func TestSnapshotOfALargeGraphIsWrittenOverSeveralTicks(t *testing.T) {
 	runFederation(t, []string{"a", "m"}, func(f *testFederation) {
 		roomID, _ := f.startCall([]string{"a", "m"})
 		f.muteServer("m")
-		a, flooder := f.servers["a"], f.servers["m"].newForger(roomID)
-		base := a.listHeads(roomID)[0]
-		chain := flooder.signInviteChain(6000, base)
-		must(0, f.injectEvents("m", "a", roomID, chain...))
-		must(0, f.injectEvents("m", "a", roomID, flooder.signSlowEvents(140, base, chain[len(chain)-1].ID)...))
+		a := f.servers["a"]
+		must(0, f.injectEvents("m", "a", roomID, f.signSlowEvents(roomID, 6000, 140)...))
 		var snapshot []byte
 		for range time.Second / time.Millisecond {
 			synctest.Wait()

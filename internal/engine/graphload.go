@@ -96,6 +96,13 @@ func (g *controlGraph) loadEvents(events iter.Seq[*event.Event]) {
 				g.enqueueEvent(loaded)
 			}
 		}
-		g.attachReady(nil)
+		for g.canAdvance() {
+			if index := g.waiting.popReady(); index != 0 {
+				if next := g.readEvent(index, nil); next != nil {
+					g.attach(next, index)
+				}
+			}
+		}
 	})
+	g.releaseEmptyWaitingSet()
 }

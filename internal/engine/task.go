@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"math/bits"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,23 +22,49 @@ import (
 // starts for a peer. A suspended task holds memory in proportion to its graph.
 const maxSuspendedUnitCount = 1 << 18
 
-// taskCounts counts an engine's tasks by size class, so that no graph delays a much smaller one.
-type taskCounts [32]int
+// taskClasses has an engine's tasks by size class, so that no graph delays a much smaller one.
+type taskClasses [32]struct {
+	count int
+	// queue has the graphs whose peers' events wait for a task, in their order of turns.
+	queue []*controlGraph
+}
 
 // getSizeClass is equal for graphs within a factor of 4.
 func (g *controlGraph) getSizeClass() int { return bits.Len(uint(g.usage.totalCount)) / 2 }
 
-// hasTaskCapacity lets a local request exceed maxSuspendedUnitCount by one task. Each graph counts with the
-// geometric mean size of its class, or peers could take that task through smaller graphs.
-func (g *controlGraph) hasTaskCapacity(isLocal bool) bool {
+// countFreeTasks returns how many more tasks of the graph's class may start for peers. Each graph counts with
+// the geometric mean size of its class, or peers could take the task of a local request through smaller graphs.
+func (g *controlGraph) countFreeTasks() int {
+	return max(maxSuspendedUnitCount>>(2*g.getSizeClass()), 1) - g.taskClasses[g.getSizeClass()].count
+}
+
+// canStartLocalTask lets a local request exceed maxSuspendedUnitCount by one task.
+func (g *controlGraph) canStartLocalTask() bool { return !g.usage.isLarge() || g.countFreeTasks() >= 0 }
+
+// requestPeerTask reports whether a task may start for peers' events. If not, the graph keeps its position in
+// the queue for as long as it could start one.
+func (g *controlGraph) requestPeerTask() bool {
 	if !g.usage.isLarge() {
 		return true
 	}
-	count := g.taskCounts[g.getSizeClass()]
-	if isLocal {
-		count--
+	class := &g.taskClasses[g.getSizeClass()]
+	class.queue = slices.DeleteFunc(class.queue, func(queued *controlGraph) bool {
+		return !queued.canAdvance() || queued.getSizeClass() != g.getSizeClass()
+	})
+	if !slices.Contains(class.queue, g) {
+		class.queue = append(class.queue, g)
 	}
-	return count<<(2*g.getSizeClass()) < maxSuspendedUnitCount
+	index := slices.Index(class.queue, g)
+	if index >= g.countFreeTasks() {
+		return false
+	}
+	class.queue = slices.Delete(class.queue, index, index+1)
+	return true
+}
+
+// isTaskContended reports whether the graph has a task for which another graph may be waiting.
+func (g *controlGraph) isTaskContended() bool {
+	return g.isBusy() && len(g.taskClasses[g.tasks.sizeClass].queue) > 0
 }
 
 type graphTasks struct {
@@ -85,7 +112,7 @@ func (g *controlGraph) runTask(hasTime func() bool, work func()) {
 		return
 	}
 	g.tasks = &graphTasks{sizeClass: g.getSizeClass()}
-	g.taskCounts[g.tasks.sizeClass]++
+	g.taskClasses[g.tasks.sizeClass].count++
 	g.tasks.resume, g.tasks.stop = iter.Pull(func(suspend func(struct{}) bool) {
 		defer func() {
 			g.Yield = nil
@@ -109,6 +136,13 @@ func (g *controlGraph) runTask(hasTime func() bool, work func()) {
 	g.resumeTask(hasTime)
 }
 
+// yieldTask calls Yield, if it is set.
+func (g *controlGraph) yieldTask() {
+	if g.Yield != nil {
+		g.Yield()
+	}
+}
+
 func (g *controlGraph) resumeTask(hasTime func() bool) {
 	g.hasTime = hasTime
 	if _, isSuspended := g.tasks.resume(); !isSuspended {
@@ -122,7 +156,7 @@ func (g *controlGraph) endTask() {
 		return
 	}
 	g.tasks.stop()
-	g.taskCounts[g.tasks.sizeClass]--
+	g.taskClasses[g.tasks.sizeClass].count--
 	if g.tasks.resume, g.tasks.stop = nil, nil; g.isReserved() {
 		close(g.tasks.reservation.done)
 	}
@@ -148,7 +182,7 @@ func (g *controlGraph) prepareInTask(body *pb.Event, hasTime func() bool) error 
 	if err != nil {
 		return err
 	}
-	if !g.hasTaskCapacity(true) {
+	if !g.canStartLocalTask() {
 		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "the server is computing the state of other rooms as large as %s", body.RoomId)
 	}
 	g.runTask(hasTime, func() { err = g.Prepare(body) })

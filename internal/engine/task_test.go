@@ -72,16 +72,16 @@ func TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents(t *testing.T) {
 }
 
 func TestSuspendedTasksAreBoundedForEachSizeClass(t *testing.T) {
-	counts := &taskCounts{}
+	counts := &taskClasses{}
 	newGraph := func(unitCount int) *controlGraph {
 		graph := newControlGraph("")
-		graph.taskCounts, graph.usage.totalCount = counts, unitCount
+		graph.taskClasses, graph.usage.totalCount = counts, unitCount
 		return graph
 	}
 	large, small := newGraph(maxSuspendedUnitCount), newGraph(maxSuspendedUnitCount/4)
 	expectCapacity := func(expected [3]bool) {
 		t.Helper()
-		if actual := [3]bool{large.hasTaskCapacity(false), large.hasTaskCapacity(true), small.hasTaskCapacity(false)}; actual != expected {
+		if actual := [3]bool{large.requestPeerTask(), large.canStartLocalTask(), small.requestPeerTask()}; actual != expected {
 			t.Errorf("the capacity for a peer, a local request and a smaller graph is %v, expected %v", actual, expected)
 		}
 	}
@@ -97,16 +97,16 @@ func TestSuspendedTasksAreBoundedForEachSizeClass(t *testing.T) {
 func TestPeersCannotTakeTheTaskOfALocalRequestInAnotherRoom(t *testing.T) {
 	const smallestUnitCount = 8193 // The least of its size class.
 	target := newControlGraph("")
-	target.taskCounts, target.usage.totalCount = &taskCounts{}, 3*smallestUnitCount
+	target.taskClasses, target.usage.totalCount = &taskClasses{}, 3*smallestUnitCount
 	for {
 		flooded := newControlGraph("")
-		if flooded.taskCounts, flooded.usage.totalCount = target.taskCounts, smallestUnitCount; !flooded.hasTaskCapacity(false) {
+		if flooded.taskClasses, flooded.usage.totalCount = target.taskClasses, smallestUnitCount; !flooded.requestPeerTask() {
 			break
 		}
 		flooded.runTask(func() bool { return false }, func() { flooded.Yield() })
 		defer flooded.endTask()
 	}
-	if !target.hasTaskCapacity(true) {
+	if !target.canStartLocalTask() {
 		t.Error("a local request has no capacity, expected one task to be reserved for it")
 	}
 }

@@ -22,7 +22,7 @@ type waitingSet struct {
 	// count excludes the attached events, which keep their elements until the set is released.
 	count   int
 	origins []waitingOrigin
-	ready   waitingList
+	ready   readyQueues
 	// missing has the parents that are not in the set. An awaited event replaces one element by at most
 	// one other, so maxPendingSize bounds their number.
 	missing map[event.ID]missingParent
@@ -32,18 +32,17 @@ type waitingEvent struct {
 	id event.ID
 	// parentID is the parent that the event last waited for, or else id.
 	parentID event.ID
-	// dependents has the bit of this event's origin, and of each origin that waits for it, directly or not.
-	dependents  originMask
-	children    waitingList
-	next        waitingIndex
-	size        uint32
-	originIndex uint16
-	// isRequired marks an event that another origin builds on. Only the hard limit refuses its parents.
-	isRequired              bool
-	isExclusion, isAttached bool
+	// dependents has the bit of each other origin that waits for the event, directly or not. If there is one, it may
+	// also have that of the event's origin, and only the hard limit refuses the event's parents.
+	dependents                       originMask
+	children                         waitingList
+	next                             waitingIndex
+	size                             uint32
+	originIndex                      uint16
+	isReady, isExclusion, isAttached bool
 }
 
-// originMask has a bit for each index into waitingSet.origins, modulo 64. It only orders requests.
+// originMask has a bit for each index into waitingSet.origins, modulo 64. It only orders requests and turns.
 type originMask uint64
 
 func getOriginBit(originIndex int) originMask { return 1 << (originIndex % 64) }
@@ -54,13 +53,14 @@ type waitingList struct{ first, last waitingIndex }
 type waitingOrigin struct {
 	name string
 	// size is the bytes of the origin's events that are not attached.
-	size int
+	size  int
+	queue readyQueue
 }
 
 type missingParent struct {
 	children   waitingList
 	dependents originMask
-	// originIndex is that of the first child. isRequired is set if a child is required or has another origin.
+	// originIndex is that of the first child. isRequired is set if a child has dependents or another origin.
 	originIndex uint16
 	isRequired  bool
 }
@@ -78,12 +78,15 @@ func (w *waitingSet) enablePaging(cache *paged.Cache) {
 		w.cache = cache
 		w.events.Attach(cache)
 		w.byID.Attach(cache)
+		w.ready.entries.Attach(cache)
 	}
 }
 
 func (w *waitingSet) releasePages() {
 	w.events.Release()
 	w.byID.Release()
+	w.ready.entries.Release()
+	w.ready.count = 0
 }
 
 var eventHashSeed = maphash.MakeSeed()
@@ -114,9 +117,8 @@ func (w *waitingSet) getSize(serverName string) int {
 	return w.origins[w.findOrigin(serverName)].size
 }
 
-// hasMissingParents and hasReadyEvents accept a nil set.
+// hasMissingParents accepts a nil set.
 func (w *waitingSet) hasMissingParents() bool { return w != nil && len(w.missing) > 0 }
-func (w *waitingSet) hasReadyEvents() bool    { return w != nil && w.ready.first != 0 }
 
 // isMissing reports whether an event waits for the absent parent id. The set may be nil.
 func (w *waitingSet) isMissing(id event.ID) bool {
@@ -140,10 +142,12 @@ func (w *waitingSet) addEvent(added *event.Event) waitingIndex {
 		originIndex, w.origins = len(w.origins), append(w.origins, waitingOrigin{name: strings.Clone(added.Stream.Origin)})
 	}
 	missing := w.missing[added.ID]
+	if !w.isAwaited(added) {
+		missing.dependents = 0
+	}
 	index := w.events.Append(waitingEvent{
-		id: added.ID, parentID: added.ID, dependents: missing.dependents | getOriginBit(originIndex), children: missing.children,
-		size: uint32(size), originIndex: uint16(originIndex), isRequired: w.isAwaited(added),
-		isExclusion: isExcludingKind(added.Body),
+		id: added.ID, parentID: added.ID, dependents: missing.dependents, children: missing.children,
+		size: uint32(size), originIndex: uint16(originIndex), isExclusion: isExcludingKind(added.Body),
 	})
 	w.byID.Insert(hashEventID(added.ID), uint32(index))
 	delete(w.missing, added.ID)
@@ -152,72 +156,73 @@ func (w *waitingSet) addEvent(added *event.Event) waitingIndex {
 	return index
 }
 
-func (w *waitingSet) appendList(list *waitingList, appended waitingList) {
-	switch {
-	case appended.first == 0:
-	case list.first == 0:
-		*list = appended
-	default:
-		w.events.At(list.last).next = appended.first
-		list.last = appended.last
+func (w *waitingSet) appendChild(children *waitingList, index waitingIndex) {
+	if children.first == 0 {
+		children.first = index
+	} else {
+		w.events.At(children.last).next = index
 	}
+	children.last = index
 }
 
-func (w *waitingSet) markReady(index waitingIndex) { w.appendList(&w.ready, waitingList{index, index}) }
-
-// popReady returns an event, which the caller passes to markAttached or awaitParent.
-func (w *waitingSet) popReady() waitingIndex {
-	w.cache.Trim()
-	index := w.ready.first
-	popped := w.events.At(index)
-	w.ready.first, popped.next = popped.next, 0
-	return index
-}
-
-// markAttached makes the children of an event ready. index is 0 if the event was never in the set.
-func (w *waitingSet) markAttached(id event.ID, index waitingIndex) {
-	children := w.missing[id].children
+// releaseChildren makes the children of an event ready once the graph has it. index is 0 if the event was never
+// in the set. yield is called between two children, and may add ready events.
+func (w *waitingSet) releaseChildren(id event.ID, index waitingIndex, yield func()) {
+	next := w.missing[id].children.first
 	if delete(w.missing, id); index != 0 {
-		attached := w.events.At(index)
-		children, attached.isAttached = attached.children, true
-		w.origins[attached.originIndex].size -= int(attached.size)
-		w.count--
+		next = w.events.At(index).children.first
 	}
-	w.appendList(&w.ready, children)
+	for ; next != 0; w.cache.Trim() {
+		w.markReady(next)
+		child := w.events.At(next)
+		if next, child.next = child.next, 0; next != 0 {
+			yield()
+		}
+	}
+}
+
+// markAttached follows releaseChildren once the resolved state accounts for the event.
+func (w *waitingSet) markAttached(index waitingIndex) {
+	attached := w.events.At(index)
+	attached.isAttached = true
+	w.origins[attached.originIndex].size -= int(attached.size)
+	w.count--
 }
 
 // awaitParent makes an event wait, and passes its dependents on to the parent's waiting ancestors. yield
-// is nil, or is called after each of those and may add ready events.
+// is called after each of those and may add ready events.
 func (w *waitingSet) awaitParent(index waitingIndex, parentID event.ID, yield func()) {
 	parent := w.findEvent(parentID)
 	child := w.events.At(index)
 	if child.parentID = parentID; parent != 0 {
-		w.appendList(&w.events.At(parent).children, waitingList{index, index})
+		w.appendChild(&w.events.At(parent).children, index)
 	} else {
 		missing, isKnown := w.missing[parentID]
 		if !isKnown {
 			missing.originIndex = child.originIndex
 		}
-		w.appendList(&missing.children, waitingList{index, index})
+		w.appendChild(&missing.children, index)
 		w.missing[parentID] = missing
 	}
 	for ; parent != 0; w.cache.Trim() {
 		ancestor := w.events.At(parent)
-		dependents := ancestor.dependents | child.dependents
-		isRequired := ancestor.isRequired || child.isRequired || child.originIndex != ancestor.originIndex
-		if dependents == ancestor.dependents && isRequired == ancestor.isRequired {
+		gained := child.dependents
+		if child.originIndex != ancestor.originIndex {
+			gained |= getOriginBit(int(child.originIndex))
+		}
+		if gained &^= ancestor.dependents; gained == 0 {
 			return
 		}
-		ancestor.dependents, ancestor.isRequired = dependents, isRequired
-		if yield != nil {
-			yield()
+		if ancestor.dependents |= gained; ancestor.isReady {
+			w.enqueueForDependents(parent, gained)
+			return // It passes its dependents on when it waits again.
 		}
+		yield()
 		child, parent = ancestor, w.findEvent(ancestor.parentID)
 	}
-	// A ready event has no missing parent, and passes its dependents on when it waits again.
 	if missing, isKnown := w.missing[child.parentID]; isKnown {
-		missing.dependents |= child.dependents
-		missing.isRequired = missing.isRequired || child.isRequired || child.originIndex != missing.originIndex
+		missing.dependents |= child.dependents | getOriginBit(int(child.originIndex))
+		missing.isRequired = missing.isRequired || child.dependents != 0 || child.originIndex != missing.originIndex
 		w.missing[child.parentID] = missing
 	}
 }

@@ -97,8 +97,8 @@ type Graph struct {
 	current      stateSet
 	joinedCounts map[string]int
 	removals     removalIndex
-	// isLoading is set inside Load, where current is stale.
-	isLoading bool
+	// isLoading is set inside Load, where current is stale once needsResolution is set.
+	isLoading, needsResolution bool
 
 	// totalCost counts the visits to nodes whose number is not bounded for each event. loadCost is the
 	// part of it that a load would repeat, since the last snapshot.
@@ -161,6 +161,9 @@ func (g *Graph) countStep() {
 	}
 }
 
+// GetStepCount returns a measure of the work done so far, modulo 2^32.
+func (g *Graph) GetStepCount() uint32 { return g.stepCount }
+
 func (g *Graph) yieldToOwner() {
 	if g.cache.Trim(); g.Yield != nil {
 		g.Yield()
@@ -215,18 +218,20 @@ func (g *Graph) appendParents(parents []nodeIndex, child *event.Event) ([]nodeIn
 	return parents, nil
 }
 
-// Load runs addEvents, and resolves the heads once at its end. Resolving them after each Add would
-// take time quadratic in the length of a fork. Until then, no Result has changes and the resolved
-// state stays as it was.
-func (g *Graph) Load(addEvents func()) {
-	g.isLoading = true
+// Load runs addEvents, resolves the heads once at its end if they have changed, and returns the changes.
+// Resolving them after each Add would take time quadratic in the length of a fork. Until then, only the
+// Result of the create event has changes, and the resolved state stays as it was.
+func (g *Graph) Load(addEvents func()) []Change {
+	g.isLoading, g.needsResolution = true, false
 	addEvents()
-	g.isLoading = false
-	g.resolveHeads()
+	if g.isLoading = false; !g.needsResolution {
+		return nil
+	}
+	return g.resolveHeads()
 }
 
 func (g *Graph) resolveHeads() []Change {
-	if g.isLoading || len(g.heads) == 0 {
+	if g.needsResolution = g.isLoading; g.isLoading || len(g.heads) == 0 {
 		return nil
 	}
 	g.hiddenHeads = g.listHiddenHeads()

@@ -1,0 +1,117 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// signSlowEvents gives server a forkLength events of server m. It returns count further ones, each of which
+// replays that fork and is then rejected.
+func (f *testFederation) signSlowEvents(roomID string, forkLength, count int) (events []*event.Event) {
+	flooder, base := f.servers["m"].newForger(roomID), f.servers["a"].listHeads(roomID)[0]
+	chain := flooder.signInviteChain(forkLength, base)
+	must(0, f.injectEvents("m", "a", roomID, chain...))
+	for range count {
+		body := newMemberEvent("@outsider:m", "@invited:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
+		events = append(events, flooder.signEvent(body, base, chain[forkLength-1].ID))
+	}
+	return events
+}
+
+// injectSlowEvents gives server a, whose clock is slow, about 40 s of work for server m.
+func (f *testFederation) injectSlowEvents(roomID string, slow *slowClock) {
+	events := f.signSlowEvents(roomID, 1000, 400)
+	slow.step.Store(int64(time.Millisecond))
+	must(0, f.injectEvents("m", "a", roomID, events...))
+}
+
+func (s *testServer) expectSlowEventsToWait(roomID string) {
+	s.federation.t.Helper()
+	if inspectRoom(s, roomID, func(r *room) int { return r.control.waiting.getSize("m") }) == 0 {
+		s.federation.t.Errorf("server %s has attached every event of server m, expected some to wait", s.name)
+	}
+}
+
+// In the second case, the join descends from events that are at the end of server m's queue.
+func TestSlowEventsOfOneOriginDelayNoJoinOfAnother(t *testing.T) {
+	setControlQuota(t, 8192)
+	for _, ancestorCount := range []int{0, 3} {
+		runFederation(t, abm, func(f *testFederation) {
+			a := f.servers["a"]
+			slow := a.restartWithSlowClock()
+			roomID, _ := f.startCall(abm)
+			f.muteServer("a")
+			parents := a.listHeads(roomID)
+			f.injectSlowEvents(roomID, slow)
+			for _, ancestor := range f.servers["m"].newForger(roomID).signChain(ancestorCount, parents...) {
+				must(0, f.injectEvents("m", "a", roomID, ancestor))
+				parents = []event.ID{ancestor.ID}
+			}
+			join := f.servers["b"].newForger(roomID).signJoins(1, parents...)[0]
+			must(0, f.injectEvents("b", "a", roomID, join))
+			time.Sleep(2 * time.Second)
+			a.expectMembership(roomID, join.Body.Sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+			a.expectSlowEventsToWait(roomID)
+		})
+	}
+}
+
+// The joins do not descend from server m's fork, so each resolution of the heads replays it.
+func TestJoinsShareTheResolutionOfAnotherOriginsFork(t *testing.T) {
+	setControlQuota(t, 8192)
+	runFederation(t, abm, func(f *testFederation) {
+		a := f.servers["a"]
+		slow := a.restartWithSlowClock()
+		roomID, _ := f.startCall(abm)
+		f.muteServer("a")
+		joins := f.servers["b"].newForger(roomID).signChain(100, a.listHeads(roomID)...)
+		f.signSlowEvents(roomID, 4000, 0)
+		slow.step.Store(int64(time.Millisecond))
+		must(0, f.injectEvents("b", "a", roomID, joins...))
+		time.Sleep(5 * time.Second)
+		a.expectMembership(roomID, joins[len(joins)-1].Body.Sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+	})
+}
+
+// The rooms count as so large that they share one task.
+func TestSlowEventsOfOneRoomDoNotKeepTheTaskOfAnother(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a := f.servers["a"]
+		slow := a.restartWithSlowClock()
+		roomID, _ := f.startCall([]string{"a", "m"})
+		otherRoomID, _ := f.startCall(abm[:2])
+		f.muteServer("m")
+		for _, enlargedID := range []string{roomID, otherRoomID} {
+			inspectRoom(a, enlargedID, func(r *room) bool { r.control.usage.totalCount += maxSuspendedUnitCount; return true })
+		}
+		f.injectSlowEvents(roomID, slow)
+		for index := range 5 {
+			userID := fmt.Sprintf("@late%d:b", index)
+			must(f.servers["b"].engine.JoinRoom(context.Background(), otherRoomID, userID))
+			time.Sleep(2 * time.Second)
+			a.expectMembership(otherRoomID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+		}
+		a.expectSlowEventsToWait(roomID)
+	})
+}
+
+func TestEntrantJoinsWhileSlowEventsWait(t *testing.T) {
+	setControlQuota(t, 8192)
+	runFederation(t, abm, func(f *testFederation) {
+		b := f.servers["b"]
+		slow := b.restartWithSlowClock()
+		roomID, _ := f.startCall([]string{"a", "m"})
+		f.muteServer("m")
+		must(0, f.injectEvents("m", "a", roomID, f.signSlowEvents(roomID, 1000, 400)...))
+		slow.step.Store(int64(time.Millisecond))
+		must(b.engine.JoinRoom(context.Background(), roomID, "@entrant:b"))
+		time.Sleep(time.Second)
+		f.servers["a"].expectMembership(roomID, "@entrant:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+		b.expectSlowEventsToWait(roomID)
+	})
+}
