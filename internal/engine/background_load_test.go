@@ -20,13 +20,13 @@ import (
 
 // blockLoads keeps background loads from starting until release is called.
 func (s *testServer) blockLoads() (release func()) {
-	admission := s.engine.mediumLoadGate
+	scheduler := &s.engine.mediumLoads
 	for range maxMediumLoadCount {
-		admission.enter()
+		scheduler.acquireSlot(0)
 	}
 	return sync.OnceFunc(func() {
 		for range maxMediumLoadCount {
-			admission.leave()
+			scheduler.releaseSlot()
 		}
 	})
 }

@@ -82,9 +82,9 @@ func TestAwaitedEventsStayWithinTheMemoryBound(t *testing.T) {
 				}
 				loadedSizes := make(chan int)
 				inspectRoom(a, roomID, func(*room) bool {
-					a.engine.loadInBackground(roomID, func(stored store.Room, _ *controlGraph, _ *controlReader) error {
+					a.engine.loadInBackground(roomID, func(_ *controlGraph, loader *graphLoader) error {
 						size := 0
-						for _, loaded := range stored.ControlEvents {
+						for _, loaded := range loader.cached {
 							size += len(loaded.Signed.Body)
 						}
 						loadedSizes <- size
@@ -92,8 +92,8 @@ func TestAwaitedEventsStayWithinTheMemoryBound(t *testing.T) {
 					})
 					return true
 				})
-				if size := <-loadedSizes; size > maxMediumRoomSize {
-					t.Errorf("a load holds %d bytes of events at once, expected at most %d", size, maxMediumRoomSize)
+				if size := <-loadedSizes; size > maxLoadCacheSize {
+					t.Errorf("a load holds %d bytes of events at once, expected at most %d", size, maxLoadCacheSize)
 				}
 
 				a.crash()

@@ -6,6 +6,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/paged"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/store"
 )
 
 const (
@@ -57,6 +58,13 @@ func (g *controlGraph) EnablePaging(cache *paged.Cache) {
 	g.Graph.EnablePaging(cache)
 	if g.cache = cache; g.waiting != nil {
 		g.waiting.enablePaging(cache)
+	}
+}
+
+// ReleasePages is that of the Graph, and includes the waiting events.
+func (g *controlGraph) ReleasePages() {
+	if g.Graph.ReleasePages(); g.waiting != nil {
+		g.waiting.releasePages()
 	}
 }
 
@@ -246,14 +254,19 @@ func (g *controlGraph) restoreSuspendedEvent(id event.ID) {
 	}
 }
 
+// detachLoader makes a graph that was just built use the engine's pages and store, and so need the mutex.
+func (e *Engine) detachLoader(hash store.RoomHash, graph *controlGraph) {
+	graph.Yield, graph.findStored = nil, func(id event.ID) *event.Event { return e.findControlEvent(hash, id) }
+	graph.EnablePaging(e.graphPages)
+	e.graphPages.Trim()
+}
+
 // adoptGraph takes the graph that was just built for r. It charges the waiting events in place of
 // those of the room's previous graph.
 func (e *Engine) adoptGraph(r *room) {
 	graph := r.control
-	graph.changes, graph.taskClasses, graph.cachedSizes = nil, &e.taskClasses, e.cachedSizes
-	graph.EnablePaging(e.graphPages)
-	e.graphPages.Trim()
-	graph.findStored, graph.chargePending = func(id event.ID) *event.Event { return e.findControlEvent(r.hash, id) }, e.chargePending
+	graph.changes, graph.taskClasses, graph.cachedSizes, graph.chargePending = nil, &e.taskClasses, e.cachedSizes, e.chargePending
+	e.detachLoader(r.hash, graph)
 	for _, charged := range e.unloadedCharges[r.hash] {
 		e.chargePending(charged.name, -charged.size)
 	}
@@ -276,7 +289,6 @@ func (e *Engine) closeGraph(r *room, graph *controlGraph) {
 		graph.evictEvent(index)
 	}
 	if graph.waiting != nil {
-		graph.waiting.releasePages()
 		e.unloadedCharges[r.hash] = graph.waiting.origins
 	}
 }

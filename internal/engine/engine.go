@@ -103,9 +103,11 @@ type Engine struct {
 	readGate, writeGate gate
 	// Keep-alives have their own queue, so that none waits behind joins.
 	deviceQueue, keepAliveQueue changeQueue
-	// loaders are the goroutines of background loads, which mediumLoadGate or largeLoadGate admits.
-	loaders                       sync.WaitGroup
-	mediumLoadGate, largeLoadGate gate
+	// loaders are the goroutines of background loads, which take turns in mediumLoads or largeLoads.
+	loaders                 sync.WaitGroup
+	mediumLoads, largeLoads loadScheduler
+	// suspendedLoadSize is the part of maxSuspendedLoadSize that is in use.
+	suspendedLoadSize atomic.Int64
 	// releasedNumber is the number of the last batch whose effects have run.
 	releasedNumber atomic.Uint64
 
@@ -227,8 +229,8 @@ func New(options Options) (*Engine, error) {
 		roomCountBounds:     make(map[string]int),
 		revokedUnitCounts:   make(map[store.RoomHash]int),
 		loads:               make(map[string]*roomLoad),
-		mediumLoadGate:      make(gate, maxMediumLoadCount),
-		largeLoadGate:       make(gate, maxLargeLoadCount),
+		mediumLoads:         loadScheduler{freeSlotCount: maxMediumLoadCount},
+		largeLoads:          loadScheduler{freeSlotCount: maxLargeLoadCount},
 		dueProofSets:        make(map[store.ProofSource][]*proofSet),
 		outsiderUnitCounts:  make(map[store.ProofSource]int),
 		cachedSizes:         make(map[string]int),

@@ -109,6 +109,7 @@ func loadEngine(opened *store.Store) *Engine {
 	return must(New(Options{
 		ServerName: "a", Store: opened, Mirror: absentMirror{}, Router: keyroute.New(keyroute.Options{ServerName: "a", Clock: runtimeClock}),
 		Limits: testLimits, Clock: runtimeClock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
+		RequireLink: func(string) func() { return func() {} },
 	}))
 }
 

@@ -25,7 +25,7 @@ func TestSnapshotOfALargeGraphIsWrittenOverSeveralTicks(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		restored := inspectRoom(a, roomID, func(r *room) *roomgraph.Graph {
-			return must(roomgraph.RestoreGraph(roomID, snapshot[1:], r.control.findStored, nil))
+			return must(roomgraph.RestoreGraph(roomID, snapshot[1:], r.control.findStored, nil, nil))
 		})
 		if count := len(must(listMembers(restored))); count != a.countMembers(roomID) || len(snapshot) < 3*snapshotChunkSize/2 {
 			t.Errorf("the snapshot has %d members in %d bytes, expected %d in more than one chunk", count, len(snapshot), a.countMembers(roomID))

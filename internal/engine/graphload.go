@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
 	"slices"
 
@@ -12,81 +11,49 @@ import (
 	"github.com/rollcall/rollcall/internal/store"
 )
 
-// scanPageSize is how many bytes of events a scan reads at once.
-const scanPageSize = 1 << 20
+// maxSmallLoadStepCount is about 0.1 s of resolutions. The size of a room does not bound their number, because
+// no snapshot covers the events that were still waiting.
+const maxSmallLoadStepCount = 1 << 22
 
-// controlReader reads a room's control events without the mutex. After an error, and once the engine has
-// stopped, it returns no further event.
-type controlReader struct {
-	engine *Engine
-	hash   store.RoomHash
-	err    error
-}
-
-func (c *controlReader) isUsable() bool {
-	select {
-	case <-c.engine.stopped:
-		c.err = cmp.Or(c.err, c.engine.err)
-	default:
-	}
-	return c.err == nil
-}
-
-func (c *controlReader) findEvent(id event.ID) (found *event.Event) {
-	if c.isUsable() {
-		found, c.err = c.engine.options.Store.FindControlEvent(c.hash, id)
-	}
-	return found
-}
-
-// scanEvents is an iter.Seq.
-func (c *controlReader) scanEvents(yield func(*event.Event) bool) {
-	var page []*event.Event
-	for token := []byte{}; token != nil && c.isUsable(); {
-		page, token, c.err = c.engine.options.Store.ListControlEvents(c.hash, token, scanPageSize)
-		for _, scanned := range page {
-			if !c.isUsable() || !yield(scanned) {
-				return
-			}
-		}
-	}
-}
-
-// loadControlGraph returns the graph of a room's control events, which may be in any order. It uses reader
-// only if stored.IsPartial. With a nil cache, all pages stay in memory until adoptGraph.
-func loadControlGraph(roomID, localServer string, stored store.Room, reader *controlReader, cache *paged.Cache) *controlGraph {
-	graph, events := newControlGraph(roomID), slices.Values(stored.ControlEvents)
-	if stored.IsPartial {
-		events, graph.findStored = reader.scanEvents, reader.findEvent
-	} else {
-		byID := make(map[event.ID]*event.Event, len(stored.ControlEvents))
-		for _, loaded := range stored.ControlEvents {
-			byID[loaded.ID] = loaded
-		}
-		graph.findStored = func(id event.ID) *event.Event { return byID[id] }
-	}
-	for loaded := range events {
+// loadSmallGraph returns the graph of a room that was read whole, or nil if that exceeds maxSmallLoadStepCount. With
+// a nil cache, all pages stay in memory until adoptGraph. It needs the mutex only if cache is Engine.graphPages.
+func loadSmallGraph(roomID, localServer string, stored store.Room, cache *paged.Cache) *controlGraph {
+	graph, byID := newControlGraph(roomID), make(map[event.ID]*event.Event, len(stored.ControlEvents))
+	for _, loaded := range stored.ControlEvents {
+		byID[loaded.ID] = loaded
 		graph.usage.chargeEvent(loaded, localServer)
 	}
-	graph.loadedSuspendedCount = graph.usage.suspendedCount
-	// Most rooms have no snapshot, which only saves time.
-	if snapshot, isCurrent := bytes.CutPrefix(stored.GraphSnapshot, graph.encodeSnapshotPrefix()); isCurrent {
-		if restored, err := roomgraph.RestoreGraph(roomID, snapshot, graph.findStored, cache); err == nil {
-			graph.Graph = restored
-		}
+	graph.LocalServer, graph.findStored = localServer, func(id event.ID) *event.Event { return byID[id] }
+	graph.hasTime = func() bool { return graph.GetStepCount() < maxSmallLoadStepCount }
+	graph.restoreSnapshot(stored.GraphSnapshot, cache)
+	if graph.loadEvents(slices.Values(stored.ControlEvents)); !graph.hasTime() {
+		graph.ReleasePages()
+		return nil
 	}
-	graph.LocalServer = localServer
-	graph.EnablePaging(cache)
-	graph.loadEvents(events)
+	graph.hasTime = hasUnlimitedTime
 	return graph
 }
 
-// loadEvents adds stored events that are counted in usage, and resolves the heads once.
+// restoreSnapshot starts the load of a graph whose usage counts every stored event. Most rooms have no
+// snapshot, which only saves time.
+func (g *controlGraph) restoreSnapshot(stored []byte, cache *paged.Cache) {
+	g.loadedSuspendedCount = g.usage.suspendedCount
+	if snapshot, isCurrent := bytes.CutPrefix(stored, g.encodeSnapshotPrefix()); isCurrent {
+		if restored, err := roomgraph.RestoreGraph(g.GetRoomID(), snapshot, g.findStored, cache, g.Yield); err == nil {
+			restored.LocalServer, g.Graph = g.LocalServer, restored
+		}
+	}
+	g.EnablePaging(cache)
+}
+
+// loadEvents adds stored events, in any order, and resolves the heads once. It stops early unless hasTime holds.
 func (g *controlGraph) loadEvents(events iter.Seq[*event.Event]) {
 	g.Load(func() {
 		for loaded := range events {
 			isOmitted := g.usage.isRefused(loaded.Stream) && loaded.Body.GetCreate() == nil && !g.waiting.isMissing(loaded.ID)
 			switch {
+			case !g.hasTime():
+				return
 			case isOmitted || g.isKnown(loaded.ID):
 				g.cache.Trim()
 			case len(g.FindMissingParents(loaded)) == 0 && !g.IsFull():
@@ -96,7 +63,7 @@ func (g *controlGraph) loadEvents(events iter.Seq[*event.Event]) {
 				g.enqueueEvent(loaded)
 			}
 		}
-		for g.canAdvance() {
+		for g.canAdvance() && g.hasTime() {
 			if index := g.waiting.popReady(); index != 0 {
 				if next := g.readEvent(index, nil); next != nil {
 					g.attach(next, index)

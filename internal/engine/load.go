@@ -12,7 +12,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/governor"
-	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -21,14 +20,6 @@ const (
 	// maxSmallRoomSize is the bytes of control events and live entries up to which a room is loaded by the
 	// caller that needs it. A larger one is loaded in the background.
 	maxSmallRoomSize = 4 << 20
-	// maxMediumRoomSize is the size up to which a load holds all control events in memory.
-	maxMediumRoomSize = 32 << 20
-	// maxMediumLoadCount and maxLargeLoadCount bound the concurrent background loads. They are separate
-	// so that no large room delays a medium one.
-	maxMediumLoadCount = 2
-	maxLargeLoadCount  = 1
-	// maxLoadPageCount caps the resident pages of each background load at 64 MiB.
-	maxLoadPageCount = 64 << 20 / paged.PageSize
 	// maxStartDelay is how long a start waits for background loads.
 	maxStartDelay = time.Second
 )
@@ -81,19 +72,22 @@ func (e *Engine) findRoom(roomID string) (*room, error) {
 	if errors.Is(err, store.ErrRoomTooLarge) {
 		return nil, e.startLoad(roomID).busy
 	}
-	var found *room
-	if e.checkStore(err); len(stored.Positions) > 0 {
-		found = e.addRoom(roomID, stored, e.loadSmallGraph(roomID, stored, e.graphPages))
-		e.getWrites().SetRoomActive(roomID, true)
+	if e.checkStore(err); len(stored.Positions) == 0 {
+		return nil, nil
 	}
-	return found, nil
+	graph := loadSmallGraph(roomID, e.self.Name, stored, e.graphPages)
+	if graph == nil {
+		return nil, e.startLoad(roomID).busy
+	}
+	e.getWrites().SetRoomActive(roomID, true)
+	return e.addRoom(roomID, stored, graph), nil
 }
 
 // ensureRoom is findRoom, but adds an empty room for an unknown ID.
 func (e *Engine) ensureRoom(roomID string) (*room, error) {
 	found, err := e.findRoom(roomID)
 	if found == nil && err == nil {
-		found = e.addRoom(roomID, store.Room{}, e.loadSmallGraph(roomID, store.Room{}, nil))
+		found = e.addRoom(roomID, store.Room{}, loadSmallGraph(roomID, e.self.Name, store.Room{}, nil))
 	}
 	return found, err
 }
@@ -122,30 +116,38 @@ func (e *Engine) retryWhileBusy(ctx context.Context, request func() error) error
 	}
 }
 
-// loadSmallGraph needs the mutex only if cache is e.graphPages.
-func (e *Engine) loadSmallGraph(roomID string, stored store.Room, cache *paged.Cache) *controlGraph {
-	return loadControlGraph(roomID, e.options.ServerName, stored, nil, cache)
-}
-
 func (e *Engine) startLoad(roomID string) *roomLoad {
 	load := &roomLoad{busy: newBusyError(roomID), ignoredPeers: make(map[*peer]bool), exclusions: e.newExclusionTable(roomID)}
 	if e.loads[roomID] = load; e.reportedDepartures != nil {
 		load.departureReports = make(map[departureReport]bool)
 	}
-	e.loadInBackground(roomID, func(stored store.Room, graph *controlGraph, reader *controlReader) (err error) {
-		var restore *exclusionRestore
-		err = e.stage(func() error { restore = newExclusionRestore(load.exclusions, stored, graph); return nil })
-		for isRestoring := true; isRestoring && err == nil; {
-			err = e.update(func() error {
-				if isRestoring = restore.advanceRestore(e.limitHoldTime(tickReviewTime)); !isRestoring && reader.err == nil {
-					e.finishLoad(load, e.addRoom(roomID, stored, graph))
-				}
-				return reader.err
-			})
+	e.loadInBackground(roomID, func(graph *controlGraph, loader *graphLoader) error {
+		if err := e.restoreExclusions(load, graph, loader); err != nil {
+			return err
 		}
-		return err
+		// The live entries are read last, so that no suspended load holds them.
+		stored, err := e.options.Store.ReadRoomWithoutGraph(loader.hash)
+		if err != nil {
+			return err
+		}
+		return e.update(func() error { e.finishLoad(load, e.addRoom(roomID, stored, graph)); return nil })
 	})
 	return load
+}
+
+// restoreExclusions runs an exclusionRestore in short holds of the mutex.
+func (e *Engine) restoreExclusions(load *roomLoad, graph *controlGraph, loader *graphLoader) error {
+	var restore *exclusionRestore
+	err := e.stage(func() error {
+		e.detachLoader(loader.hash, graph)
+		restore, loader.pages = newExclusionRestore(load.exclusions, store.Room{HasProofLinks: true}, graph), nil
+		return nil
+	})
+	for isRestoring := true; isRestoring && err == nil; {
+		loader.yieldSlot(0)
+		err = e.update(func() error { isRestoring = restore.advanceRestore(e.limitHoldTime(tickReviewTime)); return nil })
+	}
+	return err
 }
 
 func (e *Engine) finishLoad(load *roomLoad, r *room) {
@@ -163,40 +165,6 @@ func (e *Engine) finishLoad(load *roomLoad, r *room) {
 	e.decideResumes()
 	e.clearLoss()
 	close(load.busy.done)
-}
-
-// loadInBackground builds a room's graph and calls finish, both without the mutex. An error of either
-// stops the engine.
-func (e *Engine) loadInBackground(roomID string, finish func(store.Room, *controlGraph, *controlReader) error) {
-	e.applyWrites()
-	reader, cache := &controlReader{engine: e, hash: store.HashRoomID(roomID)}, e.graphPages.Fork(maxLoadPageCount)
-	runLoad := func(admission gate, readRoom func(store.RoomHash) (store.Room, error)) (err error) {
-		defer admission.enter().leave()
-		defer func() { err = cmp.Or(convertPageError(recover()), err) }()
-		if !reader.isUsable() {
-			return reader.err
-		}
-		stored, err := readRoom(reader.hash)
-		if err != nil {
-			return err
-		}
-		graph := loadControlGraph(roomID, e.options.ServerName, stored, reader, cache)
-		if reader.err != nil {
-			return reader.err
-		}
-		return finish(stored, graph, reader)
-	}
-	e.loaders.Go(func() {
-		err := runLoad(e.mediumLoadGate, func(hash store.RoomHash) (store.Room, error) {
-			return e.options.Store.ReadRoom(hash, maxMediumRoomSize)
-		})
-		if errors.Is(err, store.ErrRoomTooLarge) {
-			err = runLoad(e.largeLoadGate, e.options.Store.ReadPartialRoom)
-		}
-		if err != nil {
-			e.Fail(err)
-		}
-	})
 }
 
 // loadActiveRooms reads and resolves the rooms in parallel, since a restart mutes devices if it is slow.
@@ -225,13 +193,16 @@ func (e *Engine) loadActiveRoom(roomID string) error {
 	var graph *controlGraph
 	stored, err := readSmallRoom(e.options.Store, roomID)
 	if err == nil {
-		graph = e.loadSmallGraph(roomID, stored, nil)
+		graph = loadSmallGraph(roomID, e.options.ServerName, stored, nil)
 	}
 	return e.stage(func() error {
-		if errors.Is(err, store.ErrRoomTooLarge) {
-			e.startLoad(roomID)
-		} else if e.checkStore(err); err == nil {
+		switch {
+		case graph != nil:
 			e.addRoom(roomID, stored, graph)
+		case err == nil || errors.Is(err, store.ErrRoomTooLarge):
+			e.startLoad(roomID)
+		default:
+			e.checkStore(err)
 		}
 		return e.err
 	})

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/store"
@@ -76,7 +77,7 @@ func TestLoadOfALongForkIsLinear(t *testing.T) {
 	measureLoad := func(branchLength int) uint64 {
 		h := newForkedHistory(branchLength)
 		return measureAllocatedSize(func() {
-			if memberCount := len(must(listMembers(loadControlGraph(h.roomID, "a", store.Room{ControlEvents: h.events}, nil, nil).Graph))); memberCount != 2*branchLength+3 {
+			if memberCount := len(must(listMembers(loadSmallGraph(h.roomID, "a", store.Room{ControlEvents: h.events}, nil).Graph))); memberCount != 2*branchLength+3 {
 				t.Errorf("the room has %d members, expected %d", memberCount, 2*branchLength+3)
 			}
 		})
@@ -157,18 +158,19 @@ func BenchmarkLoadFork(b *testing.B) {
 		b.Run(fmt.Sprintf("events=%d", 2*branchLength), func(b *testing.B) {
 			h := newForkedHistory(branchLength)
 			for b.Loop() {
-				loadControlGraph(h.roomID, "a", store.Room{ControlEvents: h.events}, nil, nil)
+				loadSmallGraph(h.roomID, "a", store.Room{ControlEvents: h.events}, nil)
 			}
 		})
 		b.Run(fmt.Sprintf("merges=%d", 2*branchLength), func(b *testing.B) {
 			h, base := newControlHistory()
 			h.appendBranch("b", 2*branchLength, base, base)
 			stored := store.Room{ControlEvents: h.events}
-			graph := loadControlGraph(h.roomID, "a", stored, nil, nil)
+			graph := newControlGraph(h.roomID)
+			graph.loadEvents(slices.Values(h.events))
 			snapshot, _ := graph.StartSnapshot().EncodeChunk(math.MaxInt)
 			stored.GraphSnapshot = append(graph.encodeSnapshotPrefix(), snapshot...)
 			for b.Loop() {
-				loadControlGraph(h.roomID, "a", stored, nil, nil)
+				loadSmallGraph(h.roomID, "a", stored, nil)
 			}
 		})
 	}
@@ -200,7 +202,9 @@ func TestLoadStaysWithinThePageCap(t *testing.T) {
 		head = h.appendEvent(body, head)
 	}
 	file, initialSize := &samplingPageFile{File: opened.GetPageFile()}, readHeapSize()
-	graph := loadControlGraph(h.roomID, "a", store.Room{ControlEvents: h.events}, nil, paged.NewCache(file, 1, cacheSize/paged.PageSize))
+	graph := newControlGraph(h.roomID)
+	graph.EnablePaging(paged.NewCache(file, 1, cacheSize/paged.PageSize))
+	graph.loadEvents(slices.Values(h.events))
 	size := max(file.peakHeapSize, readHeapSize()) - initialSize
 	if t.Logf("the load added at most %d MiB", size>>20); size > sizeLimit {
 		t.Errorf("expected at most %d MiB", sizeLimit>>20)
@@ -211,4 +215,10 @@ func TestLoadStaysWithinThePageCap(t *testing.T) {
 			t.Fatalf("the exclusion of %s is %v, expected REMOVED_FROM_CALL", userID, reason)
 		}
 	}
+}
+
+// loadStoredGraph builds a graph as a background load does, but keeps all pages in memory.
+func loadStoredGraph(opened *store.Store, roomID string) *controlGraph {
+	e := &Engine{options: Options{ServerName: "a", Store: opened, Clock: clock.NewRuntime()}, largeLoads: loadScheduler{freeSlotCount: 1}}
+	return (&graphLoader{engine: e, hash: store.HashRoomID(roomID), scheduler: &e.mediumLoads}).buildGraph(roomID)
 }

@@ -257,7 +257,6 @@ func BenchmarkLoadAtTheQuota(b *testing.B) {
 		opened := must(store.Open(store.Options{Directory: b.TempDir()}))
 		h, parent := newControlHistory()
 		hash, storedCount := store.HashRoomID(h.roomID), 0
-		reader := &controlReader{engine: &Engine{options: Options{Store: opened}}, hash: hash}
 		for suspendedCount, addedCount := range []int{int(originControlQuota), 1} {
 			for range addedCount {
 				userID := fmt.Sprintf("@user%d:flooder", len(h.events))
@@ -273,7 +272,7 @@ func BenchmarkLoadAtTheQuota(b *testing.B) {
 			}
 			b.Run(fmt.Sprintf("%s/suspended=%d", shape, suspendedCount), func(b *testing.B) {
 				for b.Loop() {
-					if count := loadControlGraph(h.roomID, "a", must(opened.ReadPartialRoom(hash)), reader, nil).usage.suspendedCount; count != suspendedCount {
+					if count := loadStoredGraph(opened, h.roomID).usage.suspendedCount; count != suspendedCount {
 						b.Fatalf("%d origins are suspended, expected %d", count, suspendedCount)
 					}
 				}

@@ -1,12 +1,9 @@
 package engine
 
 import (
-	"context"
-
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/paged"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
-	"github.com/rollcall/rollcall/internal/store"
 )
 
 // Events cannot be removed from a graph, so a suspension needs a new one. It is loaded in the background,
@@ -51,7 +48,7 @@ func (e *Engine) startRebuild(r *room) {
 	rebuild := &graphRebuild{}
 	rebuild.backlog.Attach(e.graphPages)
 	r.rebuild = rebuild
-	e.loadInBackground(r.id, func(_ store.Room, graph *controlGraph, reader *controlReader) error {
+	e.loadInBackground(r.id, func(graph *controlGraph, loader *graphLoader) error {
 		// Only a user who has sent a control event can be joined.
 		localUserIDs := make(map[string]bool)
 		recordSender := func(scanned *event.Event) bool {
@@ -60,8 +57,8 @@ func (e *Engine) startRebuild(r *room) {
 			}
 			return true
 		}
-		reader.scanEvents(recordSender)
-		for graph.findStored = reader.findEvent; reader.isUsable(); {
+		loader.scanEvents(recordSender)
+		for loader.isUsable() {
 			var ids []event.ID
 			takeBacklogOrFinish := func() error {
 				e.applyWrites()
@@ -70,19 +67,19 @@ func (e *Engine) startRebuild(r *room) {
 				}
 				return e.replaceGraph(r, graph, localUserIDs)
 			}
-			err := e.retryWhileBusy(context.Background(), func() error { return e.update(takeBacklogOrFinish) })
+			err := loader.updateWhenIdle(takeBacklogOrFinish)
 			if len(ids) == 0 || err != nil {
 				return err
 			}
 			graph.loadEvents(func(yield func(*event.Event) bool) {
 				for _, id := range ids {
-					if found := reader.findEvent(id); found == nil || !recordSender(found) || !yield(found) {
+					if found := loader.findEvent(id); found == nil || !recordSender(found) || !yield(found) {
 						return
 					}
 				}
 			})
 		}
-		return reader.err
+		return loader.err
 	})
 }
 

@@ -150,7 +150,7 @@ func TestStaleDigestsAreComputedAfterALoad(t *testing.T) {
 		for _, device := range devices {
 			server, hash := device.server, store.HashRoomID(roomID)
 			must(0, server.engine.update(func() error {
-				for _, position := range must(server.engine.getStore().ReadPartialRoom(hash)).Positions {
+				for _, position := range must(server.engine.getStore().ReadRoomWithoutGraph(hash)).Positions {
 					position.Digest, position.Hashed = stream.Digest{}, 0
 					server.engine.getWrites().PutPosition(hash, position)
 				}

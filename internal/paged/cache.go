@@ -75,12 +75,20 @@ func (c *Cache) Sweep() {
 // does nothing on a nil Cache.
 func (c *Cache) Trim() {
 	if c != nil && len(c.queue) > c.maxPageCount {
-		c.evictExcessPages()
+		c.evictPages(c.maxPageCount)
 	}
 }
 
-func (c *Cache) evictExcessPages() {
-	for len(c.queue) > c.maxPageCount {
+// EvictAll is Trim with a limit of no pages.
+func (c *Cache) EvictAll() {
+	if c != nil && len(c.queue) > 0 {
+		c.evictPages(0)
+		c.queue = nil
+	}
+}
+
+func (c *Cache) evictPages(keptCount int) {
+	for len(c.queue) > keptCount {
 		c.examineFirstPage()
 	}
 	if err := c.file.AwaitCapacity(); err != nil {

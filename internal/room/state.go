@@ -13,6 +13,9 @@ import (
 // maxChangeCount is the number of changes of one event that are all reported.
 const maxChangeCount = 1 << 12
 
+// GetRoomID returns the argument of NewGraph.
+func (g *Graph) GetRoomID() string { return g.roomID }
+
 // GetCreator returns the sender of the create event, or "" for an empty graph.
 func (g *Graph) GetCreator() string { return g.creator }
 

@@ -18,9 +18,7 @@ var ErrRoomTooLarge = errors.New("the room exceeds sizeLimit")
 // Room is what a server loads to hold a room in memory. Its size does not depend on call history.
 type Room struct {
 	// Positions is empty for an unknown room.
-	Positions []*stream.Position
-	// IsPartial is set if the control events were not read.
-	IsPartial     bool
+	Positions     []*stream.Position
 	ControlEvents []*event.Event
 	// LiveEntries have no Signed.
 	LiveEntries []*event.Event
@@ -77,16 +75,29 @@ func decodePosition(streamKey, value []byte) (*stream.Position, error) {
 
 // ReadRoom returns a room whose control events, live entries and proof links have at most sizeLimit bytes.
 func (s *Store) ReadRoom(room RoomHash, sizeLimit int) (Room, error) {
-	return s.fillRoom(room, Room{}, sizeLimit)
+	stored, err := s.readPositionsAndEntries(room, &sizeLimit)
+	if err != nil || len(stored.Positions) == 0 {
+		return Room{}, err
+	}
+	if stored.ControlEvents, err = s.readEvents(encodeControlPrefix(room), &sizeLimit); err != nil {
+		return Room{}, err
+	}
+	if stored.HasProofLinks, err = s.hasProofLinks(room, sizeLimit); err != nil {
+		return Room{}, err
+	}
+	if stored.GraphSnapshot, err = s.ReadGraphSnapshot(room); err != nil {
+		return Room{}, err
+	}
+	return stored, nil
 }
 
-// ReadPartialRoom returns a room of any size without its control events.
-func (s *Store) ReadPartialRoom(room RoomHash) (Room, error) {
-	return s.fillRoom(room, Room{IsPartial: true}, math.MaxInt)
+// ReadRoomWithoutGraph returns the Positions and LiveEntries of a room of any size.
+func (s *Store) ReadRoomWithoutGraph(room RoomHash) (Room, error) {
+	return s.readPositionsAndEntries(room, new(math.MaxInt))
 }
 
-// fillRoom reads the fields of stored other than IsPartial.
-func (s *Store) fillRoom(room RoomHash, stored Room, sizeLimit int) (Room, error) {
+func (s *Store) readPositionsAndEntries(room RoomHash, remainingSize *int) (Room, error) {
+	var stored Room
 	prefix := encodeRoomKey(prefixPosition, room)
 	err := s.scanRows(prefix, prefix, func(key, value []byte) (bool, error) {
 		position, err := decodePosition(key[len(prefix):], value)
@@ -96,21 +107,8 @@ func (s *Store) fillRoom(room RoomHash, stored Room, sizeLimit int) (Room, error
 	if err != nil || len(stored.Positions) == 0 {
 		return Room{}, err
 	}
-	if !stored.IsPartial {
-		if stored.ControlEvents, err = s.readEvents(encodeControlPrefix(room), &sizeLimit); err != nil {
-			return Room{}, err
-		}
-	}
-	if stored.GraphSnapshot, err = s.ReadGraphSnapshot(room); err != nil {
-		return Room{}, err
-	}
-	if stored.LiveEntries, err = s.readEvents(encodeRoomKey(prefixLive, room), &sizeLimit); err != nil {
-		return Room{}, err
-	}
-	if stored.HasProofLinks, err = s.hasProofLinks(room, sizeLimit); err != nil {
-		return Room{}, err
-	}
-	return stored, nil
+	stored.LiveEntries, err = s.readEvents(encodeRoomKey(prefixLive, room), remainingSize)
+	return stored, err
 }
 
 func encodeMembershipKey(prefix byte, room RoomHash, id event.MembershipID) []byte {
