@@ -411,6 +411,9 @@ func (e *Engine) runRoomTimers(r *room) bool {
 		e.markDirty(r)
 	}
 	isAttaching, isHashing, isRefusing := e.advanceGraph(r), e.advanceDigests(r), e.advanceRevocations(r)
+	if isAttaching || isRefusing {
+		e.searchProofs(r)
+	}
 	isEntering, isProbing, isFetching := e.advanceEntry(r), e.advanceProbe(r), e.advanceFetch(r)
 	isCatchingUp, isRelaying, isSaving := e.advanceRoomCatchUp(r), e.advanceRelay(r), e.advanceGraphSnapshot(r)
 	return e.advanceForwardedRenewals(r) || isCatchingUp || isRelaying || isSaving || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching

@@ -258,7 +258,7 @@ func (in *inbound) withExclusionTable(roomID string, handle func(*exclusionTable
 
 // addProofLink ignores an event that is not relayed as an exclusion, and for which the set has no node.
 func (t *exclusionTable) addProofLink(source store.ProofSource, link *pb.ProofLink, linked *event.Event) {
-	if link.IsExclusion && source.IsRelayed {
+	if source.IsRelayed && (link.IsExclusion || t.isSearchResult(link, linked)) {
 		t.addExclusion(source, linked)
 	}
 	if set := t.findSet(source); set != nil && !t.isAttached(linked.ID) {

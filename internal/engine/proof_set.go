@@ -32,6 +32,7 @@ type proofSet struct {
 	outsiderUnitCount int
 	review            proofReview
 	fetch             proofFetch
+	search            proofSearch
 	// isQueued is set while the set is in Engine.dueProofSets.
 	isQueued, isReleased, hasStoredLinks bool
 }
