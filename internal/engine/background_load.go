@@ -37,6 +37,8 @@ type graphLoader struct {
 	engine *Engine
 	hash   store.RoomHash
 	err    error
+	// skipsBacklog is false for a rebuild, during which the previous graph changes the backlog.
+	skipsBacklog bool
 
 	scheduler     *loadScheduler
 	turnStartedAt clock.Time
@@ -50,9 +52,9 @@ type graphLoader struct {
 
 // loadInBackground builds a room's graph and calls finish, both without the mutex. An error of either
 // stops the engine.
-func (e *Engine) loadInBackground(roomID string, finish func(*controlGraph, *graphLoader) error) {
+func (e *Engine) loadInBackground(roomID string, skipsBacklog bool, finish func(*controlGraph, *graphLoader) error) {
 	e.applyWrites()
-	loader := &graphLoader{engine: e, hash: store.HashRoomID(roomID), scheduler: &e.mediumLoads, pages: e.graphPages.Fork(maxLoadPageCount)}
+	loader := &graphLoader{engine: e, hash: store.HashRoomID(roomID), skipsBacklog: skipsBacklog, scheduler: &e.mediumLoads, pages: e.graphPages.Fork(maxLoadPageCount)}
 	runLoad := func() (err error) {
 		loader.scheduler.acquireSlot(0)
 		loader.turnStartedAt = e.options.Clock.Now()
@@ -89,8 +91,11 @@ func (l *graphLoader) buildGraph(roomID string) *controlGraph {
 		l.runWithoutSlot(func() { l.scheduler = &l.engine.largeLoads })
 	}
 	graph.restoreSnapshot(l.readSnapshot(), l.pages)
-	l.snapshotSize = 0
-	graph.loadEvents(l.scanEvents)
+	if l.snapshotSize = 0; l.skipsBacklog {
+		l.loadAttachedEvents(graph)
+	} else {
+		graph.loadEvents(l.scanEvents)
+	}
 	return graph
 }
 

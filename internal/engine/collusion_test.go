@@ -82,7 +82,7 @@ func TestAwaitedEventsStayWithinTheMemoryBound(t *testing.T) {
 				}
 				loadedSizes := make(chan int)
 				inspectRoom(a, roomID, func(*room) bool {
-					a.engine.loadInBackground(roomID, func(_ *controlGraph, loader *graphLoader) error {
+					a.engine.loadInBackground(roomID, false, func(_ *controlGraph, loader *graphLoader) error {
 						size := 0
 						for _, loaded := range loader.cached {
 							size += len(loaded.Signed.Body)

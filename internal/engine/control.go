@@ -47,6 +47,8 @@ type controlGraph struct {
 	findStored func(event.ID) *event.Event
 	// chargePending adds to an origin's pendingSize. It is nil until adoptGraph.
 	chargePending func(serverName string, size int)
+	// removeBacklogged updates the store's backlog. It is nil until adoptGraph.
+	removeBacklogged func(event.ID)
 }
 
 func newControlGraph(roomID string) *controlGraph {
@@ -170,12 +172,9 @@ func (g *controlGraph) attachRound(unstored *event.Event) {
 			if index == 0 {
 				turnCount--
 			} else if next := g.readEvent(index, unstored); next != nil {
-				g.yieldTask()
-				previousStepCount := g.GetStepCount()
-				if g.insertEvent(next, index) {
+				if g.yieldTask(); g.insertInTurn(next, index) {
 					inserted = append(inserted, next)
 				}
-				g.waiting.ready.turnCost += countControlUnits(next) + int((g.GetStepCount()-previousStepCount)/stepsPerUnit)
 			}
 		}
 	})
@@ -185,6 +184,14 @@ func (g *controlGraph) attachRound(unstored *event.Event) {
 			g.yieldTask() // Ending a large removal takes milliseconds.
 		}
 	}
+}
+
+// insertInTurn is insertEvent for a result of popReady, and charges its cost to the turn.
+func (g *controlGraph) insertInTurn(next *event.Event, index waitingIndex) bool {
+	previousStepCount := g.GetStepCount()
+	isInserted := g.insertEvent(next, index)
+	g.waiting.ready.turnCost += countControlUnits(next) + int((g.GetStepCount()-previousStepCount)/stepsPerUnit)
+	return isInserted
 }
 
 func (g *controlGraph) releaseEmptyWaitingSet() {
@@ -235,7 +242,9 @@ func (g *controlGraph) finishAttachment(resolved *event.Event, index waitingInde
 	if index != 0 {
 		g.waiting.markAttached(index)
 		g.adjustCharge(resolved, -1)
-		g.evictEvent(index)
+		if g.evictEvent(index); index < g.waiting.recordedCount {
+			g.removeBacklogged(resolved.ID)
+		}
 	}
 	g.exclusions.observeAttached(resolved)
 }
@@ -266,6 +275,7 @@ func (e *Engine) detachLoader(hash store.RoomHash, graph *controlGraph) {
 func (e *Engine) adoptGraph(r *room) {
 	graph := r.control
 	graph.changes, graph.taskClasses, graph.cachedSizes, graph.chargePending = nil, &e.taskClasses, e.cachedSizes, e.chargePending
+	graph.removeBacklogged = func(id event.ID) { e.getWrites().SetBacklogged(r.hash, id, false) }
 	e.detachLoader(r.hash, graph)
 	for _, charged := range e.unloadedCharges[r.hash] {
 		e.chargePending(charged.name, -charged.size)
@@ -312,6 +322,7 @@ func (e *Engine) advanceGraph(r *room) bool {
 		e.resumeParkedJoins()
 	}
 	e.applyStateChanges(r, r.control.advance(e.limitHoldTime(tickAttachTime)))
+	e.recordBacklog(r)
 	e.markDirty(r)
 	e.checkEntry(r)
 	return r.control.hasWork()

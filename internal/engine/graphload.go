@@ -50,11 +50,10 @@ func (g *controlGraph) restoreSnapshot(stored []byte, cache *paged.Cache) {
 func (g *controlGraph) loadEvents(events iter.Seq[*event.Event]) {
 	g.Load(func() {
 		for loaded := range events {
-			isOmitted := g.usage.isRefused(loaded.Stream) && loaded.Body.GetCreate() == nil && !g.waiting.isMissing(loaded.ID)
 			switch {
 			case !g.hasTime():
 				return
-			case isOmitted || g.isKnown(loaded.ID):
+			case !g.needsEvent(loaded):
 				g.cache.Trim()
 			case len(g.FindMissingParents(loaded)) == 0 && !g.IsFull():
 				g.attach(loaded, 0)
@@ -64,12 +63,23 @@ func (g *controlGraph) loadEvents(events iter.Seq[*event.Event]) {
 			}
 		}
 		for g.canAdvance() && g.hasTime() {
-			if index := g.waiting.popReady(); index != 0 {
-				if next := g.readEvent(index, nil); next != nil {
-					g.attach(next, index)
-				}
-			}
+			g.attachNext()
 		}
 	})
 	g.releaseEmptyWaitingSet()
+}
+
+// needsEvent is false for a known event, and for one of a suspended origin that no other event waits for.
+func (g *controlGraph) needsEvent(stored *event.Event) bool {
+	isOmitted := g.usage.isRefused(stored.Stream) && stored.Body.GetCreate() == nil && !g.waiting.isMissing(stored.ID)
+	return !isOmitted && !g.isKnown(stored.ID)
+}
+
+// attachNext makes one attempt to attach a ready event, or starts the next origin's turn.
+func (g *controlGraph) attachNext() {
+	if index := g.waiting.popReady(); index != 0 {
+		if next := g.readEvent(index, nil); next != nil && g.insertInTurn(next, index) {
+			g.finishAttachment(next, index)
+		}
+	}
 }

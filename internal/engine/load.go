@@ -49,10 +49,10 @@ type roomLoad struct {
 }
 
 // readSmallRoom fails with store.ErrRoomTooLarge if the room needs a background load. That includes any room with
-// stored proofs, whose size does not bound the time of their replay.
+// a backlog, or with stored proofs, whose size does not bound the time of their replay.
 func readSmallRoom(source *store.Store, roomID string) (store.Room, error) {
 	stored, err := source.ReadRoom(store.HashRoomID(roomID), maxSmallRoomSize)
-	if stored.HasProofLinks {
+	if stored.HasProofLinks || stored.HasBacklog {
 		return store.Room{}, store.ErrRoomTooLarge
 	}
 	return stored, err
@@ -121,7 +121,9 @@ func (e *Engine) startLoad(roomID string) *roomLoad {
 	if e.loads[roomID] = load; e.reportedDepartures != nil {
 		load.departureReports = make(map[departureReport]bool)
 	}
-	e.loadInBackground(roomID, func(graph *controlGraph, loader *graphLoader) error {
+	hasBacklog, err := e.getStore().HasBacklog(store.HashRoomID(roomID))
+	e.checkStore(err)
+	e.loadInBackground(roomID, hasBacklog, func(graph *controlGraph, loader *graphLoader) error {
 		if err := e.restoreExclusions(load, graph, loader); err != nil {
 			return err
 		}
@@ -130,7 +132,14 @@ func (e *Engine) startLoad(roomID string) *roomLoad {
 		if err != nil {
 			return err
 		}
-		return e.update(func() error { e.finishLoad(load, e.addRoom(roomID, stored, graph)); return nil })
+		return e.update(func() error {
+			r := e.addRoom(roomID, stored, graph)
+			if hasBacklog {
+				e.resetBacklog(r)
+			}
+			e.finishLoad(load, r)
+			return nil
+		})
 	})
 	return load
 }

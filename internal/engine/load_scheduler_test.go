@@ -89,7 +89,7 @@ func TestSuspendedLoadsStayWithinTheirMemoryBound(t *testing.T) {
 			peakCount = max(peakCount, resolvingCount)
 		}
 		for index := range 10 {
-			e.loadInBackground(storeForkedRoom(opened, index, 1), func(_ *controlGraph, loader *graphLoader) error {
+			e.loadInBackground(storeForkedRoom(opened, index, 1), false, func(_ *controlGraph, loader *graphLoader) error {
 				addResolving(1)
 				defer addResolving(-1)
 				for range 3 {
@@ -109,7 +109,7 @@ func TestLoadWithoutASlotKeepsNoPagesOrEvents(t *testing.T) {
 	const sizeLimit = 256 << 10 // The graph has 4 MiB of pages, and its events 10 MiB.
 	opened := must(store.Open(store.Options{Directory: t.TempDir()}))
 	e := loadEngine(opened)
-	e.loadInBackground(storeForkedRoom(opened, 0, 7000), func(graph *controlGraph, loader *graphLoader) error {
+	e.loadInBackground(storeForkedRoom(opened, 0, 7000), false, func(graph *controlGraph, loader *graphLoader) error {
 		loader.runWithoutSlot(func() {
 			must(0, opened.Close()) // The page writes finish.
 			sizeBefore := readHeapSize()

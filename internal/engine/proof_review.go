@@ -104,7 +104,6 @@ func (s *proofSet) advanceReview() bool {
 		return false
 	}
 	t.engine.graphPages.Trim()
-	t.graph.cache.Trim() // It is another cache at the end of a load.
 	isCompacting := t.applied != nil && t.applied.targets.CompactRuns()
 	switch {
 	case review.attachedCount == s.nodes.Len():

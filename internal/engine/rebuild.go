@@ -9,26 +9,26 @@ import (
 // Events cannot be removed from a graph, so a suspension needs a new one. It is loaded in the background,
 // while the room goes on with the previous graph.
 
-// maxBacklogBatchCount is how many events of the backlog are added between two resolutions.
-const maxBacklogBatchCount = 1 << 16
+// maxArrivalBatchCount is how many of the arrivals are added between two resolutions.
+const maxArrivalBatchCount = 1 << 16
 
 // graphRebuild is a room's rebuild in progress.
 type graphRebuild struct {
-	// backlog has the control events that arrived since the start. The first takenCount are in the new graph.
-	backlog    paged.Array[uint32, event.ID]
+	// arrivals has the control events that arrived since the start. The first takenCount are in the new graph.
+	arrivals   paged.Array[uint32, event.ID]
 	takenCount uint32
 }
 
 // recordEvent accepts a nil rebuild.
 func (b *graphRebuild) recordEvent(added *event.Event) {
 	if b != nil {
-		b.backlog.Append(added.ID)
+		b.arrivals.Append(added.ID)
 	}
 }
 
-func (b *graphRebuild) takeBacklog() (ids []event.ID) {
-	for ; b.takenCount < b.backlog.Len() && len(ids) < maxBacklogBatchCount; b.takenCount++ {
-		ids = append(ids, *b.backlog.At(b.takenCount))
+func (b *graphRebuild) takeArrivals() (ids []event.ID) {
+	for ; b.takenCount < b.arrivals.Len() && len(ids) < maxArrivalBatchCount; b.takenCount++ {
+		ids = append(ids, *b.arrivals.At(b.takenCount))
 	}
 	return ids
 }
@@ -46,9 +46,9 @@ func (e *Engine) applySuspensions(r *room) {
 
 func (e *Engine) startRebuild(r *room) {
 	rebuild := &graphRebuild{}
-	rebuild.backlog.Attach(e.graphPages)
+	rebuild.arrivals.Attach(e.graphPages)
 	r.rebuild = rebuild
-	e.loadInBackground(r.id, func(graph *controlGraph, loader *graphLoader) error {
+	e.loadInBackground(r.id, false, func(graph *controlGraph, loader *graphLoader) error {
 		// Only a user who has sent a control event can be joined.
 		localUserIDs := make(map[string]bool)
 		recordSender := func(scanned *event.Event) bool {
@@ -60,14 +60,14 @@ func (e *Engine) startRebuild(r *room) {
 		loader.scanEvents(recordSender)
 		for loader.isUsable() {
 			var ids []event.ID
-			takeBacklogOrFinish := func() error {
+			takeArrivalsOrFinish := func() error {
 				e.applyWrites()
-				if ids = rebuild.takeBacklog(); len(ids) > 0 {
+				if ids = rebuild.takeArrivals(); len(ids) > 0 {
 					return nil
 				}
 				return e.replaceGraph(r, graph, localUserIDs)
 			}
-			err := loader.updateWhenIdle(takeBacklogOrFinish)
+			err := loader.updateWhenIdle(takeArrivalsOrFinish)
 			if len(ids) == 0 || err != nil {
 				return err
 			}
@@ -95,11 +95,12 @@ func (e *Engine) replaceGraph(r *room, graph *controlGraph, localUserIDs map[str
 			changes = append(changes, roomgraph.Change{Type: roomgraph.TypeMember, UserID: userID, Previous: before, Current: after})
 		}
 	}
-	r.rebuild.backlog.Release()
+	r.rebuild.arrivals.Release()
 	r.control, r.rebuild, graph.usage = graph, nil, previous.usage
 	e.closeGraph(r, previous)
 	previous.exclusions.setGraph(graph)
 	e.adoptGraph(r)
+	e.resetBacklog(r)
 	for _, serverName := range append(previous.ListServers(), graph.ListServers()...) {
 		e.setParticipant(e.ensureOrigin(r, serverName), graph.HasServer(serverName))
 	}

@@ -23,6 +23,8 @@ type waitingSet struct {
 	count   int
 	origins []waitingOrigin
 	ready   readyQueues
+	// recordedCount is the length of a prefix of events whose unattached ones are in the store's backlog.
+	recordedCount waitingIndex
 	// missing has the parents that are not in the set. An awaited event replaces one element by at most
 	// one other, so maxPendingSize bounds their number.
 	missing map[event.ID]missingParent

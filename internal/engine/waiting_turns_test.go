@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -113,5 +114,90 @@ func TestEntrantJoinsWhileSlowEventsWait(t *testing.T) {
 		time.Sleep(time.Second)
 		f.servers["a"].expectMembership(roomID, "@entrant:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
 		b.expectSlowEventsToWait(roomID)
+	})
+}
+
+// Server b's first join is in the backlog for a while, and its second at the crash.
+func TestLoadAttachesExactlyTheEventsThatWereAttached(t *testing.T) {
+	setControlQuota(t, 8192)
+	runFederation(t, abm, func(f *testFederation) {
+		a := f.servers["a"]
+		slow := a.restartWithSlowClock()
+		roomID, _ := f.startCall(abm)
+		f.muteServer("a")
+		joins := f.servers["b"].newForger(roomID).signChain(2, a.listHeads(roomID)...)
+		f.injectSlowEvents(roomID, slow)
+		must(0, f.injectEvents("b", "a", roomID, joins[0]))
+		time.Sleep(2 * time.Second)
+		slow.step.Store(int64(tickAttachTime))
+		must(0, f.injectEvents("b", "a", roomID, joins[1]))
+		f.servers["b"].crash()
+		f.servers["m"].crash()
+		time.Sleep(2 * tickInterval)
+		for range 2 {
+			a.crash()
+			slow.step.Store(0)
+			a.start()
+			a.expectMembership(roomID, joins[0].Body.Sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+			a.expectSlowEventsToWait(roomID)
+			time.Sleep(tickInterval / 2)
+		}
+		time.Sleep(time.Second)
+		a.expectMembership(roomID, joins[1].Body.Sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+		if must(a.engine.options.Store.HasBacklog(store.HashRoomID(roomID))) {
+			t.Error("the store has a backlog, expected none")
+		}
+	})
+}
+
+// A peer has returned a lost join of server a, which waits at the crash. So does a ban.
+func TestLoadWithABacklogAttachesOwnEventsAndAppliesBans(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, _ := f.startCall([]string{"b", "a", "m"})
+		f.muteServer("a")
+		slowEvents := f.signSlowEvents(roomID, 1000, 100)
+		join := a.newForger(roomID).signJoins(1, slowEvents[len(slowEvents)-1].ID)[0]
+		ban := f.servers["b"].newForger(roomID).signEvent(newBan("@owner:b", "@u:m"), event.ID{})
+		a.suspendGraph(roomID)
+		must(0, f.injectEvents("b", "a", roomID, append(slowEvents, join, ban)...))
+		time.Sleep(time.Second)
+		a.crash()
+		a.start()
+		a.expectMembership(roomID, join.Body.Sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+		if a.expectSlowEventsToWait(roomID); !a.isExcluded(roomID, "@u:m") {
+			t.Error("the waiting ban does not apply")
+		}
+	})
+}
+
+// Server m delivers the ban first, and answers no request. Server b has attached it.
+func TestBanOfAnUnreachableOriginIsProvedByAServerThatAttachedIt(t *testing.T) {
+	names := []string{"b", "m", "a", "c"}
+	runFederation(t, names, func(f *testFederation) {
+		a, b, c, ctx := f.servers["a"], f.servers["b"], f.servers["c"], context.Background()
+		roomID, _ := f.startCall(names)
+		f.muteServer("m")
+		f.cut("a", "c")
+		release := a.suspendGraph(roomID)
+		must(b.engine.SetPowerLevel(ctx, roomID, "@owner:b", "@u:c", 50))
+		time.Sleep(time.Second)
+		receipt := must(c.engine.ChangeMember(ctx, roomID, "@u:c", "@u:m", ActionBan, ""))
+		ban := must(c.engine.options.Store.FindControlEvent(store.HashRoomID(roomID), event.ID(receipt.EventId)))
+		forged := c.newForger(roomID).signEvent(newBan("@outsider:c", "@u:a"), ban.ID)
+		must(0, f.injectEvents("m", "a", roomID, ban, forged))
+		must(0, f.injectEvents("m", "b", roomID, ban, forged))
+		c.crash()
+		time.Sleep(3 * proofSearchInterval)
+		if !a.isExcluded(roomID, "@u:m") || a.isExcluded(roomID, "@u:a") {
+			t.Fatal("expected the valid ban to apply, and not the unauthorised one")
+		}
+		if inspectRoom(a, roomID, func(r *room) proofIndex {
+			return r.control.exclusions.findSet(store.ProofSource{ServerName: "b", IsRelayed: true}).findNode(forged.ID, true)
+		}) != 0 {
+			t.Error("the proofs of server b have a ban that it rejected")
+		}
+		release()
+		a.expectNoProofs(roomID)
 	})
 }

@@ -25,6 +25,7 @@ const (
 	prefixLeave    = 't' // room hash, membership ID: reason, event ID
 	prefixSnapshot = 'g' // room hash, generation, chunk index: part of a snapshot of the control graph
 	prefixProof    = 'p' // room hash, server name, zero byte, is_relayed, is_exclusion, event ID: ProofLink
+	prefixBacklog  = 'w' // room hash, ID of an unattached control event: nothing
 	prefixActive   = 'a' // room ID: nothing
 	prefixJoined   = 'u' // local user ID, zero byte, room hash: nothing
 	prefixAccess   = 'x' // user ID, zero byte, device ID: AccessRule

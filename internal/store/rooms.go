@@ -26,6 +26,8 @@ type Room struct {
 	GraphSnapshot []byte
 	// HasProofLinks is set if ListProofLinks has a result.
 	HasProofLinks bool
+	// HasBacklog is the result of Store.HasBacklog.
+	HasBacklog bool
 }
 
 // storedPosition is the value of a position row, in big-endian order.
@@ -83,6 +85,9 @@ func (s *Store) ReadRoom(room RoomHash, sizeLimit int) (Room, error) {
 		return Room{}, err
 	}
 	if stored.HasProofLinks, err = s.hasProofLinks(room, sizeLimit); err != nil {
+		return Room{}, err
+	}
+	if stored.HasBacklog, err = s.HasBacklog(room); err != nil {
 		return Room{}, err
 	}
 	if stored.GraphSnapshot, err = s.ReadGraphSnapshot(room); err != nil {
