@@ -191,13 +191,16 @@ func (e *Engine) applyContent(writer *origin, applied *event.Event, source event
 		r.rebuild.recordEvent(applied)
 		hasTime := e.limitHoldTime(maxAttachTime)
 		if !e.readiness.isRecovered {
-			hasTime = hasUnlimitedTime // Nothing is served before the mirrors are replayed.
+			hasTime = r.control.isWithinReplayBudget // Nothing is served before the mirrors are replayed.
 		}
 		changes := r.control.add(applied, source == fromLocal, hasTime)
 		r.control.exclusions.observeEvent(applied)
 		e.applyStateChanges(r, append(changes, r.control.takeChanges()...))
 		if r.control.hasWork() {
 			e.markTimed(r)
+		}
+		if source == fromMirror && r.catchUp == nil && r.control.isAttachingOwnEvents() {
+			e.startRoomCatchUp(r)
 		}
 	}
 }

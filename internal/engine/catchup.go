@@ -9,7 +9,8 @@ import (
 )
 
 // A background load drops the peers' messages other than exclusions. Until the peers have repeated
-// them, the room gives no device a snapshot, and so no key, and answers no API request.
+// them, the room gives no device a snapshot, and so no key, and answers no API request. The same holds while
+// own events from a mirror wait to be attached.
 
 // maxRoomCatchUpDuration replaces limits.RecoveryTimeout for a peer that has answered, and whose events are
 // still being fetched. It is within the 10 s of P3.
@@ -25,7 +26,7 @@ func (e *Engine) startRoomCatchUp(r *room) {
 	e.markTimed(r)
 }
 
-// advanceRoomCatchUp reports whether the room still waits for a peer.
+// advanceRoomCatchUp reports whether the room still waits.
 func (e *Engine) advanceRoomCatchUp(r *room) bool {
 	if r.catchUp == nil {
 		return false
@@ -37,11 +38,15 @@ func (e *Engine) advanceRoomCatchUp(r *room) bool {
 		}
 		return elapsed < limits.RecoveryTimeout && (remote.isParticipant || remote.isAwaitingMarks)
 	}
-	if slices.ContainsFunc(r.listRemoteOrigins(), isAwaited) {
+	if slices.ContainsFunc(r.listRemoteOrigins(), isAwaited) || r.control.isAttachingOwnEvents() {
 		return true
 	}
 	close(r.catchUp.busy.done)
 	r.catchUp = nil
 	e.markDirty(r)
 	return false
+}
+
+func (g *controlGraph) isAttachingOwnEvents() bool {
+	return g.waiting.getSize(g.LocalServer) > 0 && g.hasWork()
 }

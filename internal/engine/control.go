@@ -190,7 +190,7 @@ func (g *controlGraph) attachRound(unstored *event.Event) {
 func (g *controlGraph) insertInTurn(next *event.Event, index waitingIndex) bool {
 	previousStepCount := g.GetStepCount()
 	isInserted := g.insertEvent(next, index)
-	g.waiting.ready.turnCost += countControlUnits(next) + int((g.GetStepCount()-previousStepCount)/stepsPerUnit)
+	g.waiting.ready.turnCost += countControlUnits(next) + (g.GetStepCount()-previousStepCount)/stepsPerUnit
 	return isInserted
 }
 

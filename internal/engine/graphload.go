@@ -15,6 +15,14 @@ import (
 // no snapshot covers the events that were still waiting.
 const maxSmallLoadStepCount = 1 << 22
 
+// maxReplayStepsPerUnit is about 25 µs.
+const maxReplayStepsPerUnit = 1 << 10
+
+// isWithinReplayBudget keeps the replay of the mirrors linear in the graph. Ticks attach what exceeds it.
+func (g *controlGraph) isWithinReplayBudget() bool {
+	return g.GetStepCount() < maxSmallLoadStepCount+maxReplayStepsPerUnit*g.usage.totalCount
+}
+
 // loadSmallGraph returns the graph of a room that was read whole, or nil if that exceeds maxSmallLoadStepCount. With
 // a nil cache, all pages stay in memory until adoptGraph. It needs the mutex only if cache is Engine.graphPages.
 func loadSmallGraph(roomID, localServer string, stored store.Room, cache *paged.Cache) *controlGraph {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -199,5 +200,31 @@ func TestBanOfAnUnreachableOriginIsProvedByAServerThatAttachedIt(t *testing.T) {
 		}
 		release()
 		a.expectNoProofs(roomID)
+	})
+}
+
+// The record has what server a lost with its disk: slow events, and a ban on top of the last.
+func TestReplayOfAMirrorLeavesSlowEventsWaitingAndAttachesOwnEventsBeforeAnyRead(t *testing.T) {
+	runFederation(t, []string{"a", "m"}, func(f *testFederation) {
+		a := f.servers["a"]
+		slow := a.restartWithSlowClock()
+		roomID, _ := f.startCall([]string{"a", "m"})
+		f.muteServer("m")
+		events := f.signSlowEvents(roomID, 2000, 2000)
+		events = append(events, a.newForger(roomID).signEvent(newBan("@owner:a", "@u:m"), events[len(events)-1].ID))
+		time.Sleep(time.Second)
+		f.servers["m"].crash()
+		a.crash()
+		a.start()
+		must(0, a.engine.Replay(encodeMessage(&pb.LogRecord{Events: listSigned(events)})))
+		a.expectSlowEventsToWait(roomID)
+
+		release := a.suspendGraph(roomID)
+		time.Sleep(2 * limits.ResumeGrace)
+		slow.step.Store(int64(time.Millisecond))
+		time.AfterFunc(time.Second, release)
+		must(a.engine.GetRoom(context.Background(), roomID, "@owner:a"))
+		a.expectMembership(roomID, "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
+		a.expectSlowEventsToWait(roomID)
 	})
 }

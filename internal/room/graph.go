@@ -57,7 +57,7 @@ type Graph struct {
 	// it returns, the owner may trim the cache and read the graph, in which each
 	// key has its previous or its next value. Yield must be nil during those calls.
 	Yield     func()
-	stepCount uint32
+	stepCount int
 
 	roomID      string
 	roomVersion uint32
@@ -161,8 +161,8 @@ func (g *Graph) countStep() {
 	}
 }
 
-// GetStepCount returns a measure of the work done so far, modulo 2^32.
-func (g *Graph) GetStepCount() uint32 { return g.stepCount }
+// GetStepCount returns a measure of the work done so far.
+func (g *Graph) GetStepCount() int { return g.stepCount }
 
 func (g *Graph) yieldToOwner() {
 	if g.cache.Trim(); g.Yield != nil {
