@@ -44,10 +44,23 @@ type graphLoader struct {
 	turnStartedAt clock.Time
 	// pages is nil once the graph has moved to the engine's cache.
 	pages *paged.Cache
-	// cached spares findEvent a read. It is nil after the first suspension.
-	cached map[event.ID]*event.Event
+	// cached is the zero value from the first suspension on.
+	cached scanCache
 	// snapshotSize is 0 unless a snapshot is being restored.
 	snapshotSize int
+}
+
+// scanCache has the first pages of a scan, by their tokens, and their events.
+type scanCache struct {
+	pages  map[string]scanPage
+	events map[event.ID]*event.Event
+	// freeSize is the bytes that may still be added.
+	freeSize int
+}
+
+type scanPage struct {
+	events    []*event.Event
+	nextToken []byte
 }
 
 // loadInBackground builds a room's graph and calls finish, both without the mutex. An error of either
@@ -79,13 +92,9 @@ func (l *graphLoader) buildGraph(roomID string) *controlGraph {
 	graph := newControlGraph(roomID)
 	graph.LocalServer, graph.findStored = l.engine.options.ServerName, l.findEvent
 	graph.Yield = func() { l.yieldSlot(graph.usage.totalCount * resolutionSizePerUnit) }
-	l.cached = make(map[event.ID]*event.Event)
-	scannedSize := 0
+	l.cached = scanCache{pages: make(map[string]scanPage), events: make(map[event.ID]*event.Event), freeSize: maxLoadCacheSize}
 	for scanned := range l.scanEvents {
 		graph.usage.chargeEvent(scanned, graph.LocalServer)
-		if scannedSize += len(scanned.Signed.Body) + len(scanned.Signed.Signature); scannedSize <= maxLoadCacheSize && l.cached != nil {
-			l.cached[scanned.ID] = scanned
-		}
 	}
 	if graph.usage.totalCount > maxMediumUnitCount {
 		l.runWithoutSlot(func() { l.scheduler = &l.engine.largeLoads })
@@ -118,7 +127,7 @@ func (l *graphLoader) yieldSlot(resolutionSize int) {
 
 // runWithoutSlot ends the turn, calls wait, and returns at the start of the next turn.
 func (l *graphLoader) runWithoutSlot(wait func()) {
-	l.cached = nil
+	l.cached = scanCache{}
 	l.pages.EvictAll()
 	usedTime := l.engine.options.Clock.Now().Sub(l.turnStartedAt)
 	l.scheduler.releaseSlot()
@@ -160,7 +169,7 @@ func (l *graphLoader) findEvent(id event.ID) (found *event.Event) {
 	if l.yieldSlot(0); !l.isUsable() {
 		return nil
 	}
-	if found = l.cached[id]; found == nil {
+	if found = l.cached.events[id]; found == nil {
 		found, l.err = l.engine.options.Store.FindControlEvent(l.hash, id)
 	}
 	return found
@@ -168,13 +177,30 @@ func (l *graphLoader) findEvent(id event.ID) (found *event.Event) {
 
 // scanEvents is an iter.Seq, and may suspend the load before each event.
 func (l *graphLoader) scanEvents(yield func(*event.Event) bool) {
-	var page []*event.Event
-	for token := []byte{}; token != nil && l.isUsable(); {
-		page, token, l.err = l.engine.options.Store.ListControlEvents(l.hash, token, scanPageSize)
-		for _, scanned := range page {
+	for page := (scanPage{nextToken: []byte{}}); page.nextToken != nil && l.isUsable(); {
+		page = l.readPage(page.nextToken)
+		for _, scanned := range page.events {
 			if l.yieldSlot(0); !l.isUsable() || !yield(scanned) {
 				return
 			}
 		}
 	}
+}
+
+func (l *graphLoader) readPage(token []byte) scanPage {
+	page, isCached := l.cached.pages[string(token)]
+	if isCached {
+		return page
+	}
+	page.events, page.nextToken, l.err = l.engine.options.Store.ListControlEvents(l.hash, token, scanPageSize)
+	for _, read := range page.events {
+		l.cached.freeSize -= len(read.Signed.Body) + len(read.Signed.Signature)
+	}
+	if l.cached.freeSize > 0 {
+		l.cached.pages[string(token)] = page
+		for _, read := range page.events {
+			l.cached.events[read.ID] = read
+		}
+	}
+	return page
 }

@@ -84,7 +84,7 @@ func TestAwaitedEventsStayWithinTheMemoryBound(t *testing.T) {
 				inspectRoom(a, roomID, func(*room) bool {
 					a.engine.loadInBackground(roomID, false, func(_ *controlGraph, loader *graphLoader) error {
 						size := 0
-						for _, loaded := range loader.cached {
+						for _, loaded := range loader.cached.events {
 							size += len(loaded.Signed.Body)
 						}
 						loadedSizes <- size

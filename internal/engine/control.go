@@ -221,12 +221,12 @@ func (g *controlGraph) attach(next *event.Event, index waitingIndex) {
 
 // insertEvent is the first part of attach, and reports whether the event had its parents.
 func (g *controlGraph) insertEvent(next *event.Event, index waitingIndex) bool {
-	if missing := g.FindMissingParents(next); len(missing) > 0 {
+	if missing, isMissing := g.FindMissingParent(next); isMissing {
 		if index == 0 {
 			index = g.addWaiting(next)
 		}
-		g.restoreSuspendedEvent(missing[0])
-		g.waiting.awaitParent(index, missing[0], g.yieldTask)
+		g.restoreSuspendedEvent(missing)
+		g.waiting.awaitParent(index, missing, g.yieldTask)
 		return false
 	}
 	// Add fails only for a foreign event or a missing parent.
@@ -249,9 +249,14 @@ func (g *controlGraph) finishAttachment(resolved *event.Event, index waitingInde
 	g.exclusions.observeAttached(resolved)
 }
 
+func (g *controlGraph) hasParents(child *event.Event) bool {
+	_, isMissing := g.FindMissingParent(child)
+	return !isMissing
+}
+
 // canAttach reports whether add would attach candidate at once.
 func (g *controlGraph) canAttach(candidate *event.Event) bool {
-	return !g.waiting.hasReadyEvents() && len(g.FindMissingParents(candidate)) == 0
+	return !g.waiting.hasReadyEvents() && g.hasParents(candidate)
 }
 
 // restoreSuspendedEvent enqueues a parent that is stored, but that the load left out.

@@ -63,7 +63,7 @@ func (g *controlGraph) loadEvents(events iter.Seq[*event.Event]) {
 				return
 			case !g.needsEvent(loaded):
 				g.cache.Trim()
-			case len(g.FindMissingParents(loaded)) == 0 && !g.IsFull():
+			case g.hasParents(loaded) && !g.IsFull():
 				g.attach(loaded, 0)
 			default:
 				// Its parent may follow, and must not take an element of waitingSet.missing until then.

@@ -113,7 +113,7 @@ func TestLoadWithoutASlotKeepsNoPagesOrEvents(t *testing.T) {
 		loader.runWithoutSlot(func() {
 			must(0, opened.Close()) // The page writes finish.
 			sizeBefore := readHeapSize()
-			*graph, *loader.pages, loader.cached = controlGraph{}, paged.Cache{}, nil
+			*graph, *loader.pages, loader.cached = controlGraph{}, paged.Cache{}, scanCache{}
 			if size := sizeBefore - readHeapSize(); size > sizeLimit {
 				t.Errorf("the load retains %d KiB, expected at most %d", size>>10, sizeLimit>>10)
 			}

@@ -50,7 +50,7 @@ func TestWaitingEventsAgreeWithASearchInAnyOrder(t *testing.T) {
 					continue
 				}
 				for stored[id] != nil {
-					id = graph.FindMissingParents(stored[id])[0]
+					id, _ = graph.FindMissingParent(stored[id])
 				}
 				dependents[id], expectedSize = append(dependents[id], waiting.Stream.Origin), expectedSize+len(waiting.Signed.Body)
 			}

@@ -179,15 +179,14 @@ func (g *Graph) Has(id event.ID) bool {
 // IsFull reports whether the states have used MaxBlockCount blocks. The caller must then add no further event.
 func (g *Graph) IsFull() bool { return int(g.sets.blocks.Len()) >= MaxBlockCount }
 
-// FindMissingParents returns the control parents of child that were not added yet.
-func (g *Graph) FindMissingParents(child *event.Event) []event.ID {
-	var missing []event.ID
+// FindMissingParent returns the first control parent of child that was not added yet.
+func (g *Graph) FindMissingParent(child *event.Event) (id event.ID, isMissing bool) {
 	for _, parent := range child.Body.ControlParents {
-		if id := event.ID(parent); !g.Has(id) && !slices.Contains(missing, id) {
-			missing = append(missing, id)
+		if !g.Has(event.ID(parent)) {
+			return event.ID(parent), true
 		}
 	}
-	return missing
+	return event.ID{}, false
 }
 
 // Add inserts a control event whose parents are present. An event that breaks an auth rule is kept

@@ -17,8 +17,8 @@ func TestAddRefusesUnattachableEvents(t *testing.T) {
 	f := newFixture(t)
 	unknown := event.ID{1}
 	orphan := f.buildEvent(join(outsider), unknown, f.GetHeads()[0], unknown)
-	if missing := f.FindMissingParents(orphan); !slices.Equal(missing, []event.ID{unknown}) {
-		t.Errorf("missing parents are %v, expected %v", missing, unknown)
+	if missing, isMissing := f.FindMissingParent(orphan); !isMissing || missing != unknown {
+		t.Errorf("the missing parent is %v, expected %v", missing, unknown)
 	}
 	if _, err := f.Add(orphan); !errors.Is(err, ErrMissingParent) || f.Has(orphan.ID) {
 		t.Errorf("Add(orphan) = %v, expected ErrMissingParent and no insertion", err)

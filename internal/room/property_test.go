@@ -169,7 +169,7 @@ func TestDeliveryOrderDoesNotMatter(t *testing.T) {
 		memberships := map[string]pb.RoomMembership{}
 		for pending := slices.Clone(g.events); len(pending) > 0; {
 			i := g.random.IntN(len(pending))
-			if len(shuffled.FindMissingParents(pending[i])) > 0 {
+			if _, isMissing := shuffled.FindMissingParent(pending[i]); isMissing {
 				continue
 			}
 			result, err := shuffled.Add(pending[i])
