@@ -148,7 +148,16 @@ func TestIsolatedDeviceIsMutedAndRejoins(t *testing.T) {
 		var states []string
 		var watching sync.WaitGroup
 		watching.Go(func() {
+			var mutedJoinedAt time.Time
 			for state := range bob.WatchState(t.Context()) {
+				// The heal delivers the old connection's frames at one instant. The call is Joined and muted
+				// from the first until MembershipEnded, and the scheduler decides whether the watcher sees that.
+				if time.Now().Equal(mutedJoinedAt) && state.Phase == client.Joining {
+					states = states[:len(states)-1]
+				}
+				if mutedJoinedAt = (time.Time{}); state.Phase == client.Joined && state.IsMuted {
+					mutedJoinedAt = time.Now()
+				}
 				states = append(states, fmt.Sprint(state.Phase, state.IsMuted, state.Reason.Number()))
 			}
 		})
