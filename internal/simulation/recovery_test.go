@@ -215,7 +215,10 @@ func TestResumeDuringRecoveryCountsAfterItsConnectionCloses(t *testing.T) {
 		f.restartServer(serverA, (*Server).WipeData)
 		time.Sleep(time.Second)
 		device, join.GetJoin().IsResume = f.connectRawDevice(serverA, "a"), true
-		f.requireNoError(errors.Join(device.send(join), device.socket.CloseNow()))
+		f.requireNoError(device.send(join))
+		// A close that arrives with Hello fails the write of Welcome, and the server then discards unread input.
+		time.Sleep(time.Millisecond)
+		f.requireNoError(device.socket.CloseNow())
 		f.Network.HealAll()
 		time.Sleep(14 * time.Second)
 		if entryCounts, leaveCounts := f.countCallEvents(); entryCounts["a"] != 1 || leaveCounts["a"] != 0 {
