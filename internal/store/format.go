@@ -9,8 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// FormatVersion is the newest layout of keys and values that this build understands.
-const FormatVersion = 2
+// FormatVersion is the newest layout of keys and values that this build understands. Format 3 adds rooms of
+// version 2, graph snapshots in chunks and backlogs. It reads every row of format 2 unchanged.
+const FormatVersion = 3
 
 // ErrNewerFormat means that a newer build wrote the store.
 var ErrNewerFormat = errors.New("the store was written by a newer version of rollcall")
@@ -35,11 +36,13 @@ func (s *Store) checkFormat() error {
 	if err != nil {
 		return fmt.Errorf("format version %.40q is not a number", value)
 	}
-	if version > FormatVersion {
+	switch {
+	case version > FormatVersion:
 		return fmt.Errorf("%w: its format version is %d, and this build reads up to %d", ErrNewerFormat, version, FormatVersion)
-	}
-	if version < FormatVersion {
+	case version < 2:
 		return s.migrateFormat1()
+	case version < FormatVersion:
+		return s.writeFormat(false)
 	}
 	return nil
 }

@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strconv"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -47,4 +49,43 @@ func TestOwnLogOfFormat1IsCompleteUnlessItNeedsARestore(t *testing.T) {
 			t.Errorf("with isRestored %t, IsComplete is %t", isRestored, !isRestored)
 		}
 	}
+}
+
+// A build of format 2 refuses only a greater version. An incomplete own log is evidence of a disk loss.
+func TestFormat2ChangesOnlyItsVersion(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		for _, isLogComplete := range []bool{false, true} {
+			fileSystem := vfs.NewCrashableMem()
+			s := openTestStore(t, fileSystem)
+			if isRestored {
+				requireNoError(t, s.FinishRestore())
+			}
+			b := s.NewBatch()
+			b.SetLogComplete(OwnLog, isLogComplete)
+			b.putRow([]byte(formatVersionKey), []byte("2"))
+			requireNoError(t, s.applyAndSync(b))
+			expected := readAllRows(t, s.db)
+			expected[formatVersionKey] = "3"
+			requireNoError(t, s.Close())
+
+			openTestStore(t, fileSystem)
+			crashed, err := pebble.Open(s.options.Directory, &pebble.Options{FS: fileSystem.CrashClone(vfs.CrashCloneCfg{}), ReadOnly: true})
+			requireNoError(t, err)
+			if actual := readAllRows(t, crashed); !maps.Equal(actual, expected) {
+				t.Errorf("isRestored %t, isLogComplete %t: the synced rows are %q, expected %q", isRestored, isLogComplete, actual, expected)
+			}
+			requireNoError(t, crashed.Close())
+		}
+	}
+}
+
+func readAllRows(t *testing.T, db *pebble.DB) map[string]string {
+	iterator, err := db.NewIter(nil)
+	requireNoError(t, err)
+	rows := map[string]string{}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		rows[string(iterator.Key())] = string(iterator.Value())
+	}
+	requireNoError(t, iterator.Close())
+	return rows
 }
