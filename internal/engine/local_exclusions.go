@@ -12,7 +12,7 @@ import (
 
 // prepareExclusion completes body while a task is suspended, or reports that it must wait.
 func (g *controlGraph) prepareExclusion(body *pb.Event) bool {
-	if g.mayUnban(body.GetMember()) || g.hasWaitingExclusion(body.Sender) || dependsOnEvent(body, g.tasks.localBody) || g.waiting.getSize(body.Origin) >= maxPendingSize {
+	if g.mayUnban(body.GetMember()) || g.mayBeExcluded(body.Sender) || dependsOnEvent(body, g.tasks.localBody) || g.waiting.getSize(body.Origin) >= maxPendingSize {
 		return false
 	}
 	chain := g.tasks.localExclusions
@@ -28,12 +28,17 @@ func (g *controlGraph) prepareExclusion(body *pb.Event) bool {
 	return true
 }
 
-// mayUnban reports whether member, which may be nil, is a kick whose target could be banned at its parent. That
-// includes a ban in the chain that no longer applies. PrepareAtHead checks the attached part of the chain.
+// mayUnban reports whether member, which may be nil, is a kick whose target could be banned at its parent.
 func (g *controlGraph) mayUnban(member *pb.RoomMember) bool {
-	isOfTarget := func(earlier *event.Event) bool { return earlier.Body.GetMember().GetUserId() == member.UserId }
-	return member.GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && (g.hasWaitingExclusion(member.UserId) ||
-		g.GetMembership(member.UserId) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN || slices.ContainsFunc(g.tasks.localExclusions, isOfTarget))
+	return member.GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE &&
+		(g.mayBeExcluded(member.UserId) || g.GetMembership(member.UserId) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
+}
+
+// mayBeExcluded reports whether an unattached event bans or kicks userID. That includes one in the chain that no
+// longer applies, because it stays valid for its descendants. PrepareAtHead checks the attached part of the chain.
+func (g *controlGraph) mayBeExcluded(userID string) bool {
+	isOfUser := func(earlier *event.Event) bool { return earlier.Body.GetMember().GetUserId() == userID }
+	return g.hasWaitingExclusion(userID) || slices.ContainsFunc(g.tasks.localExclusions, isOfUser)
 }
 
 // dependsOnEvent reports whether an exclusion has to descend from earlier, which may be nil.

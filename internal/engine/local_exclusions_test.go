@@ -132,15 +132,16 @@ func TestLocalExclusionsDuringATaskKeepTheirOrderAndSurviveACrash(t *testing.T) 
 	}
 }
 
-// The first ban of the chain stops applying during the task, because a peer's event bans its sender. It stays valid at
-// its parents, so the auth rules would reject a kick of its target that extended the chain.
-func TestKickDoesNotExtendAChainThatBansItsTarget(t *testing.T) {
+// runWithDefeatedBan calls check during a task whose chain begins with a ban of the moderator @target:a. That ban has
+// stopped applying, because a peer's event bans its sender, but it stays valid for an event that extends the chain.
+func runWithDefeatedBan(t *testing.T, check func(a *testServer, roomID string)) {
 	for _, isBanAttached := range []bool{false, true} {
 		runFederation(t, []string{"a", "m"}, func(f *testFederation) {
 			a, ctx := f.servers["a"], context.Background()
 			roomID, _ := f.startCall([]string{"a", "m"})
 			must(a.engine.JoinRoom(ctx, roomID, "@target:a"))
-			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:a", 50))
+			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@target:a", 50))
+			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:a", 60))
 			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 100))
 			f.muteServer("m")
 			concurrent := f.servers["m"].newForger(roomID).signEvent(newBan("@u:m", "@u:a"), a.listHeads(roomID)...)
@@ -161,11 +162,25 @@ func TestKickDoesNotExtendAChainThatBansItsTarget(t *testing.T) {
 				t.Fatal("the ban still applies, expected it to end")
 			}
 			go func() { time.Sleep(time.Second); release() }()
-			must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@target:a", ActionLeave, ""))
-			time.Sleep(3 * time.Second)
-			a.expectMembership(roomID, "@target:a", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
+			check(a, roomID)
 		})
 	}
+}
+
+func TestKickDoesNotExtendAChainThatBansItsTarget(t *testing.T) {
+	runWithDefeatedBan(t, func(a *testServer, roomID string) {
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@target:a", ActionLeave, ""))
+		time.Sleep(3 * time.Second)
+		a.expectMembership(roomID, "@target:a", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
+	})
+}
+
+func TestBanDoesNotExtendAChainThatBansItsSender(t *testing.T) {
+	runWithDefeatedBan(t, func(a *testServer, roomID string) {
+		must(a.engine.ChangeMember(context.Background(), roomID, "@target:a", "@third:a", ActionBan, ""))
+		time.Sleep(3 * time.Second)
+		a.expectMembership(roomID, "@third:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
+	})
 }
 
 // The earlier event is acknowledged, but the resolved state lacks it while its own task is suspended.
