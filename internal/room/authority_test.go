@@ -44,7 +44,7 @@ func BenchmarkListAuthEvents(b *testing.B) {
 		b.Run(userID, func(b *testing.B) {
 			f := newFixture(b)
 			for index := range int64(131_072) {
-				body := setUserLevels(creator, map[string]int64{moderator: 50, userID: -index})
+				body := setUserLevels(creator, map[string]int64{moderator: 50, userID: -1 - index})
 				body.Intent, body.IntentUserId = pb.Intent_INTENT_DEMOTE, []byte(userID)
 				f.send(body)
 			}

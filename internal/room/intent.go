@@ -20,14 +20,11 @@ func (g *Graph) BuildLevelChange(userID string, level int64) *pb.Event {
 // buildLevelChange takes ownership of content, which must not be nil.
 func buildLevelChange(content *pb.PowerLevels, userID string, level int64) *pb.Event {
 	levels := powerLevels{content: content}
-	body := &pb.Event{Content: &pb.Event_PowerLevels{PowerLevels: content}, Intent: getLevelIntent(levels.getStatedLevel(userID), level)}
-	if body.Intent != pb.Intent_INTENT_UNSPECIFIED {
-		body.IntentUserId = []byte(userID)
-		if levels.setUserLevel(userID, level); level == content.GetUsersDefault() {
-			delete(content.Users, userID)
-		}
+	intent := getLevelIntent(levels.getStatedLevel(userID), level)
+	if levels.setUserLevel(userID, level); level == content.GetUsersDefault() {
+		delete(content.Users, userID)
 	}
-	return body
+	return &pb.Event{Content: &pb.Event_PowerLevels{PowerLevels: content}, Intent: intent, IntentUserId: []byte(userID)}
 }
 
 func getLevelIntent(previousLevel, nextLevel int64) pb.Intent {

@@ -99,6 +99,18 @@ func TestBuiltLevelChangeIsAccepted(t *testing.T) {
 	})
 }
 
+// Any moderator can list users at the default level, and so use up limits.MaxPowerLevelCount.
+func TestDefaultLevelRemovesAnEntryOfThatLevel(t *testing.T) {
+	f := newFixture(t)
+	f.send(setIntent(setUserLevels(moderator, map[string]int64{moderator: 50, member: 0}), intentNone, member))
+	body := f.BuildLevelChange(member, 0)
+	body.Sender = creator
+	f.send(body)
+	if actual, expected := f.GetPowerLevels().Users, (map[string]int64{moderator: 50}); !maps.Equal(actual, expected) {
+		t.Errorf("the levels are %v, expected %v", actual, expected)
+	}
+}
+
 // proofReplay checks the proofs that origin names against the resolved state of receiver.
 type proofReplay struct {
 	origin, receiver *Graph
