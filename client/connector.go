@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -236,6 +237,16 @@ func (c *connector) setTimer(now, at clock.Time) {
 		c.timerAt = at
 		c.wakeBy(at)
 	}
+}
+
+var dnsLabelPattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
+
+// setResumeMark counts a text that is no DNS label as empty. It could add headers to a dial, or exceed the size of an ALPN name.
+func (c *connector) setResumeMark(mark *pb.ResumeMark) {
+	if !dnsLabelPattern.MatchString(mark.GetText()) {
+		mark = nil
+	}
+	c.resumeMark.Store(mark)
 }
 
 // postponeDial applies a server's retry hint.

@@ -154,7 +154,7 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 			c.startMembership(body.Welcome.UserId)
 		}
 	case *pb.ServerMessage_ResumeMark:
-		c.connector.resumeMark.Store(body.ResumeMark)
+		c.connector.setResumeMark(body.ResumeMark)
 	case *pb.ServerMessage_Error:
 		return c.applyError(decodeError(body.Error), now)
 	case *pb.ServerMessage_Reply:

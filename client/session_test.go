@@ -119,6 +119,7 @@ func FuzzServerFrame(f *testing.F) {
 		{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{Removals: []*pb.Removal{{Handle: 1}}, Confirmations: []*pb.Confirmation{{Origin: 2, ConfirmedAtUs: 1}}}}},
 		{Body: &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{Members: newDelta(1, 1).GetDelta().Members}}},
 		{Body: &pb.ServerMessage_Reply{Reply: &pb.Reply{RequestId: 1}}},
+		{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{Text: "mark", IsSubdomain: true}}},
 		{Body: &pb.ServerMessage_KeyRequest{KeyRequest: &pb.KeyRequest{Members: []uint32{1, 2}}}},
 		{Body: &pb.ServerMessage_Identities{Identities: &pb.IdentityList{Identities: []*pb.MemberIdentity{{Handle: 1}}}}},
 	} {

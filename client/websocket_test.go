@@ -131,3 +131,19 @@ func TestDialsCarryTheLastMarkThatTheServerSent(t *testing.T) {
 		}
 	}
 }
+
+func TestMarkThatIsNoDNSLabelClearsThePreviousOne(t *testing.T) {
+	for text, isValid := range map[string]bool{
+		"m": true, "mark-2": true, strings.Repeat("m", 63): true,
+		strings.Repeat("m", 64): false, "m HTTP/1.1\r\nHost: b.test": false, "mark\n": false, "b.test/": false, "-mark": false, "mark-": false,
+	} {
+		call := newOfflineCall(t)
+		for _, text := range []string{"previous", text} {
+			_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{Text: text}}})
+		}
+		if actual, expected := call.connector.resumeMark.Load().GetText(), map[bool]string{true: text}[isValid]; actual != expected {
+			t.Errorf("the mark is %q, expected %q", actual, expected)
+		}
+		call.Close()
+	}
+}

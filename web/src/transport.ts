@@ -20,6 +20,7 @@ const firstDialTimeout = 15 * second;
 const overlapInterval = 0.9 * second;
 /** One in this many dials skips the probe, in case something blocks HTTP requests but not WebSockets. */
 const unprobedDialPeriod = 32;
+const dnsLabelPattern = /^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$/;
 
 export interface TransportOptions extends ServerOptions {
   readonly deviceId: string;
@@ -103,8 +104,11 @@ export class Transport implements ConnectionListener {
   /** A script cannot set ALPN, so a server that ends TLS itself sees the mark in time only as a subdomain. */
   setResumeMark({ text, isSubdomain }: Pick<ResumeMark, "text" | "isSubdomain">): void {
     this.#mayHaveLease = text !== "";
-    this.#markQuery = text && `?${text}`;
-    this.#markServerUrl = isSubdomain ? this.options.serverUrl.replace("https://", `https://${text}.`) : undefined;
+    // Any other text could name another host, which would get the token.
+    const isLabel = dnsLabelPattern.test(text);
+    this.#markQuery = isLabel ? `?${text}` : "";
+    this.#markServerUrl =
+      isLabel && isSubdomain ? this.options.serverUrl.replace("https://", `https://${text}.`) : undefined;
   }
 
   /** Undoes `delayRedial`. */

@@ -160,7 +160,7 @@ const markedUrl = `${unmarkedUrl}?mark`;
 const subdomainUrl = "wss://mark.a.example/v1/device?mark";
 
 /** Returns a Transport's sockets and probes, once it has begun to replace a lost connection. */
-async function startRedial(isSubdomain = false) {
+async function startRedial(isSubdomain = false, text = "mark") {
   const clock = new VirtualClock();
   const { sockets, WebSocket } = createSocketClass();
   const probes: { url: string; signal: AbortSignal; startedAt: number; resolve: () => void; reject: () => void }[] = [];
@@ -174,7 +174,7 @@ async function startRedial(isSubdomain = false) {
   await clock.advance(second);
   sockets[0]?.dispatchEvent(new Event("open"));
   sockets[0]?.deliver({ case: "welcome", value: {} });
-  transport.setResumeMark({ text: "mark", isSubdomain });
+  transport.setResumeMark({ text, isSubdomain });
   sockets[0]?.dispatchEvent(new Event("close"));
   await clock.advance(0.25 * second);
   return { transport, clock, sockets, probes };
@@ -244,6 +244,25 @@ test("a dial to the plain name follows a failed one to the subdomain, and yields
   probes.at(-1)?.resolve();
   await clock.advance(0);
   assert.deepEqual(listOpenUrls(), [subdomainUrl]);
+});
+
+test("only a DNS label is used as a resume mark, so the token reaches no other host", async () => {
+  const longest = "m".repeat(63);
+  for (const text of [
+    longest,
+    `${longest}m`,
+    "b.example/",
+    "b.example?",
+    "b.c",
+    "$&",
+    "mark\n",
+    "-mark",
+    "mark-",
+    "",
+  ]) {
+    const { sockets } = await startRedial(true, text);
+    assert.equal(sockets[1]?.url, text === longest ? `wss://${text}.a.example/v1/device?${text}` : unmarkedUrl);
+  }
 });
 
 test("a frame that does not decode replaces the connection", async () => {
