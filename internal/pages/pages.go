@@ -8,6 +8,7 @@ import (
 	"embed"
 	"io/fs"
 	"net/http"
+	"regexp"
 )
 
 // contentSecurityPolicy permits no inline code and no resource from another host. WebSockets may go
@@ -15,6 +16,9 @@ import (
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
 	"connect-src 'self' wss: ws://127.0.0.1:* ws://localhost:*"
+
+// hostPattern excludes the separators and wildcards of a policy, which net/http accepts in a Host header.
+var hostPattern = regexp.MustCompile(`^[A-Za-z0-9.-]+(:\d+)?$`)
 
 //go:embed static
 var files embed.FS
@@ -30,7 +34,7 @@ func NewHandler(hasWildcardDomain bool) http.Handler {
 	router := http.NewServeMux()
 	router.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) {
 		header, policy := writer.Header(), contentSecurityPolicy
-		if hasWildcardDomain {
+		if hasWildcardDomain && hostPattern.MatchString(request.Host) {
 			policy += " https://*." + request.Host
 		}
 		header.Set("Content-Security-Policy", policy)

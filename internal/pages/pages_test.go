@@ -45,3 +45,14 @@ func TestOnlyAWildcardDomainAllowsRequestsToSubdomains(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAHostNameEntersThePolicy(t *testing.T) {
+	for _, host := range []string{"", "example;.a.example", "a.example,sandbox", "*", "a.example:*", "[::1]:8443"} {
+		request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+		request.Host = host
+		NewHandler(true).ServeHTTP(response, request)
+		if policy := response.Header().Get("Content-Security-Policy"); policy != contentSecurityPolicy {
+			t.Errorf("host %q: the policy is %q, expected contentSecurityPolicy", host, policy)
+		}
+	}
+}
