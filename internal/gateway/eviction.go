@@ -5,12 +5,10 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"github.com/rollcall/rollcall/internal/tcp"
 )
 
-// When the descriptors run out, the listener closes the connections that have shown no valid token. An unmarked
-// one that waits at a gate is closed at once, and the others after these delays.
+// When the descriptors run out, the listener spares only authenticated WebSockets, of which an account has a limited
+// number, and the admin's connections. An unmarked one that waits at a gate is closed at once, and the others after these delays.
 const (
 	// silentEvictionDelay runs from the accept, which a client's first bytes follow without a round trip.
 	silentEvictionDelay = 500 * time.Millisecond
@@ -18,6 +16,8 @@ const (
 	admittedEvictionDelay = 3 * time.Second
 	// markedEvictionDelay runs from the first bytes, and covers the longest wait at a gate too.
 	markedEvictionDelay = helloTimeout + admittedEvictionDelay
+	// requestEvictionDelay runs from a user's last API request, so the account's request rate bounds its descriptors.
+	requestEvictionDelay = 10 * time.Second
 )
 
 type socketKey struct{}
@@ -27,8 +27,8 @@ func attachSocket(ctx context.Context, socket net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, unwrapSocket(socket))
 }
 
-// forbidEviction protects the connection of an authenticated request.
-func forbidEviction(request *http.Request) {
+// getSocket returns the value of attachSocket, or nil.
+func getSocket(request *http.Request) net.Conn {
 	socket, _ := request.Context().Value(socketKey{}).(net.Conn)
-	tcp.ForbidEviction(socket)
+	return socket
 }

@@ -67,6 +67,10 @@ func formatHealthRequest(query string) string {
 	return "HEAD /healthz?" + query + " HTTP/1.1\r\nHost: a.example\r\n\r\n"
 }
 
+func formatCall(procedure, token string) string {
+	return "POST " + procedure + " HTTP/1.1\r\nHost: a.example\r\nContent-Type: application/proto\r\nAuthorization: Bearer " + token + "\r\n\r\n"
+}
+
 func checkResponse(t *testing.T, dialled net.Conn) {
 	t.Helper()
 	response, err := http.ReadResponse(bufio.NewReader(dialled), &http.Request{Method: http.MethodHead})
@@ -122,7 +126,7 @@ func TestEvictionSparesAuthenticatedAndMarkedConnections(t *testing.T) {
 	for procedure, token := range map[string]string{
 		rollcallv1connect.RoomServiceGetRoomProcedure: token, rollcallv1connect.AdminServicePublishDirectoryProcedure: h.secrets.AdminToken,
 	} {
-		caller := h.sendInput("POST " + procedure + " HTTP/1.1\r\nHost: a.example\r\nContent-Type: application/proto\r\nAuthorization: Bearer " + token + "\r\n\r\n")
+		caller := h.sendInput(formatCall(procedure, token))
 		checkResponse(t, caller)
 		callers = append(callers, caller)
 	}
@@ -139,6 +143,16 @@ func TestEvictionSparesAuthenticatedAndMarkedConnections(t *testing.T) {
 			t.Error("the connection of an authenticated request was evicted")
 		}
 	}
+}
+
+// No limit counts an account's HTTP connections, and requests without a token can keep them open.
+func TestOneRequestOfAUserDoesNotHoldADescriptorUntilTheIdleTimeout(t *testing.T) {
+	t.Parallel()
+	h := startTCPHarness(t, 1, Gates{})
+	checkResponse(t, h.sendInput(formatCall(rollcallv1connect.RoomServiceGetRoomProcedure, h.issueToken("alice", time.Hour))))
+	marked := h.sendInput(formatHealthRequest(h.issueMark()))
+	checkNoError(t, marked.SetReadDeadline(time.Now().Add(idleTimeout/2)))
+	checkResponse(t, marked)
 }
 
 // startGateRecorder returns a harness whose gates send their name when they admit a connection.

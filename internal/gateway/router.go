@@ -13,6 +13,7 @@ import (
 	"github.com/rs/cors"
 
 	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/tcp"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
@@ -82,7 +83,7 @@ func (g *Gateway) requireUser(next http.Handler) http.Handler {
 			g.writeError(writer, request, err)
 			return
 		}
-		forbidEviction(request)
+		tcp.AllowEviction(getSocket(request), requestEvictionDelay, func() {})
 		next.ServeHTTP(writer, request.WithContext(auth.WithIdentity(request.Context(), identity)))
 	})
 }
@@ -95,7 +96,7 @@ func (g *Gateway) requireAdmin(next http.Handler) http.Handler {
 			g.writeError(writer, request, err)
 			return
 		}
-		forbidEviction(request)
+		tcp.ForbidEviction(getSocket(request))
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{}) // A failure shows in the first write.
 		next.ServeHTTP(writer, request)
 	})

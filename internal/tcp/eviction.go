@@ -22,18 +22,21 @@ type evictionCandidate struct {
 }
 
 // AllowEviction lets the Listener of connection close it when that is at its limit, once delay has passed, and then
-// call onEviction. It replaces an earlier call, and ignores a connection that is closed or has no Listener.
+// call onEviction. It replaces an earlier call, and does nothing after ForbidEviction or Close, or without a Listener.
 func AllowEviction(connection net.Conn, delay time.Duration, onEviction func()) {
 	updateEvictionSet(connection, func(set *evictionSet, c *Conn) {
-		if !c.isClosed.Load() {
+		if !c.isEvictionForbidden {
 			set.candidates[c] = evictionCandidate{time.Now().Add(delay), onEviction}
 		}
 	})
 }
 
-// ForbidEviction undoes AllowEviction.
+// ForbidEviction undoes AllowEviction permanently.
 func ForbidEviction(connection net.Conn) {
-	updateEvictionSet(connection, func(set *evictionSet, c *Conn) { delete(set.candidates, c) })
+	updateEvictionSet(connection, func(set *evictionSet, c *Conn) {
+		c.isEvictionForbidden = true
+		delete(set.candidates, c)
+	})
 }
 
 func updateEvictionSet(connection net.Conn, update func(*evictionSet, *Conn)) {

@@ -42,6 +42,8 @@ type Conn struct {
 	// listener is nil for a dialled connection.
 	listener *Listener
 	isClosed atomic.Bool
+	// isEvictionForbidden is guarded by the mutex of listener.evictions.
+	isEvictionForbidden bool
 }
 
 func newConn(socket net.Conn) *Conn {
