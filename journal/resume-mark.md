@@ -37,7 +37,8 @@ With one host name and one port, a server that ends TLS therefore cannot reliabl
 
 ## The mark
 
-- It is one AES block, because a DNS label has 63 characters, and a visible account would let the network track a user. 48 zero bits authenticate it.
+- It is one AES block, because a DNS label has 63 characters, and a visible account would let the network track a user. 48 zero bits authenticated it at first.
+  The [review](security-review.md#seventeenth-round) made it the one-block case of RFC 5649, which has 64 fixed bits and leaves 32 for the account. The times below are from before that.
 - Authentication alone is not enough: a mark is sent in clear, and its holder can replay it. A limit for each mark fails too, since each resume yields a new one. The budget is
   therefore the account's.
 - It is sent when a `Join` is admitted. In `Welcome` shed joiners would have it, and with the snapshot it would come after the lease has started.

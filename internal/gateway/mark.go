@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/subtle"
 	"encoding/binary"
 	"encoding/hex"
 	"maps"
@@ -26,15 +27,17 @@ const (
 	// markBurst is the time of dials that an account's budget holds.
 	markBurst = 4 * time.Second
 
-	// A mark's plaintext is one AES block: an accountDigest, the issue time in Unix seconds, and zeros.
-	markTimeOffset, markZerosOffset = 6, 10
+	// wrapInitialValue is the initial value of RFC 5649, section 3, for a plaintext of 8 bytes.
+	wrapInitialValue = "\xa6\x59\x59\xa6\x00\x00\x00\x08"
+	// The wrapped block is wrapInitialValue, an accountDigest, and the issue time in Unix seconds.
+	markAccountOffset, markTimeOffset = len(wrapInitialValue), 12
 )
 
-// accountDigest is a keyed hash of a user ID.
-type accountDigest [markTimeOffset]byte
+// accountDigest is a keyed hash of a user ID. Two accounts whose digests collide share a budget.
+type accountDigest [markTimeOffset - markAccountOffset]byte
 
 // markAuthority issues and checks resume marks, which give a connection priority before its TLS handshake. A mark is
-// markPrefix and one encrypted block in hexadecimal, which fits a DNS label. Its zeros authenticate it, and its
+// markPrefix and one block of AES Key Wrap with Padding (RFC 5649) in hexadecimal, which fits a DNS label. Its
 // key survives a restart. Marks travel in clear and can be replayed, so each account has a budget of marked
 // connections. See journal/resume-mark.md. It is safe for concurrent use.
 type markAuthority struct {
@@ -62,7 +65,8 @@ func newMarkAuthority(secret []byte, settings config.Limits) *markAuthority {
 func (a *markAuthority) issueMark(userID string, wallTime time.Time) string {
 	var block [aes.BlockSize]byte
 	digest := kdf.Expand(&a.accountKey, []byte(userID))
-	copy(block[:markTimeOffset], digest[:])
+	copy(block[:], wrapInitialValue)
+	copy(block[markAccountOffset:markTimeOffset], digest[:])
 	binary.BigEndian.PutUint32(block[markTimeOffset:], uint32(wallTime.Unix()))
 	a.cipher.Encrypt(block[:], block[:])
 	return markPrefix + hex.EncodeToString(block[:])
@@ -81,8 +85,8 @@ func (a *markAuthority) verifyMark(input []byte, wallTime time.Time) (account ac
 	}
 	a.cipher.Decrypt(block, block)
 	issuedAt := time.Unix(int64(binary.BigEndian.Uint32(block[markTimeOffset:])), 0)
-	var zeros [aes.BlockSize - markZerosOffset]byte
-	return accountDigest(block), bytes.Equal(block[markZerosOffset:], zeros[:]) && wallTime.Sub(issuedAt).Abs() <= markLifetime
+	isAuthentic := subtle.ConstantTimeCompare(block[:markAccountOffset], []byte(wrapInitialValue)) == 1
+	return accountDigest(block[markAccountOffset:]), isAuthentic && wallTime.Sub(issuedAt).Abs() <= markLifetime
 }
 
 // admitConnection counts one marked connection of account, or reports false without counting.

@@ -18,6 +18,14 @@ func newTestAuthority(secret string) *markAuthority {
 	return newMarkAuthority([]byte(secret), config.NewDefault().Limits)
 }
 
+// The expected value is from `openssl enc -id-aes256-wrap-pad`, with the keys and the digest from Python's hmac.
+func TestMarkIsAnAESKeyWrapWithPadding(t *testing.T) {
+	const expected = markPrefix + "10e7e720c47021b3778b680eb2f6aec4"
+	if mark := newTestAuthority("secret").issueMark("@alice:a.example", markIssueTime); mark != expected {
+		t.Errorf("the mark is %q, expected %q", mark, expected)
+	}
+}
+
 func TestMarkIsValidOnlyUnchangedUnderItsSecretAndWithinItsLifetime(t *testing.T) {
 	mark := newTestAuthority("secret").issueMark("@alice:a.example", markIssueTime)
 	if !regexp.MustCompile(`^[a-z][a-z0-9-]{0,62}$`).MatchString(mark) {
