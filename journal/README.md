@@ -11,6 +11,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [state-resolution](state-resolution.md) | Work in proportion to the fork |
 | | [graph-contents](graph-contents.md) | Event contents are paged, and the page cache has a cap |
 | | [large-graphs](large-graphs.md) | A huge graph has bounded memory and stalls no other room, and a revocation ends a split |
+| | [graph-turns](graph-turns.md) | Origins, rooms and loads take turns, and a snapshot is written in chunks |
 | | [timely-bans](timely-bans.md) | A ban applies by its proof, before it is attached |
 | | [required-intents](required-intents.md) | Room version 2 rejects an event that differs from its intent |
 | | [graph-loading](graph-loading.md) | A long fork loads in linear time |

@@ -38,7 +38,23 @@ messages if `p` and `q` collude, and then they can sign any number of such pairs
 
 21 colluders therefore force 1,024 quotas, or 128 GiB, on every honest server, and 39 force 64 TiB. A smaller limit breaks
 (3) for some number of them. Giving up (1) means accepting a state without its events, which lets a server forge one.
-The argument does not fix the least number of colluders for a given limit.
+
+### Two colluders
+
+Suppose that (3) holds whenever at most two of a room's `w` servers collude, and let those be `m` and `n`. Cut the honest servers
+off from each other. `m` gives each of them a quota of its own. `n` gives each 7/8 of a quota, which an honest server may write,
+on top of a second quota of `m`. An honest `n` could have sent the same, so by (3) the server attaches all of it, and it builds on what
+it has attached. After the heal, every honest server must attach `2.875 × (w − 2)` quotas.
+
+That is 66 quotas for 25 servers. The limit that keeps a resolution in memory is `2w − 1`, or 49, and is exceeded from `w = 6` on. So
+within it, no rule that keeps (1) and (2) prevents a split by two colluders. A higher limit only raises their number, by two for each doubling.
+
+The present rule is easier to split than this bound requires: `n` alone can use up the shared limit on one server. Two ways to narrow that were not built.
+
+| Option | Why not |
+| --- | --- |
+| An account of size `B` for each origin that waits | `n` makes an honest server take `B` and a quota. What that server builds on then exceeds its own account on the others |
+| An account for each chain of origins | The honest server must show the chain, but `n` can keep its own event from being attached or accepted. Events would have to name rejected parents, and ancestors could not attach before their children are complete. The total would still exceed the limit |
 
 ## Measurements
 
