@@ -402,7 +402,7 @@ Both times are single runs at the lowest priority and a load average of about 16
 - **Changed tests.** `TestOnlyAuthorizedBansExceedTheBudgetsUpToTheControlQuota` fails without the quota and without the check of authority.
   `measureGraphSize` counts the proofs: its test fails if a set copies stored events. `TestPagedGraphAgreesWithResidentGraph` trims
   where the deleted calls did. The deleted tests were read. Each has a successor or tested a deleted mechanism, except that a waiting
-  promotion used to authorise a ban without a proof. That loss is in the first availability defect below.
+  promotion used to authorise a ban without a proof. That loss was part of the first finding of availability below.
 - **The two limits.** Each has an inherent part, and each included a case that is not inherent.
 
 ## Fifteenth round
@@ -502,10 +502,11 @@ The other three are [inherent in the design](../docs/threat-model.md#inherent-li
 | A demoted moderator can ban under an explicit concurrent promotion | Someone with the authority signed that promotion, and it may win. Only its ancestors show whether it does, and another server can withhold those for longer than P4 allows |
 | A moderator's own promoters can lengthen its proof | Any moderator may delegate, and the ban's origin is trusted only for its own users. So it cannot vouch for the chain, and the receiver has to verify every event |
 
-Three older findings concern availability only. They are defects, but outside authentication, authorisation, cryptography and the use of libraries.
+Three older findings concerned availability only, and [turns](graph-turns.md) close them. That two colluders can split a room until one is
+revoked is [inherent](large-graphs.md#two-colluders) in the bound on a room's size.
 
-| Defect | A possible fix |
-| --- | --- |
-| One server's slow events delay all other peers' room joins there, and a new moderator's ban whose origin is unreachable. Two colluders suffice for a split | Origins take turns, and events are charged to chains of origins. Any peer that has attached a ban proves it |
-| Hostile rooms delay the loads of honest ones above 4 MiB or with stored proofs. A rebuild keeps its slot while it waits for the previous graph | Loads take turns. That needs a bound on the memory of suspended loads, each of which holds its resolution |
-| Some steps cannot be suspended. With 250,000 members in memory and a load average of 63, a snapshot took 68 to 94 ms, and the slowest join 27 ms | Take the snapshot in a task |
+| Closed finding | Fix | Test |
+| --- | --- | --- |
+| One server's slow events delayed all other peers' room joins there, and a new moderator's ban whose origin was unreachable | Origins take turns. Any peer that has attached a ban proves it | `engine/waiting_turns_test.go` |
+| Hostile rooms delayed the loads of honest ones. A rebuild kept its slot while it waited for the previous graph | Loads take turns within a memory bound, and a rebuild waits without a slot | `engine/load_scheduler_test.go` |
+| A snapshot and the growth of an index held the mutex in proportion to the room | Both proceed in bounded steps | `engine/graph_snapshot_test.go`, `paged/indextable_test.go` |
