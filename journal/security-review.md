@@ -458,6 +458,35 @@ Always replaying every named event was rejected unbuilt, because the target coul
   10 s old, which P3 allows. The rules for overdue presence and absence did not change. An event that is acknowledged during the last read goes unchecked only
   once the time for further reads has ended.
 
+## Seventeenth round
+
+A model that wrote none of the code reviewed the changes from `5e4fcea` to `2a9eeb3`: [room version 2](required-intents.md), the
+[resume mark](resume-mark.md), eviction and the dial schedules. Of the changes to large graphs it read only the proof search, the attachment and the snapshots.
+`auth`, `sframe`, `keyring`, the link handshake and the dependencies had not changed, and were not read again. Each test below failed before its fix.
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| P1, P4: a ban was acknowledged and then rejected, in either room version. It extended a local chain in which a ban of its sender had stopped applying | It waits for the task | `TestBanDoesNotExtendAChainThatBansItsSender` (`engine`) |
+| The SDKs used any text as a mark. With `b.example/`, the TypeScript SDK's later dials would send their tokens to that host. In the Go SDK it reached the request line and ALPN unchecked | Only a DNS label is used | `TestMarkThatIsNoDNSLabelClearsThePreviousOne` (`client`), `connection.test.ts` |
+| One API request protected its connection from eviction permanently, so one account could hold every descriptor | It protects for 10 s | `TestOneRequestOfAUserDoesNotHoldADescriptorUntilTheIdleTimeout` (`gateway`) |
+| The mark was a construction of our own, with 48 bits of redundancy. No attack on it was found | RFC 5649, compared with OpenSSL | `TestMarkIsAnAESKeyWrapWithPadding` (`gateway`) |
+| A `Host` with a semicolon, a comma or an asterisk entered the pages' Content-Security-Policy | Only a host name and a port do | `TestOnlyAHostNameEntersThePolicy` (`pages`) |
+| A moderator could fill the power levels with entries of level 0, which setting that level did not remove | It removes them | `TestDefaultLevelRemovesAnEntryOfThatLevel` (`room`) |
+| The build of `5e4fcea` would open a database with rooms of version 2 | Store format 3 | `TestFormat2ChangesOnlyItsVersion` (`store`) |
+
+- **The format.** Raising only the constant would have repeated the migration from format 1, which erases the evidence of a disk loss. The store package of
+  `5e4fcea` created a database, the current one migrated it, and the old one then refused it.
+- **The two findings about intents are closed.** The new rule reads only the event, the state at its parents and the create event, so honest servers agree on it.
+  The room ID is that event's hash, which excludes a downgrade.
+- **Version 1 leaves no finding.** No release created such a room, and this code creates none. A malicious server can, but its user is then the creator, who may unban or kick anyone.
+- **A promotion that its target undoes is inherent.** Without their ancestors, the concurrent power levels look like stale ones, which must not lower a target. The target
+  gains nothing either: had it kept the promotion, that moderator could not have banned it at all.
+- **A concurrent kick can replace a ban** in state resolution, despite its intent. Dropping that kick was rejected unbuilt: the design keeps Matrix's resolution, and the
+  kick's sender may unban. The docs omitted it and now say so. They also claimed that a user cannot skip the gate for joins, which a false `is_rejoin` does.
+- **Changed tests** are as strict. `TestAuthRules` now runs in version 1 only, but `TestGraphAgreesWithReference` fails if version 2 skips the rules for a ban.
+  `BenchmarkListAuthEvents` began with a demotion that changed nothing, which version 2 rejects, and was corrected.
+- **Dials** stay bounded in both SDKs, whatever a server answers. Each still verifies the certificate for the name that it dials.
+
 ## Inherent in the trust model
 
 The threat model states each, with the operator's remedy where there is one. The eighth round agreed with these.
@@ -486,8 +515,8 @@ The fourteenth round agreed with two more, for which the threat model has [the a
 ## Still open
 
 The sixteenth round classified five limits of bans, of which two were findings in authorisation. Room version 2
-[closes both](required-intents.md) in every room that this code creates. They remain in rooms of version 1, which only
-development builds created.
+[closes both](required-intents.md) in every room that this code creates. The [seventeenth round](#seventeenth-round) confirmed that, and left
+no finding open in authentication, authorisation, cryptography or the use of libraries.
 
 | Closed finding | Fix | Test |
 | --- | --- | --- |
