@@ -12,13 +12,13 @@ import (
 	"github.com/rollcall/rollcall/internal/cluster"
 )
 
-// sendPlainRequest returns a connection on which a request for /healthz has been sent.
-func sendPlainRequest(t *testing.T, address string) net.Conn {
+// sendAdminRequest returns a connection that has sent a request with the admin token, which forbids its eviction.
+func sendAdminRequest(t *testing.T, server *cluster.Server) net.Conn {
 	t.Helper()
-	connection, err := net.Dial("tcp", address)
+	connection, err := net.Dial("tcp", server.DeviceAddress)
 	requireSuccess(t, err)
 	t.Cleanup(func() { connection.Close() })
-	_, err = connection.Write([]byte("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+	_, err = connection.Write([]byte("HEAD /metrics HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + server.Secrets.AdminToken + "\r\n\r\n"))
 	requireSuccess(t, err)
 	return connection
 }
@@ -45,10 +45,10 @@ func TestConnectionsStayBelowOpenFileLimit(t *testing.T) {
 
 	var accepted net.Conn
 	for range connectionLimit {
-		accepted = sendPlainRequest(t, server.DeviceAddress)
+		accepted = sendAdminRequest(t, server)
 		requireSuccess(t, waitForResponse(accepted, stepTimeout))
 	}
-	queued := sendPlainRequest(t, server.DeviceAddress)
+	queued := sendAdminRequest(t, server)
 	if err := waitForResponse(queued, time.Second); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("connection %d: error = %v, expected no response", connectionLimit+1, err)
 	}
