@@ -44,12 +44,13 @@ type shard struct {
 	minThreadCount, threadCount int
 }
 
-// getNiceness favours a large call, whose threads are busier than those of the many small workers.
+// getNiceness favours the servers, and then a large call, whose threads are busier than those of the many small
+// workers. A worker whose threads each share a core with a server must still get enough for its running calls.
 func (s *shard) getNiceness() int {
 	if s.minThreadCount > sharedWorkerThreadCount {
-		return 8
+		return 3
 	}
-	return 16
+	return 6
 }
 
 func countPairs(call *plan.Call) int { return len(call.Slots) * call.CountSenders() }
