@@ -112,7 +112,7 @@ accepts after one round trip and has no TLS, so I added the missing 1.5 for thes
 | --- | --- | --- | --- | --- | --- |
 | Before | 0 | 1 | 37 | 54 | 78 |
 | After | 0 | 0 | 2 | 41 | 71 |
-| After, with a deadline of 7 s | 0 | 0 | 0 | 0 | 0 |
+| After, with a deadline of 7 s (kept) | 0 | 0 | 0 | 0 | 0 |
 
 The 2 had no outage. A device can then still be waiting for the answer to a keep-alive when its path returns.
 

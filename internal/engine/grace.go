@@ -9,8 +9,8 @@ import (
 
 const (
 	// resumeTimeout is the least grace period after a start or a stall. P6: a device that can reach the
-	// server only at the end of limits.ResumeGrace still needs its next dial.
-	resumeTimeout = limits.ResumeGrace + limits.RedialInterval + 500*time.Millisecond
+	// server only at the end of limits.ResumeGrace dials within 500 ms, and is accepted 1.5 round trips of up to 1 s later.
+	resumeTimeout = limits.ResumeGrace + 2*time.Second
 	// resumeGraceExtension follows each resume, since more may be unread or in the accept queue.
 	resumeGraceExtension = 500 * time.Millisecond
 

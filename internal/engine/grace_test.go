@@ -190,3 +190,17 @@ func TestKeepAliveAfterAResumeDoesNotExtendTheGracePeriod(t *testing.T) {
 		}
 	})
 }
+
+// P6: the path returns after 5 s, the next dial follows within 500 ms, and takes 1.5 round trips of under 1 s.
+func TestDeviceWithALatePathAndALongRoundTripKeepsItsMembership(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, devices := f.startCall(abc[:1])
+		a.crash()
+		a.start()
+		time.Sleep(5*time.Second + 500*time.Millisecond + 1490*time.Millisecond)
+		devices[0].connect(true)
+		time.Sleep(time.Second)
+		f.expectRoster(roomID, abc[:1], "@u:a")
+	})
+}

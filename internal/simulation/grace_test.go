@@ -56,8 +56,8 @@ func TestUnauthenticatedConnectionsDelayReadinessByABoundedTime(t *testing.T) {
 		name, request         string
 		duration, readyWithin time.Duration
 	}{
-		{"early idle connections", "", 4 * time.Second, 6700 * time.Millisecond},
-		{"health checks", "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n", time.Minute, 6700 * time.Millisecond},
+		{"early idle connections", "", 4 * time.Second, 7200 * time.Millisecond},
+		{"health checks", "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n", time.Minute, 7200 * time.Millisecond},
 		{"incomplete requests", "GET /v1/device", time.Minute, 9200 * time.Millisecond},
 	} {
 		for name, interruptServer := range outages {
@@ -102,7 +102,7 @@ func TestRepeatedHangUpDoesNotDelayReadiness(t *testing.T) {
 		startedAt := time.Now()
 		time.Sleep(time.Second)
 		for leaver := f.connectRawDevice(serverA, "leaver"); leaver.request(f.newLeave(1)) != nil; time.Sleep(100 * time.Millisecond) {
-			if elapsed := time.Since(startedAt); elapsed > 6700*time.Millisecond {
+			if elapsed := time.Since(startedAt); elapsed > 7200*time.Millisecond {
 				f.Fatalf("the hang-up is still refused %v after the start", elapsed)
 			}
 		}
@@ -152,12 +152,12 @@ func TestNewJoinsDoNotExtendTheGracePeriodOfAReadyServer(t *testing.T) {
 		f.join(serverA, "absent").disconnect()
 		time.Sleep(12 * time.Second)
 		f.pauseServer(serverA, 2*time.Second)
-		for index := range 35 {
+		for index := range 37 {
 			f.startDevice(deviceOptions{server: serverA, id: fmt.Sprint("joiner", index), isListener: true})
 			time.Sleep(200 * time.Millisecond)
 		}
 		if b.countChanges(client.MemberRemoved, "absent") == 0 {
-			f.Error("the absent device is still listed 7 s after the pause")
+			f.Error("the absent device is still listed 7.4 s after the pause")
 		}
 	})
 }
