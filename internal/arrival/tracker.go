@@ -7,6 +7,7 @@ package arrival
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
@@ -29,12 +30,14 @@ const (
 // Tracker is safe for concurrent use. Its methods ignore a socket that is not pending.
 type Tracker struct {
 	clock clock.Clock
+	// grantedDeadline is a clock.Time. The engine extends it under its own mutex, and must not wait
+	// behind the handshakes for this one; see journal/lock-convoys.md.
+	grantedDeadline atomic.Int64
 
 	// mutex guards the fields below.
-	mutex sync.Mutex
-	// deadline is the latest accept of a connection that counts. grantedDeadline leaves out the redials.
-	deadline, grantedDeadline clock.Time
-	pending                   map[net.Conn]connection
+	mutex          sync.Mutex
+	redialDeadline clock.Time
+	pending        map[net.Conn]connection
 }
 
 type connection struct {
@@ -54,8 +57,13 @@ func (t *Tracker) Add(socket net.Conn) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.pending[socket] = connection{acceptedAt: now, inputDueAt: now.Add(inputTimeout)}
-	return now <= t.deadline
+	return now <= t.getDeadline()
 }
+
+// getDeadline returns the latest accept of a connection that counts. It needs t.mutex.
+func (t *Tracker) getDeadline() clock.Time { return max(t.getGrantedDeadline(), t.redialDeadline) }
+
+func (t *Tracker) getGrantedDeadline() clock.Time { return clock.Time(t.grantedDeadline.Load()) }
 
 // AwaitServer records that the server has read input of socket, and has yet to answer it.
 func (t *Tracker) AwaitServer(socket net.Conn) { t.setInputDueTime(socket, 0) }
@@ -92,8 +100,8 @@ func (t *Tracker) RecordEnd(socket net.Conn) {
 		return
 	}
 	delete(t.pending, socket)
-	if age := now.Sub(c.acceptedAt); c.acceptedAt <= t.grantedDeadline || (c.acceptedAt <= t.deadline && age >= minSlowAge) {
-		t.deadline = max(t.deadline, now.Add(min(redialAgeFactor*age, limits.RedialInterval)))
+	if age := now.Sub(c.acceptedAt); c.acceptedAt <= t.getGrantedDeadline() || (c.acceptedAt <= t.redialDeadline && age >= minSlowAge) {
+		t.redialDeadline = max(t.redialDeadline, now.Add(min(redialAgeFactor*age, limits.RedialInterval)))
 	}
 }
 
@@ -102,20 +110,24 @@ func (t *Tracker) RecordOverflow() { t.ExtendDeadline(t.clock.Now().Add(overflow
 
 // ExtendDeadline makes the connections count that are accepted by deadline.
 func (t *Tracker) ExtendDeadline(deadline clock.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.deadline, t.grantedDeadline = max(t.deadline, deadline), max(t.grantedDeadline, deadline)
+	for granted := t.getGrantedDeadline(); granted < deadline; granted = t.getGrantedDeadline() {
+		t.grantedDeadline.CompareAndSwap(int64(granted), int64(deadline))
+	}
 }
 
 // IsJoinExpected reports whether a connection that counts can still be accepted, or deliver its Join.
 func (t *Tracker) IsJoinExpected(now clock.Time) bool {
+	return now < t.getGrantedDeadline() || t.isConnectionPending(now)
+}
+
+func (t *Tracker) isConnectionPending(now clock.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if now < t.deadline {
+	if now < t.redialDeadline {
 		return true
 	}
 	for _, c := range t.pending {
-		if c.acceptedAt <= t.deadline && (c.inputDueAt == 0 || now < c.inputDueAt) {
+		if c.acceptedAt <= t.getDeadline() && (c.inputDueAt == 0 || now < c.inputDueAt) {
 			return true
 		}
 	}
