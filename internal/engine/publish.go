@@ -13,8 +13,9 @@ import (
 
 const (
 	// resumesPerTick paces the snapshots after a restart. Each causes several more messages,
-	// and 18,000 at once overflow the network queue that the links need too.
-	resumesPerTick = 600
+	// and 18,000 at once overflow the network queue that the links need too. P3 and P5: after a
+	// long outage they start at resumeTimeout, and 18,000 must leave time for their keys within 10 s.
+	resumesPerTick = 1200
 	// minDeltaDelay lets the entry of a joiner wait for its key, which then takes both to a device.
 	minDeltaDelay = 32 * time.Millisecond
 	// maxResumeWait is how long a resume waits for the other local devices of its call.
