@@ -28,6 +28,11 @@ func TestFinalStateIsReadByAUserWhoseJoinSurvived(t *testing.T) {
 	simulateScenario(t, GenerateScenario(121690, SingleDisk))
 }
 
+// In this schedule an isolated server restarts, and is in a pause of 0.9 s at the deadline for resumes.
+func TestIsolatedDeviceIsNotProtectedByAShortPause(t *testing.T) {
+	simulateScenario(t, GenerateScenario(1170135, MultiDisk))
+}
+
 func simulateSeeds(t *testing.T, profile Profile) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {

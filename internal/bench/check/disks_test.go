@@ -132,6 +132,25 @@ func TestPauseUnderASecondExtendsAGapOnlyByItsLength(t *testing.T) {
 	}
 }
 
+// The pause covers the instant 5 s after the restart.
+func TestShortPauseHidesNoIsolationAfterARestart(t *testing.T) {
+	for _, test := range []struct {
+		isolationStart, isolationEnd, pauseEnd float64
+		isProtected                            bool
+	}{
+		{9, 50, 16.4, false},
+		{9, 15, 16.4, true},
+		{9, 15.8, 16.4, true},
+		{16.2, 50, 16.4, true},
+		{9, 20, 17, true},
+	} {
+		h := newHistory(t, newFault(Kill, 10, 11, 1), newFault(Pause, 15.5, test.pauseEnd, 1), newFault(Isolate, test.isolationStart, test.isolationEnd, 1))
+		if gapEnd := h.bob.current.Load().findGapEnd(h.timeline, toDuration(24)); (gapEnd > toDuration(24)) != test.isProtected {
+			t.Errorf("the gap ends at %v for %+v", gapEnd, test)
+		}
+	}
+}
+
 func TestJoinCannotSettleOnAServerThatMayHaveLostTheRoom(t *testing.T) {
 	rollback, cut := newFault(Rollback, 20, 21, 1), newFault(Partition, 15, 60, 1)
 	recentRollback := rollback

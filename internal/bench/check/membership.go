@@ -173,15 +173,13 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 		if downtime.start >= gapStart+keepAliveGapLimit && downtime.start > diallingEnd {
 			break
 		}
-		if timeline.wasKilledSince(m.home, downtime.start, downtime.end) {
-			wasKilled = true
-		} else if length := downtime.end - downtime.start; length < connectedRoundTripMax {
-			gapStart += length
+		if timeline.isShortPause(m.home, downtime) {
+			gapStart += downtime.end - downtime.start
 			continue
 		}
+		wasKilled = wasKilled || timeline.wasKilledSince(m.home, downtime.start, downtime.end)
 		deadline := min(downtime.end+resumeLimit, now)
-		isIsolated := !home.reachable.contains(deadline) && !home.down.contains(deadline)
-		if isIsolated || !m.device.isOnline(deadline, deadline) || m.device.earlierInterruptions.contains(deadline) {
+		if timeline.isIsolatedAt(m.home, deadline) || !m.device.isOnline(deadline, deadline) || m.device.earlierInterruptions.contains(deadline) {
 			return downtime.start
 		}
 		gapStart = downtime.end
@@ -193,6 +191,20 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 		return min(max(gapStart+keepAliveGapLimit, diallingEnd), m.device.stoppedAt.load())
 	}
 	return gapStart + keepAliveGapLimit
+}
+
+func (t *Timeline) isShortPause(server int, downtime interval) bool {
+	return downtime.end-downtime.start < connectedRoundTripMax && !t.wasKilledSince(server, downtime.start, downtime.end)
+}
+
+// isIsolatedAt is false during a downtime that has a resume deadline of its own. A short pause has none, and
+// counts as isolated if the server is unreachable both before and after it.
+func (t *Timeline) isIsolatedAt(server int, at time.Duration) bool {
+	home := &t.servers[server]
+	if downtime, isDown := home.down.findInterval(at); isDown {
+		return t.isShortPause(server, downtime) && !home.reachable.contains(downtime.start-1) && !home.reachable.contains(downtime.end)
+	}
+	return !home.reachable.contains(at)
 }
 
 // getProtectedInterval returns the latest interval in which P6 entitles it to stay on the rosters.
