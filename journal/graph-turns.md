@@ -46,6 +46,7 @@ The command is `go test -run '^$' -bench 'AttachJoins|LoadJoins|Restart|Snapshot
 
 ## What went wrong
 
+- An entrant and a restored server first served any attached part of the history, and so [admitted excluded users](promise-audit.md#ninth-review-turns-loads-and-the-grace-period).
 - Loads first became 20 to 40% slower: they decoded every event twice, and a ready event entered 25 queues. Caching the
   scan's pages and stopping at an event's first missing parent took that back.
 - The review's rows missed four other waits for the same slow events: a room entry, a restart of the room, a small room's load

@@ -199,8 +199,8 @@ func (e *Engine) applyContent(writer *origin, applied *event.Event, source event
 		if r.control.hasWork() {
 			e.markTimed(r)
 		}
-		if source == fromMirror && r.catchUp == nil && r.control.isAttachingOwnEvents() {
-			e.startRoomCatchUp(r)
+		if source == fromMirror && r.control.hasWork() {
+			e.startReplayCatchUp(r)
 		}
 	}
 }

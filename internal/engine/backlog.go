@@ -8,10 +8,10 @@ import "github.com/rollcall/rollcall/internal/event"
 // maxBackloggedPerTick bounds the waiting events of a room that one tick records.
 const maxBackloggedPerTick = 4096
 
-// recordBacklog does nothing unless ready events remain.
+// recordBacklog does nothing unless ready events remain. A load must attach the moderation events of a replay.
 func (e *Engine) recordBacklog(r *room) {
 	w := r.control.waiting
-	if !w.hasReadyEvents() {
+	if !w.hasReadyEvents() || r.isReplayingModeration() {
 		return
 	}
 	for end := min(w.events.Len(), w.recordedCount+maxBackloggedPerTick); w.recordedCount < end; w.recordedCount++ {

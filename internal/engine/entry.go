@@ -155,9 +155,11 @@ func (e *Engine) checkEntry(r *room) {
 		}
 	}
 	// Marks do not cover a suspended origin, whose events are fetched by ID when they are parents. One may be withheld,
-	// and any origin's events may be slow to attach. So after entryTimeout it is enough that the graph authorises entry.userID.
+	// and any origin's events may be slow to attach. So after entryTimeout it is enough that the graph has every moderation
+	// event and authorises entry.userID.
 	isIncomplete := r.control.hasWork() || (r.control.usage.suspendedCount > 0 && r.control.waiting.hasMissingParents())
-	if isIncomplete && (e.now < entry.waiters[0].timeoutAt || r.control.isStale() || r.authorizeJoin(entry.userID) != nil || r.control.checkIdle(r.id) != nil) {
+	if isIncomplete && (e.now < entry.waiters[0].timeoutAt || r.control.isStale() || r.control.hasWaitingModeration() ||
+		r.authorizeJoin(entry.userID) != nil || r.control.checkIdle(r.id) != nil) {
 		return
 	}
 	waiters := entry.waiters

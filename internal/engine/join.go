@@ -191,6 +191,9 @@ func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
 	if err := r.control.checkIdle(r.id); err != nil {
 		return nil, err
 	}
+	if r.isReplayingModeration() {
+		return nil, r.catchUp.busy
+	}
 	if r.control.hasWaitingExclusion(userID) {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, r.id)
 	}

@@ -42,6 +42,7 @@ type waitingEvent struct {
 	size                             uint32
 	originIndex                      uint16
 	isReady, isExclusion, isAttached bool
+	isModeration                     bool
 }
 
 // originMask has a bit for each index into waitingSet.origins, modulo 64. It only orders requests and turns.
@@ -57,6 +58,8 @@ type waitingOrigin struct {
 	// size is the bytes of the origin's events that are not attached.
 	size  int
 	queue readyQueue
+	// moderationCount is the number of those events for which isModerationKind holds.
+	moderationCount int
 }
 
 type missingParent struct {
@@ -151,6 +154,10 @@ func (w *waitingSet) addEvent(added *event.Event) waitingIndex {
 		id: added.ID, parentID: added.ID, dependents: missing.dependents, children: missing.children,
 		size: uint32(size), originIndex: uint16(originIndex), isExclusion: isExcludingKind(added.Body),
 	})
+	if isModerationKind(added.Body) {
+		w.events.At(index).isModeration = true
+		w.origins[originIndex].moderationCount++
+	}
 	w.byID.Insert(hashEventID(added.ID), uint32(index))
 	delete(w.missing, added.ID)
 	w.origins[originIndex].size += size
@@ -188,6 +195,9 @@ func (w *waitingSet) markAttached(index waitingIndex) {
 	attached := w.events.At(index)
 	attached.isAttached = true
 	w.origins[attached.originIndex].size -= int(attached.size)
+	if attached.isModeration {
+		w.origins[attached.originIndex].moderationCount--
+	}
 	w.count--
 }
 

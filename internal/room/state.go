@@ -43,6 +43,19 @@ func (g *Graph) GetMembership(userID string) pb.RoomMembership {
 // HasServer reports whether a user of the server is joined.
 func (g *Graph) HasServer(name string) bool { return g.joinedCounts[name] > 0 }
 
+// HasModerator reports whether a user of the server, joined or not, has the level to kick, to ban, or to
+// change the join rule or the power levels.
+func (g *Graph) HasModerator(name string) bool {
+	levels := powerLevels{content: g.GetPowerLevels()}
+	required := min(levels.getKickLevel(), levels.getBanLevel(), levels.getEventLevel(TypeJoinRules), levels.getEventLevel(TypePowerLevels))
+	for userID, level := range levels.content.Users {
+		if level >= required && event.GetServerName(userID) == name {
+			return true
+		}
+	}
+	return event.GetServerName(g.creator) == name || levels.content.GetUsersDefault() >= required
+}
+
 // WasAdmitted reports whether a user of the server ever joined, by an event that its parents authorise.
 func (g *Graph) WasAdmitted(name string) bool { return slices.Contains(g.admittedServers, name) }
 
