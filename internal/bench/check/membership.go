@@ -177,11 +177,14 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 			gapStart += downtime.end - downtime.start
 			continue
 		}
-		wasKilled = wasKilled || timeline.wasKilledSince(m.home, downtime.start, downtime.end)
 		deadline := min(downtime.end+resumeLimit, now)
 		if timeline.isIsolatedAt(m.home, deadline) || !m.device.isOnline(deadline, deadline) || m.device.earlierInterruptions.contains(deadline) {
+			if wasKilled {
+				return min(downtime.start, m.device.stoppedAt.load())
+			}
 			return downtime.start
 		}
+		wasKilled = wasKilled || timeline.wasKilledSince(m.home, downtime.start, downtime.end)
 		gapStart = downtime.end
 		if reachable, isFound := home.reachable.findInterval(deadline); isFound && wasKilled {
 			diallingEnd = min(reachable.end, m.device.findNextInterruption(deadline))

@@ -196,6 +196,25 @@ func TestJoinThatADiskMayHaveLostIsProtectedOnlyIfItsDeviceStays(t *testing.T) {
 	}
 }
 
+func TestLaterKillDoesNotProtectADeviceThatStoppedBeforeItResumed(t *testing.T) {
+	for _, killedAt := range []float64{23, 100} {
+		for _, hasResumed := range []bool{false, true} {
+			h := newHistory(t, newFault(Kill, 10, 11, 1), newFault(Kill, killedAt, killedAt+1, 1))
+			if h.advanceTo(16.5); hasResumed {
+				h.bob.RecordConnect(h.now)
+				h.bob.RecordKeepAlive(h.now)
+			}
+			h.advanceTo(17)
+			h.vanish(h.bob)
+			for at, expected := range map[float64]bool{16.9: true, 18: hasResumed} {
+				if actual := h.bob.current.Load().isProtected(h.timeline, toDuration(at)); actual != expected {
+					t.Errorf("killedAt %v s, hasResumed %t: isProtected is %t at %v s", killedAt, hasResumed, actual, at)
+				}
+			}
+		}
+	}
+}
+
 func TestRollbackMayCostOnlyAJoinThatIsNewerThanItsCopy(t *testing.T) {
 	for age, expected := range map[float64][]Rule{20.001: nil, 19.999: {RuleWrongfulLeave}} {
 		rollback := newFault(Rollback, 20, 21, 1)
