@@ -11,7 +11,8 @@ import (
 )
 
 // P3: a server that has attached an exclusion does not relay it. So while a graph is behind, the proofs that
-// an unreachable origin owes are requested from the room's other servers, and count as relayed by those.
+// an origin owes are also requested from the room's other servers, and count as relayed by those. The origin may be
+// unreachable, or may have left the room before this server entered it.
 
 const (
 	proofSearchInterval = fetchDelay
@@ -27,14 +28,16 @@ type proofSearch struct {
 	passCount int
 }
 
-// searchProofs asks one server for each unreachable origin. The servers take turns, so that none can withhold a proof.
+// searchProofs asks one server for each origin. The servers take turns, so that none can withhold a proof.
 func (e *Engine) searchProofs(r *room) {
 	for _, set := range r.control.exclusions.sets {
-		if set.source.IsRelayed || set.peer == e.self || set.peer.link != nil || e.now < set.search.dueAt {
+		if set.source.IsRelayed || set.peer == e.self || e.now < set.search.dueAt {
 			continue
 		}
 		set.search.dueAt = e.now.Add(proofSearchInterval)
-		linked := slices.DeleteFunc(slices.Clone(r.listRemoteOrigins()), func(remote *origin) bool { return !remote.isParticipant || remote.peer.link == nil })
+		linked := slices.DeleteFunc(slices.Clone(r.listRemoteOrigins()), func(remote *origin) bool {
+			return !remote.isParticipant || remote.peer.link == nil || remote.peer == set.peer
+		})
 		passCount := set.search.passCount
 		if ids := set.listUnprovenExclusions(); len(ids) > 0 && len(linked) > 0 {
 			request := &pb.ReplicationMessage_ProofRequest{ProofRequest: &pb.ProofRequest{IsRelayed: true, EventIds: ids}}

@@ -203,6 +203,26 @@ func TestBanOfAnUnreachableOriginIsProvedByAServerThatAttachedIt(t *testing.T) {
 	})
 }
 
+// A server that has left a room answers no later entrant, even if they share another room.
+func TestBanOfALinkedOriginThatDoesNotAnswerIsProvedByAnotherServer(t *testing.T) {
+	names := []string{"b", "m", "a", "c"}
+	runFederation(t, names, func(f *testFederation) {
+		a, ctx := f.servers["a"], context.Background()
+		roomID, _ := f.startCall(names)
+		f.dropMessages("c", "a")
+		release := a.suspendGraph(roomID)
+		must(f.servers["b"].engine.SetPowerLevel(ctx, roomID, "@owner:b", "@u:c", 50))
+		time.Sleep(time.Second)
+		must(f.servers["c"].engine.ChangeMember(ctx, roomID, "@u:c", "@u:m", ActionBan, ""))
+		time.Sleep(10 * time.Second)
+		if !a.isExcluded(roomID, "@u:m") {
+			t.Fatal("the ban does not apply after 10 s")
+		}
+		release()
+		a.expectNoProofs(roomID)
+	})
+}
+
 // The record has what server a lost with its disk: slow events, and a ban on top of the last.
 func TestReplayOfAMirrorLeavesSlowEventsWaitingAndAttachesOwnEventsBeforeAnyRead(t *testing.T) {
 	runFederation(t, []string{"a", "m"}, func(f *testFederation) {
