@@ -3,6 +3,7 @@ package keyring
 import (
 	"crypto/cipher"
 	"iter"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
@@ -101,6 +102,9 @@ func (o *origin) isFresh(now clock.Time) bool { return now <= o.confirmedAt.Add(
 
 const noSlot = -1
 
+// maxUnreadyDuration is how long after a resume the home server may confirm without issuing renewals (P3).
+const maxUnreadyDuration = 10 * time.Second
+
 type roster struct {
 	// members is indexed by slot. It includes departed members until their keys expire.
 	members   []member
@@ -111,6 +115,9 @@ type roster struct {
 	ownSlot         int32
 	senderCount     int
 	hasSnapshot     bool
+	// resumedAt is the arrival of the last snapshot after the first, or zero. renewedAt is a lower bound of
+	// the home server's last renewal.
+	resumedAt, renewedAt clock.Time
 	// isSender and ownOriginIndex repeat the member in ownSlot, so that Encrypt and Poll need not read members.
 	isSender       bool
 	ownOriginIndex int32
@@ -197,7 +204,8 @@ func (r *Ring) ApplyDelta(now clock.Time, delta Update) {
 		}
 	}
 	wasExpired := r.mayHaveExpired(now)
-	if r.applyConfirmations(delta); wasExpired && !r.mayHaveExpired(now) {
+	r.applyConfirmations(delta)
+	if r.inferRenewal(); wasExpired && !r.mayHaveExpired(now) {
 		r.forgetDeliveries()
 	}
 	for _, entry := range delta.Members {
@@ -215,6 +223,7 @@ func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 			r.forgetDeliveries()
 		}
 		r.removeAbsentMembers(now, snapshot)
+		r.resumedAt = now
 	} else {
 		// The spare capacity saves the first joiners after this one from copying the table.
 		count := len(snapshot.Members) * 9 / 8
@@ -237,13 +246,21 @@ func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 		}
 	}
 	r.applyConfirmations(snapshot)
+	r.inferRenewal()
 	r.oweToAllOrigins(owedBoth)
 	r.hasSnapshot = true
 }
 
+// inferRenewal ignores the confirmations that a server in a crash loop can send.
+func (r *Ring) inferRenewal() {
+	if r.ownSlot != noSlot && (r.resumedAt == 0 || r.getOwnOrigin().confirmedAt >= r.resumedAt.Add(maxUnreadyDuration)) {
+		r.renewedAt = r.getOwnOrigin().confirmedAt
+	}
+}
+
 // mayHaveExpired reports whether other servers may have expired this membership. Their devices then drop its keys.
 func (r *Ring) mayHaveExpired(now clock.Time) bool {
-	return r.ownSlot != noSlot && now >= r.getOwnOrigin().confirmedAt.Add(limits.EntryTTL)
+	return r.ownSlot != noSlot && now >= r.renewedAt.Add(limits.EntryTTL) && !r.getOwnOrigin().isFresh(now)
 }
 
 // forgetDeliveries makes every key unconfirmed and owed.

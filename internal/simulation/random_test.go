@@ -33,6 +33,11 @@ func TestIsolatedDeviceIsNotProtectedByAShortPause(t *testing.T) {
 	simulateScenario(t, GenerateScenario(1170135, MultiDisk))
 }
 
+// In this schedule a server is in a crash loop for 39 s, and serves its devices in between without renewing.
+func TestSenderIsDecryptedAfterACrashLoopOfItsServer(t *testing.T) {
+	simulateScenario(t, GenerateScenario(1180173, SingleDisk))
+}
+
 func simulateSeeds(t *testing.T, profile Profile) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {

@@ -19,6 +19,8 @@ import { Peer, PeerTable, silentOriginAge } from "./state.js";
 /** A moderator's removal may have taken this long to arrive. */
 const replicationAllowance = 5 * second;
 const entryTtl = 35 * second;
+/** How long after a resume the home server may confirm without issuing renewals (P3). */
+const maxUnreadyDuration = 10 * second;
 
 export interface KeyRingOptions {
   readonly roomId: string;
@@ -56,6 +58,10 @@ export class KeyRing {
   readonly sender: Sender;
   readonly receiver: Receiver;
   readonly requester = new Requester(this.#table);
+  /** The arrival of the last snapshot after the first. */
+  #resumedAt = -Infinity;
+  /** A lower bound of the home server's last renewal. */
+  #renewedAt = 0;
 
   constructor(private readonly options: KeyRingOptions) {
     this.#local = new LocalKey(options.roomId, decodeHex(options.id), options.privateKey);
@@ -73,6 +79,7 @@ export class KeyRing {
     const isFirstSnapshot = table.self === undefined;
     const entries = new Map(snapshot.members.map((entry) => [entry.id, entry]));
     if (this.#mayHaveExpired(now)) this.#forgetDeliveries();
+    if (!isFirstSnapshot) this.#resumedAt = now;
     // The snapshot does not say why a member is absent, so it may have been banned.
     const absence = { confirmedAt: 0, limit: snapshot.writtenAt - replicationAllowance, isModerated: false };
     for (const peer of table.peersById.values()) if (!entries.has(peer.id)) this.#removePeer(now, peer, absence);
@@ -86,15 +93,22 @@ export class KeyRing {
     }
     for (const generation of this.sender.listGenerations()) generation.regroupHolders();
     this.#applyEntries(now, snapshot);
+    this.#inferRenewal();
 
     if (!isFirstSnapshot) for (const peer of table.peersById.values()) this.requester.requestUnconfirmedKeys(now, peer);
     this.#oweToAllOrigins();
   }
 
+  /** Ignores the confirmations that a server in a crash loop can send. */
+  #inferRenewal(): void {
+    const home = this.#table.self?.origin;
+    if (home && home.confirmedAt >= this.#resumedAt + maxUnreadyDuration) this.#renewedAt = home.confirmedAt;
+  }
+
   /** Whether other servers may have expired this membership. Their devices then drop its keys. */
   #mayHaveExpired(now: number): boolean {
     const self = this.#table.self;
-    return self !== undefined && now >= self.origin.confirmedAt + entryTtl;
+    return self !== undefined && now >= this.#renewedAt + entryTtl && !self.origin.isFresh(now);
   }
 
   #forgetDeliveries(): void {
@@ -119,6 +133,7 @@ export class KeyRing {
     }
     const wasExpired = this.#mayHaveExpired(now);
     this.#applyEntries(now, delta);
+    this.#inferRenewal();
     if (wasExpired && !this.#mayHaveExpired(now)) {
       this.#forgetDeliveries();
       this.#oweToAllOrigins();

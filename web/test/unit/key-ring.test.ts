@@ -83,6 +83,27 @@ test("a confirmed key is repeated only after an outage that expired its sender",
   }
 });
 
+test("a confirmed key is repeated after a crash loop of the home server", () => {
+  for (const [uptime, expectedCount] of [
+    [9 * second, 1],
+    [10 * second, 0],
+  ] as const) {
+    const members = [createEntry(1), createEntry(2)];
+    const fixture = new Fixture(members);
+    const [bundle] = fixture.ring.poll().bundles;
+    fixture.ring.handleDeliveryReport(bundle?.reportId ?? 0, origins, []);
+    const advanceTime = (delay: number) => {
+      fixture.now += delay;
+      const confirmations = origins.map((origin) => ({ origin, confirmedAt: fixture.now, linkEpoch: 0 }));
+      return { writtenAt: fixture.now, removals: [], members, confirmations };
+    };
+    fixture.ring.applySnapshot(advanceTime(15 * second));
+    fixture.ring.applyDelta(advanceTime(uptime));
+    fixture.ring.applySnapshot(advanceTime(22 * second));
+    assert.equal(fixture.ring.poll().bundles.length, expectedCount);
+  }
+});
+
 test("no frame uses a key 14 s after the last confirmation of anyone who was sent it", async () => {
   const step = fc.record({
     action: fc.constantFrom("confirm", "confirm", "confirm", "join", "leave", "ban", "request", "report", "none"),
