@@ -26,3 +26,11 @@ The two parts of the chosen option were not timed separately. Beside the old cod
 
 - I blamed the starvation mode of `sync.Mutex`, and the first run with our own mutex passed. So did the old mutex in the next two: the failure was rare, and one run proved nothing.
 - A mutex that running goroutines may take first does not help when locks are nested. The holder of the outer one still parks at the inner one.
+
+## A nested lock in a restart
+
+In most restarts of a server with 18,000 devices, the engine reported a stall of 1 to 2.7 s. I had blamed the preemption of its mutex's holder. A goroutine dump during a slow commit
+showed the holder parked at the mutex of `arrival.Tracker`, which every handshake takes several times. The deadline that each resume extends is now atomic.
+
+In the next run, a block profile of the restarted server had no wait for another lock under the engine's mutex. [Its times](resume-storm.md#ready-4-s-too-late) include a second change.
+A saturated machine still showed one stall of 1.1 s in a later run, so this was not the only cause.

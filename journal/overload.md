@@ -129,3 +129,19 @@ The mark's price is the turnover of the waiting connections, which redial every 
 
 On a contended host, `peak` had 27,622 violations, and single workers were up to 24 s late while the others went on joining. Linux shares a saturated machine by threads, so I let a late
 worker have 16 instead of 4. The next run of the same seed had 91,437: the meetings lost a tenth as many frames, and the draining hall's worker fell behind instead. Not kept.
+
+## A starved worker
+
+In the ramp of `peak`, single calls broke P1, P3 or P5 while no server's commit took much over a second. Each worker then logged its probe's delay with the kernel's scheduler statistics. One was 15 s late: its
+four threads had waited for 66 s and run for 2.7 s, while the other workers went on admitting joins. At nice 16, a thread that shares a core with a server gets 3% of it. Four such threads cannot
+carry 10,000 settled devices, which need a third of a core.
+
+The scenario is the ramp alone, one run each, on a host that was too slow to finish it in time.
+
+| Nice of small and of large calls' workers | Longest delay of a probe | Frames' lag, p99 and max | Replication p99, meetings | Violations |
+| --- | --- | --- | --- | --- |
+| 16 and 8 | 15.1 s | 2.7 and 16.0 s | 453 ms | 1,500 |
+| 9 and 5 | 6.6 s | 3.3 and 14.0 s | 852 ms | 1,207 |
+| 5 and 3 | 3.5 s | 1.4 and 6.4 s | 1,204 ms | 0 |
+
+I kept 6 and 3. The servers then lag more on a saturated machine, and a worker can still be 9 s late there. A gate that all workers share was not built.

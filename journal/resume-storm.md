@@ -145,3 +145,33 @@ the resumes finish within 3 s, and they would change what a renewal promises.
 
 One run lacked keys 10.4 s after the heal, from senders that had joined during the cut. My reading, not confirmed by a trace: the keys arrived before the entries, were dropped after
 2 s, and were requested only after a timeout of up to 7 s. A key is now held for 10 s.
+
+## Ready 4 s too late
+
+In three runs of `peak-faults`, the crashed and the wiped server were each ready after 10.1 to 10.3 s, although one has half as many devices again as the other. I took that for a lack of CPU, and suspected the admission gates.
+A profile by the second showed the handshakes over after 6 s, and the server mostly idle from 10 s until it was ready at 16 s. Each device's first keep-alive extended the grace period,
+and it follows the resume by 4 s. That rule was meant for a stall, after which devices keep their connections. No earlier test had both late resumes and a device that was gone.
+
+One run each, on a shared host whose speed varied by about a quarter. Each row adds to the one above.
+
+| `peak-faults` | Crashed server ready after | Wiped server ready after | Violations |
+| --- | --- | --- | --- |
+| Before, beside 5 cores of other work | 16.3 s | 9.8 s | 1,406,353 |
+| A keep-alive after a resume extends nothing | 18.2 s: a starved worker resumed its devices until 14.7 s | 7.6 s | 2,126,567 |
+| The other work under `SCHED_IDLE` | 6.5 s | 7.5 s | 41,728; no example dates from the crash |
+
+With a deadline of 7 s and 6,000 snapshots a second, a wiped server of 18,000 devices would send its last snapshot at 10 s, whatever its CPU. The limit is now 12,000 a second. It has not run on the
+network that needed the pacing. The next runs have 69,000 devices, 17,800 of them on the failing server.
+
+| Fault and variant | Host's share of the CPU time | Last snapshot after | Frames withheld, allowance included | Violations |
+| --- | --- | --- | --- | --- |
+| Crash | 10% | 8.9 s | 1,899 | 0 |
+| Crash, with that limit and [no nested lock](lock-convoys.md#a-nested-lock-in-a-restart) | 1% | 4.8 s | 0 | 0 |
+| Wipe, the same | 0% | 9.2 s | 5,352 | 0 |
+
+In the wipe, the first chunk of the log arrived after 1.2 s, its replay ended at 5.3 s, and the peers' entries were verified by 6.9 s. The replay is serial, at about 90 µs a record with no dominant part.
+
+| Not built | Reason |
+| --- | --- |
+| Handshakes yield to the replay | The first chunk took 1.6 s instead of 0.45, so it would gain about 1 s, and only with spare cores. |
+| The catch-up waits beyond 2 s while peers make progress | It would spare devices a snapshot that lacks members. A server that needs it is already too late for P3. |
