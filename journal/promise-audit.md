@@ -364,3 +364,73 @@ A rolled-back server started at 59.5 s. The device sent its last keep-alive at 6
 
 One defect gives that result in an engine test. A device without a snapshot repeats a plain `Join`. The unready server refused and forgot it, and then recovered the membership with an overdue lease. Each session's last refused
 join now counts as a keep-alive, as a parked resume does. **That the real run had this cause is inferred**: it kept no history of the device, and the seed also passed without the fix.
+
+## Ninth review: turns, loads and the grace period
+
+By a model that wrote none of the changes from 5e4fcea to c614c1d. Its own fixes, each with a test that failed first, have had no review.
+The README and the promises did not change in that range.
+
+### Claims that changed
+
+| Claim | Check | Finding |
+| --- | --- | --- |
+| An entrant joins after 6 s, and slow events give nobody access or a key | Engine tests | **Broken.** A resident approves only the first user. A second one joined although a waiting join rule or an unproved ban excluded it |
+| A mirror replay leaves the rest of a graph waiting | Engine tests | **Broken** in the same way, also across a restart. The excluded device got the roster and was on it, so senders on that server owed it keys |
+| Other servers prove a ban whose origin cannot | Engine test | **Broken** for an origin that is linked and does not answer, like one that left before this server entered. The search now covers every origin |
+| A load leaves waiting events waiting | Reading | None. An attachment and the removal of its backlog row are in one batch |
+| Losing a snapshot's chunks only slows a load | Reading, and the property test of every prefix | None. The last chunk and the deletion of the previous snapshot are in one batch |
+| Two colluders can split a room | The argument | Correct, given the bound on a room's size. That bound is a matter of memory, and the present rule splits with fewer events than the argument needs |
+| 7 s cover a path that returns after 5 s | 60 simulated restarts and pauses, with round trips of 600 and 980 ms | None. The simulation has no TLS |
+| The keep-alive after a resume extends nothing | Reading, 1 mutation | None. A device that P6 protects is accepted within the 7 s, or finds a full accept queue, which extends them |
+| Resume marks, dial schedules | Only as a part of the runs below | None. Priority under overload, the wildcard domain and the eviction of connections were not run |
+| Room version 2, store format 3 | Only the existing tests | None |
+
+An entrant and a restored server now wait for the *moderation events* of each server that has a moderator. Asking a resident about each
+user was rejected: it needs a new message, and would not stop a removed server's backdated join. The price is that a ban on top of slow events delays entrants until those are attached.
+
+### A crash loop hid an expiry
+
+Schedule 1180173 broke **P5** in 6 of 7 runs. A server restarted seven times in 39 s without renewing, so the others expired its sender and their devices dropped its keys.
+It confirmed that sender in between, so the sender saw no outage of 35 s and repeated nothing. Receivers asked after 3 s, which ended over 10 s after the start.
+Both SDKs now ignore the confirmations of the first 10 s after a resume when they date the last renewal. The schedule then passed 10 of 10 runs.
+Repeating keys after every outage of 10 s would also be enough, but would add to each ordinary restart.
+
+### Schedule 732090
+
+Server 4 is isolated from 66.6 s, fires a lease at about 77 s, and is rolled back to 71.6 s. The device resumes at 125 s, which breaks P3 and in some runs P4.
+Server 1 had removed the member with `REMOVED_FROM_ROOM`, but nobody had banned it. A trace of all bans shows that server 1 had lost its own last user, and a server that leaves a room hides everyone with that reason.
+Only server 4 ever stored the leave. With a kill at 71.6 s in place of the rollback, every disk and device has the same information. That schedule passes, and reports a
+`wrongful_leave` of the same device if the server refuses the resume. No server can pass both, so this is the first known limit. The checker still reports it.
+
+### Tests and the checker
+
+The three tests whose limits moved by up to 0.5 s keep their margins or have smaller ones. They caught 8 of 9 mutations, and each caught at least one. A test of `arrival` catches the ninth.
+
+| False report | Narrowed rule |
+| --- | --- |
+| Multi-disk schedule 1170135: a device was cut off for 37 s, but a pause of 0.9 s covered the instant 5 s after its server's restart | Such a pause counts as isolated if the server is unreachable before and after it |
+| A device vanished before it resumed, and its server was killed again 78 s later | The later kill no longer restores its protection |
+
+### Known limits
+
+| Row of [failures](../docs/failures.md#known-limits) | Verdict |
+| --- | --- |
+| A leave lost without a trace | Inherent, as above |
+| A disk loss after a long outage | Inherent: P4 and P6 contradict each other |
+| A device that receives a key slowly | Inherent beyond 15 s, and a matter of its bandwidth below |
+| Packet loss in a reconnection storm | Capacity |
+| Handshakes that take over 9 s | Capacity |
+| No valid resume mark in a flood of joins | Capacity, since it needs an overload. The cases of other systems than Linux and of 23 hours are choices, and avoidable |
+| A late path with a long round trip | Inherent above about 600 ms. From 400 ms it is a trade-off against P3 and P5, and not shown to be inherent |
+| A link under 64 kbit/s | Capacity |
+
+### Runs
+
+| Run | Result |
+| --- | --- |
+| 300 schedules of each kind from 1170001, on c614c1d | The false report of 1170135 |
+| 300 of each from 1180001 | 1180173 broke P5 |
+| 300 of each from 1190001, with all fixes | Passed |
+| A new scenario of 6 servers and 700 devices with seven faults, on real processes, at nice 19 beside a peak benchmark | **378 violations.** One is the second false report. The other examples follow the last restart, and the generator's frames were up to 9 s late. They were not each traced |
+| The same in the simulation | Passed |
+| The same on real processes, with all fixes and frames at most 0.1 s late | Passed |
