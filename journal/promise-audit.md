@@ -430,7 +430,7 @@ The three tests whose limits moved by up to 0.5 s keep their margins or have sma
 | --- | --- |
 | 300 schedules of each kind from 1170001, on c614c1d | The false report of 1170135 |
 | 300 of each from 1180001 | 1180173 broke P5 |
-| 300 of each from 1190001, with all fixes | Passed |
+| 300 of each from 1190001 and 250 from 1200001, with all fixes | Passed |
 | A new scenario of 6 servers and 700 devices with seven faults, on real processes, at nice 19 beside a peak benchmark | **378 violations.** One is the second false report. The other examples follow the last restart, and the generator's frames were up to 9 s late. They were not each traced |
 | The same in the simulation | Passed |
 | The same on real processes, with all fixes and frames at most 0.1 s late | Passed |

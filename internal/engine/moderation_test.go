@@ -69,7 +69,7 @@ func TestEntrantAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testing.T) {
 // The record has what server b had attached before it lost its disk. No other server is up.
 func TestRestoredServerAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testing.T) {
 	for name, listBodies := range moderationCases {
-		for suffix, isRestarted := range map[string]bool{"": false, " and a restart": true} {
+		for suffix, isRestarted := range map[string]bool{"": false, ", with a restart": true} {
 			t.Run(name+suffix, func(t *testing.T) {
 				names := []string{"a", "b", "c", "m"}
 				runFederation(t, names, func(f *testFederation) {
