@@ -10,9 +10,11 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/bench/driver"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
@@ -20,8 +22,8 @@ import (
 )
 
 // A child speaks JSON on its standard input and output. It reads an assignment, prepares, writes a
-// message with IsReady, reads the start time, and writes messages until one has IsDone. It keeps its
-// connections until its input ends.
+// message with IsReady, reads the start time, and writes messages until one has IsDone. Meanwhile it reads
+// booleans, which say whether to suspend its joins. It keeps its connections until its input ends.
 
 // assignment has either Links, for a proxy, or CallIndexes, for a worker.
 type assignment struct {
@@ -64,6 +66,8 @@ type parentConnection struct {
 	clock runclock.Clock
 	// started is closed once clock has its start.
 	started chan struct{}
+	// joinGate is set before the message with IsReady, and is nil in a proxy.
+	joinGate atomic.Pointer[admission.Gate]
 
 	mutex   sync.Mutex // guards encoder
 	encoder *json.Encoder
@@ -106,8 +110,16 @@ func RunChild(input io.Reader, output io.Writer) error {
 			}
 		}()
 	}
-	_, err := io.Copy(io.Discard, input)
-	return err
+	for resumeJoins := func() {}; decoder.More(); {
+		var isSuspended bool
+		if err := decoder.Decode(&isSuspended); err != nil {
+			return fmt.Errorf("read whether to suspend joins: %w", err)
+		}
+		if resumeJoins(); isSuspended {
+			resumeJoins = parent.joinGate.Load().Suspend()
+		}
+	}
+	return nil
 }
 
 func (p *parentConnection) sendMessage(message childMessage) {
@@ -129,8 +141,9 @@ type child struct {
 	ready, done               chan struct{}
 	readyMessage, doneMessage childMessage
 
-	mutex    sync.Mutex // guards progress
-	progress driver.Progress
+	mutex      sync.Mutex // guards the fields below
+	progress   driver.Progress
+	progressAt time.Time
 }
 
 // startChild starts a worker or a proxy. Its failure or exit fails the run.
@@ -192,7 +205,7 @@ func (c *child) readMessages(output io.Reader) error {
 			close(c.done)
 		case message.Progress != nil:
 			c.mutex.Lock()
-			c.progress = *message.Progress
+			c.progress, c.progressAt = *message.Progress, time.Now()
 			c.mutex.Unlock()
 		}
 	}

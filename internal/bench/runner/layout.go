@@ -44,13 +44,12 @@ type shard struct {
 	minThreadCount, threadCount int
 }
 
-// getNiceness favours the servers, and then a large call, whose threads are busier than those of the many small
-// workers. A worker whose threads each share a core with a server must still get enough for its running calls.
+// getNiceness favours a large call, whose threads are busier than those of the many small workers.
 func (s *shard) getNiceness() int {
 	if s.minThreadCount > sharedWorkerThreadCount {
-		return 3
+		return 8
 	}
-	return 6
+	return 16
 }
 
 func countPairs(call *plan.Call) int { return len(call.Slots) * call.CountSenders() }

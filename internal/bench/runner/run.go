@@ -106,6 +106,7 @@ func (r *run) runLocalShare() (*report.Result, error) {
 		return nil, err
 	}
 	r.goroutines.Go(r.showProgress)
+	r.goroutines.Go(r.runBackpressure)
 	var injections sync.WaitGroup
 	defer injections.Wait()
 	notBefore := r.clock.GetElapsed()

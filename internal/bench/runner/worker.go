@@ -37,6 +37,7 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 		Plan:     wholePlan, Environment: environment, Clock: &parent.clock, Split: task.Split,
 		ExternalFaults: fault.NewSchedule(task.Scenario, task.ExternalFaults).Faults,
 	}
+	parent.joinGate.Store(options.JoinGate)
 	if task.isChecker() {
 		listenerFile := os.NewFile(listenerDescriptor, "listener")
 		task.Split.Listener, err = net.FileListener(listenerFile)
@@ -68,7 +69,8 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	parent.sendMessage(childMessage{IsReady: true})
 	<-parent.started
 	go func() {
-		for runclock.Sleep(ctx, sampleInterval/2) == nil {
+		for runclock.Sleep(ctx, progressInterval) == nil {
+			<-probe.Start()
 			parent.sendMessage(childMessage{Progress: new(callDriver.GetProgress())})
 		}
 	}()
