@@ -333,7 +333,7 @@ func TestPeerWaitsForTheMutexTimeThatItUsed(t *testing.T) {
 		slow.step.Store(int64(holdTime))
 		query := encodeFrame(&pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_RosterQuery{RosterQuery: 1}})
 		flood, startedAt := bytes.Repeat(query, int(2*peerHoldBurst/holdTime)), time.Now()
-		must(0, f.servers["a"].engine.HandleMessage(f.getLink("a", "m"), federation.LaneEvents, flood, clock.Dating{}))
+		must(0, f.servers["a"].engine.handleFrame(f.getLink("a", "m"), federation.LaneEvents, flood, clock.Dating{}))
 		if elapsed := time.Since(startedAt); elapsed < peerHoldBurst {
 			t.Errorf("the peer waited %v, expected at least %v", elapsed, peerHoldBurst)
 		}

@@ -102,7 +102,7 @@ type Engine struct {
 	// few of them and not for all. They are separate so that a ban does not queue behind reads.
 	readGate, writeGate gate
 	// Keep-alives have their own queue, so that none waits behind joins.
-	deviceQueue, keepAliveQueue changeQueue
+	deviceQueue, keepAliveQueue, peerQueue changeQueue
 	// loaders are the goroutines of background loads, which take turns in mediumLoads or largeLoads.
 	loaders                 sync.WaitGroup
 	mediumLoads, largeLoads loadScheduler
@@ -237,6 +237,7 @@ func New(options Options) (*Engine, error) {
 	}
 	e.deviceQueue = changeQueue{engine: e, maxGroupSize: maxDeviceGroupSize}
 	e.keepAliveQueue = changeQueue{engine: e, maxGroupSize: maxKeepAliveGroupSize}
+	e.peerQueue = changeQueue{engine: e, maxGroupSize: maxPeerGroupSize}
 	e.self = e.ensurePeer(options.ServerName)
 	e.self.incarnation = options.Incarnation
 	if err := e.loadAccessRules(); err != nil {

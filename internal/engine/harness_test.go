@@ -274,7 +274,7 @@ func (l *testLink) deliver(receiver *Engine, reverse *testLink) {
 				return
 			case <-time.After(message.sentAt.Add(message.delay).Sub(l.federation.clock.Now())):
 			}
-			if err := receiver.HandleMessage(reverse, message.lane, message.payload, clock.Dating{WrittenAt: message.sentAt, PeerSentAt: message.sentAt}); err != nil {
+			if err := receiver.handleFrame(reverse, message.lane, message.payload, clock.Dating{WrittenAt: message.sentAt, PeerSentAt: message.sentAt}); err != nil {
 				l.federation.t.Errorf("message from %s to %s: %v", reverse.peerName, l.peerName, err)
 			}
 		}
@@ -449,4 +449,8 @@ func (d *testDevice) getView() deviceView {
 		view.lastReply = d.replies[len(d.replies)-1]
 	}
 	return view
+}
+
+func (e *Engine) handleFrame(link federation.Link, lane federation.Lane, payload []byte, dating clock.Dating) error {
+	return e.HandleMessages(link, lane, []federation.Message{{Payload: payload, Dating: dating}})
 }

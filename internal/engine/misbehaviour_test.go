@@ -26,7 +26,7 @@ var abm = []string{"a", "b", "m"}
 // inject hands a message to the server "to" as if "from" had sent it.
 func (f *testFederation) inject(from, to string, message *pb.ReplicationMessage) error {
 	now := f.clock.Now()
-	return f.servers[to].engine.HandleMessage(f.getLink(to, from), federation.LaneEvents, encodeFrame(message), clock.Dating{WrittenAt: now, PeerSentAt: now})
+	return f.servers[to].engine.handleFrame(f.getLink(to, from), federation.LaneEvents, encodeFrame(message), clock.Dating{WrittenAt: now, PeerSentAt: now})
 }
 
 func (f *testFederation) injectEvents(from, to, roomID string, events ...*event.Event) error {
@@ -202,7 +202,7 @@ func TestFloodSlowsOnlyItsSender(t *testing.T) {
 		flood := []byte(strings.Repeat(string(empty), peerWorkBurst+peerWorkRate))
 		finished, link := make(chan error), f.getLink("a", "m")
 		go func() {
-			finished <- f.servers["a"].engine.HandleMessage(link, federation.LaneEvents, flood, clock.Dating{})
+			finished <- f.servers["a"].engine.handleFrame(link, federation.LaneEvents, flood, clock.Dating{})
 		}()
 		f.servers["b"].join("late", roomID)
 		time.Sleep(2 * linkDelay)

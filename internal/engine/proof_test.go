@@ -32,7 +32,7 @@ func (f *testFederation) injectProof(from, to, roomID string, isRelayed bool, li
 		lane = federation.LaneHistory
 	}
 	frame := encodeFrame(newProofMessage(roomID, &pb.ProofPage{Links: links, IsRelayed: isRelayed}))
-	return f.servers[to].engine.HandleMessage(f.getLink(to, from), lane, frame, clock.Dating{WrittenAt: now, PeerSentAt: now})
+	return f.servers[to].engine.handleFrame(f.getLink(to, from), lane, frame, clock.Dating{WrittenAt: now, PeerSentAt: now})
 }
 
 func (s *testServer) expectNoProofs(roomID string) {

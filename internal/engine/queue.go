@@ -8,11 +8,12 @@ import (
 // Each bound keeps one hold of the engine's mutex to about 20 ms.
 const (
 	maxDeviceGroupSize    = 128
-	maxKeepAliveGroupSize = 512
+	maxKeepAliveGroupSize = 2048
+	maxPeerGroupSize      = 10
 )
 
-// changeQueue makes the changes of many devices one waiter for the engine's mutex, so that no peer message
-// waits behind thousands. One goroutine runs them in order, a group for each hold. If they took turns instead,
+// changeQueue makes the changes of many devices or peers one waiter for the engine's mutex, so that no other
+// input waits behind them all. One goroutine runs them in order, a group for each hold. If they took turns instead,
 // each turn would wait for all runnable goroutines; see journal/lock-convoys.md.
 type changeQueue struct {
 	engine       *Engine
@@ -77,9 +78,9 @@ func (q *changeQueue) takeWaiting() (waiting []*queuedChange) {
 	return waiting
 }
 
-// WaitForQueues returns when the device messages that are waiting for the engine have been applied.
+// WaitForQueues returns when the messages that are waiting for the engine have been applied.
 func (e *Engine) WaitForQueues() {
-	for _, queue := range [...]*changeQueue{&e.deviceQueue, &e.keepAliveQueue} {
+	for _, queue := range [...]*changeQueue{&e.deviceQueue, &e.keepAliveQueue, &e.peerQueue} {
 		_ = queue.stage(func() error { return nil }) // A stopped engine has no backlog.
 	}
 }

@@ -14,9 +14,8 @@ import (
 func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const changeCount, groupSize = 10, 4
-		e := &Engine{options: Options{Clock: clock.System{}}}
-		e.deviceQueue = changeQueue{engine: e, maxGroupSize: groupSize, isDraining: true}
-		e.keepAliveQueue = changeQueue{engine: e, maxGroupSize: groupSize}
+		e := newQueueEngine()
+		e.deviceQueue.maxGroupSize, e.deviceQueue.isDraining = groupSize, true
 		var returnedCount atomic.Int32
 		appliedCount := 0
 		for index := range changeCount {
@@ -43,15 +42,25 @@ func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 	})
 }
 
-func TestWaitingKeepAlivesCountAsBacklog(t *testing.T) {
+func newQueueEngine() *Engine {
+	e := &Engine{options: Options{Clock: clock.NewRuntime()}}
+	for _, queue := range []*changeQueue{&e.deviceQueue, &e.keepAliveQueue, &e.peerQueue} {
+		queue.engine, queue.maxGroupSize = e, 1
+	}
+	return e
+}
+
+func TestWaitingKeepAlivesAndPeerMessagesCountAsBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e := &Engine{options: Options{Clock: clock.System{}}}
-		e.deviceQueue = changeQueue{engine: e, maxGroupSize: 1}
-		e.keepAliveQueue = changeQueue{engine: e, maxGroupSize: 1, isDraining: true}
-		start := time.Now()
-		time.AfterFunc(time.Second, e.keepAliveQueue.drainChanges)
-		if e.WaitForQueues(); time.Since(start) != time.Second {
-			t.Errorf("WaitForQueues returned after %v, expected 1s", time.Since(start))
+		e := newQueueEngine()
+		for _, queue := range []*changeQueue{&e.keepAliveQueue, &e.peerQueue} {
+			queue.isDraining = true
+			start := time.Now()
+			time.AfterFunc(time.Second, queue.drainChanges)
+			if e.WaitForQueues(); time.Since(start) != time.Second {
+				t.Errorf("WaitForQueues returned after %v, expected 1s", time.Since(start))
+			}
+			synctest.Wait()
 		}
 	})
 }

@@ -1,14 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
@@ -28,17 +27,13 @@ const eventChunkSize = 64
 // maxFrameFieldCount fits a summary of maxMarkCount marks, and bounds a decoded frame to about 70 MB.
 const maxFrameFieldCount = 8 * maxMarkCount
 
-// HandleMessage implements federation.Handler for the events and history lanes. An error closes the
+// HandleMessages implements federation.Handler for the events and history lanes. An error closes the
 // link, which affects only that peer.
-func (e *Engine) HandleMessage(link federation.Link, lane federation.Lane, payload []byte, dating clock.Dating) error {
-	frame := &pb.ReplicationFrame{}
-	if err := wire.Decode(payload, frame, maxFrameFieldCount); err != nil {
-		return fmt.Errorf("decode replication frame: %w", err)
-	}
-	in := &inbound{engine: e, lane: lane, dating: dating, verifiedRenewals: make(map[string]bool)}
+func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, frames []federation.Message) error {
+	received := &inboundBatch{engine: e, lane: lane, verifiedRenewals: make(map[string]bool)}
 	var backlog chan struct{}
-	err := e.stage(func() error {
-		if in.peer = e.ensurePeer(link.GetPeerName()); e.batch.eventCount >= maxBatchEventCount {
+	err := e.peerQueue.stage(func() error {
+		if received.peer = e.ensurePeer(link.GetPeerName()); e.batch.eventCount >= maxBatchEventCount {
 			backlog = e.batch.released
 		}
 		return nil
@@ -46,26 +41,30 @@ func (e *Engine) HandleMessage(link federation.Link, lane federation.Lane, paylo
 	if err == nil && backlog != nil {
 		_, err = receive(context.Background(), e, backlog)
 	}
-	if err != nil {
-		return err
+	for index := 0; index < len(frames) && err == nil; index++ {
+		in := &inbound{inboundBatch: received, dating: frames[index].Dating}
+		err = in.handleFrame(frames[index].Payload)
 	}
-	defer e.wakeCommitter()
+	return cmp.Or(received.applyChanges(), err)
+}
+
+// inbound is the handling of one frame. It verifies each message without the engine's mutex.
+type inbound struct {
+	*inboundBatch
+	dating clock.Dating
+}
+
+func (in *inbound) handleFrame(payload []byte) error {
+	frame := &pb.ReplicationFrame{}
+	if err := wire.Decode(payload, frame, maxFrameFieldCount); err != nil {
+		return fmt.Errorf("decode replication frame: %w", err)
+	}
 	for _, message := range frame.Messages {
 		if err := in.handleMessage(message); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// inbound is the handling of one frame. It verifies each message without the engine's mutex.
-type inbound struct {
-	engine *Engine
-	peer   *peer
-	lane   federation.Lane
-	dating clock.Dating
-	// verifiedRenewals is keyed by encoding, since many rooms of a frame forward the same renewal.
-	verifiedRenewals map[string]bool
 }
 
 func (in *inbound) handleMessage(message *pb.ReplicationMessage) error {
@@ -149,41 +148,6 @@ func (in *inbound) handleRoomHash(hash []byte, handle func(store.RoomHash)) erro
 		return fmt.Errorf("room hash has %d bytes, expected %d", len(hash), len(store.RoomHash{}))
 	}
 	return in.stage(func() error { handle(store.RoomHash(hash)); return nil })
-}
-
-// waitForQuota delays a peer that floods this server. That ages only the peer's own renewals.
-func (in *inbound) waitForQuota(cost int) error {
-	return in.waitForLimiter(in.peer.limiter, min(cost, peerWorkBurst))
-}
-
-// stage is Engine.stage, after which the peer waits if it has used more than its share of the mutex.
-// Measuring the time covers every cost that counting messages misses, such as loading a room.
-func (in *inbound) stage(change func() error) error {
-	var holdTime time.Duration
-	e := in.engine
-	err := e.stage(func() error {
-		defer func() { holdTime = e.options.Clock.Now().Sub(e.now) }()
-		return change()
-	})
-	if err != nil {
-		return err
-	}
-	return in.waitForLimiter(in.peer.holdLimiter, int(min(holdTime, maxChargedHold).Microseconds()))
-}
-
-func (in *inbound) waitForLimiter(limiter *rate.Limiter, cost int) error {
-	now := time.Now()
-	delay := limiter.ReserveN(now, cost).DelayFrom(now)
-	if delay == 0 {
-		return nil
-	}
-	in.engine.wakeCommitter()
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-in.engine.stopped:
-		return in.engine.err
-	}
 }
 
 func (in *inbound) decodeMarks(encoded []*pb.StreamMark) (map[string][]stream.Mark, error) {
@@ -330,6 +294,10 @@ func (in *inbound) verifyEvents(roomID string, signed []*pb.SignedEvent) ([]*eve
 	}
 	if len(signed) <= eventChunkSize {
 		return events, verifyChunk(0)
+	}
+	// Earlier messages must not wait for a long verification.
+	if err := in.applyChanges(); err != nil {
+		return nil, err
 	}
 	var group errgroup.Group
 	group.SetLimit(max(governor.GetMaxThreadCount()-1, 1))

@@ -190,7 +190,16 @@ func (s *testServer) HandleLinkDown(link Link) {
 	delete(s.links, link.GetPeerName())
 }
 
-func (s *testServer) HandleMessage(link Link, lane Lane, payload []byte, dating clock.Dating) error {
+func (s *testServer) HandleMessages(link Link, lane Lane, messages []Message) error {
+	for _, message := range messages {
+		if err := s.handleMessage(link, lane, message.Payload, message.Dating); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *testServer) handleMessage(link Link, lane Lane, payload []byte, dating clock.Dating) error {
 	if s.beforeMessage != nil {
 		if err := s.beforeMessage(lane); err != nil {
 			return err

@@ -37,12 +37,18 @@ type Link interface {
 	Close(cause error)
 }
 
+// Message is the payload of one Send, and when that was called.
+type Message struct {
+	Payload []byte
+	Dating  clock.Dating
+}
+
 // Handler receives the links of a Network. For one peer, HandleLinkUp precedes every message of the
 // link, and HandleLinkDown follows the last and precedes the HandleLinkUp of the next link.
 type Handler interface {
 	HandleLinkUp(link Link)
-	// HandleMessage takes ownership of payload. Each lane of each link has its own goroutine, so
-	// blocking applies backpressure to that lane only. An error closes the link.
-	HandleMessage(link Link, lane Lane, payload []byte, dating clock.Dating) error
+	// HandleMessages gets the next waiting messages of a lane, and takes ownership of their payloads. Each lane of each
+	// link has its own goroutine, so blocking applies backpressure to that lane only. An error closes the link.
+	HandleMessages(link Link, lane Lane, messages []Message) error
 	HandleLinkDown(link Link)
 }

@@ -13,16 +13,11 @@ import (
 
 var errClosedByPeer = errors.New("closed by the peer")
 
-type inboundMessage struct {
-	payload []byte
-	dating  clock.Dating
-}
-
 // inboundLane passes the messages of one lane from the reader to that lane's goroutine. The peer's
 // credit bounds it, so the reader never waits for a Handler.
 type inboundLane struct {
-	// The reader owns these. While hasBegun is set, partial.payload grows to its capacity.
-	partial   inboundMessage
+	// The reader owns these. While hasBegun is set, partial.Payload grows to its capacity.
+	partial   Message
 	hasBegun  bool
 	begunCost int64
 	// readable has capacity 1. It is nil until the lane's goroutine starts.
@@ -31,7 +26,7 @@ type inboundLane struct {
 	consumedCost atomic.Int64
 
 	mutex    sync.Mutex // guards messages
-	messages []inboundMessage
+	messages []Message
 }
 
 // runReader reads frames until the session closes or fails.
@@ -108,9 +103,9 @@ func (s *session) beginMessage(c *connection, fields [4]int64, batchDating clock
 		return fmt.Errorf("%w: lane %s exceeds its credit of %d bytes", errProtocol, laneNames[laneIndex], laneCredit)
 	}
 	queuedAt := max(batchDating.PeerSentAt-clock.Time(age), 0)
-	lane.partial = inboundMessage{
-		payload: make([]byte, 0, size),
-		dating:  clock.Dating{WrittenAt: batchDating.ConvertTime(queuedAt), PeerSentAt: queuedAt},
+	lane.partial = Message{
+		Payload: make([]byte, 0, size),
+		Dating:  clock.Dating{WrittenAt: batchDating.ConvertTime(queuedAt), PeerSentAt: queuedAt},
 	}
 	lane.hasBegun = true
 	lane.begunCost += computeCost(int(size))
@@ -122,22 +117,22 @@ func (s *session) readChunk(c *connection, laneIndex, chunkSize int64) error {
 		return fmt.Errorf("%w: no message has begun on lane %d", errProtocol, laneIndex)
 	}
 	lane := &s.inbound[laneIndex]
-	payload := lane.partial.payload
+	payload := lane.partial.Payload
 	if remainingSize := cap(payload) - len(payload); chunkSize > int64(remainingSize) {
 		return fmt.Errorf("%w: chunk has %d bytes, but its message lacks only %d", errProtocol, chunkSize, remainingSize)
 	}
-	lane.partial.payload = payload[:len(payload)+int(chunkSize)]
-	if _, err := io.ReadFull(c.reader, lane.partial.payload[len(payload):]); err != nil {
+	lane.partial.Payload = payload[:len(payload)+int(chunkSize)]
+	if _, err := io.ReadFull(c.reader, lane.partial.Payload[len(payload):]); err != nil {
 		return fmt.Errorf("read: %w", err)
 	}
 	s.peer.counters.receivedSizes[laneIndex].Add(chunkSize)
-	if len(lane.partial.payload) < cap(payload) {
+	if len(lane.partial.Payload) < cap(payload) {
 		return nil
 	}
 	lane.mutex.Lock()
 	lane.messages = append(lane.messages, lane.partial)
 	lane.mutex.Unlock()
-	lane.partial, lane.hasBegun = inboundMessage{}, false
+	lane.partial, lane.hasBegun = Message{}, false
 	if lane.readable == nil {
 		lane.readable = make(chan struct{}, 1)
 		s.goroutines.Go(func() { s.runLane(Lane(laneIndex)) })
@@ -192,10 +187,10 @@ func (s *session) waitForSuccessor() *connection {
 
 // runLane passes the messages of one lane to the Handler, and returns credit for them.
 func (s *session) runLane(laneIndex Lane) {
-	const maxIdleCapacity = 256
+	const maxIdleCapacity, maxBatchCost = 256, 256 << 10
 	<-s.announced
 	lane := &s.inbound[laneIndex]
-	var messages []inboundMessage
+	var messages []Message
 	var reportedCost int64
 	for {
 		select {
@@ -206,15 +201,20 @@ func (s *session) runLane(laneIndex Lane) {
 		lane.mutex.Lock()
 		messages, lane.messages = lane.messages, messages[:0]
 		lane.mutex.Unlock()
-		for index, message := range messages {
+		for rest := messages; len(rest) > 0; {
 			if s.isClosed.Load() {
 				return
 			}
-			messages[index] = inboundMessage{}
-			if err := s.network.options.Handler.HandleMessage(s, laneIndex, message.payload, message.dating); err != nil {
+			count, cost := 0, int64(0)
+			for ; count < len(rest) && cost < maxBatchCost; count++ {
+				cost += computeCost(len(rest[count].Payload))
+			}
+			if err := s.network.options.Handler.HandleMessages(s, laneIndex, rest[:count]); err != nil {
 				s.Close(fmt.Errorf("lane %s: %w", laneNames[laneIndex], err))
 			}
-			if consumedCost := lane.consumedCost.Add(computeCost(len(message.payload))); consumedCost-reportedCost >= laneCredit/8 {
+			clear(rest[:count])
+			rest = rest[count:]
+			if consumedCost := lane.consumedCost.Add(cost); consumedCost-reportedCost >= laneCredit/8 {
 				reportedCost = consumedCost
 				s.sendCredit(laneIndex, consumedCost)
 			}

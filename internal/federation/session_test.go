@@ -206,9 +206,11 @@ type countingHandler struct {
 func (h *countingHandler) HandleLinkUp(link Link) { h.links <- link }
 func (h *countingHandler) HandleLinkDown(Link)    {}
 
-func (h *countingHandler) HandleMessage(_ Link, lane Lane, _ []byte, _ clock.Dating) error {
-	if h.counts[lane]++; h.batchCount > 0 && h.counts[lane]%h.batchCount == 0 {
-		h.received <- struct{}{}
+func (h *countingHandler) HandleMessages(_ Link, lane Lane, messages []Message) error {
+	for range messages {
+		if h.counts[lane]++; h.batchCount > 0 && h.counts[lane]%h.batchCount == 0 {
+			h.received <- struct{}{}
+		}
 	}
 	return nil
 }

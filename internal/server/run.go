@@ -176,16 +176,21 @@ func (r *run) HandleLinkDown(link federation.Link) {
 	r.engine.HandleLinkDown(link)
 }
 
-// HandleMessage implements federation.Handler.
-func (r *run) HandleMessage(link federation.Link, lane federation.Lane, payload []byte, dating clock.Dating) error {
+// HandleMessages implements federation.Handler.
+func (r *run) HandleMessages(link federation.Link, lane federation.Lane, messages []federation.Message) error {
 	switch lane {
 	case federation.LaneKeys:
-		r.router.ObservePeerDelay(link.GetPeerName(), dating.WrittenAt)
-		return r.router.HandlePeerMessage(link.GetPeerName(), payload)
+		for _, message := range messages {
+			r.router.ObservePeerDelay(link.GetPeerName(), message.Dating.WrittenAt)
+			if err := r.router.HandlePeerMessage(link.GetPeerName(), message.Payload); err != nil {
+				return err
+			}
+		}
+		return nil
 	case federation.LaneMirror, federation.LaneMirrorBacklog:
-		return r.mirror.HandleMessage(link, lane, payload, dating)
+		return r.mirror.HandleMessages(link, lane, messages)
 	default:
-		return r.engine.HandleMessage(link, lane, payload, dating)
+		return r.engine.HandleMessages(link, lane, messages)
 	}
 }
 

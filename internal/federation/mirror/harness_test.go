@@ -295,7 +295,7 @@ func (f *testFederation) connect(first, second string) {
 						if f.clock.Sleep(ctx, time.Until(message.dueAt)) != nil || message.payload == nil {
 							continue
 						}
-						if err := receiver.HandleMessage(receiverLink, lane, message.payload, clock.Dating{}); err != nil {
+						if err := receiver.HandleMessages(receiverLink, lane, []federation.Message{{Payload: message.payload}}); err != nil {
 							cancel(err)
 						}
 					}

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -96,8 +95,17 @@ func (m *Mirror) HandleLinkDown(link federation.Link) {
 	m.recoverySignal.raise()
 }
 
-// HandleMessage implements federation.Handler.
-func (m *Mirror) HandleMessage(link federation.Link, _ federation.Lane, payload []byte, _ clock.Dating) error {
+// HandleMessages implements federation.Handler.
+func (m *Mirror) HandleMessages(link federation.Link, _ federation.Lane, messages []federation.Message) error {
+	for _, message := range messages {
+		if err := m.handleMessage(link, message.Payload); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Mirror) handleMessage(link federation.Link, payload []byte) error {
 	m.mutex.Lock()
 	s := m.sessions[link.GetPeerName()]
 	m.mutex.Unlock()

@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -308,7 +307,7 @@ func FuzzHandleMessage(f *testing.F) {
 			a, link := f.servers["a"], &testLink{peerName: "b", ctx: context.Background(), cancel: func(error) {}}
 			a.HandleLinkUp(link)
 			for range 2 {
-				_ = a.HandleMessage(link, federation.LaneMirror, slices.Clone(payload), clock.Dating{})
+				_ = a.handleMessage(link, slices.Clone(payload))
 				synctest.Wait()
 			}
 			f.commitMirrored("a", "record")
