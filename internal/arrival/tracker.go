@@ -123,7 +123,7 @@ func (t *Tracker) IsJoinExpected(now clock.Time) bool {
 func (t *Tracker) isConnectionPending(now clock.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if now < t.redialDeadline {
+	if now < t.getDeadline() {
 		return true
 	}
 	for _, c := range t.pending {

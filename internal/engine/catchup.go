@@ -33,6 +33,11 @@ func (e *Engine) startReplayCatchUp(r *room) {
 		e.startRoomCatchUp(r)
 	}
 	r.catchUp.isReplay = true
+	if w := r.control.waiting; w != nil && w.recordedCount > 0 && r.isReplayingModeration() {
+		// A load must attach the ancestors of a moderation event too.
+		e.getWrites().ClearBacklog(r.hash)
+		w.recordedCount = 0
+	}
 }
 
 // advanceRoomCatchUp reports whether the room still waits.

@@ -235,9 +235,7 @@ func New(options Options) (*Engine, error) {
 		outsiderUnitCounts:  make(map[store.ProofSource]int),
 		cachedSizes:         make(map[string]int),
 	}
-	e.deviceQueue = changeQueue{engine: e, maxGroupSize: maxDeviceGroupSize}
-	e.keepAliveQueue = changeQueue{engine: e, maxGroupSize: maxKeepAliveGroupSize}
-	e.peerQueue = changeQueue{engine: e, maxGroupSize: maxPeerGroupSize}
+	e.deviceQueue.engine, e.keepAliveQueue.engine, e.peerQueue.engine = e, e, e
 	e.self = e.ensurePeer(options.ServerName)
 	e.self.incarnation = options.Incarnation
 	if err := e.loadAccessRules(); err != nil {

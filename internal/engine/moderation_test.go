@@ -69,7 +69,9 @@ func TestEntrantAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testing.T) {
 // The record has what server b had attached before it lost its disk. No other server is up.
 func TestRestoredServerAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testing.T) {
 	for name, listBodies := range moderationCases {
-		for suffix, isRestarted := range map[string]bool{"": false, ", with a restart": true} {
+		for suffix, test := range map[string]struct{ isRestarted, isSplit bool }{
+			"": {}, ", with a restart": {isRestarted: true}, ", with a tick between two records and a restart": {isRestarted: true, isSplit: true},
+		} {
 			t.Run(name+suffix, func(t *testing.T) {
 				names := []string{"a", "b", "c", "m"}
 				runFederation(t, names, func(f *testFederation) {
@@ -81,10 +83,18 @@ func TestRestoredServerAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testin
 						crashed.crash()
 					}
 					b.start()
+					if test.isSplit {
+						const firstEventCount = 1800
+						must(0, b.engine.Replay(encodeMessage(&pb.LogRecord{Events: listSigned(events[:firstEventCount])})))
+						slow.step.Store(int64(time.Millisecond))
+						must(0, b.engine.update(b.engine.runTimers))
+						slow.step.Store(0)
+						events = events[firstEventCount:]
+					}
 					must(0, b.engine.Replay(encodeMessage(&pb.LogRecord{Events: listSigned(events)})))
 					b.expectSlowEventsToWait(roomID)
 					release := b.suspendGraph(roomID)
-					if time.Sleep(time.Second); isRestarted {
+					if time.Sleep(time.Second); test.isRestarted {
 						b.crash()
 						b.start()
 						release = b.suspendGraph(roomID)

@@ -113,7 +113,7 @@ func (in *inbound) handleProofRequest(roomID string, request *pb.ProofRequest) e
 	if err != nil {
 		return err
 	}
-	return in.withOrigin(roomID, func(reader *origin) {
+	return in.serveRequest(roomID, func(reader *origin) {
 		if e := in.engine; e.mayRead(reader) {
 			page := e.buildProofPage(reader.room, request.EventIds, request.AttachedEventIds, maxPageSize)
 			page.RequestId, page.IsRelayed = request.RequestId, request.IsRelayed

@@ -1,23 +1,18 @@
 package engine
 
 import (
-	"slices"
 	"sync"
+	"time"
 )
 
-// Each bound keeps one hold of the engine's mutex to about 20 ms.
-const (
-	maxDeviceGroupSize    = 128
-	maxKeepAliveGroupSize = 2048
-	maxPeerGroupSize      = 10
-)
+// maxGroupDuration is the time after which a changeQueue starts no further change in one hold of the engine's mutex.
+const maxGroupDuration = 20 * time.Millisecond
 
 // changeQueue makes the changes of many devices or peers one waiter for the engine's mutex, so that no other
 // input waits behind them all. One goroutine runs them in order, a group for each hold. If they took turns instead,
 // each turn would wait for all runnable goroutines; see journal/lock-convoys.md.
 type changeQueue struct {
-	engine       *Engine
-	maxGroupSize int
+	engine *Engine
 
 	mutex      sync.Mutex // guards the fields below
 	waiting    []*queuedChange
@@ -57,17 +52,28 @@ func (q *changeQueue) stage(change func() error) error {
 
 func (q *changeQueue) drainChanges() {
 	for waiting := q.takeWaiting(); len(waiting) > 0; waiting = q.takeWaiting() {
-		for group := range slices.Chunk(waiting, q.maxGroupSize) {
-			q.engine.mu.Lock()
-			for _, queued := range group {
-				queued.err = q.engine.runChange(queued.change)
-			}
-			q.engine.mu.Unlock()
-			for _, queued := range group {
+		for len(waiting) > 0 {
+			count := q.runGroup(waiting)
+			for _, queued := range waiting[:count] {
 				close(queued.done)
 			}
+			waiting = waiting[count:]
 		}
 	}
+}
+
+// runGroup runs a prefix of waiting in one hold of the engine's mutex, and returns its length.
+func (q *changeQueue) runGroup(waiting []*queuedChange) int {
+	e := q.engine
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	deadline := e.options.Clock.Now().Add(maxGroupDuration)
+	for index, queued := range waiting {
+		if queued.err = e.runChange(queued.change); e.options.Clock.Now() >= deadline {
+			return index + 1
+		}
+	}
+	return len(waiting)
 }
 
 // takeWaiting ends the draining if it returns nothing.

@@ -15,7 +15,7 @@ func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const changeCount, groupSize = 10, 4
 		e := newQueueEngine()
-		e.deviceQueue.maxGroupSize, e.deviceQueue.isDraining = groupSize, true
+		e.deviceQueue.isDraining = true
 		var returnedCount atomic.Int32
 		appliedCount := 0
 		for index := range changeCount {
@@ -27,6 +27,7 @@ func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 						t.Errorf("change %d ran without the mutex, or after %d changes and %d returns", index, appliedCount, returnedCount.Load())
 					}
 					appliedCount++
+					time.Sleep(maxGroupDuration / groupSize)
 					return expected
 				})
 				if !errors.Is(err, expected) {
@@ -44,9 +45,7 @@ func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 
 func newQueueEngine() *Engine {
 	e := &Engine{options: Options{Clock: clock.NewRuntime()}}
-	for _, queue := range []*changeQueue{&e.deviceQueue, &e.keepAliveQueue, &e.peerQueue} {
-		queue.engine, queue.maxGroupSize = e, 1
-	}
+	e.deviceQueue.engine, e.keepAliveQueue.engine, e.peerQueue.engine = e, e, e
 	return e
 }
 

@@ -115,12 +115,12 @@ func (in *inbound) handleRoomMessage(message *pb.ReplicationMessage) error {
 		if err != nil {
 			return err
 		}
-		return in.withOrigin(roomID, func(o *origin) { e.serveHistory(o, cursors) })
+		return in.serveRequest(roomID, func(o *origin) { e.serveHistory(o, cursors) })
 	case *pb.ReplicationMessage_ParentRequest:
 		if err := validateEventIDs("event_ids of a parent request", body.ParentRequest.EventIds, maxRequestedParentCount); err != nil {
 			return err
 		}
-		return in.withOrigin(roomID, func(o *origin) { e.serveParents(o, body.ParentRequest) })
+		return in.serveRequest(roomID, func(o *origin) { e.serveParents(o, body.ParentRequest) })
 	case *pb.ReplicationMessage_ProofRequest:
 		return in.handleProofRequest(roomID, body.ProofRequest)
 	case *pb.ReplicationMessage_ProofPage:
@@ -141,6 +141,11 @@ func (in *inbound) withOrigin(roomID string, handle func(*origin)) error {
 		}
 		return nil
 	})
+}
+
+// serveRequest runs serve at once, so that the next message waits for the work that serve charges to the peer.
+func (in *inbound) serveRequest(roomID string, serve func(*origin)) error {
+	return cmp.Or(in.withOrigin(roomID, serve), in.applyChanges())
 }
 
 func (in *inbound) handleRoomHash(hash []byte, handle func(store.RoomHash)) error {
@@ -183,11 +188,15 @@ func (in *inbound) handleSummary(roomID string, summary *pb.RoomSummary) error {
 		}
 		isRepeated[forwarded.SignedRenewal.GetOrigin()] = true
 		key := string(encodeMessage(forwarded.SignedRenewal))
-		if _, isChecked := in.verifiedRenewals[key]; !isChecked && in.waitForQuota(1) == nil {
+		if _, isChecked := in.verifiedRenewals[key]; !isChecked && err == nil {
+			err = in.waitForQuota(1)
 			in.verifiedRenewals[key] = roster.VerifyRenewal(forwarded.SignedRenewal, in.engine.options.Directory.Get().LookupKey)
 		}
 		return !in.verifiedRenewals[key]
 	})
+	if err != nil {
+		return err
+	}
 	return in.stage(func() error {
 		in.engine.handleSummary(in.peer, roomID, summary, marks, in.dating)
 		return nil
