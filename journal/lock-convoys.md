@@ -34,3 +34,23 @@ showed the holder parked at the mutex of `arrival.Tracker`, which every handshak
 
 In the next run, a block profile of the restarted server had no wait for another lock under the engine's mutex. [Its times](resume-storm.md#ready-4-s-too-late) include a second change.
 A saturated machine still showed one stall of 1.1 s in a later run, so this was not the only cause.
+
+## Peers
+
+With the generator at [nearly the servers' priority](overload.md#a-starved-worker), one server of `peak` fell 62 s behind and evicted 1,596 devices. In a run that provoked such a lag, all 39 peers were
+waiting for the engine's mutex, and 14,000 keep-alives in their queue. A round of 40 hand-overs gave each peer one small change, and a frame needed three or more.
+
+Peers now have a queue too. A lane passes on all its waiting frames, and their changes share a turn. Side by side, once each: 23,000 devices join 40 servers in 35 s, and the largest server is short of CPU.
+
+| That server | Variant | Join p99 | Replication p99 and max |
+| --- | --- | --- | --- |
+| Has one core | Before | 1.7 s | 422 and 1,012 ms |
+| | Batches | 2.4 s | 537 and 1,016 ms |
+| | Batches, and 2,048 instead of 512 keep-alives in a hold | 1.7 s | 418 and 758 ms |
+| Shares four cores with 16 busy processes | Before | 12.7 s | 1,073 and 2,159 ms |
+| | The last variant | 3.5 s | 807 and 1,532 ms |
+
+So it helps only where threads are preempted, and it is no cure. The provoking run had 5,853 violations before the batches and 197,518 after, when the host took up to 9% of the CPU time.
+
+My first version ended a hold after 10 peers. A reviewing model showed a wait of 11.4 s for 1,000 peers with short messages, against 0.27 s with a bound of 20 ms. All three queues now have only
+that bound. The table predates it.

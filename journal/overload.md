@@ -144,4 +144,8 @@ The scenario is the ramp alone, one run each, on a host that was too slow to fin
 | 9 and 5 | 6.6 s | 3.3 and 14.0 s | 852 ms | 1,207 |
 | 5 and 3 | 3.5 s | 1.4 and 6.4 s | 1,204 ms | 0 |
 
-I kept 6 and 3. The servers then lag more on a saturated machine, and a worker can still be 9 s late there. A gate that all workers share was not built.
+I chose 6 and 3, which was a mistake: it moves the starvation to the servers. On a machine that ran nothing else, f373edc then had 40 million violations in `peak` and 3.6 million in `peak-faults`, with the frames
+under 5 s late. That exposed a [lock convoy of the peers](lock-convoys.md#peers).
+
+The values are 16 and 8 again, and no worker starts a join while another is over 1.5 s late. The next `peak-faults` had no example of a violation in its ramp. Its frames were still up to 29 s late
+in the faults. A suspended join delays its call's later steps too, which the report shows only as lag and as incomplete joins.

@@ -434,3 +434,14 @@ The three tests whose limits moved by up to 0.5 s keep their margins or have sma
 | A new scenario of 6 servers and 700 devices with seven faults, on real processes, at nice 19 beside a peak benchmark | **378 violations.** One is the second false report. The other examples follow the last restart, and the generator's frames were up to 9 s late. They were not each traced |
 | The same in the simulation | Passed |
 | The same on real processes, with all fixes and frames at most 0.1 s late | Passed |
+
+### The review of those fixes
+
+Another model read them, and the [batches of peer messages](lock-convoys.md#peers). The two changes of the checker were read by a third.
+
+| Finding | Outcome |
+| --- | --- |
+| P4: a tick between two mirror records put a ban's ancestors into the backlog. After another restart, the banned user got a roster | Fixed, with a test |
+| A throttled peer's summary hid the error of an earlier message | Fixed, with a test |
+| A peer could request 128 pages before any was charged to it | Fixed, without a test |
+| In a crash loop with outages under 6 s, a key ring repeats no key | Left, on reasoning alone. A server confirms nothing early once its entries could expire, so it was then ready within 6 s, and the receivers' request after 3 s meets P5 |
