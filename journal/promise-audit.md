@@ -367,7 +367,7 @@ join now counts as a keep-alive, as a parked resume does. **That the real run ha
 
 ## Ninth review: turns, loads and the grace period
 
-By a model that wrote none of the changes from 5e4fcea to c614c1d. Its own fixes, each with a test that failed first, have had no review.
+By a model that wrote none of the changes from 5e4fcea to c614c1d. Its own fixes, each with a test that failed first, were [reviewed afterwards](#the-review-of-those-fixes).
 The README and the promises did not change in that range.
 
 ### Claims that changed
@@ -445,3 +445,8 @@ Another model read them, and the [batches of peer messages](lock-convoys.md#peer
 | A throttled peer's summary hid the error of an earlier message | Fixed, with a test |
 | A peer could request 128 pages before any was charged to it | Fixed, without a test |
 | In a crash loop with outages under 6 s, a key ring repeats no key | Left, on reasoning alone. A server confirms nothing early once its entries could expire, so it was then ready within 6 s, and the receivers' request after 3 s meets P5 |
+
+The reviewer's scenario at peak load has 200,000 devices, with pauses, kills, cuts, a rollback and a wipe. It ran once at 02835ba, on one machine, and **failed with 4,616 violations**, none of P1, P2, P4 or P7.
+
+- The examples of P3 and P5 follow the rollback of a server with 16,000 devices, which was ready after 10.5 s.
+- One is of P6. Its device vanished 14 ms after it began to write its resume, and the server removed it when the grace period ended. Whether the resume arrived is not traced.

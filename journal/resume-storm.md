@@ -160,6 +160,8 @@ One run each, on a shared host whose speed varied by about a quarter. Each row a
 | A keep-alive after a resume extends nothing | 18.2 s: a starved worker resumed its devices until 14.7 s | 7.6 s | 2,126,567 |
 | The other work under `SCHED_IDLE` | 6.5 s | 7.5 s | 41,728; no example dates from the crash |
 
+Two runs with the generator at [nice 6](overload.md#a-starved-worker) had 8.0 million violations, while the host took up to 30% of the CPU time, and 1.1 million.
+
 With a deadline of 7 s and 6,000 snapshots a second, a wiped server of 18,000 devices would send its last snapshot at 10 s, whatever its CPU. The limit is now 12,000 a second. It has not run on the
 network that needed the pacing. The next runs have 69,000 devices, 17,800 of them on the failing server.
 
