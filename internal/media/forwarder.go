@@ -5,6 +5,10 @@
 // membership ID followed by an SFrame. The forwarder authenticates nobody and holds no key, so it
 // also forwards to devices that have left the call: the encryption alone locks them out. Like a
 // real media path it is lossy, and drops the messages of a receiver that reads too slowly.
+//
+// A script in a browser cannot send a WebSocket ping. A message of pingSize bytes therefore returns
+// to its sender alone, after the sender's earlier messages have been forwarded. A connection with
+// the query parameter "ping" receives a ping of zeros at once, which announces the feature.
 package media
 
 import (
@@ -32,6 +36,7 @@ const (
 	maxQueueLength = 4096
 	maxQueueSize   = 1 << 20
 	writeTimeout   = 30 * time.Second
+	pingSize       = 4
 )
 
 // Forwarder is the http.Handler of Path. A connection ends with the context of its request.
@@ -75,6 +80,9 @@ func (f *Forwarder) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	defer f.removeReceiver(roomID, self)
+	if request.URL.Query().Has("ping") {
+		f.returnPing(self, make([]byte, pingSize))
+	}
 
 	// Any origin may connect, because there is no credential that a foreign page could borrow.
 	connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
@@ -100,6 +108,10 @@ func (f *Forwarder) readMessages(ctx context.Context, connection *websocket.Conn
 		messageType, message, err := connection.Read(ctx)
 		if err != nil {
 			return
+		}
+		if messageType == websocket.MessageBinary && len(message) == pingSize {
+			f.returnPing(self, message)
+			continue
 		}
 		if messageType != websocket.MessageBinary || len(message) <= senderIDSize {
 			_ = connection.Close(websocket.StatusUnsupportedData, "expected a binary message with a 32-byte membership ID and a frame")
@@ -132,16 +144,26 @@ func (f *Forwarder) forwardMessage(roomID string, sender *receiver, message []by
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for destination := range f.rooms[roomID] {
-		if destination == sender {
-			continue
+		if destination != sender {
+			f.enqueueMessage(destination, message)
 		}
-		if len(destination.queue) == maxQueueLength || destination.queueSize+len(message) > maxQueueSize {
-			f.dropCount++
-			continue
-		}
-		destination.queueSize += len(message)
-		destination.queue <- message // Never blocks: every send happens under the mutex.
 	}
+}
+
+func (f *Forwarder) returnPing(sender *receiver, ping []byte) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.enqueueMessage(sender, ping)
+}
+
+// enqueueMessage needs the mutex.
+func (f *Forwarder) enqueueMessage(destination *receiver, message []byte) {
+	if len(destination.queue) == maxQueueLength || destination.queueSize+len(message) > maxQueueSize {
+		f.dropCount++
+		return
+	}
+	destination.queueSize += len(message)
+	destination.queue <- message // Never blocks: every send happens under the mutex.
 }
 
 // addReceiver returns nil at the connection limit.

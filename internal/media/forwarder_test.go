@@ -77,6 +77,23 @@ func TestFrameReachesOnlyOtherConnectionsOfItsRoom(t *testing.T) {
 	expectFrame(ctx, t, dave, event.MembershipID{3}, []byte("from carol"))
 }
 
+func TestPingIsAnnouncedAndReturnsOnlyToItsSender(t *testing.T) {
+	ctx, _, mediaURL := startForwarder(t, 2)
+	alice, bob := dialRoom(ctx, t, mediaURL+"?ping", firstRoomID), dialRoom(ctx, t, mediaURL, firstRoomID)
+	ping := []byte{1, 2, 3, 4}
+	if err := alice.socket.Write(ctx, websocket.MessageBinary, ping); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range [][]byte{make([]byte, pingSize), ping} {
+		_, message, err := alice.socket.Read(ctx)
+		if err != nil || !bytes.Equal(message, expected) {
+			t.Fatalf("Read = %v, %v; expected %v", message, err, expected)
+		}
+	}
+	sendFrame(ctx, t, alice, event.MembershipID{1}, []byte("after the ping"))
+	expectFrame(ctx, t, bob, event.MembershipID{1}, []byte("after the ping"))
+}
+
 func TestMessageAtSizeLimitIsForwarded(t *testing.T) {
 	ctx, _, mediaURL := startForwarder(t, 2)
 	sender, receiver := dialRoom(ctx, t, mediaURL, firstRoomID), dialRoom(ctx, t, mediaURL, firstRoomID)
