@@ -63,16 +63,11 @@ func (e *Engine) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRoo
 
 // describeRoom omits the members.
 func (e *Engine) describeRoom(r *room) *pb.GetRoomResponse {
-	return &pb.GetRoomResponse{
-		Name:        r.control.GetName(),
-		Creator:     r.control.GetCreator(),
-		JoinRule:    r.control.GetJoinRule(),
-		PowerLevels: r.control.GetPowerLevels(),
-		Servers:     r.control.ListServers(),
-		Entries: e.listEntries(r, func(entry *roster.Entry) bool {
-			return r.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
-		}),
-	}
+	response := describeSettings(r)
+	response.Entries = e.listEntries(r, func(entry *roster.Entry) bool {
+		return r.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+	})
+	return response
 }
 
 // GetRoster returns a room's roster and heads.

@@ -106,7 +106,7 @@ func (s roomService) EndCall(ctx context.Context, request *pb.EndCallRequest) (*
 
 func (s roomService) GetRoom(ctx context.Context, request *pb.GetRoomRequest) (*pb.GetRoomResponse, error) {
 	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.GetRoomResponse, error) {
-		return e.GetRoom(ctx, request.RoomId, userID)
+		return e.GetRoomView(ctx, request.RoomId, userID, request.View)
 	})
 }
 

@@ -22,6 +22,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// RoomView selects the `members` and `entries` of a GetRoomResponse.
+type RoomView int32
+
+const (
+	// All of both.
+	RoomView_ROOM_VIEW_UNSPECIFIED RoomView = 0
+	// Neither, so the cost does not depend on their number.
+	RoomView_ROOM_VIEW_SETTINGS RoomView = 1
+	// The invited and the banned members, and no entries.
+	RoomView_ROOM_VIEW_INVITES_AND_BANS RoomView = 2
+)
+
+// Enum value maps for RoomView.
+var (
+	RoomView_name = map[int32]string{
+		0: "ROOM_VIEW_UNSPECIFIED",
+		1: "ROOM_VIEW_SETTINGS",
+		2: "ROOM_VIEW_INVITES_AND_BANS",
+	}
+	RoomView_value = map[string]int32{
+		"ROOM_VIEW_UNSPECIFIED":      0,
+		"ROOM_VIEW_SETTINGS":         1,
+		"ROOM_VIEW_INVITES_AND_BANS": 2,
+	}
+)
+
+func (x RoomView) Enum() *RoomView {
+	p := new(RoomView)
+	*p = x
+	return p
+}
+
+func (x RoomView) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RoomView) Descriptor() protoreflect.EnumDescriptor {
+	return file_rollcall_v1_room_service_proto_enumTypes[0].Descriptor()
+}
+
+func (RoomView) Type() protoreflect.EnumType {
+	return &file_rollcall_v1_room_service_proto_enumTypes[0]
+}
+
+func (x RoomView) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RoomView.Descriptor instead.
+func (RoomView) EnumDescriptor() ([]byte, []int) {
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{0}
+}
+
 type CreateRoomRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1195,6 +1248,7 @@ func (x *EndCallResponse) GetReceipt() *Receipt {
 type GetRoomRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RoomId        string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	View          RoomView               `protobuf:"varint,2,opt,name=view,proto3,enum=rollcall.v1.RoomView" json:"view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1234,6 +1288,13 @@ func (x *GetRoomRequest) GetRoomId() string {
 		return x.RoomId
 	}
 	return ""
+}
+
+func (x *GetRoomRequest) GetView() RoomView {
+	if x != nil {
+		return x.View
+	}
+	return RoomView_ROOM_VIEW_UNSPECIFIED
 }
 
 // GetRoomResponse is the resolved state. Apart from `expires_at`, it depends on the graph alone.
@@ -1942,9 +2003,10 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\x0eEndCallRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\"A\n" +
 	"\x0fEndCallResponse\x12.\n" +
-	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\")\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"T\n" +
 	"\x0eGetRoomRequest\x12\x17\n" +
-	"\aroom_id\x18\x01 \x01(\tR\x06roomId\"\xb1\x02\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12)\n" +
+	"\x04view\x18\x02 \x01(\x0e2\x15.rollcall.v1.RoomViewR\x04view\"\xb1\x02\n" +
 	"\x0fGetRoomResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acreator\x18\x02 \x01(\tR\acreator\x122\n" +
@@ -1991,7 +2053,11 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\bevent_id\x18\x01 \x01(\fR\aeventId\x12;\n" +
 	"\fsigned_event\x18\x02 \x01(\v2\x18.rollcall.v1.SignedEventR\vsignedEvent\x12(\n" +
 	"\x05event\x18\x03 \x01(\v2\x12.rollcall.v1.EventR\x05event\x12#\n" +
-	"\rmembership_id\x18\x04 \x01(\fR\fmembershipId2\xf4\t\n" +
+	"\rmembership_id\x18\x04 \x01(\fR\fmembershipId*]\n" +
+	"\bRoomView\x12\x19\n" +
+	"\x15ROOM_VIEW_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12ROOM_VIEW_SETTINGS\x10\x01\x12\x1e\n" +
+	"\x1aROOM_VIEW_INVITES_AND_BANS\x10\x022\xf4\t\n" +
 	"\vRoomService\x12M\n" +
 	"\n" +
 	"CreateRoom\x12\x1e.rollcall.v1.CreateRoomRequest\x1a\x1f.rollcall.v1.CreateRoomResponse\x12G\n" +
@@ -2026,113 +2092,116 @@ func file_rollcall_v1_room_service_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_room_service_proto_rawDescData
 }
 
+var file_rollcall_v1_room_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_rollcall_v1_room_service_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_rollcall_v1_room_service_proto_goTypes = []any{
-	(*CreateRoomRequest)(nil),      // 0: rollcall.v1.CreateRoomRequest
-	(*CreateRoomResponse)(nil),     // 1: rollcall.v1.CreateRoomResponse
-	(*JoinRoomRequest)(nil),        // 2: rollcall.v1.JoinRoomRequest
-	(*JoinRoomResponse)(nil),       // 3: rollcall.v1.JoinRoomResponse
-	(*LeaveRoomRequest)(nil),       // 4: rollcall.v1.LeaveRoomRequest
-	(*LeaveRoomResponse)(nil),      // 5: rollcall.v1.LeaveRoomResponse
-	(*InviteUserRequest)(nil),      // 6: rollcall.v1.InviteUserRequest
-	(*InviteUserResponse)(nil),     // 7: rollcall.v1.InviteUserResponse
-	(*KickUserRequest)(nil),        // 8: rollcall.v1.KickUserRequest
-	(*KickUserResponse)(nil),       // 9: rollcall.v1.KickUserResponse
-	(*BanUserRequest)(nil),         // 10: rollcall.v1.BanUserRequest
-	(*BanUserResponse)(nil),        // 11: rollcall.v1.BanUserResponse
-	(*UnbanUserRequest)(nil),       // 12: rollcall.v1.UnbanUserRequest
-	(*UnbanUserResponse)(nil),      // 13: rollcall.v1.UnbanUserResponse
-	(*SetRoomNameRequest)(nil),     // 14: rollcall.v1.SetRoomNameRequest
-	(*SetRoomNameResponse)(nil),    // 15: rollcall.v1.SetRoomNameResponse
-	(*SetJoinRuleRequest)(nil),     // 16: rollcall.v1.SetJoinRuleRequest
-	(*SetJoinRuleResponse)(nil),    // 17: rollcall.v1.SetJoinRuleResponse
-	(*SetPowerLevelRequest)(nil),   // 18: rollcall.v1.SetPowerLevelRequest
-	(*SetPowerLevelResponse)(nil),  // 19: rollcall.v1.SetPowerLevelResponse
-	(*RemoveFromCallRequest)(nil),  // 20: rollcall.v1.RemoveFromCallRequest
-	(*RemoveFromCallResponse)(nil), // 21: rollcall.v1.RemoveFromCallResponse
-	(*EndCallRequest)(nil),         // 22: rollcall.v1.EndCallRequest
-	(*EndCallResponse)(nil),        // 23: rollcall.v1.EndCallResponse
-	(*GetRoomRequest)(nil),         // 24: rollcall.v1.GetRoomRequest
-	(*GetRoomResponse)(nil),        // 25: rollcall.v1.GetRoomResponse
-	(*RosterEntry)(nil),            // 26: rollcall.v1.RosterEntry
-	(*GetRosterRequest)(nil),       // 27: rollcall.v1.GetRosterRequest
-	(*GetRosterResponse)(nil),      // 28: rollcall.v1.GetRosterResponse
-	(*CompareRostersRequest)(nil),  // 29: rollcall.v1.CompareRostersRequest
-	(*CompareRostersResponse)(nil), // 30: rollcall.v1.CompareRostersResponse
-	(*RosterDigest)(nil),           // 31: rollcall.v1.RosterDigest
-	(*ListEventsRequest)(nil),      // 32: rollcall.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 33: rollcall.v1.ListEventsResponse
-	(*HistoryEvent)(nil),           // 34: rollcall.v1.HistoryEvent
-	(JoinRule)(0),                  // 35: rollcall.v1.JoinRule
-	(*Receipt)(nil),                // 36: rollcall.v1.Receipt
-	(*PowerLevels)(nil),            // 37: rollcall.v1.PowerLevels
-	(*RoomMember)(nil),             // 38: rollcall.v1.RoomMember
-	(*timestamppb.Timestamp)(nil),  // 39: google.protobuf.Timestamp
-	(*SignedEvent)(nil),            // 40: rollcall.v1.SignedEvent
-	(*Event)(nil),                  // 41: rollcall.v1.Event
+	(RoomView)(0),                  // 0: rollcall.v1.RoomView
+	(*CreateRoomRequest)(nil),      // 1: rollcall.v1.CreateRoomRequest
+	(*CreateRoomResponse)(nil),     // 2: rollcall.v1.CreateRoomResponse
+	(*JoinRoomRequest)(nil),        // 3: rollcall.v1.JoinRoomRequest
+	(*JoinRoomResponse)(nil),       // 4: rollcall.v1.JoinRoomResponse
+	(*LeaveRoomRequest)(nil),       // 5: rollcall.v1.LeaveRoomRequest
+	(*LeaveRoomResponse)(nil),      // 6: rollcall.v1.LeaveRoomResponse
+	(*InviteUserRequest)(nil),      // 7: rollcall.v1.InviteUserRequest
+	(*InviteUserResponse)(nil),     // 8: rollcall.v1.InviteUserResponse
+	(*KickUserRequest)(nil),        // 9: rollcall.v1.KickUserRequest
+	(*KickUserResponse)(nil),       // 10: rollcall.v1.KickUserResponse
+	(*BanUserRequest)(nil),         // 11: rollcall.v1.BanUserRequest
+	(*BanUserResponse)(nil),        // 12: rollcall.v1.BanUserResponse
+	(*UnbanUserRequest)(nil),       // 13: rollcall.v1.UnbanUserRequest
+	(*UnbanUserResponse)(nil),      // 14: rollcall.v1.UnbanUserResponse
+	(*SetRoomNameRequest)(nil),     // 15: rollcall.v1.SetRoomNameRequest
+	(*SetRoomNameResponse)(nil),    // 16: rollcall.v1.SetRoomNameResponse
+	(*SetJoinRuleRequest)(nil),     // 17: rollcall.v1.SetJoinRuleRequest
+	(*SetJoinRuleResponse)(nil),    // 18: rollcall.v1.SetJoinRuleResponse
+	(*SetPowerLevelRequest)(nil),   // 19: rollcall.v1.SetPowerLevelRequest
+	(*SetPowerLevelResponse)(nil),  // 20: rollcall.v1.SetPowerLevelResponse
+	(*RemoveFromCallRequest)(nil),  // 21: rollcall.v1.RemoveFromCallRequest
+	(*RemoveFromCallResponse)(nil), // 22: rollcall.v1.RemoveFromCallResponse
+	(*EndCallRequest)(nil),         // 23: rollcall.v1.EndCallRequest
+	(*EndCallResponse)(nil),        // 24: rollcall.v1.EndCallResponse
+	(*GetRoomRequest)(nil),         // 25: rollcall.v1.GetRoomRequest
+	(*GetRoomResponse)(nil),        // 26: rollcall.v1.GetRoomResponse
+	(*RosterEntry)(nil),            // 27: rollcall.v1.RosterEntry
+	(*GetRosterRequest)(nil),       // 28: rollcall.v1.GetRosterRequest
+	(*GetRosterResponse)(nil),      // 29: rollcall.v1.GetRosterResponse
+	(*CompareRostersRequest)(nil),  // 30: rollcall.v1.CompareRostersRequest
+	(*CompareRostersResponse)(nil), // 31: rollcall.v1.CompareRostersResponse
+	(*RosterDigest)(nil),           // 32: rollcall.v1.RosterDigest
+	(*ListEventsRequest)(nil),      // 33: rollcall.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 34: rollcall.v1.ListEventsResponse
+	(*HistoryEvent)(nil),           // 35: rollcall.v1.HistoryEvent
+	(JoinRule)(0),                  // 36: rollcall.v1.JoinRule
+	(*Receipt)(nil),                // 37: rollcall.v1.Receipt
+	(*PowerLevels)(nil),            // 38: rollcall.v1.PowerLevels
+	(*RoomMember)(nil),             // 39: rollcall.v1.RoomMember
+	(*timestamppb.Timestamp)(nil),  // 40: google.protobuf.Timestamp
+	(*SignedEvent)(nil),            // 41: rollcall.v1.SignedEvent
+	(*Event)(nil),                  // 42: rollcall.v1.Event
 }
 var file_rollcall_v1_room_service_proto_depIdxs = []int32{
-	35, // 0: rollcall.v1.CreateRoomRequest.join_rule:type_name -> rollcall.v1.JoinRule
-	36, // 1: rollcall.v1.CreateRoomResponse.receipt:type_name -> rollcall.v1.Receipt
-	36, // 2: rollcall.v1.JoinRoomResponse.receipt:type_name -> rollcall.v1.Receipt
-	36, // 3: rollcall.v1.LeaveRoomResponse.receipt:type_name -> rollcall.v1.Receipt
-	36, // 4: rollcall.v1.InviteUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	36, // 5: rollcall.v1.KickUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	36, // 6: rollcall.v1.BanUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	36, // 7: rollcall.v1.UnbanUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	36, // 8: rollcall.v1.SetRoomNameResponse.receipt:type_name -> rollcall.v1.Receipt
-	35, // 9: rollcall.v1.SetJoinRuleRequest.join_rule:type_name -> rollcall.v1.JoinRule
-	36, // 10: rollcall.v1.SetJoinRuleResponse.receipt:type_name -> rollcall.v1.Receipt
-	36, // 11: rollcall.v1.SetPowerLevelResponse.receipt:type_name -> rollcall.v1.Receipt
-	36, // 12: rollcall.v1.RemoveFromCallResponse.receipt:type_name -> rollcall.v1.Receipt
-	36, // 13: rollcall.v1.EndCallResponse.receipt:type_name -> rollcall.v1.Receipt
-	35, // 14: rollcall.v1.GetRoomResponse.join_rule:type_name -> rollcall.v1.JoinRule
-	37, // 15: rollcall.v1.GetRoomResponse.power_levels:type_name -> rollcall.v1.PowerLevels
-	38, // 16: rollcall.v1.GetRoomResponse.members:type_name -> rollcall.v1.RoomMember
-	26, // 17: rollcall.v1.GetRoomResponse.entries:type_name -> rollcall.v1.RosterEntry
-	39, // 18: rollcall.v1.RosterEntry.expires_at:type_name -> google.protobuf.Timestamp
-	26, // 19: rollcall.v1.GetRosterResponse.entries:type_name -> rollcall.v1.RosterEntry
-	31, // 20: rollcall.v1.CompareRostersResponse.digests:type_name -> rollcall.v1.RosterDigest
-	34, // 21: rollcall.v1.ListEventsResponse.events:type_name -> rollcall.v1.HistoryEvent
-	40, // 22: rollcall.v1.HistoryEvent.signed_event:type_name -> rollcall.v1.SignedEvent
-	41, // 23: rollcall.v1.HistoryEvent.event:type_name -> rollcall.v1.Event
-	0,  // 24: rollcall.v1.RoomService.CreateRoom:input_type -> rollcall.v1.CreateRoomRequest
-	2,  // 25: rollcall.v1.RoomService.JoinRoom:input_type -> rollcall.v1.JoinRoomRequest
-	4,  // 26: rollcall.v1.RoomService.LeaveRoom:input_type -> rollcall.v1.LeaveRoomRequest
-	6,  // 27: rollcall.v1.RoomService.InviteUser:input_type -> rollcall.v1.InviteUserRequest
-	8,  // 28: rollcall.v1.RoomService.KickUser:input_type -> rollcall.v1.KickUserRequest
-	10, // 29: rollcall.v1.RoomService.BanUser:input_type -> rollcall.v1.BanUserRequest
-	12, // 30: rollcall.v1.RoomService.UnbanUser:input_type -> rollcall.v1.UnbanUserRequest
-	14, // 31: rollcall.v1.RoomService.SetRoomName:input_type -> rollcall.v1.SetRoomNameRequest
-	16, // 32: rollcall.v1.RoomService.SetJoinRule:input_type -> rollcall.v1.SetJoinRuleRequest
-	18, // 33: rollcall.v1.RoomService.SetPowerLevel:input_type -> rollcall.v1.SetPowerLevelRequest
-	20, // 34: rollcall.v1.RoomService.RemoveFromCall:input_type -> rollcall.v1.RemoveFromCallRequest
-	22, // 35: rollcall.v1.RoomService.EndCall:input_type -> rollcall.v1.EndCallRequest
-	24, // 36: rollcall.v1.RoomService.GetRoom:input_type -> rollcall.v1.GetRoomRequest
-	27, // 37: rollcall.v1.RoomService.GetRoster:input_type -> rollcall.v1.GetRosterRequest
-	29, // 38: rollcall.v1.RoomService.CompareRosters:input_type -> rollcall.v1.CompareRostersRequest
-	32, // 39: rollcall.v1.RoomService.ListEvents:input_type -> rollcall.v1.ListEventsRequest
-	1,  // 40: rollcall.v1.RoomService.CreateRoom:output_type -> rollcall.v1.CreateRoomResponse
-	3,  // 41: rollcall.v1.RoomService.JoinRoom:output_type -> rollcall.v1.JoinRoomResponse
-	5,  // 42: rollcall.v1.RoomService.LeaveRoom:output_type -> rollcall.v1.LeaveRoomResponse
-	7,  // 43: rollcall.v1.RoomService.InviteUser:output_type -> rollcall.v1.InviteUserResponse
-	9,  // 44: rollcall.v1.RoomService.KickUser:output_type -> rollcall.v1.KickUserResponse
-	11, // 45: rollcall.v1.RoomService.BanUser:output_type -> rollcall.v1.BanUserResponse
-	13, // 46: rollcall.v1.RoomService.UnbanUser:output_type -> rollcall.v1.UnbanUserResponse
-	15, // 47: rollcall.v1.RoomService.SetRoomName:output_type -> rollcall.v1.SetRoomNameResponse
-	17, // 48: rollcall.v1.RoomService.SetJoinRule:output_type -> rollcall.v1.SetJoinRuleResponse
-	19, // 49: rollcall.v1.RoomService.SetPowerLevel:output_type -> rollcall.v1.SetPowerLevelResponse
-	21, // 50: rollcall.v1.RoomService.RemoveFromCall:output_type -> rollcall.v1.RemoveFromCallResponse
-	23, // 51: rollcall.v1.RoomService.EndCall:output_type -> rollcall.v1.EndCallResponse
-	25, // 52: rollcall.v1.RoomService.GetRoom:output_type -> rollcall.v1.GetRoomResponse
-	28, // 53: rollcall.v1.RoomService.GetRoster:output_type -> rollcall.v1.GetRosterResponse
-	30, // 54: rollcall.v1.RoomService.CompareRosters:output_type -> rollcall.v1.CompareRostersResponse
-	33, // 55: rollcall.v1.RoomService.ListEvents:output_type -> rollcall.v1.ListEventsResponse
-	40, // [40:56] is the sub-list for method output_type
-	24, // [24:40] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	36, // 0: rollcall.v1.CreateRoomRequest.join_rule:type_name -> rollcall.v1.JoinRule
+	37, // 1: rollcall.v1.CreateRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	37, // 2: rollcall.v1.JoinRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	37, // 3: rollcall.v1.LeaveRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	37, // 4: rollcall.v1.InviteUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	37, // 5: rollcall.v1.KickUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	37, // 6: rollcall.v1.BanUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	37, // 7: rollcall.v1.UnbanUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	37, // 8: rollcall.v1.SetRoomNameResponse.receipt:type_name -> rollcall.v1.Receipt
+	36, // 9: rollcall.v1.SetJoinRuleRequest.join_rule:type_name -> rollcall.v1.JoinRule
+	37, // 10: rollcall.v1.SetJoinRuleResponse.receipt:type_name -> rollcall.v1.Receipt
+	37, // 11: rollcall.v1.SetPowerLevelResponse.receipt:type_name -> rollcall.v1.Receipt
+	37, // 12: rollcall.v1.RemoveFromCallResponse.receipt:type_name -> rollcall.v1.Receipt
+	37, // 13: rollcall.v1.EndCallResponse.receipt:type_name -> rollcall.v1.Receipt
+	0,  // 14: rollcall.v1.GetRoomRequest.view:type_name -> rollcall.v1.RoomView
+	36, // 15: rollcall.v1.GetRoomResponse.join_rule:type_name -> rollcall.v1.JoinRule
+	38, // 16: rollcall.v1.GetRoomResponse.power_levels:type_name -> rollcall.v1.PowerLevels
+	39, // 17: rollcall.v1.GetRoomResponse.members:type_name -> rollcall.v1.RoomMember
+	27, // 18: rollcall.v1.GetRoomResponse.entries:type_name -> rollcall.v1.RosterEntry
+	40, // 19: rollcall.v1.RosterEntry.expires_at:type_name -> google.protobuf.Timestamp
+	27, // 20: rollcall.v1.GetRosterResponse.entries:type_name -> rollcall.v1.RosterEntry
+	32, // 21: rollcall.v1.CompareRostersResponse.digests:type_name -> rollcall.v1.RosterDigest
+	35, // 22: rollcall.v1.ListEventsResponse.events:type_name -> rollcall.v1.HistoryEvent
+	41, // 23: rollcall.v1.HistoryEvent.signed_event:type_name -> rollcall.v1.SignedEvent
+	42, // 24: rollcall.v1.HistoryEvent.event:type_name -> rollcall.v1.Event
+	1,  // 25: rollcall.v1.RoomService.CreateRoom:input_type -> rollcall.v1.CreateRoomRequest
+	3,  // 26: rollcall.v1.RoomService.JoinRoom:input_type -> rollcall.v1.JoinRoomRequest
+	5,  // 27: rollcall.v1.RoomService.LeaveRoom:input_type -> rollcall.v1.LeaveRoomRequest
+	7,  // 28: rollcall.v1.RoomService.InviteUser:input_type -> rollcall.v1.InviteUserRequest
+	9,  // 29: rollcall.v1.RoomService.KickUser:input_type -> rollcall.v1.KickUserRequest
+	11, // 30: rollcall.v1.RoomService.BanUser:input_type -> rollcall.v1.BanUserRequest
+	13, // 31: rollcall.v1.RoomService.UnbanUser:input_type -> rollcall.v1.UnbanUserRequest
+	15, // 32: rollcall.v1.RoomService.SetRoomName:input_type -> rollcall.v1.SetRoomNameRequest
+	17, // 33: rollcall.v1.RoomService.SetJoinRule:input_type -> rollcall.v1.SetJoinRuleRequest
+	19, // 34: rollcall.v1.RoomService.SetPowerLevel:input_type -> rollcall.v1.SetPowerLevelRequest
+	21, // 35: rollcall.v1.RoomService.RemoveFromCall:input_type -> rollcall.v1.RemoveFromCallRequest
+	23, // 36: rollcall.v1.RoomService.EndCall:input_type -> rollcall.v1.EndCallRequest
+	25, // 37: rollcall.v1.RoomService.GetRoom:input_type -> rollcall.v1.GetRoomRequest
+	28, // 38: rollcall.v1.RoomService.GetRoster:input_type -> rollcall.v1.GetRosterRequest
+	30, // 39: rollcall.v1.RoomService.CompareRosters:input_type -> rollcall.v1.CompareRostersRequest
+	33, // 40: rollcall.v1.RoomService.ListEvents:input_type -> rollcall.v1.ListEventsRequest
+	2,  // 41: rollcall.v1.RoomService.CreateRoom:output_type -> rollcall.v1.CreateRoomResponse
+	4,  // 42: rollcall.v1.RoomService.JoinRoom:output_type -> rollcall.v1.JoinRoomResponse
+	6,  // 43: rollcall.v1.RoomService.LeaveRoom:output_type -> rollcall.v1.LeaveRoomResponse
+	8,  // 44: rollcall.v1.RoomService.InviteUser:output_type -> rollcall.v1.InviteUserResponse
+	10, // 45: rollcall.v1.RoomService.KickUser:output_type -> rollcall.v1.KickUserResponse
+	12, // 46: rollcall.v1.RoomService.BanUser:output_type -> rollcall.v1.BanUserResponse
+	14, // 47: rollcall.v1.RoomService.UnbanUser:output_type -> rollcall.v1.UnbanUserResponse
+	16, // 48: rollcall.v1.RoomService.SetRoomName:output_type -> rollcall.v1.SetRoomNameResponse
+	18, // 49: rollcall.v1.RoomService.SetJoinRule:output_type -> rollcall.v1.SetJoinRuleResponse
+	20, // 50: rollcall.v1.RoomService.SetPowerLevel:output_type -> rollcall.v1.SetPowerLevelResponse
+	22, // 51: rollcall.v1.RoomService.RemoveFromCall:output_type -> rollcall.v1.RemoveFromCallResponse
+	24, // 52: rollcall.v1.RoomService.EndCall:output_type -> rollcall.v1.EndCallResponse
+	26, // 53: rollcall.v1.RoomService.GetRoom:output_type -> rollcall.v1.GetRoomResponse
+	29, // 54: rollcall.v1.RoomService.GetRoster:output_type -> rollcall.v1.GetRosterResponse
+	31, // 55: rollcall.v1.RoomService.CompareRosters:output_type -> rollcall.v1.CompareRostersResponse
+	34, // 56: rollcall.v1.RoomService.ListEvents:output_type -> rollcall.v1.ListEventsResponse
+	41, // [41:57] is the sub-list for method output_type
+	25, // [25:41] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_room_service_proto_init() }
@@ -2147,13 +2216,14 @@ func file_rollcall_v1_room_service_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_room_service_proto_rawDesc), len(file_rollcall_v1_room_service_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_rollcall_v1_room_service_proto_goTypes,
 		DependencyIndexes: file_rollcall_v1_room_service_proto_depIdxs,
+		EnumInfos:         file_rollcall_v1_room_service_proto_enumTypes,
 		MessageInfos:      file_rollcall_v1_room_service_proto_msgTypes,
 	}.Build()
 	File_rollcall_v1_room_service_proto = out.File

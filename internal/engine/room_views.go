@@ -1,0 +1,42 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// GetRoomView returns the part of a room's resolved state that view selects.
+func (e *Engine) GetRoomView(ctx context.Context, roomID, userID string, view pb.RoomView) (response *pb.GetRoomResponse, err error) {
+	switch view {
+	case pb.RoomView_ROOM_VIEW_UNSPECIFIED:
+		return e.GetRoom(ctx, roomID, userID)
+	case pb.RoomView_ROOM_VIEW_SETTINGS:
+		err = e.readRoom(ctx, roomID, userID, func(r *room) { response = describeSettings(r) })
+		return response, err
+	case pb.RoomView_ROOM_VIEW_INVITES_AND_BANS:
+		response, err = e.GetRoom(ctx, roomID, userID)
+		if err != nil {
+			return nil, err
+		}
+		response.Entries = nil
+		response.Members = slices.DeleteFunc(response.Members, func(member *pb.RoomMember) bool {
+			return member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE && member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_BAN
+		})
+		return response, nil
+	}
+	return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "view %d is unknown", view)
+}
+
+// describeSettings omits the members and the entries.
+func describeSettings(r *room) *pb.GetRoomResponse {
+	return &pb.GetRoomResponse{
+		Name:        r.control.GetName(),
+		Creator:     r.control.GetCreator(),
+		JoinRule:    r.control.GetJoinRule(),
+		PowerLevels: r.control.GetPowerLevels(),
+		Servers:     r.control.ListServers(),
+	}
+}
