@@ -354,6 +354,9 @@ type Join struct {
 	// has had none. A server that may have lost leaves with its disk ends the membership if that was
 	// 16 s or more before its start, because the lease may have fired.
 	UnconfirmedMs uint32 `protobuf:"varint,10,opt,name=unconfirmed_ms,json=unconfirmedMs,proto3" json:"unconfirmed_ms,omitempty"`
+	// The version of the device's roster, or an empty one if it has none. Setting it also says that the
+	// device applies a change of a member's origin from a delta. Without it, no message has a version.
+	RosterVersion *RosterVersion `protobuf:"bytes,15,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +459,13 @@ func (x *Join) GetUnconfirmedMs() uint32 {
 		return x.UnconfirmedMs
 	}
 	return 0
+}
+
+func (x *Join) GetRosterVersion() *RosterVersion {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return nil
 }
 
 // Update changes the membership's entry.
@@ -836,8 +846,10 @@ type ServerFrame struct {
 	// big-endian), the key index (8 bytes, big-endian) and the ciphertext (48 bytes).
 	Keys            []byte `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
 	AcknowledgeKeys bool   `protobuf:"varint,4,opt,name=acknowledge_keys,json=acknowledgeKeys,proto3" json:"acknowledge_keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How long writes to devices now wait for the server's packet budget.
+	PaceMs        uint32 `protobuf:"varint,5,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerFrame) Reset() {
@@ -896,6 +908,13 @@ func (x *ServerFrame) GetAcknowledgeKeys() bool {
 		return x.AcknowledgeKeys
 	}
 	return false
+}
+
+func (x *ServerFrame) GetPaceMs() uint32 {
+	if x != nil {
+		return x.PaceMs
+	}
+	return 0
 }
 
 type ServerMessage struct {
@@ -1469,18 +1488,73 @@ func (x *Confirmation) GetLinkEpoch() uint32 {
 	return 0
 }
 
+// RosterVersion names one state of a roster on one node of a server.
+type RosterVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. It changes when the node restarts or loads the room again.
+	ReplicaId     uint64 `protobuf:"fixed64,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Counter       uint64 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterVersion) Reset() {
+	*x = RosterVersion{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterVersion) ProtoMessage() {}
+
+func (x *RosterVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
+func (*RosterVersion) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RosterVersion) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *RosterVersion) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
 // RosterSnapshot replaces the roster. It includes the device's own membership.
 type RosterSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	Confirmations []*Confirmation        `protobuf:"bytes,2,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	Version       *RosterVersion         `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterSnapshot) Reset() {
 	*x = RosterSnapshot{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1566,7 @@ func (x *RosterSnapshot) String() string {
 func (*RosterSnapshot) ProtoMessage() {}
 
 func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1579,7 @@ func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterSnapshot.ProtoReflect.Descriptor instead.
 func (*RosterSnapshot) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RosterSnapshot) GetMembers() []*Member {
@@ -1522,6 +1596,13 @@ func (x *RosterSnapshot) GetConfirmations() []*Confirmation {
 	return nil
 }
 
+func (x *RosterSnapshot) GetVersion() *RosterVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 // RosterDelta is applied in field order: removals, then members, then confirmations.
 type RosterDelta struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1529,13 +1610,18 @@ type RosterDelta struct {
 	// New members, and updates of known handles.
 	Members       []*Member       `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	Confirmations []*Confirmation `protobuf:"bytes,3,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	// The roster's RosterVersion.counter after this delta. Zero if it has not changed.
+	Counter uint64 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
+	// Answers a resume in place of a snapshot. The delta starts from the Join's roster_version, all handles
+	// stay valid, and every key that the device has not acknowledged follows.
+	IsResume      bool `protobuf:"varint,5,opt,name=is_resume,json=isResume,proto3" json:"is_resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterDelta) Reset() {
 	*x = RosterDelta{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1633,7 @@ func (x *RosterDelta) String() string {
 func (*RosterDelta) ProtoMessage() {}
 
 func (x *RosterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1646,7 @@ func (x *RosterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDelta.ProtoReflect.Descriptor instead.
 func (*RosterDelta) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RosterDelta) GetRemovals() []*Removal {
@@ -1584,19 +1670,35 @@ func (x *RosterDelta) GetConfirmations() []*Confirmation {
 	return nil
 }
 
+func (x *RosterDelta) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
+func (x *RosterDelta) GetIsResume() bool {
+	if x != nil {
+		return x.IsResume
+	}
+	return false
+}
+
 type Removal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Handle uint32                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	Reason LeaveReason            `protobuf:"varint,2,opt,name=reason,proto3,enum=rollcall.v1.LeaveReason" json:"reason,omitempty"`
 	// The last confirmation that covered this member, on the server's clock.
 	ConfirmedAtUs int64 `protobuf:"varint,3,opt,name=confirmed_at_us,json=confirmedAtUs,proto3" json:"confirmed_at_us,omitempty"`
+	// When the removal reached the server, on its clock. Zero means when the frame was written.
+	ArrivedAtUs   int64 `protobuf:"varint,15,opt,name=arrived_at_us,json=arrivedAtUs,proto3" json:"arrived_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1710,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1723,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Removal) GetHandle() uint32 {
@@ -1645,6 +1747,13 @@ func (x *Removal) GetConfirmedAtUs() int64 {
 	return 0
 }
 
+func (x *Removal) GetArrivedAtUs() int64 {
+	if x != nil {
+		return x.ArrivedAtUs
+	}
+	return 0
+}
+
 // MembershipEnded says that the device's own membership is over. After LEASE_EXPIRED the device
 // joins again with a new key pair.
 type MembershipEnded struct {
@@ -1658,7 +1767,7 @@ type MembershipEnded struct {
 
 func (x *MembershipEnded) Reset() {
 	*x = MembershipEnded{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1779,7 @@ func (x *MembershipEnded) String() string {
 func (*MembershipEnded) ProtoMessage() {}
 
 func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1792,7 @@ func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEnded.ProtoReflect.Descriptor instead.
 func (*MembershipEnded) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MembershipEnded) GetReason() LeaveReason {
@@ -1715,7 +1824,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1836,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1849,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeliveryReport) GetReportId() uint32 {
@@ -1773,7 +1882,7 @@ type IdentityList struct {
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1894,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1907,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IdentityList) GetIdentities() []*MemberIdentity {
@@ -1819,7 +1928,7 @@ type MemberIdentity struct {
 
 func (x *MemberIdentity) Reset() {
 	*x = MemberIdentity{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1940,7 @@ func (x *MemberIdentity) String() string {
 func (*MemberIdentity) ProtoMessage() {}
 
 func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1953,7 @@ func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberIdentity.ProtoReflect.Descriptor instead.
 func (*MemberIdentity) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MemberIdentity) GetHandle() uint32 {
@@ -1895,7 +2004,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x04body\":\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
-	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\xe6\x02\n" +
+	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\xa9\x03\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -1908,7 +2017,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\tis_rejoin\x18\b \x01(\bR\bisRejoin\x12+\n" +
 	"\x11departed_prefixes\x18\t \x03(\x06R\x10departedPrefixes\x12%\n" +
 	"\x0eunconfirmed_ms\x18\n" +
-	" \x01(\rR\runconfirmedMs\"P\n" +
+	" \x01(\rR\runconfirmedMs\x12A\n" +
+	"\x0eroster_version\x18\x0f \x01(\v2\x1a.rollcall.v1.RosterVersionR\rrosterVersion\"P\n" +
 	"\x06Update\x12\x1b\n" +
 	"\tis_sender\x18\x01 \x01(\bR\bisSender\x12)\n" +
 	"\x10application_data\x18\x02 \x01(\fR\x0fapplicationData\"?\n" +
@@ -1932,12 +2042,13 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x12KeyAcknowledgement\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\"+\n" +
 	"\x0fIdentityRequest\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\rR\amembers\"\xae\x01\n" +
+	"\amembers\x18\x01 \x03(\rR\amembers\"\xc7\x01\n" +
 	"\vServerFrame\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x126\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ServerMessageR\bmessages\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12)\n" +
-	"\x10acknowledge_keys\x18\x04 \x01(\bR\x0facknowledgeKeys\"\xd6\x04\n" +
+	"\x10acknowledge_keys\x18\x04 \x01(\bR\x0facknowledgeKeys\x12\x17\n" +
+	"\apace_ms\x18\x05 \x01(\rR\x06paceMs\"\xd6\x04\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -1982,18 +2093,26 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12&\n" +
 	"\x0fconfirmed_at_us\x18\x02 \x01(\x03R\rconfirmedAtUs\x12\x1d\n" +
 	"\n" +
-	"link_epoch\x18\x03 \x01(\rR\tlinkEpoch\"\x80\x01\n" +
+	"link_epoch\x18\x03 \x01(\rR\tlinkEpoch\"H\n" +
+	"\rRosterVersion\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12\x18\n" +
+	"\acounter\x18\x02 \x01(\x04R\acounter\"\xb6\x01\n" +
 	"\x0eRosterSnapshot\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.rollcall.v1.MemberR\amembers\x12?\n" +
-	"\rconfirmations\x18\x02 \x03(\v2\x19.rollcall.v1.ConfirmationR\rconfirmations\"\xaf\x01\n" +
+	"\rconfirmations\x18\x02 \x03(\v2\x19.rollcall.v1.ConfirmationR\rconfirmations\x124\n" +
+	"\aversion\x18\x03 \x01(\v2\x1a.rollcall.v1.RosterVersionR\aversion\"\xe6\x01\n" +
 	"\vRosterDelta\x120\n" +
 	"\bremovals\x18\x01 \x03(\v2\x14.rollcall.v1.RemovalR\bremovals\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.rollcall.v1.MemberR\amembers\x12?\n" +
-	"\rconfirmations\x18\x03 \x03(\v2\x19.rollcall.v1.ConfirmationR\rconfirmations\"{\n" +
+	"\rconfirmations\x18\x03 \x03(\v2\x19.rollcall.v1.ConfirmationR\rconfirmations\x12\x18\n" +
+	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x1b\n" +
+	"\tis_resume\x18\x05 \x01(\bR\bisResume\"\x9f\x01\n" +
 	"\aRemoval\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\rR\x06handle\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12&\n" +
-	"\x0fconfirmed_at_us\x18\x03 \x01(\x03R\rconfirmedAtUs\"b\n" +
+	"\x0fconfirmed_at_us\x18\x03 \x01(\x03R\rconfirmedAtUs\x12\"\n" +
+	"\rarrived_at_us\x18\x0f \x01(\x03R\varrivedAtUs\"b\n" +
 	"\x0fMembershipEnded\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12\x1d\n" +
 	"\n" +
@@ -2024,7 +2143,7 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_device_proto_rawDescData
 }
 
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ClientFrame)(nil),        // 0: rollcall.v1.ClientFrame
 	(*ClientMessage)(nil),      // 1: rollcall.v1.ClientMessage
@@ -2044,20 +2163,21 @@ var file_rollcall_v1_device_proto_goTypes = []any{
 	(*Reply)(nil),              // 15: rollcall.v1.Reply
 	(*Member)(nil),             // 16: rollcall.v1.Member
 	(*Confirmation)(nil),       // 17: rollcall.v1.Confirmation
-	(*RosterSnapshot)(nil),     // 18: rollcall.v1.RosterSnapshot
-	(*RosterDelta)(nil),        // 19: rollcall.v1.RosterDelta
-	(*Removal)(nil),            // 20: rollcall.v1.Removal
-	(*MembershipEnded)(nil),    // 21: rollcall.v1.MembershipEnded
-	(*DeliveryReport)(nil),     // 22: rollcall.v1.DeliveryReport
-	(*IdentityList)(nil),       // 23: rollcall.v1.IdentityList
-	(*MemberIdentity)(nil),     // 24: rollcall.v1.MemberIdentity
-	(*Stamp)(nil),              // 25: rollcall.v1.Stamp
-	(*Error)(nil),              // 26: rollcall.v1.Error
-	(*Receipt)(nil),            // 27: rollcall.v1.Receipt
-	(LeaveReason)(0),           // 28: rollcall.v1.LeaveReason
+	(*RosterVersion)(nil),      // 18: rollcall.v1.RosterVersion
+	(*RosterSnapshot)(nil),     // 19: rollcall.v1.RosterSnapshot
+	(*RosterDelta)(nil),        // 20: rollcall.v1.RosterDelta
+	(*Removal)(nil),            // 21: rollcall.v1.Removal
+	(*MembershipEnded)(nil),    // 22: rollcall.v1.MembershipEnded
+	(*DeliveryReport)(nil),     // 23: rollcall.v1.DeliveryReport
+	(*IdentityList)(nil),       // 24: rollcall.v1.IdentityList
+	(*MemberIdentity)(nil),     // 25: rollcall.v1.MemberIdentity
+	(*Stamp)(nil),              // 26: rollcall.v1.Stamp
+	(*Error)(nil),              // 27: rollcall.v1.Error
+	(*Receipt)(nil),            // 28: rollcall.v1.Receipt
+	(LeaveReason)(0),           // 29: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	25, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	26, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
 	1,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
 	2,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
 	3,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
@@ -2068,33 +2188,35 @@ var file_rollcall_v1_device_proto_depIdxs = []int32{
 	8,  // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
 	9,  // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
 	10, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
-	25, // 11: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
-	12, // 12: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
-	13, // 13: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
-	15, // 14: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	18, // 15: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	19, // 16: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	21, // 17: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	22, // 18: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
-	8,  // 19: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	23, // 20: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	26, // 21: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
-	14, // 22: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
-	27, // 23: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	26, // 24: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	16, // 25: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
-	17, // 26: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	20, // 27: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	16, // 28: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	17, // 29: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	28, // 30: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	28, // 31: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	24, // 32: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	18, // 11: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
+	26, // 12: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	12, // 13: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
+	13, // 14: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
+	15, // 15: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
+	19, // 16: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	20, // 17: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	22, // 18: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	23, // 19: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	8,  // 20: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
+	24, // 21: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	27, // 22: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	14, // 23: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
+	28, // 24: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	27, // 25: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	16, // 26: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
+	17, // 27: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
+	18, // 28: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
+	21, // 29: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	16, // 30: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	17, // 31: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	29, // 32: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	29, // 33: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	25, // 34: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -2137,7 +2259,7 @@ func file_rollcall_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
