@@ -187,7 +187,8 @@ func TestSeveralHostsSurviveTheLossOfAServerHost(t *testing.T) {
 	merged, content := mergeReports(t, directory)
 	group := merged.Groups["meetings"]
 	if group.JoinToDecrypt.Count+group.AbandonedJoinCount != 24 || group.Frames.Decrypted == 0 || merged.Checks[check.P3] == 0 ||
-		len(merged.Servers) != 2 || merged.Servers[0].FederationBytesSent == 0 || !merged.Generator.Hosts[1].IsResumed {
-		t.Errorf("expected 24 joins, decrypted frames, checks, traffic and a resumed host 1:\n%s", content)
+		len(merged.Servers) != 2 || merged.Servers[0].FederationBytesSent == 0 || !merged.Generator.Hosts[1].IsResumed ||
+		merged.Servers[0].DeviceWriteCount == 0 || len(merged.Servers[0].Counters) == 0 {
+		t.Errorf("expected 24 joins, decrypted frames, checks, traffic, counters and a resumed host 1:\n%s", content)
 	}
 }

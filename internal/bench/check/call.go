@@ -18,6 +18,8 @@ type CallOptions struct {
 	CreatorServer int
 	// MeasureFrom is where the figures start. Promises are checked from time 0.
 	MeasureFrom time.Duration
+	// HasMediaDelay is set if frames are held back. One that then takes over maxMediaDelay is not owed.
+	HasMediaDelay bool
 }
 
 // Call checks one call.
@@ -180,11 +182,7 @@ func (c *Call) addMembership(m *membership) {
 		m.banAcknowledgedAt.store(max(owner.banAcknowledgedAt, now))
 		c.abortEntry(m.home)
 	}
-	for _, server := range c.servers {
-		if at, isFound := c.timeline.getPath(m.home, server.number).settled.findFirst(now+decryptabilityLimit, never); isFound && server.isInRoom() && !server.mayHaveLostRoom(c.timeline, at) {
-			m.settlesAt.storeMin(at)
-		}
-	}
+	c.admitJoin(m, now)
 
 	members := c.listMembers()
 	if len(members) >= c.compactionSize {

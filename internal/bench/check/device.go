@@ -27,6 +27,10 @@ type Device struct {
 	isConnected, hasVanished bool
 	isLeaving                bool
 	connectedAt              time.Duration
+	// droppedAt is since when it has had no connection although nothing caused that, or never.
+	droppedAt time.Duration
+	// wasShed is set once an overloaded server has deferred its join.
+	wasShed bool
 	// earlierInterruptions are those before the last.
 	earlierInterruptions intervalSet
 	// scheduledAt is the scheduled time of a join that is not requested yet, or never.
@@ -51,7 +55,7 @@ func (c *Call) AddDevice(userID, deviceID string, homeServer int) *Device {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	d := c.deviceSlab.allocate()
-	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never}
+	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never, droppedAt: never}
 	for _, unset := range []*atomicTime{&d.attachedAt, &d.detachedAt, &d.interruptedAt, &d.resumedAt} {
 		unset.store(always)
 	}
@@ -65,17 +69,6 @@ func (d *Device) RecordJoinScheduled(scheduledAt time.Duration) {
 	d.call.mutex.Lock()
 	defer d.call.mutex.Unlock()
 	d.scheduledAt = min(d.scheduledAt, scheduledAt)
-}
-
-// RecordConnect records that the SDK has a connection. Its resume counts as a keep-alive.
-func (d *Device) RecordConnect(now time.Duration) {
-	d.changeAttachment(now, func() { d.isConnected, d.connectedAt = true, now })
-	d.RecordKeepAlive(now)
-}
-
-// RecordDisconnect records that the SDK lost its connection.
-func (d *Device) RecordDisconnect(now time.Duration) {
-	d.changeAttachment(now, func() { d.isConnected = false })
 }
 
 // RecordInterruption records that the generator stops the device from reading or from connecting.
@@ -163,10 +156,14 @@ func (d *Device) changeAttachment(now time.Duration, change func()) {
 }
 
 // RecordJoinRequest starts a membership, with an empty roster. It must precede the request, that of
-// an automatic rejoin too. It ignores an ID that it has seen.
+// an automatic rejoin too. An ID that it has seen is a retry or a resume.
 func (d *Device) RecordJoinRequest(now time.Duration, id MembershipID, isSender bool) {
 	c := d.call
-	if c.findMembership(id) != nil || d.isStopped() {
+	if d.isStopped() {
+		return
+	}
+	if c.findMembership(id) != nil {
+		d.updateMembership(func(_ *Call, m *membership) { m.lastRequestedAt = now })
 		return
 	}
 	previous := d.current.Load()
@@ -210,6 +207,9 @@ func (d *Device) updateMembership(update func(*Call, *membership)) {
 func (d *Device) RecordJoinReceipt(now time.Duration, acknowledgement *pb.Receipt) {
 	d.updateMembership(func(c *Call, m *membership) {
 		m.joinAcknowledgedAt.storeMin(now)
+		if m.admittedAt.load() == never {
+			c.admitJoin(m, m.lastRequestedAt)
+		}
 		m.settlesAt.storeMin(now + decryptabilityLimit)
 		c.invalidateSettledSet()
 		m.isJoinMirrored = m.isJoinMirrored || acknowledgement.GetIsMirrored()

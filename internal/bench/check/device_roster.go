@@ -123,7 +123,7 @@ func (d *Device) getCheckedInterval(now time.Duration) interval {
 	if own == nil {
 		return interval{}
 	}
-	start := max(own.requestedAt, d.attachedAt.load()) + catchUpAllowance
+	start := max(own.admittedAt.load(), d.attachedAt.load()) + catchUpAllowance
 	return interval{max(start, d.roster.checkedUntil), min(now, d.detachedAt.load(), own.endedAt.load())}
 }
 

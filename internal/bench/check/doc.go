@@ -28,6 +28,7 @@ const (
 	ghostLimit            = 5 * time.Second  // P3
 	lockoutLimit          = 15 * time.Second // P4
 	decryptabilityLimit   = 10 * time.Second // P5
+	maxMediaDelay         = 5 * time.Second  // P5
 	keepAliveGapLimit     = 15 * time.Second // P6
 	resumeLimit           = 5 * time.Second  // P6
 	backwardSecrecyLimit  = 2 * time.Second  // P7

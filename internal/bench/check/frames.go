@@ -157,7 +157,7 @@ func (d *Device) RecordDecryption(now time.Duration, frame Frame, outcome Outcom
 	}
 	c.checkSecrecy(receiver, sender, frame, outcome)
 	isOwed := sender.isSettled(c.timeline, frame.SentAt) && c.isOwed(sender, receiver, frame.SentAt) &&
-		sender.isSettled(c.timeline, now) && c.isOwed(sender, receiver, now)
+		sender.isSettled(c.timeline, now) && c.isOwed(sender, receiver, now) && (!c.options.HasMediaDelay || now <= frame.SentAt+maxMediaDelay)
 	if isOwed {
 		d.counters.decryptabilityChecks.Add(1)
 	}

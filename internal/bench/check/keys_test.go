@@ -140,7 +140,10 @@ func TestDecryptability(t *testing.T) {
 			name: "after a reconnection", allowed: 35, forbidden: 35.001, expected: keyMissing,
 			script: func(h *history, seconds float64) {
 				h.advanceTo(20)
+				h.carol.RecordInterruption(h.now)
 				h.carol.RecordDisconnect(h.now)
+				h.advanceTo(24)
+				h.carol.RecordResumption(h.now)
 				h.advanceTo(25)
 				h.carol.RecordConnect(h.now)
 				sendWithoutCarol(h, seconds)

@@ -19,7 +19,7 @@ type membership struct {
 	home        int
 	device      *Device
 	requestedAt time.Duration
-	// settlesAt is 10 s after the request, or later if no server of the room could be reached.
+	// settlesAt is 10 s after admittedAt, or later if no server of the room could be reached.
 	settlesAt atomicTime
 	// endedAt is when it stopped being a current member: the earliest of dismissedAt, leftAt and
 	// the device's stop.
@@ -31,6 +31,9 @@ type membership struct {
 	join     atomic.Pointer[joinProgress] // nil once the join is measured
 
 	// These are written under Call.mutex.
+	// admittedAt is requestedAt, unless the join is shed. It is then never until the acknowledgement, and the
+	// last request from there on.
+	admittedAt         atomicTime
 	leftAt             atomicTime // when the leave was recorded
 	joinAcknowledgedAt atomicTime
 	banAcknowledgedAt  atomicTime
@@ -40,6 +43,7 @@ type membership struct {
 
 	// Call.mutex guards the rest.
 	isJoinMirrored      bool
+	lastRequestedAt     time.Duration
 	leaveAcknowledgedAt time.Duration
 	leaveReason         pb.LeaveReason
 	// dismissedAt is when its end was first asked for: by a hang-up, a ban, the device's next join
@@ -82,7 +86,7 @@ func newMembership(device *Device, index int, id MembershipID, isSender bool, no
 	m := device.call.membershipSlab.allocate()
 	*m = membership{
 		index: index, home: device.home, device: device, requestedAt: now, id: id, isSender: isSender,
-		leaveAcknowledgedAt: never, dismissedAt: never, keepAliveDeliveredAt: now, lapseEndedAt: always,
+		lastRequestedAt: now, leaveAcknowledgedAt: never, dismissedAt: never, keepAliveDeliveredAt: now, lapseEndedAt: always,
 		keepAliveAnsweredAt: now, firstListedAtHomeAt: never, listedAtHomeAt: now, checkedUntil: now, divergedAt: never,
 	}
 	for _, unset := range []*atomicTime{&m.settlesAt, &m.endedAt, &m.leftAt, &m.joinAcknowledgedAt, &m.banAcknowledgedAt} {

@@ -76,6 +76,10 @@ type Report struct {
 	IncompleteJoinCount   int64              `json:"incomplete_join_count"`
 	// AbandonedJoinCount counts joiners that left within 10 s, before their join was complete.
 	AbandonedJoinCount int64 `json:"abandoned_join_count"`
+	// ShedJoinCount counts the joins that got a retry hint with no fault as its cause, and
+	// UnplannedReconnectionCount the connections that members lost without one. Both ignore MeasureFrom.
+	ShedJoinCount              int64 `json:"shed_join_count"`
+	UnplannedReconnectionCount int64 `json:"unplanned_reconnection_count"`
 	// ExcludedPairCount counts the sender-receiver pairs that JoinToDecrypt leaves out because the
 	// peer was cut off or interrupted.
 	ExcludedPairCount int64 `json:"excluded_pair_count"`
@@ -113,6 +117,8 @@ func (r *Report) Merge(other *Report) {
 	}
 	r.IncompleteJoinCount += other.IncompleteJoinCount
 	r.AbandonedJoinCount += other.AbandonedJoinCount
+	r.ShedJoinCount += other.ShedJoinCount
+	r.UnplannedReconnectionCount += other.UnplannedReconnectionCount
 	r.ExcludedPairCount += other.ExcludedPairCount
 
 	r.Replication.Merge(&other.Replication)

@@ -86,9 +86,19 @@ func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
 	return d, nil
 }
 
-// watchFirstJoin reports a refusal of the first join, for which the SDK has no hook.
+// watchFirstJoin reports the retry hints and a refusal of the first join, for which the SDK has no hook.
 func (d *device) watchFirstJoin() {
-	_, err := d.sdk.Load().WaitJoined(d.call.driver.ctx)
+	sdk, ctx := d.sdk.Load(), d.call.driver.ctx
+	for state := range sdk.WatchState(ctx) {
+		if state.Phase != client.Joining {
+			break
+		}
+		refusal, isRefusal := errors.AsType[*client.ServerError](state.Err)
+		if isRefusal && refusal.RetryAfter > 0 {
+			d.recordNow(record{kind: recordJoinDeferral})
+		}
+	}
+	_, err := sdk.WaitJoined(ctx)
 	if _, isRefusal := errors.AsType[*client.ServerError](err); !isRefusal {
 		return
 	}

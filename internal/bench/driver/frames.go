@@ -49,6 +49,7 @@ type frameLoop struct {
 	roundSchedule
 	driver *Driver
 	blocks []senderBlock
+	media  mediaPath
 }
 
 // convertRounds returns the length of roundCount rounds, or a time just past the scenario's end.
@@ -72,6 +73,7 @@ func (d *Driver) startFrames() {
 			loop, isShared := sharedLoops[schedule], len(c.Slots) <= largeCallSize
 			if loop == nil || !isShared || len(loop.blocks) == maxLoopBlockCount {
 				loop = &frameLoop{roundSchedule: schedule, driver: d}
+				loop.media = mediaPath{maxDelay: d.Plan.Scenario.Network.MediaDelay.ToDuration(), slots: map[int64][]travellingFrame{}, source: *rand.NewPCG(block.source.Uint64(), 0)}
 				if loops = append(loops, loop); isShared {
 					sharedLoops[schedule] = loop
 				}
@@ -110,7 +112,7 @@ func (l *frameLoop) sendRounds() {
 	d := l.driver
 	for round := 0.0; ; round++ {
 		at := l.firstAt + d.convertRounds(round, l.roundsPerSecond)
-		if at >= d.duration || d.Clock.WaitUntil(d.ctx, at) != nil {
+		if l.media.deliverUntil(d, min(at, d.duration-1)) != nil || at >= d.duration || d.Clock.WaitUntil(d.ctx, at) != nil {
 			return
 		}
 		for index := range l.blocks {
@@ -121,12 +123,12 @@ func (l *frameLoop) sendRounds() {
 			if d.isMeasured(at) {
 				d.updateResult(func(result *Result) { result.FrameLag.Add(now - at) })
 			}
-			l.blocks[index].sendFrames()
+			l.blocks[index].sendFrames(&l.media)
 		}
 	}
 }
 
-func (b *senderBlock) sendFrames() {
+func (b *senderBlock) sendFrames(media *mediaPath) {
 	// A separate loop lets the processor overlap the cache misses of the devices.
 	senders := make([]*device, 0, blockSize)
 	for _, slot := range b.slots {
@@ -136,11 +138,11 @@ func (b *senderBlock) sendFrames() {
 	}
 	random := rand.New(&b.source)
 	for _, sender := range senders {
-		b.call.sendFrame(sender, random)
+		b.call.sendFrame(sender, media, random)
 	}
 }
 
-func (c *call) sendFrame(sender *device, random *rand.Rand) {
+func (c *call) sendFrame(sender *device, media *mediaPath, random *rand.Rand) {
 	// Random content makes a frame that decrypts to any other frame's content detectable.
 	var plaintext [plaintextSize]byte
 	binary.BigEndian.PutUint64(plaintext[:], random.Uint64())
@@ -163,9 +165,7 @@ func (c *call) sendFrame(sender *device, random *rand.Rand) {
 	sender.recordAt(encryptedAt, record{kind: recordFrameSent, frame: frame.record})
 	sender.keepRecentFrame(frame)
 
-	for _, receiver := range c.appendReceivers(make([]*device, 0, receiverCount+1), sender, random) {
-		receiver.receiveFrame(&frame, plaintext[:])
-	}
+	media.addFrame(&travellingFrame{frame, sender, plaintext}, random)
 	if departed := c.selectDeparture(sentAt, random); departed != nil {
 		if outcome, hasTried := departed.tryFrame(frame); hasTried {
 			c.recordProbe(departed.holder, frame, outcome)

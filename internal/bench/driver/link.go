@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/fault"
+	"github.com/rollcall/rollcall/internal/bench/netem"
 )
 
 const (
@@ -105,7 +106,7 @@ func (l *accessLink) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	if !waitForDelay(ctx.Done(), l.getDialDelay) {
 		return nil, ctx.Err()
 	}
-	socket, err := l.call.driver.Environment.DialDevice(ctx, l.server)
+	socket, err := l.dialSocket(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +120,16 @@ func (l *accessLink) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 	return connection, nil
+}
+
+func (l *accessLink) dialSocket(ctx context.Context) (net.Conn, error) {
+	d := l.call.driver
+	dial := func(ctx context.Context) (net.Conn, error) { return d.Environment.DialDevice(ctx, l.server) }
+	roundTrip := d.Plan.Scenario.Network.DeviceRoundTrip.ToDuration()
+	if roundTrip == 0 {
+		return dial(ctx)
+	}
+	return netem.DialDelayed(d.ctx, ctx, roundTrip, dial)
 }
 
 func (l *accessLink) countBytes(byteCount int) {

@@ -44,6 +44,7 @@ const (
 	recordKeepAlive
 	recordJoinRequest
 	recordJoinReceipt
+	recordJoinDeferral
 	recordJoinRefusal
 	recordSnapshot
 	recordLeaveRequest
@@ -98,6 +99,7 @@ type userState struct {
 func newCallChecker(c *call, timeline *check.Timeline) *callChecker {
 	options := check.CallOptions{
 		Name: fmt.Sprintf("%s call %d", c.Group.Name, c.Index), Timeline: timeline, CreatorServer: c.Servers[0], MeasureFrom: c.driver.measureFrom,
+		HasMediaDelay: c.driver.Plan.Scenario.Network.MediaDelay > 0,
 	}
 	return &callChecker{Call: check.NewCall(options), call: c, devices: make([]*check.Device, len(c.script.Steps)), users: map[int]userState{}}
 }
@@ -170,6 +172,8 @@ func (c *callChecker) addDeviceRecord(device *check.Device, r *record) {
 		if r.receipt.GetIsMirrored() {
 			c.updateUser(r.subject, func(user *userState) { user.isJoinMirrored = true })
 		}
+	case recordJoinDeferral:
+		device.RecordJoinDeferral(r.at)
 	case recordJoinRefusal:
 		device.RecordJoinRefusal(r.at)
 	case recordSnapshot:

@@ -28,7 +28,7 @@ func newPlacer(servers scenario.Servers, random *rand.Rand) *placer {
 	for server := range servers.Count {
 		p.servers = append(p.servers, server)
 		p.weights = append(p.weights, math.Pow(float64(server+1), -servers.ZipfExponent))
-		p.freeCounts = append(p.freeCounts, servers.MaxDeviceCount)
+		p.freeCounts = append(p.freeCounts, servers.GetCapacity(server))
 	}
 	return p
 }

@@ -27,21 +27,23 @@ type Report struct {
 
 // Group is the figures of one call group.
 type Group struct {
-	JoinToDecrypt         check.Distribution `json:"join_to_decrypt_ms"`
-	JoinStages            JoinStages         `json:"join_stages_ms"`
-	JoinByMinute          []Minute           `json:"join_to_decrypt_ms_by_minute"`
-	IncompleteJoinCount   int64              `json:"incomplete_join_count"`
-	AbandonedJoinCount    int64              `json:"abandoned_join_count"`
-	ExcludedPairCount     int64              `json:"excluded_pair_count"`
-	Replication           check.Distribution `json:"replication_ms"`
-	LeaveToLockout        check.Distribution `json:"leave_to_lockout_ms"`
-	KickToLockout         check.Distribution `json:"kick_to_lockout_ms"`
-	VanishToRemoval       check.Distribution `json:"vanish_to_removal_ms"`
-	UnfinishedSampleCount int64              `json:"unfinished_sample_count"`
-	KeyDeliveryCount      int64              `json:"key_delivery_count"`
-	Frames                check.FrameCounts  `json:"frames"`
-	SettledFrames         check.FrameCounts  `json:"settled_frames"`
-	DeviceBytesPerS       float64            `json:"device_bytes_per_s"`
+	JoinToDecrypt              check.Distribution `json:"join_to_decrypt_ms"`
+	JoinStages                 JoinStages         `json:"join_stages_ms"`
+	JoinByMinute               []Minute           `json:"join_to_decrypt_ms_by_minute"`
+	IncompleteJoinCount        int64              `json:"incomplete_join_count"`
+	AbandonedJoinCount         int64              `json:"abandoned_join_count"`
+	ShedJoinCount              int64              `json:"shed_join_count"`
+	UnplannedReconnectionCount int64              `json:"unplanned_reconnection_count"`
+	ExcludedPairCount          int64              `json:"excluded_pair_count"`
+	Replication                check.Distribution `json:"replication_ms"`
+	LeaveToLockout             check.Distribution `json:"leave_to_lockout_ms"`
+	KickToLockout              check.Distribution `json:"kick_to_lockout_ms"`
+	VanishToRemoval            check.Distribution `json:"vanish_to_removal_ms"`
+	UnfinishedSampleCount      int64              `json:"unfinished_sample_count"`
+	KeyDeliveryCount           int64              `json:"key_delivery_count"`
+	Frames                     check.FrameCounts  `json:"frames"`
+	SettledFrames              check.FrameCounts  `json:"settled_frames"`
+	DeviceBytesPerS            float64            `json:"device_bytes_per_s"`
 }
 
 // JoinStages is the time from a join's scheduled time to each of its stages.
@@ -126,18 +128,20 @@ func buildGroup(result *driver.GroupResult) Group {
 			KeysReceived:    checked.JoinToKeysReceived.Summarize(),
 			OwnKeyDelivered: checked.JoinToOwnKeyDelivered.Summarize(),
 		},
-		JoinByMinute:          []Minute{},
-		IncompleteJoinCount:   checked.IncompleteJoinCount,
-		AbandonedJoinCount:    checked.AbandonedJoinCount,
-		ExcludedPairCount:     checked.ExcludedPairCount,
-		Replication:           checked.Replication.Summarize(),
-		LeaveToLockout:        checked.LeaveToLockout.Summarize(),
-		KickToLockout:         checked.KickToLockout.Summarize(),
-		VanishToRemoval:       checked.VanishToRemoval.Summarize(),
-		UnfinishedSampleCount: checked.UnfinishedSampleCount,
-		KeyDeliveryCount:      checked.KeyDeliveryCount,
-		Frames:                checked.Frames,
-		SettledFrames:         checked.SettledFrames,
+		JoinByMinute:               []Minute{},
+		IncompleteJoinCount:        checked.IncompleteJoinCount,
+		AbandonedJoinCount:         checked.AbandonedJoinCount,
+		ShedJoinCount:              checked.ShedJoinCount,
+		UnplannedReconnectionCount: checked.UnplannedReconnectionCount,
+		ExcludedPairCount:          checked.ExcludedPairCount,
+		Replication:                checked.Replication.Summarize(),
+		LeaveToLockout:             checked.LeaveToLockout.Summarize(),
+		KickToLockout:              checked.KickToLockout.Summarize(),
+		VanishToRemoval:            checked.VanishToRemoval.Summarize(),
+		UnfinishedSampleCount:      checked.UnfinishedSampleCount,
+		KeyDeliveryCount:           checked.KeyDeliveryCount,
+		Frames:                     checked.Frames,
+		SettledFrames:              checked.SettledFrames,
 	}
 	for _, minute := range slices.Sorted(maps.Keys(checked.JoinToDecryptByMinute)) {
 		group.JoinByMinute = append(group.JoinByMinute, Minute{minute, checked.JoinToDecryptByMinute[minute].Summarize()})

@@ -44,6 +44,9 @@ type Server struct {
 	RSSMaxMiB           float64 `json:"rss_max_mib"`
 	FederationBytesSent int64   `json:"federation_bytes_sent"`
 	DiskBytes           int64   `json:"disk_bytes"`
+	DeviceWriteCount    int64   `json:"device_write_count"`
+	// Counters has the increase, in the measured window, of the Prometheus counters that concern devices.
+	Counters map[string]float64 `json:"counters"`
 	// RSSMiBByMinute is the greatest sample of each minute from time 0.
 	RSSMiBByMinute []float64 `json:"rss_mib_by_minute"`
 }

@@ -36,12 +36,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 			}
 		}
 	}
-	if r.ExcusedLostEventCount > 0 {
-		fmt.Fprintf(table, "Acknowledged events of which faults destroyed every copy (not violations): %d\n", r.ExcusedLostEventCount)
-	}
-	if r.CappedMissingKeyCount > 0 {
-		fmt.Fprintf(table, "Keys missing across capped links (not violations): %d\n", r.CappedMissingKeyCount)
-	}
+	fmt.Fprintf(table, "\nExcused: %d acknowledged events of which faults destroyed every copy, %d keys missing across capped links\n",
+		r.ExcusedLostEventCount, r.CappedMissingKeyCount)
 	if violationCount := r.CountViolations(); violationCount > 0 {
 		fmt.Fprintf(table, "\nFAIL: %d violations\n", violationCount)
 	} else {
@@ -71,7 +67,8 @@ func (g Group) writeSummary(table io.Writer, name string) {
 			fmt.Fprintf(table, "  %s\t%d\t%.1f\t%.1f\t%.1f\n", row.label, row.Count, row.P50, row.P99, row.Max)
 		}
 	}
-	fmt.Fprintf(table, "  %d incomplete joins, %d key deliveries, %.0f bytes/s per device\n", g.IncompleteJoinCount, g.KeyDeliveryCount, g.DeviceBytesPerS)
+	fmt.Fprintf(table, "  %d incomplete joins, %d shed joins, %d unplanned reconnections\n", g.IncompleteJoinCount, g.ShedJoinCount, g.UnplannedReconnectionCount)
+	fmt.Fprintf(table, "  %d key deliveries, %.0f bytes/s per device\n", g.KeyDeliveryCount, g.DeviceBytesPerS)
 	fmt.Fprintf(table, "  frames: %d sent, %d withheld, %d decrypted, %d undecryptable; between settled members %d withheld, %d undecryptable\n",
 		g.Frames.Sent, g.Frames.Withheld, g.Frames.Decrypted, g.Frames.Undecryptable, g.SettledFrames.Withheld, g.SettledFrames.Undecryptable)
 	if g.AbandonedJoinCount+g.ExcludedPairCount+g.UnfinishedSampleCount > 0 {
@@ -82,11 +79,13 @@ func (g Group) writeSummary(table io.Writer, name string) {
 func (r *Report) writeCosts(output io.Writer) {
 	var totalCPU, greatestCPU, greatestRSS float64
 	var greatestDeviceCount int
+	var greatestWriteCount int64
 	var fullServers []int
 	for _, server := range r.Servers {
 		totalCPU += server.CPUS
 		greatestCPU, greatestRSS = max(greatestCPU, server.CPUS), max(greatestRSS, server.RSSMaxMiB)
 		greatestDeviceCount = max(greatestDeviceCount, server.DeviceCountMax)
+		greatestWriteCount = max(greatestWriteCount, server.DeviceWriteCount)
 		if server.RedrawCount > 0 {
 			fullServers = append(fullServers, server.Index)
 		}
@@ -94,8 +93,8 @@ func (r *Report) writeCosts(output io.Writer) {
 	if r.MeasuredS == 0 {
 		return
 	}
-	fmt.Fprintf(output, "%d servers: %.2f cores in all; at most %.2f cores, %.0f MiB and %d devices each\n",
-		len(r.Servers), totalCPU/r.MeasuredS, greatestCPU/r.MeasuredS, greatestRSS, greatestDeviceCount)
+	fmt.Fprintf(output, "%d servers: %.2f cores in all; at most %.2f cores, %.0f MiB, %d devices and %.0f device writes/s each\n",
+		len(r.Servers), totalCPU/r.MeasuredS, greatestCPU/r.MeasuredS, greatestRSS, greatestDeviceCount, float64(greatestWriteCount)/r.MeasuredS)
 	if len(fullServers) > 0 {
 		fmt.Fprintf(output, "servers.max_devices applied to servers %v\n", fullServers)
 	}

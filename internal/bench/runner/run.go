@@ -112,6 +112,7 @@ func (r *run) runLocalShare() (*report.Result, error) {
 	notBefore := r.clock.GetElapsed()
 	for _, server := range r.servers {
 		r.goroutines.Go(server.pollDeviceCount)
+		injections.Go(server.pollCounters)
 		if r.ProfileFor > 0 {
 			r.goroutines.Go(func() { r.profileServer(server) })
 		}
@@ -230,7 +231,7 @@ func (r *run) buildResult() *report.Result {
 		result.Servers = append(result.Servers, report.Server{
 			Index: server.Index, DeviceCountMax: int(server.deviceCountMax.Load()), RedrawCount: r.plan.RedrawCounts[server.Index],
 			CPUS: server.usage.cpuSeconds, RSSMaxMiB: server.usage.rssMaxMiB, RSSMiBByMinute: server.usage.rssMiBByMinute,
-			DiskBytes: measureDirectory(server.Config.DataDirectory),
+			DiskBytes: measureDirectory(server.Config.DataDirectory), DeviceWriteCount: server.counters.countDeviceWrites(), Counters: server.counters.increases,
 		})
 	}
 	return result

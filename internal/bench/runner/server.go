@@ -17,8 +17,9 @@ import (
 // localServer is a server of this machine. It implements fault.Server, whose methods one goroutine calls.
 type localServer struct {
 	*cluster.Server
-	run   *run
-	usage usageMeter
+	run      *run
+	usage    usageMeter
+	counters counterMeter
 	// stopWatching ends the watch for an unplanned exit.
 	stopWatching   context.CancelFunc
 	deviceCountMax atomic.Int64

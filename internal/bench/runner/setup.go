@@ -37,6 +37,9 @@ func (r *run) loadPlan() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", r.ScenarioPath, err)
 	}
+	if len(s.Servers.NodeCounts) > 0 && slices.Max(s.Servers.NodeCounts) > 1 {
+		return fmt.Errorf("%s: servers.node_counts: this version cannot run a server of several nodes", r.ScenarioPath)
+	}
 	if r.Seed != nil {
 		s.Seed = *r.Seed
 	}
@@ -67,7 +70,7 @@ func (r *run) loadHosts() (err error) {
 		if err != nil {
 			return err
 		}
-		if r.externalFaults, err = scenario.ParseFaults(content, s.Servers.Count); err != nil {
+		if r.externalFaults, err = scenario.ParseFaults(content, s.Servers); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}

@@ -21,6 +21,7 @@ const (
 	maxDelay        Milliseconds = 600_000
 	maxClockOffset  Milliseconds = 100 * 365 * 24 * 3600 * 1000
 	defaultCapacity              = 18_000
+	maxNodeCount                 = 9
 )
 
 // Parse decodes and validates a scenario.
@@ -51,7 +52,7 @@ func Parse(content []byte) (*Scenario, error) {
 	if deviceCount > MaxDeviceCount {
 		root.addProblem("call_groups", "%.0f devices exceed the limit of %d", deviceCount, MaxDeviceCount)
 	}
-	s.Faults = parseFaults(root, s.Servers.Count)
+	s.Faults = parseFaults(root, s.Servers)
 	root.rejectUnknownFields("")
 	if err := errors.Join(*root.problems...); err != nil {
 		return nil, err
@@ -60,13 +61,13 @@ func Parse(content []byte) (*Scenario, error) {
 }
 
 // ParseFaults decodes a file whose only field is a scenario's "faults".
-func ParseFaults(content []byte, serverCount int) ([]Fault, error) {
+func ParseFaults(content []byte, servers Servers) ([]Fault, error) {
 	root, err := parseDocument(content)
 	if err != nil {
 		return nil, err
 	}
 	root.requireFields("faults")
-	faults := parseFaults(root, serverCount)
+	faults := parseFaults(root, servers)
 	root.rejectUnknownFields("")
 	return faults, errors.Join(*root.problems...)
 }
@@ -90,18 +91,30 @@ func parseDocument(content []byte) (*object, error) {
 func parseServers(o *object) Servers {
 	defer o.rejectUnknownFields("")
 	o.requireFields("count")
-	return Servers{
+	servers := Servers{
 		Count:          readNumber(o, "count", MaxServerCount, 1, MaxServerCount),
 		ZipfExponent:   readNumber(o, "zipf_s", 0.0, 0, 50),
 		MaxDeviceCount: readNumber(o, "max_devices", defaultCapacity, 1, MaxDeviceCount),
+		NodeCounts:     readField[[]int](o, "node_counts", "an array of integers", nil),
 	}
+	if len(servers.NodeCounts) > servers.Count {
+		o.addProblem("node_counts", "%d elements exceed servers.count %d", len(servers.NodeCounts), servers.Count)
+	}
+	for _, nodeCount := range servers.NodeCounts {
+		if nodeCount < 1 || nodeCount == 2 || nodeCount > maxNodeCount {
+			o.addProblem("node_counts", "a server has %d nodes, expected 1, or 3 to %d", nodeCount, maxNodeCount)
+		}
+	}
+	return servers
 }
 
 func parseNetwork(o *object) Network {
 	defer o.rejectUnknownFields("")
 	return Network{
-		RoundTrip: readNumber(o, "round_trip_ms", 0, 0, maxDelay),
-		Jitter:    readNumber(o, "jitter_ms", 0, 0, maxDelay),
+		RoundTrip:       readNumber(o, "round_trip_ms", 0, 0, maxDelay),
+		Jitter:          readNumber(o, "jitter_ms", 0, 0, maxDelay),
+		DeviceRoundTrip: readNumber(o, "device_round_trip_ms", 0, 0, maxDelay),
+		MediaDelay:      readNumber(o, "media_delay_ms", 0, 0, maxDelay),
 	}
 }
 
@@ -178,26 +191,32 @@ func parsePhase(o *object, serverCount int) Phase {
 	return phase
 }
 
-func parseFaults(root *object, serverCount int) []Fault {
+func parseFaults(root *object, servers Servers) []Fault {
 	var faults []Fault
 	for _, o := range root.readObjects("faults") {
-		faults = append(faults, parseFault(o, serverCount))
+		faults = append(faults, parseFault(o, servers))
 	}
 	return faults
 }
 
-func parseFault(o *object, serverCount int) Fault {
+func parseFault(o *object, servers Servers) Fault {
 	o.requireFields("at_s", "kind", "servers", "for_s")
 	fault := Fault{
 		At:  readNumber(o, "at_s", 0, 0, maxSeconds),
 		For: readNumber(o, "for_s", 0, 0, maxSeconds),
 		Kind: readChoice(o, "kind", "", FaultPartition, FaultIsolate, FaultKill, FaultPause,
 			FaultWipe, FaultRollback, FaultClockSkew, FaultSlowLink),
-		Servers: o.readServers("servers", serverCount),
+		Servers: o.readServers("servers", servers.Count),
+		Node:    readChoice(o, "node", "", NodeLeader, NodeFollower),
+	}
+	for _, server := range fault.Servers {
+		if fault.Node == NodeFollower && server >= 0 && servers.GetNodeCount(server) == 1 {
+			o.addProblem("node", "server %d has one node, and so no follower", server)
+		}
 	}
 	switch fault.Kind {
 	case FaultPartition:
-		fault.From = o.readServers("from", serverCount)
+		fault.From = o.readServers("from", servers.Count)
 		fault.IsOneWay = readField(o, "one_way", "true or false", false)
 	case FaultRollback:
 		o.requireFields("age_s")

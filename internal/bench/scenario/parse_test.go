@@ -123,7 +123,7 @@ func FuzzParse(f *testing.F) {
 		f.Add(content)
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		_, _ = ParseFaults(content, 3)
+		_, _ = ParseFaults(content, Servers{Count: 3})
 		s, err := Parse(content)
 		if err != nil {
 			return

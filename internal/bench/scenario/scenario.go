@@ -41,13 +41,32 @@ type Servers struct {
 	ZipfExponent float64
 	// MaxDeviceCount bounds the concurrent devices of one server.
 	MaxDeviceCount int
+	// NodeCounts has the number of nodes of the first servers. The others have one.
+	NodeCounts []int `json:",omitempty"`
 }
 
-// Network is the delay between every pair of servers. A round trip takes from RoundTrip to
-// RoundTrip+Jitter.
+// GetNodeCount returns the number of nodes of a server.
+func (s Servers) GetNodeCount(server int) int {
+	if server < len(s.NodeCounts) {
+		return s.NodeCounts[server]
+	}
+	return 1
+}
+
+// GetCapacity returns the most concurrent devices of a server. They fit its nodes after the loss of one.
+func (s Servers) GetCapacity(server int) int {
+	return s.MaxDeviceCount * max(s.GetNodeCount(server)-1, 1)
+}
+
+// Network is the delays of a run.
 type Network struct {
+	// A round trip between two servers takes from RoundTrip to RoundTrip+Jitter.
 	RoundTrip Milliseconds
 	Jitter    Milliseconds
+	// DeviceRoundTrip is that between each device and its home server.
+	DeviceRoundTrip Milliseconds
+	// MediaDelay is the upper end of each frame's uniform delay.
+	MediaDelay Milliseconds
 }
 
 // CallGroup describes calls that are drawn from the same distributions and reported together.
@@ -129,12 +148,23 @@ const (
 	FaultSlowLink  FaultKind = "slow_link"
 )
 
+// NodeRole selects one node of a server.
+type NodeRole string
+
+// The roles of a node.
+const (
+	NodeLeader   NodeRole = "leader"
+	NodeFollower NodeRole = "follower"
+)
+
 // Fault affects Servers from At until At+For.
 type Fault struct {
 	At      Seconds
 	For     Seconds
 	Kind    FaultKind
 	Servers []int
+	// Node, if set, restricts the fault to one node of each server, which has that role at At.
+	Node NodeRole `json:",omitempty"`
 	// From is the other side of a partition. Nil means every server that is not in Servers.
 	From []int
 	// IsOneWay restricts a partition to what Servers send.

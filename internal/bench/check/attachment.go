@@ -1,0 +1,89 @@
+package check
+
+import "time"
+
+// RecordConnect records that the SDK has a connection. Its resume counts as a keep-alive.
+func (d *Device) RecordConnect(now time.Duration) {
+	d.changeAttachment(now, func() {
+		if d.droppedAt != never && d.hasDisconnectionCause(d.droppedAt, now) {
+			d.isConnected = false
+		}
+	})
+	d.changeAttachment(now, func() { d.isConnected, d.connectedAt, d.droppedAt = true, now, never })
+	d.RecordKeepAlive(now)
+}
+
+// RecordDisconnect records that the SDK lost its connection. Unless the scenario caused that, the device
+// counts as attached throughout, so its reconnection begins no allowance.
+func (d *Device) RecordDisconnect(now time.Duration) {
+	d.changeAttachment(now, func() {
+		m := d.current.Load()
+		hasEnded := d.isLeaving || d.isStopped() || m != nil && m.endedAt.load() <= now
+		if hasEnded || d.hasDisconnectionCause(now, now) {
+			d.isConnected = false
+			return
+		}
+		d.droppedAt = min(d.droppedAt, now)
+		if m != nil && m.joinAcknowledgedAt.load() <= now {
+			d.call.report.UnplannedReconnectionCount++
+		}
+	})
+}
+
+// hasDisconnectionCause reports whether a fault or an interruption, with its allowance, can have ended the
+// device's connection, or kept it from having one, between start and end. It needs Call.mutex.
+func (d *Device) hasDisconnectionCause(start, end time.Duration) bool {
+	timeline := d.call.timeline
+	return d.wasInterrupted(start-catchUpAllowance, end) || !timeline.servers[d.home].reachableSettled.covers(start, end) ||
+		// A device may notice late that its connection died with the server's process.
+		timeline.wasKilledSince(d.home, d.connectedAt, end) ||
+		// A server that learns of a disk loss late closes its connections in order to recover.
+		timeline.mayFindDiskLoss(d.home, interval{start, end})
+}
+
+// RecordJoinDeferral records that the home server answered the first join with a retry hint. P5's 10 s then
+// run from the request that it admits.
+func (d *Device) RecordJoinDeferral(now time.Duration) {
+	c := d.call
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	m := d.current.Load()
+	if m != nil && m.joinAcknowledgedAt.load() != never {
+		return
+	}
+	// While the server recovers or reaches no server of the room, the hint has another cause than overload.
+	if !c.canEnterRoom(d.home, now) || !c.timeline.servers[d.home].reachableSettled.contains(now) {
+		return
+	}
+	if !d.wasShed {
+		d.wasShed = true
+		c.report.ShedJoinCount++
+	}
+	if m != nil {
+		m.admittedAt.store(never)
+		m.settlesAt.store(never)
+		c.invalidateSettledSet()
+	}
+}
+
+// canEnterRoom reports whether the server is settled with a server of the room, or is one. It needs c.mutex.
+func (c *Call) canEnterRoom(home int, at time.Duration) bool {
+	for _, server := range c.servers {
+		if server.isInRoom() && c.timeline.getPath(home, server.number).settled.contains(at) && !server.mayHaveLostRoom(c.timeline, at) {
+			return true
+		}
+	}
+	return false
+}
+
+// admitJoin starts P5's 10 s for a request at now. It needs c.mutex.
+func (c *Call) admitJoin(m *membership, now time.Duration) {
+	m.admittedAt.store(now)
+	for _, server := range c.servers {
+		at, isFound := c.timeline.getPath(m.home, server.number).settled.findFirst(now+decryptabilityLimit, never)
+		if isFound && server.isInRoom() && !server.mayHaveLostRoom(c.timeline, at) {
+			m.settlesAt.storeMin(at)
+		}
+	}
+	c.invalidateSettledSet()
+}
