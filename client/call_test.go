@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -370,5 +371,23 @@ func TestExportedKeyEncryptsForOtherMembers(t *testing.T) {
 		data := sframe.AES128GCMSHA256.NewCipher(uint64(key.Index), key.Secret[:]).Seal(nil, counter, key.Sender[:], []byte("frame"))
 		requireEqual(t, "plaintext", string(requireValue(bob.Decrypt(client.Frame{Sender: key.Sender, Data: data}))), "frame")
 		requireError(t, passFrame(alice, bob), nil) // A reused counter would be a replay.
+	})
+}
+
+func TestEnginesOnTwoTracksKeepCountingAcrossExports(t *testing.T) {
+	runWithFederation(t, func(t *testing.T, f *testFederation) {
+		alice, bob := f.joinSender(0, "alice"), f.joinSender(1, "bob")
+		counters := map[client.Track]uint64{}
+		for range 5 {
+			for _, track := range []client.Track{2, 1} {
+				key, firstCounter, err := alice.ExportTrackKey(track)
+				requireError(t, err, nil)
+				counters[track] = cmp.Or(counters[track], firstCounter) + 1
+				data := sframe.AES128GCMSHA256.NewCipher(uint64(key.Index), key.Secret[:]).Seal(nil, counters[track], key.Sender[:], nil)
+				requireValue(bob.Decrypt(client.Frame{Sender: key.Sender, Data: data}))
+			}
+			requireValue(bob.Decrypt(requireValue(alice.EncryptTrack(3, nil))))
+			time.Sleep(10 * time.Second)
+		}
 	})
 }

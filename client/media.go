@@ -21,7 +21,7 @@ var (
 	ErrRejectedSender = keyring.ErrBlockedSender
 	// ErrMissingKey means that the frame's key is not held. The SDK asks the sender for it.
 	ErrMissingKey = keyring.ErrMissingKey
-	// ErrReplay means that the frame is a duplicate, or is 64 or more frames late.
+	// ErrReplay means that the frame is a duplicate, or arrives more than 8 s after a later one of its track.
 	ErrReplay = keyring.ErrReplay
 	// ErrAuthentication means that the frame was changed, or is not from its stated sender.
 	ErrAuthentication = sframe.ErrAuthentication
@@ -49,14 +49,22 @@ func ParseKeyIndex(data []byte) (KeyIndex, error) {
 	return KeyIndex(header.KeyID), err
 }
 
+// Track is a uint8 that names one of a sender's independent sequences of frames, such as its audio or
+// one video layer. Each has its own counters and replay window. Receivers of version 0.1 have one
+// window for all, so send to them on track 0 only.
+type Track = keyring.Track
+
 // Encrypt returns plaintext as a frame that only current members can decrypt. It does no I/O.
-func (c *Call) Encrypt(plaintext []byte) (Frame, error) {
+func (c *Call) Encrypt(plaintext []byte) (Frame, error) { return c.EncryptTrack(0, plaintext) }
+
+// EncryptTrack is Encrypt, which uses track 0, on any track.
+func (c *Call) EncryptTrack(track Track, plaintext []byte) (Frame, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.checkSender(); err != nil {
 		return Frame{}, err
 	}
-	data, err := c.membership.ring.Encrypt(c.readClock(), plaintext)
+	data, err := c.membership.ring.EncryptTrack(c.readClock(), track, plaintext)
 	c.observeSenderKey()
 	if err != nil {
 		return Frame{}, err
@@ -67,14 +75,24 @@ func (c *Call) Encrypt(plaintext []byte) (Frame, error) {
 // ExportSenderKey returns the current key for a media engine that encrypts frames itself, and
 // reserves it 2^32 frame counters from firstCounter. The engine must stop at key.ValidUntil on the
 // Client's Clock. Export again before then, and after each Observer.SenderKeyChanged.
+//
+// A reservation lasts for its generation. So if an export has the Sender and the generation of the
+// previous one, the engine takes the new key and validity, and keeps counting. It may instead restart
+// at the new firstCounter, but never at an earlier one.
 func (c *Call) ExportSenderKey() (key Key, firstCounter uint64, err error) {
+	return c.ExportTrackKey(0)
+}
+
+// ExportTrackKey is ExportSenderKey, which uses track 0, on any track. Engines that encrypt at the same
+// time need a track each.
+func (c *Call) ExportTrackKey(track Track) (key Key, firstCounter uint64, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.checkSender(); err != nil {
 		return Key{}, 0, err
 	}
 	defer c.observeSenderKey()
-	return c.membership.ring.ExportSenderKey(c.readClock())
+	return c.membership.ring.ExportSenderKey(c.readClock(), track)
 }
 
 func (c *Call) checkSender() error {

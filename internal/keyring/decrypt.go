@@ -9,24 +9,21 @@ import (
 	"github.com/rollcall/rollcall/internal/sframe"
 )
 
-const (
-	replayWindowSize = 64
-	// maxIdleCipherCount is how many ciphers stay cached although no frame has used them lately.
-	maxIdleCipherCount = 64
-)
+// maxIdleCipherCount is how many ciphers stay cached although no frame has used them lately.
+const maxIdleCipherCount = 64
 
 // cachedCipher belongs to the newest step of a held key under which a frame authenticated. It has all
 // that the next such frame needs, so that Decrypt reads neither the member nor its keys.
 type cachedCipher struct {
 	senderID event.MembershipID
 	index    Index
-	// checkedUntil is when the sender or one of its keys expires, as of Ring.decryptWithChecks.
+	// checkedUntil is when the sender, one of its keys or a ratchet step expires, as of Ring.decryptWithChecks.
 	checkedUntil clock.Time
 	cipher       sframe.Cipher
-	// window replaces that of the held key while the cipher is cached.
-	window replayWindow
-	usedAt clock.Time
-	owner  keyReference
+	// windows move to receiver.idleWindows when the cipher is dropped.
+	windows trackTable[replayWindow]
+	usedAt  clock.Time
+	owner   keyReference
 	// secret is that of index, and saves the next step one ratchet.
 	secret [32]byte
 }
@@ -45,7 +42,10 @@ func (r *receiver) dropCipher(slot int32) {
 	r.forgetChecks(&dropped.senderID)
 	r.forgetChecks(&moved.senderID)
 	r.keys[moved.owner].cipherSlot = slot
-	r.keys[dropped.owner].cipherSlot, r.keys[dropped.owner].window = 0, dropped.window
+	if r.idleWindows == nil {
+		r.idleWindows = map[keyReference]trackTable[replayWindow]{}
+	}
+	r.keys[dropped.owner].cipherSlot, r.idleWindows[dropped.owner] = 0, dropped.windows
 	*dropped = *moved
 	r.ciphers = slices.Delete(r.ciphers, last, last+1)
 }
@@ -81,7 +81,11 @@ func (r *Ring) decryptWithChecks(now clock.Time, senderID *event.MembershipID, h
 	if reference == 0 && index.GetGeneration() > source.droppedGeneration && !r.isKeyMissing(source) {
 		r.requestKeys(now, source)
 	}
-	if reference == 0 || index < held.index || index-held.index > maxLookAhead {
+	if reference == 0 {
+		return nil, ErrMissingKey
+	}
+	held.dropExpiredSteps(now)
+	if index < held.index || index-held.index > maxLookAhead {
 		return nil, ErrMissingKey
 	}
 	if held.cipherSlot != 0 && r.ciphers[held.cipherSlot].index == index {
@@ -89,73 +93,64 @@ func (r *Ring) decryptWithChecks(now clock.Time, senderID *event.MembershipID, h
 	} else {
 		plaintext, err = r.openWithNewCipher(now, senderID, reference, header, frame)
 	}
-	if err == nil && held.cipherSlot <= math.MaxUint8 {
-		r.checkedSlots[senderID[0]], r.ciphers[held.cipherSlot].checkedUntil = uint8(held.cipherSlot), min(source.expiresAt, source.pruneAt)
+	if err != nil {
+		return nil, err
 	}
-	return plaintext, err
+	if index > held.index && held.advanceAt == Never {
+		held.advanceIndex, held.advanceAt = index, now.Add(reorderRetention)
+	}
+	if cached := &r.ciphers[held.cipherSlot]; cached.index == index && held.cipherSlot <= math.MaxUint8 {
+		r.checkedSlots[senderID[0]], cached.checkedUntil = uint8(held.cipherSlot), min(source.expiresAt, source.pruneAt, held.advanceAt)
+	}
+	return plaintext, nil
+}
+
+// dropExpiredSteps ratchets past the steps whose frames can no longer be in flight.
+func (k *heldKey) dropExpiredSteps(now clock.Time) {
+	if now >= k.advanceAt {
+		k.index, k.secret, k.advanceAt = k.advanceIndex, ratchetSecret(k.secret, int(k.advanceIndex-k.index)), Never
+	}
 }
 
 func (c *cachedCipher) openFrame(now clock.Time, header sframe.Header, frame []byte) ([]byte, error) {
-	if !c.window.isUnseen(header.Counter) {
+	track, sequence := splitCounter(header.Counter)
+	if !c.windows.getEntry(track).isAcceptable(now, sequence) {
 		return nil, ErrReplay
 	}
 	c.usedAt = now
 	plaintext, err := c.cipher.Open(nil, c.senderID[:], frame)
 	if err == nil {
-		c.window.markSeen(header.Counter)
+		c.windows.ensureEntry(track).markSeen(now, sequence)
 	}
 	return plaintext, err
 }
 
-// openWithNewCipher ratchets a held key to the step in header, and keeps the result if frame authenticates.
+// openWithNewCipher ratchets a copy of a held key to the step in header, and keeps the cipher if frame
+// authenticates and no later step has one.
 func (r *receiver) openWithNewCipher(now clock.Time, senderID *event.MembershipID, reference keyReference, header sframe.Header, frame []byte) ([]byte, error) {
 	held, index := &r.keys[reference], Index(header.KeyID)
-	created := cachedCipher{senderID: *senderID, index: index, window: held.window, owner: reference}
+	created := cachedCipher{senderID: *senderID, index: index, windows: r.idleWindows[reference], owner: reference}
 	baseIndex, baseSecret := held.index, held.secret
 	if held.cipherSlot != 0 {
 		cached := &r.ciphers[held.cipherSlot]
-		if created.window = cached.window; cached.index < index {
+		if created.windows = cached.windows; cached.index < index {
 			baseIndex, baseSecret = cached.index, cached.secret
 		}
 	}
-	if !created.window.isUnseen(header.Counter) {
-		return nil, ErrReplay
-	}
-	// The held key stays one step behind the newest frame, for frames that were reordered.
-	keptIndex := max(held.index, index-1)
-	keptSecret := ratchetSecret(baseSecret, int(keptIndex-baseIndex))
-	created.secret = ratchetSecret(keptSecret, int(index-keptIndex))
+	created.secret = ratchetSecret(baseSecret, int(index-baseIndex))
 	created.cipher = suite.NewCipher(uint64(index), created.secret[:])
 	plaintext, err := created.openFrame(now, header, frame)
 	if err != nil {
 		return nil, err
 	}
-	held.index, held.secret = keptIndex, keptSecret
 	switch {
 	case held.cipherSlot == 0:
 		held.cipherSlot, r.ciphers = int32(len(r.ciphers)), append(r.ciphers, created)
+		delete(r.idleWindows, reference)
 	case index > r.ciphers[held.cipherSlot].index:
 		r.ciphers[held.cipherSlot] = created
 	default:
-		r.ciphers[held.cipherSlot].window = created.window
+		r.ciphers[held.cipherSlot].windows = created.windows
 	}
 	return plaintext, nil
-}
-
-// replayWindow remembers which of the last replayWindowSize counters authenticated.
-type replayWindow struct {
-	highest uint64
-	// Bit i of seen stands for the counter highest - i.
-	seen uint64
-}
-
-func (w *replayWindow) isUnseen(counter uint64) bool {
-	return counter > w.highest || (w.highest-counter < replayWindowSize && w.seen>>(w.highest-counter)&1 == 0)
-}
-
-func (w *replayWindow) markSeen(counter uint64) {
-	if counter > w.highest {
-		w.highest, w.seen = counter, w.seen<<(counter-w.highest)
-	}
-	w.seen |= 1 << (w.highest - counter)
 }

@@ -64,7 +64,7 @@ func sealRecords(source *Ring, generations ...uint64) (records []byte) {
 	return records
 }
 
-func TestReceiverKeepsTheNewestGenerationsInAnyOrder(t *testing.T) {
+func TestReceiverKeepsGenerationsByTimeInAnyOrder(t *testing.T) {
 	receiver := newTestRing(2, 2)
 	receiver.ReceiveKeys(clock.Epoch, sealRecords(newTestRing(1, 2), 9, 3, 10, 4, 8, 1, 5, 7, 6, 2, 1), nil)
 	listGenerations := func(now clock.Time) (generations []uint64) {
@@ -73,8 +73,8 @@ func TestReceiverKeepsTheNewestGenerationsInAnyOrder(t *testing.T) {
 		}
 		return generations
 	}
-	if held := listGenerations(clock.Epoch); !slices.Equal(held, []uint64{10, 9, 8, 7, 6, 5, 4, 3}) {
-		t.Errorf("generations are %v, expected 10 down to 3", held)
+	if held := listGenerations(clock.Epoch.Add(limits.KeyValidity + maxFrameDelay)); !slices.Equal(held, []uint64{10, 9, 8, 7, 6, 5, 4, 3, 2, 1}) {
+		t.Errorf("generations are %v, expected 10 down to 1", held)
 	}
 	if held := listGenerations(clock.Epoch.Add(supersededRetention)); !slices.Equal(held, []uint64{10}) {
 		t.Errorf("generations are %v after the retention, expected [10]", held)
@@ -173,10 +173,13 @@ func BenchmarkListenerRosterChange(b *testing.B) {
 
 // newRotation returns the records that a ring receives when every other member rotates.
 func newRotation(ring *Ring, number uint64) (records []byte) {
+	bundle := Bundle{Index: Index(number << stepBitCount)}
+	var nonce keyNonce
+	nonce.setIndex(bundle.Index)
 	for slot := 1; slot < len(ring.members); slot++ {
-		peer := ring.members[slot]
-		peer.sendKey = peer.receiveKey
-		records = append(records, encodeRecord(peer.Handle, ring.sealBundle(&generation{index: Index(number << stepBitCount), lane: 1}, []*member{&peer}, false), 0)...)
+		peer := &ring.members[slot]
+		bundle.Ciphertexts = peer.receiveKey.newCipher().Seal(nil, nonce[:], make([]byte, 32), nil)
+		records = append(records, encodeRecord(peer.Handle, bundle, 0)...)
 	}
 	return records
 }
@@ -186,19 +189,31 @@ func BenchmarkRotation(b *testing.B) {
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)
-	ring := newTestRing(1, benchmarkCallSize)
-	ring.Poll(clock.Epoch)
+	ring, now := newTestRing(1, benchmarkCallSize), clock.Epoch
+	ring.Poll(now)
+	receiveRotation := func(records []byte) {
+		count := 0
+		now = now.Add(rotationPeriod)
+		ring.ReceiveKeys(now, records, func(Key) { count++ })
+		if count != benchmarkCallSize-1 {
+			b.Fatalf("%d records authenticate, expected %d", count, benchmarkCallSize-1)
+		}
+	}
 	for number := range uint64(3) {
-		ring.ReceiveKeys(clock.Epoch, newRotation(ring, number+1), nil)
+		receiveRotation(newRotation(ring, number+1))
 	}
 	runtime.GC()
 	runtime.ReadMemStats(&after)
-	records := newRotation(ring, 4)
 	b.ReportAllocs()
-	for b.Loop() {
+	for number := uint64(4); b.Loop(); number++ {
+		b.StopTimer()
+		records := newRotation(ring, number)
+		b.StartTimer()
 		ring.rotateGeneration(clock.Epoch)
-		ring.distributeKeys(clock.Epoch)
-		ring.ReceiveKeys(clock.Epoch, records, nil)
+		if count := len(ring.distributeKeys(clock.Epoch)[0].Recipients); count != benchmarkCallSize-1 {
+			b.Fatalf("the bundle has %d recipients, expected %d", count, benchmarkCallSize-1)
+		}
+		receiveRotation(records)
 	}
 	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/benchmarkCallSize, "heap-B/member")
 }

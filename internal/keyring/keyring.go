@@ -30,7 +30,7 @@ var (
 	ErrBlockedSender = errors.New("the frame's sender has not proved its pinned identity")
 	// ErrMissingKey means that the key of a frame has not arrived, or is no longer kept.
 	ErrMissingKey = errors.New("the frame's key is not held")
-	// ErrReplay means that a frame was decrypted before, or is older than the replay window.
+	// ErrReplay means that a frame was decrypted before, or was overtaken more than reorderRetention ago.
 	ErrReplay = errors.New("the frame is a duplicate or is older than the replay window")
 )
 

@@ -41,17 +41,24 @@ const (
 
 	// maxSmallCallSize is the largest roster that rotates as soon as a holder leaves.
 	maxSmallCallSize = 128
+	// A small call's generation lives for leaveCost for each pair of a member and a sender, counting at
+	// least minLeaveSenderCount senders. So a device that joins and leaves in a loop causes at most
+	// 2,000 deliveries a second by rotation, unless valid_until forces more.
+	leaveCost           = 500 * time.Microsecond
+	minLeaveSenderCount = 20
+	// minRotationSpacing is the least life of a generation that a removal ends early.
+	minRotationSpacing = 250 * time.Millisecond
 	// maxReportedCallSize is the largest roster that asks for urgent delivery reports on every rotation.
 	maxReportedCallSize = 1024
 
-	// Two prompt rotations are deliveryCost apart for each pair of a member and a sender. Counting at
+	// Two rotations for a moderator are deliveryCost apart for each pair of a member and a sender. Counting at
 	// least minSenderCount senders protects the uplink of a lone broadcaster.
 	deliveryCost        = 4 * time.Microsecond
 	minSenderCount      = 100
 	maxModerationJitter = 2 * time.Second
 
 	// replacementSpacing is the least life of a pending generation. A superseded one is used for at
-	// most limits.KeyValidity, so it has at most 7 successors, and maxHeldKeyCount is 8.
+	// most limits.KeyValidity, so it has at most 7 successors meanwhile. Receivers of version 0.1 hold 8.
 	replacementSpacing = 2 * time.Second
 
 	// rotationStep is the ratchet step that freezes a generation. At most one step a second follows
@@ -91,18 +98,23 @@ func (r *Ring) getSuccessorTime() clock.Time {
 	if newest.frozenUntil != Never {
 		at = min(at, r.getBatchEndTime(newest))
 	}
-	spacing := time.Duration(r.GetMemberCount()) * time.Duration(max(r.senderCount, minSenderCount)) * deliveryCost
+	spacing := r.countPairs(minSenderCount) * deliveryCost
 	// A pending generation with urgent reports is about to become current, and rotates then.
 	if newest.moderatedAt != 0 && (r.pending == nil || !newest.needsUrgentReports) {
-		at = min(at, max(newest.moderatedAt.Add(newest.scaleJitter(min(spacing/2, maxModerationJitter))), newest.createdAt.Add(spacing)))
+		at = min(at, max(newest.moderatedAt.Add(newest.scaleJitter(min(spacing/2, maxModerationJitter))), newest.createdAt.Add(max(spacing, minRotationSpacing))))
 	}
 	if r.pending != nil {
 		return max(at, newest.createdAt.Add(replacementSpacing))
 	}
 	if newest.frozenUntil != Never && r.GetMemberCount() <= maxSmallCallSize {
-		at = min(at, newest.createdAt.Add(spacing))
+		at = min(at, newest.createdAt.Add(max(r.countPairs(minLeaveSenderCount)*leaveCost, minRotationSpacing)))
 	}
 	return at
+}
+
+// countPairs returns the deliveries of one rotation of every sender, as a factor for a duration.
+func (r *Ring) countPairs(leastSenderCount int) time.Duration {
+	return time.Duration(r.GetMemberCount() * max(r.senderCount, leastSenderCount))
 }
 
 // getBatchEndTime returns until when a frozen generation collects further leaves.

@@ -11,12 +11,14 @@ import (
 
 const (
 	// supersededRetention is how long a generation decrypts after a later one has arrived. Its sender
-	// uses it for at most limits.KeyValidity more.
-	supersededRetention = 15 * time.Second
+	// uses it for at most limits.KeyValidity more, and the last frame takes up to 5 s (P5).
+	supersededRetention = 20 * time.Second
 	// departedRetention keeps the keys of a sender that left, for frames in flight and for a member
 	// that returns after a short absence.
 	departedRetention = 10 * time.Second
-	maxHeldKeyCount   = 8
+	// maxHeldKeyCount bounds the memory for a sender that ignores minRotationSpacing. One that obeys it
+	// draws 80 generations in supersededRetention.
+	maxHeldKeyCount = 1024
 
 	// sweepInterval is how often expired keys are erased. They stop decrypting at their expiry.
 	sweepInterval = 3 * time.Second
@@ -30,8 +32,10 @@ type heldKey struct {
 	index     Index
 	secret    [32]byte
 	expiresAt clock.Time
-	window    replayWindow
-	older     keyReference
+	// At advanceAt, which may be Never, the steps below advanceIndex expire.
+	advanceIndex Index
+	advanceAt    clock.Time
+	older        keyReference
 	// cipherSlot indexes receiver.ciphers, and is zero without a cached cipher.
 	cipherSlot int32
 }
@@ -43,7 +47,9 @@ type receiver struct {
 	// ciphers follows the senders that the application decrypts, and not the size of the call. Element
 	// 0 is unused.
 	ciphers []cachedCipher
-	sweptAt clock.Time
+	// idleWindows has the replay windows of the held keys whose ciphers were dropped.
+	idleWindows map[keyReference]trackTable[replayWindow]
+	sweptAt     clock.Time
 	// firstExpiryAt is a time before which no key and no departed member expires.
 	firstExpiryAt clock.Time
 	// checkedSlots has, by the first byte of a sender's ID, the cipher that decryptWithChecks last used, or zero.
@@ -106,7 +112,7 @@ func (r *Ring) installKey(now clock.Time, source *member, index Index, secret *[
 	for *link != 0 && r.keys[*link].index > index {
 		link, expiresAt = &r.keys[*link].older, supersededExpiry
 	}
-	r.keys[installed] = heldKey{index: index, secret: *secret, expiresAt: expiresAt, older: *link}
+	r.keys[installed] = heldKey{index: index, secret: *secret, expiresAt: expiresAt, advanceAt: Never, older: *link}
 	for older := *link; older != 0; older = r.keys[older].older {
 		r.keys[older].expiresAt = min(r.keys[older].expiresAt, supersededExpiry)
 	}
@@ -145,6 +151,7 @@ func (r *Ring) dropKeys(source *member, link *keyReference) {
 		source.droppedGeneration = max(source.droppedGeneration, r.keys[dropped].index.GetGeneration())
 		*link = r.keys[dropped].older
 		r.dropCipher(r.keys[dropped].cipherSlot)
+		delete(r.idleWindows, dropped)
 		r.keys[dropped], r.freeKey = heldKey{older: r.freeKey}, dropped
 	}
 }

@@ -278,11 +278,11 @@ var scenarios = map[string]func(t *testing.T, f call){
 	},
 	"bad-frames": func(t *testing.T, f call) {
 		var frames [][]byte
-		for range replayWindowSize + 2 {
+		for range 3 {
 			frame, _ := f.b.ring.encryptFrame(f.now, []byte("frame"))
 			frames = append(frames, frame)
 		}
-		changed := bytes.Clone(frames[replayWindowSize])
+		changed := bytes.Clone(frames[2])
 		changed[len(changed)-1] ^= 1
 		index, _ := f.b.ring.GetSenderIndex()
 		for _, step := range []struct {
@@ -292,23 +292,51 @@ var scenarios = map[string]func(t *testing.T, f call){
 		}{
 			{f.b, nil, sframe.ErrMalformed},
 			{f.b, changed, sframe.ErrAuthentication},
-			{f.c, frames[replayWindowSize], sframe.ErrAuthentication},
+			{f.c, frames[2], sframe.ErrAuthentication},
 			{f.b, sframe.Header{KeyID: uint64(index + maxLookAhead), Counter: 1 << 40}.Append(nil), sframe.ErrAuthentication},
 			{f.b, sframe.Header{KeyID: uint64(index + maxLookAhead + 1), Counter: 1 << 40}.Append(nil), ErrMissingKey},
-			{f.b, frames[replayWindowSize], nil},
-			{f.b, frames[replayWindowSize], ErrReplay},
+			{f.b, frames[2], nil},
+			{f.b, frames[2], ErrReplay},
 			{f.b, frames[1], nil},
-			{f.b, frames[0], ErrReplay},
+			{f.b, frames[1], ErrReplay},
 			{&device{}, frames[2], ErrUnknownSender},
 		} {
 			requireResult(t, f.a, step.source, f.federation, step.frame, step.expected)
 		}
+		f.advanceTime(reorderRetention)
+		requireResult(t, f.a, f.b, f.federation, frames[0], ErrReplay)
+	},
+	"late-ratchet-steps": func(t *testing.T, f call) {
+		// Each frame has its own track, so no replay window refuses it.
+		var frames [][]byte
+		for track := range Track(5) {
+			frames = append(frames, requireValue(f.b.ring.EncryptTrack(f.now, track+1, nil)))
+			f.joinDevice(2)
+			f.advanceTime(1100 * time.Millisecond)
+		}
+		for _, index := range []int{4, 2, 0} {
+			requireResult(t, f.a, f.b, f.federation, frames[index], nil)
+		}
+		f.advanceTime(2*reorderRetention + time.Second)
+		requireResult(t, f.a, f.b, f.federation, frames[1], ErrMissingKey)
+	},
+	"rejoin-loop": func(t *testing.T, f call) {
+		first, _ := f.b.ring.encryptFrame(f.now, nil)
+		for range 40 {
+			looping := f.joinPassive(2)
+			f.advanceTime(50 * time.Millisecond)
+			f.removeDevice(looping, false)
+			f.advanceTime(50 * time.Millisecond)
+		}
+		requireAtMost(t, "generation count after 4 s", int(f.a.ring.generationCount), 18)
+		requireResult(t, f.a, f.b, f.federation, first, nil)
+		f.requireNoLostFrame()
 	},
 	"key-retention": func(t *testing.T, f call) {
-		// With no other frames, the late ones are inside the replay window.
-		superseded, _ := f.b.ring.encryptFrame(f.now, nil)
-		expired, _ := f.b.ring.encryptFrame(f.now, nil)
-		inFlight, _ := f.c.ring.encryptFrame(f.now, nil)
+		// With no other frames on their track, the late ones are inside the replay window.
+		superseded, _ := f.b.ring.EncryptTrack(f.now, 1, nil)
+		expired, _ := f.b.ring.EncryptTrack(f.now, 1, nil)
+		inFlight, _ := f.c.ring.EncryptTrack(f.now, 1, nil)
 		f.removeDevice(f.c, false)
 		f.advanceTime(departedRetention)
 		requireResult(t, f.a, f.c, f.federation, inFlight, nil)

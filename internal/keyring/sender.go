@@ -26,8 +26,9 @@ type generation struct {
 	// cipher is derived at the first frame of a step.
 	cipher    sframe.Cipher
 	hasCipher bool
-	// counter continues across steps, so that a receiver needs one replay window per generation.
-	counter uint64
+	// sequences has each track's next sequence number. They continue across steps, so that a receiver
+	// needs one replay window for each track of a generation.
+	sequences trackTable[uint64]
 	// stepUsedAt is the first use of the present step, or zero.
 	stepUsedAt clock.Time
 
@@ -88,29 +89,50 @@ func (r *Ring) GetSenderIndex() (index Index, validUntil clock.Time) {
 	return r.current.index, r.current.getValidUntil()
 }
 
-// Encrypt returns a frame under the current key, or ErrMuted.
+// Encrypt is EncryptTrack on track 0.
 func (r *Ring) Encrypt(now clock.Time, plaintext []byte) ([]byte, error) {
-	used, err := r.useCurrent(now)
+	return r.EncryptTrack(now, 0, plaintext)
+}
+
+// EncryptTrack returns a frame under the current key, or ErrMuted.
+func (r *Ring) EncryptTrack(now clock.Time, track Track, plaintext []byte) ([]byte, error) {
+	used, counter, err := r.reserveCounters(now, track, 1)
 	if err != nil {
 		return nil, err
 	}
 	if !used.hasCipher {
 		used.cipher, used.hasCipher = suite.NewCipher(uint64(used.index), used.secret[:]), true
 	}
-	used.counter++
-	return used.cipher.Seal(nil, used.counter-1, r.options.ID[:], plaintext), nil
+	return used.cipher.Seal(nil, counter, r.options.ID[:], plaintext), nil
 }
 
-// ExportSenderKey returns the current key, or ErrMuted. It reserves 2^32 frame counters from
-// firstCounter for the caller.
-func (r *Ring) ExportSenderKey(now clock.Time) (key Key, firstCounter uint64, err error) {
-	used, err := r.useCurrent(now)
+// ExportSenderKey returns the current key, or ErrMuted. It reserves 2^32 frame counters of track from
+// firstCounter for the caller, under every step of the key's generation.
+func (r *Ring) ExportSenderKey(now clock.Time, track Track) (key Key, firstCounter uint64, err error) {
+	used, firstCounter, err := r.reserveCounters(now, track, exportedCounterCount)
 	if err != nil {
 		return Key{}, 0, err
 	}
-	firstCounter = used.counter
-	used.counter += exportedCounterCount
 	return Key{Sender: r.options.ID, Index: used.index, Secret: used.secret, ValidUntil: used.getValidUntil()}, firstCounter, nil
+}
+
+// reserveCounters is the only source of frame counters, so no nonce repeats. A track that has used half
+// of its counters freezes the generation, so that a successor is in place before they run out.
+func (r *Ring) reserveCounters(now clock.Time, track Track, count uint64) (used *generation, firstCounter uint64, err error) {
+	used, err = r.useCurrent(now)
+	if err != nil {
+		return nil, 0, err
+	}
+	sequence := used.sequences.ensureEntry(track)
+	if *sequence+count > sequenceLimit {
+		return nil, 0, ErrMuted
+	}
+	if *sequence >= sequenceLimit/2 {
+		used.frozenUntil = min(used.frozenUntil, now.Add(limits.KeyValidity))
+	}
+	firstCounter = uint64(track)<<sequenceBitCount | *sequence
+	*sequence += count
+	return used, firstCounter, nil
 }
 
 // useCurrent is the only way to a key for frames. It makes the deadline switch itself, so that no

@@ -1,6 +1,8 @@
 /** Bytes in memory that is not shared, which is what WebCrypto accepts. */
 export type Bytes = Uint8Array<ArrayBuffer>;
 
+export const emptyBytes: Bytes = new Uint8Array();
+
 const hexDigits = Array.from({ length: 256 }, (_, value) => value.toString(16).padStart(2, "0"));
 const textEncoder = new TextEncoder();
 

@@ -42,7 +42,7 @@ export interface CallEvents {
   state: CallState;
   /** The changes of one server message, in order. The end of the call produces none. */
   roster: readonly RosterChange[];
-  /** The own key or its validity has changed, so an exported key must be replaced. */
+  /** The own key or its validity has changed, so it must be exported again. Adding a listener emits it too. */
   senderKey: undefined;
   /** A key of this sender has arrived. */
   receiverKey: MembershipId;
@@ -73,7 +73,10 @@ export class Call {
 
   /** Adds a listener for later events, and returns a function that removes it. */
   on<Name extends keyof CallEvents>(name: Name, listener: (value: CallEvents[Name]) => void): () => void {
-    return this.#events.on(name, listener);
+    const removeListener = this.#events.on(name, listener);
+    // The first key is older than most listeners, and nothing else would make them export it.
+    if (name === "senderKey" && this.#publishedKey) this.#events.emit("senderKey", undefined);
+    return removeListener;
   }
 
   getState(): CallState {
@@ -148,10 +151,13 @@ export class Call {
     this.#session.close();
   }
 
-  /** Returns a frame that only current members can decrypt, or rejects with a FrameError. Send it at once. */
-  async encrypt(plaintext: Bytes): Promise<Frame> {
+  /**
+   * Returns a frame that only current members can decrypt, or rejects with a FrameError. Send it at once.
+   * Each `track`, from 0 to 255, has its own counters and replay window.
+   */
+  async encrypt(plaintext: Bytes, track = 0): Promise<Frame> {
     const membership = this.#getSendingMembership();
-    const data = await membership.ring.encrypt(plaintext);
+    const data = await membership.ring.encrypt(plaintext, track);
     if (membership !== this.#getSendingMembership()) throw new FrameError("muted");
     return { sender: membership.id, data };
   }
@@ -167,13 +173,14 @@ export class Call {
     }
   }
 
-  /** Returns the current key for a FrameEncryptor or another SFrame engine. Export again after each "senderKey". */
-  async exportSenderKey(): Promise<ExportedSenderKey> {
+  /**
+   * Returns the current key for a FrameEncryptor or another SFrame engine. Export again after each "senderKey".
+   * Engines that encrypt at the same time need a `track` each.
+   */
+  async exportSenderKey(track = 0): Promise<ExportedSenderKey> {
     const membership = this.#getSendingMembership();
     const now = this.device.clock.getTime();
-    const generation = membership.ring.sender.useGeneration(now);
-    const firstCounter = generation.counter;
-    generation.counter += reservedCounterCount;
+    const { generation, firstCounter } = membership.ring.sender.reserveCounters(now, track, reservedCounterCount);
     return { ...(await exportKey(membership.id, generation.key, generation.validUntil - now)), firstCounter };
   }
 

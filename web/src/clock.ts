@@ -13,15 +13,16 @@ export const second = 1_000_000;
 
 /** Keeps every time positive when an age is subtracted from it. */
 const startTime = 3_600 * second;
-/** Smaller differences between the two system clocks are rounding, until they accumulate. */
-const wallStepThresholdMs = 5;
+/** Browsers round each system clock to as much as 100 ms, so their difference swings by up to twice that. */
+const maxRoundingSwingMs = 250;
 
 /**
  * The clock of a browser or Node.
  *
  * On most systems `performance.now()` stops during a suspend, and `Date.now()` can be set. So every
  * forward step of the wall clock counts as a suspend, and backward steps are ignored. A false suspend
- * makes keys expire early, which is the safe direction.
+ * makes keys expire early, which is the safe direction. Steps are measured from the greatest
+ * difference between the clocks so far, so that a swing from rounding counts once and not each time.
  */
 export class SystemClock implements Clock {
   #wallOffsetMs = Date.now() - performance.now();
@@ -30,7 +31,7 @@ export class SystemClock implements Clock {
   getTime(): number {
     const activeMs = performance.now();
     const stepMs = Date.now() - activeMs - this.#wallOffsetMs;
-    if (Math.abs(stepMs) > wallStepThresholdMs) {
+    if (stepMs > 0 || stepMs < -maxRoundingSwingMs) {
       this.#wallOffsetMs += stepMs;
       this.#suspendedMs += Math.max(stepMs, 0);
     }

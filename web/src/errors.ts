@@ -6,7 +6,7 @@ const frameErrorMessages = {
   "unknown-sender": "the frame's sender is not in the roster",
   "rejected-sender": "the frame's sender has not proved its pinned identity",
   "missing-key": "the frame's key is not held",
-  replay: "the frame is a duplicate, or is older than the replay window",
+  replay: "the frame is a duplicate, or arrives more than 8 s after a later one of its track",
   authentication: "the frame failed authentication",
   malformed: "the frame has no valid SFrame header",
 };

@@ -1,9 +1,10 @@
 // Keys for code that encrypts frames outside the SDK, such as a WebRTC encoded transform in a worker.
 
-import type { Bytes } from "./bytes.js";
+import { type Bytes, concatBytes, emptyBytes } from "./bytes.js";
+import { millisecond } from "./clock.js";
 import { FrameError } from "./errors.js";
 import { encodeMembershipId, type MembershipId } from "./identity.js";
-import { type KeyIndex, MediaKey } from "./keyring/media-key.js";
+import { getGeneration, getTrack, type KeyIndex, MediaKey } from "./keyring/media-key.js";
 import { ReceivedGeneration } from "./keyring/received-keys.js";
 import { decodeHeader, tagSize } from "./sframe.js";
 
@@ -19,7 +20,7 @@ export interface ExportedKey {
 }
 
 export interface ExportedSenderKey extends ExportedKey {
-  /** The first of `reservedCounterCount` frame counters that nothing else uses. */
+  /** The first of `reservedCounterCount` frame counters that nothing else uses in this generation. */
   readonly firstCounter: bigint;
 }
 
@@ -49,33 +50,63 @@ function createValidityCheck({ validUntilMs, validForMs }: ExportedKey): () => b
   return () => Date.now() < validUntilMs && performance.now() - importedAtMs < validForMs;
 }
 
-/** Encrypts under one exported key until its validity ends. Create at most one for each export. */
+/** Encrypts one track until its key's validity ends. Pass each export to at most one FrameEncryptor, once. */
 export class FrameEncryptor {
-  readonly #key: MediaKey;
-  readonly #metadata: Bytes;
-  readonly #isValid: () => boolean;
-  readonly #counterLimit: bigint;
+  #exported: ExportedSenderKey;
+  #current: ReturnType<typeof importSenderKey>;
   #counter: bigint;
+  #counterLimit: bigint;
 
   constructor(key: ExportedSenderKey) {
-    this.#key = new MediaKey(key.index, Promise.resolve(key.secret));
-    this.#metadata = encodeMembershipId(key.sender);
-    this.#isValid = createValidityCheck(key);
+    this.#exported = key;
+    this.#current = importSenderKey(key);
     this.#counter = key.firstCounter;
     this.#counterLimit = key.firstCounter + reservedCounterCount;
   }
 
-  /** Returns an SFrame, or rejects with the FrameError "muted". */
-  async encrypt(plaintext: Bytes): Promise<Bytes> {
+  /** Takes a later export of the same track, and ignores an earlier one. The counter continues within a generation. */
+  updateKey(key: ExportedSenderKey): void {
+    const { sender, index, firstCounter } = this.#exported;
+    if (getTrack(key.firstCounter) !== getTrack(firstCounter)) {
+      throw new RangeError(`the key is for track ${getTrack(key.firstCounter)}, expected ${getTrack(firstCounter)}`);
+    }
+    const generationDifference = key.sender === sender ? getGeneration(key.index) - getGeneration(index) : 1;
+    if (generationDifference < 0 || (generationDifference === 0 && key.firstCounter <= firstCounter)) return;
+    this.#exported = key;
+    this.#current = importSenderKey(key);
+    if (generationDifference > 0 || this.#counterLimit - this.#counter < reservedCounterCount / 2n) {
+      this.#counter = key.firstCounter;
+      this.#counterLimit = key.firstCounter + reservedCounterCount;
+    }
+  }
+
+  /**
+   * Returns an SFrame, or rejects with the FrameError "muted". The frame authenticates `additionalData`, which
+   * it does not contain.
+   */
+  async encrypt(plaintext: Bytes, additionalData: Uint8Array = emptyBytes): Promise<Bytes> {
+    const used = this.#current;
     const counter = this.#counter++;
     if (counter >= this.#counterLimit) throw new FrameError("muted");
-    const frame = await (await this.#key.getCipher()).encrypt(counter, this.#metadata, plaintext);
-    if (!this.#isValid()) throw new FrameError("muted");
+    const frame = await (
+      await used.key.getCipher()
+    ).encrypt(counter, concatBytes(used.sender, additionalData), plaintext);
+    // An update may have shortened the validity.
+    if (used !== this.#current) return this.encrypt(plaintext, additionalData);
+    if (!used.isValid()) throw new FrameError("muted");
     return frame;
   }
 }
 
-/** Decrypts one generation of one sender until its validity ends. It ratchets, and keeps a replay window. */
+function importSenderKey(key: ExportedSenderKey) {
+  return {
+    key: new MediaKey(key.index, Promise.resolve(key.secret)),
+    sender: encodeMembershipId(key.sender),
+    isValid: createValidityCheck(key),
+  };
+}
+
+/** Decrypts one generation of one sender until its validity ends. It ratchets, and keeps a replay window for each track. */
 export class FrameDecryptor {
   readonly #generation: ReceivedGeneration;
   readonly #metadata: Bytes;
@@ -92,8 +123,9 @@ export class FrameDecryptor {
     this.#isValid = createValidityCheck(key);
   }
 
-  async decrypt(data: Bytes): Promise<Bytes> {
+  async decrypt(data: Bytes, additionalData: Uint8Array = emptyBytes): Promise<Bytes> {
     if (!this.#isValid()) throw new FrameError("missing-key");
-    return this.#generation.decrypt(decodeHeader(data), this.#metadata, data);
+    const metadata = concatBytes(this.#metadata, additionalData);
+    return this.#generation.decrypt(performance.now() * millisecond, decodeHeader(data), metadata, data);
   }
 }

@@ -1,6 +1,6 @@
 // SFrame (RFC 9605) with its AES-GCM cipher suites, and the ratchet of its section 5.1.
 
-import { type Bytes, concatBytes, decodeInteger, encodeInteger, encodeText } from "./bytes.js";
+import { type Bytes, concatBytes, decodeInteger, emptyBytes, encodeInteger, encodeText } from "./bytes.js";
 import { FrameError } from "./errors.js";
 
 export interface CipherSuite {
@@ -15,7 +15,6 @@ export const aes256Gcm: CipherSuite = { id: 5, hash: "SHA-512", hashSize: 64, ke
 
 const nonceSize = 12;
 export const tagSize = 16;
-const emptyBytes = new Uint8Array();
 const keyLabel = encodeText("SFrame 1.0 Secret key ");
 const saltLabel = encodeText("SFrame 1.0 Secret salt ");
 const ratchetLabel = encodeText("SFrame 1.0 Ratchet");

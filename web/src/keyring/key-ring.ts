@@ -184,15 +184,14 @@ export class KeyRing {
     return { ...sending, requests, wakeAt: Math.min(sending.wakeAt, wakeAt) };
   }
 
-  async encrypt(plaintext: Bytes): Promise<Bytes> {
-    const generation = this.sender.useGeneration(this.options.getTime());
-    const counter = generation.counter++;
+  async encrypt(plaintext: Bytes, track = 0): Promise<Bytes> {
+    const { generation, firstCounter: counter } = this.sender.reserveCounters(this.options.getTime(), track, 1n);
     const frame = await (await generation.key.getCipher()).encrypt(counter, this.#local.id, plaintext);
     // The page may have been frozen while WebCrypto worked.
     const now = this.options.getTime();
     if (generation === this.sender.current && now < generation.validUntil) return frame;
     if (!this.sender.hasValidKey(now)) throw new FrameError("muted");
-    return this.encrypt(plaintext);
+    return this.encrypt(plaintext, track);
   }
 
   #applyEntries(now: number, { writtenAt, members, confirmations }: RosterUpdate): void {

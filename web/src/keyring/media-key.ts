@@ -11,6 +11,10 @@ const maxLookAhead = 160;
 export const createKeyIndex = (generation: number): KeyIndex => BigInt(generation) << 16n;
 export const getGeneration = (index: KeyIndex): number => Number(index >> 16n);
 export const getStep = (index: KeyIndex): number => Number(index & 0xffffn);
+/** The high byte of a frame counter is its track, and the rest is its sequence number. */
+export const sequenceLimit = 1n << 56n;
+export const trackCount = 256;
+export const getTrack = (counter: bigint): number => Number(counter / sequenceLimit);
 /** Returns "generation.step". */
 export const formatKeyIndex = (index: KeyIndex): string => `${getGeneration(index)}.${getStep(index)}`;
 

@@ -7,7 +7,9 @@ import type { Generation, PeerTable } from "./state.js";
 /** The time that a new key needs to reach every member, even over a link that is failing over. */
 const deliveryAllowance = 5 * second;
 const switchMargin = 250 * millisecond;
-/** A call up to this size rotates after each leave, instead of collecting leaves. */
+/** The least life of a generation that a removal ends early. */
+const minRotationSpacing = 250 * millisecond;
+/** A call up to this size rotates after a leave as soon as its cost allows, instead of near the deadline. */
 export const smallCallSize = 128;
 
 export interface SenderState {
@@ -61,10 +63,12 @@ function getSuccessorTime({ table, pending }: SenderState, newest: Generation): 
   if (isFrozen) time = Math.min(time, getBatchEnd(newest, table));
   if (newest.moderatedAt !== undefined && (newest !== pending || !newest.needsUrgentReports)) {
     const moderationTime = newest.moderatedAt + newest.getJitter(Math.min(spacing / 2, 2 * second));
-    time = Math.min(time, Math.max(moderationTime, newest.createdAt + spacing));
+    time = Math.min(time, Math.max(moderationTime, newest.createdAt + Math.max(spacing, minRotationSpacing)));
   }
   if (newest === pending) return Math.max(time, newest.createdAt + 2 * second);
-  return isFrozen && memberCount <= smallCallSize ? Math.min(time, newest.createdAt + spacing) : time;
+  if (!isFrozen || memberCount > smallCallSize) return time;
+  const leaveSpacing = memberCount * Math.max(table.senderCount, 20) * 500;
+  return Math.min(time, newest.createdAt + Math.max(leaveSpacing, minRotationSpacing));
 }
 
 /** Returns until when a large call collects leaves for one rotation. */

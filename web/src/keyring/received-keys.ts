@@ -2,51 +2,50 @@ import type { Bytes } from "../bytes.js";
 import { second } from "../clock.js";
 import { FrameError } from "../errors.js";
 import type { Header } from "../sframe.js";
-import { getGeneration, type MediaKey } from "./media-key.js";
+import { getGeneration, getTrack, type KeyIndex, type MediaKey } from "./media-key.js";
+import { reorderRetention, ReplayWindow } from "./replay-window.js";
 
-const supersededRetention = 15 * second;
-const maxGenerationCount = 8;
-const replayWindowSize = 64n;
+/** A sender uses a superseded generation for at most 14 s, and its last frame takes up to 5 s. */
+const supersededRetention = 20 * second;
+/** Bounds the memory for a sender that rotates without the least spacing. One that obeys it needs 81. */
+const maxGenerationCount = 1_024;
 
 /** One generation of another member. */
 export class ReceivedGeneration {
   readonly number: number;
   expiresAt = Infinity;
-  #highestCounter = -1n;
-  /** Bit n is set if the counter `highestCounter - n` has authenticated. */
-  #counterBits = 0n;
+  readonly #windowsByTrack = new Map<number, ReplayWindow>();
+  /** At `dueAt`, the steps below `index` expire. */
+  #advance: { readonly index: KeyIndex; readonly dueAt: number } | undefined;
 
   /** `key` is the earliest step that is held. */
   constructor(public key: MediaKey) {
     this.number = getGeneration(key.index);
   }
 
-  async decrypt(header: Header, metadata: Bytes, frame: Bytes): Promise<Bytes> {
+  /** `now` is the frame's arrival. */
+  async decrypt(now: number, header: Header, metadata: Bytes, frame: Bytes): Promise<Bytes> {
+    if (this.#advance && now >= this.#advance.dueAt) {
+      this.key = this.key.findKey(this.#advance.index) ?? this.key;
+      this.#advance = undefined;
+    }
     const key = this.key.findKey(header.keyId);
     if (!key) throw new FrameError("missing-key");
-    this.#checkReplay(header.counter);
+    this.#checkReplay(now, header.counter);
     const plaintext = await (await key.getCipher()).decrypt(header, metadata, frame);
     // A copy of this frame may have authenticated meanwhile.
-    this.#checkReplay(header.counter);
-    this.#recordCounter(header.counter);
-    this.key = this.key.findKey(header.keyId - 1n) ?? this.key;
+    const window = this.#checkReplay(now, header.counter);
+    window.markSeen(now, header.counter);
+    this.#windowsByTrack.set(getTrack(header.counter), window);
+    if (key.index > this.key.index) this.#advance ??= { index: key.index, dueAt: now + reorderRetention };
     return plaintext;
   }
 
-  #checkReplay(counter: bigint): void {
-    const distance = this.#highestCounter - counter;
-    if (distance >= replayWindowSize || (distance >= 0n && (this.#counterBits >> distance) & 1n)) {
-      throw new FrameError("replay");
-    }
-  }
-
-  #recordCounter(counter: bigint): void {
-    const advance = counter - this.#highestCounter;
-    if (advance > 0n) {
-      this.#counterBits = advance < replayWindowSize ? BigInt.asUintN(64, this.#counterBits << advance) : 0n;
-      this.#highestCounter = counter;
-    }
-    this.#counterBits |= 1n << (this.#highestCounter - counter);
+  /** Returns the window of the counter's track, or throws the FrameError "replay". */
+  #checkReplay(now: number, counter: bigint): ReplayWindow {
+    const window = this.#windowsByTrack.get(getTrack(counter)) ?? new ReplayWindow();
+    if (!window.isAcceptable(now, counter)) throw new FrameError("replay");
+    return window;
   }
 }
 

@@ -96,7 +96,7 @@ export class Receiver {
     }
     const now = this.getTime();
     const generation = peer.keys.findGeneration(number);
-    if (generation) return generation.decrypt(header, peer.idBytes, frame);
+    if (generation) return generation.decrypt(now, header, peer.idBytes, frame);
     if (peer.keptUntil === Infinity && number > peer.keys.droppedGeneration) this.requester.handleMissingKey(now, peer);
     throw new FrameError("missing-key");
   }

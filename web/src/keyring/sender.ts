@@ -1,7 +1,7 @@
 import { type Bytes, decodeInteger } from "../bytes.js";
 import { second } from "../clock.js";
 import { FrameError } from "../errors.js";
-import { createKeyIndex, getStep, MediaKey, secretSize } from "./media-key.js";
+import { createKeyIndex, getStep, MediaKey, secretSize, sequenceLimit, trackCount } from "./media-key.js";
 import {
   getRotationTime,
   getSwitchDeadline,
@@ -64,12 +64,23 @@ export class Sender implements SenderState {
     return this.listGenerations().some((generation) => now < generation.validUntil);
   }
 
-  /** Returns the generation to encrypt with now, or throws the FrameError "muted". */
-  useGeneration(now: number): Generation {
+  /**
+   * Returns the generation to encrypt with now and the first of `count` counters, or throws the FrameError
+   * "muted". It is the only source of counters, so no nonce repeats.
+   */
+  reserveCounters(now: number, track: number, count: bigint): { generation: Generation; firstCounter: bigint } {
+    if (!Number.isInteger(track) || track < 0 || track >= trackCount) {
+      throw new RangeError(`track is ${track}, expected an integer from 0 to ${trackCount - 1}`);
+    }
     if (now >= getSwitchDeadline(this)) this.#switchGeneration();
-    if (!this.current || now >= this.current.validUntil) throw new FrameError("muted");
-    this.current.stepUsedAt ??= now;
-    return this.current;
+    const generation = this.current;
+    const sequence = generation?.sequences.get(track) ?? 0n;
+    if (!generation || now >= generation.validUntil || sequence + count > sequenceLimit) throw new FrameError("muted");
+    // A successor is then in place before the counters run out.
+    if (sequence >= sequenceLimit / 2n) generation.freeze(now);
+    generation.stepUsedAt ??= now;
+    generation.sequences.set(track, sequence + count);
+    return { generation, firstCounter: BigInt(track) * sequenceLimit + sequence };
   }
 
   /** Freezes the generations that `peer` holds, as of its last confirmation. */

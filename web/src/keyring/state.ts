@@ -59,7 +59,8 @@ export class Peer {
 
 /** One of the own membership's generations. */
 export class Generation {
-  counter = 0n;
+  /** Each track's next sequence number. They continue across steps. */
+  readonly sequences = new Map<number, bigint>();
   frozenUntil = Infinity;
   stepUsedAt: number | undefined;
   moderatedAt: number | undefined;

@@ -140,3 +140,21 @@ test("a refused join rejects with the server's code", async () => {
   await assert.rejects(joinCall(createClient(0, { token: "invalid" }), roomId), { code: ErrorCode.UNAUTHENTICATED });
   await assert.rejects(joinCall(createClient(0), "no room ID"), { code: ErrorCode.INVALID_ARGUMENT });
 });
+
+test("every frame decrypts when the key is exported on each senderKey and video lags audio", async () => {
+  const roomId = await createRoom();
+  const [sender, receiver] = await Promise.all([joinCall(createClient(0), roomId), joinCall(createClient(1), roomId)]);
+  await waitForResult(sender, receiver);
+  const encryptors: FrameEncryptor[] = [];
+  const removeListener = sender.on(
+    "senderKey",
+    () => void sender.exportSenderKey().then((key) => encryptors.push(new FrameEncryptor(key))),
+  );
+  await waitUntil("the export of the key that precedes the listener", 500, () => encryptors.length > 0);
+  await waitUntil("the export after a keep-alive", 10_000, () => encryptors.length > 1);
+  removeListener();
+  const frames = await Promise.all(encryptors.map((encryptor) => encryptor.encrypt(plaintext)));
+  for (const data of frames.reverse()) {
+    assert.deepEqual(await receiver.decrypt({ sender: sender.getMembershipId() ?? "", data }), plaintext);
+  }
+});

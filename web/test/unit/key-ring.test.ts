@@ -163,3 +163,14 @@ test("no frame uses a key 14 s after the last confirmation of anyone who was sen
   await fc.assert(property, { seed: 1, numRuns: 100 });
   assert.ok(outcomeCounts.frame > 1_000 && outcomeCounts.muted > 100, JSON.stringify(outcomeCounts));
 });
+
+test("each track has its own counters, and a track outside 0 to 255 is refused", async () => {
+  const { ring } = new Fixture();
+  ring.poll();
+  const frames = await Promise.all([0, 255, 0, 255].map((track) => ring.encrypt(plaintext, track)));
+  assert.deepEqual(
+    frames.map((frame) => decodeHeader(frame).counter),
+    [0n, 255n << 56n, 1n, (255n << 56n) + 1n],
+  );
+  for (const track of [-1, 0.5, 256, NaN]) await assert.rejects(ring.encrypt(plaintext, track), RangeError);
+});

@@ -23,6 +23,24 @@ test("the clock counts a suspend, also after the wall clock was set back", (cont
   assert.equal(clock.getTime() - start, 61 * second);
 });
 
+for (const resolutionMs of [1, 1_000 / 60, 100]) {
+  test(`the clock keeps time when both system clocks are rounded to ${resolutionMs.toFixed(1)} ms`, (context) => {
+    const clocks = mockClocks(context);
+    const setClocks = (elapsedMs: number) => {
+      clocks.activeMs = Math.floor(elapsedMs / resolutionMs) * resolutionMs;
+      clocks.wallMs = 1_800_000_000_000 + Math.floor(Math.floor(elapsedMs / resolutionMs + 0.4) * resolutionMs);
+    };
+    setClocks(0);
+    const clock = new SystemClock();
+    const start = clock.getTime();
+    for (let elapsedMs = 0; elapsedMs <= 20_000; elapsedMs += 3.1) {
+      setClocks(elapsedMs);
+      const errorMs = (clock.getTime() - start) / 1_000 - elapsedMs;
+      assert.ok(Math.abs(errorMs) <= 2 * resolutionMs, `the error is ${errorMs} ms after ${elapsedMs} ms`);
+    }
+  });
+}
+
 test("a frame that waited through a suspend confirms nothing recent", (context) => {
   const clocks = mockClocks(context);
   const clock = new SystemClock();
