@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"strings"
 
 	"github.com/rollcall/rollcall/internal/atomicfile"
 	"github.com/rollcall/rollcall/internal/config"
@@ -145,12 +146,13 @@ func (c *directoryAddCommand) Run(console *Console) error {
 
 type directorySetAddressCommand struct {
 	directoryEntryArguments
-	Address string `arg:"" help:"The new host:port."`
+	Address        string   `arg:"" help:"The new host:port."`
+	OtherAddresses []string `arg:"" optional:"" help:"Those of the server's other nodes. Every server of the federation must have a version that supports nodes."`
 }
 
 func (c *directorySetAddressCommand) Run(console *Console) error {
 	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
-		return current.ChangeAddress(authority, c.Name, c.Address)
+		return current.ChangeAddress(authority, c.Name, c.Address, c.OtherAddresses...)
 	})
 }
 
@@ -190,7 +192,7 @@ func (c *directoryShowCommand) Run(console *Console) error {
 		if server.IsRevoked {
 			state = "revoked"
 		}
-		table.AddRow(server.Name, server.Address, directory.FormatPublicKey(server.CurrentKey), len(server.RetiredKeys), state)
+		table.AddRow(server.Name, strings.Join(server.ListAddresses(), " "), directory.FormatPublicKey(server.CurrentKey), len(server.RetiredKeys), state)
 	}
 	return table.Flush()
 }

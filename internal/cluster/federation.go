@@ -64,6 +64,9 @@ type ServerOptions struct {
 	DevicePort, FederationPort int
 	// IsRemote marks a server that another machine prepares and runs. It needs both ports.
 	IsRemote bool
+	// With OtherNodes, the fields above describe the server's first node, whose NodePort is like the other ports.
+	OtherNodes []NodeOptions
+	NodePort   int
 }
 
 // Federation is a set of servers with a common directory and certificate authority.
@@ -127,7 +130,11 @@ func (f *Federation) deriveServers() (err error) {
 			return fmt.Errorf("server %d: %w", index, err)
 		}
 		f.Servers = append(f.Servers, server)
-		entries = append(entries, directory.Server{Name: server.Name, Address: server.FederationAddress, CurrentKey: server.Secrets.GetPublicKey()})
+		entry := directory.Server{Name: server.Name, Address: server.FederationAddress, CurrentKey: server.Secrets.GetPublicKey()}
+		for _, node := range server.Nodes[1:] {
+			entry.OtherAddresses = append(entry.OtherAddresses, node.FederationAddress)
+		}
+		entries = append(entries, entry)
 	}
 	f.Directory, err = directory.Create(f.DirectoryAuthority, entries...)
 	return err
@@ -163,27 +170,27 @@ func (f *Federation) Prepare() error {
 	if err := atomicfile.Replace(f.CAFile, f.CertificateAuthority.CertificatePEM, 0o644); err != nil {
 		return err
 	}
-	return f.forEachLocalServer((*Server).Prepare)
+	return f.forEachLocalNode((*Server).Prepare)
 }
 
 // Start starts every local server, and waits until all of them are ready.
 func (f *Federation) Start(ctx context.Context) error {
-	if err := f.forEachLocalServer((*Server).Start); err != nil {
+	if err := f.forEachLocalNode((*Server).Start); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, server := range f.ListLocalServers() {
+	for _, server := range f.ListLocalNodes() {
 		group.Go(func() error { return server.WaitUntilReady(ctx) })
 	}
 	return group.Wait()
 }
 
 // Stop stops every local server gracefully. It returns an error unless all exit with code 0.
-func (f *Federation) Stop() error { return f.forEachLocalServer((*Server).Stop) }
+func (f *Federation) Stop() error { return f.forEachLocalNode((*Server).Stop) }
 
 // Close kills the servers that still run and releases their ports. It removes no file.
 func (f *Federation) Close() error {
-	errs := []error{f.forEachLocalServer(func(server *Server) error {
+	errs := []error{f.forEachLocalNode(func(server *Server) error {
 		server.Kill()
 		return nil
 	})}
@@ -206,20 +213,20 @@ func (f *Federation) ListLocalServers() []*Server {
 	return local
 }
 
-// forEachLocalServer runs action for all local servers at once, and returns the first error.
-func (f *Federation) forEachLocalServer(action func(*Server) error) error {
+// forEachLocalNode runs action for all local nodes at once, and returns the first error.
+func (f *Federation) forEachLocalNode(action func(*Server) error) error {
 	var group errgroup.Group
-	for _, server := range f.ListLocalServers() {
+	for _, server := range f.ListLocalNodes() {
 		group.Go(func() error { return action(server) })
 	}
 	return group.Wait()
 }
 
 // selectAddresses returns the public and the listening address for port, reserving a port if it is 0.
-func (f *Federation) selectAddresses(options ServerOptions, port int) (public, listening string, err error) {
+func (f *Federation) selectAddresses(options NodeOptions, port int) (public, listening string, err error) {
 	if port == 0 {
 		if options.IsRemote {
-			return "", "", errors.New("a remote server needs DevicePort and FederationPort")
+			return "", "", errors.New("a remote server needs DevicePort and FederationPort, and NodePort if it has several nodes")
 		}
 		reservation, err := ReservePort(options.ListenHost)
 		if err != nil {

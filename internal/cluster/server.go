@@ -22,7 +22,7 @@ import (
 // tokenLifetime outlasts any benchmark and any injected clock offset.
 const tokenLifetime = 365 * 24 * time.Hour
 
-// Server is one server of a Federation.
+// Server is one server of a Federation, or one node of it.
 type Server struct {
 	Index    int
 	Name     string
@@ -32,6 +32,11 @@ type Server struct {
 	DeviceAddress string
 	// FederationAddress is the address in the directory.
 	FederationAddress string
+	// Nodes has every node of the server. The first stands for the server in Federation.Servers.
+	Nodes     []*Server
+	NodeIndex int
+	// NodeAddress is empty if the server has one node.
+	NodeAddress string
 
 	// Config has absolute paths; its DataDirectory holds the database. A change takes effect with
 	// Prepare, or with WriteConfig and a restart.
@@ -47,13 +52,16 @@ type Server struct {
 	federation *Federation
 }
 
-func (f *Federation) newServer(index int, options ServerOptions) (s *Server, err error) {
-	name := cmp.Or(options.Name, fmt.Sprintf("server%d.test", index))
+func (f *Federation) newNode(index int, name string, nodeIndex int, options NodeOptions, hasOtherNodes bool) (s *Server, err error) {
+	processName := name
+	if nodeIndex > 0 {
+		processName = fmt.Sprintf("%s-node%d", name, nodeIndex)
+	}
 	options.Host = cmp.Or(options.Host, "127.0.0.1")
 	options.ListenHost = cmp.Or(options.ListenHost, options.Host)
-	locate := func(fileName string) string { return filepath.Join(f.options.RootDirectory, name, fileName) }
+	locate := func(fileName string) string { return filepath.Join(f.options.RootDirectory, processName, fileName) }
 
-	s = &Server{Index: index, Name: name, IsRemote: options.IsRemote, Config: config.NewDefault(), ConfigFile: locate("rollcall.toml"), federation: f}
+	s = &Server{Index: index, Name: name, NodeIndex: nodeIndex, IsRemote: options.IsRemote, Config: config.NewDefault(), ConfigFile: locate("rollcall.toml"), federation: f}
 	s.Secrets = &config.Secrets{
 		SigningKeys:   []ed25519.PrivateKey{ed25519.NewKeyFromSeed(f.deriveKey("signing key " + name))},
 		StorageSecret: f.deriveKey("storage secret " + name),
@@ -72,24 +80,30 @@ func (f *Federation) newServer(index int, options ServerOptions) (s *Server, err
 	if s.FederationAddress, c.Federation.ListenAddress, err = f.selectAddresses(options, options.FederationPort); err != nil {
 		return nil, err
 	}
+	if hasOtherNodes {
+		if s.NodeAddress, c.Nodes.ListenAddress, err = f.selectAddresses(options, options.NodePort); err != nil {
+			return nil, err
+		}
+		c.Nodes.Address, c.Nodes.AddressOverrides = s.NodeAddress, map[string]string{}
+	}
 	s.URL = "http://" + s.DeviceAddress
 	if !f.options.UsePlainHTTP {
 		s.URL = "https://" + s.DeviceAddress
 		c.Devices.CertificateFile, c.Devices.PrivateKeyFile = locate("certificate.pem"), locate("certificate.key")
 		// A fault proxy on the local machine may stand in front of the listener.
-		if s.Certificate, err = f.IssueCertificate(name, name, options.Host, "localhost", "127.0.0.1"); err != nil {
+		if s.Certificate, err = f.IssueCertificate(processName, name, options.Host, "localhost", "127.0.0.1"); err != nil {
 			return nil, err
 		}
 	}
 
 	s.Process = Process{
-		Name:       name,
+		Name:       processName,
 		Command:    []string{f.options.Executable, "serve", "--config", s.ConfigFile},
 		LogPath:    locate("server.log"),
 		ReadyURL:   s.URL + "/readyz",
 		HTTPClient: f.HTTPClient,
 	}
-	return s, c.Validate()
+	return s, nil
 }
 
 // Prepare writes the server's files and creates its first database. A server that was prepared
@@ -97,6 +111,9 @@ func (f *Federation) newServer(index int, options ServerOptions) (s *Server, err
 func (s *Server) Prepare() error {
 	if _, err := os.Stat(s.ConfigFile); err == nil {
 		return s.WriteConfig()
+	}
+	if s.NodeIndex > 0 { // It copies the database of the first node.
+		return s.WriteFiles()
 	}
 	if err := store.Create(store.Options{Directory: s.Config.DataDirectory}); err != nil {
 		return err

@@ -26,6 +26,7 @@ type Config struct {
 
 	Devices    Devices    `toml:"devices" comment:"The HTTPS listener for devices, the API, health checks, metrics and pages."`
 	Federation Federation `toml:"federation" comment:"Links to other servers. They use the signing keys in key_file and need no certificate."`
+	Nodes      Nodes      `toml:"nodes,omitempty" comment:"Makes this process one node of a server that has several. All nodes need the same key_file."`
 	OIDC       OIDC       `toml:"oidc" comment:"Optional OpenID Connect provider. Tokens from 'rollcall token' work with or without it."`
 	Limits     Limits     `toml:"limits" comment:"No limit delays a keep-alive or ends a running membership."`
 	Log        Log        `toml:"log"`
@@ -52,6 +53,14 @@ type Federation struct {
 	DirectoryFile      string            `toml:"directory_file" comment:"The signed list of the federation's servers."`
 	DirectoryAuthority PublicKey         `toml:"directory_authority" comment:"The public key that signs the directory, in base64."`
 	AddressOverrides   map[string]string `toml:"address_overrides,inline" comment:"Addresses to dial instead of those in the directory: {'b.example' = '10.0.0.2:8448'}."`
+}
+
+// Nodes configures one node of a server that has several. An empty Address means that the server has one node.
+type Nodes struct {
+	Address          string            `toml:"address" comment:"The host:port at which the other nodes reach this one."`
+	Addresses        []string          `toml:"addresses" comment:"The address of every node, this one included."`
+	ListenAddress    string            `toml:"listen_address" comment:"host:port, if it differs from address."`
+	AddressOverrides map[string]string `toml:"address_overrides,inline" comment:"Addresses to dial instead of those of other nodes."`
 }
 
 // OIDC configures the identity provider. An empty Issuer disables it.

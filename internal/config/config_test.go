@@ -162,3 +162,23 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestNodeSettings(t *testing.T) {
+	const addresses = "ROLLCALL_NODES_ADDRESSES="
+	for _, test := range []struct{ address, addresses, expectedError string }{
+		{"a:1", "a:1, b:1,c:1", ""},
+		{"a:1", "a:1,b:1", "expected 3 to 7 addresses"},
+		{"a:1", "a:1,b:1,b:1", "listed twice"},
+		{"d:1", "a:1,b:1,c:1", "must include nodes.address"},
+		{"0.0.0.0:1", "0.0.0.0:1,b:1,c:1", "that other nodes can dial"},
+		{"", "a:1,b:1,c:1", "nodes.address: expected"},
+	} {
+		_, err := parse("f", []byte(minimalFile), []string{"ROLLCALL_NODES_ADDRESS=" + test.address, addresses + test.addresses})
+		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%+v: got %v", test, err)
+		}
+	}
+	if text, err := NewDefault().Encode(); err != nil || strings.Contains(string(text), "[nodes]") {
+		t.Errorf("earlier versions refuse the file of a single node (%v):\n%s", err, text)
+	}
+}

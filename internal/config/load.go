@@ -179,6 +179,8 @@ func (s setting) assign(text string) (err error) {
 		if *target, err = strconv.ParseBool(text); err != nil {
 			return fmt.Errorf("expected true or false, not %q", text)
 		}
+	case *[]string:
+		*target = strings.Fields(strings.ReplaceAll(text, ",", " "))
 	case *map[string]string:
 		*target = map[string]string{}
 		for pair := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {

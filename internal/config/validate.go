@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -61,6 +62,7 @@ func (c Config) findProblems() []problem {
 		add("oidc.audience", checkPresent(c.OIDC.Audience))
 		add("oidc.user_claim", checkPresent(c.OIDC.UserClaim))
 	}
+	problems = append(problems, c.Nodes.findProblems()...)
 	if c.Log.Format != "text" && c.Log.Format != "json" {
 		add("log.format", fmt.Errorf(`expected "text" or "json", not %q`, c.Log.Format))
 	}
@@ -116,8 +118,10 @@ func checkOverrides(overrides map[string]string) error {
 		if err := event.ValidateServerName(name); err != nil {
 			return err
 		}
-		if err := checkAddress(overrides[name]); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
+		for address := range strings.SplitSeq(overrides[name], " ") {
+			if err := checkAddress(address); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
 		}
 	}
 	return nil

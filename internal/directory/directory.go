@@ -24,6 +24,7 @@ const (
 	MaxServerCount     = 2000
 	MaxRetiredKeyCount = 100
 	MaxAddressSize     = 260
+	MaxAddressCount    = 8
 )
 
 var (
@@ -45,12 +46,17 @@ var (
 type Server struct {
 	Name string
 	// Address is the host:port of the federation listener.
-	Address    string
-	CurrentKey ed25519.PublicKey
+	Address string
+	// OtherAddresses are those of the server's other nodes.
+	OtherAddresses []string
+	CurrentKey     ed25519.PublicKey
 	// RetiredKeys are the earlier keys, oldest first. They verify events and nothing else.
 	RetiredKeys []ed25519.PublicKey
 	IsRevoked   bool
 }
+
+// ListAddresses returns Address and OtherAddresses.
+func (s Server) ListAddresses() []string { return append([]string{s.Address}, s.OtherAddresses...) }
 
 // Directory is one verified version of the list.
 type Directory struct {
@@ -162,7 +168,7 @@ func newUnsigned(version uint64, authority ed25519.PublicKey, servers []Server) 
 		if index > 0 && servers[index-1].Name == server.Name {
 			return nil, fmt.Errorf("%w: server %q is listed twice", ErrMalformed, server.Name)
 		}
-		if err := errors.Join(ValidateAddress(server.Address), validateKeys(server, keyOwners)); err != nil {
+		if err := errors.Join(validateAddresses(server.ListAddresses()), validateKeys(server, keyOwners)); err != nil {
 			return nil, fmt.Errorf("%w: server %q: %w", ErrMalformed, server.Name, err)
 		}
 	}
@@ -189,6 +195,16 @@ func validateKeys(server Server, keyOwners map[string]string) error {
 		keyOwners[string(key)], keyIDs[keyID] = server.Name, true
 	}
 	return nil
+}
+
+func validateAddresses(addresses []string) (err error) {
+	if len(addresses) > MaxAddressCount {
+		return fmt.Errorf("it has %d addresses, limit is %d", len(addresses), MaxAddressCount)
+	}
+	for _, address := range addresses {
+		err = errors.Join(err, ValidateAddress(address))
+	}
+	return err
 }
 
 // ValidateAddress accepts host:port in printable ASCII.

@@ -16,9 +16,9 @@ func (d *Directory) AddServer(authority ed25519.PrivateKey, server Server) (*Dir
 	return d.signSuccessor(authority, append(d.ListServers(), server))
 }
 
-// ChangeAddress returns the next version, in which the server name has address.
-func (d *Directory) ChangeAddress(authority ed25519.PrivateKey, name, address string) (*Directory, error) {
-	return d.editServer(authority, name, func(server *Server) { server.Address = address })
+// ChangeAddress returns the next version, in which the server name has address and otherAddresses.
+func (d *Directory) ChangeAddress(authority ed25519.PrivateKey, name, address string, otherAddresses ...string) (*Directory, error) {
+	return d.editServer(authority, name, func(server *Server) { server.Address, server.OtherAddresses = address, otherAddresses })
 }
 
 // RotateKey returns the next version, in which key is current for the server name and its previous

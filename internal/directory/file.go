@@ -23,7 +23,7 @@ const (
 // The fields of fileContent and fileServer.
 var (
 	topLevelFields = []string{"format", "version", "authority", "signature"}
-	serverFields   = []string{"name", "address", "current_key", "retired_keys", "revoked"}
+	serverFields   = []string{"name", "address", "other_addresses", "current_key", "retired_keys", "revoked"}
 )
 
 type fileContent struct {
@@ -35,11 +35,12 @@ type fileContent struct {
 }
 
 type fileServer struct {
-	Name        string   `toml:"name"`
-	Address     string   `toml:"address"`
-	CurrentKey  string   `toml:"current_key"`
-	RetiredKeys []string `toml:"retired_keys,omitempty"`
-	IsRevoked   bool     `toml:"revoked,omitempty"`
+	Name           string   `toml:"name"`
+	Address        string   `toml:"address"`
+	OtherAddresses []string `toml:"other_addresses,omitempty"`
+	CurrentKey     string   `toml:"current_key"`
+	RetiredKeys    []string `toml:"retired_keys,omitempty"`
+	IsRevoked      bool     `toml:"revoked,omitempty"`
 }
 
 // FormatPublicKey returns key in standard base64.
@@ -161,6 +162,9 @@ func checkFileSize(content []byte) error {
 
 func decodeServer(entry fileServer) (Server, error) {
 	server := Server{Name: strings.TrimSpace(entry.Name), Address: strings.TrimSpace(entry.Address), IsRevoked: entry.IsRevoked}
+	for _, address := range entry.OtherAddresses {
+		server.OtherAddresses = append(server.OtherAddresses, strings.TrimSpace(address))
+	}
 	for _, text := range entry.RetiredKeys {
 		key, err := ParsePublicKey(text)
 		if err != nil {
@@ -184,6 +188,9 @@ func (d *Directory) encodeStatement() []byte {
 		for _, key := range server.RetiredKeys {
 			statement = fmt.Appendf(statement, " %s", FormatPublicKey(key))
 		}
+		for _, address := range server.OtherAddresses { // An address has a colon, which no key has.
+			statement = fmt.Appendf(statement, " %s", address)
+		}
 		statement = append(statement, '\n')
 	}
 	return statement
@@ -198,7 +205,7 @@ func (d *Directory) attachSignature(signature []byte) (*Directory, error) {
 		Signature: base64.StdEncoding.EncodeToString(signature),
 	}
 	for _, server := range d.servers {
-		entry := fileServer{Name: server.Name, Address: server.Address, CurrentKey: FormatPublicKey(server.CurrentKey), IsRevoked: server.IsRevoked}
+		entry := fileServer{Name: server.Name, Address: server.Address, OtherAddresses: server.OtherAddresses, CurrentKey: FormatPublicKey(server.CurrentKey), IsRevoked: server.IsRevoked}
 		for _, key := range server.RetiredKeys {
 			entry.RetiredKeys = append(entry.RetiredKeys, FormatPublicKey(key))
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
@@ -18,23 +19,30 @@ var (
 	errHandshakeTimeout = errors.New("timeout: no answer, so the server is paused or traffic is dropped")
 )
 
-// getAddress returns the address at which this server dials the unrevoked server name.
-func (n *Network) getAddress(name string) (string, error) {
+// listAddresses returns the addresses at which this server dials the unrevoked server name.
+func (n *Network) listAddresses(name string) ([]string, error) {
 	server, err := n.options.Directory.Get().GetActiveServer(name)
-	if err != nil {
-		return "", err
-	}
-	if address, ok := n.options.AddressOverrides[name]; ok {
-		return address, nil
-	}
-	return server.Address, nil
-}
-
-func (n *Network) dialSocket(ctx context.Context, name string) (net.Conn, error) {
-	address, err := n.getAddress(name)
 	if err != nil {
 		return nil, err
 	}
+	if addresses, ok := n.options.AddressOverrides[name]; ok {
+		return strings.Split(addresses, " "), nil
+	}
+	return server.ListAddresses(), nil
+}
+
+// dialSocket dials the addresses of a server in turn, one in each call. Dials overlap, so a node that
+// accepts connections and does not answer costs one dialInterval.
+func (n *Network) dialSocket(ctx context.Context, name string) (net.Conn, error) {
+	addresses, err := n.listAddresses(name)
+	if err != nil {
+		return nil, err
+	}
+	n.mutex.Lock()
+	p := n.ensurePeer(name)
+	address := addresses[p.socketCount%len(addresses)]
+	p.socketCount++
+	n.mutex.Unlock()
 	return n.options.Dial(ctx, "tcp", address)
 }
 

@@ -37,6 +37,9 @@ type peer struct {
 	retiredKeySince clock.Time
 	lastError       string
 
+	// socketCount selects the address of the next dial.
+	socketCount int
+
 	direct, relayed dialSchedule
 	search          relaySearch
 	// lastQueryAt is when this peer was last sent a relay query. queriedTargets are those of its own

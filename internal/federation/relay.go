@@ -38,7 +38,7 @@ func (n *Network) admitRelay(sourceName, targetName string) (_ context.Context, 
 	if targetName == sourceName || targetName == n.options.ServerName {
 		return nil, nil, fmt.Errorf("%w: relay_target %q is not a third server", errProtocol, targetName)
 	}
-	if _, err := n.getAddress(targetName); err != nil {
+	if _, err := n.listAddresses(targetName); err != nil {
 		return nil, nil, err
 	}
 	source := n.ensurePeer(sourceName)

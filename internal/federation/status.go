@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
@@ -62,11 +63,12 @@ func (n *Network) Diagnose(ctx context.Context, name string) []*pb.DiagnosisStep
 		name string
 		run  func() (detail string, err error)
 	}{
-		{"directory entry", func() (_ string, err error) {
+		{"directory entry", func() (string, error) {
 			if name == n.options.ServerName {
 				return "", fmt.Errorf("%q is this server", name)
 			}
-			address, err = n.getAddress(name)
+			addresses, err := n.listAddresses(name)
+			address = strings.Join(addresses, " or ")
 			return fmt.Sprintf("listed in directory version %d, dialled at %s", n.options.Directory.Get().GetVersion(), address), err
 		}},
 		{"local signing key", func() (string, error) {

@@ -78,6 +78,9 @@ type server struct {
 
 // Run serves until ctx ends, and then returns nil. It returns an error if the server cannot start.
 func Run(ctx context.Context, options Options) error {
+	if options.Config.Nodes.IsEnabled() {
+		return errors.New("nodes.address is set, but this build runs only servers of one node")
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	s := &server{Options: options, loaded: make(chan struct{})}
 	s.secrets.Store(options.Secrets)

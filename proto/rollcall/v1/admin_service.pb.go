@@ -126,8 +126,10 @@ type GetStatusResponse struct {
 	LoadedRoomCount  uint32          `protobuf:"varint,8,opt,name=loaded_room_count,json=loadedRoomCount,proto3" json:"loaded_room_count,omitempty"`
 	Peers            []*PeerStatus   `protobuf:"bytes,9,rep,name=peers,proto3" json:"peers,omitempty"`
 	Mirrors          []*MirrorStatus `protobuf:"bytes,10,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Empty for a server of one node.
+	Nodes         []*NodeStatus `protobuf:"bytes,20,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -226,6 +228,13 @@ func (x *GetStatusResponse) GetPeers() []*PeerStatus {
 func (x *GetStatusResponse) GetMirrors() []*MirrorStatus {
 	if x != nil {
 		return x.Mirrors
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
 	}
 	return nil
 }
@@ -1221,12 +1230,270 @@ func (x *CreateBackupResponse) GetChunk() []byte {
 	return nil
 }
 
+type NodeStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's nodes.address.
+	Address  string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	IsLeader bool   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// False while a new node copies the store.
+	IsVoter bool `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	// Whether the leader hears the node. Without a leader, whether the answering node does.
+	IsReachable bool `protobuf:"varint,4,opt,name=is_reachable,json=isReachable,proto3" json:"is_reachable,omitempty"`
+	// Committed log entries that the node has not acknowledged.
+	LagEntryCount uint64 `protobuf:"varint,5,opt,name=lag_entry_count,json=lagEntryCount,proto3" json:"lag_entry_count,omitempty"`
+	Version       string `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeStatus) Reset() {
+	*x = NodeStatus{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStatus) ProtoMessage() {}
+
+func (x *NodeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
+func (*NodeStatus) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *NodeStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsVoter() bool {
+	if x != nil {
+		return x.IsVoter
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsReachable() bool {
+	if x != nil {
+		return x.IsReachable
+	}
+	return false
+}
+
+func (x *NodeStatus) GetLagEntryCount() uint64 {
+	if x != nil {
+		return x.LagEntryCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+type ListNodesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNodesRequest) Reset() {
+	*x = ListNodesRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNodesRequest) ProtoMessage() {}
+
+func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
+func (*ListNodesRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{22}
+}
+
+type ListNodesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether the answering node leads. A server's only node does.
+	IsLeader bool `protobuf:"varint,1,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// Empty for a server of one node.
+	Nodes         []*NodeStatus `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNodesResponse) Reset() {
+	*x = ListNodesResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNodesResponse) ProtoMessage() {}
+
+func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
+func (*ListNodesResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListNodesResponse) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
+}
+
+func (x *ListNodesResponse) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type RemoveNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveNodeRequest) Reset() {
+	*x = RemoveNodeRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveNodeRequest) ProtoMessage() {}
+
+func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
+func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RemoveNodeRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type RemoveNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveNodeResponse) Reset() {
+	*x = RemoveNodeResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveNodeResponse) ProtoMessage() {}
+
+func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
+func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{25}
+}
+
 var File_rollcall_v1_admin_service_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1frollcall/v1/admin_service.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\x1a\x1erollcall/v1/room_service.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x8f\x03\n" +
+	"\x10GetStatusRequest\"\xbe\x03\n" +
 	"\x11GetStatusResponse\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x18\n" +
@@ -1240,7 +1507,8 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x11loaded_room_count\x18\b \x01(\rR\x0floadedRoomCount\x12-\n" +
 	"\x05peers\x18\t \x03(\v2\x17.rollcall.v1.PeerStatusR\x05peers\x123\n" +
 	"\amirrors\x18\n" +
-	" \x03(\v2\x19.rollcall.v1.MirrorStatusR\amirrors\"\xa4\x02\n" +
+	" \x03(\v2\x19.rollcall.v1.MirrorStatusR\amirrors\x12-\n" +
+	"\x05nodes\x18\x14 \x03(\v2\x17.rollcall.v1.NodeStatusR\x05nodes\"\xa4\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
@@ -1305,13 +1573,28 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x15\n" +
 	"\x13CreateBackupRequest\",\n" +
 	"\x14CreateBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk*z\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\xc3\x01\n" +
+	"\n" +
+	"NodeStatus\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
+	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x19\n" +
+	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12!\n" +
+	"\fis_reachable\x18\x04 \x01(\bR\visReachable\x12&\n" +
+	"\x0flag_entry_count\x18\x05 \x01(\x04R\rlagEntryCount\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\"\x12\n" +
+	"\x10ListNodesRequest\"_\n" +
+	"\x11ListNodesResponse\x12\x1b\n" +
+	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12-\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x17.rollcall.v1.NodeStatusR\x05nodes\"-\n" +
+	"\x11RemoveNodeRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x14\n" +
+	"\x12RemoveNodeResponse*z\n" +
 	"\bPeerPath\x12\x19\n" +
 	"\x15PEER_PATH_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePEER_PATH_IDLE\x10\x01\x12\x12\n" +
 	"\x0ePEER_PATH_DOWN\x10\x02\x12\x14\n" +
 	"\x10PEER_PATH_DIRECT\x10\x03\x12\x15\n" +
-	"\x11PEER_PATH_RELAYED\x10\x042\xab\x05\n" +
+	"\x11PEER_PATH_RELAYED\x10\x042\xc6\x06\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.rollcall.v1.GetStatusRequest\x1a\x1e.rollcall.v1.GetStatusResponse\x12J\n" +
 	"\tListCalls\x12\x1d.rollcall.v1.ListCallsRequest\x1a\x1e.rollcall.v1.ListCallsResponse\x12U\n" +
@@ -1320,7 +1603,10 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\fGetDirectory\x12 .rollcall.v1.GetDirectoryRequest\x1a!.rollcall.v1.GetDirectoryResponse\x12_\n" +
 	"\x10PublishDirectory\x12$.rollcall.v1.PublishDirectoryRequest\x1a%.rollcall.v1.PublishDirectoryResponse\x12S\n" +
 	"\fDiagnosePeer\x12 .rollcall.v1.DiagnosePeerRequest\x1a!.rollcall.v1.DiagnosePeerResponse\x12U\n" +
-	"\fCreateBackup\x12 .rollcall.v1.CreateBackupRequest\x1a!.rollcall.v1.CreateBackupResponse0\x01B\xac\x01\n" +
+	"\fCreateBackup\x12 .rollcall.v1.CreateBackupRequest\x1a!.rollcall.v1.CreateBackupResponse0\x01\x12J\n" +
+	"\tListNodes\x12\x1d.rollcall.v1.ListNodesRequest\x1a\x1e.rollcall.v1.ListNodesResponse\x12M\n" +
+	"\n" +
+	"RemoveNode\x12\x1e.rollcall.v1.RemoveNodeRequest\x1a\x1f.rollcall.v1.RemoveNodeResponseB\xac\x01\n" +
 	"\x0fcom.rollcall.v1B\x11AdminServiceProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -1336,7 +1622,7 @@ func file_rollcall_v1_admin_service_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_admin_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(PeerPath)(0),                    // 0: rollcall.v1.PeerPath
 	(*GetStatusRequest)(nil),         // 1: rollcall.v1.GetStatusRequest
@@ -1360,41 +1646,52 @@ var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(*DiagnosisStep)(nil),            // 19: rollcall.v1.DiagnosisStep
 	(*CreateBackupRequest)(nil),      // 20: rollcall.v1.CreateBackupRequest
 	(*CreateBackupResponse)(nil),     // 21: rollcall.v1.CreateBackupResponse
-	(*RosterDigest)(nil),             // 22: rollcall.v1.RosterDigest
-	(LeaveReason)(0),                 // 23: rollcall.v1.LeaveReason
-	(*Receipt)(nil),                  // 24: rollcall.v1.Receipt
+	(*NodeStatus)(nil),               // 22: rollcall.v1.NodeStatus
+	(*ListNodesRequest)(nil),         // 23: rollcall.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 24: rollcall.v1.ListNodesResponse
+	(*RemoveNodeRequest)(nil),        // 25: rollcall.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),       // 26: rollcall.v1.RemoveNodeResponse
+	(*RosterDigest)(nil),             // 27: rollcall.v1.RosterDigest
+	(LeaveReason)(0),                 // 28: rollcall.v1.LeaveReason
+	(*Receipt)(nil),                  // 29: rollcall.v1.Receipt
 }
 var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	3,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
 	4,  // 1: rollcall.v1.GetStatusResponse.mirrors:type_name -> rollcall.v1.MirrorStatus
-	0,  // 2: rollcall.v1.PeerStatus.path:type_name -> rollcall.v1.PeerPath
-	7,  // 3: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
-	22, // 4: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
-	10, // 5: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
-	23, // 6: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
-	24, // 7: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
-	19, // 8: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
-	1,  // 9: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
-	5,  // 10: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
-	8,  // 11: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	11, // 12: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	13, // 13: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	15, // 14: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	17, // 15: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	20, // 16: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	2,  // 17: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	6,  // 18: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	9,  // 19: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	12, // 20: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	14, // 21: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	16, // 22: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	18, // 23: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	21, // 24: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	17, // [17:25] is the sub-list for method output_type
-	9,  // [9:17] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	22, // 2: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	0,  // 3: rollcall.v1.PeerStatus.path:type_name -> rollcall.v1.PeerPath
+	7,  // 4: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
+	27, // 5: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
+	10, // 6: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
+	28, // 7: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
+	29, // 8: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
+	19, // 9: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
+	22, // 10: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	1,  // 11: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
+	5,  // 12: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
+	8,  // 13: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
+	11, // 14: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	13, // 15: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	15, // 16: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	17, // 17: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	20, // 18: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	23, // 19: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	25, // 20: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	2,  // 21: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	6,  // 22: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	9,  // 23: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	12, // 24: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	14, // 25: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	16, // 26: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	18, // 27: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	21, // 28: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	24, // 29: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	26, // 30: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	21, // [21:31] is the sub-list for method output_type
+	11, // [11:21] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_admin_service_proto_init() }
@@ -1412,7 +1709,7 @@ func file_rollcall_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_admin_service_proto_rawDesc), len(file_rollcall_v1_admin_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,6 +54,10 @@ const (
 	// AdminServiceCreateBackupProcedure is the fully-qualified name of the AdminService's CreateBackup
 	// RPC.
 	AdminServiceCreateBackupProcedure = "/rollcall.v1.AdminService/CreateBackup"
+	// AdminServiceListNodesProcedure is the fully-qualified name of the AdminService's ListNodes RPC.
+	AdminServiceListNodesProcedure = "/rollcall.v1.AdminService/ListNodes"
+	// AdminServiceRemoveNodeProcedure is the fully-qualified name of the AdminService's RemoveNode RPC.
+	AdminServiceRemoveNodeProcedure = "/rollcall.v1.AdminService/RemoveNode"
 )
 
 // AdminServiceClient is a client for the rollcall.v1.AdminService service.
@@ -73,6 +77,10 @@ type AdminServiceClient interface {
 	DiagnosePeer(context.Context, *v1.DiagnosePeerRequest) (*v1.DiagnosePeerResponse, error)
 	// CreateBackup streams a consistent copy of the store as a tar archive.
 	CreateBackup(context.Context, *v1.CreateBackupRequest) (*connect.ServerStreamForClient[v1.CreateBackupResponse], error)
+	// ListNodes is answered by the node that receives it. The leader answers the other methods.
+	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
+	// RemoveNode removes a stopped node from the server.
+	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the rollcall.v1.AdminService service. By default,
@@ -134,6 +142,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("CreateBackup")),
 			connect.WithClientOptions(opts...),
 		),
+		listNodes: connect.NewClient[v1.ListNodesRequest, v1.ListNodesResponse](
+			httpClient,
+			baseURL+AdminServiceListNodesProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListNodes")),
+			connect.WithClientOptions(opts...),
+		),
+		removeNode: connect.NewClient[v1.RemoveNodeRequest, v1.RemoveNodeResponse](
+			httpClient,
+			baseURL+AdminServiceRemoveNodeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -147,6 +167,8 @@ type adminServiceClient struct {
 	publishDirectory *connect.Client[v1.PublishDirectoryRequest, v1.PublishDirectoryResponse]
 	diagnosePeer     *connect.Client[v1.DiagnosePeerRequest, v1.DiagnosePeerResponse]
 	createBackup     *connect.Client[v1.CreateBackupRequest, v1.CreateBackupResponse]
+	listNodes        *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
+	removeNode       *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 }
 
 // GetStatus calls rollcall.v1.AdminService.GetStatus.
@@ -213,6 +235,24 @@ func (c *adminServiceClient) CreateBackup(ctx context.Context, req *v1.CreateBac
 	return c.createBackup.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// ListNodes calls rollcall.v1.AdminService.ListNodes.
+func (c *adminServiceClient) ListNodes(ctx context.Context, req *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
+	response, err := c.listNodes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RemoveNode calls rollcall.v1.AdminService.RemoveNode.
+func (c *adminServiceClient) RemoveNode(ctx context.Context, req *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error) {
+	response, err := c.removeNode.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminServiceHandler is an implementation of the rollcall.v1.AdminService service.
 type AdminServiceHandler interface {
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
@@ -230,6 +270,10 @@ type AdminServiceHandler interface {
 	DiagnosePeer(context.Context, *v1.DiagnosePeerRequest) (*v1.DiagnosePeerResponse, error)
 	// CreateBackup streams a consistent copy of the store as a tar archive.
 	CreateBackup(context.Context, *v1.CreateBackupRequest, *connect.ServerStream[v1.CreateBackupResponse]) error
+	// ListNodes is answered by the node that receives it. The leader answers the other methods.
+	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
+	// RemoveNode removes a stopped node from the server.
+	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -287,6 +331,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("CreateBackup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceListNodesHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListNodesProcedure,
+		svc.ListNodes,
+		connect.WithSchema(adminServiceMethods.ByName("ListNodes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceRemoveNodeHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceRemoveNodeProcedure,
+		svc.RemoveNode,
+		connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/rollcall.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceGetStatusProcedure:
@@ -305,6 +361,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceDiagnosePeerHandler.ServeHTTP(w, r)
 		case AdminServiceCreateBackupProcedure:
 			adminServiceCreateBackupHandler.ServeHTTP(w, r)
+		case AdminServiceListNodesProcedure:
+			adminServiceListNodesHandler.ServeHTTP(w, r)
+		case AdminServiceRemoveNodeProcedure:
+			adminServiceRemoveNodeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -344,4 +404,12 @@ func (UnimplementedAdminServiceHandler) DiagnosePeer(context.Context, *v1.Diagno
 
 func (UnimplementedAdminServiceHandler) CreateBackup(context.Context, *v1.CreateBackupRequest, *connect.ServerStream[v1.CreateBackupResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.CreateBackup is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.ListNodes is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.RemoveNode is not implemented"))
 }

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/admin_service.proto.
  */
 export const file_rollcall_v1_admin_service: GenFile = /*@__PURE__*/
-  fileDesc("Ch9yb2xsY2FsbC92MS9hZG1pbl9zZXJ2aWNlLnByb3RvEgtyb2xsY2FsbC52MSISChBHZXRTdGF0dXNSZXF1ZXN0IpcCChFHZXRTdGF0dXNSZXNwb25zZRITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEhAKCGlzX3JlYWR5GAMgASgIEhYKDnVucmVhZHlfcmVhc29uGAQgASgJEhkKEWRpcmVjdG9yeV92ZXJzaW9uGAUgASgEEhQKDGRldmljZV9jb3VudBgGIAEoDRISCgpjYWxsX2NvdW50GAcgASgNEhkKEWxvYWRlZF9yb29tX2NvdW50GAggASgNEiYKBXBlZXJzGAkgAygLMhcucm9sbGNhbGwudjEuUGVlclN0YXR1cxIqCgdtaXJyb3JzGAogAygLMhkucm9sbGNhbGwudjEuTWlycm9yU3RhdHVzItABCgpQZWVyU3RhdHVzEhMKC3NlcnZlcl9uYW1lGAEgASgJEiMKBHBhdGgYAiABKA4yFS5yb2xsY2FsbC52MS5QZWVyUGF0aBISCgpyZWxheV9uYW1lGAMgASgJEhUKDXJvdW5kX3RyaXBfbXMYBCABKAESGwoOcmVuZXdhbF9hZ2VfbXMYBSABKAFIAIgBARIZChFzaGFyZWRfcm9vbV9jb3VudBgGIAEoDRISCgpsYXN0X2Vycm9yGAcgASgJQhEKD19yZW5ld2FsX2FnZV9tcyJTCgxNaXJyb3JTdGF0dXMSEwoLc2VydmVyX25hbWUYASABKAkSFAoMaXNfY29ubmVjdGVkGAIgASgIEhgKEGxhZ19yZWNvcmRfY291bnQYAyABKAQiMgoQTGlzdENhbGxzUmVxdWVzdBINCgVsaW1pdBgBIAEoDRIPCgdjb21wYXJlGAIgASgIIjsKEUxpc3RDYWxsc1Jlc3BvbnNlEiYKBWNhbGxzGAEgAygLMhcucm9sbGNhbGwudjEuQ2FsbFN0YXR1cyKaAQoKQ2FsbFN0YXR1cxIPCgdyb29tX2lkGAEgASgJEgwKBG5hbWUYAiABKAkSFAoMbWVtYmVyX2NvdW50GAMgASgNEhoKEmxvY2FsX21lbWJlcl9jb3VudBgEIAEoDRIPCgdzZXJ2ZXJzGAUgAygJEioKB2RpZ2VzdHMYBiADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJEaWdlc3QiJwoTV2F0Y2hSb3N0ZXJzUmVxdWVzdBIQCghyb29tX2lkcxgBIAMoCSJCChRXYXRjaFJvc3RlcnNSZXNwb25zZRIqCgdjaGFuZ2VzGAEgAygLMhkucm9sbGNhbGwudjEuUm9zdGVyQ2hhbmdlImYKDFJvc3RlckNoYW5nZRIPCgdyb29tX2lkGAEgASgJEhUKDW1lbWJlcnNoaXBfaWQYAiABKAwSLgoMbGVhdmVfcmVhc29uGAMgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24iSQoQU2V0QWNjZXNzUmVxdWVzdBIPCgd1c2VyX2lkGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIRCglpc19kZW5pZWQYAyABKAgiOgoRU2V0QWNjZXNzUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiFQoTR2V0RGlyZWN0b3J5UmVxdWVzdCIpChRHZXREaXJlY3RvcnlSZXNwb25zZRIRCglkaXJlY3RvcnkYASABKAwiLAoXUHVibGlzaERpcmVjdG9yeVJlcXVlc3QSEQoJZGlyZWN0b3J5GAEgASgMIisKGFB1Ymxpc2hEaXJlY3RvcnlSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEIioKE0RpYWdub3NlUGVlclJlcXVlc3QSEwoLc2VydmVyX25hbWUYASABKAkiQQoURGlhZ25vc2VQZWVyUmVzcG9uc2USKQoFc3RlcHMYASADKAsyGi5yb2xsY2FsbC52MS5EaWFnbm9zaXNTdGVwIkEKDURpYWdub3Npc1N0ZXASDAoEbmFtZRgBIAEoCRISCgpoYXNfcGFzc2VkGAIgASgIEg4KBmRldGFpbBgDIAEoCSIVChNDcmVhdGVCYWNrdXBSZXF1ZXN0IiUKFENyZWF0ZUJhY2t1cFJlc3BvbnNlEg0KBWNodW5rGAEgASgMKnoKCFBlZXJQYXRoEhkKFVBFRVJfUEFUSF9VTlNQRUNJRklFRBAAEhIKDlBFRVJfUEFUSF9JRExFEAESEgoOUEVFUl9QQVRIX0RPV04QAhIUChBQRUVSX1BBVEhfRElSRUNUEAMSFQoRUEVFUl9QQVRIX1JFTEFZRUQQBDKrBQoMQWRtaW5TZXJ2aWNlEkoKCUdldFN0YXR1cxIdLnJvbGxjYWxsLnYxLkdldFN0YXR1c1JlcXVlc3QaHi5yb2xsY2FsbC52MS5HZXRTdGF0dXNSZXNwb25zZRJKCglMaXN0Q2FsbHMSHS5yb2xsY2FsbC52MS5MaXN0Q2FsbHNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuTGlzdENhbGxzUmVzcG9uc2USVQoMV2F0Y2hSb3N0ZXJzEiAucm9sbGNhbGwudjEuV2F0Y2hSb3N0ZXJzUmVxdWVzdBohLnJvbGxjYWxsLnYxLldhdGNoUm9zdGVyc1Jlc3BvbnNlMAESSgoJU2V0QWNjZXNzEh0ucm9sbGNhbGwudjEuU2V0QWNjZXNzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLlNldEFjY2Vzc1Jlc3BvbnNlElMKDEdldERpcmVjdG9yeRIgLnJvbGxjYWxsLnYxLkdldERpcmVjdG9yeVJlcXVlc3QaIS5yb2xsY2FsbC52MS5HZXREaXJlY3RvcnlSZXNwb25zZRJfChBQdWJsaXNoRGlyZWN0b3J5EiQucm9sbGNhbGwudjEuUHVibGlzaERpcmVjdG9yeVJlcXVlc3QaJS5yb2xsY2FsbC52MS5QdWJsaXNoRGlyZWN0b3J5UmVzcG9uc2USUwoMRGlhZ25vc2VQZWVyEiAucm9sbGNhbGwudjEuRGlhZ25vc2VQZWVyUmVxdWVzdBohLnJvbGxjYWxsLnYxLkRpYWdub3NlUGVlclJlc3BvbnNlElUKDENyZWF0ZUJhY2t1cBIgLnJvbGxjYWxsLnYxLkNyZWF0ZUJhY2t1cFJlcXVlc3QaIS5yb2xsY2FsbC52MS5DcmVhdGVCYWNrdXBSZXNwb25zZTABYgZwcm90bzM", [file_rollcall_v1_common, file_rollcall_v1_event, file_rollcall_v1_room_service]);
+  fileDesc("Ch9yb2xsY2FsbC92MS9hZG1pbl9zZXJ2aWNlLnByb3RvEgtyb2xsY2FsbC52MSISChBHZXRTdGF0dXNSZXF1ZXN0Ir8CChFHZXRTdGF0dXNSZXNwb25zZRITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEhAKCGlzX3JlYWR5GAMgASgIEhYKDnVucmVhZHlfcmVhc29uGAQgASgJEhkKEWRpcmVjdG9yeV92ZXJzaW9uGAUgASgEEhQKDGRldmljZV9jb3VudBgGIAEoDRISCgpjYWxsX2NvdW50GAcgASgNEhkKEWxvYWRlZF9yb29tX2NvdW50GAggASgNEiYKBXBlZXJzGAkgAygLMhcucm9sbGNhbGwudjEuUGVlclN0YXR1cxIqCgdtaXJyb3JzGAogAygLMhkucm9sbGNhbGwudjEuTWlycm9yU3RhdHVzEiYKBW5vZGVzGBQgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cyLQAQoKUGVlclN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIjCgRwYXRoGAIgASgOMhUucm9sbGNhbGwudjEuUGVlclBhdGgSEgoKcmVsYXlfbmFtZRgDIAEoCRIVCg1yb3VuZF90cmlwX21zGAQgASgBEhsKDnJlbmV3YWxfYWdlX21zGAUgASgBSACIAQESGQoRc2hhcmVkX3Jvb21fY291bnQYBiABKA0SEgoKbGFzdF9lcnJvchgHIAEoCUIRCg9fcmVuZXdhbF9hZ2VfbXMiUwoMTWlycm9yU3RhdHVzEhMKC3NlcnZlcl9uYW1lGAEgASgJEhQKDGlzX2Nvbm5lY3RlZBgCIAEoCBIYChBsYWdfcmVjb3JkX2NvdW50GAMgASgEIjIKEExpc3RDYWxsc1JlcXVlc3QSDQoFbGltaXQYASABKA0SDwoHY29tcGFyZRgCIAEoCCI7ChFMaXN0Q2FsbHNSZXNwb25zZRImCgVjYWxscxgBIAMoCzIXLnJvbGxjYWxsLnYxLkNhbGxTdGF0dXMimgEKCkNhbGxTdGF0dXMSDwoHcm9vbV9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEhQKDG1lbWJlcl9jb3VudBgDIAEoDRIaChJsb2NhbF9tZW1iZXJfY291bnQYBCABKA0SDwoHc2VydmVycxgFIAMoCRIqCgdkaWdlc3RzGAYgAygLMhkucm9sbGNhbGwudjEuUm9zdGVyRGlnZXN0IicKE1dhdGNoUm9zdGVyc1JlcXVlc3QSEAoIcm9vbV9pZHMYASADKAkiQgoUV2F0Y2hSb3N0ZXJzUmVzcG9uc2USKgoHY2hhbmdlcxgBIAMoCzIZLnJvbGxjYWxsLnYxLlJvc3RlckNoYW5nZSJmCgxSb3N0ZXJDaGFuZ2USDwoHcm9vbV9pZBgBIAEoCRIVCg1tZW1iZXJzaGlwX2lkGAIgASgMEi4KDGxlYXZlX3JlYXNvbhgDIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uIkkKEFNldEFjY2Vzc1JlcXVlc3QSDwoHdXNlcl9pZBgBIAEoCRIRCglkZXZpY2VfaWQYAiABKAkSEQoJaXNfZGVuaWVkGAMgASgIIjoKEVNldEFjY2Vzc1Jlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IhUKE0dldERpcmVjdG9yeVJlcXVlc3QiKQoUR2V0RGlyZWN0b3J5UmVzcG9uc2USEQoJZGlyZWN0b3J5GAEgASgMIiwKF1B1Ymxpc2hEaXJlY3RvcnlSZXF1ZXN0EhEKCWRpcmVjdG9yeRgBIAEoDCIrChhQdWJsaXNoRGlyZWN0b3J5UmVzcG9uc2USDwoHdmVyc2lvbhgBIAEoBCIqChNEaWFnbm9zZVBlZXJSZXF1ZXN0EhMKC3NlcnZlcl9uYW1lGAEgASgJIkEKFERpYWdub3NlUGVlclJlc3BvbnNlEikKBXN0ZXBzGAEgAygLMhoucm9sbGNhbGwudjEuRGlhZ25vc2lzU3RlcCJBCg1EaWFnbm9zaXNTdGVwEgwKBG5hbWUYASABKAkSEgoKaGFzX3Bhc3NlZBgCIAEoCBIOCgZkZXRhaWwYAyABKAkiFQoTQ3JlYXRlQmFja3VwUmVxdWVzdCIlChRDcmVhdGVCYWNrdXBSZXNwb25zZRINCgVjaHVuaxgBIAEoDCKCAQoKTm9kZVN0YXR1cxIPCgdhZGRyZXNzGAEgASgJEhEKCWlzX2xlYWRlchgCIAEoCBIQCghpc192b3RlchgDIAEoCBIUCgxpc19yZWFjaGFibGUYBCABKAgSFwoPbGFnX2VudHJ5X2NvdW50GAUgASgEEg8KB3ZlcnNpb24YBiABKAkiEgoQTGlzdE5vZGVzUmVxdWVzdCJOChFMaXN0Tm9kZXNSZXNwb25zZRIRCglpc19sZWFkZXIYASABKAgSJgoFbm9kZXMYAiADKAsyFy5yb2xsY2FsbC52MS5Ob2RlU3RhdHVzIiQKEVJlbW92ZU5vZGVSZXF1ZXN0Eg8KB2FkZHJlc3MYASABKAkiFAoSUmVtb3ZlTm9kZVJlc3BvbnNlKnoKCFBlZXJQYXRoEhkKFVBFRVJfUEFUSF9VTlNQRUNJRklFRBAAEhIKDlBFRVJfUEFUSF9JRExFEAESEgoOUEVFUl9QQVRIX0RPV04QAhIUChBQRUVSX1BBVEhfRElSRUNUEAMSFQoRUEVFUl9QQVRIX1JFTEFZRUQQBDLGBgoMQWRtaW5TZXJ2aWNlEkoKCUdldFN0YXR1cxIdLnJvbGxjYWxsLnYxLkdldFN0YXR1c1JlcXVlc3QaHi5yb2xsY2FsbC52MS5HZXRTdGF0dXNSZXNwb25zZRJKCglMaXN0Q2FsbHMSHS5yb2xsY2FsbC52MS5MaXN0Q2FsbHNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuTGlzdENhbGxzUmVzcG9uc2USVQoMV2F0Y2hSb3N0ZXJzEiAucm9sbGNhbGwudjEuV2F0Y2hSb3N0ZXJzUmVxdWVzdBohLnJvbGxjYWxsLnYxLldhdGNoUm9zdGVyc1Jlc3BvbnNlMAESSgoJU2V0QWNjZXNzEh0ucm9sbGNhbGwudjEuU2V0QWNjZXNzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLlNldEFjY2Vzc1Jlc3BvbnNlElMKDEdldERpcmVjdG9yeRIgLnJvbGxjYWxsLnYxLkdldERpcmVjdG9yeVJlcXVlc3QaIS5yb2xsY2FsbC52MS5HZXREaXJlY3RvcnlSZXNwb25zZRJfChBQdWJsaXNoRGlyZWN0b3J5EiQucm9sbGNhbGwudjEuUHVibGlzaERpcmVjdG9yeVJlcXVlc3QaJS5yb2xsY2FsbC52MS5QdWJsaXNoRGlyZWN0b3J5UmVzcG9uc2USUwoMRGlhZ25vc2VQZWVyEiAucm9sbGNhbGwudjEuRGlhZ25vc2VQZWVyUmVxdWVzdBohLnJvbGxjYWxsLnYxLkRpYWdub3NlUGVlclJlc3BvbnNlElUKDENyZWF0ZUJhY2t1cBIgLnJvbGxjYWxsLnYxLkNyZWF0ZUJhY2t1cFJlcXVlc3QaIS5yb2xsY2FsbC52MS5DcmVhdGVCYWNrdXBSZXNwb25zZTABEkoKCUxpc3ROb2RlcxIdLnJvbGxjYWxsLnYxLkxpc3ROb2Rlc1JlcXVlc3QaHi5yb2xsY2FsbC52MS5MaXN0Tm9kZXNSZXNwb25zZRJNCgpSZW1vdmVOb2RlEh4ucm9sbGNhbGwudjEuUmVtb3ZlTm9kZVJlcXVlc3QaHy5yb2xsY2FsbC52MS5SZW1vdmVOb2RlUmVzcG9uc2ViBnByb3RvMw", [file_rollcall_v1_common, file_rollcall_v1_event, file_rollcall_v1_room_service]);
 
 /**
  * @generated from message rollcall.v1.GetStatusRequest
@@ -86,6 +86,13 @@ export type GetStatusResponse = Message<"rollcall.v1.GetStatusResponse"> & {
    * @generated from field: repeated rollcall.v1.MirrorStatus mirrors = 10;
    */
   mirrors: MirrorStatus[];
+
+  /**
+   * Empty for a server of one node.
+   *
+   * @generated from field: repeated rollcall.v1.NodeStatus nodes = 20;
+   */
+  nodes: NodeStatus[];
 };
 
 /**
@@ -533,6 +540,125 @@ export const CreateBackupResponseSchema: GenMessage<CreateBackupResponse> = /*@_
   messageDesc(file_rollcall_v1_admin_service, 20);
 
 /**
+ * @generated from message rollcall.v1.NodeStatus
+ */
+export type NodeStatus = Message<"rollcall.v1.NodeStatus"> & {
+  /**
+   * The node's nodes.address.
+   *
+   * @generated from field: string address = 1;
+   */
+  address: string;
+
+  /**
+   * @generated from field: bool is_leader = 2;
+   */
+  isLeader: boolean;
+
+  /**
+   * False while a new node copies the store.
+   *
+   * @generated from field: bool is_voter = 3;
+   */
+  isVoter: boolean;
+
+  /**
+   * Whether the leader hears the node. Without a leader, whether the answering node does.
+   *
+   * @generated from field: bool is_reachable = 4;
+   */
+  isReachable: boolean;
+
+  /**
+   * Committed log entries that the node has not acknowledged.
+   *
+   * @generated from field: uint64 lag_entry_count = 5;
+   */
+  lagEntryCount: bigint;
+
+  /**
+   * @generated from field: string version = 6;
+   */
+  version: string;
+};
+
+/**
+ * Describes the message rollcall.v1.NodeStatus.
+ * Use `create(NodeStatusSchema)` to create a new message.
+ */
+export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 21);
+
+/**
+ * @generated from message rollcall.v1.ListNodesRequest
+ */
+export type ListNodesRequest = Message<"rollcall.v1.ListNodesRequest"> & {
+};
+
+/**
+ * Describes the message rollcall.v1.ListNodesRequest.
+ * Use `create(ListNodesRequestSchema)` to create a new message.
+ */
+export const ListNodesRequestSchema: GenMessage<ListNodesRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 22);
+
+/**
+ * @generated from message rollcall.v1.ListNodesResponse
+ */
+export type ListNodesResponse = Message<"rollcall.v1.ListNodesResponse"> & {
+  /**
+   * Whether the answering node leads. A server's only node does.
+   *
+   * @generated from field: bool is_leader = 1;
+   */
+  isLeader: boolean;
+
+  /**
+   * Empty for a server of one node.
+   *
+   * @generated from field: repeated rollcall.v1.NodeStatus nodes = 2;
+   */
+  nodes: NodeStatus[];
+};
+
+/**
+ * Describes the message rollcall.v1.ListNodesResponse.
+ * Use `create(ListNodesResponseSchema)` to create a new message.
+ */
+export const ListNodesResponseSchema: GenMessage<ListNodesResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 23);
+
+/**
+ * @generated from message rollcall.v1.RemoveNodeRequest
+ */
+export type RemoveNodeRequest = Message<"rollcall.v1.RemoveNodeRequest"> & {
+  /**
+   * @generated from field: string address = 1;
+   */
+  address: string;
+};
+
+/**
+ * Describes the message rollcall.v1.RemoveNodeRequest.
+ * Use `create(RemoveNodeRequestSchema)` to create a new message.
+ */
+export const RemoveNodeRequestSchema: GenMessage<RemoveNodeRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 24);
+
+/**
+ * @generated from message rollcall.v1.RemoveNodeResponse
+ */
+export type RemoveNodeResponse = Message<"rollcall.v1.RemoveNodeResponse"> & {
+};
+
+/**
+ * Describes the message rollcall.v1.RemoveNodeResponse.
+ * Use `create(RemoveNodeResponseSchema)` to create a new message.
+ */
+export const RemoveNodeResponseSchema: GenMessage<RemoveNodeResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 25);
+
+/**
  * @generated from enum rollcall.v1.PeerPath
  */
 export enum PeerPath {
@@ -652,6 +778,26 @@ export const AdminService: GenService<{
     methodKind: "server_streaming";
     input: typeof CreateBackupRequestSchema;
     output: typeof CreateBackupResponseSchema;
+  },
+  /**
+   * ListNodes is answered by the node that receives it. The leader answers the other methods.
+   *
+   * @generated from rpc rollcall.v1.AdminService.ListNodes
+   */
+  listNodes: {
+    methodKind: "unary";
+    input: typeof ListNodesRequestSchema;
+    output: typeof ListNodesResponseSchema;
+  },
+  /**
+   * RemoveNode removes a stopped node from the server.
+   *
+   * @generated from rpc rollcall.v1.AdminService.RemoveNode
+   */
+  removeNode: {
+    methodKind: "unary";
+    input: typeof RemoveNodeRequestSchema;
+    output: typeof RemoveNodeResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_rollcall_v1_admin_service, 0);

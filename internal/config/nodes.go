@@ -1,0 +1,53 @@
+package config
+
+import (
+	"fmt"
+	"net"
+	"slices"
+)
+
+// maxNodeCount is five voters and two that are about to replace others.
+const maxNodeCount = 7
+
+// IsEnabled reports whether the server has several nodes.
+func (n Nodes) IsEnabled() bool { return n.Address != "" }
+
+func (n Nodes) findProblems() []problem {
+	if !n.IsEnabled() && len(n.Addresses) == 0 && n.ListenAddress == "" {
+		return nil
+	}
+	problems := []problem{{"nodes.address", checkNodeAddress(n.Address)}, {"nodes.addresses", n.checkAddresses()}}
+	if n.ListenAddress != "" {
+		problems = append(problems, problem{"nodes.listen_address", checkAddress(n.ListenAddress)})
+	}
+	for _, override := range n.AddressOverrides {
+		problems = append(problems, problem{"nodes.address_overrides", checkNodeAddress(override)})
+	}
+	return problems
+}
+
+func (n Nodes) checkAddresses() error {
+	if count := len(n.Addresses); count < 3 || count > maxNodeCount {
+		return fmt.Errorf("expected 3 to %d addresses, not %d; with fewer, the loss of one node leaves no majority", maxNodeCount, count)
+	}
+	for index, address := range n.Addresses {
+		if err := checkNodeAddress(address); err != nil {
+			return err
+		}
+		if slices.Contains(n.Addresses[:index], address) {
+			return fmt.Errorf("%q is listed twice", address)
+		}
+	}
+	if !slices.Contains(n.Addresses, n.Address) {
+		return fmt.Errorf("it must include nodes.address, %q", n.Address)
+	}
+	return nil
+}
+
+func checkNodeAddress(address string) error {
+	host, port, _ := net.SplitHostPort(address)
+	if checkAddress(address) != nil || host == "" || port == "0" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("expected a host:port that other nodes can dial, not %q", address)
+	}
+	return nil
+}
