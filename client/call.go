@@ -32,6 +32,8 @@ type Call struct {
 	roomID    string
 	observer  Observer
 	connector connector
+	// startedAt is when the application asked to join.
+	startedAt clock.Time
 
 	// mutex guards the fields below. It is held during cryptography, and never during I/O.
 	mutex sync.Mutex
@@ -74,18 +76,30 @@ type operation struct {
 }
 
 // Join joins the call of a room, and the room itself if the user may. It returns once the join is
-// acknowledged, and retries until then or until ctx ends. After an error nothing is left running,
-// and a join that the server did record expires with its lease.
+// acknowledged, and retries until then or until ctx ends. If ctx ends first, Join returns at once,
+// and the call hangs up in the background.
 func (c *Client) Join(ctx context.Context, roomID string, options JoinOptions) (*Call, error) {
 	call, err := c.StartJoin(roomID, options)
 	if err != nil {
 		return nil, err
 	}
 	if _, err := call.WaitJoined(ctx); err != nil {
-		call.Close()
+		call.abandon()
 		return nil, err
 	}
 	return call, nil
+}
+
+// abandon hangs up in the background, for as long as a lease could run, and then closes the call.
+func (c *Call) abandon() {
+	c.mutex.Lock()
+	c.startLeave()
+	c.mutex.Unlock()
+	stopTimer := clock.AfterFunc(c.clock, limits.LeaseDelay, c.Close)
+	context.AfterFunc(c.connector.ctx, func() {
+		stopTimer()
+		c.Close()
+	})
 }
 
 // StartJoin is Join without the wait. The call keeps trying until it is refused, left or closed.
@@ -94,7 +108,7 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	if err := cmp.Or(event.ValidateRoomID(roomID), err); err != nil {
 		return nil, err
 	}
-	call := &Call{client: c, clock: c.options.Clock, roomID: roomID, entry: entry}
+	call := &Call{client: c, clock: c.options.Clock, roomID: roomID, entry: entry, startedAt: c.options.Clock.Now()}
 	if options.Observer != nil {
 		call.observer = *options.Observer
 	}
@@ -157,22 +171,27 @@ func (c *Call) Leave(ctx context.Context) (Receipt, error) {
 	defer c.connector.goroutines.Wait()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.leave == nil {
-		c.leave, c.request = &operation{}, request{id: c.request.id}
-		if c.endErr == nil && (c.membership == nil || !c.membership.isRequested) {
-			c.leave.isDone = true
-			c.endCall(ErrLeft)
-		}
-		now := c.readClock()
-		c.connector.cancelRetryHint(now)
-		c.advance(now)
-	}
+	c.startLeave()
 	err := c.waitUntil(ctx, func() bool { return c.leave.isDone })
 	c.endCall(ErrLeft)
 	if err = cmp.Or(err, c.leave.err); err != nil {
 		return Receipt{}, fmt.Errorf("leave: %w", err)
 	}
 	return c.leave.receipt, nil
+}
+
+func (c *Call) startLeave() {
+	if c.leave != nil {
+		return
+	}
+	c.leave, c.request = &operation{}, request{id: c.request.id}
+	if c.endErr == nil && (c.membership == nil || !c.membership.isRequested) {
+		c.leave.isDone = true
+		c.endCall(ErrLeft)
+	}
+	now := c.readClock()
+	c.connector.cancelRetryHint(now)
+	c.advance(now)
 }
 
 // Close drops the connection and the keys without hanging up, and waits for the call's goroutines.

@@ -26,7 +26,9 @@ type membership struct {
 	id        MembershipID
 	publicKey []byte
 	signature []byte
-	profiles  profileTable
+	// previousPublicKey is set if the membership is an automatic rejoin.
+	previousPublicKey []byte
+	profiles          profileTable
 	// identities has the checked identity key of each member that was asked for; nil for a bad
 	// signature. unresolved are the members still to be asked for, at identityRequestAt.
 	identities        map[MembershipID]ed25519.PublicKey
@@ -39,8 +41,8 @@ type membership struct {
 	confirmedAt clock.Time
 
 	// isRequested is true once a Join was queued, so the server may know the membership.
-	isRejoin, isRequested, hasSnapshot bool
-	receipt                            *Receipt
+	isRequested, hasSnapshot bool
+	receipt                  *Receipt
 	// observedIndex is the last one passed to Observer.SenderKeyChanged.
 	observedIndex KeyIndex
 	ring          keyring.Ring
@@ -103,7 +105,7 @@ func (c *Call) handleDialError(err error) {
 }
 
 func (c *Call) hasJoined() bool {
-	return c.membership != nil && (c.membership.hasSnapshot || c.membership.isRejoin)
+	return c.membership != nil && (c.membership.hasSnapshot || c.membership.previousPublicKey != nil)
 }
 
 func (c *Call) handleTimer() {
@@ -273,11 +275,12 @@ func (c *Call) applyMembershipEnded(ended *pb.MembershipEnded) {
 	c.lastReason = ended.Reason
 	c.resetWatchers()
 	if ended.Reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
-		c.endCall(&RemovedError{Reason: ended.Reason})
+		c.endCall(&RemovedError{Reason: ended.Reason, Denial: decodeDenial(ended.Denial)})
 		return
 	}
+	previousPublicKey := c.membership.publicKey
 	c.startMembership(c.client.GetUserID())
-	c.membership.isRejoin, c.request = true, request{id: c.request.id}
+	c.membership.previousPublicKey, c.request = previousPublicKey, request{id: c.request.id}
 }
 
 // advance ends the handling of every input. It sends what the new state calls for, sets the timer
@@ -322,8 +325,9 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 		own.isRequested, c.isSynchronized = true, false
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{
 			RoomId: c.roomID, PublicKey: own.publicKey, IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
-			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, IsRejoin: own.isRejoin,
-			DepartedPrefixes: own.departedPrefixes, UnconfirmedMs: uint32(min(max(now.Sub(own.confirmedAt).Milliseconds(), 0), math.MaxUint32)),
+			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot,
+			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey, AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1),
+			DepartedPrefixes: own.departedPrefixes, UnconfirmedMs: encodeAge(now.Sub(own.confirmedAt)),
 		}}
 	case c.update != nil:
 		c.request.kind, message.Body = requestUpdate, &pb.ClientMessage_Update{Update: c.update.entry}
@@ -334,4 +338,8 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 	message.RequestId = c.request.id
 	c.connection.enqueue(message)
 	return never
+}
+
+func encodeAge(age time.Duration) uint32 {
+	return uint32(min(max(age.Milliseconds(), 0), math.MaxUint32))
 }

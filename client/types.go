@@ -105,15 +105,33 @@ var (
 // RemovedError is the cause of a call that the server ended.
 type RemovedError struct {
 	Reason pb.LeaveReason
+	Denial Denial
 }
 
-func (e *RemovedError) Error() string { return fmt.Sprintf("removed from the call: %v", e.Reason) }
+func (e *RemovedError) Error() string {
+	if e.Denial.ModeratorID == "" {
+		return fmt.Sprintf("removed from the call: %v", e.Reason)
+	}
+	return fmt.Sprintf("removed from the call: %v (%v by %q, reason %q)", e.Reason, e.Denial.Cause, e.Denial.ModeratorID, e.Denial.Reason)
+}
+
+// Denial says why a device was removed or may not join. It is zero if the server gave no details.
+type Denial struct {
+	Cause pb.DenialCause
+	// ModeratorID sent the ban or the kick, with the text Reason, which may be empty.
+	ModeratorID, Reason string
+}
+
+func decodeDenial(encoded *pb.Denial) Denial {
+	return Denial{Cause: encoded.GetCause(), ModeratorID: encoded.GetModeratorId(), Reason: encoded.GetReason()}
+}
 
 // ServerError is a refusal by the home server. The SDK retries the retryable codes by itself.
 type ServerError struct {
 	Code       pb.ErrorCode
 	Message    string
 	RetryAfter time.Duration
+	Denial     Denial
 }
 
 func (e *ServerError) Error() string { return fmt.Sprintf("%s (%v)", e.Message, e.Code) }
@@ -124,5 +142,8 @@ func (e *ServerError) isRetryable() bool {
 }
 
 func decodeError(encoded *pb.Error) *ServerError {
-	return &ServerError{Code: encoded.GetCode(), Message: encoded.GetMessage(), RetryAfter: time.Duration(encoded.GetRetryAfterMs()) * time.Millisecond}
+	return &ServerError{
+		Code: encoded.GetCode(), Message: encoded.GetMessage(),
+		RetryAfter: time.Duration(encoded.GetRetryAfterMs()) * time.Millisecond, Denial: decodeDenial(encoded.GetDenial()),
+	}
 }

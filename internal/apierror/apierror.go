@@ -17,6 +17,8 @@ type Error struct {
 	Message string
 	// RetryAfter is the least time to wait before a retry, for a retryable Code.
 	RetryAfter time.Duration
+	// Denial is nil, or has the details of FORBIDDEN.
+	Denial *pb.Denial
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -31,11 +33,17 @@ func NewRetryable(code pb.ErrorCode, retryAfter time.Duration, format string, ar
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...), RetryAfter: retryAfter}
 }
 
+// WithDenial returns a copy of e that has denial.
+func (e Error) WithDenial(denial *pb.Denial) *Error {
+	e.Denial = denial
+	return &e
+}
+
 // Encode returns the wire form of err. An error that wraps no Error is INTERNAL.
 func Encode(err error) *pb.Error {
 	encoded := &pb.Error{Code: pb.ErrorCode_ERROR_CODE_INTERNAL, Message: strings.ToValidUTF8(err.Error(), "\uFFFD")}
 	if known, ok := errors.AsType[*Error](err); ok {
-		encoded.Code, encoded.RetryAfterMs = known.Code, uint32(known.RetryAfter.Milliseconds())
+		encoded.Code, encoded.RetryAfterMs, encoded.Denial = known.Code, uint32(known.RetryAfter.Milliseconds()), known.Denial
 	}
 	return encoded
 }

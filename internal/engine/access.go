@@ -26,9 +26,9 @@ func (e *Engine) loadAccessRules() error {
 func (e *Engine) checkAccess(userID, deviceID string) error {
 	switch {
 	case e.accessRules[accessKey{userID: userID}].GetIsDenied():
-		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is suspended", userID)
+		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is suspended", userID).WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_SUSPENDED})
 	case e.accessRules[accessKey{userID, deviceID}].GetIsDenied():
-		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "device %s of user %s is revoked", deviceID, userID)
+		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "device %s of user %s is revoked", deviceID, userID).WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_DEVICE_REVOKED})
 	}
 	return nil
 }

@@ -107,7 +107,7 @@ func (e *Engine) askServer(r *room, p *peer) {
 }
 
 func (r *room) authorizeJoin(userID string) error {
-	return r.control.Authorize(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+	return r.explainRefusedJoin(userID, r.control.Authorize(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
 }
 
 // admitGuest lets a server read the room if the user that it names may join.
@@ -190,7 +190,7 @@ func (e *Engine) observeEntryRefusal(sender *origin, refusal *pb.Error, refusedU
 		return
 	}
 	// The entry may have moved on to another user since the summary that this answers.
-	err := apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "server %s refused the entry: %.500s", sender.peer.Name, refusal.Message)
+	err := apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "server %s refused the entry: %.500s", sender.peer.Name, refusal.Message).WithDenial(refusal.Denial)
 	if e.failWaiters(r, err, func(waiter entryWaiter) bool { return waiter.userID == refusedUserID }) {
 		r.entry.userID = r.entry.waiters[0].userID
 		e.askServer(r, sender.peer)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -20,7 +21,10 @@ type joinRequest struct {
 	message   *pb.Join
 	// boundAt is when the request began to wait for its snapshot.
 	boundAt clock.Time
-	id      event.MembershipID
+	// previousID is the membership that a rejoin continues.
+	id, previousID event.MembershipID
+	// decidedAt is a lower bound of when the user asked to join, or unknownDecisionTime.
+	decidedAt clock.Time
 	// confirmedAt is a lower bound of when the device got its last confirmation.
 	confirmedAt clock.Time
 }
@@ -49,7 +53,13 @@ func (s *session) handleJoin(requestID uint32, message *pb.Join, writtenAt clock
 		return err
 	}
 	request.id = event.ComputeMembershipID(message.RoomId, s.userID, s.deviceID, message.PublicKey)
+	if size := len(message.PreviousPublicKey); size == event.PublicKeySize {
+		request.previousID = event.ComputeMembershipID(message.RoomId, s.userID, s.deviceID, message.PreviousPublicKey)
+	} else if size > 0 {
+		return newInvalidArgumentError(fmt.Errorf("previous_public_key has %d bytes, expected %d", size, event.PublicKeySize))
+	}
 	e := s.engine
+	request.decidedAt = computeDecisionTime(message, writtenAt)
 	request.confirmedAt = writtenAt.Add(-time.Duration(message.UnconfirmedMs) * time.Millisecond)
 	return e.updateForDevice(func() error {
 		if s.membership != nil && s.membership.room.id != message.RoomId {
@@ -108,15 +118,12 @@ func (e *Engine) startJoin(request *joinRequest) {
 
 // reportEnded answers a join whose membership is over, and reports whether it is. The room may be nil.
 func (e *Engine) reportEnded(r *room, request *joinRequest) bool {
-	// A resume of an unknown membership means that its join was lost with a disk.
-	reason := pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
-	if tombstone := e.findLeave(r, request.id); tombstone != nil {
-		reason = tombstone.Reason
-	} else if !request.message.IsResume {
+	reason := e.findEndReason(r, request)
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 		return false
 	}
 	e.cancelJoin(request.session)
-	request.session.sendMembershipEnded(request.message.PublicKey, reason)
+	e.reportMembershipEnded(request.session, r, request.message.PublicKey, reason)
 	return true
 }
 
@@ -146,7 +153,7 @@ func (e *Engine) createMembership(r *room, request *joinRequest) error {
 	}
 	// An automatic rejoin must not undo a kick, but it repeats a join of the room that a disk lost.
 	if request.message.IsRejoin && r.control.GetMembership(s.userID) == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
-		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", s.userID, r.id)
+		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", s.userID, r.id).WithDenial(r.findRoomDenial(s.userID))
 	}
 	var err error
 	if !r.control.isReserved() {
@@ -166,6 +173,7 @@ func (e *Engine) createMembership(r *room, request *joinRequest) error {
 	if _, err := e.commitEvent(r, entry); err != nil {
 		return err
 	}
+	e.replaceExpiredMembership(request)
 	created := e.memberships[request.id]
 	// A join is no resume, so it must not extend the running grace period.
 	created.isNew, created.countedGrace, created.resumedGrace = true, e.readiness.grace.minEndsAt, e.readiness.grace.minEndsAt
@@ -203,7 +211,8 @@ func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
 	if err := e.checkRoomCount(userID); err != nil {
 		return nil, err
 	}
-	return e.commitEvent(r, newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+	committed, err := e.commitEvent(r, newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+	return committed, r.explainRefusedJoin(userID, err)
 }
 
 // checkRoomCount scans the user's rooms only if their number is unknown or may be at the limit.
@@ -232,7 +241,7 @@ func (e *Engine) bindSession(m *membership, request *joinRequest) {
 		e.unbindSession(previous)
 		e.addEffect(func() { previous.connection.Close(errMoved) })
 	}
-	m.session, s.membership = s, m
+	m.session, s.membership, m.decidedAt = s, m, max(m.decidedAt, request.decidedAt)
 	e.recordResume(m, request)
 	request.boundAt = e.now
 	m.room.awaitingSnapshot = append(m.room.awaitingSnapshot, request)

@@ -35,15 +35,17 @@ func (s *session) handleLeave(requestID uint32, leave *pb.Leave) error {
 			s.acknowledge(requestID, tombstone.EventID)
 			return nil
 		}
-		if !isLive && (r == nil || r.control.GetMembership(s.userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN) {
-			e.addReceipt(nil, s.newReplier(requestID))
-			return nil
-		}
 		// A leave is recorded even without its join, which may be delayed on an older connection.
 		if !isLive {
 			if err := e.admitUnjoinedLeave(s); err != nil {
 				return err
 			}
+		}
+		if !isLive && (r == nil || r.control.GetMembership(s.userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN) {
+			// A user who is not in the room can send no event to it.
+			e.commitLocalTombstone(id[:], pb.LeaveReason_LEAVE_REASON_HANG_UP)
+			e.addReceipt(nil, s.newReplier(requestID))
+			return nil
 		}
 		committed, err := e.commitLeave(r, s.userID, s.deviceID, leave.PublicKey, pb.LeaveReason_LEAVE_REASON_HANG_UP)
 		if err == nil {
@@ -53,7 +55,7 @@ func (s *session) handleLeave(requestID uint32, leave *pb.Leave) error {
 	})
 }
 
-// admitUnjoinedLeave bounds the only event that a device can cause outside its account's request rate.
+// admitUnjoinedLeave bounds the only write that a device can cause outside its account's request rate.
 func (e *Engine) admitUnjoinedLeave(s *session) error {
 	if e.unjoinedLeaveCounts[s.userID] >= maxUnjoinedLeaveCount {
 		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, e.nextUnloadAt.Sub(e.now),

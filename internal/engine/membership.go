@@ -30,6 +30,8 @@ type membership struct {
 	isAwaitingLogStatus bool
 	// keepAliveAt is the latest keep-alive on any connection.
 	keepAliveAt clock.Time
+	// decidedAt is the latest joinRequest.decidedAt of the membership in this run.
+	decidedAt clock.Time
 	// countedGrace and resumedGrace are the minEndsAt of the last grace periods that counted a keep-alive and a resume.
 	countedGrace, resumedGrace clock.Time
 }
@@ -44,7 +46,7 @@ func (m *membership) recordKeepAlive(writtenAt clock.Time) {
 // addMembership starts with an overdue lease. A join extends it at once; an entry from the disk, a
 // mirror or a peer keeps it until the device resumes, or else gets its leave.
 func (e *Engine) addMembership(r *room, entry *roster.Entry) {
-	added := &membership{room: r, entry: entry}
+	added := &membership{room: r, entry: entry, decidedAt: unknownDecisionTime}
 	entry.SetUnconfirmed(true)
 	added.lease = e.leases.Add(added, 0)
 	e.memberships[entry.ID] = added
@@ -70,7 +72,7 @@ func (e *Engine) removeMembership(removed *membership, reason pb.LeaveReason) {
 	if s := removed.session; s != nil {
 		e.cancelJoin(s)
 		e.unbindSession(s)
-		s.sendMembershipEnded(removed.entry.Content.PublicKey, reason)
+		e.reportMembershipEnded(s, removed.room, removed.entry.Content.PublicKey, reason)
 	}
 }
 
@@ -100,6 +102,9 @@ func (e *Engine) commitLeave(r *room, userID, deviceID string, publicKey []byte,
 
 // endMembership commits a leave that the server owes. If it cannot, it must not renew again.
 func (e *Engine) endMembership(ended *membership, reason pb.LeaveReason) {
+	if reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+		e.commitExpiry(ended)
+	}
 	content := ended.entry.Content
 	if _, err := e.commitLeave(ended.room, ended.entry.UserID, content.DeviceId, content.PublicKey, reason); err != nil {
 		e.stop(fmt.Errorf("commit the leave of membership %s: %w", ended.entry.ID, err))

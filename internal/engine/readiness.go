@@ -70,6 +70,7 @@ func (e *Engine) Replay(payload []byte) error {
 		for _, rule := range record.AccessRules {
 			e.applyAccessRule(rule)
 		}
+		e.applyDecisions(record)
 		e.applyWrites()
 		return e.err
 	}

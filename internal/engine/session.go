@@ -236,10 +236,6 @@ func (s *session) newReplier(requestID uint32) func(*pb.Receipt) {
 	}
 }
 
-func (s *session) sendMembershipEnded(publicKey []byte, reason pb.LeaveReason) {
-	s.send(&pb.ServerMessage{Body: &pb.ServerMessage_MembershipEnded{MembershipEnded: &pb.MembershipEnded{Reason: reason, PublicKey: publicKey}}})
-}
-
 // unbindSession stops sending the session its call. The membership and its lease go on.
 func (e *Engine) unbindSession(s *session) {
 	if s.membership == nil {

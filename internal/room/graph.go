@@ -94,9 +94,10 @@ type Graph struct {
 	candidates []candidateState
 	// current is the resolution of heads. It owns its mutable blocks. The fields below, and
 	// stateKey.current, are derived from it.
-	current      stateSet
-	joinedCounts map[string]int
-	removals     removalIndex
+	current       stateSet
+	joinedCounts  map[string]int
+	removals      removalIndex
+	callEndDigest uint64
 	// isLoading is set inside Load, where current is stale once needsResolution is set.
 	isLoading, needsResolution bool
 

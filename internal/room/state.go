@@ -154,6 +154,7 @@ func (g *Graph) countEvent(index nodeIndex, delta int) {
 	case counted.getMembership() == membershipJoin:
 		addCount(g.joinedCounts, event.GetServerName(g.copyKeyName(counted.key)), delta)
 	case counted.kind == kindCallRemoval:
+		g.toggleCallEnd(index)
 		g.removals.addCounts(g.internRemovedUser(g.readRemovedUser(index)), g.readRemovedPrefixes(index), int32(delta))
 	}
 }

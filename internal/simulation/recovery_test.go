@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -244,13 +243,8 @@ func TestKickedUserDoesNotRejoinAutomatically(t *testing.T) {
 		_, err := f.newRoomClient(serverA, creatorName).KickUser(f.Context(), &pb.KickUserRequest{RoomId: f.roomID, UserId: "@a:" + f.Servers[serverA].Name})
 		f.requireNoError(err)
 		a.host.Resume()
-		ctx, cancel := context.WithTimeout(f.Context(), 10*time.Second)
-		defer cancel()
-		for range a.WatchState(ctx) {
-		}
-		if refusal, _ := errors.AsType[*client.ServerError](a.GetState().Err); refusal == nil || refusal.Code != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
-			f.Errorf("the state is %+v, expected a FORBIDDEN rejoin", a.GetState())
-		}
+		denial := client.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_KICKED, ModeratorID: f.formatUserID(serverA, creatorName)}
+		f.waitUntil(10*time.Second, a.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM, denial))
 	})
 }
 

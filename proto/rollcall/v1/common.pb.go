@@ -105,6 +105,69 @@ func (ErrorCode) EnumDescriptor() ([]byte, []int) {
 	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{0}
 }
 
+type DenialCause int32
+
+const (
+	DenialCause_DENIAL_CAUSE_UNSPECIFIED DenialCause = 0
+	DenialCause_DENIAL_CAUSE_BANNED      DenialCause = 1
+	DenialCause_DENIAL_CAUSE_KICKED      DenialCause = 2
+	// The user left the room, perhaps on another device.
+	DenialCause_DENIAL_CAUSE_LEFT_ROOM   DenialCause = 3
+	DenialCause_DENIAL_CAUSE_NOT_INVITED DenialCause = 4
+	// The operator suspended the user.
+	DenialCause_DENIAL_CAUSE_SUSPENDED      DenialCause = 5
+	DenialCause_DENIAL_CAUSE_DEVICE_REVOKED DenialCause = 6
+)
+
+// Enum value maps for DenialCause.
+var (
+	DenialCause_name = map[int32]string{
+		0: "DENIAL_CAUSE_UNSPECIFIED",
+		1: "DENIAL_CAUSE_BANNED",
+		2: "DENIAL_CAUSE_KICKED",
+		3: "DENIAL_CAUSE_LEFT_ROOM",
+		4: "DENIAL_CAUSE_NOT_INVITED",
+		5: "DENIAL_CAUSE_SUSPENDED",
+		6: "DENIAL_CAUSE_DEVICE_REVOKED",
+	}
+	DenialCause_value = map[string]int32{
+		"DENIAL_CAUSE_UNSPECIFIED":    0,
+		"DENIAL_CAUSE_BANNED":         1,
+		"DENIAL_CAUSE_KICKED":         2,
+		"DENIAL_CAUSE_LEFT_ROOM":      3,
+		"DENIAL_CAUSE_NOT_INVITED":    4,
+		"DENIAL_CAUSE_SUSPENDED":      5,
+		"DENIAL_CAUSE_DEVICE_REVOKED": 6,
+	}
+)
+
+func (x DenialCause) Enum() *DenialCause {
+	p := new(DenialCause)
+	*p = x
+	return p
+}
+
+func (x DenialCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DenialCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_rollcall_v1_common_proto_enumTypes[1].Descriptor()
+}
+
+func (DenialCause) Type() protoreflect.EnumType {
+	return &file_rollcall_v1_common_proto_enumTypes[1]
+}
+
+func (x DenialCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DenialCause.Descriptor instead.
+func (DenialCause) EnumDescriptor() ([]byte, []int) {
+	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{1}
+}
+
 // Stamp dates a message without comparing clocks. Both fields are microseconds on a monotonic
 // clock that counts system suspend.
 type Stamp struct {
@@ -167,7 +230,9 @@ type Error struct {
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=rollcall.v1.ErrorCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// For a retryable code, the least time to wait before the retry.
-	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// The details of FORBIDDEN, if the user or the device may not join.
+	Denial        *Denial `protobuf:"bytes,4,opt,name=denial,proto3" json:"denial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +288,75 @@ func (x *Error) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *Error) GetDenial() *Denial {
+	if x != nil {
+		return x.Denial
+	}
+	return nil
+}
+
+// Denial says why a device was removed from a call or may not join it.
+type Denial struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause DenialCause            `protobuf:"varint,1,opt,name=cause,proto3,enum=rollcall.v1.DenialCause" json:"cause,omitempty"`
+	// The sender of a ban or a kick, and the text that they gave, which may be empty.
+	ModeratorId   string `protobuf:"bytes,2,opt,name=moderator_id,json=moderatorId,proto3" json:"moderator_id,omitempty"`
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Denial) Reset() {
+	*x = Denial{}
+	mi := &file_rollcall_v1_common_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Denial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Denial) ProtoMessage() {}
+
+func (x *Denial) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_common_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Denial.ProtoReflect.Descriptor instead.
+func (*Denial) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Denial) GetCause() DenialCause {
+	if x != nil {
+		return x.Cause
+	}
+	return DenialCause_DENIAL_CAUSE_UNSPECIFIED
+}
+
+func (x *Denial) GetModeratorId() string {
+	if x != nil {
+		return x.ModeratorId
+	}
+	return ""
+}
+
+func (x *Denial) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Receipt acknowledges a change that is on the home server's disk.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -236,7 +370,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_rollcall_v1_common_proto_msgTypes[2]
+	mi := &file_rollcall_v1_common_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +382,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_common_proto_msgTypes[2]
+	mi := &file_rollcall_v1_common_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +395,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{2}
+	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Receipt) GetEventId() []byte {
@@ -286,11 +420,16 @@ const file_rollcall_v1_common_proto_rawDesc = "" +
 	"\x05Stamp\x12\x1c\n" +
 	"\n" +
 	"sent_at_us\x18\x01 \x01(\x03R\bsentAtUs\x12\"\n" +
-	"\rnot_before_us\x18\x02 \x01(\x03R\vnotBeforeUs\"s\n" +
+	"\rnot_before_us\x18\x02 \x01(\x03R\vnotBeforeUs\"\xa0\x01\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.rollcall.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"E\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12+\n" +
+	"\x06denial\x18\x04 \x01(\v2\x13.rollcall.v1.DenialR\x06denial\"s\n" +
+	"\x06Denial\x12.\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x18.rollcall.v1.DenialCauseR\x05cause\x12!\n" +
+	"\fmoderator_id\x18\x02 \x01(\tR\vmoderatorId\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"E\n" +
 	"\aReceipt\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\fR\aeventId\x12\x1f\n" +
 	"\vis_mirrored\x18\x02 \x01(\bR\n" +
@@ -309,7 +448,15 @@ const file_rollcall_v1_common_proto_rawDesc = "" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\n" +
 	"\x12\x1d\n" +
 	"\x19ERROR_CODE_STORAGE_FAILED\x10\v\x12\x17\n" +
-	"\x13ERROR_CODE_INTERNAL\x10\fB\xa6\x01\n" +
+	"\x13ERROR_CODE_INTERNAL\x10\f*\xd4\x01\n" +
+	"\vDenialCause\x12\x1c\n" +
+	"\x18DENIAL_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13DENIAL_CAUSE_BANNED\x10\x01\x12\x17\n" +
+	"\x13DENIAL_CAUSE_KICKED\x10\x02\x12\x1a\n" +
+	"\x16DENIAL_CAUSE_LEFT_ROOM\x10\x03\x12\x1c\n" +
+	"\x18DENIAL_CAUSE_NOT_INVITED\x10\x04\x12\x1a\n" +
+	"\x16DENIAL_CAUSE_SUSPENDED\x10\x05\x12\x1f\n" +
+	"\x1bDENIAL_CAUSE_DEVICE_REVOKED\x10\x06B\xa6\x01\n" +
 	"\x0fcom.rollcall.v1B\vCommonProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -324,21 +471,25 @@ func file_rollcall_v1_common_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_common_proto_rawDescData
 }
 
-var file_rollcall_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_rollcall_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_rollcall_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_rollcall_v1_common_proto_goTypes = []any{
-	(ErrorCode)(0),  // 0: rollcall.v1.ErrorCode
-	(*Stamp)(nil),   // 1: rollcall.v1.Stamp
-	(*Error)(nil),   // 2: rollcall.v1.Error
-	(*Receipt)(nil), // 3: rollcall.v1.Receipt
+	(ErrorCode)(0),   // 0: rollcall.v1.ErrorCode
+	(DenialCause)(0), // 1: rollcall.v1.DenialCause
+	(*Stamp)(nil),    // 2: rollcall.v1.Stamp
+	(*Error)(nil),    // 3: rollcall.v1.Error
+	(*Denial)(nil),   // 4: rollcall.v1.Denial
+	(*Receipt)(nil),  // 5: rollcall.v1.Receipt
 }
 var file_rollcall_v1_common_proto_depIdxs = []int32{
 	0, // 0: rollcall.v1.Error.code:type_name -> rollcall.v1.ErrorCode
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: rollcall.v1.Error.denial:type_name -> rollcall.v1.Denial
+	1, // 2: rollcall.v1.Denial.cause:type_name -> rollcall.v1.DenialCause
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_common_proto_init() }
@@ -351,8 +502,8 @@ func file_rollcall_v1_common_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_common_proto_rawDesc), len(file_rollcall_v1_common_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   3,
+			NumEnums:      2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -354,6 +354,12 @@ type Join struct {
 	// has had none. A server that may have lost leaves with its disk ends the membership if that was
 	// 16 s or more before its start, because the lease may have fired.
 	UnconfirmedMs uint32 `protobuf:"varint,10,opt,name=unconfirmed_ms,json=unconfirmedMs,proto3" json:"unconfirmed_ms,omitempty"`
+	// The time since the application asked to join, at least 1. It runs on through resumes and rejoins.
+	// A Join that is older than the device's live membership ends with REPLACED instead of replacing it.
+	AgeMs uint32 `protobuf:"varint,11,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// With `is_rejoin`: the public key of the membership whose lease fired. If the call was ended since then,
+	// or the device joined again, the server sends MembershipEnded with that reason.
+	PreviousPublicKey []byte `protobuf:"bytes,12,opt,name=previous_public_key,json=previousPublicKey,proto3" json:"previous_public_key,omitempty"`
 	// The version of the device's roster, or an empty one if it has none. Setting it also says that the
 	// device applies a change of a member's origin from a delta. Without it, no message has a version.
 	RosterVersion *RosterVersion `protobuf:"bytes,15,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
@@ -459,6 +465,20 @@ func (x *Join) GetUnconfirmedMs() uint32 {
 		return x.UnconfirmedMs
 	}
 	return 0
+}
+
+func (x *Join) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Join) GetPreviousPublicKey() []byte {
+	if x != nil {
+		return x.PreviousPublicKey
+	}
+	return nil
 }
 
 func (x *Join) GetRosterVersion() *RosterVersion {
@@ -1131,9 +1151,11 @@ func (*ServerMessage_ResumeMark) isServerMessage_Body() {}
 // Welcome answers Hello. The device needs its user ID to sign a join; a device that knows it
 // already need not wait.
 type Welcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UserId        string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
-	ServerName    string                 `protobuf:"bytes,2,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	UserId     string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	ServerName string                 `protobuf:"bytes,2,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
+	// The URLs of the server's nodes, in the form of the SDKs' server URL. After a loss, a device dials another one first.
+	NodeUrls      []string `protobuf:"bytes,3,rep,name=node_urls,json=nodeUrls,proto3" json:"node_urls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,6 +1202,13 @@ func (x *Welcome) GetServerName() string {
 		return x.ServerName
 	}
 	return ""
+}
+
+func (x *Welcome) GetNodeUrls() []string {
+	if x != nil {
+		return x.NodeUrls
+	}
+	return nil
 }
 
 // ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
@@ -1760,7 +1789,9 @@ type MembershipEnded struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason LeaveReason            `protobuf:"varint,1,opt,name=reason,proto3,enum=rollcall.v1.LeaveReason" json:"reason,omitempty"`
 	// The public key of the membership that ended.
-	PublicKey     []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The details of REMOVED_FROM_ROOM and ACCESS_REVOKED, where the server knows them.
+	Denial        *Denial `protobuf:"bytes,3,opt,name=denial,proto3" json:"denial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1805,6 +1836,13 @@ func (x *MembershipEnded) GetReason() LeaveReason {
 func (x *MembershipEnded) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *MembershipEnded) GetDenial() *Denial {
+	if x != nil {
+		return x.Denial
 	}
 	return nil
 }
@@ -2004,7 +2042,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x04body\":\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
-	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\xa9\x03\n" +
+	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\xf0\x03\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -2017,7 +2055,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\tis_rejoin\x18\b \x01(\bR\bisRejoin\x12+\n" +
 	"\x11departed_prefixes\x18\t \x03(\x06R\x10departedPrefixes\x12%\n" +
 	"\x0eunconfirmed_ms\x18\n" +
-	" \x01(\rR\runconfirmedMs\x12A\n" +
+	" \x01(\rR\runconfirmedMs\x12\x15\n" +
+	"\x06age_ms\x18\v \x01(\rR\x05ageMs\x12.\n" +
+	"\x13previous_public_key\x18\f \x01(\fR\x11previousPublicKey\x12A\n" +
 	"\x0eroster_version\x18\x0f \x01(\v2\x1a.rollcall.v1.RosterVersionR\rrosterVersion\"P\n" +
 	"\x06Update\x12\x1b\n" +
 	"\tis_sender\x18\x01 \x01(\bR\bisSender\x12)\n" +
@@ -2065,11 +2105,12 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\vresume_mark\x18\n" +
 	" \x01(\v2\x17.rollcall.v1.ResumeMarkH\x00R\n" +
 	"resumeMarkB\x06\n" +
-	"\x04body\"C\n" +
+	"\x04body\"`\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
-	"serverName\"C\n" +
+	"serverName\x12\x1b\n" +
+	"\tnode_urls\x18\x03 \x03(\tR\bnodeUrls\"C\n" +
 	"\n" +
 	"ResumeMark\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12!\n" +
@@ -2112,11 +2153,12 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x06handle\x18\x01 \x01(\rR\x06handle\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12&\n" +
 	"\x0fconfirmed_at_us\x18\x03 \x01(\x03R\rconfirmedAtUs\x12\"\n" +
-	"\rarrived_at_us\x18\x0f \x01(\x03R\varrivedAtUs\"b\n" +
+	"\rarrived_at_us\x18\x0f \x01(\x03R\varrivedAtUs\"\x8f\x01\n" +
 	"\x0fMembershipEnded\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"x\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12+\n" +
+	"\x06denial\x18\x03 \x01(\v2\x13.rollcall.v1.DenialR\x06denial\"x\n" +
 	"\x0eDeliveryReport\x12\x1b\n" +
 	"\treport_id\x18\x01 \x01(\rR\breportId\x12\x18\n" +
 	"\aorigins\x18\x02 \x03(\rR\aorigins\x12/\n" +
@@ -2175,6 +2217,7 @@ var file_rollcall_v1_device_proto_goTypes = []any{
 	(*Error)(nil),              // 27: rollcall.v1.Error
 	(*Receipt)(nil),            // 28: rollcall.v1.Receipt
 	(LeaveReason)(0),           // 29: rollcall.v1.LeaveReason
+	(*Denial)(nil),             // 30: rollcall.v1.Denial
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
 	26, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
@@ -2211,12 +2254,13 @@ var file_rollcall_v1_device_proto_depIdxs = []int32{
 	17, // 31: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
 	29, // 32: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
 	29, // 33: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	25, // 34: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 34: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
+	25, // 35: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }

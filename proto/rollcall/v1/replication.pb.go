@@ -1278,6 +1278,8 @@ type LogRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*SignedEvent         `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	AccessRules   []*AccessRule          `protobuf:"bytes,2,rep,name=access_rules,json=accessRules,proto3" json:"access_rules,omitempty"`
+	Tombstones    []*LocalTombstone      `protobuf:"bytes,3,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Expiries      []*Expiry              `protobuf:"bytes,4,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,6 +1328,146 @@ func (x *LogRecord) GetAccessRules() []*AccessRule {
 	return nil
 }
 
+func (x *LogRecord) GetTombstones() []*LocalTombstone {
+	if x != nil {
+		return x.Tombstones
+	}
+	return nil
+}
+
+func (x *LogRecord) GetExpiries() []*Expiry {
+	if x != nil {
+		return x.Expiries
+	}
+	return nil
+}
+
+// LocalTombstone ends a local membership without an event: it never joined, or its lease had fired.
+type LocalTombstone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MembershipId  []byte                 `protobuf:"bytes,1,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
+	Reason        LeaveReason            `protobuf:"varint,2,opt,name=reason,proto3,enum=rollcall.v1.LeaveReason" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocalTombstone) Reset() {
+	*x = LocalTombstone{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocalTombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocalTombstone) ProtoMessage() {}
+
+func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocalTombstone.ProtoReflect.Descriptor instead.
+func (*LocalTombstone) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LocalTombstone) GetMembershipId() []byte {
+	if x != nil {
+		return x.MembershipId
+	}
+	return nil
+}
+
+func (x *LocalTombstone) GetReason() LeaveReason {
+	if x != nil {
+		return x.Reason
+	}
+	return LeaveReason_LEAVE_REASON_UNSPECIFIED
+}
+
+// Expiry is the state of a room when a device's lease last fired in it. A change forbids the automatic rejoin.
+type Expiry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The membership ID for an empty public key.
+	DeviceKey []byte `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	// Empty once another join of the device has replaced the membership.
+	MembershipId []byte `protobuf:"bytes,2,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
+	// The XOR of the first 8 bytes of the IDs of the state's events that end the call.
+	CallEndDigest uint64 `protobuf:"fixed64,3,opt,name=call_end_digest,json=callEndDigest,proto3" json:"call_end_digest,omitempty"`
+	// The event by which the user was in the room, if there was one.
+	RoomJoinEventId []byte `protobuf:"bytes,4,opt,name=room_join_event_id,json=roomJoinEventId,proto3" json:"room_join_event_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Expiry) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *Expiry) GetMembershipId() []byte {
+	if x != nil {
+		return x.MembershipId
+	}
+	return nil
+}
+
+func (x *Expiry) GetCallEndDigest() uint64 {
+	if x != nil {
+		return x.CallEndDigest
+	}
+	return 0
+}
+
+func (x *Expiry) GetRoomJoinEventId() []byte {
+	if x != nil {
+		return x.RoomJoinEventId
+	}
+	return nil
+}
+
 // AccessRule suspends a user or revokes a device. The highest revision wins.
 type AccessRule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1339,7 +1481,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1493,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1506,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -1492,10 +1634,23 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"y\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xe7\x01\n" +
 	"\tLogRecord\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12:\n" +
-	"\faccess_rules\x18\x02 \x03(\v2\x17.rollcall.v1.AccessRuleR\vaccessRules\"{\n" +
+	"\faccess_rules\x18\x02 \x03(\v2\x17.rollcall.v1.AccessRuleR\vaccessRules\x12;\n" +
+	"\n" +
+	"tombstones\x18\x03 \x03(\v2\x1b.rollcall.v1.LocalTombstoneR\n" +
+	"tombstones\x12/\n" +
+	"\bexpiries\x18\x04 \x03(\v2\x13.rollcall.v1.ExpiryR\bexpiries\"g\n" +
+	"\x0eLocalTombstone\x12#\n" +
+	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xa1\x01\n" +
+	"\x06Expiry\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12#\n" +
+	"\rmembership_id\x18\x02 \x01(\fR\fmembershipId\x12&\n" +
+	"\x0fcall_end_digest\x18\x03 \x01(\x06R\rcallEndDigest\x12+\n" +
+	"\x12room_join_event_id\x18\x04 \x01(\fR\x0froomJoinEventId\"{\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
@@ -1516,7 +1671,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -1534,16 +1689,19 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ProofLink)(nil),          // 13: rollcall.v1.ProofLink
 	(*RosterReport)(nil),       // 14: rollcall.v1.RosterReport
 	(*LogRecord)(nil),          // 15: rollcall.v1.LogRecord
-	(*AccessRule)(nil),         // 16: rollcall.v1.AccessRule
-	(*Error)(nil),              // 17: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 18: rollcall.v1.SignedEvent
+	(*LocalTombstone)(nil),     // 16: rollcall.v1.LocalTombstone
+	(*Expiry)(nil),             // 17: rollcall.v1.Expiry
+	(*AccessRule)(nil),         // 18: rollcall.v1.AccessRule
+	(*Error)(nil),              // 19: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 20: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 21: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	4,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	5,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	17, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	19, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	8,  // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
 	9,  // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
@@ -1552,7 +1710,7 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	5,  // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
 	11, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
 	12, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
-	18, // 13: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	20, // 13: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
 	3,  // 14: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
 	3,  // 15: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
 	7,  // 16: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
@@ -1560,14 +1718,17 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	6,  // 18: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
 	3,  // 19: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
 	13, // 20: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	18, // 21: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	18, // 22: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	16, // 23: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 21: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	20, // 22: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	18, // 23: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	16, // 24: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	17, // 25: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	21, // 26: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -1600,7 +1761,7 @@ func file_rollcall_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/common.proto.
  */
 export const file_rollcall_v1_common: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9jb21tb24ucHJvdG8SC3JvbGxjYWxsLnYxIjIKBVN0YW1wEhIKCnNlbnRfYXRfdXMYASABKAMSFQoNbm90X2JlZm9yZV91cxgCIAEoAyJWCgVFcnJvchIkCgRjb2RlGAEgASgOMhYucm9sbGNhbGwudjEuRXJyb3JDb2RlEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0iMAoHUmVjZWlwdBIQCghldmVudF9pZBgBIAEoDBITCgtpc19taXJyb3JlZBgCIAEoCCqAAwoJRXJyb3JDb2RlEhoKFkVSUk9SX0NPREVfVU5TUEVDSUZJRUQQABIfChtFUlJPUl9DT0RFX0lOVkFMSURfQVJHVU1FTlQQARIeChpFUlJPUl9DT0RFX1VOQVVUSEVOVElDQVRFRBACEhwKGEVSUk9SX0NPREVfVE9LRU5fRVhQSVJFRBADEhgKFEVSUk9SX0NPREVfRk9SQklEREVOEAQSGAoURVJST1JfQ09ERV9OT1RfRk9VTkQQBRIaChZFUlJPUl9DT0RFX05PVF9JTl9DQUxMEAYSGAoURVJST1JfQ09ERV9UT09fTEFSR0UQBxIdChlFUlJPUl9DT0RFX0xJTUlUX0VYQ0VFREVEEAgSGwoXRVJST1JfQ09ERV9SQVRFX0xJTUlURUQQCRIaChZFUlJPUl9DT0RFX1VOQVZBSUxBQkxFEAoSHQoZRVJST1JfQ09ERV9TVE9SQUdFX0ZBSUxFRBALEhcKE0VSUk9SX0NPREVfSU5URVJOQUwQDGIGcHJvdG8z");
+  fileDesc("Chhyb2xsY2FsbC92MS9jb21tb24ucHJvdG8SC3JvbGxjYWxsLnYxIjIKBVN0YW1wEhIKCnNlbnRfYXRfdXMYASABKAMSFQoNbm90X2JlZm9yZV91cxgCIAEoAyJ7CgVFcnJvchIkCgRjb2RlGAEgASgOMhYucm9sbGNhbGwudjEuRXJyb3JDb2RlEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0SIwoGZGVuaWFsGAQgASgLMhMucm9sbGNhbGwudjEuRGVuaWFsIlcKBkRlbmlhbBInCgVjYXVzZRgBIAEoDjIYLnJvbGxjYWxsLnYxLkRlbmlhbENhdXNlEhQKDG1vZGVyYXRvcl9pZBgCIAEoCRIOCgZyZWFzb24YAyABKAkiMAoHUmVjZWlwdBIQCghldmVudF9pZBgBIAEoDBITCgtpc19taXJyb3JlZBgCIAEoCCqAAwoJRXJyb3JDb2RlEhoKFkVSUk9SX0NPREVfVU5TUEVDSUZJRUQQABIfChtFUlJPUl9DT0RFX0lOVkFMSURfQVJHVU1FTlQQARIeChpFUlJPUl9DT0RFX1VOQVVUSEVOVElDQVRFRBACEhwKGEVSUk9SX0NPREVfVE9LRU5fRVhQSVJFRBADEhgKFEVSUk9SX0NPREVfRk9SQklEREVOEAQSGAoURVJST1JfQ09ERV9OT1RfRk9VTkQQBRIaChZFUlJPUl9DT0RFX05PVF9JTl9DQUxMEAYSGAoURVJST1JfQ09ERV9UT09fTEFSR0UQBxIdChlFUlJPUl9DT0RFX0xJTUlUX0VYQ0VFREVEEAgSGwoXRVJST1JfQ09ERV9SQVRFX0xJTUlURUQQCRIaChZFUlJPUl9DT0RFX1VOQVZBSUxBQkxFEAoSHQoZRVJST1JfQ09ERV9TVE9SQUdFX0ZBSUxFRBALEhcKE0VSUk9SX0NPREVfSU5URVJOQUwQDCrUAQoLRGVuaWFsQ2F1c2USHAoYREVOSUFMX0NBVVNFX1VOU1BFQ0lGSUVEEAASFwoTREVOSUFMX0NBVVNFX0JBTk5FRBABEhcKE0RFTklBTF9DQVVTRV9LSUNLRUQQAhIaChZERU5JQUxfQ0FVU0VfTEVGVF9ST09NEAMSHAoYREVOSUFMX0NBVVNFX05PVF9JTlZJVEVEEAQSGgoWREVOSUFMX0NBVVNFX1NVU1BFTkRFRBAFEh8KG0RFTklBTF9DQVVTRV9ERVZJQ0VfUkVWT0tFRBAGYgZwcm90bzM");
 
 /**
  * Stamp dates a message without comparing clocks. Both fields are microseconds on a monotonic
@@ -62,6 +62,13 @@ export type Error = Message<"rollcall.v1.Error"> & {
    * @generated from field: uint32 retry_after_ms = 3;
    */
   retryAfterMs: number;
+
+  /**
+   * The details of FORBIDDEN, if the user or the device may not join.
+   *
+   * @generated from field: rollcall.v1.Denial denial = 4;
+   */
+  denial?: Denial | undefined;
 };
 
 /**
@@ -70,6 +77,37 @@ export type Error = Message<"rollcall.v1.Error"> & {
  */
 export const ErrorSchema: GenMessage<Error> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_common, 1);
+
+/**
+ * Denial says why a device was removed from a call or may not join it.
+ *
+ * @generated from message rollcall.v1.Denial
+ */
+export type Denial = Message<"rollcall.v1.Denial"> & {
+  /**
+   * @generated from field: rollcall.v1.DenialCause cause = 1;
+   */
+  cause: DenialCause;
+
+  /**
+   * The sender of a ban or a kick, and the text that they gave, which may be empty.
+   *
+   * @generated from field: string moderator_id = 2;
+   */
+  moderatorId: string;
+
+  /**
+   * @generated from field: string reason = 3;
+   */
+  reason: string;
+};
+
+/**
+ * Describes the message rollcall.v1.Denial.
+ * Use `create(DenialSchema)` to create a new message.
+ */
+export const DenialSchema: GenMessage<Denial> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_common, 2);
 
 /**
  * Receipt acknowledges a change that is on the home server's disk.
@@ -97,7 +135,7 @@ export type Receipt = Message<"rollcall.v1.Receipt"> & {
  * Use `create(ReceiptSchema)` to create a new message.
  */
 export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_common, 2);
+  messageDesc(file_rollcall_v1_common, 3);
 
 /**
  * @generated from enum rollcall.v1.ErrorCode
@@ -184,4 +222,54 @@ export enum ErrorCode {
  */
 export const ErrorCodeSchema: GenEnum<ErrorCode> = /*@__PURE__*/
   enumDesc(file_rollcall_v1_common, 0);
+
+/**
+ * @generated from enum rollcall.v1.DenialCause
+ */
+export enum DenialCause {
+  /**
+   * @generated from enum value: DENIAL_CAUSE_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: DENIAL_CAUSE_BANNED = 1;
+   */
+  BANNED = 1,
+
+  /**
+   * @generated from enum value: DENIAL_CAUSE_KICKED = 2;
+   */
+  KICKED = 2,
+
+  /**
+   * The user left the room, perhaps on another device.
+   *
+   * @generated from enum value: DENIAL_CAUSE_LEFT_ROOM = 3;
+   */
+  LEFT_ROOM = 3,
+
+  /**
+   * @generated from enum value: DENIAL_CAUSE_NOT_INVITED = 4;
+   */
+  NOT_INVITED = 4,
+
+  /**
+   * The operator suspended the user.
+   *
+   * @generated from enum value: DENIAL_CAUSE_SUSPENDED = 5;
+   */
+  SUSPENDED = 5,
+
+  /**
+   * @generated from enum value: DENIAL_CAUSE_DEVICE_REVOKED = 6;
+   */
+  DEVICE_REVOKED = 6,
+}
+
+/**
+ * Describes the enum rollcall.v1.DenialCause.
+ */
+export const DenialCauseSchema: GenEnum<DenialCause> = /*@__PURE__*/
+  enumDesc(file_rollcall_v1_common, 1);
 

@@ -1,0 +1,226 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// verifyRemoved checks that the server ended the device's call with reason and denial, and that it sends nothing.
+func (d *device) verifyRemoved(reason pb.LeaveReason, denial client.Denial) func() error {
+	return func() error {
+		state, expected := d.GetState(), client.RemovedError{Reason: reason, Denial: denial}
+		if removed, _ := errors.AsType[*client.RemovedError](state.Err); removed == nil || *removed != expected {
+			return fmt.Errorf("device %s is %v with error %v, expected %v", d.id, state.Phase, state.Err, &expected)
+		}
+		if _, err := d.Encrypt(nil); err == nil {
+			return fmt.Errorf("device %s encrypts after its removal", d.id)
+		}
+		return nil
+	}
+}
+
+func (f *fixture) endCall() {
+	_, err := f.newRoomClient(serverA, creatorName).EndCall(f.Context(), &pb.EndCallRequest{RoomId: f.roomID})
+	f.requireNoError(err)
+}
+
+func (f *fixture) formatUserID(server int, user string) string {
+	return "@" + user + ":" + f.Servers[server].Name
+}
+
+func (f *fixture) startSecondTab() *device {
+	return f.startDevice(deviceOptions{server: serverB, id: "a", hostName: "second-tab"}).waitJoined()
+}
+
+// laterDecisions concern the device a of serverB.
+var laterDecisions = map[string]struct {
+	decide   func(*fixture)
+	expected pb.LeaveReason
+}{
+	"end of the call":          {(*fixture).endCall, pb.LeaveReason_LEAVE_REASON_CALL_ENDED},
+	"second tab":               {func(f *fixture) { f.startSecondTab() }, pb.LeaveReason_LEAVE_REASON_REPLACED},
+	"second tab that hangs up": {func(f *fixture) { f.startSecondTab().hangUp() }, pb.LeaveReason_LEAVE_REASON_REPLACED},
+	"kick and return on another device": {func(f *fixture) {
+		_, err := f.newRoomClient(serverA, creatorName).KickUser(f.Context(), &pb.KickUserRequest{RoomId: f.roomID, UserId: f.formatUserID(serverB, "a")})
+		f.requireNoError(err)
+		time.Sleep(time.Second)
+		f.startDevice(deviceOptions{server: serverB, id: "phone", user: "a"}).waitJoined()
+	}, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM},
+}
+
+func TestRejoinUndoesNoLaterDecision(t *testing.T) {
+	faults := map[string]func(*fixture){
+		"no fault":  func(*fixture) {},
+		"power cut": func(f *fixture) { f.restartServer(serverB, nil) },
+		"disk loss": func(f *fixture) { f.restartServer(serverB, (*Server).WipeData) },
+	}
+	for name, decision := range laterDecisions {
+		for faultName, applyFault := range faults {
+			t.Run(name+", "+faultName, func(t *testing.T) {
+				simulateRoom(t, 2, func(f *fixture) {
+					a := f.join(serverB, "a")
+					a.disconnect()
+					time.Sleep(limits.LeaseDelay + time.Second)
+					decision.decide(f)
+					time.Sleep(time.Second)
+					applyFault(f)
+					f.Network.HealAll()
+					f.waitUntil(15*time.Second, a.verifyRemoved(decision.expected, client.Denial{}))
+				})
+			})
+		}
+	}
+}
+
+func TestRejoinInFlightUndoesNoLaterDecision(t *testing.T) {
+	for name, decision := range laterDecisions {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				var isDecided atomic.Bool
+				a := f.startDevice(deviceOptions{server: serverB, id: "a", filterFrame: func(frame *pb.ServerFrame) bool {
+					for _, message := range frame.Messages {
+						if message.GetMembershipEnded() != nil && !isDecided.Swap(true) {
+							decision.decide(f)
+							time.Sleep(500 * time.Millisecond)
+						}
+					}
+					return true
+				}}).waitJoined()
+				a.host.Pause()
+				time.Sleep(limits.LeaseDelay + time.Second)
+				a.host.Resume()
+				f.waitUntil(15*time.Second, a.verifyRemoved(decision.expected, client.Denial{}))
+				if reasons := a.getObservations().endReasons; reasons[0] != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+					f.Errorf("the memberships ended with %v, expected LEASE_EXPIRED first", reasons)
+				}
+			})
+		})
+	}
+}
+
+func TestEarlierDecisionsPreventNoRejoin(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		f.startSecondTab().disconnect()
+		time.Sleep(limits.LeaseDelay + time.Second)
+		f.endCall()
+		a, b := f.join(serverB, "a"), f.join(serverA, "b")
+		for range 2 {
+			a.disconnect()
+			time.Sleep(limits.LeaseDelay + time.Second)
+			f.restartServer(serverB, (*Server).WipeData)
+			f.Network.Heal(a.hostName, f.Servers[serverB].Name)
+			f.waitUntil(15*time.Second, f.verifyCall(a, b))
+		}
+	})
+}
+
+func TestDelayedJoinDoesNotReplaceANewerOne(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"no fault": false, "power cut": true} {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				f.Network.Cut("a", f.Servers[serverB].Name)
+				first := f.startDevice(deviceOptions{server: serverB, id: "a"})
+				time.Sleep(time.Second)
+				second := f.startSecondTab()
+				if isRestarted {
+					f.restartServer(serverB, nil)
+					time.Sleep(5 * time.Second)
+				}
+				f.Network.HealAll()
+				f.waitUntil(5*time.Second, first.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REPLACED, client.Denial{}))
+				f.requireThroughout(5*time.Second, f.verifyCall(second))
+			})
+		})
+	}
+}
+
+func TestHangUpOfAUserWhoIsNotInTheRoomIsFinal(t *testing.T) {
+	for name, changeDisk := range map[string]func(*Server) error{"power cut": nil, "disk loss": (*Server).WipeData} {
+		for server := range 2 {
+			t.Run(fmt.Sprintf("%s of server %d", name, server), func(t *testing.T) {
+				simulateRoom(t, 2, func(f *fixture) {
+					if refusal := f.connectRawDevice(server, "a").request(f.newLeave(1)); refusal != nil {
+						f.Fatal(refusal)
+					}
+					f.restartServer(server, changeDisk)
+					time.Sleep(5 * time.Second)
+					b, delayed := f.join(serverA, "b"), f.connectRawDevice(server, "a")
+					f.requireNoError(delayed.send(f.newJoin(1)))
+					f.requireThroughout(5*time.Second, func() error { return f.verifyRosters(b) })
+					if refusal := delayed.request(f.newJoin(2)); refusal != nil {
+						f.Errorf("a join with another key failed: %v", refusal)
+					}
+				})
+			})
+		}
+	}
+}
+
+// newClient returns an SDK instance on a host with the user's name.
+func (f *fixture) newClient(server int, user string) *client.Client {
+	home, host := f.Servers[server], f.Network.GetHost(user)
+	sdk, err := client.New(client.Options{
+		ServerURL: home.URL, Token: client.NewStaticToken(f.issueToken(server, user)), DeviceID: user, Clock: f.newClock(host, 0),
+		Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return host.Dial(ctx, network, home.identity.DeviceAddress)
+		},
+	})
+	f.requireNoError(err)
+	return sdk
+}
+
+func TestCancelledJoinHangsUp(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		b := f.join(serverB, "b")
+		ctx, cancel := context.WithCancel(f.Context())
+		observer := &client.Observer{SnapshotApplied: func(client.MembershipID, int) { cancel() }}
+		if _, err := f.newClient(serverA, "a").Join(ctx, f.roomID, client.JoinOptions{Observer: observer}); !errors.Is(err, context.Canceled) {
+			f.Fatalf("Join returned %v, expected %v", err, context.Canceled)
+		}
+		time.Sleep(time.Second)
+		if entryCounts, leaveCounts := f.countCallEvents(); entryCounts["a"] != 1 || leaveCounts["a"] != 1 {
+			f.Errorf("device a has %d entries and %d leaves, expected 1 of each", entryCounts["a"], leaveCounts["a"])
+		}
+		f.requireNoError(f.verifyRosters(b))
+	})
+}
+
+func TestDeviceLearnsWhyItIsDenied(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		rooms, moderatorID := f.newRoomClient(serverA, creatorName), f.formatUserID(serverA, creatorName)
+		kicked, banned, leaver := f.join(serverA, "kicked"), f.join(serverB, "banned"), f.join(serverA, "leaver")
+		time.Sleep(time.Second)
+		_, kickErr := rooms.KickUser(f.Context(), &pb.KickUserRequest{RoomId: f.roomID, UserId: f.formatUserID(serverA, "kicked"), Reason: "off topic"})
+		_, banErr := rooms.BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: f.formatUserID(serverB, "banned"), Reason: "spam"})
+		_, leaveErr := f.newRoomClient(serverA, "leaver").LeaveRoom(f.Context(), &pb.LeaveRoomRequest{RoomId: f.roomID})
+		_, lockErr := rooms.SetJoinRule(f.Context(), &pb.SetJoinRuleRequest{RoomId: f.roomID, JoinRule: pb.JoinRule_JOIN_RULE_INVITE})
+		f.requireNoError(errors.Join(kickErr, banErr, leaveErr, lockErr))
+
+		ban := client.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_BANNED, ModeratorID: moderatorID, Reason: "spam"}
+		for removed, expected := range map[*device]client.Denial{
+			kicked: {Cause: pb.DenialCause_DENIAL_CAUSE_KICKED, ModeratorID: moderatorID, Reason: "off topic"},
+			banned: ban,
+			leaver: {Cause: pb.DenialCause_DENIAL_CAUSE_LEFT_ROOM},
+		} {
+			f.waitUntil(time.Second, removed.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM, expected))
+		}
+		notInvited := client.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_NOT_INVITED}
+		for joiner, expected := range map[*client.Client]client.Denial{
+			f.newClient(serverB, "banned"): ban, f.newClient(serverA, "kicked"): notInvited, f.newClient(serverC, "stranger"): notInvited,
+		} {
+			_, err := joiner.Join(f.Context(), f.roomID, client.JoinOptions{})
+			if refusal, _ := errors.AsType[*client.ServerError](err); refusal == nil || refusal.Denial != expected {
+				f.Errorf("Join returned %#v, expected the denial %+v", refusal, expected)
+			}
+		}
+	})
+}

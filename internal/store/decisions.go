@@ -1,0 +1,43 @@
+package store
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The first byte of the keys that order a device's requests. They concern local users only.
+const (
+	prefixTombstone = 'k' // membership ID: LocalTombstone
+	prefixExpiry    = 'y' // device key: Expiry
+)
+
+// PutLocalTombstone stores a tombstone that no event implies.
+func (b *Batch) PutLocalTombstone(tombstone *pb.LocalTombstone) {
+	b.putMessage(append([]byte{prefixTombstone}, tombstone.MembershipId...), tombstone)
+}
+
+// FindLocalTombstone returns nil if the membership has none.
+func (s *Store) FindLocalTombstone(id event.MembershipID) (*pb.LocalTombstone, error) {
+	return findMessage(s, append([]byte{prefixTombstone}, id[:]...), &pb.LocalTombstone{})
+}
+
+// PutExpiry replaces the previous Expiry with the same device key.
+func (b *Batch) PutExpiry(expiry *pb.Expiry) {
+	b.putMessage(append([]byte{prefixExpiry}, expiry.DeviceKey...), expiry)
+}
+
+// FindExpiry returns nil if no lease of the device has fired in the room.
+func (s *Store) FindExpiry(deviceKey []byte) (*pb.Expiry, error) {
+	return findMessage(s, append([]byte{prefixExpiry}, deviceKey...), &pb.Expiry{})
+}
+
+// findMessage decodes a row into message, and returns nil if the key is absent.
+func findMessage[Message proto.Message](s *Store, key []byte, message Message) (absent Message, err error) {
+	value, err := s.getRow(key)
+	if value == nil {
+		return absent, err
+	}
+	return message, proto.Unmarshal(value, message)
+}
