@@ -77,6 +77,8 @@ func (e *Engine) findJoinedRoom(roomID, userID string) (*room, error) {
 	r, err := e.findRoom(roomID)
 	switch {
 	case r == nil:
+	case r.control.CheckVersion() != nil:
+		err = r.control.CheckVersion()
 	case r.catchUp != nil:
 		err = r.catchUp.busy
 	case r.control.GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && !r.control.hasWaitingExclusion(userID):

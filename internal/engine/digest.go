@@ -8,7 +8,7 @@ import (
 )
 
 // A digest follows the events that arrive in order. After a second event under one sequence number,
-// and for a position of store format 1, it is computed again from the store.
+// and for a short position row, it is computed again from the store.
 
 // tickHashTime is the time into a tick at which hashing stops. It exceeds tickAttachTime, so that a
 // backlog of either kind leaves time for the other.

@@ -69,6 +69,9 @@ func (entry *roomEntry) getUserFor(remote *origin) string {
 // withResidentRoom calls resume, under the mutex, once this server has a current copy of the room.
 func (e *Engine) withResidentRoom(roomID, userID string, resume func(*room, error)) {
 	r, err := e.ensureRoom(roomID)
+	if err == nil {
+		err = r.control.CheckVersion()
+	}
 	if err != nil || r.isResident() {
 		resume(r, err)
 		return

@@ -64,7 +64,6 @@ func runFederation(t *testing.T, names []string, test func(*testFederation)) {
 		f := &testFederation{t: t, clock: clock.NewRuntime(), servers: make(map[string]*testServer), links: make(map[[2]string]*testLink)}
 		var listed []directory.Server
 		for _, name := range names {
-			// The events in testdata are signed with these keys.
 			seed := sha256.Sum256([]byte(name))
 			key := ed25519.NewKeyFromSeed(seed[:])
 			f.servers[name] = &testServer{federation: f, name: name, key: key, disk: vfs.NewCrashableMem(), limits: testLimits}

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// RoomVersion is the version of the auth rules of a new room. Every earlier version stays valid.
+	// RoomVersion is the version of the auth rules of a room. The events of an earlier version decode, so that a store
+	// with such a room opens, but the room rejects them.
 	RoomVersion = 2
 	// PublicKeySize is the size of a membership's X25519 public key.
 	PublicKeySize = 32

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -20,12 +21,20 @@ func selectAuthKeys(checked *action, sender, key keyIndex) [len(authEvents{})]ke
 	return keys
 }
 
+// CheckVersion fails if the create event states an earlier version than event.RoomVersion. Such a room accepts no other event.
+func (g *Graph) CheckVersion() error {
+	if g.creator == "" || g.roomVersion == event.RoomVersion {
+		return nil
+	}
+	return newForbiddenError("room %s has version %d, and only version %d is supported; use a new room", g.roomID, g.roomVersion, event.RoomVersion)
+}
+
 // authorizeAt checks a new event against state, the resolution of parents, and returns its auth
 // events. It sets checked.followsCreate.
 func (g *Graph) authorizeAt(checked *action, parents []nodeIndex, state stateSet) (authEvents, error) {
 	checked.followsCreate = isCreateOnly(parents)
 	auth := g.findAuthEvents(checked, state)
-	if err := g.checkRules(checked, auth); err != nil {
+	if err := cmp.Or(g.CheckVersion(), g.checkRules(checked, auth)); err != nil {
 		return auth, err
 	}
 	return auth, g.checkIntent(checked, auth)

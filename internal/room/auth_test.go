@@ -1,14 +1,17 @@
 package room
 
 import (
+	"math"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// These rules hold in every room version. Version 1 has no others, so the events need no intent.
+// These are Matrix's rules, whose events have no intent.
 func TestAuthRules(t *testing.T) {
 	type users = map[string]int64
 	type events = []*pb.Event
@@ -83,7 +86,9 @@ func TestAuthRules(t *testing.T) {
 		{"remove an equal's device", events{promoteMember(), removeDevices(moderator, member, 1)}, "not above"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			newFixtureOfVersion(t, 1).expectLastOutcome(test.events, test.expectedError)
+			f := newFixture(t)
+			f.skipsIntents = true
+			f.expectLastOutcome(test.events, test.expectedError)
 		})
 	}
 }
@@ -118,4 +123,20 @@ func TestRoomCreation(t *testing.T) {
 	if f.GetCreator() != creator || f.GetJoinRule() != inviteOnly || f.GetName() != "" || len(f.GetPowerLevels().Users) != 0 {
 		t.Fatal("a room without optional state events does not have the defaults")
 	}
+}
+
+func TestRoomOfVersion1AcceptsNoEvent(t *testing.T) {
+	f := newEmptyFixtureOfVersion(t, 1)
+	f.expectLastOutcome([]*pb.Event{join(creator)}, "has version 1")
+
+	// A snapshot of an earlier release has the join as accepted.
+	earlier := newEmptyFixtureOfVersion(t, 1)
+	earlier.roomVersion = 2
+	earlier.send(join(creator))
+	snapshot, _ := earlier.StartSnapshot().EncodeChunk(math.MaxInt)
+	findEvent := func(id event.ID) *event.Event {
+		return earlier.events[slices.IndexFunc(earlier.events, func(stored *event.Event) bool { return stored.ID == id })]
+	}
+	_, err := RestoreGraph(earlier.roomID, snapshot, findEvent, nil, nil)
+	expectError(t, err, "inconsistent")
 }

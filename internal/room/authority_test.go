@@ -59,12 +59,7 @@ func BenchmarkListAuthEvents(b *testing.B) {
 
 // A replay checks an event under those of its auth events that other replays have authorised already.
 func TestFurtherAuthEventRevokesNoPermission(t *testing.T) {
-	for _, roomVersion := range roomVersions {
-		checkFurtherAuthEvents(t, newFixtureOfVersion(t, roomVersion))
-	}
-}
-
-func checkFurtherAuthEvents(t *testing.T, f *fixture) {
+	f := newFixture(t)
 	random := rand.New(rand.NewPCG(1, 0))
 	drawUser := func() string { return [...]string{moderator, member, outsider}[random.IntN(3)] }
 	drawLevel := func() int64 { return 25 * random.Int64N(5) }
@@ -81,12 +76,8 @@ func checkFurtherAuthEvents(t *testing.T, f *fixture) {
 		return body
 	}
 	for range 200 {
-		levels, change := setUserLevels(creator, map[string]int64{drawUser(): drawLevel(), drawUser(): drawLevel()}), drawBody()
-		levels.GetPowerLevels().UsersDefault, change.Sender = new(drawLevel()), creator
-		if f.requiresIntents() {
-			levels = f.BuildLevelChange(drawUser(), drawLevel())
-			levels.Sender = creator
-		}
+		levels, change := f.BuildLevelChange(drawUser(), drawLevel()), drawBody()
+		levels.Sender, change.Sender = creator, creator
 		if change.GetMember().GetMembership() == membershipJoin {
 			change.Sender = change.GetMember().UserId
 		}

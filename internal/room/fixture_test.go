@@ -50,13 +50,8 @@ func newEmptyFixtureOfVersion(t failer, roomVersion uint32) *fixture {
 }
 
 // newFixture returns a public room with a creator, a moderator at level 50 and a member.
-func newFixture(t failer) *fixture { return newFixtureOfVersion(t, event.RoomVersion) }
-
-func newFixtureOfVersion(t failer, roomVersion uint32) *fixture {
-	f, levels := newEmptyFixtureOfVersion(t, roomVersion), setUserLevels(creator, map[string]int64{moderator: 50})
-	if f.requiresIntents() {
-		setIntent(levels, intentPromote, moderator)
-	}
+func newFixture(t failer) *fixture {
+	f, levels := newEmptyFixture(t), setIntent(setUserLevels(creator, map[string]int64{moderator: 50}), intentPromote, moderator)
 	f.send(join(creator))
 	f.send(levels)
 	f.send(setJoinRule(creator, public))

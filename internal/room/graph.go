@@ -86,6 +86,8 @@ type Graph struct {
 	hiddenHeads []nodeIndex
 	// maxOriginHeadCount is MaxOriginHeadCount, except in tests.
 	maxOriginHeadCount int
+	// skipsIntents is set only in the tests of Matrix's own rules, whose events have no intent.
+	skipsIntents bool
 
 	// admittedServers lists the servers that have an accepted join, whether or not it still stands.
 	admittedServers []string

@@ -6,11 +6,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// From room version 2 on, an accepted event's intent is the whole change that it makes at its parents, so a proof
+// An accepted event's intent is the whole change that it makes at its parents, so a proof
 // can replay that change without them. State resolution does not check intents: under concurrent power levels
 // each event would differ from its intent, and a backdated one would drop every later demotion.
-
-func (g *Graph) requiresIntents() bool { return g.roomVersion >= 2 }
 
 // BuildLevelChange returns the content and the intent of power levels that give userID level in the resolved state.
 func (g *Graph) BuildLevelChange(userID string, level int64) *pb.Event {
@@ -42,7 +40,7 @@ func getLevelIntent(previousLevel, nextLevel int64) pb.Intent {
 func (g *Graph) checkIntent(checked *action, auth authEvents) error {
 	var expected pb.Intent
 	switch {
-	case !g.requiresIntents():
+	case g.skipsIntents:
 		return nil
 	case checked.kind == kindPowerLevels:
 		return checkLevelIntent(checked, g.readPowerLevels(auth[authPowerLevels]))
@@ -81,8 +79,7 @@ func (a *action) isKickOrUnban() bool {
 	return a.membership == membershipLeave && a.keyName != a.sender
 }
 
-// lacksLeaveIntent reports whether checked is a kick or an unban that checkIntent refuses at any parents.
-// In room version 1 that event counts as a kick until it is attached, or a stored waiting kick would end.
-func (g *Graph) lacksLeaveIntent(checked *action) bool {
-	return g.requiresIntents() && checked.isKickOrUnban() && checked.intent != pb.Intent_INTENT_KICK && checked.intent != pb.Intent_INTENT_UNBAN
+// lacksLeaveIntent reports whether the action is a kick or an unban that checkIntent refuses at any parents.
+func (a *action) lacksLeaveIntent() bool {
+	return a.isKickOrUnban() && a.intent != pb.Intent_INTENT_KICK && a.intent != pb.Intent_INTENT_UNBAN
 }

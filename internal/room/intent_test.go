@@ -10,7 +10,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-func TestOnlyRoomVersion2RejectsAnIncompleteIntent(t *testing.T) {
+func TestIncompleteIntentIsRejected(t *testing.T) {
 	type users = map[string]int64
 	type events = []*pb.Event
 	changeLevels := func(intent pb.Intent, userID string, levels users) events {
@@ -54,7 +54,6 @@ func TestOnlyRoomVersion2RejectsAnIncompleteIntent(t *testing.T) {
 		"kick of a banned user":   {events{ban(creator, member), sendLeave(intentKick)}, "expected INTENT_UNBAN"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			newFixtureOfVersion(t, 1).expectLastOutcome(test.events, "")
 			newFixture(t).expectLastOutcome(test.events, test.expectedError)
 		})
 	}
@@ -137,7 +136,7 @@ func (r *proofReplay) collectAuthority(checked *event.Event) (authority Authorit
 // checkProofCompleteness builds a history without forks from any events that the auth rules accept. A receiver with
 // any prefix of it must be able to apply each later ban, kick and removal.
 func checkProofCompleteness(t *rapid.T) {
-	g := newGenerator(t, event.RoomVersion, rapid.Uint64().Draw(t, "seed"), 1, 1)
+	g := newGenerator(t, rapid.Uint64().Draw(t, "seed"), 1, 1)
 	prefixLength, isExclusion := len(g.events), map[event.ID]bool{}
 	for range 400 {
 		if body := g.generateBody(g.current); g.Authorize(body) == nil {

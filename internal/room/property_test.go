@@ -24,9 +24,9 @@ type generator struct {
 	window, maxParentCount int
 }
 
-func newGenerator(t failer, roomVersion uint32, seed uint64, window, maxParentCount int) *generator {
+func newGenerator(t failer, seed uint64, window, maxParentCount int) *generator {
 	return &generator{
-		fixture:        newFixtureOfVersion(t, roomVersion),
+		fixture:        newFixture(t),
 		random:         rand.New(rand.NewPCG(seed, 0)),
 		users:          []string{creator, moderator, member, outsider, "@e:a", "@f:b"},
 		window:         window,
@@ -34,10 +34,8 @@ func newGenerator(t failer, roomVersion uint32, seed uint64, window, maxParentCo
 	}
 }
 
-var roomVersions = []uint32{1, 2}
-
 func drawGenerator(t *rapid.T) *generator {
-	return newGenerator(t, rapid.SampledFrom(roomVersions).Draw(t, "roomVersion"), rapid.Uint64().Draw(t, "seed"),
+	return newGenerator(t, rapid.Uint64().Draw(t, "seed"),
 		rapid.SampledFrom([]int{3, 5, 8, 20, 1000}).Draw(t, "window"), rapid.IntRange(1, 4).Draw(t, "maxParentCount"))
 }
 
@@ -57,9 +55,7 @@ func (g *generator) generateBody(state stateSet) *pb.Event {
 		invite(sender, target), kick(sender, target), ban(sender, target), setName(sender, target),
 		setUserLevels(sender, levels), setJoinRule(sender, pick(g.random, public, public, inviteOnly)),
 		removeDevices(sender, pick(g.random, target, ""), g.random.Uint64N(3)))
-	if g.requiresIntents() {
-		body = g.generateIntent(body, target, state)
-	}
+	body = g.generateIntent(body, target, state)
 	now := int64(len(g.events))
 	return setTimestamp(body, pick(g.random, now, now, now, now-g.random.Int64N(10), 0, math.MinInt64, math.MaxInt64))
 }
@@ -148,7 +144,7 @@ func TestGraphAgreesWithReference(t *testing.T) {
 // A wide graph has more heads than one batch of the auth difference, and more events than one leaf.
 func TestWideGraphAgreesWithReference(t *testing.T) {
 	for seed := range uint64(9) {
-		g := newGenerator(t, roomVersions[seed/6], seed, 4, 2)
+		g := newGenerator(t, seed, 4, 2)
 		for len(g.heads) <= 2*maxBatchSize || len(g.events) < 300 {
 			if len(g.events) == 40 {
 				g.window = math.MaxInt
@@ -243,7 +239,7 @@ func TestAuthorizedEventIsAccepted(t *testing.T) {
 // In these graphs, the first 64 ranked heads do not authorise an event that all heads do.
 func TestPrepareSearchesForParents(t *testing.T) {
 	for _, seed := range []uint64{0xf80, 0x865ffcf5d9a} {
-		newGenerator(t, 1, seed, 1000, 1).checkAuthorizedEvents(160)
+		newGenerator(t, seed, 1000, 1).checkAuthorizedEvents(160)
 	}
 }
 

@@ -14,8 +14,7 @@ import (
 // referenceRoom follows the text of the specification with full maps and no optimisation. It shares
 // only Matrix's auth rules with Graph.
 type referenceRoom struct {
-	events      map[event.ID]*referenceEvent
-	roomVersion uint32
+	events map[event.ID]*referenceEvent
 }
 
 type referenceEvent struct {
@@ -40,7 +39,6 @@ func (r *referenceRoom) addEvent(source *event.Event) *referenceEvent {
 	}
 	r.events[source.ID] = added
 	if source.Body.GetCreate() != nil {
-		r.roomVersion = source.Body.GetCreate().RoomVersion
 		return added
 	}
 	var states []referenceState
@@ -58,7 +56,7 @@ func (r *referenceRoom) addEvent(source *event.Event) *referenceEvent {
 			maps.Copy(added.authChain, auth.authChain)
 		}
 	}
-	if added.isRejected = !added.isAllowed(added.auth) || (r.roomVersion > 1 && !added.hasCompleteIntent()); !added.isRejected {
+	if added.isRejected = !added.isAllowed(added.auth) || !added.hasCompleteIntent(); !added.isRejected {
 		added.state[added.action.keyName] = added
 	}
 	return added

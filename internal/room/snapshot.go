@@ -130,7 +130,7 @@ func decodeNode(encoded []byte) (id event.ID, result outcome) {
 // restoreNode appends an event with a known outcome, and reports whether it fits the graph.
 func (g *Graph) restoreNode(restored *event.Event, result outcome) bool {
 	parents, err := g.appendParents(nil, restored)
-	if err != nil || g.Has(restored.ID) {
+	if err != nil || g.Has(restored.ID) || g.CheckVersion() != nil {
 		return false
 	}
 	described := describeBody(restored.Body)

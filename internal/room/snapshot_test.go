@@ -78,7 +78,7 @@ func TestSnapshotOfAnAbsentEventIsRefused(t *testing.T) {
 }
 
 func FuzzRestoreGraph(f *testing.F) {
-	g := newGenerator(f, event.RoomVersion, 1, 5, 3)
+	g := newGenerator(f, 1, 5, 3)
 	for range 20 {
 		g.addEvent(g.generateEvent())
 	}

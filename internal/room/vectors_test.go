@@ -35,7 +35,7 @@ type vectorEvent struct {
 func (e *vectorEvent) convertToAction(roomCreator string) action {
 	switch e.Type {
 	case TypeCreate:
-		return action{kind: kindCreate, sender: e.Sender}
+		return action{kind: kindCreate, sender: e.Sender, roomVersion: event.RoomVersion}
 	case TypeMember:
 		memberships := map[string]pb.RoomMembership{"invite": membershipInvite, "join": membershipJoin, "leave": membershipLeave, "ban": membershipBan}
 		return describeBody(setMembership(e.Sender, e.StateKey, memberships[e.Content.Membership]))
@@ -82,6 +82,7 @@ func (c vectorCase) run(t *testing.T) {
 	}
 
 	graph := NewGraph("")
+	graph.skipsIntents = true
 	for index, source := range c.Events {
 		id := event.ID{byte(slices.Index(slices.Sorted(slices.Values(names)), source.ID))} // Preserves the order of IDs.
 		var parents []nodeIndex

@@ -68,7 +68,7 @@ func (s *server) executeRun(ctx context.Context) error {
 	startedAt := s.Clock.Now()
 	opened, err := store.Open(store.Options{Directory: s.Config.DataDirectory, FS: s.FS, Logger: s.Logger})
 	if err != nil {
-		return startError{error: err, isPermanent: errors.Is(err, store.ErrNewerFormat)}
+		return startError{error: err, isPermanent: errors.Is(err, store.ErrUnsupportedFormat)}
 	}
 	defer opened.Close() // Its error repeats the failure that ended the run.
 	r, err := s.newRun(opened, startedAt)

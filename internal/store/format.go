@@ -9,12 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// FormatVersion is the newest layout of keys and values that this build understands. Format 3 adds rooms of
-// version 2, graph snapshots in chunks and backlogs. It reads every row of format 2 unchanged.
+// FormatVersion is the only layout of keys and values that this build reads.
 const FormatVersion = 3
 
-// ErrNewerFormat means that a newer build wrote the store.
-var ErrNewerFormat = errors.New("the store was written by a newer version of rollcall")
+// ErrUnsupportedFormat means that the store has another format version. Its rows are unchanged.
+var ErrUnsupportedFormat = errors.New("the store has an unsupported format")
 
 // Keys with the prefix 'v' describe the store itself.
 const (
@@ -22,7 +21,7 @@ const (
 	needsRestoreKey  = "v/needs-restore"
 )
 
-// checkFormat refuses a newer format. A database without a version is new, or crashed before its
+// checkFormat refuses another format. A database without a version is new, or crashed before its
 // first sync, so it is marked as needing a restore.
 func (s *Store) checkFormat() error {
 	value, isPresent, err := s.readMetadata(formatVersionKey)
@@ -38,28 +37,11 @@ func (s *Store) checkFormat() error {
 	}
 	switch {
 	case version > FormatVersion:
-		return fmt.Errorf("%w: its format version is %d, and this build reads up to %d", ErrNewerFormat, version, FormatVersion)
-	case version < 2:
-		return s.migrateFormat1()
+		return fmt.Errorf("%w: a newer version of rollcall wrote format version %d, and this build reads %d", ErrUnsupportedFormat, version, FormatVersion)
 	case version < FormatVersion:
-		return s.writeFormat(false)
+		return fmt.Errorf("%w: a development build wrote format version %d, and this build reads %d; start the first release on it once to migrate it", ErrUnsupportedFormat, version, FormatVersion)
 	}
 	return nil
-}
-
-// migrateFormat1 adds the mark of the own log, whose absence would count as evidence of a disk loss. The
-// other rows stay readable; see decodePosition.
-func (s *Store) migrateFormat1() error {
-	needsRestore, err := s.NeedsRestore()
-	if err != nil {
-		return err
-	}
-	b := s.NewBatch()
-	b.SetLogComplete(OwnLog, !needsRestore)
-	if err := s.Apply(b); err != nil {
-		return err
-	}
-	return s.writeFormat(false)
 }
 
 func (s *Store) writeFormat(needsRestore bool) error {

@@ -2,9 +2,10 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
-	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,12 +15,11 @@ import (
 	"github.com/rollcall/rollcall/internal/stream"
 )
 
-func TestFormat1PositionsOpenWithStaleDigests(t *testing.T) {
+func TestShortPositionRowsOpenWithStaleDigests(t *testing.T) {
 	fileSystem, room := vfs.NewMem(), HashRoomID("room")
 	expected := stream.Position{Stream: event.Stream{Origin: "a"}, Complete: 3, Applied: 3, Highest: 4, TipCreatedAtMs: 5, Tip: event.ID{6}}
 	row := slices.Concat([]byte{7: 3, 15: 4, 23: 5}, expected.Tip[:], bytes.Repeat([]byte{7}, 32))
 	s := openTestStore(t, fileSystem)
-	requireNoError(t, s.db.Set([]byte(formatVersionKey), []byte("1"), nil))
 	requireNoError(t, s.db.Set(encodeStreamKey(prefixPosition, room, expected.Stream), row, nil))
 	requireNoError(t, s.Close())
 
@@ -28,54 +28,26 @@ func TestFormat1PositionsOpenWithStaleDigests(t *testing.T) {
 	if requireNoError(t, err); len(stored.Positions) != 1 || *stored.Positions[0] != expected {
 		t.Errorf("positions are %+v, expected %+v", stored.Positions, expected)
 	}
-	if version, _, _ := s.readMetadata(formatVersionKey); string(version) != strconv.Itoa(FormatVersion) {
-		t.Errorf("format version is %s, expected %d", version, FormatVersion)
-	}
-	requireNeedsRestore(t, s, true)
 }
 
-func TestOwnLogOfFormat1IsCompleteUnlessItNeedsARestore(t *testing.T) {
-	for _, isRestored := range []bool{false, true} {
+func TestEarlierFormatsAreRefusedAndUnchanged(t *testing.T) {
+	for _, version := range []string{"1", "2"} {
 		fileSystem := vfs.NewMem()
 		s := openTestStore(t, fileSystem)
-		if isRestored {
-			requireNoError(t, s.FinishRestore())
-		}
-		requireNoError(t, s.db.Set([]byte(formatVersionKey), []byte("1"), nil))
+		requireNoError(t, s.db.Set([]byte(formatVersionKey), []byte(version), nil))
+		expected := readAllRows(t, s.db)
 		requireNoError(t, s.Close())
 
-		logs, err := openTestStore(t, fileSystem).ListLogs()
-		if requireNoError(t, err); logs[OwnLog].IsComplete != isRestored {
-			t.Errorf("with isRestored %t, IsComplete is %t", isRestored, !isRestored)
+		_, err := Open(Options{Directory: testDirectory, FS: fileSystem})
+		if !errors.Is(err, ErrUnsupportedFormat) || !strings.Contains(err.Error(), "format version "+version) {
+			t.Errorf("Open returned %v, expected ErrUnsupportedFormat for format version %s", err, version)
 		}
-	}
-}
-
-// A build of format 2 refuses only a greater version. An incomplete own log is evidence of a disk loss.
-func TestFormat2ChangesOnlyItsVersion(t *testing.T) {
-	for _, isRestored := range []bool{false, true} {
-		for _, isLogComplete := range []bool{false, true} {
-			fileSystem := vfs.NewCrashableMem()
-			s := openTestStore(t, fileSystem)
-			if isRestored {
-				requireNoError(t, s.FinishRestore())
-			}
-			b := s.NewBatch()
-			b.SetLogComplete(OwnLog, isLogComplete)
-			b.putRow([]byte(formatVersionKey), []byte("2"))
-			requireNoError(t, s.applyAndSync(b))
-			expected := readAllRows(t, s.db)
-			expected[formatVersionKey] = "3"
-			requireNoError(t, s.Close())
-
-			openTestStore(t, fileSystem)
-			crashed, err := pebble.Open(s.options.Directory, &pebble.Options{FS: fileSystem.CrashClone(vfs.CrashCloneCfg{}), ReadOnly: true})
-			requireNoError(t, err)
-			if actual := readAllRows(t, crashed); !maps.Equal(actual, expected) {
-				t.Errorf("isRestored %t, isLogComplete %t: the synced rows are %q, expected %q", isRestored, isLogComplete, actual, expected)
-			}
-			requireNoError(t, crashed.Close())
+		db, err := pebble.Open(s.options.Directory, &pebble.Options{FS: fileSystem, ReadOnly: true})
+		requireNoError(t, err)
+		if actual := readAllRows(t, db); !maps.Equal(actual, expected) {
+			t.Errorf("format version %s: the rows are %q, expected %q", version, actual, expected)
 		}
+		requireNoError(t, db.Close())
 	}
 }
 

@@ -39,11 +39,11 @@ type storedPosition struct {
 	Hashed            uint64
 }
 
-// A position row of format 1 has no Hashed, and its digest is of another kind.
+// A store that was migrated to format 3 can have short position rows, without Hashed and with another kind of digest.
 const (
 	positionDigestOffset = 3*8 + len(event.ID{})
-	format1PositionSize  = positionDigestOffset + len(stream.Digest{})
-	positionSize         = format1PositionSize + 8
+	shortPositionSize    = positionDigestOffset + len(stream.Digest{})
+	positionSize         = shortPositionSize + 8
 )
 
 // PutPosition stores a room's progress in one stream.
@@ -56,7 +56,7 @@ func (b *Batch) PutPosition(room RoomHash, position *stream.Position) {
 }
 
 func decodePosition(streamKey, value []byte) (*stream.Position, error) {
-	if len(value) == format1PositionSize {
+	if len(value) == shortPositionSize {
 		// The position has a stale digest, which the engine computes from the events.
 		value = slices.Concat(value[:positionDigestOffset], make([]byte, positionSize-positionDigestOffset))
 	}

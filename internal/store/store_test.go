@@ -107,8 +107,8 @@ func TestOpenRefusesNewerFormat(t *testing.T) {
 	s := openTestStore(t, fileSystem)
 	requireNoError(t, s.db.Set([]byte(formatVersionKey), []byte(strconv.Itoa(FormatVersion+1)), nil))
 	requireNoError(t, s.Close())
-	if _, err := Open(Options{Directory: testDirectory, FS: fileSystem}); !errors.Is(err, ErrNewerFormat) {
-		t.Fatalf("Open returned %v, expected ErrNewerFormat", err)
+	if _, err := Open(Options{Directory: testDirectory, FS: fileSystem}); !errors.Is(err, ErrUnsupportedFormat) {
+		t.Fatalf("Open returned %v, expected ErrUnsupportedFormat", err)
 	}
 }
 

@@ -157,7 +157,7 @@ func (s Set) SelectStream(current event.Stream) event.Stream {
 		return current
 	}
 	candidates := slices.DeleteFunc(slices.Clone(s), func(position *Position) bool { return position.Stream.Class != current.Class })
-	// The other class can be far above the threshold, after rollbacks or in a store of format 1.
+	// The other class can be far above the threshold, after rollbacks.
 	if len(candidates) == 0 || (len(candidates) < ReuseThreshold && len(s) < MaxStreamsPerOrigin/2) {
 		return current
 	}
