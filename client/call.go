@@ -45,7 +45,7 @@ type Call struct {
 	leftPrefixes []uint64
 	// connection is the newest one. Frames of any other are ignored.
 	connection *connection
-	// isSynchronized is true once connection has delivered a snapshot, whose handles the ring uses.
+	// isSynchronized is true once connection has answered the Join with a roster, whose handles the ring uses.
 	isSynchronized bool
 	// keyCount counts the key records that connection has delivered.
 	keyCount uint64

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gobwas/ws"
 	"google.golang.org/protobuf/proto"
@@ -48,9 +48,8 @@ type connection struct {
 	// close ends the dial or the connection, and never blocks.
 	close     context.CancelCauseFunc
 	startedAt clock.Time
-	// raw, stream and socket are set before the connection becomes the owner's active one.
+	// raw and socket are set before the connection becomes the owner's active one.
 	raw    net.Conn
-	stream io.Reader
 	socket webSocket
 
 	// isReached is set once the TCP connection exists. The owner's mutex guards it.
@@ -61,6 +60,10 @@ type connection struct {
 	unansweredAt atomic.Int64
 	// isHandlingFrame is set while the reader is away from the socket, which must not count as silence.
 	isHandlingFrame atomic.Bool
+	// pace is the time.Duration that the last frame stated.
+	pace atomic.Int64
+	// silenceBackoff adds to the silence timeout for backoffDuration. It is set before the connection becomes active.
+	silenceBackoff time.Duration
 
 	// mutex guards the fields below.
 	mutex      sync.Mutex
@@ -69,7 +72,7 @@ type connection struct {
 	queuedSize int
 	// isKeepAliveDue puts a keep-alive into the next frame, however long the queue is.
 	isKeepAliveDue bool
-	// If hasAcknowledgement, installedKeyCount goes with the next keep-alive, or with the next frame if isAcknowledgementDue.
+	// If hasAcknowledgement, installedKeyCount goes with the next frame, which isAcknowledgementDue makes necessary.
 	installedKeyCount    uint64
 	hasAcknowledgement   bool
 	isAcknowledgementDue bool
@@ -92,8 +95,7 @@ func (c *connection) dial() error {
 	if err != nil {
 		return err
 	}
-	c.stream = stream
-	c.socket.initialize(c, stream)
+	c.socket.initialize(stream, stream)
 	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: options.DeviceID}}})
 	return nil
 }
@@ -105,12 +107,13 @@ func (c *connection) dialTCP(_ context.Context, network, address string) (net.Co
 		dial = tcp.Dial
 	}
 	raw, err := dial(c.ctx, network, address)
-	if err == nil {
-		c.raw = raw
-		c.owner.recordTCPConnection(c)
-		context.AfterFunc(c.ctx, func() { _ = raw.Close() })
+	if err != nil {
+		return nil, err
 	}
-	return raw, err
+	c.raw = raw
+	c.owner.recordTCPConnection(c)
+	context.AfterFunc(c.ctx, func() { _ = raw.Close() })
+	return progressConn{raw, c}, nil
 }
 
 // readFrame returns a frame that is valid until the next use of decoder.
@@ -123,16 +126,26 @@ func (c *connection) readFrame(decoder *frameDecoder) (*pb.ServerFrame, clock.Da
 	if err != nil {
 		return nil, clock.Dating{}, fmt.Errorf("decode server frame: %w", err)
 	}
+	c.pace.Store(int64(decodePace(frame)))
 	now := c.owner.clock.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return frame, c.echo.ObserveStamp(frame.Stamp, now), nil
 }
 
-// Read reads c.stream. A large frame on a slow link is not silence, so each read counts as an answer.
-func (c *connection) Read(chunk []byte) (int, error) {
-	size, err := c.stream.Read(chunk)
-	c.unansweredAt.Store(0)
+func decodePace(frame *pb.ServerFrame) time.Duration {
+	return min(time.Duration(frame.PaceMs)*time.Millisecond, maxPace)
+}
+
+// progressConn counts each read as an answer. It is below TLS, because one record takes seconds on a slow link.
+type progressConn struct {
+	net.Conn
+	owner *connection
+}
+
+func (c progressConn) Read(chunk []byte) (int, error) {
+	size, err := c.Conn.Read(chunk)
+	c.owner.unansweredAt.Store(0)
 	return size, err
 }
 
@@ -225,7 +238,7 @@ func (c *connection) takeFrame(buffer *bytes.Buffer) (frame []byte, extendsLease
 		c.queue, c.queuedSize = c.queue[1:], c.queuedSize-len(next.encoded)
 		frame, extendsLease = appendMessage(frame, next.encoded), extendsLease || next.isJoin
 	}
-	if c.hasAcknowledgement && (c.isAcknowledgementDue || c.isKeepAliveDue) {
+	if c.hasAcknowledgement {
 		frame = appendAcknowledgement(frame, c.installedKeyCount)
 		c.hasAcknowledgement, c.isAcknowledgementDue = false, false
 	}
@@ -242,7 +255,11 @@ func (c *connection) getSilenceTime() clock.Time {
 	if unansweredAt == 0 || c.isHandlingFrame.Load() {
 		return never
 	}
-	return unansweredAt.Add(silenceTimeout)
+	timeout := silenceTimeout + 2*time.Duration(c.pace.Load())
+	if unansweredAt.Sub(c.startedAt) < backoffDuration {
+		timeout += c.silenceBackoff
+	}
+	return unansweredAt.Add(min(timeout, maxSilenceTimeout))
 }
 
 // checkSilence reports whether an answer is overdue. One that waits in the socket is not: it is then this

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"sync"
@@ -23,10 +22,17 @@ const (
 	// keepAliveJitter shortens each interval at random, so that devices that reconnected together drift apart.
 	keepAliveJitter = 100 * time.Millisecond
 	// keepAliveGrid aligns keep-alives on the server's clock. They then arrive in bursts, and the
-	// server wakes once for a burst instead of once for each.
-	keepAliveGrid = 100 * time.Millisecond
+	// server wakes once for a burst instead of once for each. A coarser grid overflows a limit on packets.
+	keepAliveGrid = 20 * time.Millisecond
 	// silenceTimeout is how long a keep-alive may go unanswered before a second connection is dialled.
 	silenceTimeout = 2500 * time.Millisecond
+	// maxSilenceTimeout bounds what the server's pace and the backoff add to it. P6: it leaves 1 s of limits.ResumeGrace.
+	maxSilenceTimeout = 4 * time.Second
+	// backoffDuration is how long a connection that replaced a silent one has a longer silence timeout. The usual
+	// cause of silence is packet loss, to which each handshake adds.
+	backoffDuration = 30 * time.Second
+	// maxPace bounds the pace that a server can state. P5: a missing key is still requested within 10 s.
+	maxPace = time.Second
 	// firstRedialJitter spreads the first dial after a connection is lost.
 	firstRedialJitter = 250 * time.Millisecond
 	// dialSpacing is the time between two dials that get no answer from the server's host. P6: a server accepts a
@@ -39,7 +45,7 @@ const (
 )
 
 var (
-	errSilent     = fmt.Errorf("the server did not answer a keep-alive within %v", silenceTimeout)
+	errSilent     = errors.New("the server did not answer a keep-alive in time")
 	errSuperseded = errors.New("the server did not complete the handshake in time")
 )
 
@@ -323,6 +329,9 @@ func (c *connector) activateConnection(opened *connection) bool {
 	c.cancelDials()
 	replaced := c.active
 	c.hasConnected = true
+	if span := maxSilenceTimeout - silenceTimeout; replaced != nil {
+		opened.silenceBackoff = span - rand.N(span/2)
+	}
 	if replaced != nil && replaced.isWelcomed.Load() && c.previous == nil {
 		c.previous = replaced
 	} else if replaced != nil {

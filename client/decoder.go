@@ -12,6 +12,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+const paceField protowire.Number = 5
+
 // frameDecoder decodes the bulk of server frames, which is keys, members and confirmations, into storage
 // that it reuses. It expects known fields in ascending order, and leaves all else to proto.Unmarshal.
 type frameDecoder struct {
@@ -20,7 +22,8 @@ type frameDecoder struct {
 	frame   pb.ServerFrame
 	stamp   pb.Stamp
 	rosters []*rosterMessage
-	// members and confirmations are those of all rosters, in their order.
+	// removals, members and confirmations are those of all rosters, in their order.
+	removals      []*pb.Removal
 	members       []*pb.Member
 	confirmations []*pb.Confirmation
 }
@@ -41,7 +44,7 @@ func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
 	fields := wire.Fields(d.input.Bytes())
 	hasStamp := fields.ReadStamp(&d.stamp)
 	d.frame = pb.ServerFrame{Stamp: &d.stamp, Messages: d.frame.Messages[:0]}
-	d.rosters, d.members, d.confirmations = d.rosters[:0], d.members[:0], d.confirmations[:0]
+	d.rosters, d.removals, d.members, d.confirmations = d.rosters[:0], d.removals[:0], d.members[:0], d.confirmations[:0]
 	for encoded := fields.ReadBytes(wire.MessagesField); encoded != nil; encoded = fields.ReadBytes(wire.MessagesField) {
 		message := d.decodeRoster(encoded)
 		if message == nil {
@@ -53,6 +56,7 @@ func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
 		d.frame.Messages = append(d.frame.Messages, message)
 	}
 	d.frame.Keys, d.frame.AcknowledgeKeys = fields.ReadBytes(wire.KeysField), fields.ReadVarint(wire.AcknowledgeKeysField) != 0
+	d.frame.PaceMs = uint32(fields.ReadVarint(paceField))
 	if hasStamp && len(fields) == 0 {
 		return &d.frame, nil
 	}
@@ -60,22 +64,44 @@ func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
 	return frame, proto.Unmarshal(d.input.Bytes(), frame)
 }
 
-// decodeRoster returns nil unless encoded is a snapshot, or a delta without removals.
+// decodeRoster returns nil unless encoded is a snapshot or a delta.
 func (d *frameDecoder) decodeRoster(encoded wire.Fields) *pb.ServerMessage {
 	decoded, isDecoded := wire.ExtendList(&d.rosters), false
-	memberStart, confirmationStart := len(d.members), len(d.confirmations)
+	removalStart, memberStart, confirmationStart := len(d.removals), len(d.members), len(d.confirmations)
 	if snapshot := encoded.ReadBytes(3); snapshot != nil {
-		isDecoded = d.decodeMembers(&snapshot, 1) && d.decodeConfirmations(&snapshot, 2) && len(snapshot) == 0
-		decoded.message.Body = &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{Members: d.members[memberStart:], Confirmations: d.confirmations[confirmationStart:]}}
+		isDecoded = d.decodeMembers(&snapshot, 1) && d.decodeConfirmations(&snapshot, 2)
+		body := &pb.RosterSnapshot{Members: d.members[memberStart:], Confirmations: d.confirmations[confirmationStart:]}
+		if version := snapshot.ReadBytes(3); version != nil {
+			body.Version = new(pb.RosterVersion)
+			isDecoded = isDecoded && proto.Unmarshal(version, body.Version) == nil
+		}
+		decoded.message.Body, isDecoded = &pb.ServerMessage_Snapshot{Snapshot: body}, isDecoded && len(snapshot) == 0
 	} else if delta := encoded.ReadBytes(4); delta != nil {
-		isDecoded = d.decodeMembers(&delta, 2) && d.decodeConfirmations(&delta, 3) && len(delta) == 0
-		decoded.delta.Members, decoded.delta.Confirmations = d.members[memberStart:], d.confirmations[confirmationStart:]
+		isDecoded = d.decodeRemovals(&delta, 1) && d.decodeMembers(&delta, 2) && d.decodeConfirmations(&delta, 3)
+		decoded.delta = pb.RosterDelta{
+			Removals: d.removals[removalStart:], Members: d.members[memberStart:], Confirmations: d.confirmations[confirmationStart:],
+			Counter: delta.ReadVarint(4), IsResume: delta.ReadVarint(5) != 0,
+		}
+		isDecoded = isDecoded && len(delta) == 0
 		decoded.deltaBody.Delta, decoded.message.Body = &decoded.delta, &decoded.deltaBody
 	}
 	if !isDecoded || len(encoded) > 0 {
 		return nil
 	}
 	return &decoded.message
+}
+
+func (d *frameDecoder) decodeRemovals(parent *wire.Fields, number protowire.Number) bool {
+	for fields := parent.ReadBytes(number); fields != nil; fields = parent.ReadBytes(number) {
+		*wire.ExtendList(&d.removals) = pb.Removal{
+			Handle: uint32(fields.ReadVarint(1)), Reason: pb.LeaveReason(fields.ReadVarint(2)),
+			ConfirmedAtUs: int64(fields.ReadVarint(3)), ArrivedAtUs: int64(fields.ReadVarint(15)),
+		}
+		if len(fields) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (d *frameDecoder) decodeMembers(parent *wire.Fields, number protowire.Number) bool {

@@ -15,12 +15,16 @@ func FuzzFrameDecoder(f *testing.F) {
 		Confirmations: []*pb.Confirmation{{Origin: 1, ConfirmedAtUs: 1 << 33}, {Origin: 2, LinkEpoch: 3}},
 	}}}
 	members := []*pb.Member{{Handle: 1, Origin: 2, UserId: "@user:a.test", DeviceId: "device", PublicKey: []byte("key"), IsSender: true, ApplicationData: []byte("data")}, {}}
-	snapshot := &pb.ServerMessage{Body: &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{Members: members, Confirmations: answer.GetDelta().Confirmations}}}
-	removal := &pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{Removals: []*pb.Removal{{Handle: 1}}, Members: members}}}
+	snapshot := &pb.ServerMessage{Body: &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{
+		Members: members, Confirmations: answer.GetDelta().Confirmations, Version: &pb.RosterVersion{ReplicaId: 1, Counter: 2},
+	}}}
+	removal := &pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{
+		Removals: []*pb.Removal{{Handle: 1, Reason: 2, ConfirmedAtUs: 3, ArrivedAtUs: 4}}, Members: members, Counter: 5, IsResume: true,
+	}}}
 	// One decoder serves all inputs, so that a value left by an earlier frame shows.
 	decoder := new(frameDecoder)
-	for _, messages := range [][]*pb.ServerMessage{{answer}, {snapshot, answer}, {removal, newDelta(1, 2)}, {newDelta(1, 2), newDelta(3, 4)}} {
-		encoded, _ := proto.Marshal(&pb.ServerFrame{Stamp: stamp, Messages: messages, Keys: []byte("keys"), AcknowledgeKeys: true})
+	for _, messages := range [][]*pb.ServerMessage{{answer}, {snapshot, answer}, {snapshot}, {removal}, {removal, newDelta(1, 2)}, {newDelta(1, 2), newDelta(3, 4)}} {
+		encoded, _ := proto.Marshal(&pb.ServerFrame{Stamp: stamp, Messages: messages, Keys: []byte("keys"), AcknowledgeKeys: true, PaceMs: 250})
 		decoder.input.Reset()
 		decoder.input.Write(encoded)
 		if frame, err := decoder.decodeFrame(); err != nil || frame.Messages[len(messages)-1] != &decoder.rosters[len(messages)-1].message {

@@ -17,7 +17,8 @@ type Observer struct {
 
 	// JoinSent runs before each Join request: the first, a retry, a resume, or a rejoin with a new id.
 	JoinSent func(id MembershipID, isResume bool)
-	// SnapshotApplied runs after the RosterChanged calls of each snapshot.
+	// SnapshotApplied runs after the RosterChanged calls of each snapshot, and of each delta that answers
+	// a resume in its place.
 	SnapshotApplied func(id MembershipID, memberCount int)
 	// JoinAcknowledged runs once for each membership.
 	JoinAcknowledged func(Receipt)

@@ -167,11 +167,30 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 	}
 	own.ring.ApplySnapshot(now, update)
 	own.recordConfirmations(update)
-	own.profiles, own.hasSnapshot, own.identityRequestAt, c.isSynchronized, c.lastRefusal = profiles, true, 0, true, nil
-	if c.observer.SnapshotApplied != nil {
-		c.observer.SnapshotApplied(own.id, len(update.Members))
-	}
+	own.profiles, own.hasSnapshot = profiles, true
+	own.replicaID, own.rosterCounter = snapshot.Version.GetReplicaId(), snapshot.Version.GetCounter()
+	c.finishSynchronization()
 	return nil
+}
+
+// applyResume applies the delta that answers a resume in place of a snapshot.
+func (c *Call) applyResume(delta *pb.RosterDelta, now clock.Time, dating clock.Dating) error {
+	if c.membership == nil || c.membership.replicaID == 0 {
+		return errors.New("delta: it has is_resume, but the Join had no roster_version")
+	}
+	c.membership.ring.Resume(now)
+	if err := c.applyDelta(delta, now, dating); err != nil {
+		return err
+	}
+	c.finishSynchronization()
+	return nil
+}
+
+func (c *Call) finishSynchronization() {
+	c.membership.identityRequestAt, c.isSynchronized, c.lastRefusal = 0, true, nil
+	if c.observer.SnapshotApplied != nil {
+		c.observer.SnapshotApplied(c.membership.id, c.membership.ring.GetMemberCount())
+	}
 }
 
 func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Dating) error {
@@ -186,7 +205,11 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 		if entry, isPresent := own.ring.GetMemberByHandle(removal.Handle); isPresent {
 			c.publishRemoval(entry, removal.Reason)
 			own.profiles.deleteProfile(removal.Handle)
-			own.ring.ApplyDelta(now, keyring.Update{WrittenAt: dating.WrittenAt, Removals: []keyring.Removal{{
+			arrivedAt := dating.WrittenAt
+			if removal.ArrivedAtUs != 0 {
+				arrivedAt = dating.ConvertTime(clock.Time(removal.ArrivedAtUs))
+			}
+			own.ring.ApplyDelta(now, keyring.Update{WrittenAt: arrivedAt, Removals: []keyring.Removal{{
 				Handle: removal.Handle, IsByModerator: isByModerator(removal.Reason), ConfirmedAt: dating.ConvertTime(clock.Time(removal.ConfirmedAtUs)),
 			}}})
 		}
@@ -212,6 +235,7 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 	}
 	own.ring.ApplyDelta(now, update)
 	own.recordConfirmations(update)
+	own.rosterCounter = cmp.Or(delta.Counter, own.rosterCounter)
 	return nil
 }
 

@@ -39,6 +39,8 @@ type membership struct {
 	serverName       string
 	// confirmedAt dates the last snapshot or delta with a confirmation, and at first the key pair.
 	confirmedAt clock.Time
+	// replicaID and rosterCounter are the version of the roster. They are zero if a resume needs a snapshot.
+	replicaID, rosterCounter uint64
 
 	// isRequested is true once a Join was queued, so the server may know the membership.
 	isRequested, hasSnapshot bool
@@ -78,6 +80,13 @@ func (c *Call) startMembership(userID string) {
 	*c.membership = membership{
 		id: options.ID, publicKey: publicKey[:], signature: signature, ring: *keyring.New(options),
 		serverName: event.GetServerName(userID), confirmedAt: c.readClock(),
+	}
+}
+
+// forgetVersion accepts a nil membership.
+func (m *membership) forgetVersion() {
+	if m != nil {
+		m.replicaID, m.rosterCounter = 0, 0
 	}
 }
 
@@ -122,6 +131,9 @@ func (c *Call) handleFrame(source *connection, frame *pb.ServerFrame, dating clo
 	}
 	now := c.readClock()
 	if err := c.applyFrame(frame, now, dating); err != nil {
+		if _, isRefusal := errors.AsType[*ServerError](err); !isRefusal {
+			c.membership.forgetVersion()
+		}
 		source.close(err)
 		c.connection, c.isSynchronized = nil, false
 	}
@@ -138,8 +150,14 @@ func (c *Call) applyFrame(frame *pb.ServerFrame, now clock.Time, dating clock.Da
 	if len(frame.Keys)%limits.KeyRecordSize != 0 {
 		return fmt.Errorf("keys has %d bytes, expected a multiple of %d", len(frame.Keys), limits.KeyRecordSize)
 	}
-	if c.keyCount += uint64(len(frame.Keys) / limits.KeyRecordSize); c.isSynchronized && len(frame.Keys) > 0 {
+	c.keyCount += uint64(len(frame.Keys) / limits.KeyRecordSize)
+	if c.isSynchronized {
+		c.membership.ring.SetPace(decodePace(frame))
+	}
+	if len(frame.Keys) > 0 && c.isSynchronized {
 		c.membership.ring.ReceiveKeys(now, frame.Keys, c.observer.KeyReceived)
+	} else if len(frame.Keys) > 0 {
+		c.membership.forgetVersion() // The server repeats no key that is acknowledged, but a snapshot makes the ring ask.
 	}
 	if frame.AcknowledgeKeys || len(frame.Keys) > 0 {
 		c.connection.acknowledgeKeys(c.keyCount, frame.AcknowledgeKeys)
@@ -166,6 +184,10 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	case *pb.ServerMessage_Snapshot:
 		if c.membership != nil && c.membership.isRequested {
 			return c.applySnapshot(body.Snapshot, now, dating)
+		}
+	case *pb.ServerMessage_Delta:
+		if body.Delta.IsResume {
+			return c.applyResume(body.Delta, now, dating)
 		}
 	}
 	if !c.isSynchronized {
@@ -327,6 +349,7 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 			RoomId: c.roomID, PublicKey: own.publicKey, IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
 			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot,
 			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey, AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1),
+			RosterVersion:    &pb.RosterVersion{ReplicaId: own.replicaID, Counter: own.rosterCounter},
 			DepartedPrefixes: own.departedPrefixes, UnconfirmedMs: encodeAge(now.Sub(own.confirmedAt)),
 		}}
 	case c.update != nil:

@@ -197,6 +197,13 @@ func (f *federation) sendSnapshot(target *device) {
 	f.pollDevice(target)
 }
 
+// resumeDevice attaches a device whose roster is current, without a snapshot.
+func (f *federation) resumeDevice(target *device) {
+	target.isDetached = false
+	target.ring.resumeRing(f.now)
+	f.answerKeepAlive(target)
+}
+
 func (f *federation) answerKeepAlive(target *device) {
 	if target.isAttached() && target.ring.hasSnapshot {
 		target.ring.applyUpdate(f.now, Update{WrittenAt: f.now, Confirmations: f.listConfirmations(target.home)}, false)

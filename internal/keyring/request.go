@@ -23,6 +23,10 @@ const (
 	minKeyArrivalTimeout = 3 * time.Second
 	maxKeyArrivalTimeout = 7 * time.Second
 	delayRetention       = 10 * time.Second
+
+	// pacedWriteCount is how many of a server's paces a key may wait: for the write that makes its sender owe
+	// it, for the link, and for the write that delivers it.
+	pacedWriteCount = 3
 )
 
 // requester decides which senders to ask for their keys.
@@ -36,13 +40,18 @@ type requester struct {
 	// raisedTimeout replaces minKeyArrivalTimeout before raisedUntil.
 	raisedTimeout time.Duration
 	raisedUntil   clock.Time
+	pace          time.Duration
 }
 
+// SetPace stretches the timeouts of key requests, while the server delays its writes by pace.
+func (r *requester) SetPace(pace time.Duration) { r.pace = pace }
+
 func (r *requester) getKeyArrivalTimeout(now clock.Time) time.Duration {
+	timeout := min(minKeyArrivalTimeout+pacedWriteCount*r.pace, maxKeyArrivalTimeout)
 	if now < r.raisedUntil {
-		return r.raisedTimeout
+		return max(timeout, r.raisedTimeout)
 	}
-	return minKeyArrivalTimeout
+	return timeout
 }
 
 // observeNewKey runs before a generation of source is installed.
@@ -67,7 +76,7 @@ func (r *Ring) isOtherSender(source *member) bool {
 // requestKeys asks source for a key that is missing, unless the backoff forbids it.
 func (r *Ring) requestKeys(now clock.Time, source *member) {
 	if r.isOtherSender(source) && now >= source.requestableAt {
-		source.requestableAt = now.Add(requestSpacing << source.requestCount)
+		source.requestableAt = now.Add(requestSpacing<<source.requestCount + pacedWriteCount*r.pace)
 		source.requestCount = min(source.requestCount+1, maxBackoffExponent)
 		r.requested = append(r.requested, source.Handle)
 	}
@@ -91,7 +100,7 @@ func (r *requester) takeRequests(now clock.Time) (requests []Request, wakeAt clo
 		take(&r.conditionallyRequested, true)
 	}
 	if len(r.requested) > 0 {
-		if dueAt := r.requestedAt.Add(requestBatchInterval); now < dueAt {
+		if dueAt := r.requestedAt.Add(max(requestBatchInterval, r.pace)); now < dueAt {
 			return requests, dueAt
 		}
 		take(&r.requested, false)

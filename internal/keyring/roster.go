@@ -115,7 +115,7 @@ type roster struct {
 	ownSlot         int32
 	senderCount     int
 	hasSnapshot     bool
-	// resumedAt is the arrival of the last snapshot after the first, or zero. renewedAt is a lower bound of
+	// resumedAt is the time of the last resume, or zero. renewedAt is a lower bound of
 	// the home server's last renewal.
 	resumedAt, renewedAt clock.Time
 	// isSender and ownOriginIndex repeat the member in ownSlot, so that Encrypt and Poll need not read members.
@@ -196,8 +196,13 @@ func (r *Ring) ApplyDelta(now clock.Time, delta Update) {
 		}
 		r.removeMember(now, slot, departure{cause: cause, confirmedAt: removal.ConfirmedAt, writtenAt: delta.WrittenAt})
 	}
+	var movedHandles []uint32
 	for _, entry := range delta.Members {
 		if known := r.findByHandle(entry.Handle); known != nil {
+			if known.Origin != entry.Origin {
+				r.moveMember(known, entry)
+				movedHandles = append(movedHandles, entry.Handle)
+			}
 			r.updateMember(now, known, entry)
 		} else if _, isDuplicate := r.GetMemberByID(entry.ID); !isDuplicate {
 			r.addMember(now, entry)
@@ -207,6 +212,9 @@ func (r *Ring) ApplyDelta(now clock.Time, delta Update) {
 	r.applyConfirmations(delta)
 	if r.inferRenewal(); wasExpired && !r.mayHaveExpired(now) {
 		r.forgetDeliveries()
+	}
+	for _, handle := range movedHandles {
+		r.exchangeMissedKeys(now, r.findByHandle(handle))
 	}
 	for _, entry := range delta.Members {
 		if known := r.findByHandle(entry.Handle); known != nil && known.isOwed && r.IsSender() && !r.origins[known.originIndex].isFresh(now) {
@@ -233,7 +241,7 @@ func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 	}
 	r.slotsByHandle.removeAll()
 	r.originIndexes.removeAll()
-	r.origins, r.requester = r.inlineOrigins[:0], requester{}
+	r.origins, r.requester = r.inlineOrigins[:0], requester{pace: r.pace}
 	for _, entry := range snapshot.Members {
 		if slot := r.findSlotByID(&entry.ID); slot != noSlot && r.members[slot].isPresent() {
 			r.linkMember(slot, entry)
@@ -254,7 +262,7 @@ func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 // inferRenewal ignores the confirmations that a server in a crash loop can send.
 func (r *Ring) inferRenewal() {
 	if r.ownSlot != noSlot && (r.resumedAt == 0 || r.getOwnOrigin().confirmedAt >= r.resumedAt.Add(maxUnreadyDuration)) {
-		r.renewedAt = r.getOwnOrigin().confirmedAt
+		r.renewedAt = max(r.renewedAt, r.getOwnOrigin().confirmedAt)
 	}
 }
 
@@ -333,11 +341,16 @@ func extendTable[T any](table []T) []T {
 // linkMember files a member under the handles in entry.
 func (r *Ring) linkMember(slot int32, entry Member) {
 	linked := &r.members[slot]
-	linked.Handle, linked.Origin, linked.originIndex = entry.Handle, entry.Origin, r.ensureOrigin(entry.Origin)
-	linked.isOwed, linked.isUnreported, linked.reportIDs = false, false, [laneCount]uint32{}
-	linked.awaitedAt, linked.requestableAt, linked.requestCount = 0, 0, 0
+	linked.Handle, linked.awaitedAt, linked.requestableAt, linked.requestCount = entry.Handle, 0, 0, 0
 	r.slotsByHandle.addSlot(entry.Handle, slot)
-	if slot == r.ownSlot {
+	r.linkOrigin(linked, entry.Origin)
+}
+
+// linkOrigin counts a member, and the generations that it holds, under an origin.
+func (r *Ring) linkOrigin(linked *member, originHandle uint32) {
+	linked.Origin, linked.originIndex = originHandle, r.ensureOrigin(originHandle)
+	linked.isOwed, linked.isUnreported, linked.reportIDs = false, false, [laneCount]uint32{}
+	if linked.slot == r.ownSlot {
 		r.ownOriginIndex = linked.originIndex
 	}
 	home := &r.origins[linked.originIndex]

@@ -25,6 +25,62 @@ var scenarios = map[string]func(t *testing.T, f call){
 		requireAtMost(t, "lockout time", f.c.getLockoutTime(), 100*time.Millisecond)
 		f.requireNoLostFrame()
 	},
+	"resume-by-difference": func(t *testing.T, f call) {
+		deliveryCount := f.deliveryCount
+		f.resumeDevice(f.a)
+		f.advanceTime(time.Second)
+		requireAtMost(t, "delivery count", f.deliveryCount, deliveryCount)
+		requireAtMost(t, "request count", f.requestCount, 0)
+
+		// The connection loses a's next generation.
+		f.a.isDetached = true
+		f.a.ring.applyUpdate(f.now, Update{WrittenAt: f.now, Removals: []Removal{{Handle: f.c.Handle}}}, false)
+		f.pollDevice(f.a)
+		f.removeDevice(f.c, false)
+		f.resumeDevice(f.a)
+		f.advanceTime(time.Second)
+		requireAtMost(t, "lockout time", f.c.getLockoutTime(), 200*time.Millisecond)
+		f.requireNoLostFrame()
+	},
+	"member-changes-origin": func(t *testing.T, f call) {
+		const unconfirmedOrigin = 9
+		moveMember := func(origin uint32) {
+			entry := f.c.Member
+			entry.Origin = origin
+			for _, peer := range f.servers[:2] {
+				f.pushDelta(peer, Update{Members: []Member{entry}, Confirmations: f.listConfirmations(peer)})
+			}
+		}
+		deliveryCount, movedAt := f.deliveryCount, f.now
+		moveMember(unconfirmedOrigin)
+		f.advanceTime(time.Second)
+		requireAtMost(t, "count of deliveries, requests and extra keep-alives", f.deliveryCount-deliveryCount+f.requestCount+f.extraKeepAliveCount, 0)
+		f.requireNoLostFrame()
+
+		f.c.isDetached = true
+		f.advanceTime(14 * time.Second)
+		requireAtMost(t, "generation that c holds", int(f.c.heldGenerations[f.a]), 1)
+		if index, _ := f.a.ring.GetSenderIndex(); index.GetGeneration() == 1 {
+			t.Fatalf("generation 1 is current %v after its holder lost its origin", f.now.Sub(movedAt))
+		}
+
+		f.c.isDetached = false
+		f.answerKeepAlive(f.c)
+		moveMember(f.c.Origin)
+		f.advanceTime(settleTime)
+		f.withheldCount, f.undecryptableCount = 0, 0
+		f.advanceTime(5 * time.Second)
+		f.requireNoLostFrame()
+	},
+	"paced-server": func(t *testing.T, f call) {
+		f.keyDelay = 4 * time.Second
+		for _, paced := range f.devices {
+			paced.ring.setPace(f.now, 500*time.Millisecond)
+		}
+		f.joinDevice(1).ring.setPace(f.now, 500*time.Millisecond)
+		f.advanceTime(6 * time.Second)
+		requireAtMost(t, "request count", f.requestCount, 0)
+	},
 	"quiet-call": func(t *testing.T, f call) {
 		deliveryCount := f.deliveryCount
 		f.advanceTime(20 * time.Second)

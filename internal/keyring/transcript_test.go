@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
@@ -83,6 +84,18 @@ func (r *recordedRing) handleReport(now clock.Time, reportID, origin uint32, unc
 func (r *recordedRing) setBlocked(now clock.Time, handle uint32, isBlocked bool) {
 	if r.SetBlocked(now, handle, isBlocked); r.isRecording {
 		r.recordStep("block", now, object{"handle": handle, "is_blocked": isBlocked})
+	}
+}
+
+func (r *recordedRing) resumeRing(now clock.Time) {
+	if r.Resume(now); r.isRecording {
+		r.recordStep("resume", now, object{})
+	}
+}
+
+func (r *recordedRing) setPace(now clock.Time, pace time.Duration) {
+	if r.SetPace(pace); r.isRecording {
+		r.recordStep("pace", now, object{"pace": pace.Microseconds()})
 	}
 }
 

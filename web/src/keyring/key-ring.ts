@@ -43,7 +43,7 @@ export interface MemberEntry {
 /** A snapshot or a delta, with its times on the ring's clock. */
 export interface RosterUpdate {
   readonly writtenAt: number;
-  readonly removals: readonly { handle: number; isModerated: boolean; confirmedAt: number }[];
+  readonly removals: readonly { handle: number; isModerated: boolean; confirmedAt: number; arrivedAt?: number }[];
   readonly members: readonly MemberEntry[];
   readonly confirmations: readonly { origin: number; confirmedAt: number; linkEpoch: number }[];
 }
@@ -58,7 +58,7 @@ export class KeyRing {
   readonly sender: Sender;
   readonly receiver: Receiver;
   readonly requester = new Requester(this.#table);
-  /** The arrival of the last snapshot after the first. */
+  /** The time of the last resume. */
   #resumedAt = -Infinity;
   /** A lower bound of the home server's last renewal. */
   #renewedAt = 0;
@@ -102,7 +102,9 @@ export class KeyRing {
   /** Ignores the confirmations that a server in a crash loop can send. */
   #inferRenewal(): void {
     const home = this.#table.self?.origin;
-    if (home && home.confirmedAt >= this.#resumedAt + maxUnreadyDuration) this.#renewedAt = home.confirmedAt;
+    if (home && home.confirmedAt >= this.#resumedAt + maxUnreadyDuration) {
+      this.#renewedAt = Math.max(this.#renewedAt, home.confirmedAt);
+    }
   }
 
   /** Whether other servers may have expired this membership. Their devices then drop its keys. */
@@ -121,27 +123,57 @@ export class KeyRing {
     for (const origin of this.#table.origins.values()) {
       origin.owed = "both";
       origin.isReportAwaited = true;
+      origin.awaitedReportId = 0;
     }
   }
 
   applyDelta(delta: RosterUpdate): void {
     const now = this.options.getTime();
-    for (const { handle, isModerated, confirmedAt } of delta.removals) {
-      const limit = isModerated ? delta.writtenAt - replicationAllowance : Infinity;
+    for (const { handle, isModerated, confirmedAt, arrivedAt = delta.writtenAt } of delta.removals) {
+      const limit = isModerated ? arrivedAt - replicationAllowance : Infinity;
       for (const peer of this.#table.findPeers([handle]))
         this.#removePeer(now, peer, { confirmedAt, limit, isModerated });
     }
     const wasExpired = this.#mayHaveExpired(now);
+    const movedPeers = delta.members.flatMap((entry) => this.#movePeer(entry) ?? []);
     this.#applyEntries(now, delta);
     this.#inferRenewal();
     if (wasExpired && !this.#mayHaveExpired(now)) {
       this.#forgetDeliveries();
       this.#oweToAllOrigins();
     }
+    for (const peer of movedPeers) {
+      // A member whose origin is never confirmed has no connection.
+      if (peer === this.#table.self || peer.origin.confirmedAt === 0) continue;
+      this.#markOwed(peer);
+      this.requester.requestUnconfirmedKeys(now, peer);
+    }
     const peers = this.#table.findPeers(delta.members.map((entry) => entry.handle));
     if (this.isSender && peers.some((peer) => peer.origin.owedPeers.has(peer) && !peer.origin.isFresh(now))) {
       this.sender.hasStaleJoiner = true;
     }
+  }
+
+  /**
+   * Precedes the delta that continues the roster on a new connection. The ring repeats its unconfirmed keys,
+   * which the previous connection may have lost. It requests none: the server has kept them.
+   */
+  resume(): void {
+    this.#resumedAt = this.options.getTime();
+    this.#oweToAllOrigins();
+    for (const peer of this.#table.peersById.values()) this.requester.endBackoff(this.#resumedAt, peer);
+  }
+
+  /** Returns the member of `entry` if that changes its origin. P4: each generation keeps its `confirmedAt`. */
+  #movePeer(entry: MemberEntry): Peer | undefined {
+    const peer = this.#table.peersByHandle.get(entry.handle);
+    if (!peer || peer.origin === this.#table.getOrigin(entry.origin)) return undefined;
+    const previous = peer.origin;
+    previous.peers.delete(peer);
+    previous.owedPeers.delete(peer);
+    this.#indexPeer(peer, entry);
+    for (const generation of this.sender.listGenerations()) generation.moveHolder(peer, previous);
+    return peer;
   }
 
   handleKeyRequest({ members, isConditional }: KeyRequest): void {

@@ -10,6 +10,8 @@ const requestBatchInterval = 200 * millisecond;
 const minKeyArrivalTimeout = 3 * second;
 const maxKeyArrivalTimeout = 7 * second;
 const delayRetention = 10 * second;
+/** A key may wait for the write that makes its sender owe it, for the link, and for the write that delivers it. */
+const pacedWriteCount = 3;
 
 export interface KeyRequest {
   readonly members: number[];
@@ -19,6 +21,8 @@ export interface KeyRequest {
 
 /** Decides which senders to ask for their keys. A request for a late key adds to the load that delays it. */
 export class Requester {
+  /** How long the server now delays its writes. */
+  pace = 0;
   /** Senders with no key yet, and since when they are awaited, in that order. */
   readonly #awaitedPeers = new Map<Peer, number>();
   readonly #requestedHandles = new Set<number>();
@@ -61,6 +65,10 @@ export class Requester {
         this.#raisedUntil = now + delayRetention;
       }
     }
+    this.endBackoff(now, peer);
+  }
+
+  endBackoff(now: number, peer: Peer): void {
     peer.requestCount = 0;
     peer.requestableAt = Math.min(peer.requestableAt, now + requestInterval);
   }
@@ -93,7 +101,7 @@ export class Requester {
     if (this.#conditionallyRequestedHandles.size > 0)
       requests.push(takeRequest(this.#conditionallyRequestedHandles, true));
     if (this.#requestedHandles.size > 0) {
-      const dueAt = this.#requestedAt + requestBatchInterval;
+      const dueAt = this.#requestedAt + Math.max(requestBatchInterval, this.pace);
       if (now < dueAt) return { requests, wakeAt: Math.min(wakeAt, dueAt) };
       requests.push(takeRequest(this.#requestedHandles, false));
       this.#requestedAt = now;
@@ -104,7 +112,8 @@ export class Requester {
   #requestKeys(now: number, peer: Peer): void {
     if (!this.#isOtherSender(peer) || now < peer.requestableAt) return;
     this.#requestedHandles.add(peer.handle);
-    peer.requestableAt = now + requestInterval * 2 ** Math.min(peer.requestCount++, maxBackoffExponent);
+    const backoff = requestInterval * 2 ** Math.min(peer.requestCount++, maxBackoffExponent);
+    peer.requestableAt = now + backoff + pacedWriteCount * this.pace;
   }
 
   #isOtherSender(peer: Peer): boolean {
@@ -112,7 +121,8 @@ export class Requester {
   }
 
   #getKeyArrivalTimeout(now: number): number {
-    return now < this.#raisedUntil ? this.#raisedTimeout : minKeyArrivalTimeout;
+    const timeout = Math.min(minKeyArrivalTimeout + pacedWriteCount * this.pace, maxKeyArrivalTimeout);
+    return now < this.#raisedUntil ? Math.max(timeout, this.#raisedTimeout) : timeout;
   }
 }
 

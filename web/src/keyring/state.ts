@@ -119,9 +119,19 @@ export class Generation {
   /** Returns whether `peer` was a holder. */
   removeHolder(peer: Peer): boolean {
     this.forgetDelivery(peer);
-    const holders = this.holdersByOrigin.get(peer.origin);
+    return this.#deleteHolder(peer, peer.origin);
+  }
+
+  /** Indexes `peer` again, after it has left the origin `previous`, whose report no longer covers it. */
+  moveHolder(peer: Peer, previous: Origin): void {
+    this.reportIds.delete(peer);
+    if (this.#deleteHolder(peer, previous)) this.addHolder(peer);
+  }
+
+  #deleteHolder(peer: Peer, origin: Origin): boolean {
+    const holders = this.holdersByOrigin.get(origin);
     const wasHolder = holders?.delete(peer) ?? false;
-    if (holders?.size === 0) this.holdersByOrigin.delete(peer.origin);
+    if (holders?.size === 0) this.holdersByOrigin.delete(origin);
     return wasHolder;
   }
 

@@ -34,7 +34,8 @@ type Step = { now: number; random?: string; expected?: unknown } & (
   | { op: "request"; handles: number[]; is_conditional: boolean }
   | { op: "report"; report_id: number; origins: number[]; unconfirmed: number[] }
   | { op: "block"; handle: number; is_blocked: boolean }
-  | { op: "poll" }
+  | { op: "pace"; pace: number }
+  | { op: "poll" | "resume" }
   | { op: "encrypt"; plaintext: string }
   | { op: "decrypt"; sender: string; frame: string }
 );
@@ -120,6 +121,12 @@ async function runStep(ring: KeyRing, step: Step): Promise<unknown> {
       return;
     case "block":
       ring.setBlocked(step.handle, step.is_blocked);
+      return;
+    case "resume":
+      ring.resume();
+      return;
+    case "pace":
+      ring.requester.pace = step.pace;
       return;
     case "poll":
       return describePoll(ring);
