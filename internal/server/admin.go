@@ -104,7 +104,11 @@ func (s adminService) CreateBackup(_ context.Context, _ *pb.CreateBackupRequest,
 		return err
 	}
 	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)
-	if err := current.store.Backup(output); err != nil {
+	err = current.store.Backup(output)
+	if isDiskFull(err) {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, "the server's data_directory has no space for the backup: %v", err)
+	}
+	if err != nil {
 		return err
 	}
 	return output.Flush()

@@ -3,12 +3,16 @@ package store
 import (
 	"archive/tar"
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 const backupRecordSize = 1 << 10
@@ -121,4 +125,31 @@ func FuzzRestore(f *testing.F) {
 			t.Errorf("a failed Restore left %v", names)
 		}
 	})
+}
+
+func TestBackupThatRunsOutOfSpaceLeavesTheStoreWorking(t *testing.T) {
+	for failingIndex := int64(1); ; failingIndex++ {
+		var operationCount atomic.Int64
+		s := openTestStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			needsSpace := operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpRemoveAll
+			if needsSpace && strings.Contains(operation.Path, checkpointDirectory) && operationCount.Add(1) >= failingIndex {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		var segment LogSegment
+		requireNoError(t, appendTestRecord(s, &segment, backupRecordSize))
+		backupError := s.Backup(io.Discard)
+		requireNoError(t, appendTestRecord(s, &segment, backupRecordSize))
+		requireNoError(t, s.Sync())
+		if backupError == nil && failingIndex > 10 {
+			return
+		}
+		if !errors.Is(backupError, syscall.ENOSPC) {
+			t.Fatalf("operation %d failed and Backup returned %v, expected ENOSPC", failingIndex, backupError)
+		}
+		if names, _ := s.options.FS.List(testDirectory + "/" + checkpointDirectory); len(names) > 0 {
+			t.Fatalf("operation %d failed and Backup left %v", failingIndex, names)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,13 +56,25 @@ func (f *failure) runMutation(mutate func() error) error {
 // then on every change, deletions included, is discarded and reported as a success, so Pebble runs
 // on to a clean Close while the disk stays as a crash at that instant would have left it.
 //
-// Link passes through: only checkpoints use it, and they copy the file when it fails.
+// A checkpoint is not part of the database, and Pebble returns its errors. So Link, which only
+// checkpoints use, and every change under checkpointRoot pass through.
 type failStopFS struct {
 	vfs.FS
-	failure *failure
+	failure        *failure
+	checkpointRoot string
 }
 
-func (fs failStopFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error) {
+func (fs failStopFS) runMutation(path string, mutate func() error) error {
+	if strings.HasPrefix(path, fs.checkpointRoot) {
+		return mutate()
+	}
+	return fs.failure.runMutation(mutate)
+}
+
+func (fs failStopFS) openForWrite(path string, open func() (vfs.File, error)) (vfs.File, error) {
+	if strings.HasPrefix(path, fs.checkpointRoot) {
+		return open()
+	}
 	var file vfs.File
 	_ = fs.failure.runMutation(func() error {
 		opened, err := open()
@@ -77,20 +90,24 @@ func (fs failStopFS) openForWrite(open func() (vfs.File, error)) (vfs.File, erro
 }
 
 func (fs failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.openForWrite(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	return fs.openForWrite(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }
 
 func (fs failStopFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return fs.openForWrite(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
+	return fs.openForWrite(name, func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (fs failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.openForWrite(func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
+	return fs.openForWrite(newName, func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
 }
 
-// OpenDir counts as a write because Pebble opens a directory only to sync it.
+// OpenDir counts as a write because Pebble opens a directory only to sync it. It panics if that fails
+// in a checkpoint, which need not be durable and so is not synced.
 func (fs failStopFS) OpenDir(name string) (vfs.File, error) {
-	return fs.openForWrite(func() (vfs.File, error) { return fs.FS.OpenDir(name) })
+	if strings.HasPrefix(name, fs.checkpointRoot) {
+		return vfs.NewMemFile(nil), nil
+	}
+	return fs.openForWrite(name, func() (vfs.File, error) { return fs.FS.OpenDir(name) })
 }
 
 // Remove passes its errors on: Pebble tolerates them, and removes files that may not exist.
@@ -102,15 +119,15 @@ func (fs failStopFS) Remove(name string) error {
 }
 
 func (fs failStopFS) RemoveAll(name string) error {
-	return fs.failure.runMutation(func() error { return fs.FS.RemoveAll(name) })
+	return fs.runMutation(name, func() error { return fs.FS.RemoveAll(name) })
 }
 
 func (fs failStopFS) Rename(oldName, newName string) error {
-	return fs.failure.runMutation(func() error { return fs.FS.Rename(oldName, newName) })
+	return fs.runMutation(newName, func() error { return fs.FS.Rename(oldName, newName) })
 }
 
 func (fs failStopFS) MkdirAll(directory string, permissions os.FileMode) error {
-	return fs.failure.runMutation(func() error { return fs.FS.MkdirAll(directory, permissions) })
+	return fs.runMutation(directory, func() error { return fs.FS.MkdirAll(directory, permissions) })
 }
 
 func (fs failStopFS) Unwrap() vfs.FS { return fs.FS }

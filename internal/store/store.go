@@ -109,7 +109,7 @@ func openDatabase(options Options, mustBeNew bool) (*Store, error) {
 		return nil, fmt.Errorf("create the store directory: %w", err)
 	}
 	pebbleOptions := &pebble.Options{
-		FS:                          failStopFS{FS: options.FS, failure: s.failure},
+		FS:                          failStopFS{FS: options.FS, failure: s.failure, checkpointRoot: options.FS.PathJoin(options.Directory, checkpointDirectory)},
 		Logger:                      pebbleLogger{options.Logger},
 		ErrorIfExists:               mustBeNew,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
