@@ -141,6 +141,11 @@ func TestOperatorsFederateRotateAndRestoreDuringCall(t *testing.T) {
 	t.Log("The servers agree, and events under the retired key still verify.")
 	east.runCommand("doctor")
 	east.waitForOutput("All servers agree", "roster", roomID, "--compare", "--as", "carol")
+	if own := east.runCommand("history", roomID, "--as", "carol"); strings.Count(own, "\n") != 1 || !strings.Contains(own, "@carol:") {
+		t.Errorf("a member exported more than their own stay:\n%s", own)
+	}
+	north.runCommand("room", "power", roomID, "@carol:east.test", "50", "--as", "alice")
+	east.waitForOutput("@carol:east.test 50", "room", "show", roomID, "--as", "carol")
 	records, err := csv.NewReader(strings.NewReader(east.runCommand("history", roomID, "--as", "carol"))).ReadAll()
 	requireSuccess(t, err)
 	var attendees []string

@@ -121,11 +121,9 @@ func (r *recorder) checkGhosts() {
 }
 
 func (r *recorder) checkHistory(server *cluster.Server) error {
-	token, err := server.IssueToken("resident")
-	requireSuccess(r, err)
 	isStored := map[string]bool{}
 	for request := (&pb.ListEventsRequest{RoomId: r.roomID}); ; {
-		page, err := server.NewRoomClient(token).ListEvents(r.Context(), request)
+		page, err := server.NewAdminClient().ListRoomEvents(r.Context(), request)
 		if err != nil {
 			return err
 		}

@@ -113,7 +113,7 @@ func TestMapUserIDIsValidAndCollisionFree(t *testing.T) {
 		serverName := rapid.SampledFrom([]string{"a.example", strings.Repeat("a", limits.MaxServerNameSize)}).Draw(t, "server name")
 		for _, parts := range rapid.SliceOfN(rapid.SliceOfN(pieces, 1, 6), 50, 50).Draw(t, "claims") {
 			claim := strings.Join(parts, "")
-			userID := MapUserID(claim, serverName)
+			userID := event.MapUserID(claim, serverName)
 			if err := event.ValidateUserID(userID); err != nil || event.GetServerName(userID) != serverName {
 				t.Fatalf("%q gives %q: %v", claim, userID, err)
 			}

@@ -2,16 +2,12 @@ package auth
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
 
-	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/event"
 )
 
 func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSONWebToken) (Identity, error) {
@@ -38,25 +34,5 @@ func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSON
 	if settings.UserClaim == "email" && !slices.Contains([]any{true, "true"}, allClaims["email_verified"]) {
 		return Identity{}, refuseToken(`the token's "email_verified" claim is not true`)
 	}
-	return Identity{UserID: MapUserID(name, a.serverName)}, nil
-}
-
-// MapUserID returns the user ID for a non-empty value of the user claim. Distinct values give
-// distinct IDs: a byte that is not visible ASCII, and each ":" and "=", becomes "=" and two
-// hexadecimal digits. If the ID would be too long, the user part is "==" and 192 bits of the value's
-// SHA-256, which no escaped value can equal.
-func MapUserID(claim, serverName string) string {
-	var user strings.Builder
-	for _, b := range []byte(claim) {
-		if b <= ' ' || b > '~' || b == ':' || b == '=' {
-			fmt.Fprintf(&user, "=%02x", b)
-		} else {
-			user.WriteByte(b)
-		}
-	}
-	if userID := "@" + user.String() + ":" + serverName; len(userID) <= limits.MaxUserIDSize {
-		return userID
-	}
-	digest := sha256.Sum256([]byte(claim))
-	return "@==" + hex.EncodeToString(digest[:24]) + ":" + serverName
+	return Identity{UserID: event.MapUserID(name, a.serverName)}, nil
 }

@@ -62,7 +62,11 @@ func (a accessArguments) setAccess(ctx context.Context, console *Console, device
 	if err != nil {
 		return err
 	}
-	return console.checkReceipt(admin.SetAccess(ctx, &pb.SetAccessRequest{UserId: a.User, DeviceId: deviceID, IsDenied: isDenied}))
+	report := console.checkReceipt
+	if isDenied {
+		report = console.reportRemoval
+	}
+	return report(admin.SetAccess(ctx, &pb.SetAccessRequest{UserId: a.User, DeviceId: deviceID, IsDenied: isDenied}))
 }
 
 type deviceArguments struct {

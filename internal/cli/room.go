@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -52,12 +53,26 @@ type reasonFlag struct {
 // receiptResponse is the response to a call that changes state.
 type receiptResponse interface{ GetReceipt() *pb.Receipt }
 
-// checkReceipt returns err, and warns about a change that only one disk holds.
+// checkReceipt returns err. It warns about a change that only one disk holds, or whose user is unknown.
 func (c *Console) checkReceipt(response receiptResponse, err error) error {
-	if err == nil && !response.GetReceipt().GetIsMirrored() {
+	if err != nil {
+		return err
+	}
+	if result := response.GetReceipt().GetModeration(); len(result.GetUserIds()) > 0 && !result.IsKnownUser {
+		c.printNotice("Warning: applied to %s, of which the server had no matching record. Check the spelling.", strings.Join(result.UserIds, " and "))
+	}
+	if !response.GetReceipt().GetIsMirrored() {
 		c.printNotice("Saved on this server's disk only: no mirror was reachable.")
 	}
-	return err
+	return nil
+}
+
+// reportRemoval is checkReceipt for a change that ends memberships. It prints their number.
+func (c *Console) reportRemoval(response receiptResponse, err error) error {
+	if result := response.GetReceipt().GetModeration(); result != nil {
+		c.printLine("Memberships ended for %s: %d.", cmp.Or(strings.Join(result.UserIds, " and "), "everyone"), result.EndedMembershipCount)
+	}
+	return c.checkReceipt(response, err)
 }
 
 type roomCreateCommand struct {
@@ -131,7 +146,7 @@ type roomKickCommand struct {
 }
 
 func (c *roomKickCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
-	return console.checkReceipt(rooms.KickUser(ctx, &pb.KickUserRequest{RoomId: c.Room, UserId: c.User, Reason: c.Reason}))
+	return console.reportRemoval(rooms.KickUser(ctx, &pb.KickUserRequest{RoomId: c.Room, UserId: c.User, Reason: c.Reason}))
 }
 
 type roomBanCommand struct {
@@ -140,7 +155,7 @@ type roomBanCommand struct {
 }
 
 func (c *roomBanCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
-	return console.checkReceipt(rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: c.Room, UserId: c.User, Reason: c.Reason}))
+	return console.reportRemoval(rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: c.Room, UserId: c.User, Reason: c.Reason}))
 }
 
 type roomUnbanCommand struct{ roomUserArguments }
@@ -185,11 +200,11 @@ type roomRemoveCommand struct {
 }
 
 func (c *roomRemoveCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
-	return console.checkReceipt(rooms.RemoveFromCall(ctx, &pb.RemoveFromCallRequest{RoomId: c.Room, UserId: c.User, DeviceId: c.Device}))
+	return console.reportRemoval(rooms.RemoveFromCall(ctx, &pb.RemoveFromCallRequest{RoomId: c.Room, UserId: c.User, DeviceId: c.Device}))
 }
 
 type roomEndCommand struct{ roomArgument }
 
 func (c *roomEndCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
-	return console.checkReceipt(rooms.EndCall(ctx, &pb.EndCallRequest{RoomId: c.Room}))
+	return console.reportRemoval(rooms.EndCall(ctx, &pb.EndCallRequest{RoomId: c.Room}))
 }

@@ -3,6 +3,9 @@ package engine
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,25 +38,79 @@ func (e *Engine) checkAccess(userID, deviceID string) error {
 
 // SetAccess suspends a local user or revokes one device, or lifts that.
 func (e *Engine) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (*pb.Receipt, error) {
-	err := event.ValidateUserID(request.UserId)
-	if err == nil && event.GetServerName(request.UserId) != e.options.ServerName {
-		err = fmt.Errorf("user %s is not a user of server %s", request.UserId, e.options.ServerName)
-	}
-	if err == nil && request.DeviceId != "" {
-		err = event.ValidateDeviceID(request.DeviceId)
-	}
-	if err != nil {
-		return nil, newInvalidArgumentError(err)
-	}
-	return e.commitRequest(ctx, func() (*event.Event, error) {
-		// The wall clock lets a rule outrank one that this server has forgotten with its disk.
-		revision := max(e.accessRules[accessKey{request.UserId, request.DeviceId}].GetRevision()+1, e.options.Clock.WallTime().UnixMilli())
-		rule := &pb.AccessRule{UserId: request.UserId, DeviceId: request.DeviceId, IsDenied: request.IsDenied, Revision: revision}
-		e.applyAccessRule(rule)
-		record := e.getLogRecord(proto.Size(rule))
-		record.AccessRules = append(record.AccessRules, rule)
+	var result *pb.ModerationResult
+	receipt, err := e.commitRequest(ctx, func() (_ *event.Event, err error) {
+		if result, err = e.resolveAccessTarget(request); err != nil {
+			return nil, err
+		}
+		for _, userID := range result.UserIds {
+			previousCount := e.countPermittedMemberships(userID)
+			// The wall clock lets a rule outrank one that this server has forgotten with its disk.
+			revision := max(e.accessRules[accessKey{userID, request.DeviceId}].GetRevision()+1, e.options.Clock.WallTime().UnixMilli())
+			rule := &pb.AccessRule{UserId: userID, DeviceId: request.DeviceId, IsDenied: request.IsDenied, Revision: revision}
+			e.applyAccessRule(rule)
+			record := e.getLogRecord(proto.Size(rule))
+			record.AccessRules = append(record.AccessRules, rule)
+			result.EndedMembershipCount += uint32(max(previousCount-e.countPermittedMemberships(userID), 0))
+		}
 		return nil, nil
 	})
+	return attachResult(receipt, result), err
+}
+
+// resolveAccessTarget seeks the target of a denial among the users in rooms, and that of its lifting among the denials.
+func (e *Engine) resolveAccessTarget(request *pb.SetAccessRequest) (*pb.ModerationResult, error) {
+	if request.DeviceId != "" {
+		if err := event.ValidateDeviceID(request.DeviceId); err != nil {
+			return nil, newInvalidArgumentError(err)
+		}
+	}
+	isKnown, likelyIDs := e.isInAnyRoom, maps.Keys(e.membershipsOf)
+	if !request.IsDenied {
+		isKnown = func(userID string) bool { return e.accessRules[accessKey{userID, request.DeviceId}].GetIsDenied() }
+		var ruleUserIDs []string
+		for key := range e.accessRules {
+			ruleUserIDs = append(ruleUserIDs, key.userID)
+		}
+		likelyIDs = slices.Values(ruleUserIDs)
+	}
+	result, err := resolveTarget(request.UserId, isKnown, likelyIDs)
+	if err != nil {
+		return nil, err
+	}
+	return result, e.checkAccessTarget(result.UserIds[0], request)
+}
+
+// checkAccessTarget refuses another server's user, and the revocation of a device ID that is a live one in another case.
+func (e *Engine) checkAccessTarget(userID string, request *pb.SetAccessRequest) error {
+	if event.GetServerName(userID) != e.options.ServerName {
+		return newInvalidArgumentError(fmt.Errorf("user %s is not a user of server %s", userID, e.options.ServerName))
+	}
+	var err error
+	for _, live := range e.membershipsOf[userID] {
+		switch deviceID := live.entry.Content.DeviceId; {
+		case deviceID == request.DeviceId:
+			return nil
+		case request.IsDenied && strings.EqualFold(deviceID, request.DeviceId):
+			err = apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "device %q is unknown, but %s differs only in case; device IDs must match exactly", request.DeviceId, deviceID)
+		}
+	}
+	return err
+}
+
+func (e *Engine) isInAnyRoom(userID string) bool {
+	roomCount, err := e.getStore().CountJoinedRooms(userID)
+	e.checkStore(err)
+	return roomCount > 0
+}
+
+func (e *Engine) countPermittedMemberships(userID string) (membershipCount int) {
+	for _, live := range e.membershipsOf[userID] {
+		if e.checkAccess(userID, live.entry.Content.DeviceId) == nil {
+			membershipCount++
+		}
+	}
+	return membershipCount
 }
 
 // applyAccessRule has the next seal end the memberships that the rule denies.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -91,18 +92,27 @@ func (e *Engine) findJoinedRoom(roomID, userID string) (*room, error) {
 
 // commitControl commits the control event that build returns, as the member userID.
 func (e *Engine) commitControl(ctx context.Context, roomID, userID string, build func(*room) (*pb.Event, error)) (*pb.Receipt, error) {
-	return e.commitRequest(ctx, func() (*event.Event, error) {
+	return e.commitControls(ctx, roomID, userID, func(r *room, commit func(*pb.Event, error) error) error { return commit(build(r)) })
+}
+
+// commitControls runs change, which passes commit each event of the member userID, or the reason to refuse it.
+// The receipt is that of the last event.
+func (e *Engine) commitControls(ctx context.Context, roomID, userID string, change func(r *room, commit func(*pb.Event, error) error) error) (*pb.Receipt, error) {
+	return e.commitRequest(ctx, func() (committed *event.Event, err error) {
 		r, err := e.findJoinedRoom(roomID, userID)
 		if err != nil {
 			return nil, err
 		}
-		body, err := build(r)
-		if err != nil {
-			// During a task, the state that build read may lack an acknowledged event.
-			return nil, cmp.Or(r.control.checkIdle(roomID), err)
-		}
-		body.Sender = userID
-		return e.commitEvent(r, body)
+		err = change(r, func(body *pb.Event, err error) error {
+			if err != nil {
+				// During a task, the state that change read may lack an acknowledged event.
+				return cmp.Or(r.control.checkIdle(roomID), err)
+			}
+			body.Sender = userID
+			committed, err = e.commitEvent(r, body)
+			return err
+		})
+		return committed, err
 	})
 }
 
@@ -183,14 +193,26 @@ var (
 	ActionUnban  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, intent: pb.Intent_INTENT_UNBAN}
 )
 
-// ChangeMember applies action to targetID on behalf of userID.
-func (e *Engine) ChangeMember(ctx context.Context, roomID, userID, targetID string, action MemberAction, reason string) (*pb.Receipt, error) {
-	return e.commitControl(ctx, roomID, userID, func(r *room) (*pb.Event, error) {
-		switch isBanned := r.control.GetMembership(targetID) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
+// anyRelation has the memberships of every user whom a room knows.
+var anyRelation = []pb.RoomMembership{
+	pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, pb.RoomMembership_ROOM_MEMBERSHIP_BAN,
+}
+
+// ChangeMember applies action to the user typedID on behalf of userID.
+func (e *Engine) ChangeMember(ctx context.Context, roomID, userID, typedID string, action MemberAction, reason string) (*pb.Receipt, error) {
+	relations := anyRelation
+	if action == ActionUnban {
+		relations = []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_BAN}
+	}
+	return e.commitModeration(ctx, roomID, userID, typedID, relations, func(r *room, targetID string) (*pb.Event, error) {
+		relation := r.control.GetMembership(targetID)
+		switch isBanned := relation == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
 		case action == ActionUnban && !isBanned:
-			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %.80q is not banned", targetID)
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %.80q is not banned", typedID)
 		case action == ActionLeave && isBanned:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %s is banned already", targetID)
+		case action == ActionLeave && relation == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED:
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q has never been in the room", typedID)
 		}
 		body := newMemberEvent(userID, targetID, action.result, reason)
 		if targetID != userID {
@@ -214,32 +236,45 @@ func (e *Engine) SetJoinRule(ctx context.Context, roomID, userID string, joinRul
 	})
 }
 
-// SetPowerLevel changes the level of targetID.
-func (e *Engine) SetPowerLevel(ctx context.Context, roomID, userID, targetID string, level int64) (*pb.Receipt, error) {
-	return e.commitControl(ctx, roomID, userID, func(r *room) (*pb.Event, error) {
-		return r.control.BuildLevelChange(targetID, level), newInvalidArgumentError(event.ValidateUserID(targetID))
+// SetPowerLevel changes the level of the user typedID.
+func (e *Engine) SetPowerLevel(ctx context.Context, roomID, userID, typedID string, level int64) (*pb.Receipt, error) {
+	return e.commitModeration(ctx, roomID, userID, typedID, anyRelation, func(r *room, targetID string) (*pb.Event, error) {
+		return r.control.BuildLevelChange(targetID, level), nil
 	})
 }
 
-// RemoveFromCall ends the memberships of one device of targetID, of all its devices if deviceID is
-// empty, or of everyone if targetID is empty.
-func (e *Engine) RemoveFromCall(ctx context.Context, roomID, userID, targetID, deviceID string) (*pb.Receipt, error) {
-	return e.commitControl(ctx, roomID, userID, func(r *room) (*pb.Event, error) {
-		// The event replaces this moderator's previous one, so it repeats what still awaits its leave.
-		removal := &pb.CallRemoval{UserId: targetID}
-		matchCount := 0
-		for entry := range r.roster.ListEntries() {
-			isMatch := (targetID == "" || entry.UserID == targetID) && (deviceID == "" || entry.Content.DeviceId == deviceID)
-			if isMatch {
-				matchCount++
-			}
-			if isMatch || (entry.UserID == targetID && r.control.getExclusion(targetID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) {
-				removal.MembershipPrefixes = append(removal.MembershipPrefixes, entry.ID.GetPrefix())
-			}
-		}
-		if matchCount == 0 && targetID != "" {
-			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the call has no such device of user %.80q", targetID)
-		}
-		return &pb.Event{Content: &pb.Event_CallRemoval{CallRemoval: removal}}, nil
+// RemoveFromCall ends the memberships of one device of the user typedID, of all its devices if deviceID is
+// empty, or of everyone if typedID is empty.
+func (e *Engine) RemoveFromCall(ctx context.Context, roomID, userID, typedID, deviceID string) (*pb.Receipt, error) {
+	if typedID != "" {
+		joined := []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_JOIN}
+		return e.commitModeration(ctx, roomID, userID, typedID, joined, func(r *room, targetID string) (*pb.Event, error) {
+			return r.buildRemoval(targetID, deviceID)
+		})
+	}
+	result := &pb.ModerationResult{}
+	receipt, err := e.commitControl(ctx, roomID, userID, func(r *room) (*pb.Event, error) {
+		result.EndedMembershipCount = uint32(r.countAdmittedEntries(func(*roster.Entry) bool { return true }))
+		return r.buildRemoval("", "")
 	})
+	return attachResult(receipt, result), err
+}
+
+// buildRemoval returns an event that replaces the moderator's previous one, so it repeats what still awaits its leave.
+func (r *room) buildRemoval(targetID, deviceID string) (*pb.Event, error) {
+	removal := &pb.CallRemoval{UserId: targetID}
+	matchCount := 0
+	for entry := range r.roster.ListEntries() {
+		isMatch := (targetID == "" || entry.UserID == targetID) && (deviceID == "" || entry.Content.DeviceId == deviceID)
+		if isMatch {
+			matchCount++
+		}
+		if isMatch || (entry.UserID == targetID && r.control.getExclusion(targetID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) {
+			removal.MembershipPrefixes = append(removal.MembershipPrefixes, entry.ID.GetPrefix())
+		}
+	}
+	if matchCount == 0 && targetID != "" {
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the call has no such device of user %.80q", targetID)
+	}
+	return &pb.Event{Content: &pb.Event_CallRemoval{CallRemoval: removal}}, nil
 }

@@ -9,16 +9,10 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
-)
-
-const (
-	maxEventPageCount = 1000
-	maxEventPageSize  = 1 << 20
 )
 
 // readRoom runs read under the mutex for a member of the room, and returns once what it saw is durable.
@@ -113,29 +107,6 @@ func (e *Engine) listEntries(r *room, isListed func(*roster.Entry) bool) (entrie
 
 func sortEntries(entries []*pb.RosterEntry) {
 	slices.SortFunc(entries, func(a, b *pb.RosterEntry) int { return bytes.Compare(a.MembershipId, b.MembershipId) })
-}
-
-// ListEvents returns a page of a room's history.
-func (e *Engine) ListEvents(ctx context.Context, userID string, request *pb.ListEventsRequest) (*pb.ListEventsResponse, error) {
-	response := &pb.ListEventsResponse{}
-	var events []*event.Event
-	err := e.readRoom(ctx, request.RoomId, userID, func(r *room) {
-		var err error
-		pageSize := min(cmp.Or(request.PageSize, maxEventPageCount), maxEventPageCount)
-		events, response.NextPageToken, err = e.getStore().ListEvents(r.hash, request.PageToken, int(pageSize), maxEventPageSize)
-		e.checkStore(err)
-	})
-	if err != nil {
-		return nil, err
-	}
-	for _, listed := range events {
-		item := &pb.HistoryEvent{EventId: listed.ID[:], SignedEvent: listed.Signed, Event: listed.Body}
-		if listed.Stream.Class == event.ClassCall {
-			item.MembershipId = listed.MembershipID[:]
-		}
-		response.Events = append(response.Events, item)
-	}
-	return response, nil
 }
 
 // Status is the engine's part of the server's status.

@@ -69,6 +69,14 @@ func (s adminService) WatchRosters(ctx context.Context, request *pb.WatchRosters
 	})
 }
 
+func (s adminService) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequest) (*pb.ListEventsResponse, error) {
+	current, err := s.getRun()
+	if err != nil {
+		return nil, err
+	}
+	return current.engine.ListRoomEvents(ctx, request)
+}
+
 func (s adminService) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (*pb.SetAccessResponse, error) {
 	current, err := s.getRun()
 	if err != nil {

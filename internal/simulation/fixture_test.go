@@ -179,10 +179,12 @@ func (f *fixture) verifyCall(members ...*device) func() error {
 	return func() error { return errors.Join(f.verifyRosters(members...), verifyMedia(members, members)) }
 }
 
-func (f *fixture) listEvents(server int, user string) (events []*pb.HistoryEvent) {
+func (f *fixture) listEvents(server int, _ string) (events []*pb.HistoryEvent) {
 	f.Helper()
+	endpoint := f.GetEndpoint(server)
+	admin := rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: endpoint.AdminToken}, endpoint.URL)
 	for request := (&pb.ListEventsRequest{RoomId: f.roomID}); ; {
-		page, err := f.newRoomClient(server, user).ListEvents(f.Context(), request)
+		page, err := admin.ListRoomEvents(f.Context(), request)
 		f.requireNoError(err)
 		events = append(events, page.GetEvents()...)
 		if request.PageToken = page.GetNextPageToken(); len(request.PageToken) == 0 {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// FinalState is what GetRoster and ListEvents returned on one server at the end of the run.
+// FinalState is what GetRoster and ListRoomEvents returned on one server at the end of the run.
 type FinalState struct {
 	Members  []MembershipID
 	Heads    [][]byte

@@ -12,7 +12,9 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
+	"github.com/rollcall/rollcall/internal/cluster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
 const (
@@ -143,8 +145,10 @@ func (c *call) readFinalState(ctx context.Context, server int) (state check.Fina
 	for _, entry := range roster.GetEntries() {
 		state.Members = append(state.Members, parseID(entry.GetMembershipId()))
 	}
+	endpoint := c.driver.Environment.GetEndpoint(server)
+	admin := rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: endpoint.AdminToken}, endpoint.URL)
 	for request := (&pb.ListEventsRequest{RoomId: c.roomID}); ; {
-		page, err := rooms.ListEvents(ctx, request)
+		page, err := admin.ListRoomEvents(ctx, request)
 		if err != nil {
 			return state, err
 		}

@@ -1594,11 +1594,12 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x0ePEER_PATH_IDLE\x10\x01\x12\x12\n" +
 	"\x0ePEER_PATH_DOWN\x10\x02\x12\x14\n" +
 	"\x10PEER_PATH_DIRECT\x10\x03\x12\x15\n" +
-	"\x11PEER_PATH_RELAYED\x10\x042\xc6\x06\n" +
+	"\x11PEER_PATH_RELAYED\x10\x042\x99\a\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.rollcall.v1.GetStatusRequest\x1a\x1e.rollcall.v1.GetStatusResponse\x12J\n" +
 	"\tListCalls\x12\x1d.rollcall.v1.ListCallsRequest\x1a\x1e.rollcall.v1.ListCallsResponse\x12U\n" +
-	"\fWatchRosters\x12 .rollcall.v1.WatchRostersRequest\x1a!.rollcall.v1.WatchRostersResponse0\x01\x12J\n" +
+	"\fWatchRosters\x12 .rollcall.v1.WatchRostersRequest\x1a!.rollcall.v1.WatchRostersResponse0\x01\x12Q\n" +
+	"\x0eListRoomEvents\x12\x1e.rollcall.v1.ListEventsRequest\x1a\x1f.rollcall.v1.ListEventsResponse\x12J\n" +
 	"\tSetAccess\x12\x1d.rollcall.v1.SetAccessRequest\x1a\x1e.rollcall.v1.SetAccessResponse\x12S\n" +
 	"\fGetDirectory\x12 .rollcall.v1.GetDirectoryRequest\x1a!.rollcall.v1.GetDirectoryResponse\x12_\n" +
 	"\x10PublishDirectory\x12$.rollcall.v1.PublishDirectoryRequest\x1a%.rollcall.v1.PublishDirectoryResponse\x12S\n" +
@@ -1654,6 +1655,8 @@ var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(*RosterDigest)(nil),             // 27: rollcall.v1.RosterDigest
 	(LeaveReason)(0),                 // 28: rollcall.v1.LeaveReason
 	(*Receipt)(nil),                  // 29: rollcall.v1.Receipt
+	(*ListEventsRequest)(nil),        // 30: rollcall.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),       // 31: rollcall.v1.ListEventsResponse
 }
 var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	3,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
@@ -1670,25 +1673,27 @@ var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	1,  // 11: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
 	5,  // 12: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
 	8,  // 13: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	11, // 14: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	13, // 15: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	15, // 16: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	17, // 17: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	20, // 18: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	23, // 19: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	25, // 20: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	2,  // 21: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	6,  // 22: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	9,  // 23: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	12, // 24: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	14, // 25: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	16, // 26: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	18, // 27: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	21, // 28: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	24, // 29: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	26, // 30: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	21, // [21:31] is the sub-list for method output_type
-	11, // [11:21] is the sub-list for method input_type
+	30, // 14: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
+	11, // 15: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	13, // 16: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	15, // 17: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	17, // 18: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	20, // 19: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	23, // 20: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	25, // 21: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	2,  // 22: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	6,  // 23: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	9,  // 24: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	31, // 25: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	12, // 26: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	14, // 27: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	16, // 28: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	18, // 29: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	21, // 30: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	24, // 31: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	26, // 32: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	22, // [22:33] is the sub-list for method output_type
+	11, // [11:22] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name

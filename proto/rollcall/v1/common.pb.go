@@ -363,7 +363,9 @@ type Receipt struct {
 	// The event that recorded the change.
 	EventId []byte `protobuf:"bytes,1,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
 	// False when no mirror was reachable, so the event may exist on one disk only.
-	IsMirrored    bool `protobuf:"varint,2,opt,name=is_mirrored,json=isMirrored,proto3" json:"is_mirrored,omitempty"`
+	IsMirrored bool `protobuf:"varint,2,opt,name=is_mirrored,json=isMirrored,proto3" json:"is_mirrored,omitempty"`
+	// Set for a request that names a user or ends a call.
+	Moderation    *ModerationResult `protobuf:"bytes,3,opt,name=moderation,proto3" json:"moderation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,77 @@ func (x *Receipt) GetIsMirrored() bool {
 	return false
 }
 
+func (x *Receipt) GetModeration() *ModerationResult {
+	if x != nil {
+		return x.Moderation
+	}
+	return nil
+}
+
+// ModerationResult says whom a request affected.
+type ModerationResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The IDs that the request's user ID resolved to. Empty when a call is ended for everyone.
+	UserIds []string `protobuf:"bytes,1,rep,name=user_ids,json=userIds,proto3" json:"user_ids,omitempty"`
+	// False if the room or the server had no record of that user, so the ID may be misspelt.
+	IsKnownUser bool `protobuf:"varint,2,opt,name=is_known_user,json=isKnownUser,proto3" json:"is_known_user,omitempty"`
+	// The memberships of calls that the request ended, as the answering server knew them.
+	EndedMembershipCount uint32 `protobuf:"varint,3,opt,name=ended_membership_count,json=endedMembershipCount,proto3" json:"ended_membership_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ModerationResult) Reset() {
+	*x = ModerationResult{}
+	mi := &file_rollcall_v1_common_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModerationResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModerationResult) ProtoMessage() {}
+
+func (x *ModerationResult) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_common_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModerationResult.ProtoReflect.Descriptor instead.
+func (*ModerationResult) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ModerationResult) GetUserIds() []string {
+	if x != nil {
+		return x.UserIds
+	}
+	return nil
+}
+
+func (x *ModerationResult) GetIsKnownUser() bool {
+	if x != nil {
+		return x.IsKnownUser
+	}
+	return false
+}
+
+func (x *ModerationResult) GetEndedMembershipCount() uint32 {
+	if x != nil {
+		return x.EndedMembershipCount
+	}
+	return 0
+}
+
 var File_rollcall_v1_common_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_common_proto_rawDesc = "" +
@@ -429,11 +502,18 @@ const file_rollcall_v1_common_proto_rawDesc = "" +
 	"\x06Denial\x12.\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x18.rollcall.v1.DenialCauseR\x05cause\x12!\n" +
 	"\fmoderator_id\x18\x02 \x01(\tR\vmoderatorId\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"E\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x84\x01\n" +
 	"\aReceipt\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\fR\aeventId\x12\x1f\n" +
 	"\vis_mirrored\x18\x02 \x01(\bR\n" +
-	"isMirrored*\x80\x03\n" +
+	"isMirrored\x12=\n" +
+	"\n" +
+	"moderation\x18\x03 \x01(\v2\x1d.rollcall.v1.ModerationResultR\n" +
+	"moderation\"\x87\x01\n" +
+	"\x10ModerationResult\x12\x19\n" +
+	"\buser_ids\x18\x01 \x03(\tR\auserIds\x12\"\n" +
+	"\ris_known_user\x18\x02 \x01(\bR\visKnownUser\x124\n" +
+	"\x16ended_membership_count\x18\x03 \x01(\rR\x14endedMembershipCount*\x80\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x1e\n" +
@@ -472,24 +552,26 @@ func file_rollcall_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rollcall_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_rollcall_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_rollcall_v1_common_proto_goTypes = []any{
-	(ErrorCode)(0),   // 0: rollcall.v1.ErrorCode
-	(DenialCause)(0), // 1: rollcall.v1.DenialCause
-	(*Stamp)(nil),    // 2: rollcall.v1.Stamp
-	(*Error)(nil),    // 3: rollcall.v1.Error
-	(*Denial)(nil),   // 4: rollcall.v1.Denial
-	(*Receipt)(nil),  // 5: rollcall.v1.Receipt
+	(ErrorCode)(0),           // 0: rollcall.v1.ErrorCode
+	(DenialCause)(0),         // 1: rollcall.v1.DenialCause
+	(*Stamp)(nil),            // 2: rollcall.v1.Stamp
+	(*Error)(nil),            // 3: rollcall.v1.Error
+	(*Denial)(nil),           // 4: rollcall.v1.Denial
+	(*Receipt)(nil),          // 5: rollcall.v1.Receipt
+	(*ModerationResult)(nil), // 6: rollcall.v1.ModerationResult
 }
 var file_rollcall_v1_common_proto_depIdxs = []int32{
 	0, // 0: rollcall.v1.Error.code:type_name -> rollcall.v1.ErrorCode
 	4, // 1: rollcall.v1.Error.denial:type_name -> rollcall.v1.Denial
 	1, // 2: rollcall.v1.Denial.cause:type_name -> rollcall.v1.DenialCause
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 3: rollcall.v1.Receipt.moderation:type_name -> rollcall.v1.ModerationResult
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_common_proto_init() }
@@ -503,7 +585,7 @@ func file_rollcall_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_common_proto_rawDesc), len(file_rollcall_v1_common_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

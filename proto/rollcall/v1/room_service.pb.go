@@ -1817,8 +1817,10 @@ func (x *ListEventsRequest) GetPageToken() []byte {
 type ListEventsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*HistoryEvent        `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
-	// Empty on the last page.
+	// Empty on the last page. An earlier page may have no events.
 	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The caller is not a moderator, so the events about other users are omitted.
+	IsRestricted  bool `protobuf:"varint,3,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1865,6 +1867,13 @@ func (x *ListEventsResponse) GetNextPageToken() []byte {
 		return x.NextPageToken
 	}
 	return nil
+}
+
+func (x *ListEventsResponse) GetIsRestricted() bool {
+	if x != nil {
+		return x.IsRestricted
+	}
+	return false
 }
 
 type HistoryEvent struct {
@@ -2045,10 +2054,11 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\fR\tpageToken\"o\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\"\x94\x01\n" +
 	"\x12ListEventsResponse\x121\n" +
 	"\x06events\x18\x01 \x03(\v2\x19.rollcall.v1.HistoryEventR\x06events\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xb5\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12#\n" +
+	"\ris_restricted\x18\x03 \x01(\bR\fisRestricted\"\xb5\x01\n" +
 	"\fHistoryEvent\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\fR\aeventId\x12;\n" +
 	"\fsigned_event\x18\x02 \x01(\v2\x18.rollcall.v1.SignedEventR\vsignedEvent\x12(\n" +

@@ -40,6 +40,9 @@ const (
 	// AdminServiceWatchRostersProcedure is the fully-qualified name of the AdminService's WatchRosters
 	// RPC.
 	AdminServiceWatchRostersProcedure = "/rollcall.v1.AdminService/WatchRosters"
+	// AdminServiceListRoomEventsProcedure is the fully-qualified name of the AdminService's
+	// ListRoomEvents RPC.
+	AdminServiceListRoomEventsProcedure = "/rollcall.v1.AdminService/ListRoomEvents"
 	// AdminServiceSetAccessProcedure is the fully-qualified name of the AdminService's SetAccess RPC.
 	AdminServiceSetAccessProcedure = "/rollcall.v1.AdminService/SetAccess"
 	// AdminServiceGetDirectoryProcedure is the fully-qualified name of the AdminService's GetDirectory
@@ -68,6 +71,8 @@ type AdminServiceClient interface {
 	// WatchRosters streams every roster of the server: first its members, then each change. It
 	// starts when the server is ready, and ends with an error if the reader falls behind.
 	WatchRosters(context.Context, *v1.WatchRostersRequest) (*connect.ServerStreamForClient[v1.WatchRostersResponse], error)
+	// ListRoomEvents lists every event that the server has of a room.
+	ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// SetAccess suspends a user or revokes a device, which ends its memberships, or lifts that.
 	SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error)
 	GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error)
@@ -110,6 +115,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceWatchRostersProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("WatchRosters")),
+			connect.WithClientOptions(opts...),
+		),
+		listRoomEvents: connect.NewClient[v1.ListEventsRequest, v1.ListEventsResponse](
+			httpClient,
+			baseURL+AdminServiceListRoomEventsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListRoomEvents")),
 			connect.WithClientOptions(opts...),
 		),
 		setAccess: connect.NewClient[v1.SetAccessRequest, v1.SetAccessResponse](
@@ -162,6 +173,7 @@ type adminServiceClient struct {
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	listCalls        *connect.Client[v1.ListCallsRequest, v1.ListCallsResponse]
 	watchRosters     *connect.Client[v1.WatchRostersRequest, v1.WatchRostersResponse]
+	listRoomEvents   *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
 	setAccess        *connect.Client[v1.SetAccessRequest, v1.SetAccessResponse]
 	getDirectory     *connect.Client[v1.GetDirectoryRequest, v1.GetDirectoryResponse]
 	publishDirectory *connect.Client[v1.PublishDirectoryRequest, v1.PublishDirectoryResponse]
@@ -192,6 +204,15 @@ func (c *adminServiceClient) ListCalls(ctx context.Context, req *v1.ListCallsReq
 // WatchRosters calls rollcall.v1.AdminService.WatchRosters.
 func (c *adminServiceClient) WatchRosters(ctx context.Context, req *v1.WatchRostersRequest) (*connect.ServerStreamForClient[v1.WatchRostersResponse], error) {
 	return c.watchRosters.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// ListRoomEvents calls rollcall.v1.AdminService.ListRoomEvents.
+func (c *adminServiceClient) ListRoomEvents(ctx context.Context, req *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
+	response, err := c.listRoomEvents.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // SetAccess calls rollcall.v1.AdminService.SetAccess.
@@ -261,6 +282,8 @@ type AdminServiceHandler interface {
 	// WatchRosters streams every roster of the server: first its members, then each change. It
 	// starts when the server is ready, and ends with an error if the reader falls behind.
 	WatchRosters(context.Context, *v1.WatchRostersRequest, *connect.ServerStream[v1.WatchRostersResponse]) error
+	// ListRoomEvents lists every event that the server has of a room.
+	ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// SetAccess suspends a user or revokes a device, which ends its memberships, or lifts that.
 	SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error)
 	GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error)
@@ -299,6 +322,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceWatchRostersProcedure,
 		svc.WatchRosters,
 		connect.WithSchema(adminServiceMethods.ByName("WatchRosters")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceListRoomEventsHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListRoomEventsProcedure,
+		svc.ListRoomEvents,
+		connect.WithSchema(adminServiceMethods.ByName("ListRoomEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceSetAccessHandler := connect.NewUnaryHandlerSimple(
@@ -351,6 +380,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListCallsHandler.ServeHTTP(w, r)
 		case AdminServiceWatchRostersProcedure:
 			adminServiceWatchRostersHandler.ServeHTTP(w, r)
+		case AdminServiceListRoomEventsProcedure:
+			adminServiceListRoomEventsHandler.ServeHTTP(w, r)
 		case AdminServiceSetAccessProcedure:
 			adminServiceSetAccessHandler.ServeHTTP(w, r)
 		case AdminServiceGetDirectoryProcedure:
@@ -384,6 +415,10 @@ func (UnimplementedAdminServiceHandler) ListCalls(context.Context, *v1.ListCalls
 
 func (UnimplementedAdminServiceHandler) WatchRosters(context.Context, *v1.WatchRostersRequest, *connect.ServerStream[v1.WatchRostersResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.WatchRosters is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.ListRoomEvents is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error) {

@@ -90,6 +90,7 @@ type RoomServiceClient interface {
 	GetRoster(context.Context, *v1.GetRosterRequest) (*v1.GetRosterResponse, error)
 	// CompareRosters asks every server of the room for a digest of its roster.
 	CompareRosters(context.Context, *v1.CompareRostersRequest) (*v1.CompareRostersResponse, error)
+	// ListEvents gives a moderator every event, and any other member the room's settings and the events by or about that member.
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 }
 
@@ -387,6 +388,7 @@ type RoomServiceHandler interface {
 	GetRoster(context.Context, *v1.GetRosterRequest) (*v1.GetRosterResponse, error)
 	// CompareRosters asks every server of the room for a digest of its roster.
 	CompareRosters(context.Context, *v1.CompareRostersRequest) (*v1.CompareRostersResponse, error)
+	// ListEvents gives a moderator every event, and any other member the room's settings and the events by or about that member.
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 }
 

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/common.proto.
  */
 export const file_rollcall_v1_common: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9jb21tb24ucHJvdG8SC3JvbGxjYWxsLnYxIjIKBVN0YW1wEhIKCnNlbnRfYXRfdXMYASABKAMSFQoNbm90X2JlZm9yZV91cxgCIAEoAyJ7CgVFcnJvchIkCgRjb2RlGAEgASgOMhYucm9sbGNhbGwudjEuRXJyb3JDb2RlEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0SIwoGZGVuaWFsGAQgASgLMhMucm9sbGNhbGwudjEuRGVuaWFsIlcKBkRlbmlhbBInCgVjYXVzZRgBIAEoDjIYLnJvbGxjYWxsLnYxLkRlbmlhbENhdXNlEhQKDG1vZGVyYXRvcl9pZBgCIAEoCRIOCgZyZWFzb24YAyABKAkiMAoHUmVjZWlwdBIQCghldmVudF9pZBgBIAEoDBITCgtpc19taXJyb3JlZBgCIAEoCCqAAwoJRXJyb3JDb2RlEhoKFkVSUk9SX0NPREVfVU5TUEVDSUZJRUQQABIfChtFUlJPUl9DT0RFX0lOVkFMSURfQVJHVU1FTlQQARIeChpFUlJPUl9DT0RFX1VOQVVUSEVOVElDQVRFRBACEhwKGEVSUk9SX0NPREVfVE9LRU5fRVhQSVJFRBADEhgKFEVSUk9SX0NPREVfRk9SQklEREVOEAQSGAoURVJST1JfQ09ERV9OT1RfRk9VTkQQBRIaChZFUlJPUl9DT0RFX05PVF9JTl9DQUxMEAYSGAoURVJST1JfQ09ERV9UT09fTEFSR0UQBxIdChlFUlJPUl9DT0RFX0xJTUlUX0VYQ0VFREVEEAgSGwoXRVJST1JfQ09ERV9SQVRFX0xJTUlURUQQCRIaChZFUlJPUl9DT0RFX1VOQVZBSUxBQkxFEAoSHQoZRVJST1JfQ09ERV9TVE9SQUdFX0ZBSUxFRBALEhcKE0VSUk9SX0NPREVfSU5URVJOQUwQDCrUAQoLRGVuaWFsQ2F1c2USHAoYREVOSUFMX0NBVVNFX1VOU1BFQ0lGSUVEEAASFwoTREVOSUFMX0NBVVNFX0JBTk5FRBABEhcKE0RFTklBTF9DQVVTRV9LSUNLRUQQAhIaChZERU5JQUxfQ0FVU0VfTEVGVF9ST09NEAMSHAoYREVOSUFMX0NBVVNFX05PVF9JTlZJVEVEEAQSGgoWREVOSUFMX0NBVVNFX1NVU1BFTkRFRBAFEh8KG0RFTklBTF9DQVVTRV9ERVZJQ0VfUkVWT0tFRBAGYgZwcm90bzM");
+  fileDesc("Chhyb2xsY2FsbC92MS9jb21tb24ucHJvdG8SC3JvbGxjYWxsLnYxIjIKBVN0YW1wEhIKCnNlbnRfYXRfdXMYASABKAMSFQoNbm90X2JlZm9yZV91cxgCIAEoAyJ7CgVFcnJvchIkCgRjb2RlGAEgASgOMhYucm9sbGNhbGwudjEuRXJyb3JDb2RlEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0SIwoGZGVuaWFsGAQgASgLMhMucm9sbGNhbGwudjEuRGVuaWFsIlcKBkRlbmlhbBInCgVjYXVzZRgBIAEoDjIYLnJvbGxjYWxsLnYxLkRlbmlhbENhdXNlEhQKDG1vZGVyYXRvcl9pZBgCIAEoCRIOCgZyZWFzb24YAyABKAkiYwoHUmVjZWlwdBIQCghldmVudF9pZBgBIAEoDBITCgtpc19taXJyb3JlZBgCIAEoCBIxCgptb2RlcmF0aW9uGAMgASgLMh0ucm9sbGNhbGwudjEuTW9kZXJhdGlvblJlc3VsdCJbChBNb2RlcmF0aW9uUmVzdWx0EhAKCHVzZXJfaWRzGAEgAygJEhUKDWlzX2tub3duX3VzZXIYAiABKAgSHgoWZW5kZWRfbWVtYmVyc2hpcF9jb3VudBgDIAEoDSqAAwoJRXJyb3JDb2RlEhoKFkVSUk9SX0NPREVfVU5TUEVDSUZJRUQQABIfChtFUlJPUl9DT0RFX0lOVkFMSURfQVJHVU1FTlQQARIeChpFUlJPUl9DT0RFX1VOQVVUSEVOVElDQVRFRBACEhwKGEVSUk9SX0NPREVfVE9LRU5fRVhQSVJFRBADEhgKFEVSUk9SX0NPREVfRk9SQklEREVOEAQSGAoURVJST1JfQ09ERV9OT1RfRk9VTkQQBRIaChZFUlJPUl9DT0RFX05PVF9JTl9DQUxMEAYSGAoURVJST1JfQ09ERV9UT09fTEFSR0UQBxIdChlFUlJPUl9DT0RFX0xJTUlUX0VYQ0VFREVEEAgSGwoXRVJST1JfQ09ERV9SQVRFX0xJTUlURUQQCRIaChZFUlJPUl9DT0RFX1VOQVZBSUxBQkxFEAoSHQoZRVJST1JfQ09ERV9TVE9SQUdFX0ZBSUxFRBALEhcKE0VSUk9SX0NPREVfSU5URVJOQUwQDCrUAQoLRGVuaWFsQ2F1c2USHAoYREVOSUFMX0NBVVNFX1VOU1BFQ0lGSUVEEAASFwoTREVOSUFMX0NBVVNFX0JBTk5FRBABEhcKE0RFTklBTF9DQVVTRV9LSUNLRUQQAhIaChZERU5JQUxfQ0FVU0VfTEVGVF9ST09NEAMSHAoYREVOSUFMX0NBVVNFX05PVF9JTlZJVEVEEAQSGgoWREVOSUFMX0NBVVNFX1NVU1BFTkRFRBAFEh8KG0RFTklBTF9DQVVTRV9ERVZJQ0VfUkVWT0tFRBAGYgZwcm90bzM");
 
 /**
  * Stamp dates a message without comparing clocks. Both fields are microseconds on a monotonic
@@ -128,6 +128,13 @@ export type Receipt = Message<"rollcall.v1.Receipt"> & {
    * @generated from field: bool is_mirrored = 2;
    */
   isMirrored: boolean;
+
+  /**
+   * Set for a request that names a user or ends a call.
+   *
+   * @generated from field: rollcall.v1.ModerationResult moderation = 3;
+   */
+  moderation?: ModerationResult | undefined;
 };
 
 /**
@@ -136,6 +143,41 @@ export type Receipt = Message<"rollcall.v1.Receipt"> & {
  */
 export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_common, 3);
+
+/**
+ * ModerationResult says whom a request affected.
+ *
+ * @generated from message rollcall.v1.ModerationResult
+ */
+export type ModerationResult = Message<"rollcall.v1.ModerationResult"> & {
+  /**
+   * The IDs that the request's user ID resolved to. Empty when a call is ended for everyone.
+   *
+   * @generated from field: repeated string user_ids = 1;
+   */
+  userIds: string[];
+
+  /**
+   * False if the room or the server had no record of that user, so the ID may be misspelt.
+   *
+   * @generated from field: bool is_known_user = 2;
+   */
+  isKnownUser: boolean;
+
+  /**
+   * The memberships of calls that the request ended, as the answering server knew them.
+   *
+   * @generated from field: uint32 ended_membership_count = 3;
+   */
+  endedMembershipCount: number;
+};
+
+/**
+ * Describes the message rollcall.v1.ModerationResult.
+ * Use `create(ModerationResultSchema)` to create a new message.
+ */
+export const ModerationResultSchema: GenMessage<ModerationResult> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_common, 4);
 
 /**
  * @generated from enum rollcall.v1.ErrorCode

@@ -1,0 +1,86 @@
+package engine
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// resolveTarget turns the user ID that a moderator or an operator typed into those of its event.ListLoginIDs for
+// which isKnown holds, or else into all of them. It refuses an unknown ID that resembles a known one, which it
+// seeks among likelyIDs and the ID's lower-case and upper-case forms.
+func resolveTarget(typedID string, isKnown func(userID string) bool, likelyIDs iter.Seq[string]) (*pb.ModerationResult, error) {
+	loginIDs, err := event.ListLoginIDs(typedID)
+	if err != nil {
+		return nil, newInvalidArgumentError(err)
+	}
+	knownIDs := slices.DeleteFunc(slices.Clone(loginIDs), func(userID string) bool { return !isKnown(userID) })
+	if len(knownIDs) > 0 {
+		return &pb.ModerationResult{UserIds: knownIDs, IsKnownUser: true}, nil
+	}
+	localpart, serverName, _ := strings.Cut(loginIDs[0], ":")
+	candidates := slices.AppendSeq([]string{strings.ToLower(loginIDs[0]), strings.ToUpper(localpart) + ":" + serverName}, likelyIDs)
+	foldedID := event.FoldUserID(loginIDs[0])
+	for _, candidate := range candidates {
+		if event.FoldUserID(candidate) == foldedID && isKnown(candidate) {
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q is unknown, but %s differs only in case or encoding; user IDs must match exactly", typedID, candidate)
+		}
+	}
+	return &pb.ModerationResult{UserIds: loginIDs}, nil
+}
+
+// commitModeration resolves typedID to users who have one of the relations to the room, and commits the event that build returns for
+// each. If no user has, it returns the error of build, or commits events for users whom the room does not know yet.
+func (e *Engine) commitModeration(ctx context.Context, roomID, userID, typedID string, relations []pb.RoomMembership,
+	build func(r *room, targetID string) (*pb.Event, error),
+) (*pb.Receipt, error) {
+	var result *pb.ModerationResult
+	receipt, err := e.commitControls(ctx, roomID, userID, func(r *room, commit func(*pb.Event, error) error) (err error) {
+		isKnown := func(targetID string) bool { return slices.Contains(relations, r.control.GetMembership(targetID)) }
+		if result, err = resolveTarget(typedID, isKnown, r.listCallUsers); err != nil {
+			return commit(nil, err)
+		}
+		isTarget := func(entry *roster.Entry) bool { return slices.Contains(result.UserIds, entry.UserID) }
+		previousCount := r.countAdmittedEntries(isTarget)
+		for _, targetID := range result.UserIds {
+			if err := commit(build(r, targetID)); err != nil {
+				return err
+			}
+		}
+		result.EndedMembershipCount = uint32(max(previousCount-r.countAdmittedEntries(isTarget), 0))
+		return nil
+	})
+	return attachResult(receipt, result), err
+}
+
+func attachResult(receipt *pb.Receipt, result *pb.ModerationResult) *pb.Receipt {
+	if receipt != nil {
+		receipt.Moderation = result
+	}
+	return receipt
+}
+
+// listCallUsers is an iter.Seq of the user of each entry.
+func (r *room) listCallUsers(yield func(string) bool) {
+	for entry := range r.roster.ListEntries() {
+		if !yield(entry.UserID) {
+			return
+		}
+	}
+}
+
+// countAdmittedEntries counts the selected entries that no ban, kick or removal excludes.
+func (r *room) countAdmittedEntries(isSelected func(*roster.Entry) bool) (entryCount int) {
+	for entry := range r.roster.ListEntries() {
+		if isSelected(entry) && r.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+			entryCount++
+		}
+	}
+	return entryCount
+}

@@ -1,0 +1,73 @@
+package event
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// MapUserID returns the user ID for a non-empty value of the user claim. Distinct values give
+// distinct IDs: a byte that is not visible ASCII, and each ":" and "=", becomes "=" and two
+// hexadecimal digits. If the ID would be too long, the user part is "==" and 192 bits of the value's
+// SHA-256, which no escaped value can equal.
+func MapUserID(claim, serverName string) string {
+	var user strings.Builder
+	for _, b := range []byte(claim) {
+		if b <= ' ' || b > '~' || b == ':' || b == '=' {
+			fmt.Fprintf(&user, "=%02x", b)
+		} else {
+			user.WriteByte(b)
+		}
+	}
+	if userID := "@" + user.String() + ":" + serverName; len(userID) <= limits.MaxUserIDSize {
+		return userID
+	}
+	digest := sha256.Sum256([]byte(claim))
+	return "@==" + hex.EncodeToString(digest[:24]) + ":" + serverName
+}
+
+var (
+	escapeSequence = regexp.MustCompile(`=[0-9a-f]{2}`)
+	hashedUser     = regexp.MustCompile(`^==[0-9a-f]{48}$`)
+)
+
+func unescapeUser(user string) string {
+	return escapeSequence.ReplaceAllStringFunc(user, func(sequence string) string {
+		decoded, _ := hex.DecodeString(sequence[1:]) // The pattern admits only hexadecimal digits.
+		return string(decoded)
+	})
+}
+
+// ListLoginIDs returns the one or two user IDs that a login as typedID, "@name:server", can have: typedID
+// itself with a local token, and its escaped form with an OIDC token. An ID that is already escaped has only itself.
+func ListLoginIDs(typedID string) ([]string, error) {
+	err := ValidateUserID(typedID)
+	separator := strings.LastIndexByte(typedID, ':')
+	if separator < 2 || typedID[0] != '@' || len(typedID) > limits.MaxEventSize || ValidateServerName(typedID[separator+1:]) != nil {
+		return nil, err
+	}
+	name, serverName := typedID[1:separator], typedID[separator+1:]
+	switch {
+	case err != nil:
+		return []string{MapUserID(name, serverName)}, nil
+	case hashedUser.MatchString(name) || MapUserID(unescapeUser(name), serverName) == typedID:
+		return []string{typedID}, nil
+	default:
+		return []string{typedID, MapUserID(name, serverName)}, nil
+	}
+}
+
+// FoldUserID returns one value for all IDs that differ only in case, escaping or Unicode normalisation.
+func FoldUserID(userID string) string {
+	if !strings.ContainsFunc(userID, func(r rune) bool { return r == '=' || r > '~' }) {
+		return strings.ToLower(userID)
+	}
+	return cases.Fold().String(norm.NFKC.String(unescapeUser(strings.ToLower(userID))))
+}
