@@ -3,8 +3,6 @@ package test
 import (
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"regexp"
 	"runtime"
 	"strings"
@@ -18,17 +16,8 @@ func TestEveryMonitoredMetricExists(t *testing.T) {
 	}
 	servers := launchFederation(t, 2).Servers
 	startFederatedCall(t, servers...)
-	request, err := http.NewRequestWithContext(newStepContext(t), http.MethodGet, servers[0].URL+"/metrics", nil)
-	requireSuccess(t, err)
-	request.Header.Set("Authorization", "Bearer "+servers[0].Secrets.AdminToken)
-
 	waitUntil(t, convergenceLimit, func() error {
-		response, err := servers[0].HTTPClient.Do(request)
-		requireSuccess(t, err)
-		defer response.Body.Close()
-		exposition, err := io.ReadAll(response.Body)
-		requireSuccess(t, err)
-
+		_, exposition := fetchMetrics(t, servers[0], servers[0].Secrets.AdminToken)
 		var errs []error
 		for _, path := range []string{"../deploy/prometheus/alerts.yml", "../deploy/grafana/dashboard.json", "../docs/monitoring.md"} {
 			names := regexp.MustCompile(`\b(rollcall|process)_[a-z_]+`).FindAllString(readFile(t, path), -1)
@@ -36,7 +25,7 @@ func TestEveryMonitoredMetricExists(t *testing.T) {
 				t.Fatalf("%s names no metric", path)
 			}
 			for _, name := range names {
-				if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).Match(exposition) {
+				if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).MatchString(exposition) {
 					errs = append(errs, fmt.Errorf("%s uses %s, which the server does not export", path, name))
 				}
 			}

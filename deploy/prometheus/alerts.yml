@@ -30,6 +30,33 @@ groups:
         annotations:
           summary: No mirror is connected, so new events may exist on one disk only (P1).
 
+      - alert: RollcallDuplicateServer
+        expr: rollcall_health_check{check="single_instance"} == 2
+        labels: {severity: critical}
+        annotations:
+          summary: Two processes have run with the name and key of this server.
+
+      - alert: RollcallDirectoryNotSaved
+        expr: rollcall_health_check{check="directory"} == 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The directory in use is not saved, so a restart would load an older one.
+
+      - alert: RollcallMirrorQuotaHigh
+        expr: rollcall_health_check{check=~".*_log_quota"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A mirrored log takes over 75% of its quota. rollcall status says which.
+
+      - alert: RollcallMirrorQuotaFull
+        expr: rollcall_health_check{check=~".*_log_quota"} == 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A mirror refuses records, so new events have one copy fewer (P1).
+
       - alert: RollcallMirrorBehind
         expr: rollcall_mirror_lag_records > 1000
         for: 5m

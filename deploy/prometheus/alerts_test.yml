@@ -393,3 +393,83 @@ tests:
       - eval_time: 10m
         alertname: RollcallCertificateExpiring
         exp_alerts: []
+
+  - name: RollcallDuplicateServer fires
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="single_instance"}', values: 2x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallDuplicateServer
+        exp_alerts:
+          - exp_labels: {instance: a, check: single_instance, severity: critical}
+            exp_annotations:
+              summary: Two processes have run with the name and key of this server.
+  - name: RollcallDuplicateServer does not fire
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="single_instance"}', values: 0x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallDuplicateServer
+        exp_alerts: []
+
+  - name: RollcallDirectoryNotSaved fires
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="directory"}', values: 2x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallDirectoryNotSaved
+        exp_alerts:
+          - exp_labels: {instance: a, check: directory, severity: warning}
+            exp_annotations:
+              summary: The directory in use is not saved, so a restart would load an older one.
+  - name: RollcallDirectoryNotSaved does not fire
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="directory"}', values: 0x39 2}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallDirectoryNotSaved
+        exp_alerts: []
+
+  - name: RollcallMirrorQuotaHigh fires
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="own_log_quota"}', values: 1x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallMirrorQuotaHigh
+        exp_alerts:
+          - exp_labels: {instance: a, check: own_log_quota, severity: warning}
+            exp_annotations:
+              summary: A mirrored log takes over 75% of its quota. rollcall status says which.
+  - name: RollcallMirrorQuotaHigh does not fire
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="own_log_quota"}', values: 0x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallMirrorQuotaHigh
+        exp_alerts: []
+
+  - name: RollcallMirrorQuotaFull fires
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="own_log_quota"}', values: 2x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallMirrorQuotaFull
+        exp_alerts:
+          - exp_labels: {instance: a, check: own_log_quota, severity: critical}
+            exp_annotations:
+              summary: A mirror refuses records, so new events have one copy fewer (P1).
+  - name: RollcallMirrorQuotaFull does not fire
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="own_log_quota"}', values: 1x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallMirrorQuotaFull
+        exp_alerts: []

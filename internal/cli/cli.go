@@ -45,7 +45,7 @@ type commands struct {
 	Directory directoryCommand `cmd:"" group:"Set up a server" help:"Edit, sign and publish the list of servers."`
 
 	Status  statusCommand  `cmd:"" group:"Operate a server" help:"Show peers, mirrors and calls."`
-	Doctor  doctorCommand  `cmd:"" group:"Operate a server" help:"Explain why a peer is unreachable."`
+	Doctor  doctorCommand  `cmd:"" group:"Operate a server" help:"Check this server, and explain why a peer is unreachable."`
 	User    userCommand    `cmd:"" group:"Operate a server" help:"Suspend or reinstate a user."`
 	Device  deviceCommand  `cmd:"" group:"Operate a server" help:"Revoke or reinstate a device."`
 	Backup  backupCommand  `cmd:"" unbounded:"" group:"Operate a server" help:"Save the database of a running server."`

@@ -47,7 +47,7 @@ func (c *configCheckCommand) Run(console *Console) error {
 
 func checkDirectoryEntry(loaded config.Config, secrets *config.Secrets) error {
 	path := loaded.Federation.DirectoryFile
-	listing, err := readDirectory(path, loaded.Federation.DirectoryAuthority)
+	listing, err := loaded.ReadDirectory()
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/keypem"
 	"github.com/rollcall/rollcall/internal/terminal"
-	"github.com/rollcall/rollcall/internal/textfile"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -42,7 +41,7 @@ func (f authorityFlags) editDirectory(console *Console, edit directoryEdit) erro
 	if err != nil {
 		return err
 	}
-	current, err := readDirectory(f.File, authority.Public().(ed25519.PublicKey))
+	current, err := directory.ReadFile(f.File, authority.Public().(ed25519.PublicKey))
 	if err != nil {
 		return err
 	}
@@ -58,22 +57,6 @@ func (f authorityFlags) editDirectory(console *Console, edit directoryEdit) erro
 }
 
 // readDirectory verifies the file under authority or, if that is nil, under the one that it names.
-func readDirectory(path string, authority []byte) (parsed *directory.Directory, err error) {
-	content, err := textfile.Read(path)
-	if err != nil {
-		return nil, fmt.Errorf("read the directory: %w", err)
-	}
-	if authority == nil {
-		parsed, err = directory.ParseSelfSigned(content)
-	} else {
-		parsed, err = directory.Parse(content, authority)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return parsed, nil
-}
-
 func readAuthorityKey(path string) (ed25519.PrivateKey, error) {
 	content, err := config.ReadSecretFile(path)
 	if err != nil {
@@ -178,7 +161,7 @@ func (c *directoryRevokeCommand) Run(console *Console) error {
 type directoryShowCommand struct{ directoryFileFlag }
 
 func (c *directoryShowCommand) Run(console *Console) error {
-	shown, err := readDirectory(c.File, nil)
+	shown, err := directory.ReadFile(c.File, nil)
 	if err != nil {
 		return err
 	}
@@ -203,7 +186,7 @@ type directoryPublishCommand struct {
 }
 
 func (c *directoryPublishCommand) Run(ctx context.Context, console *Console) error {
-	published, err := readDirectory(c.File, nil)
+	published, err := directory.ReadFile(c.File, nil)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -17,7 +18,7 @@ const maxConcurrentDiagnoses = 16
 
 type doctorCommand struct {
 	adminFlags
-	Peers []string `arg:"" optional:"" name:"peer" help:"Server names. The default is every other server that is not revoked."`
+	Peers []string `arg:"" optional:"" name:"peer" help:"Server names. Without them, the command checks this server and every other that is not revoked."`
 }
 
 func (c *doctorCommand) Run(ctx context.Context, console *Console) error {
@@ -25,12 +26,27 @@ func (c *doctorCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	peers := c.Peers
-	if len(peers) == 0 {
-		if peers, err = listPeerNames(ctx, admin); err != nil {
-			return err
-		}
+	if len(c.Peers) > 0 {
+		return diagnosePeers(ctx, console, admin, c.Peers)
 	}
+	status, err := admin.GetStatus(ctx, &pb.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	table := terminal.NewTable(console.Stdout)
+	addCheckRows(table, status.Checks)
+	table.AddRow()
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	peers, err := listPeerNames(ctx, admin, status.ServerName)
+	if err == nil {
+		err = diagnosePeers(ctx, console, admin, peers)
+	}
+	return errors.Join(checkHealth(status), err)
+}
+
+func diagnosePeers(ctx context.Context, console *Console, admin adminClient, peers []string) error {
 	if len(peers) == 0 {
 		console.printLine("The directory lists no other server.")
 		return nil
@@ -70,18 +86,14 @@ func (c *doctorCommand) Run(ctx context.Context, console *Console) error {
 	return fmt.Errorf("a step failed for %s", strings.Join(failedPeers, ", "))
 }
 
-func listPeerNames(ctx context.Context, admin adminClient) ([]string, error) {
-	status, err := admin.GetStatus(ctx, &pb.GetStatusRequest{})
-	if err != nil {
-		return nil, err
-	}
+func listPeerNames(ctx context.Context, admin adminClient, ownName string) ([]string, error) {
 	installed, err := fetchDirectory(ctx, admin)
 	if err != nil {
 		return nil, err
 	}
 	var names []string
 	for _, server := range installed.ListServers() {
-		if !server.IsRevoked && server.Name != status.ServerName {
+		if !server.IsRevoked && server.Name != ownName {
 			names = append(names, server.Name)
 		}
 	}

@@ -60,7 +60,7 @@ func (c *historyCommand) Run(ctx context.Context, console *Console) error {
 
 func (c *historyCommand) loadTrustedDirectory() (*directory.Directory, error) {
 	if c.Directory != "" {
-		return readDirectory(c.Directory, nil)
+		return directory.ReadFile(c.Directory, nil)
 	}
 	loaded, err := config.Load(c.Config)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -68,5 +68,5 @@ func (c *historyCommand) loadTrustedDirectory() (*directory.Directory, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return readDirectory(loaded.Federation.DirectoryFile, loaded.Federation.DirectoryAuthority)
+	return loaded.ReadDirectory()
 }

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/rollcall/rollcall/internal/terminal"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -29,10 +32,32 @@ func (c *statusCommand) Run(ctx context.Context, console *Console) error {
 	} else {
 		err = c.printStatus(ctx, console, admin, status)
 	}
-	if err == nil && !status.IsReady {
+	return cmp.Or(err, checkHealth(status))
+}
+
+// checkHealth returns an error if the server is not ready or one of its checks has failed.
+func checkHealth(status *pb.GetStatusResponse) error {
+	if !status.IsReady {
 		return fmt.Errorf("%s is not ready: %s", status.ServerName, status.UnreadyReason)
 	}
-	return err
+	var errs []error
+	for _, check := range status.Checks {
+		if check.Level == pb.HealthLevel_HEALTH_LEVEL_FAILED {
+			errs = append(errs, fmt.Errorf("the check %s failed: %s", check.Name, check.Detail))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func addCheckRows(table terminal.Table, checks []*pb.HealthCheck) {
+	table.AddRow("CHECK", "RESULT", "DETAIL")
+	for _, check := range checks {
+		result := terminal.FormatEnum(check.Level)
+		if check.Level != pb.HealthLevel_HEALTH_LEVEL_OK {
+			result = strings.ToUpper(result)
+		}
+		table.AddRow(check.Name, result, check.Detail)
+	}
 }
 
 func (c *statusCommand) printStatus(ctx context.Context, console *Console, admin adminClient, status *pb.GetStatusResponse) error {
@@ -43,6 +68,8 @@ func (c *statusCommand) printStatus(ctx context.Context, console *Console, admin
 	table.AddRow("directory version", status.DirectoryVersion)
 	table.AddRow("devices", status.DeviceCount)
 	table.AddRow("calls", status.CallCount)
+	table.AddRow()
+	addCheckRows(table, status.Checks)
 	addPeerRows(table, status.Peers)
 	addMirrorRows(table, status.Mirrors)
 	if status.IsReady && c.Calls > 0 {
@@ -57,7 +84,7 @@ func (c *statusCommand) printStatus(ctx context.Context, console *Console, admin
 
 func addPeerRows(table terminal.Table, peers []*pb.PeerStatus) {
 	table.AddRow()
-	table.AddRow("PEER", "PATH", "ROUND TRIP", "RENEWAL AGE", "ROOMS", "LAST ERROR")
+	table.AddRow("PEER", "PATH", "ROUND TRIP", "RENEWAL AGE", "ROOMS", "VERSION", "LAST ERROR")
 	for _, peer := range peers {
 		path, roundTrip, renewalAge := terminal.FormatEnum(peer.Path), "-", "-"
 		if peer.RelayName != "" {
@@ -69,7 +96,7 @@ func addPeerRows(table terminal.Table, peers []*pb.PeerStatus) {
 		if peer.RenewalAgeMs != nil {
 			renewalAge = fmt.Sprintf("%.1f s", *peer.RenewalAgeMs/1000)
 		}
-		table.AddRow(peer.ServerName, path, roundTrip, renewalAge, peer.SharedRoomCount, peer.LastError)
+		table.AddRow(peer.ServerName, path, roundTrip, renewalAge, peer.SharedRoomCount, cmp.Or(peer.Version, "-"), peer.LastError)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/rollcall/rollcall/internal/atomicfile"
+	"github.com/rollcall/rollcall/internal/directory"
 )
 
 // Config is the content of the configuration file. The comment tags are that file's comments.
@@ -31,6 +32,16 @@ type Config struct {
 	Limits     Limits     `toml:"limits" comment:"No limit delays a keep-alive or ends a running membership."`
 	Log        Log        `toml:"log"`
 	Debug      Debug      `toml:"debug" comment:"For profiling and fault injection. Leave these unset in production."`
+}
+
+// GetDirectoryLocation returns where the server keeps its directory.
+func (c Config) GetDirectoryLocation() directory.Location {
+	return directory.Location{File: c.Federation.DirectoryFile, DataDirectory: c.DataDirectory}
+}
+
+// ReadDirectory returns the newest directory that the server has stored.
+func (c Config) ReadDirectory() (*directory.Directory, error) {
+	return c.GetDirectoryLocation().Read(c.Federation.DirectoryAuthority)
 }
 
 // Devices configures the device listener.
@@ -50,7 +61,7 @@ func (d Devices) HasTLS() bool { return d.CertificateFile != "" }
 // Federation configures the links to other servers.
 type Federation struct {
 	ListenAddress      string            `toml:"listen_address" comment:"host:port. An empty host means every interface."`
-	DirectoryFile      string            `toml:"directory_file" comment:"The signed list of the federation's servers."`
+	DirectoryFile      string            `toml:"directory_file" comment:"The signed list of the federation's servers. If it is read-only, newer versions go to data_directory."`
 	DirectoryAuthority PublicKey         `toml:"directory_authority" comment:"The public key that signs the directory, in base64."`
 	AddressOverrides   map[string]string `toml:"address_overrides,inline" comment:"Addresses to dial instead of those in the directory: {'b.example' = '10.0.0.2:8448'}."`
 }

@@ -166,7 +166,7 @@ func TestLimits(t *testing.T) {
 	}
 }
 
-func TestHolderInstallsOnlyNewerPersistedVersions(t *testing.T) {
+func TestHolderInstallsOnlyNewerVersionsAndPersistsThem(t *testing.T) {
 	first := mustEdit(Create(authority, newServer("a")))
 	second := mustEdit(first.AddServer(authority, newServer("b")))
 	diskErr := errors.New("disk is full")
@@ -176,12 +176,11 @@ func TestHolderInstallsOnlyNewerPersistedVersions(t *testing.T) {
 		return diskErr
 	})
 
-	expectError(t, holder.Install(second.Encode()), diskErr, "save directory version 2")
-	if holder.Get() != first {
-		t.Fatal("a version that was not persisted took effect")
-	}
-	diskErr = nil
 	expectError(t, holder.Install(second.Encode()), nil, "")
+	expectError(t, holder.GetSaveError(), diskErr, "version 2 is in use but not saved")
+	diskErr, persisted = nil, nil
+	holder.RetrySave()
+	expectError(t, holder.GetSaveError(), nil, "")
 	if holder.Get().GetVersion() != 2 || !bytes.Equal(persisted, second.Encode()) {
 		t.Fatal("version 2 was not installed and persisted")
 	}

@@ -8,14 +8,15 @@ import (
 
 // Holder holds a server's current Directory. It is safe for concurrent use.
 type Holder struct {
-	current atomic.Pointer[Directory]
-	persist func(content []byte) error
+	current   atomic.Pointer[Directory]
+	persist   func(content []byte) error
+	saveError atomic.Pointer[error]
 	// installSemaphore serializes Install. It is not a mutex, because persist waits for I/O.
 	installSemaphore chan struct{}
 }
 
 // NewHolder returns a Holder that trusts the authority of initial. Install passes each newer file
-// to persist, which may be nil, before it takes effect.
+// to persist, which may be nil. The file takes effect even if that fails, since it may revoke a server.
 func NewHolder(initial *Directory, persist func(content []byte) error) *Holder {
 	holder := &Holder{persist: persist, installSemaphore: make(chan struct{}, 1)}
 	holder.current.Store(initial)
@@ -45,11 +46,36 @@ func (h *Holder) Install(content []byte) error {
 	case next.version < current.version:
 		return fmt.Errorf("%w: version %d is older than the installed version %d", ErrOutdated, next.version, current.version)
 	}
-	if h.persist != nil {
-		if err := h.persist(next.encoded); err != nil {
-			return fmt.Errorf("save directory version %d: %w", next.version, err)
-		}
-	}
 	h.current.Store(next)
+	h.saveCurrent()
 	return nil
+}
+
+// GetSaveError returns why the current directory would not survive a restart, or nil.
+func (h *Holder) GetSaveError() error {
+	if failure := h.saveError.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// RetrySave persists the current directory if that has failed before.
+func (h *Holder) RetrySave() {
+	h.installSemaphore <- struct{}{}
+	defer func() { <-h.installSemaphore }()
+	if h.GetSaveError() != nil {
+		h.saveCurrent()
+	}
+}
+
+// saveCurrent needs installSemaphore.
+func (h *Holder) saveCurrent() {
+	if h.persist == nil {
+		return
+	}
+	err := h.persist(h.Get().encoded)
+	if err != nil {
+		err = fmt.Errorf("directory version %d is in use but not saved: %w", h.Get().version, err)
+	}
+	h.saveError.Store(&err)
 }

@@ -55,6 +55,7 @@ func (n *Network) adoptConnection(c *connection, guard *socketGuard, verdict *pb
 	case verdict.IsMigration:
 		current.migrateTo(c)
 	default:
+		n.checkInstanceChange(p, c)
 		p.incarnation, p.lastLinkNumber = c.peerHello.Incarnation, verdict.LinkNumber
 		n.startSession(p, c)
 	}

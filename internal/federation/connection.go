@@ -102,8 +102,9 @@ func (r timedReader) Read(buffer []byte) (int, error) {
 
 // identity is the TLS configuration for one signing key.
 type identity struct {
-	publicKey ed25519.PublicKey
-	config    *tls.Config
+	publicKey  ed25519.PublicKey
+	privateKey ed25519.PrivateKey
+	config     *tls.Config
 }
 
 // loadIdentity returns the identity that the current directory names for this server.
@@ -122,7 +123,7 @@ func (n *Network) loadIdentity() (*identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create link certificate: %w", err)
 	}
-	loaded := &identity{publicKey: server.CurrentKey, config: &tls.Config{
+	loaded := &identity{publicKey: server.CurrentKey, privateKey: key, config: &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		NextProtos:   []string{protocolName},
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},

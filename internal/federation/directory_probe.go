@@ -30,32 +30,34 @@ func (n *Network) propagateDirectory(current *directory.Directory, now clock.Tim
 	p, ctx := candidates[rand.IntN(len(candidates))], n.ctx
 	p.isOwedDirectory = false
 	n.goroutines.Go(func() {
-		if err := n.probeServer(ctx, p.name); err != nil {
+		if _, err := n.probeServer(ctx, &pb.LinkHello{PeerName: p.name}); err != nil {
 			n.options.Logger.Debug("directory probe failed", "peer", p.name, "error", err)
 		}
 	})
 }
 
-// probeServer runs a handshake with the server name, after which both have the newer directory.
-func (n *Network) probeServer(ctx context.Context, name string) error {
+// probeServer runs a handshake with the server hello.PeerName, after which both have the newer directory. It returns that server's hello.
+func (n *Network) probeServer(ctx context.Context, hello *pb.LinkHello) (*pb.LinkHello, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, errHandshakeTimeout)
 	defer cancel()
-	socket, err := n.dialSocket(ctx, name)
+	socket, err := n.dialSocket(ctx, hello.PeerName)
 	if err != nil {
-		return explainFailure(ctx, err)
+		return nil, explainFailure(ctx, err)
 	}
 	defer guardSocket(ctx, socket).Close()
-	c, err := n.requestService(socket, &pb.LinkHello{PeerName: name, Purpose: pb.LinkPurpose_LINK_PURPOSE_PROBE})
+	hello.Purpose = pb.LinkPurpose_LINK_PURPOSE_PROBE
+	c, err := n.requestService(socket, hello)
 	if err != nil {
-		return explainFailure(ctx, err)
+		return nil, explainFailure(ctx, err)
 	}
-	n.recordDirectoryVersion(c)
-	return nil
+	n.recordProbe(c)
+	return c.peerHello, nil
 }
 
-// recordDirectoryVersion notes the version that the peer of the authenticated connection c has.
-func (n *Network) recordDirectoryVersion(c *connection) {
+// recordProbe notes the directory and the release that the peer of the authenticated connection c has.
+func (n *Network) recordProbe(c *connection) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.ensurePeer(c.peerHello.ServerName).directoryVersion = c.peerDirectoryVersion
+	p := n.ensurePeer(c.peerHello.ServerName)
+	p.directoryVersion, p.version = c.peerDirectoryVersion, c.peerHello.Version
 }

@@ -130,6 +130,9 @@ type testServer struct {
 	registry  *prometheus.Registry
 	stop      func()
 	dialCount atomic.Int64
+	// isCopy allows Run to return ErrDuplicateInstance.
+	isCopy                bool
+	hasStoppedAsDuplicate atomic.Bool
 	// beforeMessage, if set, runs at the start of HandleMessage.
 	beforeMessage func(Lane) error
 
@@ -141,9 +144,14 @@ type testServer struct {
 
 // startServer starts a server that holds the keys name and name+"-next".
 func (f *testFederation) startServer(name string, initial *directory.Directory) *testServer {
-	s := &testServer{t: f.t, name: name, host: f.GetHost(name), registry: prometheus.NewPedanticRegistry(), links: map[string]Link{}, upCounts: map[string]int{}}
+	return f.startInstance(name, name, initial, 0)
+}
+
+func (f *testFederation) startInstance(name, hostName string, initial *directory.Directory, instanceID uint64) *testServer {
+	s := &testServer{t: f.t, name: name, host: f.GetHost(hostName), registry: prometheus.NewPedanticRegistry(), links: map[string]Link{}, upCounts: map[string]int{}}
 	s.Network = New(Options{
 		ServerName:     name,
+		InstanceID:     instanceID,
 		GetSigningKeys: func() []ed25519.PrivateKey { return []ed25519.PrivateKey{deriveKey(name), deriveKey(name + "-next")} },
 		Directory:      directory.NewHolder(initial, nil),
 		Handler:        s,
@@ -160,11 +168,15 @@ func (f *testFederation) startServer(name string, initial *directory.Directory) 
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
-	go func() { result <- s.Run(ctx, listener) }()
+	go func() {
+		err := s.Run(ctx, listener)
+		s.hasStoppedAsDuplicate.Store(errors.Is(err, ErrDuplicateInstance))
+		result <- err
+	}()
 	s.stop = sync.OnceFunc(func() {
 		cancel()
 		// The listener is closed first if the host lost power.
-		if err := <-result; err != nil && !errors.Is(err, net.ErrClosed) || len(s.links) > 0 {
+		if err := <-result; err != nil && !errors.Is(err, net.ErrClosed) && (!s.isCopy || !s.hasStoppedAsDuplicate.Load()) || len(s.links) > 0 {
 			f.t.Errorf("%s: Run returned %v with %d links up", name, err, len(s.links))
 		}
 	})

@@ -57,9 +57,13 @@ func explainFailure(ctx context.Context, err error) error {
 // completeHello fills the fields that both ends send.
 func (n *Network) completeHello(c *connection, hello *pb.LinkHello, current *directory.Directory) *pb.LinkHello {
 	hello.ServerName, hello.Incarnation, hello.DirectoryVersion = n.options.ServerName, n.incarnation, current.GetVersion()
+	hello.Version, hello.InstanceId = n.options.Version, n.options.InstanceID
 	n.mutex.Lock()
 	if p := n.peers[hello.PeerName]; p != nil {
 		hello.LinkNumber, hello.IsLinkOpen = p.lastLinkNumber, p.getOpenSession() != nil
+		if hello.InstanceChange == nil && hello.DuplicateProof == nil {
+			hello.InstanceChange, hello.DuplicateProof = p.duplicate.change, p.duplicate.signature
+		}
 	}
 	n.mutex.Unlock()
 	hello.Stamp = c.echo.CreateStamp(n.options.Clock.Now())
@@ -75,8 +79,8 @@ func (n *Network) readHello(c *connection, maxSize int64) error {
 		return fmt.Errorf("%w: %w", errProtocol, err)
 	}
 	c.echo.ObserveStamp(c.peerHello.Stamp, n.options.Clock.Now())
-	c.peerDirectoryVersion = c.peerHello.DirectoryVersion
-	return nil
+	c.peerDirectoryVersion, c.peerHello.Version = c.peerHello.DirectoryVersion, fmt.Sprintf("%.64s", c.peerHello.Version)
+	return n.checkDuplicateProof(c)
 }
 
 // isOwedDirectory reports whether the peer's directory is older than current, which lists its key.
@@ -148,6 +152,9 @@ func (n *Network) runAcceptorHandshake(ctx context.Context, c *connection) error
 		refusal = fmt.Errorf("%w: relay_name %.80q is not a server name", errProtocol, hello.RelayName)
 	case !isDialerNewer:
 		refusal = c.authenticate(current, n.options.ServerName)
+		if refusal == nil {
+			n.proveDuplicate(c, answer)
+		}
 	}
 	if refusal != nil {
 		answer.Refusal = formatReason(refusal)
@@ -247,7 +254,7 @@ func (n *Network) serveSocket(ctx context.Context, socket net.Conn) error {
 	case pb.LinkPurpose_LINK_PURPOSE_LINK:
 		return n.arbitrateConnection(c, guard)
 	case pb.LinkPurpose_LINK_PURPOSE_PROBE:
-		n.recordDirectoryVersion(c)
+		n.recordProbe(c)
 		return c.writeMessage(&pb.LinkVerdict{})
 	case pb.LinkPurpose_LINK_PURPOSE_RELAY:
 		return n.serveRelay(ctx, c, guard)

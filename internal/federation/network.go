@@ -7,6 +7,7 @@
 package federation
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -26,6 +27,10 @@ import (
 // Options configures a Network.
 type Options struct {
 	ServerName string
+	// Version is the release that peers display.
+	Version string
+	// InstanceID must be equal for the processes that ensure by other means that only one of them serves. Zero draws a random one.
+	InstanceID uint64
 	// GetSigningKeys returns the keys of this server. It is called again whenever the directory names
 	// a current key that is not loaded, so it should reread the key file.
 	GetSigningKeys func() []ed25519.PrivateKey
@@ -66,6 +71,12 @@ type Network struct {
 	// relayTargets are the peers that the latest queries named, sorted.
 	relayTargets         []string
 	lastDirectoryProbeAt clock.Time
+	// stop ends Run.
+	stop context.CancelFunc
+	// isDuplicate is set by a proof against this instance. provenDuplicateID is the last instance that this one signed against.
+	isDuplicate       bool
+	provenDuplicateID uint64
+	provenDuplicateAt clock.Time
 }
 
 // New returns a Network that does nothing until Run.
@@ -80,7 +91,9 @@ func New(options Options) *Network {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	incarnation := rand.Uint64()
+	options.InstanceID = cmp.Or(options.InstanceID, incarnation)
 	return &Network{
+		stop:                   func() {},
 		options:                options,
 		incarnation:            incarnation,
 		directoryReadSemaphore: make(chan struct{}, maxDirectoryReadCount),
@@ -90,8 +103,8 @@ func New(options Options) *Network {
 	}
 }
 
-// Run serves listener and keeps links until ctx ends, and then returns nil. It closes listener, and
-// returns after the last HandleLinkDown. It may be called once.
+// Run serves listener and keeps links until ctx ends, and then returns nil, or until ErrDuplicateInstance. It
+// closes listener, and returns after the last HandleLinkDown. It may be called once.
 func (n *Network) Run(ctx context.Context, listener net.Listener) error {
 	defer listener.Close()
 	if registerer := n.options.Registerer; registerer != nil {
@@ -103,7 +116,7 @@ func (n *Network) Run(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	n.mutex.Lock()
-	n.ctx = ctx
+	n.ctx, n.stop = ctx, cancel
 	n.mutex.Unlock()
 
 	var acceptErr error
@@ -123,6 +136,11 @@ func (n *Network) Run(ctx context.Context, listener net.Listener) error {
 	}
 	n.mutex.Unlock()
 	n.goroutines.Wait()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isDuplicate {
+		return ErrDuplicateInstance
+	}
 	return acceptErr
 }
 

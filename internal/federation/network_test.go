@@ -198,7 +198,7 @@ func TestDiagnoseNamesTheFailingStep(t *testing.T) {
 			local, _ := f.servers[1].loadIdentity()
 			config := local.config.Clone()
 			config.NextProtos = []string{"rollcall-federation/1"}
-			f.servers[1].identity.Store(&identity{local.publicKey, config})
+			f.servers[1].identity.Store(&identity{publicKey: local.publicKey, config: config})
 		}, "TLS handshake", "no application protocol"},
 	} {
 		t.Run(name, func(t *testing.T) {

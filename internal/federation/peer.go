@@ -31,6 +31,11 @@ type peer struct {
 	session        *session
 	lastLinkNumber uint64
 	incarnation    uint64
+	// instanceID is that of the latest session. duplicate is the latest proof against an instance, if any.
+	instanceID uint64
+	duplicate  duplicateProof
+	// version is the release in the latest authenticated hello.
+	version string
 	// checkedDirectory is the directory under which session was last authenticated.
 	checkedDirectory *directory.Directory
 	// retiredKeySince is set while session runs under a key that is no longer current.
@@ -108,7 +113,7 @@ func (p *peer) isNeeded(now clock.Time) bool { return p.requireCount > 0 || now 
 
 // recordConnection notes that c now carries the link.
 func (p *peer) recordConnection(c *connection) {
-	p.checkedDirectory, p.lastQueryAt = nil, 0
+	p.checkedDirectory, p.lastQueryAt, p.version = nil, 0, c.peerHello.Version
 	p.relayed.cancelDials()
 	if c.relayName == "" {
 		p.direct.cancelDials()

@@ -33,7 +33,7 @@ func (n *Network) ListPeers() []*pb.PeerStatus {
 }
 
 func (p *peer) getStatus(now clock.Time) *pb.PeerStatus {
-	status := &pb.PeerStatus{ServerName: p.name, Path: pb.PeerPath_PEER_PATH_IDLE}
+	status := &pb.PeerStatus{ServerName: p.name, Path: pb.PeerPath_PEER_PATH_IDLE, Version: p.version}
 	if s := p.getOpenSession(); s != nil {
 		state := s.getState(now)
 		status.Path, status.RoundTripMs = pb.PeerPath_PEER_PATH_DIRECT, state.roundTrip.Seconds()*1000

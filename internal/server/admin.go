@@ -44,6 +44,7 @@ func (s *server) getStatus() *pb.GetStatusResponse {
 			}
 		}
 	}
+	response.Checks = s.runHealthChecks(current)
 	if response.IsReady = err == nil; err != nil {
 		response.UnreadyReason = apierror.Encode(err).Message
 	}
@@ -94,6 +95,9 @@ func (s adminService) PublishDirectory(_ context.Context, request *pb.PublishDir
 	err := s.Directory.Install(request.Directory)
 	if errors.Is(err, directory.ErrMalformed) || errors.Is(err, directory.ErrBadSignature) || errors.Is(err, directory.ErrOutdated) {
 		err = apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
+	}
+	if saveError := s.Directory.GetSaveError(); err == nil && saveError != nil {
+		err = apierror.New(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, "%v", saveError)
 	}
 	return &pb.PublishDirectoryResponse{Version: s.Directory.Get().GetVersion()}, err
 }

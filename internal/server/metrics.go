@@ -3,6 +3,8 @@ package server
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 var (
@@ -12,6 +14,7 @@ var (
 	callsMetric      = prometheus.NewDesc("rollcall_calls", "Calls that have members.", nil, nil)
 	roomsMetric      = prometheus.NewDesc("rollcall_loaded_rooms", "Rooms in memory.", nil, nil)
 	directoryMetric  = prometheus.NewDesc("rollcall_directory_version", "Version of the installed directory.", nil, nil)
+	healthMetric     = prometheus.NewDesc("rollcall_health_check", "Level of each check of rollcall status: 0 is ok, 1 a warning and 2 a failure.", []string{"check"}, nil)
 	renewalAgeMetric = prometheus.NewDesc("rollcall_renewal_age_seconds", "Age of the last renewal of each peer that shares a room.", []string{"peer"}, nil)
 )
 
@@ -20,7 +23,7 @@ type statusCollector struct{ server *server }
 
 // Describe implements prometheus.Collector.
 func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{readyMetric, storageMetric, devicesMetric, callsMetric, roomsMetric, directoryMetric, renewalAgeMetric} {
+	for _, description := range []*prometheus.Desc{readyMetric, storageMetric, devicesMetric, callsMetric, roomsMetric, directoryMetric, healthMetric, renewalAgeMetric} {
 		descriptions <- description
 	}
 }
@@ -32,7 +35,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	toGauge := map[bool]float64{true: 1}
 	c.server.mu.Lock()
-	hasFailed := c.server.failure != nil
+	hasFailed := c.server.failure != nil && !c.server.health.isDuplicate.Load()
 	c.server.mu.Unlock()
 	status := c.server.getStatus()
 	emit(readyMetric, toGauge[status.IsReady])
@@ -41,6 +44,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit(callsMetric, float64(status.CallCount))
 	emit(roomsMetric, float64(status.LoadedRoomCount))
 	emit(directoryMetric, float64(status.DirectoryVersion))
+	for _, check := range status.Checks {
+		emit(healthMetric, float64(check.Level-pb.HealthLevel_HEALTH_LEVEL_OK), check.Name)
+	}
 	for _, peer := range status.Peers {
 		if peer.RenewalAgeMs != nil {
 			emit(renewalAgeMetric, peer.GetRenewalAgeMs()/1000, peer.ServerName)

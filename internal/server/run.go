@@ -113,6 +113,7 @@ func (s *server) newRun(opened *store.Store, startedAt clock.Time) (r *run, err 
 	incarnation := engine.NewIncarnation()
 	r.network = federation.New(federation.Options{
 		ServerName:       s.Config.ServerName,
+		Version:          s.Version,
 		GetSigningKeys:   s.listSigningKeys,
 		Directory:        s.Directory,
 		Clock:            s.Clock,

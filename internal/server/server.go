@@ -24,7 +24,6 @@ import (
 	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/arrival"
-	"github.com/rollcall/rollcall/internal/atomicfile"
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/config"
@@ -34,7 +33,6 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/pages"
 	"github.com/rollcall/rollcall/internal/tcp"
-	"github.com/rollcall/rollcall/internal/textfile"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -66,6 +64,7 @@ type server struct {
 	secrets    atomic.Pointer[config.Secrets]
 	signingKey atomic.Pointer[ed25519.PrivateKey]
 	arrivals   *arrival.Tracker
+	health     healthState
 
 	mu sync.Mutex
 	// current is nil between runs, when failure says why. Both are nil while the first run loads.
@@ -145,6 +144,7 @@ func Run(ctx context.Context, options Options) error {
 	})
 	group.Go(func() error { return deviceGateway.Serve(groupContext, listener) })
 	group.Go(func() error { return s.supervise(groupContext) })
+	group.Go(func() error { s.monitorHealth(groupContext); return nil })
 	group.Go(func() error { return s.serveProfiles(groupContext) })
 	if s.Config.KeyFile != "" {
 		group.Go(func() error {
@@ -172,16 +172,11 @@ func (s *server) applyDefaults() error {
 		s.Dial = tcp.Dial
 	}
 	if s.Directory == nil {
-		path := s.Config.Federation.DirectoryFile
-		content, err := textfile.Read(path)
+		initial, err := s.Config.ReadDirectory()
 		if err != nil {
-			return fmt.Errorf("read the directory: %w", err)
+			return err
 		}
-		initial, err := directory.Parse(content, []byte(s.Config.Federation.DirectoryAuthority))
-		if err != nil {
-			return fmt.Errorf("directory %s: %w", path, err)
-		}
-		s.Directory = directory.NewHolder(initial, func(content []byte) error { return atomicfile.Replace(path, content, 0o644) })
+		s.Directory = directory.NewHolder(initial, s.Config.GetDirectoryLocation().Write)
 	}
 	key, err := s.Directory.Get().SelectSigningKey(s.Config.ServerName, s.Secrets.SigningKeys)
 	s.signingKey.Store(&key)
@@ -195,6 +190,9 @@ func (s *server) supervise(ctx context.Context) error {
 	for isFirst := true; ; isFirst = false {
 		err := s.executeRun(ctx)
 		if ctx.Err() != nil {
+			return nil
+		}
+		if s.stopIfDuplicate(ctx, err) {
 			return nil
 		}
 		if startErr, ok := errors.AsType[startError](err); ok && (isFirst && !isDiskFull(err) || startErr.isPermanent) {

@@ -209,7 +209,10 @@ func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {
 		}
 		if state.appliedCount > state.acknowledgedCount || state.refusal != "" && !state.isRefusalSent {
 			state.acknowledgedCount, state.isRefusalSent, needsSync = state.appliedCount, state.refusal != "", true
-			acknowledgement := &pb.MirrorAcknowledgement{PushCount: state.appliedCount, Refusal: state.refusal}
+			acknowledgement := &pb.MirrorAcknowledgement{PushCount: state.appliedCount, Refusal: state.refusal, Quota: m.options.Quota}
+			if held != nil {
+				acknowledgement.HeldSize = held.size
+			}
 			statements = append(statements, statement{s, &pb.MirrorMessage{Body: &pb.MirrorMessage_Acknowledgement{Acknowledgement: acknowledgement}}})
 		}
 	}

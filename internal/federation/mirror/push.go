@@ -43,8 +43,10 @@ type pushState struct {
 	acknowledgedCount uint64
 	// isCurrent is set once the peer has acknowledged a complete copy.
 	isCurrent bool
-	// isStopped is set when the peer refuses pushes, or a record cannot be sent.
-	isStopped bool
+	// stopReason is set when the peer refuses pushes, or a record cannot be sent.
+	stopReason string
+	// heldSize and quota are from the latest acknowledgement.
+	heldSize, quota uint64
 }
 
 type sentPush struct {
@@ -109,7 +111,7 @@ func (m *Mirror) requestPushes() {
 // isReachable reports whether name is linked and accepts pushes. It needs m.mutex.
 func (m *Mirror) isReachable(name string) bool {
 	s := m.sessions[name]
-	return s != nil && !s.push.isStopped
+	return s != nil && s.push.stopReason == ""
 }
 
 // pushChunk sends s at most one push, so that a refill delays the other mirror by one chunk at most.
@@ -178,8 +180,8 @@ func (m *Mirror) startPushes(s *session, counts recordCounts) {
 
 // stopPushes needs m.mutex.
 func (m *Mirror) stopPushes(s *session, reason string) {
-	if !s.push.isStopped {
-		s.push.isStopped = true
+	if s.push.stopReason == "" {
+		s.push.stopReason = reason
 		m.options.Logger.Error("mirroring to a peer stopped until its link reconnects", "peer", s.name, "reason", reason)
 		m.notifySignal.raise()
 	}
@@ -201,6 +203,7 @@ func (m *Mirror) handleAcknowledgement(s *session, acknowledgement *pb.MirrorAck
 		}
 	}
 	state.inFlight, state.acknowledgedCount = slices.Delete(state.inFlight, 0, int(newCount)), acknowledgement.GetPushCount()
+	state.heldSize, state.quota = acknowledgement.GetHeldSize(), acknowledgement.GetQuota()
 	if state.isCurrent {
 		m.mirroredCount = max(m.mirroredCount, min(m.acknowledged[s.name][m.options.Incarnation], m.log.durableCount))
 		m.notifySignal.raise()

@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type HealthLevel int32
+
+const (
+	HealthLevel_HEALTH_LEVEL_UNSPECIFIED HealthLevel = 0
+	HealthLevel_HEALTH_LEVEL_OK          HealthLevel = 1
+	HealthLevel_HEALTH_LEVEL_WARNING     HealthLevel = 2
+	HealthLevel_HEALTH_LEVEL_FAILED      HealthLevel = 3
+)
+
+// Enum value maps for HealthLevel.
+var (
+	HealthLevel_name = map[int32]string{
+		0: "HEALTH_LEVEL_UNSPECIFIED",
+		1: "HEALTH_LEVEL_OK",
+		2: "HEALTH_LEVEL_WARNING",
+		3: "HEALTH_LEVEL_FAILED",
+	}
+	HealthLevel_value = map[string]int32{
+		"HEALTH_LEVEL_UNSPECIFIED": 0,
+		"HEALTH_LEVEL_OK":          1,
+		"HEALTH_LEVEL_WARNING":     2,
+		"HEALTH_LEVEL_FAILED":      3,
+	}
+)
+
+func (x HealthLevel) Enum() *HealthLevel {
+	p := new(HealthLevel)
+	*p = x
+	return p
+}
+
+func (x HealthLevel) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HealthLevel) Descriptor() protoreflect.EnumDescriptor {
+	return file_rollcall_v1_admin_service_proto_enumTypes[0].Descriptor()
+}
+
+func (HealthLevel) Type() protoreflect.EnumType {
+	return &file_rollcall_v1_admin_service_proto_enumTypes[0]
+}
+
+func (x HealthLevel) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HealthLevel.Descriptor instead.
+func (HealthLevel) EnumDescriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{0}
+}
+
 type PeerPath int32
 
 const (
@@ -61,11 +113,11 @@ func (x PeerPath) String() string {
 }
 
 func (PeerPath) Descriptor() protoreflect.EnumDescriptor {
-	return file_rollcall_v1_admin_service_proto_enumTypes[0].Descriptor()
+	return file_rollcall_v1_admin_service_proto_enumTypes[1].Descriptor()
 }
 
 func (PeerPath) Type() protoreflect.EnumType {
-	return &file_rollcall_v1_admin_service_proto_enumTypes[0]
+	return &file_rollcall_v1_admin_service_proto_enumTypes[1]
 }
 
 func (x PeerPath) Number() protoreflect.EnumNumber {
@@ -74,7 +126,7 @@ func (x PeerPath) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PeerPath.Descriptor instead.
 func (PeerPath) EnumDescriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{0}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{1}
 }
 
 type GetStatusRequest struct {
@@ -126,6 +178,8 @@ type GetStatusResponse struct {
 	LoadedRoomCount  uint32          `protobuf:"varint,8,opt,name=loaded_room_count,json=loadedRoomCount,proto3" json:"loaded_room_count,omitempty"`
 	Peers            []*PeerStatus   `protobuf:"bytes,9,rep,name=peers,proto3" json:"peers,omitempty"`
 	Mirrors          []*MirrorStatus `protobuf:"bytes,10,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
+	// The conditions that readiness does not cover.
+	Checks []*HealthCheck `protobuf:"bytes,11,rep,name=checks,proto3" json:"checks,omitempty"`
 	// Empty for a server of one node.
 	Nodes         []*NodeStatus `protobuf:"bytes,20,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -232,11 +286,79 @@ func (x *GetStatusResponse) GetMirrors() []*MirrorStatus {
 	return nil
 }
 
+func (x *GetStatusResponse) GetChecks() []*HealthCheck {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
 func (x *GetStatusResponse) GetNodes() []*NodeStatus {
 	if x != nil {
 		return x.Nodes
 	}
 	return nil
+}
+
+type HealthCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique in a response, and the label of the check's metric.
+	Name          string      `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Level         HealthLevel `protobuf:"varint,2,opt,name=level,proto3,enum=rollcall.v1.HealthLevel" json:"level,omitempty"`
+	Detail        string      `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HealthCheck) Reset() {
+	*x = HealthCheck{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthCheck) ProtoMessage() {}
+
+func (x *HealthCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
+func (*HealthCheck) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HealthCheck) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HealthCheck) GetLevel() HealthLevel {
+	if x != nil {
+		return x.Level
+	}
+	return HealthLevel_HEALTH_LEVEL_UNSPECIFIED
+}
+
+func (x *HealthCheck) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
 }
 
 type PeerStatus struct {
@@ -250,13 +372,15 @@ type PeerStatus struct {
 	RenewalAgeMs    *float64 `protobuf:"fixed64,5,opt,name=renewal_age_ms,json=renewalAgeMs,proto3,oneof" json:"renewal_age_ms,omitempty"`
 	SharedRoomCount uint32   `protobuf:"varint,6,opt,name=shared_room_count,json=sharedRoomCount,proto3" json:"shared_room_count,omitempty"`
 	LastError       string   `protobuf:"bytes,7,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The release that the peer named in its latest handshake. Empty before one, or if it named none.
+	Version       string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[2]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +392,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[2]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +405,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{2}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerStatus) GetServerName() string {
@@ -333,6 +457,13 @@ func (x *PeerStatus) GetLastError() string {
 	return ""
 }
 
+func (x *PeerStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 type MirrorStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ServerName  string                 `protobuf:"bytes,1,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
@@ -345,7 +476,7 @@ type MirrorStatus struct {
 
 func (x *MirrorStatus) Reset() {
 	*x = MirrorStatus{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[3]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +488,7 @@ func (x *MirrorStatus) String() string {
 func (*MirrorStatus) ProtoMessage() {}
 
 func (x *MirrorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[3]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +501,7 @@ func (x *MirrorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorStatus.ProtoReflect.Descriptor instead.
 func (*MirrorStatus) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{3}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MirrorStatus) GetServerName() string {
@@ -406,7 +537,7 @@ type ListCallsRequest struct {
 
 func (x *ListCallsRequest) Reset() {
 	*x = ListCallsRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[4]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +549,7 @@ func (x *ListCallsRequest) String() string {
 func (*ListCallsRequest) ProtoMessage() {}
 
 func (x *ListCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[4]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +562,7 @@ func (x *ListCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallsRequest.ProtoReflect.Descriptor instead.
 func (*ListCallsRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListCallsRequest) GetLimit() uint32 {
@@ -457,7 +588,7 @@ type ListCallsResponse struct {
 
 func (x *ListCallsResponse) Reset() {
 	*x = ListCallsResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[5]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +600,7 @@ func (x *ListCallsResponse) String() string {
 func (*ListCallsResponse) ProtoMessage() {}
 
 func (x *ListCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[5]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +613,7 @@ func (x *ListCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallsResponse.ProtoReflect.Descriptor instead.
 func (*ListCallsResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListCallsResponse) GetCalls() []*CallStatus {
@@ -506,7 +637,7 @@ type CallStatus struct {
 
 func (x *CallStatus) Reset() {
 	*x = CallStatus{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[6]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +649,7 @@ func (x *CallStatus) String() string {
 func (*CallStatus) ProtoMessage() {}
 
 func (x *CallStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[6]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +662,7 @@ func (x *CallStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallStatus.ProtoReflect.Descriptor instead.
 func (*CallStatus) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CallStatus) GetRoomId() string {
@@ -586,7 +717,7 @@ type WatchRostersRequest struct {
 
 func (x *WatchRostersRequest) Reset() {
 	*x = WatchRostersRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[7]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +729,7 @@ func (x *WatchRostersRequest) String() string {
 func (*WatchRostersRequest) ProtoMessage() {}
 
 func (x *WatchRostersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[7]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +742,7 @@ func (x *WatchRostersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRostersRequest.ProtoReflect.Descriptor instead.
 func (*WatchRostersRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchRostersRequest) GetRoomIds() []string {
@@ -631,7 +762,7 @@ type WatchRostersResponse struct {
 
 func (x *WatchRostersResponse) Reset() {
 	*x = WatchRostersResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[8]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +774,7 @@ func (x *WatchRostersResponse) String() string {
 func (*WatchRostersResponse) ProtoMessage() {}
 
 func (x *WatchRostersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[8]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +787,7 @@ func (x *WatchRostersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRostersResponse.ProtoReflect.Descriptor instead.
 func (*WatchRostersResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchRostersResponse) GetChanges() []*RosterChange {
@@ -678,7 +809,7 @@ type RosterChange struct {
 
 func (x *RosterChange) Reset() {
 	*x = RosterChange{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[9]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +821,7 @@ func (x *RosterChange) String() string {
 func (*RosterChange) ProtoMessage() {}
 
 func (x *RosterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[9]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +834,7 @@ func (x *RosterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterChange.ProtoReflect.Descriptor instead.
 func (*RosterChange) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RosterChange) GetRoomId() string {
@@ -739,7 +870,7 @@ type SetAccessRequest struct {
 
 func (x *SetAccessRequest) Reset() {
 	*x = SetAccessRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[10]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +882,7 @@ func (x *SetAccessRequest) String() string {
 func (*SetAccessRequest) ProtoMessage() {}
 
 func (x *SetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[10]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +895,7 @@ func (x *SetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccessRequest.ProtoReflect.Descriptor instead.
 func (*SetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetAccessRequest) GetUserId() string {
@@ -797,7 +928,7 @@ type SetAccessResponse struct {
 
 func (x *SetAccessResponse) Reset() {
 	*x = SetAccessResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[11]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +940,7 @@ func (x *SetAccessResponse) String() string {
 func (*SetAccessResponse) ProtoMessage() {}
 
 func (x *SetAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[11]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +953,7 @@ func (x *SetAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccessResponse.ProtoReflect.Descriptor instead.
 func (*SetAccessResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetAccessResponse) GetReceipt() *Receipt {
@@ -840,7 +971,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[12]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +983,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[12]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +996,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{13}
 }
 
 type GetDirectoryResponse struct {
@@ -878,7 +1009,7 @@ type GetDirectoryResponse struct {
 
 func (x *GetDirectoryResponse) Reset() {
 	*x = GetDirectoryResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[13]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1021,7 @@ func (x *GetDirectoryResponse) String() string {
 func (*GetDirectoryResponse) ProtoMessage() {}
 
 func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[13]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1034,7 @@ func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*GetDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetDirectoryResponse) GetDirectory() []byte {
@@ -923,7 +1054,7 @@ type PublishDirectoryRequest struct {
 
 func (x *PublishDirectoryRequest) Reset() {
 	*x = PublishDirectoryRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[14]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1066,7 @@ func (x *PublishDirectoryRequest) String() string {
 func (*PublishDirectoryRequest) ProtoMessage() {}
 
 func (x *PublishDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[14]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1079,7 @@ func (x *PublishDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*PublishDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PublishDirectoryRequest) GetDirectory() []byte {
@@ -967,7 +1098,7 @@ type PublishDirectoryResponse struct {
 
 func (x *PublishDirectoryResponse) Reset() {
 	*x = PublishDirectoryResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[15]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1110,7 @@ func (x *PublishDirectoryResponse) String() string {
 func (*PublishDirectoryResponse) ProtoMessage() {}
 
 func (x *PublishDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[15]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1123,7 @@ func (x *PublishDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*PublishDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PublishDirectoryResponse) GetVersion() uint64 {
@@ -1011,7 +1142,7 @@ type DiagnosePeerRequest struct {
 
 func (x *DiagnosePeerRequest) Reset() {
 	*x = DiagnosePeerRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1154,7 @@ func (x *DiagnosePeerRequest) String() string {
 func (*DiagnosePeerRequest) ProtoMessage() {}
 
 func (x *DiagnosePeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1167,7 @@ func (x *DiagnosePeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosePeerRequest.ProtoReflect.Descriptor instead.
 func (*DiagnosePeerRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiagnosePeerRequest) GetServerName() string {
@@ -1055,7 +1186,7 @@ type DiagnosePeerResponse struct {
 
 func (x *DiagnosePeerResponse) Reset() {
 	*x = DiagnosePeerResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1198,7 @@ func (x *DiagnosePeerResponse) String() string {
 func (*DiagnosePeerResponse) ProtoMessage() {}
 
 func (x *DiagnosePeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1211,7 @@ func (x *DiagnosePeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosePeerResponse.ProtoReflect.Descriptor instead.
 func (*DiagnosePeerResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DiagnosePeerResponse) GetSteps() []*DiagnosisStep {
@@ -1101,7 +1232,7 @@ type DiagnosisStep struct {
 
 func (x *DiagnosisStep) Reset() {
 	*x = DiagnosisStep{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1244,7 @@ func (x *DiagnosisStep) String() string {
 func (*DiagnosisStep) ProtoMessage() {}
 
 func (x *DiagnosisStep) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1257,7 @@ func (x *DiagnosisStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosisStep.ProtoReflect.Descriptor instead.
 func (*DiagnosisStep) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DiagnosisStep) GetName() string {
@@ -1158,7 +1289,7 @@ type CreateBackupRequest struct {
 
 func (x *CreateBackupRequest) Reset() {
 	*x = CreateBackupRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1301,7 @@ func (x *CreateBackupRequest) String() string {
 func (*CreateBackupRequest) ProtoMessage() {}
 
 func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1314,7 @@ func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
 func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{20}
 }
 
 type CreateBackupResponse struct {
@@ -1195,7 +1326,7 @@ type CreateBackupResponse struct {
 
 func (x *CreateBackupResponse) Reset() {
 	*x = CreateBackupResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1338,7 @@ func (x *CreateBackupResponse) String() string {
 func (*CreateBackupResponse) ProtoMessage() {}
 
 func (x *CreateBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1351,7 @@ func (x *CreateBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupResponse.ProtoReflect.Descriptor instead.
 func (*CreateBackupResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateBackupResponse) GetChunk() []byte {
@@ -1248,7 +1379,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1391,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1404,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -1326,7 +1457,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1469,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1482,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{23}
 }
 
 type ListNodesResponse struct {
@@ -1366,7 +1497,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1509,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1522,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListNodesResponse) GetIsLeader() bool {
@@ -1417,7 +1548,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1560,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1573,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveNodeRequest) GetAddress() string {
@@ -1460,7 +1591,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1603,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1616,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{26}
 }
 
 var File_rollcall_v1_admin_service_proto protoreflect.FileDescriptor
@@ -1493,7 +1624,7 @@ var File_rollcall_v1_admin_service_proto protoreflect.FileDescriptor
 const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1frollcall/v1/admin_service.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\x1a\x1erollcall/v1/room_service.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xbe\x03\n" +
+	"\x10GetStatusRequest\"\xf0\x03\n" +
 	"\x11GetStatusResponse\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x18\n" +
@@ -1507,8 +1638,13 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x11loaded_room_count\x18\b \x01(\rR\x0floadedRoomCount\x12-\n" +
 	"\x05peers\x18\t \x03(\v2\x17.rollcall.v1.PeerStatusR\x05peers\x123\n" +
 	"\amirrors\x18\n" +
-	" \x03(\v2\x19.rollcall.v1.MirrorStatusR\amirrors\x12-\n" +
-	"\x05nodes\x18\x14 \x03(\v2\x17.rollcall.v1.NodeStatusR\x05nodes\"\xa4\x02\n" +
+	" \x03(\v2\x19.rollcall.v1.MirrorStatusR\amirrors\x120\n" +
+	"\x06checks\x18\v \x03(\v2\x18.rollcall.v1.HealthCheckR\x06checks\x12-\n" +
+	"\x05nodes\x18\x14 \x03(\v2\x17.rollcall.v1.NodeStatusR\x05nodes\"i\n" +
+	"\vHealthCheck\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x05level\x18\x02 \x01(\x0e2\x18.rollcall.v1.HealthLevelR\x05level\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xbe\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
@@ -1520,7 +1656,8 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x0erenewal_age_ms\x18\x05 \x01(\x01H\x00R\frenewalAgeMs\x88\x01\x01\x12*\n" +
 	"\x11shared_room_count\x18\x06 \x01(\rR\x0fsharedRoomCount\x12\x1d\n" +
 	"\n" +
-	"last_error\x18\a \x01(\tR\tlastErrorB\x11\n" +
+	"last_error\x18\a \x01(\tR\tlastError\x12\x18\n" +
+	"\aversion\x18\b \x01(\tR\aversionB\x11\n" +
 	"\x0f_renewal_age_ms\"|\n" +
 	"\fMirrorStatus\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
@@ -1588,7 +1725,12 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\v2\x17.rollcall.v1.NodeStatusR\x05nodes\"-\n" +
 	"\x11RemoveNodeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x14\n" +
-	"\x12RemoveNodeResponse*z\n" +
+	"\x12RemoveNodeResponse*s\n" +
+	"\vHealthLevel\x12\x1c\n" +
+	"\x18HEALTH_LEVEL_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fHEALTH_LEVEL_OK\x10\x01\x12\x18\n" +
+	"\x14HEALTH_LEVEL_WARNING\x10\x02\x12\x17\n" +
+	"\x13HEALTH_LEVEL_FAILED\x10\x03*z\n" +
 	"\bPeerPath\x12\x19\n" +
 	"\x15PEER_PATH_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePEER_PATH_IDLE\x10\x01\x12\x12\n" +
@@ -1622,81 +1764,85 @@ func file_rollcall_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_admin_service_proto_rawDescData
 }
 
-var file_rollcall_v1_admin_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_rollcall_v1_admin_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_rollcall_v1_admin_service_proto_goTypes = []any{
-	(PeerPath)(0),                    // 0: rollcall.v1.PeerPath
-	(*GetStatusRequest)(nil),         // 1: rollcall.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 2: rollcall.v1.GetStatusResponse
-	(*PeerStatus)(nil),               // 3: rollcall.v1.PeerStatus
-	(*MirrorStatus)(nil),             // 4: rollcall.v1.MirrorStatus
-	(*ListCallsRequest)(nil),         // 5: rollcall.v1.ListCallsRequest
-	(*ListCallsResponse)(nil),        // 6: rollcall.v1.ListCallsResponse
-	(*CallStatus)(nil),               // 7: rollcall.v1.CallStatus
-	(*WatchRostersRequest)(nil),      // 8: rollcall.v1.WatchRostersRequest
-	(*WatchRostersResponse)(nil),     // 9: rollcall.v1.WatchRostersResponse
-	(*RosterChange)(nil),             // 10: rollcall.v1.RosterChange
-	(*SetAccessRequest)(nil),         // 11: rollcall.v1.SetAccessRequest
-	(*SetAccessResponse)(nil),        // 12: rollcall.v1.SetAccessResponse
-	(*GetDirectoryRequest)(nil),      // 13: rollcall.v1.GetDirectoryRequest
-	(*GetDirectoryResponse)(nil),     // 14: rollcall.v1.GetDirectoryResponse
-	(*PublishDirectoryRequest)(nil),  // 15: rollcall.v1.PublishDirectoryRequest
-	(*PublishDirectoryResponse)(nil), // 16: rollcall.v1.PublishDirectoryResponse
-	(*DiagnosePeerRequest)(nil),      // 17: rollcall.v1.DiagnosePeerRequest
-	(*DiagnosePeerResponse)(nil),     // 18: rollcall.v1.DiagnosePeerResponse
-	(*DiagnosisStep)(nil),            // 19: rollcall.v1.DiagnosisStep
-	(*CreateBackupRequest)(nil),      // 20: rollcall.v1.CreateBackupRequest
-	(*CreateBackupResponse)(nil),     // 21: rollcall.v1.CreateBackupResponse
-	(*NodeStatus)(nil),               // 22: rollcall.v1.NodeStatus
-	(*ListNodesRequest)(nil),         // 23: rollcall.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 24: rollcall.v1.ListNodesResponse
-	(*RemoveNodeRequest)(nil),        // 25: rollcall.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),       // 26: rollcall.v1.RemoveNodeResponse
-	(*RosterDigest)(nil),             // 27: rollcall.v1.RosterDigest
-	(LeaveReason)(0),                 // 28: rollcall.v1.LeaveReason
-	(*Receipt)(nil),                  // 29: rollcall.v1.Receipt
-	(*ListEventsRequest)(nil),        // 30: rollcall.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),       // 31: rollcall.v1.ListEventsResponse
+	(HealthLevel)(0),                 // 0: rollcall.v1.HealthLevel
+	(PeerPath)(0),                    // 1: rollcall.v1.PeerPath
+	(*GetStatusRequest)(nil),         // 2: rollcall.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 3: rollcall.v1.GetStatusResponse
+	(*HealthCheck)(nil),              // 4: rollcall.v1.HealthCheck
+	(*PeerStatus)(nil),               // 5: rollcall.v1.PeerStatus
+	(*MirrorStatus)(nil),             // 6: rollcall.v1.MirrorStatus
+	(*ListCallsRequest)(nil),         // 7: rollcall.v1.ListCallsRequest
+	(*ListCallsResponse)(nil),        // 8: rollcall.v1.ListCallsResponse
+	(*CallStatus)(nil),               // 9: rollcall.v1.CallStatus
+	(*WatchRostersRequest)(nil),      // 10: rollcall.v1.WatchRostersRequest
+	(*WatchRostersResponse)(nil),     // 11: rollcall.v1.WatchRostersResponse
+	(*RosterChange)(nil),             // 12: rollcall.v1.RosterChange
+	(*SetAccessRequest)(nil),         // 13: rollcall.v1.SetAccessRequest
+	(*SetAccessResponse)(nil),        // 14: rollcall.v1.SetAccessResponse
+	(*GetDirectoryRequest)(nil),      // 15: rollcall.v1.GetDirectoryRequest
+	(*GetDirectoryResponse)(nil),     // 16: rollcall.v1.GetDirectoryResponse
+	(*PublishDirectoryRequest)(nil),  // 17: rollcall.v1.PublishDirectoryRequest
+	(*PublishDirectoryResponse)(nil), // 18: rollcall.v1.PublishDirectoryResponse
+	(*DiagnosePeerRequest)(nil),      // 19: rollcall.v1.DiagnosePeerRequest
+	(*DiagnosePeerResponse)(nil),     // 20: rollcall.v1.DiagnosePeerResponse
+	(*DiagnosisStep)(nil),            // 21: rollcall.v1.DiagnosisStep
+	(*CreateBackupRequest)(nil),      // 22: rollcall.v1.CreateBackupRequest
+	(*CreateBackupResponse)(nil),     // 23: rollcall.v1.CreateBackupResponse
+	(*NodeStatus)(nil),               // 24: rollcall.v1.NodeStatus
+	(*ListNodesRequest)(nil),         // 25: rollcall.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 26: rollcall.v1.ListNodesResponse
+	(*RemoveNodeRequest)(nil),        // 27: rollcall.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),       // 28: rollcall.v1.RemoveNodeResponse
+	(*RosterDigest)(nil),             // 29: rollcall.v1.RosterDigest
+	(LeaveReason)(0),                 // 30: rollcall.v1.LeaveReason
+	(*Receipt)(nil),                  // 31: rollcall.v1.Receipt
+	(*ListEventsRequest)(nil),        // 32: rollcall.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),       // 33: rollcall.v1.ListEventsResponse
 }
 var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
-	3,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
-	4,  // 1: rollcall.v1.GetStatusResponse.mirrors:type_name -> rollcall.v1.MirrorStatus
-	22, // 2: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
-	0,  // 3: rollcall.v1.PeerStatus.path:type_name -> rollcall.v1.PeerPath
-	7,  // 4: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
-	27, // 5: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
-	10, // 6: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
-	28, // 7: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
-	29, // 8: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
-	19, // 9: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
-	22, // 10: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
-	1,  // 11: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
-	5,  // 12: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
-	8,  // 13: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	30, // 14: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
-	11, // 15: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	13, // 16: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	15, // 17: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	17, // 18: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	20, // 19: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	23, // 20: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	25, // 21: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	2,  // 22: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	6,  // 23: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	9,  // 24: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	31, // 25: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
-	12, // 26: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	14, // 27: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	16, // 28: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	18, // 29: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	21, // 30: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	24, // 31: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	26, // 32: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	22, // [22:33] is the sub-list for method output_type
-	11, // [11:22] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
+	6,  // 1: rollcall.v1.GetStatusResponse.mirrors:type_name -> rollcall.v1.MirrorStatus
+	4,  // 2: rollcall.v1.GetStatusResponse.checks:type_name -> rollcall.v1.HealthCheck
+	24, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	0,  // 4: rollcall.v1.HealthCheck.level:type_name -> rollcall.v1.HealthLevel
+	1,  // 5: rollcall.v1.PeerStatus.path:type_name -> rollcall.v1.PeerPath
+	9,  // 6: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
+	29, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
+	12, // 8: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
+	30, // 9: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
+	31, // 10: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
+	21, // 11: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
+	24, // 12: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	2,  // 13: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
+	7,  // 14: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
+	10, // 15: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
+	32, // 16: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
+	13, // 17: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	15, // 18: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	17, // 19: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	19, // 20: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	22, // 21: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	25, // 22: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	27, // 23: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	3,  // 24: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	8,  // 25: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	11, // 26: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	33, // 27: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	14, // 28: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	16, // 29: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	18, // 30: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	20, // 31: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	23, // 32: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	26, // 33: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	28, // 34: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	24, // [24:35] is the sub-list for method output_type
+	13, // [13:24] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_admin_service_proto_init() }
@@ -1707,14 +1853,14 @@ func file_rollcall_v1_admin_service_proto_init() {
 	file_rollcall_v1_common_proto_init()
 	file_rollcall_v1_event_proto_init()
 	file_rollcall_v1_room_service_proto_init()
-	file_rollcall_v1_admin_service_proto_msgTypes[2].OneofWrappers = []any{}
+	file_rollcall_v1_admin_service_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_admin_service_proto_rawDesc), len(file_rollcall_v1_admin_service_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   26,
+			NumEnums:      2,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

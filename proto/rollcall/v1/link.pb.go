@@ -95,10 +95,19 @@ type LinkHello struct {
 	// The third server that carries this connection, if any.
 	RelayName string `protobuf:"bytes,10,opt,name=relay_name,json=relayName,proto3" json:"relay_name,omitempty"`
 	// Set by the acceptor: its directory file if that is newer, and why it refuses the dialer.
-	Directory     []byte `protobuf:"bytes,11,opt,name=directory,proto3" json:"directory,omitempty"`
-	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Directory []byte `protobuf:"bytes,11,opt,name=directory,proto3" json:"directory,omitempty"`
+	Refusal   string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The writer's release, for display only.
+	Version string `protobuf:"bytes,13,opt,name=version,proto3" json:"version,omitempty"`
+	// Differs between two copies of one server that could serve at once. Zero if the writer does not detect copies.
+	InstanceId uint64 `protobuf:"fixed64,14,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	// Set in a probe after a change of instance, and with `duplicate_proof`.
+	InstanceChange *LinkInstanceChange `protobuf:"bytes,15,opt,name=instance_change,json=instanceChange,proto3" json:"instance_change,omitempty"`
+	// An Ed25519 signature by the key of `peer_name`, or in the answer to a probe by that of `server_name`. It covers
+	// "rollcall.v1 duplicate instance" and, as 8 big-endian bytes each, the IDs in `instance_change`.
+	DuplicateProof []byte `protobuf:"bytes,16,opt,name=duplicate_proof,json=duplicateProof,proto3" json:"duplicate_proof,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LinkHello) Reset() {
@@ -215,6 +224,87 @@ func (x *LinkHello) GetRefusal() string {
 	return ""
 }
 
+func (x *LinkHello) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *LinkHello) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
+func (x *LinkHello) GetInstanceChange() *LinkInstanceChange {
+	if x != nil {
+		return x.InstanceChange
+	}
+	return nil
+}
+
+func (x *LinkHello) GetDuplicateProof() []byte {
+	if x != nil {
+		return x.DuplicateProof
+	}
+	return nil
+}
+
+// LinkInstanceChange says that one instance of a server replaced the open link of another.
+type LinkInstanceChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReplacedId    uint64                 `protobuf:"fixed64,1,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
+	ReplacingId   uint64                 `protobuf:"fixed64,2,opt,name=replacing_id,json=replacingId,proto3" json:"replacing_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkInstanceChange) Reset() {
+	*x = LinkInstanceChange{}
+	mi := &file_rollcall_v1_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkInstanceChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkInstanceChange) ProtoMessage() {}
+
+func (x *LinkInstanceChange) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkInstanceChange.ProtoReflect.Descriptor instead.
+func (*LinkInstanceChange) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LinkInstanceChange) GetReplacedId() uint64 {
+	if x != nil {
+		return x.ReplacedId
+	}
+	return 0
+}
+
+func (x *LinkInstanceChange) GetReplacingId() uint64 {
+	if x != nil {
+		return x.ReplacingId
+	}
+	return 0
+}
+
 // LinkVerdict ends the handshake. For a link, the server with the lower name writes it; for a
 // probe or a relay, the acceptor does.
 type LinkVerdict struct {
@@ -233,7 +323,7 @@ type LinkVerdict struct {
 
 func (x *LinkVerdict) Reset() {
 	*x = LinkVerdict{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[1]
+	mi := &file_rollcall_v1_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +335,7 @@ func (x *LinkVerdict) String() string {
 func (*LinkVerdict) ProtoMessage() {}
 
 func (x *LinkVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[1]
+	mi := &file_rollcall_v1_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +348,7 @@ func (x *LinkVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkVerdict.ProtoReflect.Descriptor instead.
 func (*LinkVerdict) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{1}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LinkVerdict) GetRefusal() string {
@@ -300,7 +390,7 @@ type LinkDirectory struct {
 
 func (x *LinkDirectory) Reset() {
 	*x = LinkDirectory{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[2]
+	mi := &file_rollcall_v1_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +402,7 @@ func (x *LinkDirectory) String() string {
 func (*LinkDirectory) ProtoMessage() {}
 
 func (x *LinkDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[2]
+	mi := &file_rollcall_v1_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +415,7 @@ func (x *LinkDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkDirectory.ProtoReflect.Descriptor instead.
 func (*LinkDirectory) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{2}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LinkDirectory) GetVersion() uint64 {
@@ -357,7 +447,7 @@ type LinkControl struct {
 
 func (x *LinkControl) Reset() {
 	*x = LinkControl{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[3]
+	mi := &file_rollcall_v1_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +459,7 @@ func (x *LinkControl) String() string {
 func (*LinkControl) ProtoMessage() {}
 
 func (x *LinkControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[3]
+	mi := &file_rollcall_v1_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +472,7 @@ func (x *LinkControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkControl.ProtoReflect.Descriptor instead.
 func (*LinkControl) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{3}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkControl) GetDirectory() *LinkDirectory {
@@ -424,7 +514,7 @@ type LinkRelayOffer struct {
 
 func (x *LinkRelayOffer) Reset() {
 	*x = LinkRelayOffer{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[4]
+	mi := &file_rollcall_v1_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +526,7 @@ func (x *LinkRelayOffer) String() string {
 func (*LinkRelayOffer) ProtoMessage() {}
 
 func (x *LinkRelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[4]
+	mi := &file_rollcall_v1_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +539,7 @@ func (x *LinkRelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRelayOffer.ProtoReflect.Descriptor instead.
 func (*LinkRelayOffer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkRelayOffer) GetServerName() string {
@@ -470,7 +560,7 @@ var File_rollcall_v1_link_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xb3\x03\n" +
+	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xe1\x04\n" +
 	"\tLinkHello\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x1b\n" +
@@ -488,7 +578,16 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"relay_name\x18\n" +
 	" \x01(\tR\trelayName\x12\x1c\n" +
 	"\tdirectory\x18\v \x01(\fR\tdirectory\x12\x18\n" +
-	"\arefusal\x18\f \x01(\tR\arefusal\"\x8e\x01\n" +
+	"\arefusal\x18\f \x01(\tR\arefusal\x12\x18\n" +
+	"\aversion\x18\r \x01(\tR\aversion\x12\x1f\n" +
+	"\vinstance_id\x18\x0e \x01(\x06R\n" +
+	"instanceId\x12H\n" +
+	"\x0finstance_change\x18\x0f \x01(\v2\x1f.rollcall.v1.LinkInstanceChangeR\x0einstanceChange\x12'\n" +
+	"\x0fduplicate_proof\x18\x10 \x01(\fR\x0eduplicateProof\"X\n" +
+	"\x12LinkInstanceChange\x12\x1f\n" +
+	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
+	"replacedId\x12!\n" +
+	"\freplacing_id\x18\x02 \x01(\x06R\vreplacingId\"\x8e\x01\n" +
 	"\vLinkVerdict\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12!\n" +
 	"\fis_duplicate\x18\x02 \x01(\bR\visDuplicate\x12\x1f\n" +
@@ -527,26 +626,28 @@ func file_rollcall_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_rollcall_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_rollcall_v1_link_proto_goTypes = []any{
-	(LinkPurpose)(0),       // 0: rollcall.v1.LinkPurpose
-	(*LinkHello)(nil),      // 1: rollcall.v1.LinkHello
-	(*LinkVerdict)(nil),    // 2: rollcall.v1.LinkVerdict
-	(*LinkDirectory)(nil),  // 3: rollcall.v1.LinkDirectory
-	(*LinkControl)(nil),    // 4: rollcall.v1.LinkControl
-	(*LinkRelayOffer)(nil), // 5: rollcall.v1.LinkRelayOffer
-	(*Stamp)(nil),          // 6: rollcall.v1.Stamp
+	(LinkPurpose)(0),           // 0: rollcall.v1.LinkPurpose
+	(*LinkHello)(nil),          // 1: rollcall.v1.LinkHello
+	(*LinkInstanceChange)(nil), // 2: rollcall.v1.LinkInstanceChange
+	(*LinkVerdict)(nil),        // 3: rollcall.v1.LinkVerdict
+	(*LinkDirectory)(nil),      // 4: rollcall.v1.LinkDirectory
+	(*LinkControl)(nil),        // 5: rollcall.v1.LinkControl
+	(*LinkRelayOffer)(nil),     // 6: rollcall.v1.LinkRelayOffer
+	(*Stamp)(nil),              // 7: rollcall.v1.Stamp
 }
 var file_rollcall_v1_link_proto_depIdxs = []int32{
-	6, // 0: rollcall.v1.LinkHello.stamp:type_name -> rollcall.v1.Stamp
+	7, // 0: rollcall.v1.LinkHello.stamp:type_name -> rollcall.v1.Stamp
 	0, // 1: rollcall.v1.LinkHello.purpose:type_name -> rollcall.v1.LinkPurpose
-	3, // 2: rollcall.v1.LinkControl.directory:type_name -> rollcall.v1.LinkDirectory
-	5, // 3: rollcall.v1.LinkControl.relay_offers:type_name -> rollcall.v1.LinkRelayOffer
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 2: rollcall.v1.LinkHello.instance_change:type_name -> rollcall.v1.LinkInstanceChange
+	4, // 3: rollcall.v1.LinkControl.directory:type_name -> rollcall.v1.LinkDirectory
+	6, // 4: rollcall.v1.LinkControl.relay_offers:type_name -> rollcall.v1.LinkRelayOffer
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_link_proto_init() }
@@ -561,7 +662,7 @@ func file_rollcall_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_link_proto_rawDesc), len(file_rollcall_v1_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -468,7 +468,10 @@ type MirrorAcknowledgement struct {
 	// How many pushes of this link are on the mirror's disk.
 	PushCount uint64 `protobuf:"varint,1,opt,name=push_count,json=pushCount,proto3" json:"push_count,omitempty"`
 	// Why the mirror ignores the link's further pushes. Empty if it accepts them.
-	Refusal       string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The bytes of the mirror's copy, and their limit. Both are zero from a mirror that does not report them.
+	HeldSize      uint64 `protobuf:"varint,3,opt,name=held_size,json=heldSize,proto3" json:"held_size,omitempty"`
+	Quota         uint64 `protobuf:"varint,4,opt,name=quota,proto3" json:"quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +518,20 @@ func (x *MirrorAcknowledgement) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *MirrorAcknowledgement) GetHeldSize() uint64 {
+	if x != nil {
+		return x.HeldSize
+	}
+	return 0
+}
+
+func (x *MirrorAcknowledgement) GetQuota() uint64 {
+	if x != nil {
+		return x.Quota
+	}
+	return 0
 }
 
 // MirrorFetch asks for records, in order. The result may stop early.
@@ -738,11 +755,13 @@ const file_rollcall_v1_mirror_proto_rawDesc = "" +
 	"MirrorPush\x12*\n" +
 	"\x04runs\x18\x01 \x03(\v2\x16.rollcall.v1.MirrorRunR\x04runs\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete\"P\n" +
+	"isComplete\"\x83\x01\n" +
 	"\x15MirrorAcknowledgement\x12\x1d\n" +
 	"\n" +
 	"push_count\x18\x01 \x01(\x04R\tpushCount\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"?\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x1b\n" +
+	"\theld_size\x18\x03 \x01(\x04R\bheldSize\x12\x14\n" +
+	"\x05quota\x18\x04 \x01(\x04R\x05quota\"?\n" +
 	"\vMirrorFetch\x120\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x18.rollcall.v1.MirrorRangeR\x06ranges\"m\n" +
 	"\vMirrorRange\x12 \n" +

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/admin_service.proto.
  */
 export const file_rollcall_v1_admin_service: GenFile = /*@__PURE__*/
-  fileDesc("Ch9yb2xsY2FsbC92MS9hZG1pbl9zZXJ2aWNlLnByb3RvEgtyb2xsY2FsbC52MSISChBHZXRTdGF0dXNSZXF1ZXN0Ir8CChFHZXRTdGF0dXNSZXNwb25zZRITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEhAKCGlzX3JlYWR5GAMgASgIEhYKDnVucmVhZHlfcmVhc29uGAQgASgJEhkKEWRpcmVjdG9yeV92ZXJzaW9uGAUgASgEEhQKDGRldmljZV9jb3VudBgGIAEoDRISCgpjYWxsX2NvdW50GAcgASgNEhkKEWxvYWRlZF9yb29tX2NvdW50GAggASgNEiYKBXBlZXJzGAkgAygLMhcucm9sbGNhbGwudjEuUGVlclN0YXR1cxIqCgdtaXJyb3JzGAogAygLMhkucm9sbGNhbGwudjEuTWlycm9yU3RhdHVzEiYKBW5vZGVzGBQgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cyLQAQoKUGVlclN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIjCgRwYXRoGAIgASgOMhUucm9sbGNhbGwudjEuUGVlclBhdGgSEgoKcmVsYXlfbmFtZRgDIAEoCRIVCg1yb3VuZF90cmlwX21zGAQgASgBEhsKDnJlbmV3YWxfYWdlX21zGAUgASgBSACIAQESGQoRc2hhcmVkX3Jvb21fY291bnQYBiABKA0SEgoKbGFzdF9lcnJvchgHIAEoCUIRCg9fcmVuZXdhbF9hZ2VfbXMiUwoMTWlycm9yU3RhdHVzEhMKC3NlcnZlcl9uYW1lGAEgASgJEhQKDGlzX2Nvbm5lY3RlZBgCIAEoCBIYChBsYWdfcmVjb3JkX2NvdW50GAMgASgEIjIKEExpc3RDYWxsc1JlcXVlc3QSDQoFbGltaXQYASABKA0SDwoHY29tcGFyZRgCIAEoCCI7ChFMaXN0Q2FsbHNSZXNwb25zZRImCgVjYWxscxgBIAMoCzIXLnJvbGxjYWxsLnYxLkNhbGxTdGF0dXMimgEKCkNhbGxTdGF0dXMSDwoHcm9vbV9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEhQKDG1lbWJlcl9jb3VudBgDIAEoDRIaChJsb2NhbF9tZW1iZXJfY291bnQYBCABKA0SDwoHc2VydmVycxgFIAMoCRIqCgdkaWdlc3RzGAYgAygLMhkucm9sbGNhbGwudjEuUm9zdGVyRGlnZXN0IicKE1dhdGNoUm9zdGVyc1JlcXVlc3QSEAoIcm9vbV9pZHMYASADKAkiQgoUV2F0Y2hSb3N0ZXJzUmVzcG9uc2USKgoHY2hhbmdlcxgBIAMoCzIZLnJvbGxjYWxsLnYxLlJvc3RlckNoYW5nZSJmCgxSb3N0ZXJDaGFuZ2USDwoHcm9vbV9pZBgBIAEoCRIVCg1tZW1iZXJzaGlwX2lkGAIgASgMEi4KDGxlYXZlX3JlYXNvbhgDIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uIkkKEFNldEFjY2Vzc1JlcXVlc3QSDwoHdXNlcl9pZBgBIAEoCRIRCglkZXZpY2VfaWQYAiABKAkSEQoJaXNfZGVuaWVkGAMgASgIIjoKEVNldEFjY2Vzc1Jlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IhUKE0dldERpcmVjdG9yeVJlcXVlc3QiKQoUR2V0RGlyZWN0b3J5UmVzcG9uc2USEQoJZGlyZWN0b3J5GAEgASgMIiwKF1B1Ymxpc2hEaXJlY3RvcnlSZXF1ZXN0EhEKCWRpcmVjdG9yeRgBIAEoDCIrChhQdWJsaXNoRGlyZWN0b3J5UmVzcG9uc2USDwoHdmVyc2lvbhgBIAEoBCIqChNEaWFnbm9zZVBlZXJSZXF1ZXN0EhMKC3NlcnZlcl9uYW1lGAEgASgJIkEKFERpYWdub3NlUGVlclJlc3BvbnNlEikKBXN0ZXBzGAEgAygLMhoucm9sbGNhbGwudjEuRGlhZ25vc2lzU3RlcCJBCg1EaWFnbm9zaXNTdGVwEgwKBG5hbWUYASABKAkSEgoKaGFzX3Bhc3NlZBgCIAEoCBIOCgZkZXRhaWwYAyABKAkiFQoTQ3JlYXRlQmFja3VwUmVxdWVzdCIlChRDcmVhdGVCYWNrdXBSZXNwb25zZRINCgVjaHVuaxgBIAEoDCKCAQoKTm9kZVN0YXR1cxIPCgdhZGRyZXNzGAEgASgJEhEKCWlzX2xlYWRlchgCIAEoCBIQCghpc192b3RlchgDIAEoCBIUCgxpc19yZWFjaGFibGUYBCABKAgSFwoPbGFnX2VudHJ5X2NvdW50GAUgASgEEg8KB3ZlcnNpb24YBiABKAkiEgoQTGlzdE5vZGVzUmVxdWVzdCJOChFMaXN0Tm9kZXNSZXNwb25zZRIRCglpc19sZWFkZXIYASABKAgSJgoFbm9kZXMYAiADKAsyFy5yb2xsY2FsbC52MS5Ob2RlU3RhdHVzIiQKEVJlbW92ZU5vZGVSZXF1ZXN0Eg8KB2FkZHJlc3MYASABKAkiFAoSUmVtb3ZlTm9kZVJlc3BvbnNlKnoKCFBlZXJQYXRoEhkKFVBFRVJfUEFUSF9VTlNQRUNJRklFRBAAEhIKDlBFRVJfUEFUSF9JRExFEAESEgoOUEVFUl9QQVRIX0RPV04QAhIUChBQRUVSX1BBVEhfRElSRUNUEAMSFQoRUEVFUl9QQVRIX1JFTEFZRUQQBDKZBwoMQWRtaW5TZXJ2aWNlEkoKCUdldFN0YXR1cxIdLnJvbGxjYWxsLnYxLkdldFN0YXR1c1JlcXVlc3QaHi5yb2xsY2FsbC52MS5HZXRTdGF0dXNSZXNwb25zZRJKCglMaXN0Q2FsbHMSHS5yb2xsY2FsbC52MS5MaXN0Q2FsbHNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuTGlzdENhbGxzUmVzcG9uc2USVQoMV2F0Y2hSb3N0ZXJzEiAucm9sbGNhbGwudjEuV2F0Y2hSb3N0ZXJzUmVxdWVzdBohLnJvbGxjYWxsLnYxLldhdGNoUm9zdGVyc1Jlc3BvbnNlMAESUQoOTGlzdFJvb21FdmVudHMSHi5yb2xsY2FsbC52MS5MaXN0RXZlbnRzUmVxdWVzdBofLnJvbGxjYWxsLnYxLkxpc3RFdmVudHNSZXNwb25zZRJKCglTZXRBY2Nlc3MSHS5yb2xsY2FsbC52MS5TZXRBY2Nlc3NSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuU2V0QWNjZXNzUmVzcG9uc2USUwoMR2V0RGlyZWN0b3J5EiAucm9sbGNhbGwudjEuR2V0RGlyZWN0b3J5UmVxdWVzdBohLnJvbGxjYWxsLnYxLkdldERpcmVjdG9yeVJlc3BvbnNlEl8KEFB1Ymxpc2hEaXJlY3RvcnkSJC5yb2xsY2FsbC52MS5QdWJsaXNoRGlyZWN0b3J5UmVxdWVzdBolLnJvbGxjYWxsLnYxLlB1Ymxpc2hEaXJlY3RvcnlSZXNwb25zZRJTCgxEaWFnbm9zZVBlZXISIC5yb2xsY2FsbC52MS5EaWFnbm9zZVBlZXJSZXF1ZXN0GiEucm9sbGNhbGwudjEuRGlhZ25vc2VQZWVyUmVzcG9uc2USVQoMQ3JlYXRlQmFja3VwEiAucm9sbGNhbGwudjEuQ3JlYXRlQmFja3VwUmVxdWVzdBohLnJvbGxjYWxsLnYxLkNyZWF0ZUJhY2t1cFJlc3BvbnNlMAESSgoJTGlzdE5vZGVzEh0ucm9sbGNhbGwudjEuTGlzdE5vZGVzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkxpc3ROb2Rlc1Jlc3BvbnNlEk0KClJlbW92ZU5vZGUSHi5yb2xsY2FsbC52MS5SZW1vdmVOb2RlUmVxdWVzdBofLnJvbGxjYWxsLnYxLlJlbW92ZU5vZGVSZXNwb25zZWIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event, file_rollcall_v1_room_service]);
+  fileDesc("Ch9yb2xsY2FsbC92MS9hZG1pbl9zZXJ2aWNlLnByb3RvEgtyb2xsY2FsbC52MSISChBHZXRTdGF0dXNSZXF1ZXN0IukCChFHZXRTdGF0dXNSZXNwb25zZRITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEhAKCGlzX3JlYWR5GAMgASgIEhYKDnVucmVhZHlfcmVhc29uGAQgASgJEhkKEWRpcmVjdG9yeV92ZXJzaW9uGAUgASgEEhQKDGRldmljZV9jb3VudBgGIAEoDRISCgpjYWxsX2NvdW50GAcgASgNEhkKEWxvYWRlZF9yb29tX2NvdW50GAggASgNEiYKBXBlZXJzGAkgAygLMhcucm9sbGNhbGwudjEuUGVlclN0YXR1cxIqCgdtaXJyb3JzGAogAygLMhkucm9sbGNhbGwudjEuTWlycm9yU3RhdHVzEigKBmNoZWNrcxgLIAMoCzIYLnJvbGxjYWxsLnYxLkhlYWx0aENoZWNrEiYKBW5vZGVzGBQgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cyJUCgtIZWFsdGhDaGVjaxIMCgRuYW1lGAEgASgJEicKBWxldmVsGAIgASgOMhgucm9sbGNhbGwudjEuSGVhbHRoTGV2ZWwSDgoGZGV0YWlsGAMgASgJIuEBCgpQZWVyU3RhdHVzEhMKC3NlcnZlcl9uYW1lGAEgASgJEiMKBHBhdGgYAiABKA4yFS5yb2xsY2FsbC52MS5QZWVyUGF0aBISCgpyZWxheV9uYW1lGAMgASgJEhUKDXJvdW5kX3RyaXBfbXMYBCABKAESGwoOcmVuZXdhbF9hZ2VfbXMYBSABKAFIAIgBARIZChFzaGFyZWRfcm9vbV9jb3VudBgGIAEoDRISCgpsYXN0X2Vycm9yGAcgASgJEg8KB3ZlcnNpb24YCCABKAlCEQoPX3JlbmV3YWxfYWdlX21zIlMKDE1pcnJvclN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIUCgxpc19jb25uZWN0ZWQYAiABKAgSGAoQbGFnX3JlY29yZF9jb3VudBgDIAEoBCIyChBMaXN0Q2FsbHNSZXF1ZXN0Eg0KBWxpbWl0GAEgASgNEg8KB2NvbXBhcmUYAiABKAgiOwoRTGlzdENhbGxzUmVzcG9uc2USJgoFY2FsbHMYASADKAsyFy5yb2xsY2FsbC52MS5DYWxsU3RhdHVzIpoBCgpDYWxsU3RhdHVzEg8KB3Jvb21faWQYASABKAkSDAoEbmFtZRgCIAEoCRIUCgxtZW1iZXJfY291bnQYAyABKA0SGgoSbG9jYWxfbWVtYmVyX2NvdW50GAQgASgNEg8KB3NlcnZlcnMYBSADKAkSKgoHZGlnZXN0cxgGIAMoCzIZLnJvbGxjYWxsLnYxLlJvc3RlckRpZ2VzdCInChNXYXRjaFJvc3RlcnNSZXF1ZXN0EhAKCHJvb21faWRzGAEgAygJIkIKFFdhdGNoUm9zdGVyc1Jlc3BvbnNlEioKB2NoYW5nZXMYASADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2UiZgoMUm9zdGVyQ2hhbmdlEg8KB3Jvb21faWQYASABKAkSFQoNbWVtYmVyc2hpcF9pZBgCIAEoDBIuCgxsZWF2ZV9yZWFzb24YAyABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbiJJChBTZXRBY2Nlc3NSZXF1ZXN0Eg8KB3VzZXJfaWQYASABKAkSEQoJZGV2aWNlX2lkGAIgASgJEhEKCWlzX2RlbmllZBgDIAEoCCI6ChFTZXRBY2Nlc3NSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCIVChNHZXREaXJlY3RvcnlSZXF1ZXN0IikKFEdldERpcmVjdG9yeVJlc3BvbnNlEhEKCWRpcmVjdG9yeRgBIAEoDCIsChdQdWJsaXNoRGlyZWN0b3J5UmVxdWVzdBIRCglkaXJlY3RvcnkYASABKAwiKwoYUHVibGlzaERpcmVjdG9yeVJlc3BvbnNlEg8KB3ZlcnNpb24YASABKAQiKgoTRGlhZ25vc2VQZWVyUmVxdWVzdBITCgtzZXJ2ZXJfbmFtZRgBIAEoCSJBChREaWFnbm9zZVBlZXJSZXNwb25zZRIpCgVzdGVwcxgBIAMoCzIaLnJvbGxjYWxsLnYxLkRpYWdub3Npc1N0ZXAiQQoNRGlhZ25vc2lzU3RlcBIMCgRuYW1lGAEgASgJEhIKCmhhc19wYXNzZWQYAiABKAgSDgoGZGV0YWlsGAMgASgJIhUKE0NyZWF0ZUJhY2t1cFJlcXVlc3QiJQoUQ3JlYXRlQmFja3VwUmVzcG9uc2USDQoFY2h1bmsYASABKAwiggEKCk5vZGVTdGF0dXMSDwoHYWRkcmVzcxgBIAEoCRIRCglpc19sZWFkZXIYAiABKAgSEAoIaXNfdm90ZXIYAyABKAgSFAoMaXNfcmVhY2hhYmxlGAQgASgIEhcKD2xhZ19lbnRyeV9jb3VudBgFIAEoBBIPCgd2ZXJzaW9uGAYgASgJIhIKEExpc3ROb2Rlc1JlcXVlc3QiTgoRTGlzdE5vZGVzUmVzcG9uc2USEQoJaXNfbGVhZGVyGAEgASgIEiYKBW5vZGVzGAIgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cyIkChFSZW1vdmVOb2RlUmVxdWVzdBIPCgdhZGRyZXNzGAEgASgJIhQKElJlbW92ZU5vZGVSZXNwb25zZSpzCgtIZWFsdGhMZXZlbBIcChhIRUFMVEhfTEVWRUxfVU5TUEVDSUZJRUQQABITCg9IRUFMVEhfTEVWRUxfT0sQARIYChRIRUFMVEhfTEVWRUxfV0FSTklORxACEhcKE0hFQUxUSF9MRVZFTF9GQUlMRUQQAyp6CghQZWVyUGF0aBIZChVQRUVSX1BBVEhfVU5TUEVDSUZJRUQQABISCg5QRUVSX1BBVEhfSURMRRABEhIKDlBFRVJfUEFUSF9ET1dOEAISFAoQUEVFUl9QQVRIX0RJUkVDVBADEhUKEVBFRVJfUEFUSF9SRUxBWUVEEAQymQcKDEFkbWluU2VydmljZRJKCglHZXRTdGF0dXMSHS5yb2xsY2FsbC52MS5HZXRTdGF0dXNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuR2V0U3RhdHVzUmVzcG9uc2USSgoJTGlzdENhbGxzEh0ucm9sbGNhbGwudjEuTGlzdENhbGxzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkxpc3RDYWxsc1Jlc3BvbnNlElUKDFdhdGNoUm9zdGVycxIgLnJvbGxjYWxsLnYxLldhdGNoUm9zdGVyc1JlcXVlc3QaIS5yb2xsY2FsbC52MS5XYXRjaFJvc3RlcnNSZXNwb25zZTABElEKDkxpc3RSb29tRXZlbnRzEh4ucm9sbGNhbGwudjEuTGlzdEV2ZW50c1JlcXVlc3QaHy5yb2xsY2FsbC52MS5MaXN0RXZlbnRzUmVzcG9uc2USSgoJU2V0QWNjZXNzEh0ucm9sbGNhbGwudjEuU2V0QWNjZXNzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLlNldEFjY2Vzc1Jlc3BvbnNlElMKDEdldERpcmVjdG9yeRIgLnJvbGxjYWxsLnYxLkdldERpcmVjdG9yeVJlcXVlc3QaIS5yb2xsY2FsbC52MS5HZXREaXJlY3RvcnlSZXNwb25zZRJfChBQdWJsaXNoRGlyZWN0b3J5EiQucm9sbGNhbGwudjEuUHVibGlzaERpcmVjdG9yeVJlcXVlc3QaJS5yb2xsY2FsbC52MS5QdWJsaXNoRGlyZWN0b3J5UmVzcG9uc2USUwoMRGlhZ25vc2VQZWVyEiAucm9sbGNhbGwudjEuRGlhZ25vc2VQZWVyUmVxdWVzdBohLnJvbGxjYWxsLnYxLkRpYWdub3NlUGVlclJlc3BvbnNlElUKDENyZWF0ZUJhY2t1cBIgLnJvbGxjYWxsLnYxLkNyZWF0ZUJhY2t1cFJlcXVlc3QaIS5yb2xsY2FsbC52MS5DcmVhdGVCYWNrdXBSZXNwb25zZTABEkoKCUxpc3ROb2RlcxIdLnJvbGxjYWxsLnYxLkxpc3ROb2Rlc1JlcXVlc3QaHi5yb2xsY2FsbC52MS5MaXN0Tm9kZXNSZXNwb25zZRJNCgpSZW1vdmVOb2RlEh4ucm9sbGNhbGwudjEuUmVtb3ZlTm9kZVJlcXVlc3QaHy5yb2xsY2FsbC52MS5SZW1vdmVOb2RlUmVzcG9uc2ViBnByb3RvMw", [file_rollcall_v1_common, file_rollcall_v1_event, file_rollcall_v1_room_service]);
 
 /**
  * @generated from message rollcall.v1.GetStatusRequest
@@ -88,6 +88,13 @@ export type GetStatusResponse = Message<"rollcall.v1.GetStatusResponse"> & {
   mirrors: MirrorStatus[];
 
   /**
+   * The conditions that readiness does not cover.
+   *
+   * @generated from field: repeated rollcall.v1.HealthCheck checks = 11;
+   */
+  checks: HealthCheck[];
+
+  /**
    * Empty for a server of one node.
    *
    * @generated from field: repeated rollcall.v1.NodeStatus nodes = 20;
@@ -101,6 +108,35 @@ export type GetStatusResponse = Message<"rollcall.v1.GetStatusResponse"> & {
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_admin_service, 1);
+
+/**
+ * @generated from message rollcall.v1.HealthCheck
+ */
+export type HealthCheck = Message<"rollcall.v1.HealthCheck"> & {
+  /**
+   * Unique in a response, and the label of the check's metric.
+   *
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: rollcall.v1.HealthLevel level = 2;
+   */
+  level: HealthLevel;
+
+  /**
+   * @generated from field: string detail = 3;
+   */
+  detail: string;
+};
+
+/**
+ * Describes the message rollcall.v1.HealthCheck.
+ * Use `create(HealthCheckSchema)` to create a new message.
+ */
+export const HealthCheckSchema: GenMessage<HealthCheck> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 2);
 
 /**
  * @generated from message rollcall.v1.PeerStatus
@@ -144,6 +180,13 @@ export type PeerStatus = Message<"rollcall.v1.PeerStatus"> & {
    * @generated from field: string last_error = 7;
    */
   lastError: string;
+
+  /**
+   * The release that the peer named in its latest handshake. Empty before one, or if it named none.
+   *
+   * @generated from field: string version = 8;
+   */
+  version: string;
 };
 
 /**
@@ -151,7 +194,7 @@ export type PeerStatus = Message<"rollcall.v1.PeerStatus"> & {
  * Use `create(PeerStatusSchema)` to create a new message.
  */
 export const PeerStatusSchema: GenMessage<PeerStatus> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 2);
+  messageDesc(file_rollcall_v1_admin_service, 3);
 
 /**
  * @generated from message rollcall.v1.MirrorStatus
@@ -180,7 +223,7 @@ export type MirrorStatus = Message<"rollcall.v1.MirrorStatus"> & {
  * Use `create(MirrorStatusSchema)` to create a new message.
  */
 export const MirrorStatusSchema: GenMessage<MirrorStatus> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 3);
+  messageDesc(file_rollcall_v1_admin_service, 4);
 
 /**
  * @generated from message rollcall.v1.ListCallsRequest
@@ -206,7 +249,7 @@ export type ListCallsRequest = Message<"rollcall.v1.ListCallsRequest"> & {
  * Use `create(ListCallsRequestSchema)` to create a new message.
  */
 export const ListCallsRequestSchema: GenMessage<ListCallsRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 4);
+  messageDesc(file_rollcall_v1_admin_service, 5);
 
 /**
  * @generated from message rollcall.v1.ListCallsResponse
@@ -223,7 +266,7 @@ export type ListCallsResponse = Message<"rollcall.v1.ListCallsResponse"> & {
  * Use `create(ListCallsResponseSchema)` to create a new message.
  */
 export const ListCallsResponseSchema: GenMessage<ListCallsResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 5);
+  messageDesc(file_rollcall_v1_admin_service, 6);
 
 /**
  * @generated from message rollcall.v1.CallStatus
@@ -265,7 +308,7 @@ export type CallStatus = Message<"rollcall.v1.CallStatus"> & {
  * Use `create(CallStatusSchema)` to create a new message.
  */
 export const CallStatusSchema: GenMessage<CallStatus> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 6);
+  messageDesc(file_rollcall_v1_admin_service, 7);
 
 /**
  * @generated from message rollcall.v1.WatchRostersRequest
@@ -284,7 +327,7 @@ export type WatchRostersRequest = Message<"rollcall.v1.WatchRostersRequest"> & {
  * Use `create(WatchRostersRequestSchema)` to create a new message.
  */
 export const WatchRostersRequestSchema: GenMessage<WatchRostersRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 7);
+  messageDesc(file_rollcall_v1_admin_service, 8);
 
 /**
  * @generated from message rollcall.v1.WatchRostersResponse
@@ -303,7 +346,7 @@ export type WatchRostersResponse = Message<"rollcall.v1.WatchRostersResponse"> &
  * Use `create(WatchRostersResponseSchema)` to create a new message.
  */
 export const WatchRostersResponseSchema: GenMessage<WatchRostersResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 8);
+  messageDesc(file_rollcall_v1_admin_service, 9);
 
 /**
  * @generated from message rollcall.v1.RosterChange
@@ -332,7 +375,7 @@ export type RosterChange = Message<"rollcall.v1.RosterChange"> & {
  * Use `create(RosterChangeSchema)` to create a new message.
  */
 export const RosterChangeSchema: GenMessage<RosterChange> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 9);
+  messageDesc(file_rollcall_v1_admin_service, 10);
 
 /**
  * @generated from message rollcall.v1.SetAccessRequest
@@ -361,7 +404,7 @@ export type SetAccessRequest = Message<"rollcall.v1.SetAccessRequest"> & {
  * Use `create(SetAccessRequestSchema)` to create a new message.
  */
 export const SetAccessRequestSchema: GenMessage<SetAccessRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 10);
+  messageDesc(file_rollcall_v1_admin_service, 11);
 
 /**
  * @generated from message rollcall.v1.SetAccessResponse
@@ -378,7 +421,7 @@ export type SetAccessResponse = Message<"rollcall.v1.SetAccessResponse"> & {
  * Use `create(SetAccessResponseSchema)` to create a new message.
  */
 export const SetAccessResponseSchema: GenMessage<SetAccessResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 11);
+  messageDesc(file_rollcall_v1_admin_service, 12);
 
 /**
  * @generated from message rollcall.v1.GetDirectoryRequest
@@ -391,7 +434,7 @@ export type GetDirectoryRequest = Message<"rollcall.v1.GetDirectoryRequest"> & {
  * Use `create(GetDirectoryRequestSchema)` to create a new message.
  */
 export const GetDirectoryRequestSchema: GenMessage<GetDirectoryRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 12);
+  messageDesc(file_rollcall_v1_admin_service, 13);
 
 /**
  * @generated from message rollcall.v1.GetDirectoryResponse
@@ -410,7 +453,7 @@ export type GetDirectoryResponse = Message<"rollcall.v1.GetDirectoryResponse"> &
  * Use `create(GetDirectoryResponseSchema)` to create a new message.
  */
 export const GetDirectoryResponseSchema: GenMessage<GetDirectoryResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 13);
+  messageDesc(file_rollcall_v1_admin_service, 14);
 
 /**
  * @generated from message rollcall.v1.PublishDirectoryRequest
@@ -429,7 +472,7 @@ export type PublishDirectoryRequest = Message<"rollcall.v1.PublishDirectoryReque
  * Use `create(PublishDirectoryRequestSchema)` to create a new message.
  */
 export const PublishDirectoryRequestSchema: GenMessage<PublishDirectoryRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 14);
+  messageDesc(file_rollcall_v1_admin_service, 15);
 
 /**
  * @generated from message rollcall.v1.PublishDirectoryResponse
@@ -446,7 +489,7 @@ export type PublishDirectoryResponse = Message<"rollcall.v1.PublishDirectoryResp
  * Use `create(PublishDirectoryResponseSchema)` to create a new message.
  */
 export const PublishDirectoryResponseSchema: GenMessage<PublishDirectoryResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 15);
+  messageDesc(file_rollcall_v1_admin_service, 16);
 
 /**
  * @generated from message rollcall.v1.DiagnosePeerRequest
@@ -463,7 +506,7 @@ export type DiagnosePeerRequest = Message<"rollcall.v1.DiagnosePeerRequest"> & {
  * Use `create(DiagnosePeerRequestSchema)` to create a new message.
  */
 export const DiagnosePeerRequestSchema: GenMessage<DiagnosePeerRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 16);
+  messageDesc(file_rollcall_v1_admin_service, 17);
 
 /**
  * @generated from message rollcall.v1.DiagnosePeerResponse
@@ -480,7 +523,7 @@ export type DiagnosePeerResponse = Message<"rollcall.v1.DiagnosePeerResponse"> &
  * Use `create(DiagnosePeerResponseSchema)` to create a new message.
  */
 export const DiagnosePeerResponseSchema: GenMessage<DiagnosePeerResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 17);
+  messageDesc(file_rollcall_v1_admin_service, 18);
 
 /**
  * @generated from message rollcall.v1.DiagnosisStep
@@ -507,7 +550,7 @@ export type DiagnosisStep = Message<"rollcall.v1.DiagnosisStep"> & {
  * Use `create(DiagnosisStepSchema)` to create a new message.
  */
 export const DiagnosisStepSchema: GenMessage<DiagnosisStep> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 18);
+  messageDesc(file_rollcall_v1_admin_service, 19);
 
 /**
  * @generated from message rollcall.v1.CreateBackupRequest
@@ -520,7 +563,7 @@ export type CreateBackupRequest = Message<"rollcall.v1.CreateBackupRequest"> & {
  * Use `create(CreateBackupRequestSchema)` to create a new message.
  */
 export const CreateBackupRequestSchema: GenMessage<CreateBackupRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 19);
+  messageDesc(file_rollcall_v1_admin_service, 20);
 
 /**
  * @generated from message rollcall.v1.CreateBackupResponse
@@ -537,7 +580,7 @@ export type CreateBackupResponse = Message<"rollcall.v1.CreateBackupResponse"> &
  * Use `create(CreateBackupResponseSchema)` to create a new message.
  */
 export const CreateBackupResponseSchema: GenMessage<CreateBackupResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 20);
+  messageDesc(file_rollcall_v1_admin_service, 21);
 
 /**
  * @generated from message rollcall.v1.NodeStatus
@@ -587,7 +630,7 @@ export type NodeStatus = Message<"rollcall.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 21);
+  messageDesc(file_rollcall_v1_admin_service, 22);
 
 /**
  * @generated from message rollcall.v1.ListNodesRequest
@@ -600,7 +643,7 @@ export type ListNodesRequest = Message<"rollcall.v1.ListNodesRequest"> & {
  * Use `create(ListNodesRequestSchema)` to create a new message.
  */
 export const ListNodesRequestSchema: GenMessage<ListNodesRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 22);
+  messageDesc(file_rollcall_v1_admin_service, 23);
 
 /**
  * @generated from message rollcall.v1.ListNodesResponse
@@ -626,7 +669,7 @@ export type ListNodesResponse = Message<"rollcall.v1.ListNodesResponse"> & {
  * Use `create(ListNodesResponseSchema)` to create a new message.
  */
 export const ListNodesResponseSchema: GenMessage<ListNodesResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 23);
+  messageDesc(file_rollcall_v1_admin_service, 24);
 
 /**
  * @generated from message rollcall.v1.RemoveNodeRequest
@@ -643,7 +686,7 @@ export type RemoveNodeRequest = Message<"rollcall.v1.RemoveNodeRequest"> & {
  * Use `create(RemoveNodeRequestSchema)` to create a new message.
  */
 export const RemoveNodeRequestSchema: GenMessage<RemoveNodeRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 24);
+  messageDesc(file_rollcall_v1_admin_service, 25);
 
 /**
  * @generated from message rollcall.v1.RemoveNodeResponse
@@ -656,7 +699,38 @@ export type RemoveNodeResponse = Message<"rollcall.v1.RemoveNodeResponse"> & {
  * Use `create(RemoveNodeResponseSchema)` to create a new message.
  */
 export const RemoveNodeResponseSchema: GenMessage<RemoveNodeResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 25);
+  messageDesc(file_rollcall_v1_admin_service, 26);
+
+/**
+ * @generated from enum rollcall.v1.HealthLevel
+ */
+export enum HealthLevel {
+  /**
+   * @generated from enum value: HEALTH_LEVEL_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: HEALTH_LEVEL_OK = 1;
+   */
+  OK = 1,
+
+  /**
+   * @generated from enum value: HEALTH_LEVEL_WARNING = 2;
+   */
+  WARNING = 2,
+
+  /**
+   * @generated from enum value: HEALTH_LEVEL_FAILED = 3;
+   */
+  FAILED = 3,
+}
+
+/**
+ * Describes the enum rollcall.v1.HealthLevel.
+ */
+export const HealthLevelSchema: GenEnum<HealthLevel> = /*@__PURE__*/
+  enumDesc(file_rollcall_v1_admin_service, 0);
 
 /**
  * @generated from enum rollcall.v1.PeerPath
@@ -694,7 +768,7 @@ export enum PeerPath {
  * Describes the enum rollcall.v1.PeerPath.
  */
 export const PeerPathSchema: GenEnum<PeerPath> = /*@__PURE__*/
-  enumDesc(file_rollcall_v1_admin_service, 0);
+  enumDesc(file_rollcall_v1_admin_service, 1);
 
 /**
  * AdminService needs the server's admin token in "Authorization: Bearer".

@@ -1,0 +1,110 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/federation/mirror"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// healthInterval is how often failed work is retried and the checks' changes are logged.
+	healthInterval = 5 * time.Second
+	// quotaWarningPercent is the share of a mirror quota from which both sides warn.
+	quotaWarningPercent = 75
+)
+
+// healthState is what the checks cannot read from a component.
+type healthState struct {
+	// isDuplicate is set once this process has stopped serving because it is the old copy of a server.
+	isDuplicate atomic.Bool
+}
+
+// runHealthChecks does no I/O. current is nil between runs.
+func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
+	checks := []*pb.HealthCheck{
+		newHealthCheck("directory", s.Directory.GetSaveError(), "saved"),
+		newHealthCheck("single_instance", s.checkSingleInstance(current), "no other copy of this server has been seen"),
+	}
+	if current != nil {
+		checks = append(checks,
+			checkQuotas("own_log_quota", current.mirror.ListOwnUsage(), "this server's log on %s", "set a retention period, or ask that operator to raise mirror_quota_mib"),
+			checkQuotas("held_log_quota", current.mirror.ListHeldUsage(), "the log of %s on this server", "raise mirror_quota_mib, or ask that operator to set a retention period"))
+	}
+	return checks
+}
+
+func newHealthCheck(name string, failure error, successDetail string) *pb.HealthCheck {
+	if failure != nil {
+		return &pb.HealthCheck{Name: name, Level: pb.HealthLevel_HEALTH_LEVEL_FAILED, Detail: failure.Error()}
+	}
+	return &pb.HealthCheck{Name: name, Level: pb.HealthLevel_HEALTH_LEVEL_OK, Detail: successDetail}
+}
+
+// checkQuotas takes a subjectFormat with one verb, for the peer's name.
+func checkQuotas(name string, usages []mirror.Usage, subjectFormat, remedy string) *pb.HealthCheck {
+	check := &pb.HealthCheck{Name: name, Level: pb.HealthLevel_HEALTH_LEVEL_OK}
+	var details []string
+	for _, usage := range usages {
+		subject, percent := fmt.Sprintf(subjectFormat, usage.PeerName), 100*usage.Size/max(usage.Quota, 1)
+		switch {
+		case usage.Refusal != "":
+			check.Level, details = pb.HealthLevel_HEALTH_LEVEL_FAILED, append(details, subject+" is no longer mirrored: "+usage.Refusal)
+		case percent >= quotaWarningPercent:
+			check.Level = max(check.Level, pb.HealthLevel_HEALTH_LEVEL_WARNING)
+			details = append(details, fmt.Sprintf("%s takes %d%% of its quota of %d MiB", subject, percent, usage.Quota>>20))
+		}
+	}
+	check.Detail = fmt.Sprintf("under %d%%", quotaWarningPercent)
+	if len(details) > 0 {
+		check.Detail = strings.Join(append(details, remedy), "; ")
+	}
+	return check
+}
+
+func (s *server) checkSingleInstance(current *run) error {
+	switch {
+	case s.health.isDuplicate.Load():
+		return federation.ErrDuplicateInstance
+	case current != nil && current.network.HasSeenDuplicate():
+		return errors.New("another process with this server's name and key has connected to a peer in the last 15 minutes, and was told to stop; find it and remove its key file")
+	}
+	return nil
+}
+
+// stopIfDuplicate waits for the end of ctx if runError says that another copy is the server. The process stays, so that
+// it answers status and metrics, and so that its service manager does not start it again.
+func (s *server) stopIfDuplicate(ctx context.Context, runError error) bool {
+	if !errors.Is(runError, federation.ErrDuplicateInstance) {
+		return false
+	}
+	s.health.isDuplicate.Store(true)
+	s.Logger.Error("serving has stopped", "error", runError)
+	s.setRun(nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, reopenInterval, "%v", runError))
+	<-ctx.Done()
+	return true
+}
+
+// monitorHealth logs each change of a check's level, until ctx ends.
+func (s *server) monitorHealth(ctx context.Context) {
+	logLevels := map[pb.HealthLevel]slog.Level{pb.HealthLevel_HEALTH_LEVEL_WARNING: slog.LevelWarn, pb.HealthLevel_HEALTH_LEVEL_FAILED: slog.LevelError}
+	loggedLevels := map[string]slog.Level{}
+	for s.Clock.Sleep(ctx, healthInterval) == nil {
+		s.Directory.RetrySave()
+		current, _ := s.peekRun() // The checks cover a server without a run.
+		for _, check := range s.runHealthChecks(current) {
+			if level := logLevels[check.Level]; level != loggedLevels[check.Name] {
+				loggedLevels[check.Name] = level
+				s.Logger.Log(ctx, level, "health check changed", "check", check.Name, "detail", check.Detail)
+			}
+		}
+	}
+}
