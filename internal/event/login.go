@@ -48,14 +48,14 @@ func unescapeUser(user string) string {
 // ListLoginIDs returns the one or two user IDs that a login as typedID, "@name:server", can have: typedID
 // itself with a local token, and its escaped form with an OIDC token. An ID that is already escaped has only itself.
 func ListLoginIDs(typedID string) ([]string, error) {
-	err := ValidateUserID(typedID)
 	separator := strings.LastIndexByte(typedID, ':')
 	if separator < 2 || typedID[0] != '@' || len(typedID) > limits.MaxEventSize || ValidateServerName(typedID[separator+1:]) != nil {
-		return nil, err
+		return nil, ValidateUserID(typedID)
 	}
 	name, serverName := typedID[1:separator], typedID[separator+1:]
+	isValid := ValidateUserID(typedID) == nil
 	switch {
-	case err != nil:
+	case !isValid:
 		return []string{MapUserID(name, serverName)}, nil
 	case hashedUser.MatchString(name) || MapUserID(unescapeUser(name), serverName) == typedID:
 		return []string{typedID}, nil
