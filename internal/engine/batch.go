@@ -155,6 +155,9 @@ func (e *Engine) commit(pacer *clock.Pacer) {
 			return
 		}
 		e.options.Mirror.MarkDurable(mirrorIndex)
+	} else if err := e.options.Store.Confirm(); err != nil {
+		e.Fail(err)
+		return
 	}
 	for _, effect := range sealed.effects {
 		effect()

@@ -157,6 +157,7 @@ func unpackAndCheck(options Options, input io.Reader) error {
 	batch := restored.NewBatch()
 	_ = batch.batch.Set([]byte(needsRestoreKey), nil, nil)
 	batch.SetLogComplete(OwnLog, false)
+	batch.DeleteNodeState()
 	return errors.Join(restored.applyAndSync(batch), restored.Close())
 }
 

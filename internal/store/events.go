@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -168,38 +165,4 @@ func (b *Batch) deleteRow(key []byte) { _ = b.batch.Delete(key, nil) }
 func (b *Batch) putMessage(key []byte, message proto.Message) {
 	value, _ := proto.Marshal(message)
 	b.putRow(key, value)
-}
-
-// getRow returns a copy of a value, or nil if the key is absent.
-func (s *Store) getRow(key []byte) ([]byte, error) {
-	value, closer, err := s.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read key %x: %w", key, err)
-	}
-	return append([]byte{}, value...), closer.Close()
-}
-
-// scanRows visits, from the key start on, the rows whose keys have prefix, until visit returns false.
-func (s *Store) scanRows(prefix, start []byte, visit func(key, value []byte) (bool, error)) error {
-	// Every prefix starts with a letter, so it has a byte below 0xff to increment.
-	end := bytes.Clone(prefix)
-	for end[len(end)-1] == 0xff {
-		end = end[:len(end)-1]
-	}
-	end[len(end)-1]++
-	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-	if err != nil {
-		return fmt.Errorf("scan prefix %x: %w", prefix, err)
-	}
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		if hasMore, err := visit(iterator.Key(), iterator.Value()); err != nil {
-			return errors.Join(fmt.Errorf("decode key %x: %w", iterator.Key(), err), iterator.Close())
-		} else if !hasMore {
-			break
-		}
-	}
-	return iterator.Close()
 }

@@ -3,10 +3,6 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
-	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rollcall/rollcall/internal/event"
 )
@@ -80,13 +76,8 @@ func (b *Batch) DeleteLog(owner string) {
 
 // ListLogs returns the summary of every log, by owner.
 func (s *Store) ListLogs() (map[string]LogSummary, error) {
-	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{logSummaryPrefix}, UpperBound: []byte{logSummaryPrefix + 1}})
-	if err != nil {
-		return nil, fmt.Errorf("list mirrored logs: %w", err)
-	}
-	summaries := map[string]LogSummary{}
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		key, value := iterator.Key(), iterator.Value()
+	summaries, prefix := map[string]LogSummary{}, []byte{logSummaryPrefix}
+	err := s.scanRows(prefix, prefix, func(key, value []byte) (bool, error) {
 		ownerEnd := 2 + int(key[1])
 		owner, incarnation := string(key[2:ownerEnd]), key[ownerEnd:]
 		summary := summaries[owner]
@@ -100,8 +91,9 @@ func (s *Store) ListLogs() (map[string]LogSummary, error) {
 			})
 		}
 		summaries[owner] = summary
-	}
-	return summaries, iterator.Close()
+		return true, nil
+	})
+	return summaries, err
 }
 
 // ReadLogRecords returns the records of one segment from firstIndex up to but excluding endIndex,
@@ -110,19 +102,13 @@ func (s *Store) ReadLogRecords(owner string, incarnation event.Incarnation, firs
 	if firstIndex >= endIndex {
 		return nil, 0, nil
 	}
-	iterator, err := s.db.NewIter(&pebble.IterOptions{
-		LowerBound: encodeLogRecordKey(owner, incarnation, firstIndex),
-		UpperBound: encodeLogRecordKey(owner, incarnation, endIndex),
-	})
-	if err != nil {
-		return nil, 0, fmt.Errorf("read mirrored records: %w", err)
-	}
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		record, readError := iterator.ValueAndErr()
-		if err = readError; err != nil || size+len(record) > maxSize {
-			break
+	start, end := encodeLogRecordKey(owner, incarnation, firstIndex), encodeLogRecordKey(owner, incarnation, endIndex)
+	err = s.scanRange(start, end, func(_, record []byte) (bool, error) {
+		if size+len(record) > maxSize {
+			return false, nil
 		}
 		records, size = append(records, bytes.Clone(record)), size+len(record)
-	}
-	return records, size, errors.Join(err, iterator.Close())
+		return true, nil
+	})
+	return records, size, err
 }

@@ -3,9 +3,6 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // A graph snapshot is derived data that shortens the next load of a room. It is written in chunks, over any
@@ -25,14 +22,11 @@ type SnapshotCursor struct {
 // StartGraphSnapshot returns a cursor whose generation follows that of every applied chunk of room.
 func (s *Store) StartGraphSnapshot(room RoomHash) (SnapshotCursor, error) {
 	prefix, cursor := encodeRoomKey(prefixSnapshot, room), SnapshotCursor{room: room}
-	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: append(bytes.Clone(prefix), 0xff)})
-	if err != nil {
-		return cursor, fmt.Errorf("scan prefix %x: %w", prefix, err)
+	lastKey, err := s.findLastKey(prefix, append(bytes.Clone(prefix), 0xff))
+	if len(lastKey) >= len(prefix)+generationSize {
+		cursor.generation = binary.BigEndian.Uint64(lastKey[len(prefix):]) + 1
 	}
-	if iterator.Last() && len(iterator.Key()) >= len(prefix)+generationSize {
-		cursor.generation = binary.BigEndian.Uint64(iterator.Key()[len(prefix):]) + 1
-	}
-	return cursor, iterator.Close()
+	return cursor, err
 }
 
 // AppendGraphSnapshot stores chunk and advances cursor. With isLast, it also deletes the earlier generations.

@@ -63,6 +63,8 @@ type Store struct {
 	options Options
 	failure *failure
 	pages   pageFile
+	// overlay is nil unless the store is the result of NewOverlay.
+	overlay *Overlay
 
 	// mutex guards isClosed, and orders operations.Add before the operations.Wait of Close.
 	mutex      sync.Mutex
@@ -160,12 +162,27 @@ func (s *Store) NewBatch() *Batch { return &Batch{batch: s.db.NewBatch()} }
 // Apply makes batch visible to reads, but not durable, and consumes it.
 func (s *Store) Apply(batch *Batch) error {
 	defer batch.batch.Close()
+	if s.overlay != nil {
+		return s.runWrite(func() error { return s.overlay.addBatch(batch.batch) })
+	}
 	return s.runWrite(func() error { return s.db.Apply(batch.batch, pebble.NoSync) })
 }
 
 // Sync makes every batch that was applied before the call durable. Concurrent calls share an fsync.
 func (s *Store) Sync() error {
+	if s.overlay != nil {
+		return s.overlay.log.Commit()
+	}
 	return s.runWrite(func() error { return s.db.LogData(nil, pebble.Sync) })
+}
+
+// Confirm returns nil if no other node had replaced this one as the writer of the store when the call began.
+// Sync implies it. Nothing that was read from the store, or from memory that follows it, may be shown before.
+func (s *Store) Confirm() error {
+	if s.overlay != nil {
+		return s.overlay.log.Confirm()
+	}
+	return nil
 }
 
 // runWrite runs write on an open store that has not failed. Pebble sees no disk error (see
@@ -214,6 +231,9 @@ func (s *Store) Close() error {
 	s.operations.Wait()
 	if s.pages.file != nil {
 		_ = s.pages.remove() // The next Open removes it otherwise.
+	}
+	if s.overlay != nil {
+		return s.GetError()
 	}
 	err := s.db.Close()
 	return errors.Join(s.GetError(), err)

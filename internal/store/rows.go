@@ -1,0 +1,98 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Every read goes through this file, which merges the overlay with the database.
+
+// getRow returns a copy of a value, or nil if the key is absent.
+func (s *Store) getRow(key []byte) ([]byte, error) {
+	if s.overlay != nil {
+		if value, isDecided := s.overlay.findRow(key); isDecided {
+			return bytes.Clone(value), nil
+		}
+	}
+	value, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read key %x: %w", key, err)
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+// scanRows visits, from the key start on, the rows whose keys have prefix, until visit returns false.
+func (s *Store) scanRows(prefix, start []byte, visit func(key, value []byte) (bool, error)) error {
+	// Every prefix starts with a letter, so it has a byte below 0xff to increment.
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return s.scanRange(start, end, visit)
+}
+
+// openRange returns an iterator over the database, and the writes of the overlay at the same instant.
+func (s *Store) openRange(start, end []byte) (iterator *pebble.Iterator, pending pendingWrites, err error) {
+	if s.overlay != nil {
+		s.overlay.mutex.Lock()
+		defer s.overlay.mutex.Unlock()
+		pending = s.overlay.listWrites(start, end)
+	}
+	if iterator, err = s.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end}); err != nil {
+		return nil, pending, fmt.Errorf("scan from key %x: %w", start, err)
+	}
+	return iterator, pending, nil
+}
+
+// scanRange visits the rows from the key start up to but excluding end, until visit returns false.
+func (s *Store) scanRange(start, end []byte, visit func(key, value []byte) (bool, error)) error {
+	iterator, pending, err := s.openRange(start, end)
+	if err != nil {
+		return err
+	}
+	rows := pending.rows
+	for isValid, hasMore := iterator.First(), true; hasMore && err == nil && (isValid || len(rows) > 0); {
+		var key, value []byte
+		if len(rows) > 0 && (!isValid || bytes.Compare(rows[0].key, iterator.Key()) <= 0) {
+			key, value, rows = rows[0].key, rows[0].value, rows[1:]
+			if value != nil {
+				hasMore, err = visit(key, value)
+			}
+			if isValid && bytes.Equal(key, iterator.Key()) {
+				isValid = iterator.Next()
+			}
+		} else if key = iterator.Key(); pending.ranges.containsKey(key) {
+			isValid = iterator.Next()
+		} else if value, err = iterator.ValueAndErr(); err == nil {
+			hasMore, err = visit(key, value)
+			isValid = hasMore && iterator.Next()
+		}
+		if err != nil {
+			err = fmt.Errorf("decode key %x: %w", key, err)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// findLastKey returns the greatest key from start up to but excluding end, or nil. It may be the key of a row that
+// a write in the overlay deletes.
+func (s *Store) findLastKey(start, end []byte) (lastKey []byte, _ error) {
+	iterator, pending, err := s.openRange(start, end)
+	if err != nil {
+		return nil, err
+	}
+	if iterator.Last() {
+		lastKey = bytes.Clone(iterator.Key())
+	}
+	if count := len(pending.rows); count > 0 && bytes.Compare(pending.rows[count-1].key, lastKey) > 0 {
+		lastKey = pending.rows[count-1].key
+	}
+	return lastKey, iterator.Close()
+}
