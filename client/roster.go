@@ -210,7 +210,7 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 				arrivedAt = dating.ConvertTime(clock.Time(removal.ArrivedAtUs))
 			}
 			own.ring.ApplyDelta(now, keyring.Update{WrittenAt: arrivedAt, Removals: []keyring.Removal{{
-				Handle: removal.Handle, IsByModerator: isByModerator(removal.Reason), ConfirmedAt: dating.ConvertTime(clock.Time(removal.ConfirmedAtUs)),
+				Handle: removal.Handle, IsByModerator: event.IsByModerator(removal.Reason), ConfirmedAt: dating.ConvertTime(clock.Time(removal.ConfirmedAtUs)),
 			}}})
 		}
 	}
@@ -245,16 +245,6 @@ func areDistinct(entries []keyring.Member) bool {
 		handles[entry.Handle], ids[entry.ID] = struct{}{}, struct{}{}
 	}
 	return len(handles) == len(entries) && len(ids) == len(entries)
-}
-
-// isByModerator treats a reason that this version does not know as the stricter case.
-func isByModerator(reason pb.LeaveReason) bool {
-	switch reason {
-	case pb.LeaveReason_LEAVE_REASON_HANG_UP, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED,
-		pb.LeaveReason_LEAVE_REASON_REPLACED, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED:
-		return false
-	}
-	return true
 }
 
 // decodeUpdate validates members, and converts times to the device's clock.

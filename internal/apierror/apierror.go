@@ -39,6 +39,11 @@ func (e Error) WithDenial(denial *pb.Denial) *Error {
 	return &e
 }
 
+// Decode is the inverse of Encode.
+func Decode(encoded *pb.Error) *Error {
+	return &Error{Code: encoded.GetCode(), Message: encoded.GetMessage(), RetryAfter: time.Duration(encoded.GetRetryAfterMs()) * time.Millisecond, Denial: encoded.GetDenial()}
+}
+
 // Encode returns the wire form of err. An error that wraps no Error is INTERNAL.
 func Encode(err error) *pb.Error {
 	encoded := &pb.Error{Code: pb.ErrorCode_ERROR_CODE_INTERNAL, Message: strings.ToValidUTF8(err.Error(), "\uFFFD")}

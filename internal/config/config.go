@@ -88,6 +88,7 @@ type Limits struct {
 	MaxDevicesPerUser     int `toml:"max_devices_per_user" comment:"Devices of one account that are in a call."`
 	MaxConnectionsPerUser int `toml:"max_connections_per_user" comment:"Open WebSockets of one account, including dead ones that have not timed out yet."`
 	MaxRoomsPerUser       int `toml:"max_rooms_per_user" comment:"Rooms that one account has joined."`
+	MaxPacketsPerSecond   int `toml:"max_packets_per_second" comment:"Packets that this node may send to devices. With 0 it finds its limit from packet loss, at the cost of some retransmissions."`
 	MirrorQuotaMiB        int `toml:"mirror_quota_mib" comment:"Disk space for the encrypted log of each peer that this server mirrors."`
 	RequestsPerSecond     int `toml:"requests_per_second" comment:"API calls, joins, updates and identity requests of one account: the sustained rate and the burst."`
 	RequestBurst          int `toml:"request_burst"`

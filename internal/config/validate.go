@@ -48,6 +48,7 @@ func (c Config) findProblems() []problem {
 		{"limits.max_devices_per_user", checkRange(c.Limits.MaxDevicesPerUser, 1, math.MaxInt32)},
 		{"limits.max_connections_per_user", checkRange(c.Limits.MaxConnectionsPerUser, max(c.Limits.MaxDevicesPerUser, 1), math.MaxInt32)},
 		{"limits.max_rooms_per_user", checkRange(c.Limits.MaxRoomsPerUser, 1, math.MaxInt32)},
+		{"limits.max_packets_per_second", checkRange(c.Limits.MaxPacketsPerSecond, 0, math.MaxInt32)},
 		{"limits.mirror_quota_mib", checkRange(c.Limits.MirrorQuotaMiB, 1, math.MaxInt32)},
 		{"limits.requests_per_second", checkRange(c.Limits.RequestsPerSecond, 1, math.MaxInt32)},
 		{"limits.request_burst", checkRange(c.Limits.RequestBurst, 1, math.MaxInt32)},

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -404,7 +403,7 @@ func TestLeavesWithoutAJoinAreLimitedForEachUser(t *testing.T) {
 		a, device := f.servers["a"], devices[0]
 		sendLeave := func(sender *testDevice) error {
 			leave := &pb.Leave{RoomId: roomID, PublicKey: []byte(rand.Text() + rand.Text())[:event.PublicKeySize]}
-			return sender.session.HandleMessage(&pb.ClientMessage{Body: &pb.ClientMessage_Leave{Leave: leave}}, f.clock.Now())
+			return sender.request(&pb.ClientMessage{RequestId: 9, Body: &pb.ClientMessage_Leave{Leave: leave}})
 		}
 		other := a.join("other", roomID)
 		for range maxUnjoinedLeaveCount {
@@ -446,30 +445,6 @@ func TestKeepAliveDoesNotQueueBehindEveryRequest(t *testing.T) {
 			t.Errorf("the keep-alive waited for %d of %d requests", count, requestCount)
 		}
 		requests.Wait()
-	})
-}
-
-func TestKeepAliveOlderThanALeaseDoesNotQueue(t *testing.T) {
-	runFederation(t, abc[:1], func(f *testFederation) {
-		_, devices := f.startCall(abc[:1])
-		queue := &f.servers["a"].engine.keepAliveQueue
-		synctest.Wait()
-		queue.mutex.Lock()
-		queue.isDraining = true
-		queue.mutex.Unlock()
-		defer queue.drainChanges()
-		results := make(chan error, 2)
-		for _, age := range []time.Duration{limits.LeaseDelay, limits.LeaseDelay - time.Second} {
-			go func() {
-				keepAlive := &pb.ClientMessage{Body: &pb.ClientMessage_KeepAlive{KeepAlive: &pb.KeepAlive{}}}
-				results <- devices[0].session.HandleMessage(keepAlive, f.clock.Now().Add(-age))
-			}()
-		}
-		time.Sleep(time.Millisecond)
-		if len(results) != 1 {
-			t.Fatalf("%d keep-alives passed the stopped queue, expected only the older one", len(results))
-		}
-		must(0, <-results)
 	})
 }
 

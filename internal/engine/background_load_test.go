@@ -191,7 +191,7 @@ func TestLoadLetsNoFurtherAccountReportADeparture(t *testing.T) {
 		time.Sleep(2 * lostJoinTimeout)
 		for subject, userID := range reporters {
 			reporter := &testDevice{server: a, userID: userID, roomID: subject.roomID, publicKey: subject.publicKey}
-			reporter.session = must(a.engine.OpenSession(userID, "phone", reporter))
+			reporter.session = must(a.edge.OpenSession(userID, "phone", reporter))
 			resume := reporter.newJoin(true)
 			resume.GetJoin().DepartedPrefixes = []uint64{event.ComputeMembershipID(subject.roomID, subject.userID, "phone", subject.publicKey).GetPrefix()}
 			reporter.send(resume)

@@ -28,7 +28,6 @@ const (
 
 // batch is one group commit. Its writes are synced first, and then its effects run in order.
 type batch struct {
-	number uint64
 	// writes and record are not yet applied to the store, and are applied together.
 	writes     *store.Batch
 	record     *pb.LogRecord
@@ -42,7 +41,7 @@ type batch struct {
 	released chan struct{}
 }
 
-func newBatch(number uint64) *batch { return &batch{number: number, released: make(chan struct{})} }
+func newBatch() *batch { return &batch{released: make(chan struct{})} }
 
 // getWrites returns the store batch to write to.
 func (e *Engine) getWrites() *store.Batch {
@@ -128,7 +127,7 @@ func (e *Engine) commit(pacer *clock.Pacer) {
 	var mirrorIndex uint64
 	err := e.stage(func() error {
 		e.seal()
-		sealed, mirrorIndex, e.batch = e.batch, e.mirrorIndex, newBatch(e.batch.number+1)
+		sealed, mirrorIndex, e.batch = e.batch, e.mirrorIndex, newBatch()
 		if sealed.needsSync {
 			e.commitStartedAt = e.now
 			pacer.RecordRound(e.now)
@@ -162,7 +161,6 @@ func (e *Engine) commit(pacer *clock.Pacer) {
 	for _, effect := range sealed.effects {
 		effect()
 	}
-	e.releasedNumber.Store(sealed.number)
 	close(sealed.released)
 	if len(sealed.receipts) > 0 {
 		e.options.Mirror.NotifyMirrored(mirrorIndex, func(isMirrored bool) {
@@ -192,7 +190,7 @@ func (e *Engine) seal() {
 		e.startComparisons()
 	}
 	for _, dirty := range e.dirtyRooms {
-		dirty.isDirty, dirty.batchNumber = false, e.batch.number
+		dirty.isDirty = false
 		e.saveGraphSnapshot(dirty)
 		if e.isServingDevices() {
 			e.publishRoster(dirty)
@@ -203,6 +201,7 @@ func (e *Engine) seal() {
 	}
 	clear(e.dirtyRooms)
 	e.dirtyRooms = e.dirtyRooms[:0]
+	e.flushEdges(e.isServingDevices())
 	e.applyWrites()
 	if isRenewing {
 		e.sendRenewals()

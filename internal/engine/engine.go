@@ -6,7 +6,7 @@
 // batch, waits for its fsync, and only then releases the effects in order (batch.go). So nothing is
 // acknowledged, shown or sent before it is durable, and a renewal follows the events that it covers.
 // Signature checks, key routing and the loads of large rooms (load.go) run outside the mutex. A long
-// resolution is suspended between holds of it (task.go). Devices that find it taken share a hold (queue.go).
+// resolution is suspended between holds of it (task.go). Peers that find it taken share a hold (queue.go).
 //
 // When the store fails, memory is ahead of the disk. The engine then releases nothing more and Run
 // returns; the server starts a new Engine, exactly as after a crash.
@@ -23,12 +23,10 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
-	"github.com/rollcall/rollcall/internal/arrival"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
-	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/lease"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/paged"
@@ -80,9 +78,6 @@ type Options struct {
 	Directory     *directory.Holder
 	Store         *store.Store
 	Mirror        Mirror
-	Router        *keyroute.Router
-	// Arrivals, if set, has the connections that may still deliver a resume.
-	Arrivals *arrival.Tracker
 	// RequireLink keeps a link to peer up until release is called. It must not block.
 	RequireLink func(peer string) (release func())
 	Limits      Limits
@@ -101,15 +96,12 @@ type Engine struct {
 	// readGate and writeGate admit API requests to mu, so that a keep-alive or a commit waits for a
 	// few of them and not for all. They are separate so that a ban does not queue behind reads.
 	readGate, writeGate gate
-	// Keep-alives have their own queue, so that none waits behind joins.
-	deviceQueue, keepAliveQueue, peerQueue changeQueue
+	peerQueue           changeQueue
 	// loaders are the goroutines of background loads, which take turns in mediumLoads or largeLoads.
 	loaders                 sync.WaitGroup
 	mediumLoads, largeLoads loadScheduler
 	// suspendedLoadSize is the part of maxSuspendedLoadSize that is in use.
 	suspendedLoadSize atomic.Int64
-	// releasedNumber is the number of the last batch whose effects have run.
-	releasedNumber atomic.Uint64
 
 	// mu guards the fields below and everything reachable from them.
 	mu  sync.Mutex
@@ -157,7 +149,9 @@ type Engine struct {
 	// busyPeers have messages in the open batch.
 	busyPeers []*peer
 
-	sessions      map[*session]struct{}
+	edges map[*EdgeLink]struct{}
+	// roomUpdates is what the open batch tells every edge.
+	roomUpdates   []*pb.RoomUpdate
 	sessionCount  uint64
 	memberships   map[event.MembershipID]*membership
 	membershipsOf map[string][]*membership
@@ -169,8 +163,6 @@ type Engine struct {
 	reportedDepartures   map[departure]bool
 	departureReportCount int
 	accessRules          map[accessKey]*pb.AccessRule
-	// resumeBudget is how many more resumes get their snapshot in this tick. It may be negative.
-	resumeBudget int
 	// unjoinedLeaveCounts counts by user the leaves without a join since the last unloading of rooms.
 	unjoinedLeaveCounts map[string]int
 	// roomCountBounds has, for the users who joined a room since then, an upper bound of their rooms.
@@ -198,9 +190,6 @@ func NewIncarnation() (incarnation event.Incarnation) {
 // New loads the active rooms and gives each local entry an overdue lease. It fails if the store
 // cannot be read. The Engine is not ready before MarkRecovered. Run or Close must return before the store is closed.
 func New(options Options) (*Engine, error) {
-	if options.Arrivals == nil {
-		options.Arrivals = arrival.NewTracker(options.Clock)
-	}
 	e := &Engine{
 		options:       options,
 		wakeup:        make(chan struct{}, 1),
@@ -208,14 +197,14 @@ func New(options Options) (*Engine, error) {
 		readGate:      make(gate, maxQueuedReadCount),
 		writeGate:     make(gate, maxQueuedWriteCount),
 		now:           options.Clock.Now(),
-		batch:         newBatch(1),
+		batch:         newBatch(),
 		readiness:     readiness{changed: make(chan struct{})},
 		rooms:         make(map[string]*room),
 		graphPages:    paged.NewCache(options.Store.GetPageFile(), int(pageIdleTimeout/tickInterval), maxGraphPageCount),
 		timedRooms:    make(map[*room]struct{}),
 		searches:      make(map[store.RoomHash]*room),
 		peers:         make(map[string]*peer),
-		sessions:      make(map[*session]struct{}),
+		edges:         make(map[*EdgeLink]struct{}),
 		memberships:   make(map[event.MembershipID]*membership),
 		membershipsOf: make(map[string][]*membership),
 		parkedJoins:   make(map[event.MembershipID]*joinRequest),
@@ -235,7 +224,7 @@ func New(options Options) (*Engine, error) {
 		outsiderUnitCounts:  make(map[store.ProofSource]int),
 		cachedSizes:         make(map[string]int),
 	}
-	e.deviceQueue.engine, e.keepAliveQueue.engine, e.peerQueue.engine = e, e, e
+	e.peerQueue.engine = e
 	e.self = e.ensurePeer(options.ServerName)
 	e.self.incarnation = options.Incarnation
 	if err := e.loadAccessRules(); err != nil {
@@ -253,7 +242,7 @@ func New(options Options) (*Engine, error) {
 }
 
 // Run commits batches and runs the timers until ctx ends or the store fails, which is the only
-// error. It then closes every session and fails every waiting request.
+// error. It then fails every waiting request.
 func (e *Engine) Run(ctx context.Context) error {
 	tickContext, stopTicks := context.WithCancel(ctx)
 	var ticker sync.WaitGroup
@@ -275,10 +264,6 @@ func (e *Engine) Close() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.stop(apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", e.self.Name))
-	for closed := range e.sessions {
-		closed.connection.Close(e.err)
-	}
-	clear(e.sessions)
 	for r := range e.timedRooms {
 		r.control.endTask()
 	}
@@ -315,12 +300,6 @@ func (e *Engine) stage(change func() error) error {
 func (e *Engine) updateForRequest(admission gate, change func() error) error {
 	defer admission.enter().leave()
 	return e.update(change)
-}
-
-// updateForDevice is update for a device's message other than a keep-alive.
-func (e *Engine) updateForDevice(change func() error) error {
-	defer e.wakeCommitter()
-	return e.deviceQueue.stage(change)
 }
 
 // await runs change under mu, and returns once all that it saw or wrote is durable.
@@ -378,7 +357,6 @@ func (e *Engine) stop(cause error) {
 
 // runTimers does the work that only the passing of time causes. Leases and renewals are in seal.
 func (e *Engine) runTimers() error {
-	e.resumeBudget = min(e.resumeBudget+resumesPerTick, resumesPerTick)
 	e.expireOrigins()
 	for timed := range e.timedRooms {
 		if !e.runRoomTimers(timed) {

@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -36,6 +37,7 @@ func TestEntrantWaitsForParentsOfASuspendedOrigin(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, b := f.suspendCreator(), f.servers["b"]
 		b.join("u", roomID)
+		synctest.Wait()
 		for deadline := time.Now().Add(entryTimeout); !inspectRoom(b, roomID, (*room).isCreated) && time.Now().Before(deadline); {
 			time.Sleep(time.Millisecond)
 		}

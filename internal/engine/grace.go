@@ -27,9 +27,9 @@ const (
 // a connection that arrived in time may still deliver a resume. After a stall that leaves no lease
 // overdue, the server is ready meanwhile.
 type gracePeriod struct {
-	minEndsAt, endsAt clock.Time
-	resumeCount       int
-	lastResumeAt      clock.Time
+	minEndsAt, endsAt           clock.Time
+	resumeCount                 int
+	lastResumeAt, expectedUntil clock.Time
 	// hasEnded is set once endsAt has passed on a ready server.
 	hasEnded bool
 }
@@ -42,7 +42,6 @@ func (g *gracePeriod) getMaxEndTime() clock.Time {
 func (e *Engine) startGrace(minEndsAt clock.Time) {
 	e.readiness.grace = gracePeriod{minEndsAt: minEndsAt, endsAt: minEndsAt}
 	e.leases.GrantGrace(minEndsAt)
-	e.options.Arrivals.ExtendDeadline(minEndsAt)
 }
 
 // countKeepAlive extends the grace period within its bound. Every device of a busy server sends one after
@@ -65,7 +64,7 @@ func (e *Engine) extendDeadlineOnce(countedGrace *clock.Time) bool {
 		return false
 	}
 	*countedGrace = grace.minEndsAt
-	e.options.Arrivals.ExtendDeadline(e.now.Add(resumeGraceExtension))
+	grace.expectedUntil = e.now.Add(resumeGraceExtension)
 	return true
 }
 
@@ -75,7 +74,7 @@ func (e *Engine) extendGrace() {
 	if grace.hasEnded || e.now < grace.endsAt {
 		return
 	}
-	if e.now < grace.getMaxEndTime() && e.options.Arrivals.IsJoinExpected(e.now) {
+	if e.now < grace.getMaxEndTime() && e.now < grace.expectedUntil {
 		grace.endsAt = min(e.now.Add(tickInterval), grace.getMaxEndTime())
 		e.leases.GrantGrace(grace.endsAt)
 	} else {

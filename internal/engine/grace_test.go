@@ -2,53 +2,11 @@ package engine
 
 import (
 	"fmt"
-	"net"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/store"
 )
-
-func TestPendingConnectionExtendsTheGracePeriodOnlyWhileDevicesResume(t *testing.T) {
-	runFederation(t, abc[:1], func(f *testFederation) {
-		const deviceCount, stormDuration, lastResumeDelay = 2000, 12 * time.Second, 3 * time.Second
-		a := f.servers["a"]
-		a.crash()
-		a.limits.MaxDeviceCount, a.limits.MaxRoomsPerUser = 2*deviceCount, deviceCount
-		a.start()
-		time.Sleep(time.Second)
-		var roomID string
-		var devices []*testDevice
-		for index := range deviceCount {
-			if index%100 == 0 {
-				roomID = a.createRoom()
-			}
-			devices = append(devices, a.join(fmt.Sprint("u", index), roomID))
-		}
-		a.join("absent", roomID)
-		time.Sleep(time.Second)
-		a.crash()
-		a.start()
-		socket := &net.TCPConn{}
-		a.engine.options.Arrivals.Add(socket)
-		a.engine.options.Arrivals.AwaitServer(socket)
-		last := devices[deviceCount-1]
-		for _, device := range devices {
-			if time.Sleep(stormDuration / deviceCount); device == last {
-				time.Sleep(lastResumeDelay)
-			}
-			device.connect(true)
-		}
-		// A repeated resume does not move the bound.
-		time.Sleep(maxResumeGap - time.Second)
-		last.connect(true)
-		time.Sleep(time.Second + 2*tickInterval)
-		if roster, err := a.engine.GetRoster(f.t.Context(), roomID, last.userID); len(roster.GetEntries()) != 100 {
-			f.t.Errorf("the last roster has %d members and the error %v, expected 100", len(roster.GetEntries()), err)
-		}
-	})
-}
 
 func TestResumesExtendTheGracePeriodOfAReadyServer(t *testing.T) {
 	runFederation(t, abc[:1], func(f *testFederation) {
@@ -70,91 +28,6 @@ func TestResumesExtendTheGracePeriodOfAReadyServer(t *testing.T) {
 			device.connect(true)
 		}
 	})
-}
-
-// P5: renewals wait for the overdue lease, and devices go mute after limits.KeyValidity without one.
-func TestKeepAlivesDoNotRaiseTheBoundOfTheGracePeriod(t *testing.T) {
-	runFederation(t, abc[:1], func(f *testFederation) {
-		const deviceCount = 300
-		a := f.servers["a"]
-		a.crash()
-		a.limits.MaxDeviceCount = 2 * deviceCount
-		a.start()
-		time.Sleep(time.Second)
-		var roomID string
-		for index := range deviceCount {
-			if index%75 == 0 {
-				roomID = a.createRoom()
-			}
-			a.join(fmt.Sprint("u", index), roomID)
-		}
-		late := a.join("late", roomID)
-		a.join("absent", roomID).stopKeepAlives()
-		time.Sleep(19 * time.Second)
-		late.stopKeepAlives()
-		_ = a.engine.update(func() error { a.engine.detectStall(2 * time.Second); return nil })
-		socket := &net.TCPConn{}
-		a.engine.options.Arrivals.Add(socket)
-		a.engine.options.Arrivals.AwaitServer(socket)
-		time.Sleep(maxResumeGrace - time.Second)
-		late.connect(true)
-		time.Sleep(time.Second + 2*tickInterval)
-		if age := f.clock.Now().Sub(late.getView().homeConfirmation); age > time.Second {
-			t.Errorf("the home server's confirmation is %v old, expected a pushed one within %v of the stall", age, maxResumeGrace)
-		}
-	})
-}
-
-func TestIncompleteCallWaitsForItsSnapshotsOnlyWhileDevicesResume(t *testing.T) {
-	const stormCount, resumeInterval = 450, 25 * time.Millisecond
-	for name, test := range map[string]struct {
-		resumeCount   int
-		unconfirmedMs uint32
-		isComplete    bool
-		expectedDelay time.Duration
-	}{
-		"complete call":       {stormCount, 0, true, 0},
-		"no other resume":     {0, 0, false, 1500 * time.Millisecond},
-		"resumes end":         {120, 0, false, 3 * time.Second},
-		"old confirmation":    {stormCount, 7000, false, 4 * time.Second},
-		"recent confirmation": {stormCount, 0, false, 7 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runFederation(t, abc[:2], func(f *testFederation) {
-				a := f.servers["a"]
-				roomID, stormRoomID := a.createRoom(), a.createRoom()
-				first, second := a.join("first", roomID), a.join("second", roomID)
-				f.servers["b"].join("remote", roomID)
-				var others []*testDevice
-				// The last one never resumes, which keeps the server unready.
-				for index := range test.resumeCount + 1 {
-					others = append(others, a.join(fmt.Sprint("u", index), stormRoomID))
-				}
-				time.Sleep(2 * time.Second)
-				a.restartInShortOutage()
-				var storm sync.WaitGroup
-				defer storm.Wait()
-				storm.Go(func() {
-					for _, device := range others[:test.resumeCount] {
-						time.Sleep(resumeInterval)
-						device.connect(true)
-					}
-				})
-				snapshotCount := first.getView().additions[first.userID]
-				first.unconfirmedMs = test.unconfirmedMs
-				resumedAt := time.Now()
-				if first.connect(true); test.isComplete {
-					second.connect(true)
-				}
-				for first.getView().additions[first.userID] == snapshotCount && time.Since(resumedAt) < time.Minute {
-					time.Sleep(10 * time.Millisecond)
-				}
-				if delay := time.Since(resumedAt); delay < test.expectedDelay || delay > test.expectedDelay+3*tickInterval {
-					f.t.Errorf("the snapshot came after %v, expected %v", delay, test.expectedDelay)
-				}
-			})
-		})
-	}
 }
 
 // restartInShortOutage restarts the server, and supplies the recovered log that absentMirror does not keep.

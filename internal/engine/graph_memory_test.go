@@ -11,7 +11,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -107,7 +106,7 @@ func (h *controlHistory) storeEvents(opened *store.Store) {
 func loadEngine(opened *store.Store) *Engine {
 	runtimeClock := clock.NewRuntime()
 	return must(New(Options{
-		ServerName: "a", Store: opened, Mirror: absentMirror{}, Router: keyroute.New(keyroute.Options{ServerName: "a", Clock: runtimeClock}),
+		ServerName: "a", Store: opened, Mirror: absentMirror{},
 		Limits: testLimits, Clock: runtimeClock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
 		RequireLink: func(string) func() { return func() {} },
 	}))

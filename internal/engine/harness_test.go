@@ -18,15 +18,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/gateway"
-	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -55,6 +58,7 @@ type testServer struct {
 	// clock replaces the federation's clock for the engine, if it is set.
 	clock  clock.Clock
 	engine *Engine
+	edge   *edge.Edge
 	stop   func()
 }
 
@@ -112,12 +116,14 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 		ServerName: s.name, Incarnation: incarnation, StartedAt: f.clock.Now(), Directory: f.holder, Store: opened,
 		GetSigningKey: func() ed25519.PrivateKey { return s.key },
 		Mirror:        absentMirror{},
-		Router:        keyroute.New(keyroute.Options{ServerName: s.name, Clock: f.clock, SendToPeer: func(string, []byte) bool { return false }}),
 		RequireLink:   func(string) func() { return func() {} },
 		Limits:        s.limits, Clock: cmp.Or[clock.Clock](s.clock, f.clock), Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
 	}))
+	packets := budget.New(budget.Options{Clock: f.clock})
+	s.edge = connectEdge(s.engine, packets, f.clock)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
+	running.Go(func() { packets.Run(ctx) })
 	started := s.engine
 	running.Go(func() {
 		if err := started.Run(ctx); err != nil {
@@ -136,6 +142,20 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 	}
 	// Asking the mirrors takes a round trip.
 	time.AfterFunc(2*linkDelay, started.MarkRecovered)
+}
+
+// connectEdge returns an edge of core that routes no keys, and whose budget delays nothing.
+func connectEdge(core *Engine, packets *budget.Budget, timeSource clock.Clock) *edge.Edge {
+	packets.ExpectDevices(1 << 20)
+	created := edge.New(edge.Options{ServerName: core.self.Name, Budget: packets, Clock: timeSource, Logger: slog.New(slog.DiscardHandler)})
+	keepTime := func(at clock.Time) clock.Time { return at }
+	var link *edge.Link
+	coreLink := core.AttachEdge(func(batch *pb.CoreBatch) { link.ApplyBatch(batch, keepTime) })
+	link = created.Connect(edge.Core{
+		SendBatch: func(batch *pb.EdgeBatch) { _ = coreLink.ApplyBatch(batch, keepTime) },
+		SendKeys:  func(string, []byte) bool { return false },
+	})
+	return created
 }
 
 // crash stops the server and drops its unsynced writes.
@@ -353,7 +373,7 @@ func (d *testDevice) connect(isResume bool) {
 	}
 	f, engine := d.server.federation, d.server.engine
 	// A distinct Connection value for each session, as the gateway has.
-	session := must(engine.OpenSession(d.userID, "phone", &struct{ *testDevice }{d}))
+	session := must(d.server.edge.OpenSession(d.userID, "phone", &struct{ *testDevice }{d}))
 	d.session = session
 	d.send(d.newJoin(isResume))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -364,6 +384,7 @@ func (d *testDevice) connect(isResume bool) {
 			select {
 			case <-time.After(limits.KeepAliveInterval):
 				_ = session.HandleMessage(keepAlive, f.clock.Now())
+				session.FinishFrame()
 			case <-ctx.Done():
 				return
 			case <-engine.stopped:
@@ -378,6 +399,18 @@ func (d *testDevice) send(message *pb.ClientMessage) {
 	if err := d.session.HandleMessage(message, d.server.federation.clock.Now()); err != nil {
 		d.server.federation.t.Fatalf("%s: HandleMessage: %v", d.userID, err)
 	}
+	d.session.FinishFrame()
+}
+
+// request returns the error with which message is refused, by the edge or by the core, or nil.
+func (d *testDevice) request(message *pb.ClientMessage) error {
+	if err := d.session.HandleMessage(message, d.server.federation.clock.Now()); err != nil {
+		return err
+	}
+	if reply := d.getView().lastReply; reply.GetRequestId() == message.RequestId && reply.GetError() != nil {
+		return apierror.Decode(reply.GetError())
+	}
+	return nil
 }
 
 func (d *testDevice) leave() {
@@ -385,12 +418,13 @@ func (d *testDevice) leave() {
 	d.send(&pb.ClientMessage{RequestId: 2, Body: &pb.ClientMessage_Leave{Leave: &pb.Leave{RoomId: d.roomID, PublicKey: d.publicKey}}})
 }
 
-func (d *testDevice) Close(error)                                 {}
-func (d *testDevice) SendKeys([]byte, bool, time.Duration) uint64 { return 0 }
+func (d *testDevice) Close(error)                {}
+func (d *testDevice) IsWritable() bool           { return true }
+func (d *testDevice) ReadCounters() tcp.Counters { return tcp.Counters{} }
 
-func (d *testDevice) Send(encoded []byte, _ time.Duration) {
+func (d *testDevice) Write(written gateway.Frame) {
 	frame := &pb.ServerFrame{}
-	if err := proto.Unmarshal(encoded, frame); err != nil {
+	if err := proto.Unmarshal(written.Messages, frame); err != nil {
 		panic(err)
 	}
 	d.mu.Lock()
@@ -430,8 +464,8 @@ type deviceView struct {
 	endReason          pb.LeaveReason
 }
 
-// viewDelay is independent of minSyncInterval, so that a longer interval fails the tests.
-const viewDelay = 4 * time.Millisecond
+// viewDelay covers the commit of the open batch and the edge's wait to share a write. It is independent of both, so that a longer one fails the tests.
+const viewDelay = 12 * time.Millisecond
 
 // getView waits for the commit of the open batch.
 func (d *testDevice) getView() deviceView {

@@ -19,8 +19,6 @@ type joinRequest struct {
 	session   *session
 	requestID uint32
 	message   *pb.Join
-	// boundAt is when the request began to wait for its snapshot.
-	boundAt clock.Time
 	// previousID is the membership that a rejoin continues.
 	id, previousID event.MembershipID
 	// decidedAt is a lower bound of when the user asked to join, or unknownDecisionTime.
@@ -61,18 +59,16 @@ func (s *session) handleJoin(requestID uint32, message *pb.Join, writtenAt clock
 	e := s.engine
 	request.decidedAt = computeDecisionTime(message, writtenAt)
 	request.confirmedAt = writtenAt.Add(-time.Duration(message.UnconfirmedMs) * time.Millisecond)
-	return e.updateForDevice(func() error {
-		if s.membership != nil && s.membership.room.id != message.RoomId {
-			return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.id)
-		}
-		e.cancelJoin(s)
-		e.unbindSession(s)
-		s.join = request
-		s.recordKeepAlive(writtenAt)
-		e.recordDepartures(s.userID, message)
-		e.startJoin(request)
-		return nil
-	})
+	if s.membership != nil && s.membership.room.id != message.RoomId {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.id)
+	}
+	e.cancelJoin(s)
+	e.unbindSession(s)
+	s.join = request
+	s.recordKeepAlive(writtenAt)
+	e.recordDepartures(s.userID, message)
+	e.startJoin(request)
+	return nil
 }
 
 // startJoin resumes, parks, refuses or creates the membership.
@@ -239,19 +235,17 @@ func (e *Engine) bindSession(m *membership, request *joinRequest) {
 		}
 		e.cancelJoin(previous)
 		e.unbindSession(previous)
-		e.addEffect(func() { previous.connection.Close(errMoved) })
+		previous.closeConnection(errMoved)
 	}
 	m.session, s.membership, m.decidedAt = s, m, max(m.decidedAt, request.decidedAt)
 	e.recordResume(m, request)
-	request.boundAt = e.now
 	m.room.awaitingSnapshot = append(m.room.awaitingSnapshot, request)
 	e.markDirty(m.room)
 }
 
 func (e *Engine) failJoin(request *joinRequest, cause error) {
 	e.cancelJoin(request.session)
-	reply := &pb.Reply{RequestId: request.requestID, Result: &pb.Reply_Error{Error: apierror.Encode(cause)}}
-	request.session.send(&pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: reply}})
+	request.session.refuseRequest(request.requestID, cause)
 }
 
 // retainRefusedJoin lets request count as a keep-alive if recovery brings its membership back. P6: a device

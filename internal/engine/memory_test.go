@@ -29,7 +29,7 @@ func readLiveHeapSize() int {
 	return int(statistics.HeapAlloc)
 }
 
-// measureEngineHeap returns the bytes that an engine and its router retain for roomCount running
+// measureEngineHeap returns the bytes that an engine and its edge retain for roomCount running
 // calls, each of which userCount users have left.
 func measureEngineHeap(t *testing.T, roomCount, userCount int) int {
 	var server *testServer
@@ -54,7 +54,7 @@ func measureEngineHeap(t *testing.T, roomCount, userCount int) int {
 	defer runtime.KeepAlive(server.engine.options.Store)
 	defer runtime.KeepAlive(server)
 	totalSize := readLiveHeapSize()
-	server.engine = nil
+	server.engine, server.edge = nil, nil
 	return totalSize - readLiveHeapSize()
 }
 

@@ -37,6 +37,10 @@ type peer struct {
 	ledger      roster.Ledger
 	// detachedAsOf is the ConfirmedAt at which an outage last detached all of origins.
 	detachedAsOf clock.Time
+	// publishedConfirmedAt is the ConfirmedAt that the edges have.
+	publishedConfirmedAt clock.Time
+	// isOverloaded is from the last renewal.
+	isOverloaded bool
 
 	link     federation.Link
 	linkedAt clock.Time
@@ -113,7 +117,6 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 		p := e.ensurePeer(link.GetPeerName())
 		p.link, p.linkedAt, p.signedRenewalSentAt = link, e.now, 0
 		p.linkEpoch++
-		e.options.Router.ObserveLinkUp(p.Name)
 		e.returnRenewal(p)
 		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.
 		for shared := range p.origins {

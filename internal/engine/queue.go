@@ -8,7 +8,7 @@ import (
 // maxGroupDuration is the time after which a changeQueue starts no further change in one hold of the engine's mutex.
 const maxGroupDuration = 20 * time.Millisecond
 
-// changeQueue makes the changes of many devices or peers one waiter for the engine's mutex, so that no other
+// changeQueue makes the changes of many peers one waiter for the engine's mutex, so that no other
 // input waits behind them all. One goroutine runs them in order, a group for each hold. If they took turns instead,
 // each turn would wait for all runnable goroutines; see journal/lock-convoys.md.
 type changeQueue struct {
@@ -86,7 +86,5 @@ func (q *changeQueue) takeWaiting() (waiting []*queuedChange) {
 
 // WaitForQueues returns when the messages that are waiting for the engine have been applied.
 func (e *Engine) WaitForQueues() {
-	for _, queue := range [...]*changeQueue{&e.deviceQueue, &e.keepAliveQueue, &e.peerQueue} {
-		_ = queue.stage(func() error { return nil }) // A stopped engine has no backlog.
-	}
+	_ = e.peerQueue.stage(func() error { return nil }) // A stopped engine has no backlog.
 }

@@ -15,14 +15,14 @@ func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const changeCount, groupSize = 10, 4
 		e := newQueueEngine()
-		e.deviceQueue.isDraining = true
+		e.peerQueue.isDraining = true
 		var returnedCount atomic.Int32
 		appliedCount := 0
 		for index := range changeCount {
 			go func() {
 				defer returnedCount.Add(1)
 				expected := fmt.Errorf("change %d", index)
-				err := e.deviceQueue.stage(func() error {
+				err := e.peerQueue.stage(func() error {
 					if synctest.Wait(); appliedCount != index || int(returnedCount.Load()) != index/groupSize*groupSize || e.mu.TryLock() {
 						t.Errorf("change %d ran without the mutex, or after %d changes and %d returns", index, appliedCount, returnedCount.Load())
 					}
@@ -36,7 +36,7 @@ func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		time.AfterFunc(time.Second, e.deviceQueue.drainChanges)
+		time.AfterFunc(time.Second, e.peerQueue.drainChanges)
 		if e.WaitForQueues(); appliedCount != changeCount {
 			t.Errorf("WaitForQueues returned after %d of %d changes", appliedCount, changeCount)
 		}
@@ -45,21 +45,6 @@ func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 
 func newQueueEngine() *Engine {
 	e := &Engine{options: Options{Clock: clock.NewRuntime()}}
-	e.deviceQueue.engine, e.keepAliveQueue.engine, e.peerQueue.engine = e, e, e
+	e.peerQueue.engine = e
 	return e
-}
-
-func TestWaitingKeepAlivesAndPeerMessagesCountAsBacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		e := newQueueEngine()
-		for _, queue := range []*changeQueue{&e.keepAliveQueue, &e.peerQueue} {
-			queue.isDraining = true
-			start := time.Now()
-			time.AfterFunc(time.Second, queue.drainChanges)
-			if e.WaitForQueues(); time.Since(start) != time.Second {
-				t.Errorf("WaitForQueues returned after %v, expected 1s", time.Since(start))
-			}
-			synctest.Wait()
-		}
-	})
 }

@@ -32,7 +32,7 @@ const (
 // signed one to every peer. A peer's first renewal is signed too, since it shows entries that the
 // peer can pass on only with a signature.
 func (e *Engine) sendRenewals() {
-	renewal := &pb.Renewal{AsOfUs: int64(e.now), Incarnation: e.self.incarnation[:], LogIndex: e.mirrorIndex}
+	renewal := &pb.Renewal{AsOfUs: int64(e.now), Incarnation: e.self.incarnation[:], LogIndex: e.mirrorIndex, IsOverloaded: e.isOverloaded()}
 	recipients, isDue := e.busyPeers, e.now >= e.nextRenewalAt
 	if isDue {
 		e.nextRenewalAt, recipients = e.now.Add(limits.RenewalInterval-tickInterval), nil
@@ -72,7 +72,7 @@ func (e *Engine) handleRenewal(p *peer, renewal *pb.Renewal, dating clock.Dating
 	if count := len(renewal.UnreachableOrigins); count > directory.MaxServerCount {
 		return fmt.Errorf("renewal: %d unreachable origins, limit is %d", count, directory.MaxServerCount)
 	}
-	p.incarnation, p.logIndex = event.Incarnation(renewal.Incarnation), renewal.LogIndex
+	p.incarnation, p.logIndex, p.isOverloaded = event.Incarnation(renewal.Incarnation), renewal.LogIndex, renewal.IsOverloaded
 	confirmedAt := dating.ConvertTime(clock.Time(renewal.AsOfUs))
 	if signed := renewal.SignedRenewal; signed.GetOrigin() == p.Name && proto.Size(signed) <= maxSignedRenewalSize {
 		p.ledger.RecordFirstHand(signed, confirmedAt)
@@ -111,9 +111,7 @@ func (e *Engine) creditRenewal(p *peer, confirmedAt clock.Time) {
 		if p.ConfirmedAt.Sub(previous) > confirmationPushGap || e.now.Sub(previous) > limits.SilentOriginAge || o.publishedEpoch != p.linkEpoch {
 			o.needsConfirmation, o.publishedEpoch = true, p.linkEpoch
 		}
-		if o.needsConfirmation || o.room.roster.HasChanges() {
-			e.markDirty(o.room)
-		}
+		e.markDirty(o.room)
 	}
 	// After an old renewal, as in a backlog, the next one must be pushed too.
 	e.detachSilentPeer(p)
@@ -130,6 +128,7 @@ func (e *Engine) awaitRenewal(o *origin) { o.peer.awaitingRenewal[o] = struct{}{
 // detachOrigin stops the peer's renewals from applying, which starts the TTL of its entries.
 func (e *Engine) detachOrigin(o *origin) {
 	o.entries.Detach()
+	e.markDirty(o.room)
 	if o != o.room.own {
 		o.peer.detached[o] = struct{}{}
 	}

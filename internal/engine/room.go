@@ -5,7 +5,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
@@ -28,21 +27,13 @@ type room struct {
 	hash    store.RoomHash
 	control *controlGraph
 	roster  *roster.Roster
-	call    *keyroute.Call
 	// origins has each server that wrote to the room or asked about it. own is the first.
 	origins []*origin
 	own     *origin
 	leaves  leaveFilter
 
-	// subscribers have had a snapshot. The slice is replaced, never changed, because effects hold it.
-	subscribers []subscriber
-	// hasFormerSubscriber makes the next publication replace subscribers, once for any number of departures.
-	hasFormerSubscriber bool
-	// awaitingSnapshot and awaitingConfirmations are answered at a seal.
-	awaitingSnapshot      []*joinRequest
-	awaitingConfirmations []*session
-	// published is the roster as of the last delta, by handle.
-	published map[uint32]publishedMember
+	// awaitingSnapshot is answered at a seal.
+	awaitingSnapshot []*joinRequest
 	// outgoing is the events to push at the next seal.
 	outgoing []*event.Event
 
@@ -61,9 +52,7 @@ type room struct {
 	isDirty bool
 	// mayExcludeOwn is set when the resolved state may exclude a local membership.
 	mayExcludeOwn bool
-	// batchNumber is the last batch that was sealed with the room dirty.
-	batchNumber uint64
-	usedAt      clock.Time
+	usedAt        clock.Time
 }
 
 // origin is one server's part in one room: what it wrote, and the state of the exchange with it.
@@ -78,6 +67,7 @@ type origin struct {
 	needsConfirmation bool
 	// publishedEpoch is the link epoch of the last renewal that the origin followed.
 	publishedEpoch uint32
+	published      publishedOrigin
 	// forwarded is a second-hand renewal that waits for the events that it covers.
 	forwarded *forwardedRenewal
 	// isAwaitingMarks retains the link to a server that has left the room, until it sends a summary.
@@ -114,7 +104,7 @@ type exchange struct {
 
 // addRoom restores the exclusions of a small room at once. A background load has restored its own.
 func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph) *room {
-	r := &room{id: roomID, hash: store.HashRoomID(roomID), control: control, call: e.options.Router.OpenCall(roomID), usedAt: e.now, mayExcludeOwn: true}
+	r := &room{id: roomID, hash: store.HashRoomID(roomID), control: control, usedAt: e.now, mayExcludeOwn: true}
 	if control.exclusions == nil {
 		newExclusionRestore(e.newExclusionTable(roomID), stored, control).advanceRestore(hasUnlimitedTime)
 	}
@@ -262,7 +252,7 @@ func (e *Engine) unloadRoom(r *room) {
 	if r.isCreated() && e.unloadedCharges[r.hash] == nil {
 		e.getWrites().SetRoomActive(r.id, false)
 	}
-	r.call.Close()
+	e.roomUpdates = append(e.roomUpdates, &pb.RoomUpdate{RoomId: r.id, IsUnloaded: true})
 	r.control = newControlGraph(r.id) // A request that outlives the room must not read released pages.
 	e.newExclusionTable(r.id).setGraph(r.control)
 }

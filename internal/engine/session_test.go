@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -198,7 +199,8 @@ func TestBadDeviceMessagesGetASpecificErrorAndChangeNothing(t *testing.T) {
 			change(message.GetJoin())
 			return message
 		}
-		outsider := must(f.servers["a"].engine.OpenSession("@outsider:a", "phone", &testDevice{}))
+		outsider := &testDevice{server: f.servers["a"]}
+		outsider.session = must(f.servers["a"].edge.OpenSession("@outsider:a", "phone", outsider))
 		for _, test := range []struct {
 			message *pb.ClientMessage
 			code    pb.ErrorCode
@@ -212,7 +214,8 @@ func TestBadDeviceMessagesGetASpecificErrorAndChangeNothing(t *testing.T) {
 			{&pb.ClientMessage{Body: &pb.ClientMessage_KeyRequest{KeyRequest: &pb.KeyRequest{}}}, pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "no membership"},
 			{&pb.ClientMessage{Body: &pb.ClientMessage_Update{Update: &pb.Update{}}}, pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "no membership"},
 		} {
-			expectError(t, encodeError(outsider.HandleMessage(test.message, f.clock.Now())), test.code, test.cause)
+			test.message.RequestId = 1
+			expectError(t, encodeError(outsider.request(test.message)), test.code, test.cause)
 		}
 		f.expectRoster(roomID, abc[:1], "@u:a")
 	})
@@ -269,22 +272,6 @@ func TestModerationEndsMembershipsOnOtherServers(t *testing.T) {
 	})
 }
 
-func TestOnlyARepeatedJoinMayHaveAMembershipAfterTheCatchUp(t *testing.T) {
-	runFederation(t, abc[:1], func(f *testFederation) {
-		_, devices := f.startCall(abc[:1])
-		device, server := devices[0], f.servers["a"]
-		repeated, other := device.newJoin(false).GetJoin(), &pb.Join{RoomId: device.roomID}
-		if !device.session.MayHaveMembership(repeated) || device.session.MayHaveMembership(other) {
-			t.Error("MayHaveMembership is not true for exactly the public key of the member")
-		}
-		server.crash()
-		server.start()
-		if device.connect(false); !device.session.MayHaveMembership(other) {
-			t.Error("MayHaveMembership is false before the mirrors have answered")
-		}
-	})
-}
-
 // A device that got no snapshot before the crash repeats its Join without is_resume.
 func TestJoinThatPrecedesTheRecoveryOfItsMembershipCountsAsAKeepAlive(t *testing.T) {
 	for _, isResume := range []bool{true, false} {
@@ -320,6 +307,7 @@ func TestUnreadyServerKeepsOneRefusedJoinForEachSession(t *testing.T) {
 			device.publicKey = append([]byte{byte(index)}, device.publicKey[1:]...)
 			device.send(device.newJoin(false))
 		}
+		synctest.Wait()
 		a.engine.mu.Lock()
 		defer a.engine.mu.Unlock()
 		if count := len(a.engine.parkedJoins); count != 1 {

@@ -52,8 +52,8 @@ func (e *Engine) WatchRosters(ctx context.Context, roomIDs []string, send func([
 			if !w.isWatching(r) {
 				continue
 			}
-			for _, member := range r.published {
-				members = append(members, &pb.RosterChange{RoomId: r.id, MembershipId: member.entry.ID[:]})
+			for entry := range r.roster.ListPublished() {
+				members = append(members, &pb.RosterChange{RoomId: r.id, MembershipId: entry.ID[:]})
 			}
 		}
 		e.watchers[w], released = struct{}{}, e.batch.released

@@ -1,43 +1,69 @@
 package gateway
 
 import (
+	"context"
+	"math"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // Backend is what the device WebSocket needs from the server behind it.
 type Backend interface {
-	// OpenSession starts the session of an authenticated device. The gateway sends Welcome first.
+	// OpenSession starts the session of an authenticated device.
 	OpenSession(userID, deviceID string, connection Connection) (Session, error)
 }
 
-// Session is the server's side of one connection. One goroutine calls its methods.
+// NoWrite is the maxDelay of a message that can wait for any later write.
+const NoWrite = time.Duration(math.MaxInt64)
+
+// Session is the server's side of one connection, and decides when that is written to. The connection's
+// reader calls its methods, except HandleWritable.
 type Session interface {
+	// AdmitJoin precedes a Join that is neither a resume nor a rejoin. It may wait, and an error sheds the join.
+	AdmitJoin(ctx context.Context, join *pb.Join) error
 	// HandleMessage processes any message but Hello. It takes ownership of message, except that a key
 	// bundle or a key acknowledgement is valid only during the call, and a keep-alive is shared and
 	// read-only. writtenAt is a lower bound of when the device wrote it. The gateway reports an error
 	// to the device, as a Reply if the message has a request ID, and keeps the connection open.
 	HandleMessage(message *pb.ClientMessage, writtenAt clock.Time) error
-	// MayHaveMembership reports whether an earlier copy of join may have started a lease that still runs.
-	MayHaveMembership(join *pb.Join) bool
-	// Close reports that the connection has ended. The lease keeps running.
+	// FinishFrame follows the last message of a frame.
+	FinishFrame()
+	// Send has a write take message within about maxDelay.
+	Send(message *pb.ServerMessage, maxDelay time.Duration)
+	// HandleWritable reports that Connection.IsWritable has become true.
+	HandleWritable()
+	// Close writes the messages that wait, and ends the session. The lease keeps running.
 	Close()
 }
 
-// Connection is the bounded outbound queue of one device. Its methods are safe for concurrent use
-// and never block. The device receives a prefix of what was queued, in order, except that a key may
-// move behind later messages. After an overflow the queue discards everything, the gateway keeps
-// reading keep-alives, and it closes the connection once the blocked write returns.
+// Frame is a ServerFrame without its stamp.
+type Frame struct {
+	// Messages is an encoded ServerFrame that has only its messages field.
+	Messages             []byte
+	Keys                 []byte
+	NeedsAcknowledgement bool
+	Pace                 time.Duration
+}
+
+// Connection is the outbound side of one device. Its methods are safe for concurrent use and never block.
 type Connection interface {
-	// Send queues a ServerFrame that has only its messages field, already encoded, so that one
-	// encoding serves every recipient. The caller must not change encoded afterwards. The write
-	// begins within maxDelay, together with whatever else is queued by then.
-	Send(encoded []byte, maxDelay time.Duration)
-	// SendKeys queues a copy of whole key records. It returns how many records the connection has
-	// queued in total, which is the key_count of the acknowledgement that covers them.
-	SendKeys(records []byte, needsAcknowledgement bool, maxDelay time.Duration) (keyCount uint64)
-	// Close sends cause as an Error behind what is queued, and closes the connection.
+	// IsWritable reports whether the socket has taken every earlier frame.
+	IsWritable() bool
+	// Write stamps and sends a copy of frame. What the socket does not take at once waits in memory.
+	Write(frame Frame)
+	// ReadCounters returns those of the socket.
+	ReadCounters() tcp.Counters
+	// Close sends cause as an Error behind the earlier frames, and closes the connection.
 	Close(cause error)
+}
+
+// NewRefusal returns refusal as the Reply to requestID, or as an Error if that is zero.
+func NewRefusal(requestID uint32, refusal *pb.Error) *pb.ServerMessage {
+	if requestID == 0 {
+		return &pb.ServerMessage{Body: &pb.ServerMessage_Error{Error: refusal}}
+	}
+	return &pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: &pb.Reply{RequestId: requestID, Result: &pb.Reply_Error{Error: refusal}}}}
 }

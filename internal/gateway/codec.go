@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bufio"
 	"bytes"
 	"fmt"
 	"slices"
@@ -32,32 +31,32 @@ type codec interface {
 	// decodeFrame returns a frame that is valid until the next use of input. Its errors are for the device.
 	decodeFrame(input *inboundFrame) (*pb.ClientFrame, error)
 	// writeFrame writes frame as one WebSocket message, and returns its size.
-	writeFrame(output *bufio.Writer, frame outboundFrame) (int, error)
+	writeFrame(output *bytes.Buffer, frame outboundFrame) (int, error)
 }
 
 var codecs = map[string]codec{binarySubprotocol: binaryCodec{}, jsonSubprotocol: jsonCodec{}}
 
 var errTooManyMessages = newTooLargeError("the frame has more than %d messages", maxFrameMessageCount)
 
-// outboundFrame is a ServerFrame whose messages are already encoded.
+// outboundFrame is a stamped Frame.
 type outboundFrame struct {
-	sentAt, notBefore    int64
-	messages             [][]byte
-	keys                 []byte
-	needsAcknowledgement bool
+	Frame
+	sentAt, notBefore int64
 }
 
-// appendPrefix appends the binary form of all but the keys' bytes and the messages, which must
-// follow in that order. Protobuf allows fields in any order.
-func (f outboundFrame) appendPrefix(output []byte) []byte {
-	output = wire.AppendStamp(output, f.sentAt, f.notBefore)
-	if f.needsAcknowledgement {
-		output = wire.AppendVarint(output, wire.AcknowledgeKeysField, 1)
+// listParts returns the binary form in pieces, some of which are in scratch. The fields are in ascending order,
+// which the SDKs decode fastest.
+func (f outboundFrame) listParts(scratch []byte) [5][]byte {
+	stamp := wire.AppendStamp(scratch, f.sentAt, f.notBefore)
+	keysHeader := stamp[len(stamp):]
+	if len(f.Keys) > 0 {
+		keysHeader = wire.AppendHeader(keysHeader, wire.KeysField, len(f.Keys))
 	}
-	if len(f.keys) > 0 {
-		output = wire.AppendHeader(output, wire.KeysField, len(f.keys))
+	flags := keysHeader[len(keysHeader):]
+	if f.NeedsAcknowledgement {
+		flags = wire.AppendVarint(flags, wire.AcknowledgeKeysField, 1)
 	}
-	return output
+	return [...][]byte{stamp, f.Messages, keysHeader, f.Keys, wire.AppendVarint(flags, wire.PaceField, uint64(f.Pace.Milliseconds()))}
 }
 
 func checkFrameSize(size int) error {
@@ -67,7 +66,7 @@ func checkFrameSize(size int) error {
 	return nil
 }
 
-// encodeMessage returns the argument of Connection.Send for one of the gateway's own messages.
+// encodeMessage returns the Frame.Messages of one message.
 func encodeMessage(message *pb.ServerMessage) []byte {
 	encoded, err := proto.Marshal(&pb.ServerFrame{Messages: []*pb.ServerMessage{message}})
 	if err != nil {
@@ -113,22 +112,18 @@ func unmarshalFrame(encoded []byte) (*pb.ClientFrame, error) {
 	return frame, nil
 }
 
-// writeFrame passes a message that is larger than output's buffer to the socket without a copy.
-func (binaryCodec) writeFrame(output *bufio.Writer, frame outboundFrame) (int, error) {
-	var buffer [48]byte
-	prefix := frame.appendPrefix(buffer[:0])
-	size := len(prefix) + len(frame.keys)
-	for _, message := range frame.messages {
-		size += len(message)
+func (binaryCodec) writeFrame(output *bytes.Buffer, frame outboundFrame) (int, error) {
+	var scratch [48]byte
+	parts, size := frame.listParts(scratch[:0]), 0
+	for _, part := range parts {
+		size += len(part)
 	}
 	if err := checkFrameSize(size); err != nil {
 		return 0, err
 	}
 	writeHeader(output, ws.OpBinary, size)
-	_, _ = output.Write(append(output.AvailableBuffer(), prefix...)) // The copy keeps buffer on the stack.
-	_, _ = output.Write(frame.keys)
-	for _, message := range frame.messages {
-		_, _ = output.Write(message)
+	for _, part := range parts {
+		output.Write(part)
 	}
 	return size, nil
 }
@@ -153,10 +148,10 @@ func (jsonCodec) decodeFrame(input *inboundFrame) (*pb.ClientFrame, error) {
 	return frame, nil
 }
 
-func (jsonCodec) writeFrame(output *bufio.Writer, frame outboundFrame) (int, error) {
-	parts := append([][]byte{frame.appendPrefix(nil), frame.keys}, frame.messages...)
+func (jsonCodec) writeFrame(output *bytes.Buffer, frame outboundFrame) (int, error) {
+	parts := frame.listParts(nil)
 	var decoded pb.ServerFrame
-	if err := proto.Unmarshal(slices.Concat(parts...), &decoded); err != nil {
+	if err := proto.Unmarshal(slices.Concat(parts[:]...), &decoded); err != nil {
 		return 0, fmt.Errorf("transcode a server frame: %w", err)
 	}
 	encoded, err := protojson.Marshal(&decoded)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -26,7 +27,7 @@ import (
 // on, closes the session, and discards input until the device closes its side or closeTimeout ends.
 // Closing a socket that has unread input would reset it, and the device could lose the Error.
 type connection struct {
-	outbox
+	writer
 	gateway *Gateway
 	socket  net.Conn
 	codec   codec
@@ -51,8 +52,10 @@ type closing struct {
 
 func (g *Gateway) newConnection(socket net.Conn, codec codec, openedAt clock.Time) *connection {
 	c := &connection{gateway: g, socket: socket, codec: codec, echo: clock.NewEcho(openedAt)}
-	c.initialize(c.writeBatch)
-	c.phase = g.flushPhase
+	c.raw, _ = unwrapSocket(socket).(*tcp.Conn)
+	if c.raw != nil {
+		c.raw.BufferWrites()
+	}
 	return c
 }
 
@@ -71,14 +74,14 @@ func (g *Gateway) acceptWebSocket(ctx context.Context, writer http.ResponseWrite
 	socket, buffers, _, err := upgrader.Upgrade(request, writer)
 	if err != nil {
 		if socket != nil {
-			g.discardSocket(socket) // Upgrade has written the HTTP error.
+			closeSocket(socket) // Upgrade has written the HTTP error.
 		}
 		return
 	}
 
 	c := g.newConnection(socket, codecs[subprotocol], openedAt)
 	if !g.startTask(c) {
-		g.discardSocket(socket)
+		closeSocket(socket)
 		return
 	}
 	if buffers.Reader.Buffered() > 0 {
@@ -104,7 +107,7 @@ func (c *connection) run(ctx context.Context) {
 	defer c.gateway.finishTask(c)
 	r := &reader{connection: c, webSocket: webSocketReader{input: bufio.NewReaderSize(c.socket, readBufferSize)}}
 	err := r.serve(ctx)
-	c.gateway.options.Arrivals.RecordEnd(unwrapSocket(c.socket))
+	r.closeSession()
 
 	_, isRefusal := errors.AsType[*apierror.Error](err)
 	switch {
@@ -117,12 +120,11 @@ func (c *connection) run(ctx context.Context) {
 	default:
 		c.beginClose(reasonNetwork, nil)
 	}
-	r.closeSession()
 
 	_ = c.socket.SetReadDeadline(time.Time{})
 	_, _ = io.Copy(io.Discard, r.webSocket.input)
 	closeSocket(c.socket)
-	c.discard()
+	c.discardOutput()
 	closing := c.closing.Load()
 	closing.timer.Stop()
 	c.gateway.metrics.closes.WithLabelValues(string(closing.reason)).Inc()
@@ -162,18 +164,9 @@ func (c *connection) beginClose(reason closeReason, cause error) {
 	}
 	var encoded []byte
 	if reason == reasonRefused {
-		encoded = encodeError(0, c.gateway.recordRefusal(cause))
+		encoded = encodeMessage(NewRefusal(0, c.gateway.recordRefusal(cause)))
 	} else if cause != nil {
-		encoded = encodeError(0, apierror.Encode(cause))
+		encoded = encodeMessage(NewRefusal(0, apierror.Encode(cause)))
 	}
-	c.sendLast(encoded)
-}
-
-// encodeError encodes refusal as the Reply to requestID, or as an Error if that is zero.
-func encodeError(requestID uint32, refusal *pb.Error) []byte {
-	if requestID == 0 {
-		return encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Error{Error: refusal}})
-	}
-	reply := &pb.Reply{RequestId: requestID, Result: &pb.Reply_Error{Error: refusal}}
-	return encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: reply}})
+	c.sendLast(encoded, reason)
 }

@@ -35,7 +35,7 @@ func encodeSnapshot(applicationDataSize int) []byte {
 	return encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Snapshot{Snapshot: snapshot}})
 }
 
-func TestDelayedMessagesAndKeysShareOneFrameStampedAtWriteTime(t *testing.T) {
+func TestFrameIsCopiedAndStampedAtWriteTime(t *testing.T) {
 	runForEachSubprotocol(t, func(t *testing.T, subprotocol string) {
 		h := startHarness(t)
 		d := h.connect(subprotocol, "phone")
@@ -43,16 +43,13 @@ func TestDelayedMessagesAndKeysShareOneFrameStampedAtWriteTime(t *testing.T) {
 		synctest.Wait()
 
 		session, keys := h.getSession("phone"), bytes.Repeat([]byte{7}, 2*limits.KeyRecordSize)
-		session.Send(emptyDelta, time.Second)
-		session.SendKeys(keys, true, 20*time.Millisecond)
-		time.Sleep(15 * time.Millisecond)
-		if keyCount := session.SendKeys(keys, false, 10*time.Millisecond); keyCount != 4 {
-			t.Errorf("key count = %d, expected 4", keyCount)
-		}
+		time.Sleep(20 * time.Millisecond)
+		session.Write(Frame{Messages: emptyDelta, Keys: keys, NeedsAcknowledgement: true, Pace: 300 * time.Millisecond})
 		expected := &pb.ServerFrame{
 			Stamp:           &pb.Stamp{SentAtUs: int64(clock.Epoch) + 20_000, NotBeforeUs: 7_019_980},
 			Messages:        []*pb.ServerMessage{{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{}}}},
-			Keys:            slices.Concat(keys, keys),
+			Keys:            slices.Clone(keys),
+			PaceMs:          300,
 			AcknowledgeKeys: true,
 		}
 		clear(keys)
@@ -101,7 +98,9 @@ func TestBadHelloIsRefused(t *testing.T) {
 		if h.getSession("phone") != nil {
 			t.Error("a session was opened")
 		}
-		h.connect(subprotocol, "revoked").checkClosed(pb.ErrorCode_ERROR_CODE_FORBIDDEN)
+		revoked := h.dial(subprotocol)
+		revoked.send(newHello(token, "revoked"))
+		revoked.checkClosed(pb.ErrorCode_ERROR_CODE_FORBIDDEN)
 	})
 }
 
@@ -220,9 +219,9 @@ func TestBackendCloseFollowsWhatIsQueued(t *testing.T) {
 		h := startHarness(t)
 		d := h.connect(subprotocol, "phone")
 		session := h.getSession("phone")
-		session.Send(emptyDelta, time.Hour)
+		session.Write(Frame{Messages: emptyDelta})
 		session.Close(apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "suspended"))
-		session.Send(emptyDelta, 0)
+		session.Write(Frame{Messages: emptyDelta})
 		d.send(newKeepAlive())
 		if d.receiveMessage().GetDelta() == nil {
 			t.Error("the queued message was lost")
@@ -235,20 +234,17 @@ func TestBackendCloseFollowsWhatIsQueued(t *testing.T) {
 	})
 }
 
-func TestLargeMessagesAreSplitIntoFramesWithKeysLast(t *testing.T) {
+func TestFrameAboveTheLimitEndsTheConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := startHarness(t)
 		d := h.connect(binarySubprotocol, "phone")
 		session := h.getSession("phone")
-		session.Send(emptyDelta, time.Second)
-		session.Send(encodeSnapshot(limits.MaxServerFrameSize-64), time.Second)
-		session.SendKeys(make([]byte, 1000*limits.KeyRecordSize), true, time.Second)
-		first, second, third := d.receiveFrame(), d.receiveFrame(), d.receiveFrame()
-		if first.Messages[0].GetDelta() == nil || second.Messages[0].GetSnapshot() == nil || len(third.Keys) != 1000*limits.KeyRecordSize || !third.AcknowledgeKeys {
-			t.Error("expected the delta, the snapshot and the keys in three frames")
+		session.Write(Frame{Messages: encodeSnapshot(limits.MaxServerFrameSize - 64)})
+		if d.receiveMessage().GetSnapshot() == nil {
+			t.Error("a frame below the limit was lost")
 		}
 
-		session.Send(make([]byte, limits.MaxServerFrameSize), 0)
+		session.Write(Frame{Messages: make([]byte, limits.MaxServerFrameSize)})
 		if _, _, err := d.conn.Read(t.Context()); err == nil || !strings.Contains(err.Error(), "EOF") {
 			t.Errorf("read of an oversized frame: %v, expected EOF", err)
 		}
@@ -260,24 +256,43 @@ func TestDeviceThatStopsReadingKeepsItsKeepAlives(t *testing.T) {
 		h := startHarness(t)
 		d, otherDevice := h.connect(binarySubprotocol, "phone"), h.connect(binarySubprotocol, "laptop")
 		session, snapshot := h.getSession("phone"), encodeSnapshot(1<<20)
+		session.Write(Frame{Messages: snapshot})
+		writableCount := session.writableCount.Load()
 		for range 100 {
-			session.Send(snapshot, 0)
 			time.Sleep(limits.KeepAliveInterval)
 			d.send(newKeepAlive())
 			otherDevice.checkKeepAlive()
 		}
 		synctest.Wait()
-		if messageCount, _, isClosed := session.getState(); messageCount != 100 || isClosed {
-			t.Fatalf("keep-alive count = %d, session closed = %t", messageCount, isClosed)
+		if messageCount, _, isClosed := session.getState(); messageCount != 100 || isClosed || session.IsWritable() {
+			t.Fatalf("keep-alive count = %d, session closed = %t, writable = %t", messageCount, isClosed, session.IsWritable())
 		}
 		if d.receiveMessage().GetSnapshot() == nil {
 			t.Error("the blocked write was lost")
 		}
-		d.checkClosed(pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
-		synctest.Wait()
-		if count := testutil.ToFloat64(h.gateway.metrics.closes.WithLabelValues("queue_overflow")); count != 1 {
-			t.Errorf("overflow count = %v, expected 1", count)
+		for range 100 {
+			d.receiveMessage()
 		}
+		synctest.Wait()
+		if count := session.writableCount.Load() - writableCount; count != 1 || !session.IsWritable() {
+			t.Errorf("HandleWritable ran %d times and IsWritable is %t, expected once and true", count, session.IsWritable())
+		}
+	})
+}
+
+func TestShedJoinRevokesTheMarkAndKeepsTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := startHarness(t).connect(binarySubprotocol, "phone")
+		d.send(&pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Join{Join: &pb.Join{RoomId: overloadedRoomID}}})
+		if mark := d.receiveMessage().GetResumeMark(); mark == nil || mark.GetText() != "" {
+			t.Errorf("resume mark = %v, expected an empty one", mark)
+		}
+		if reply := d.receiveMessage().GetReply(); reply.GetRequestId() != 1 || reply.GetError().GetRetryAfterMs() != 1000 {
+			t.Errorf("Reply = %v, expected the hint for request 1", reply)
+		}
+		d.send(&pb.ClientMessage{RequestId: 2, Body: &pb.ClientMessage_Join{Join: &pb.Join{RoomId: overloadedRoomID, IsRejoin: true}}})
+		d.checkMark()
+		d.checkKeepAlive()
 	})
 }
 

@@ -2,9 +2,7 @@
 // checks, metrics and pages. Whatever it passes on is authenticated, decoded and within the size
 // and rate limits. It knows nothing of rooms or leases.
 //
-// An idle WebSocket costs one goroutine, blocked in a read, and holds no frame buffer. A writer
-// goroutine exists only while a frame is being written, so a device that stops reading blocks only
-// that goroutine.
+// An idle WebSocket costs one goroutine, blocked in a read, and holds no frame buffer.
 package gateway
 
 import (
@@ -16,12 +14,10 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rollcall/rollcall/internal/apierror"
-	"github.com/rollcall/rollcall/internal/arrival"
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/config"
@@ -39,9 +35,8 @@ type Options struct {
 	Authenticator *auth.Authenticator
 	// MarkSecret is the secret from which the keys of resume marks are derived. It must survive a restart.
 	MarkSecret []byte
-	Gates      Gates
-	// Arrivals, if set, is told the progress of each connection up to its first Join.
-	Arrivals *arrival.Tracker
+	// Budget, if set, paces the handshakes of new connections.
+	Budget Budget
 	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
 	CheckReady func() error
 	// Gatherer answers /metrics.
@@ -55,12 +50,10 @@ type Options struct {
 
 // Gateway serves one listener.
 type Gateway struct {
-	flushPhase time.Duration
-	options    Options
-	metrics    *metrics
-	accounts   *accountTable
-	marks      *markAuthority
-	retries    retrySchedule
+	options  Options
+	metrics  *metrics
+	accounts *accountTable
+	marks    *markAuthority
 	// certificate is nil for plain HTTP.
 	certificate *certificateReloader
 
@@ -82,12 +75,8 @@ func New(options Options) (*Gateway, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	if options.Arrivals == nil {
-		options.Arrivals = arrival.NewTracker(options.Clock)
-	}
 	g := &Gateway{
 		options:     options,
-		flushPhase:  time.Duration(time.Now().UnixNano()) % time.Second,
 		metrics:     newMetrics(options.Registerer),
 		accounts:    newAccountTable(options.Config.Limits),
 		connections: map[*connection]struct{}{},
@@ -126,7 +115,6 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
 		g.tasks.Go(func() { g.certificate.run(ctx) })
 	}
-	g.trackArrivals(server)
 	g.tasks.Go(func() {
 		for g.options.Clock.Sleep(ctx, idleTimeout) == nil {
 			g.accounts.removeIdle(g.options.Clock.Now())

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,9 +61,6 @@ func (l *pipeListener) dial(context.Context, string, string) (net.Conn, error) {
 
 var emptyDelta = encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{}}})
 
-// keepAliveDelay is the maxDelay of the answer to a keep-alive. Only BenchmarkLoad changes it.
-var keepAliveDelay time.Duration
-
 // fakeBackend answers keep-alives, refuses Leave and the device "revoked", and records the rest.
 type fakeBackend struct {
 	mutex    sync.Mutex
@@ -71,10 +69,11 @@ type fakeBackend struct {
 
 type fakeSession struct {
 	Connection
-	mutex        sync.Mutex
-	messageCount int
-	writtenAt    clock.Time
-	isClosed     bool
+	writableCount atomic.Int32
+	mutex         sync.Mutex
+	messageCount  int
+	writtenAt     clock.Time
+	isClosed      bool
 }
 
 func (b *fakeBackend) OpenSession(_, deviceID string, connection Connection) (Session, error) {
@@ -96,10 +95,23 @@ func (b *fakeBackend) getSession(deviceID string) *fakeSession {
 // sessionHandle separates Session.Close from Connection.Close.
 type sessionHandle struct{ *fakeSession }
 
-// joinedRoomID names the room in whose call every device has a membership.
-const joinedRoomID = "!joined"
+// overloadedRoomID names the room whose joins are shed.
+const overloadedRoomID = "!overloaded"
 
-func (sessionHandle) MayHaveMembership(join *pb.Join) bool { return join.GetRoomId() == joinedRoomID }
+func (sessionHandle) AdmitJoin(_ context.Context, join *pb.Join) error {
+	if join.GetRoomId() == overloadedRoomID {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second, "overloaded")
+	}
+	return nil
+}
+
+func (sessionHandle) FinishFrame() {}
+
+func (s sessionHandle) HandleWritable() { s.writableCount.Add(1) }
+
+func (s sessionHandle) Send(message *pb.ServerMessage, _ time.Duration) {
+	s.Write(Frame{Messages: encodeMessage(message)})
+}
 
 func (s sessionHandle) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time) error {
 	s.mutex.Lock()
@@ -110,7 +122,7 @@ func (s sessionHandle) HandleMessage(message *pb.ClientMessage, writtenAt clock.
 		return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "not in a call")
 	}
 	if message.GetKeepAlive() != nil {
-		s.Send(emptyDelta, keepAliveDelay)
+		s.Write(Frame{Messages: emptyDelta})
 	}
 	return nil
 }

@@ -23,12 +23,6 @@ const (
 	// and about 80 in memory.
 	maxFrameMessageCount = 4096
 
-	// maxQueueSize bounds an outbound queue apart from its largest message, which may be a snapshot.
-	// It holds three key rotations of a call of limits.MaxCallSize senders.
-	maxQueueSize = 4 << 20
-	// targetFrameSize is the size past which queued messages go into a further frame.
-	targetFrameSize = 1 << 20
-
 	// A connection's input spends a budget that refills in real time: 2,000 messages or 4 MB a
 	// second. A sender in a call of 2,000 needs about 100 messages and 15 KB.
 	messageCost = 500 * time.Microsecond

@@ -6,20 +6,19 @@ import (
 	"net"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/admission"
+	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/tcp"
 )
 
-// Gates delay new work while the open connections need the CPU. The zero value delays nothing.
-type Gates struct {
-	// A connection passes Marked if its first bytes have a valid resume mark. Any other passes Grace if it arrives
-	// in a grace period, when it is likely to be a returning browser, and Unmarked otherwise.
-	Marked, Grace, Unmarked *admission.Gate
-	// Joins admits the joins that are neither a resume nor a rejoin.
-	Joins *admission.Gate
+// handshakePacketCount is what TCP, TLS and the upgrade cost the server, and the close.
+const handshakePacketCount = 6
+
+// Budget is the part of budget.Budget that paces handshakes.
+type Budget interface {
+	Wait(ctx context.Context, class budget.Class, cost int) error
 }
 
-// gatedListener accepts connections at once, and returns each when its gate has admitted it. Until then a
+// gatedListener accepts connections at once, and returns each when the budget has admitted it. Until then a
 // connection costs a descriptor and a small stack, and no TLS or HTTP state.
 type gatedListener struct {
 	net.Listener
@@ -51,24 +50,22 @@ func (l *gatedListener) acceptConnections(startTask func(func())) {
 			}
 			continue
 		}
-		isInGrace := l.options.Arrivals.Add(socket)
-		startTask(func() { l.deliverConnection(socket, isInGrace) })
+		startTask(func() { l.deliverConnection(socket) })
 	}
 }
 
-func (l *gatedListener) deliverConnection(socket net.Conn, isInGrace bool) {
-	if l.waitForAdmission(socket, isInGrace) == nil {
+func (l *gatedListener) deliverConnection(socket net.Conn) {
+	if l.waitForAdmission(socket) == nil {
 		select {
 		case l.admitted <- socket:
 			return
 		case <-l.ctx.Done():
 		}
 	}
-	l.options.Arrivals.RecordEnd(socket)
 	closeSocket(socket)
 }
 
-func (l *gatedListener) waitForAdmission(socket net.Conn, isInGrace bool) error {
+func (l *gatedListener) waitForAdmission(socket net.Conn) error {
 	defer context.AfterFunc(l.ctx, func() { closeSocket(socket) })()
 	deadline := time.Now().Add(helloTimeout)
 	ctx, cancel := context.WithDeadline(l.ctx, deadline)
@@ -83,19 +80,21 @@ func (l *gatedListener) waitForAdmission(socket net.Conn, isInGrace bool) error 
 	if l.options.Config.Devices.HasTLS() && tcp.IsClosedByPeer(socket) {
 		return errAbandoned
 	}
-	l.options.Arrivals.AwaitServer(socket)
 	if hasMark && l.marks.admitConnection(account, l.options.Clock.Now()) {
 		l.metrics.markedConnections.Inc()
 		tcp.AllowEviction(socket, markedEvictionDelay, func() {})
-		return l.options.Gates.Marked.Wait(ctx)
-	}
-	gate := l.options.Gates.Unmarked
-	if isInGrace {
-		gate = l.options.Gates.Grace
+		return l.waitForBudget(ctx, budget.Resume)
 	}
 	tcp.AllowEviction(socket, 0, cancel)
 	defer tcp.AllowEviction(socket, admittedEvictionDelay, func() {})
-	return gate.Wait(ctx)
+	return l.waitForBudget(ctx, budget.Handshake)
+}
+
+func (l *gatedListener) waitForBudget(ctx context.Context, class budget.Class) error {
+	if l.options.Budget == nil {
+		return nil
+	}
+	return l.options.Budget.Wait(ctx, class, handshakePacketCount)
 }
 
 // peekMark waits for the first bytes of socket, and returns the account of the valid mark in them.

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/admission"
+	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/tcp"
@@ -27,13 +27,13 @@ type tcpHarness struct {
 	address string
 }
 
-func startTCPHarness(t *testing.T, connectionLimit int, gates Gates) tcpHarness {
+func startTCPHarness(t *testing.T, connectionLimit int, packets Budget) tcpHarness {
 	listener, err := tcp.Listen("127.0.0.1:0")
 	checkNoError(t, err)
 	listener.(*tcp.Listener).SetLimit(connectionLimit)
 	h := tcpHarness{&harness{T: t, secrets: config.GenerateSecrets()}, listener.Addr().String()}
 	options := newTestOptions(h.secrets, clock.System{})
-	options.Gates = gates
+	options.Budget = packets
 	h.gateway, err = New(options)
 	checkNoError(t, err)
 	h.client = &http.Client{Transport: &http.Transport{
@@ -94,18 +94,18 @@ func createTLSHello(t *testing.T, settings *tls.Config) string {
 func TestMarkedConnectionPassesUnauthenticatedOnesThatHoldEveryDescriptor(t *testing.T) {
 	const connectionLimit = 3
 	for name, test := range map[string]struct {
-		input string
-		gates Gates
+		input   string
+		packets Budget
 	}{
 		"silent":             {},
 		"partial TLS hello":  {input: createTLSHello(t, &tls.Config{ServerName: "a.example"})[:100]},
-		"waiting at a gate":  {input: formatHealthRequest(""), gates: Gates{Unmarked: newSuspendedGate()}},
+		"waiting for budget": {input: formatHealthRequest(""), packets: holdClass(budget.Handshake, nil)},
 		"partial request":    {input: "GET /"},
 		"idle after request": {input: formatHealthRequest("")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			h := startTCPHarness(t, connectionLimit, test.gates)
+			h := startTCPHarness(t, connectionLimit, test.packets)
 			for range connectionLimit {
 				h.sendInput(test.input)
 			}
@@ -116,9 +116,8 @@ func TestMarkedConnectionPassesUnauthenticatedOnesThatHoldEveryDescriptor(t *tes
 
 func TestEvictionSparesAuthenticatedAndMarkedConnections(t *testing.T) {
 	t.Parallel()
-	markedGate := admission.NewGate(admission.Policy{MaxGroupSize: 1}, func() {})
-	resumeGate := markedGate.Suspend()
-	h := startTCPHarness(t, 5, Gates{Marked: markedGate})
+	released := make(chan struct{})
+	h := startTCPHarness(t, 5, holdClass(budget.Resume, released))
 	d, token := h.dial(binarySubprotocol), h.issueToken("alice", time.Hour)
 	d.send(newHello(token, "laptop"))
 	d.receiveMessage()
@@ -135,7 +134,7 @@ func TestEvictionSparesAuthenticatedAndMarkedConnections(t *testing.T) {
 	_, err := io.ReadAll(h.sendInput(formatHealthRequest("")))
 	checkNoError(t, err)
 
-	resumeGate()
+	close(released)
 	checkResponse(t, marked)
 	d.checkKeepAlive()
 	for _, caller := range callers {
@@ -148,35 +147,32 @@ func TestEvictionSparesAuthenticatedAndMarkedConnections(t *testing.T) {
 // No limit counts an account's HTTP connections, and requests without a token can keep them open.
 func TestOneRequestOfAUserDoesNotHoldADescriptorUntilTheIdleTimeout(t *testing.T) {
 	t.Parallel()
-	h := startTCPHarness(t, 1, Gates{})
+	h := startTCPHarness(t, 1, nil)
 	checkResponse(t, h.sendInput(formatCall(rollcallv1connect.RoomServiceGetRoomProcedure, h.issueToken("alice", time.Hour))))
 	marked := h.sendInput(formatHealthRequest(h.issueMark()))
 	checkNoError(t, marked.SetReadDeadline(time.Now().Add(idleTimeout/2)))
 	checkResponse(t, marked)
 }
 
-// startGateRecorder returns a harness whose gates send their name when they admit a connection.
-func startGateRecorder(t *testing.T) (tcpHarness, <-chan string) {
-	selected := make(chan string, 3)
-	newGate := func(name string) *admission.Gate {
-		return admission.NewGate(admission.Policy{MaxGroupSize: 1}, func() { selected <- name })
-	}
-	return startTCPHarness(t, 100, Gates{Marked: newGate("marked"), Grace: newGate("grace"), Unmarked: newGate("unmarked")}), selected
+// startClassRecorder returns a harness whose budget sends the class of each connection.
+func startClassRecorder(t *testing.T) (tcpHarness, <-chan budget.Class) {
+	selected := make(chan budget.Class, 3)
+	return startTCPHarness(t, 100, fakeBudget(func(_ context.Context, class budget.Class) error { selected <- class; return nil })), selected
 }
 
-func checkSelectedGate(t *testing.T, selected <-chan string, expected string) {
+func checkSelectedClass(t *testing.T, selected <-chan budget.Class, expected budget.Class) {
 	t.Helper()
 	select {
-	case name := <-selected:
-		if name != expected {
-			t.Errorf("the connection passed the gate %q, expected %q", name, expected)
+	case class := <-selected:
+		if class != expected {
+			t.Errorf("the connection waited in class %d, expected %d", class, expected)
 		}
 	case <-time.After(helloTimeout):
-		t.Errorf("the connection passed no gate, expected %q", expected)
+		t.Errorf("the connection waited in no class, expected %d", expected)
 	}
 }
 
-func TestGateIsSelectedByMarkAndGracePeriod(t *testing.T) {
+func TestClassIsSelectedByMark(t *testing.T) {
 	forgeMark := func(tcpHarness) string { return markPrefix + strings.Repeat("0", 32) }
 	exhaustMark := func(h tcpHarness) string {
 		account, _ := h.gateway.marks.verifyMark([]byte(h.issueMark()), time.Now())
@@ -191,43 +187,37 @@ func TestGateIsSelectedByMarkAndGracePeriod(t *testing.T) {
 		},
 	}
 	for name, test := range map[string]struct {
-		createMark   func(tcpHarness) string
-		isInGrace    bool
-		expectedGate string
+		createMark    func(tcpHarness) string
+		expectedClass budget.Class
 	}{
-		"valid":           {tcpHarness.issueMark, false, "marked"},
-		"valid in grace":  {tcpHarness.issueMark, true, "marked"},
-		"forged in grace": {forgeMark, true, "grace"},
-		"forged":          {forgeMark, false, "unmarked"},
-		"over budget":     {exhaustMark, false, "unmarked"},
+		"valid":       {tcpHarness.issueMark, budget.Resume},
+		"forged":      {forgeMark, budget.Handshake},
+		"over budget": {exhaustMark, budget.Handshake},
 	} {
 		for carrierName, formatInput := range carriers {
 			t.Run(name+"/"+carrierName, func(t *testing.T) {
-				h, selected := startGateRecorder(t)
-				if test.isInGrace {
-					h.gateway.options.Arrivals.ExtendDeadline(clock.System{}.Now().Add(time.Hour))
-				}
+				h, selected := startClassRecorder(t)
 				h.sendInput(formatInput(test.createMark(h)))
-				checkSelectedGate(t, selected, test.expectedGate)
+				checkSelectedClass(t, selected, test.expectedClass)
 			})
 		}
 	}
 }
 
 func TestMarkIsFoundInALaterPacketOfATLSHello(t *testing.T) {
-	h, selected := startGateRecorder(t)
+	h, selected := startClassRecorder(t)
 	hello := createTLSHello(t, &tls.Config{ServerName: h.issueMark() + ".a.example"})
 	for _, firstSize := range []int{1, strings.Index(hello, markPrefix) + len(markPrefix) + 1} {
 		dialled := h.sendInput(hello[:firstSize])
 		time.Sleep(50 * time.Millisecond)
 		_, err := io.WriteString(dialled, hello[firstSize:])
 		checkNoError(t, err)
-		checkSelectedGate(t, selected, "marked")
+		checkSelectedClass(t, selected, budget.Resume)
 	}
 }
 
 func TestShutdownClosesSilentAndWaitingConnections(t *testing.T) {
-	h := startTCPHarness(t, 100, Gates{Unmarked: newSuspendedGate()})
+	h := startTCPHarness(t, 100, holdClass(budget.Handshake, nil))
 	sockets := map[string]net.Conn{"silent": h.sendInput(""), "waiting": h.sendInput("GET /")}
 	// The marked connection is the last in the accept queue.
 	checkResponse(t, h.sendInput(formatHealthRequest(h.issueMark())))

@@ -1,24 +1,39 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"io"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/admission"
+	"github.com/rollcall/rollcall/internal/budget"
 )
 
-func newSuspendedGate() *admission.Gate {
-	gate := admission.NewGate(admission.Policy{MaxGroupSize: 1}, func() {})
-	gate.Suspend()
-	return gate
+// fakeBudget is a Budget whose Wait is the function.
+type fakeBudget func(ctx context.Context, class budget.Class) error
+
+func (b fakeBudget) Wait(ctx context.Context, class budget.Class, _ int) error { return b(ctx, class) }
+
+// holdClass returns a Budget that admits held only once released is closed.
+func holdClass(held budget.Class, released <-chan struct{}) Budget {
+	return fakeBudget(func(ctx context.Context, class budget.Class) error {
+		if class != held {
+			return nil
+		}
+		select {
+		case <-released:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
 }
 
-func TestConnectionAtAClosedGateTimesOut(t *testing.T) {
+func TestConnectionWithoutBudgetTimesOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h, start := startHarness(t, func(options *Options) { options.Gates.Unmarked = newSuspendedGate() }), time.Now()
+		h, start := startHarness(t, func(options *Options) { options.Budget = holdClass(budget.Handshake, nil) }), time.Now()
 		dialled, err := h.listener.dial(t.Context(), "", "")
 		checkNoError(t, err)
 		// Without a request, the HTTP server would close an admitted connection at the same time.

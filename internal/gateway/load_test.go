@@ -33,7 +33,6 @@ import (
 var (
 	loadDeviceCount = flag.Int("devices", 1000, "WebSockets that BenchmarkLoad opens")
 	loadServerCores = flag.Int("server-cores", 4, "GOMAXPROCS of the server process of BenchmarkLoad")
-	loadAnswerDelay = flag.Duration("answer-delay", 0, "how long BenchmarkLoad lets the answer to a keep-alive wait")
 )
 
 // loadDirectoryVariable makes the test binary the server process of BenchmarkLoad.
@@ -41,7 +40,6 @@ const loadDirectoryVariable = "GATEWAY_LOAD_DIRECTORY"
 
 func TestMain(m *testing.M) {
 	if directory := os.Getenv(loadDirectoryVariable); directory != "" {
-		keepAliveDelay, _ = time.ParseDuration(os.Args[1])
 		fmt.Fprintln(os.Stderr, serveLoad(directory))
 		os.Exit(1)
 	}
@@ -110,7 +108,7 @@ func startLoadServer(b *testing.B, secrets *config.Secrets) (url string, roots *
 	file, err := listener.File()
 	checkNoError(b, err)
 	defer file.Close()
-	server := exec.CommandContext(b.Context(), os.Args[0], loadAnswerDelay.String())
+	server := exec.CommandContext(b.Context(), os.Args[0])
 	server.Env = append(os.Environ(), loadDirectoryVariable+"="+directory, "GOMAXPROCS="+strconv.Itoa(*loadServerCores))
 	server.ExtraFiles, server.Stderr = []*os.File{file}, os.Stderr
 	checkNoError(b, server.Start())

@@ -47,7 +47,7 @@ type markAuthority struct {
 
 	mutex sync.Mutex
 	// budgets may omit a full budget.
-	budgets map[accountDigest]budget
+	budgets map[accountDigest]allowance
 }
 
 func newMarkAuthority(secret []byte, settings config.Limits) *markAuthority {
@@ -58,7 +58,7 @@ func newMarkAuthority(secret []byte, settings config.Limits) *markAuthority {
 		cipher:         block,
 		accountKey:     kdf.Expand(&rootKey, []byte("rollcall.v1 resume mark account")),
 		connectionCost: limits.RedialInterval / 2 / time.Duration(settings.MaxDevicesPerUser),
-		budgets:        map[accountDigest]budget{},
+		budgets:        map[accountDigest]allowance{},
 	}
 }
 
@@ -103,5 +103,5 @@ func (a *markAuthority) admitConnection(account accountDigest, now clock.Time) b
 func (a *markAuthority) removeFullBudgets(now clock.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	maps.DeleteFunc(a.budgets, func(_ accountDigest, b budget) bool { return b.fullAt <= now })
+	maps.DeleteFunc(a.budgets, func(_ accountDigest, b allowance) bool { return b.fullAt <= now })
 }

@@ -13,14 +13,12 @@ import (
 type closeReason string
 
 const (
-	reasonDevice     closeReason = "device"
-	reasonNetwork    closeReason = "network"
-	reasonTimeout    closeReason = "timeout"
-	reasonRefused    closeReason = "refused"
-	reasonBackend    closeReason = "backend"
-	reasonOverflow   closeReason = "queue_overflow"
-	reasonOverloaded closeReason = "overloaded"
-	reasonShutdown   closeReason = "shutdown"
+	reasonDevice   closeReason = "device"
+	reasonNetwork  closeReason = "network"
+	reasonTimeout  closeReason = "timeout"
+	reasonRefused  closeReason = "refused"
+	reasonBackend  closeReason = "backend"
+	reasonShutdown closeReason = "shutdown"
 )
 
 type metrics struct {
@@ -51,7 +49,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		bytesSent:         bytes.WithLabelValues("sent"),
 	}
 	// A series that starts at zero lets an alert see its first increase.
-	for _, reason := range []closeReason{reasonDevice, reasonNetwork, reasonTimeout, reasonRefused, reasonBackend, reasonOverflow, reasonOverloaded, reasonShutdown} {
+	for _, reason := range []closeReason{reasonDevice, reasonNetwork, reasonTimeout, reasonRefused, reasonBackend, reasonShutdown} {
 		m.closes.WithLabelValues(string(reason))
 	}
 	return m

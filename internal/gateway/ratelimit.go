@@ -11,15 +11,15 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// budget is a token bucket whose tokens are time. The zero budget is full.
-type budget struct {
+// allowance is a token bucket whose tokens are time. The zero allowance is full.
+type allowance struct {
 	// fullAt is when everything that was spent will have been refilled.
 	fullAt clock.Time
 }
 
 // spend returns the budget less cost, and by how much that overdraws a bucket of the size burst.
-func (b budget) spend(now clock.Time, cost, burst time.Duration) (rest budget, overdraft time.Duration) {
-	rest = budget{fullAt: max(b.fullAt, now).Add(cost)}
+func (b allowance) spend(now clock.Time, cost, burst time.Duration) (rest allowance, overdraft time.Duration) {
+	rest = allowance{fullAt: max(b.fullAt, now).Add(cost)}
 	return rest, max(rest.fullAt.Sub(now)-burst, 0)
 }
 
@@ -34,7 +34,7 @@ type accountTable struct {
 
 type account struct {
 	connectionCount int
-	requests        budget
+	requests        allowance
 }
 
 func newAccountTable(limits config.Limits) *accountTable {

@@ -16,8 +16,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// welcomeDelay lets Welcome share a write with the snapshot of a pipelined Join.
-const welcomeDelay = 16 * time.Millisecond
+// welcomeDelay lets Welcome and the resume mark share a write with the snapshot of a pipelined Join.
+const welcomeDelay = 200 * time.Millisecond
 
 // errClosing ends the reader of a connection that something else began to close.
 var errClosing = errors.New("the connection is closing")
@@ -28,13 +28,12 @@ type reader struct {
 	webSocket webSocketReader
 	// frame holds the fragments read so far, and is nil between frames.
 	frame *inboundFrame
-	input budget
+	input allowance
 
 	// userID is set while the connection counts against its account, and session once Hello succeeded.
-	userID          string
-	session         Session
-	hasJoinedOrLeft bool
-	hasResumed      bool
+	userID     string
+	session    Session
+	hasResumed bool
 	// markSentAt is zero until the connection has had a resume mark.
 	markSentAt clock.Time
 }
@@ -136,10 +135,6 @@ func (r *reader) releaseFrame() {
 func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 	now := r.gateway.options.Clock.Now()
 	writtenAt := r.observeFrame(frame.GetStamp(), now)
-	if arrivals := r.gateway.options.Arrivals; !r.hasJoinedOrLeft {
-		arrivals.AwaitServer(unwrapSocket(r.socket))
-		defer arrivals.AwaitInput(unwrapSocket(r.socket))
-	}
 
 	messages := frame.GetMessages()
 	if r.session == nil {
@@ -157,9 +152,10 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 		}
 		requestID := message.GetRequestId() // The session takes ownership of message.
 		if err := r.handleMessage(ctx, message, writtenAt, now); err != nil {
-			r.Send(encodeError(requestID, r.gateway.recordRefusal(err)), 0)
+			r.session.Send(NewRefusal(requestID, r.gateway.recordRefusal(err)), 0)
 		}
 	}
+	r.session.FinishFrame()
 	return nil
 }
 
@@ -178,18 +174,22 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, isPipelined b
 	r.userID = identity.UserID
 	tcp.ForbidEviction(unwrapSocket(r.socket))
 
-	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName}
-	var delay time.Duration
-	if isPipelined {
-		delay = welcomeDelay
-	}
-	r.Send(encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: welcome}}), delay)
 	session, err := options.Backend.OpenSession(identity.UserID, hello.GetDeviceId(), r.connection)
 	if err != nil {
 		r.beginClose(reasonRefused, err)
 		return err
 	}
 	r.session = session
+	r.outputMutex.Lock()
+	r.handleWritable = session.HandleWritable
+	r.outputMutex.Unlock()
+
+	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName}
+	var delay time.Duration
+	if isPipelined {
+		delay = welcomeDelay
+	}
+	session.Send(&pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: welcome}}, delay)
 	return nil
 }
 
@@ -217,10 +217,6 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 	case *pb.ClientMessage_Update, *pb.ClientMessage_IdentityRequest:
 		isRateLimited = true
 	}
-	if message.GetJoin() != nil || message.GetLeave() != nil {
-		r.hasJoinedOrLeft = true
-		defer r.gateway.options.Arrivals.RecordRequest(unwrapSocket(r.socket))
-	}
 	if isRateLimited {
 		if err := r.gateway.accounts.admitRequest(r.userID, now); err != nil {
 			return err
@@ -228,26 +224,24 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 	}
 	switch join := message.GetJoin(); {
 	case join != nil && !join.GetIsResume() && !join.GetIsRejoin():
-		// The connection closes, because an idle one costs the server almost as much as a member does.
-		if err := r.gateway.admitJoin(ctx, r.session, join); err != nil {
-			r.Send(markRevocation, welcomeDelay)
-			r.beginClose(reasonOverloaded, err)
-			return nil
+		if err := r.session.AdmitJoin(ctx, join); err != nil {
+			r.session.Send(markRevocation, NoWrite)
+			return err
 		}
 		// P6: the mark does not wait for the snapshot, because the lease may start without one being delivered.
 		r.sendMark(now, welcomeDelay)
 	case r.markSentAt == 0 && join != nil, r.markSentAt != 0 && now.Sub(r.markSentAt) >= markRefreshInterval:
 		// The device has an earlier mark, so this one needs no write of its own.
-		r.sendMark(now, markRefreshInterval)
+		r.sendMark(now, NoWrite)
 	}
 	return r.session.HandleMessage(message, writtenAt)
 }
 
-var markRevocation = encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{}}})
+var markRevocation = &pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{}}}
 
 func (r *reader) sendMark(now clock.Time, maxDelay time.Duration) {
 	options := &r.gateway.options
 	mark := &pb.ResumeMark{Text: r.gateway.marks.issueMark(r.userID, options.Clock.WallTime()), IsSubdomain: options.Config.Devices.HasWildcardDomain}
-	r.Send(encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: mark}}), maxDelay)
+	r.session.Send(&pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: mark}}, maxDelay)
 	r.markSentAt = now
 }

@@ -59,19 +59,15 @@ func (r *webSocketReader) readPayload(header ws.Header, output *bytes.Buffer) er
 	return nil
 }
 
-// writeHeader starts an unfragmented WebSocket message. As for every write to a bufio.Writer, Flush
-// reports the error.
-func writeHeader(output *bufio.Writer, opCode ws.OpCode, size int) {
-	scratch := output.AvailableBuffer()
-	if cap(scratch) < ws.MaxHeaderSize {
-		scratch = make([]byte, ws.MaxHeaderSize)
-	}
-	_ = ws.WriteHeaderBuffer(output, ws.Header{Fin: true, OpCode: opCode, Length: int64(size)}, scratch)
+// writeHeader starts an unfragmented WebSocket message.
+func writeHeader(output *bytes.Buffer, opCode ws.OpCode, size int) {
+	output.Grow(ws.MaxHeaderSize + size)
+	_ = ws.WriteHeaderBuffer(output, ws.Header{Fin: true, OpCode: opCode, Length: int64(size)}, output.AvailableBuffer()[:ws.MaxHeaderSize]) // A bytes.Buffer never fails.
 }
 
-func writeMessage(output *bufio.Writer, opCode ws.OpCode, payload []byte) {
+func writeMessage(output *bytes.Buffer, opCode ws.OpCode, payload []byte) {
 	writeHeader(output, opCode, len(payload))
-	_, _ = output.Write(payload)
+	output.Write(payload)
 }
 
 // closeSocket closes conn without blocking, which a TLS connection's Close does not promise.

@@ -1,97 +1,199 @@
 package gateway
 
 import (
-	"bufio"
+	"bytes"
 	"sync"
+	"time"
 
 	"github.com/gobwas/ws"
 
-	"github.com/rollcall/rollcall/internal/apierror"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/internal/tcp"
 )
 
-// writeBufferSize is the payload of a full TLS record.
-const writeBufferSize = 16 << 10
+// maxChunkSize is the most that one write passes to TLS, and fits the buffer of a tcp.Conn.
+const maxChunkSize = 512 << 10
 
-var writeBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferSize) }}
+// outputBuffers keeps frame-sized storage out of idle connections.
+var outputBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-var errOverflow = apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the device fell more than %d bytes behind; reconnect and resume", maxQueueSize)
+// writer is the outbound side of a connection. A write goes to the socket on the caller's goroutine. Only when the
+// socket is full does a goroutine wait for it, so a device that stops reading blocks nothing else.
+type writer struct {
+	// raw is the socket below TLS, or nil if that cannot write without blocking.
+	raw *tcp.Conn
 
-// writeBatch runs on the outbox's writer goroutine.
-func (c *connection) writeBatch(b *batch) {
-	output := writeBufferPool.Get().(*bufio.Writer)
-	output.Reset(c.socket)
-	defer func() {
-		output.Reset(nil)
-		writeBufferPool.Put(output)
-	}()
+	// outputMutex guards the fields below.
+	outputMutex sync.Mutex
+	// backlog and then pong wait for the draining goroutine.
+	backlog, pong []byte
+	isDraining    bool
+	// isSealed refuses further output: the close frame is queued, or the socket has failed.
+	isSealed bool
+	// handleWritable is nil until the session is open.
+	handleWritable func()
+}
 
-	if b.isTruncated {
-		c.beginClose(reasonOverflow, nil)
-		b.lastMessage = encodeError(0, apierror.Encode(errOverflow))
+// IsWritable implements Connection.
+func (c *connection) IsWritable() bool {
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
+	return !c.isDraining
+}
+
+// ReadCounters implements Connection.
+func (c *connection) ReadCounters() tcp.Counters {
+	if socket, hasCounters := unwrapSocket(c.socket).(interface{ ReadCounters() tcp.Counters }); hasCounters {
+		return socket.ReadCounters()
 	}
-	if err := c.writeFrames(output, b); err != nil {
+	return tcp.Counters{}
+}
+
+// Write implements Connection.
+func (c *connection) Write(frame Frame) {
+	c.writeOutput(func(output *bytes.Buffer) error { return c.encodeFrame(output, frame) })
+}
+
+// sendPong takes ownership of payload. While the socket is full, only the latest ping gets an answer.
+func (c *connection) sendPong(payload []byte) {
+	c.writeOutput(func(output *bytes.Buffer) error {
+		writeMessage(output, ws.OpPong, payload)
+		if c.isDraining {
+			c.pong = bytes.Clone(output.Bytes())
+			output.Reset()
+		}
+		return nil
+	})
+}
+
+// sendLast sends an optional last message and the close frame.
+func (c *connection) sendLast(encoded []byte, reason closeReason) {
+	c.writeOutput(func(output *bytes.Buffer) (err error) {
+		if encoded != nil {
+			err = c.encodeFrame(output, Frame{Messages: encoded})
+		}
+		writeMessage(output, ws.OpClose, ws.NewCloseFrameBody(getCloseStatus(reason), ""))
+		c.isSealed, c.pong = true, nil
+		return err
+	})
+}
+
+// writeOutput sends what encode, which runs under outputMutex, appends.
+func (c *connection) writeOutput(encode func(*bytes.Buffer) error) {
+	output := outputBuffers.Get().(*bytes.Buffer)
+	defer outputBuffers.Put(output)
+	output.Reset()
+	c.outputMutex.Lock()
+	if c.isSealed {
+		c.outputMutex.Unlock()
+		return
+	}
+	reason, err := reasonBackend, encode(output)
+	if err == nil {
+		reason, err = reasonNetwork, c.startWrite(output.Bytes())
+	} else {
 		c.gateway.options.Logger.Error("cannot encode a frame for a device", "error", err)
-		c.abort(reasonBackend)
-	} else if output.Flush() != nil {
-		c.abort(reasonNetwork)
-	} else if halfCloser, ok := c.socket.(interface{ CloseWrite() error }); ok && b.isLast {
-		// A browser reports the close only when the server has closed its side.
+	}
+	c.outputMutex.Unlock()
+	if err != nil {
+		c.abort(reason)
+	}
+}
+
+// startWrite needs outputMutex.
+func (c *connection) startWrite(data []byte) error {
+	if c.raw != nil && !c.isDraining && !c.isSealed && len(data) <= maxChunkSize {
+		if _, err := c.socket.Write(data); err != nil {
+			return err
+		}
+		isFlushed, err := c.raw.TryFlush()
+		if isFlushed || err != nil {
+			return err
+		}
+	} else {
+		c.backlog = append(c.backlog, data...)
+	}
+	if !c.isDraining {
+		c.isDraining = true
+		go c.drainBacklog()
+	}
+	return nil
+}
+
+func (c *connection) drainBacklog() {
+	err := c.flushSocket()
+	for err == nil {
+		chunk, isLast, handleWritable := c.takeChunk()
+		switch {
+		case len(chunk) > 0:
+			if _, err = c.socket.Write(chunk); err == nil {
+				err = c.flushSocket()
+			}
+		case isLast:
+			c.closeOutput()
+			return
+		default:
+			if handleWritable != nil {
+				handleWritable()
+			}
+			return
+		}
+	}
+	c.abort(reasonNetwork)
+}
+
+// takeChunk ends the draining if it returns no chunk.
+func (c *connection) takeChunk() (chunk []byte, isLast bool, handleWritable func()) {
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
+	if len(c.backlog) == 0 {
+		c.backlog, c.pong = c.pong, nil
+	}
+	size := min(len(c.backlog), maxChunkSize)
+	chunk, c.backlog, c.isDraining = c.backlog[:size], c.backlog[size:], size > 0
+	return chunk, c.isSealed, c.handleWritable
+}
+
+func (c *connection) flushSocket() error {
+	if c.raw == nil {
+		return nil
+	}
+	return c.raw.Flush()
+}
+
+// closeOutput closes the server's side, without which a browser reports no close.
+func (c *connection) closeOutput() {
+	if halfCloser, canHalfClose := c.socket.(interface{ CloseWrite() error }); canHalfClose {
+		// TLS leaves its last record in the buffer, and an expired deadline. The reader sees any failure.
 		_ = halfCloser.CloseWrite()
+		_ = c.socket.SetWriteDeadline(time.Time{})
+		_ = c.flushSocket()
 	}
 }
 
 // abort closes the socket at once, so that nothing can follow a frame that was lost.
 func (c *connection) abort(reason closeReason) {
-	c.discard()
+	c.discardOutput()
 	c.beginClose(reason, nil)
 	closeSocket(c.socket)
 }
 
-// writeFrames returns only errors of encoding. Those of the socket stay in output.
-func (c *connection) writeFrames(output *bufio.Writer, b *batch) error {
-	if b.pong != nil {
-		writeMessage(output, ws.OpPong, b.pong)
-	}
-	for messages, hasKeys := b.messages, len(b.keys) > 0 || b.needsAcknowledgement; len(messages) > 0 || hasKeys; {
-		count, size := 0, 0
-		for count < len(messages) && (count == 0 || size+len(messages[count]) <= targetFrameSize) {
-			size += len(messages[count])
-			count++
-		}
-		frame := outboundFrame{messages: messages[:count]}
-		if messages = messages[count:]; len(messages) == 0 && size <= targetFrameSize {
-			frame.keys, frame.needsAcknowledgement, hasKeys = b.keys, b.needsAcknowledgement, false
-		}
-		if err := c.writeFrame(output, frame); err != nil {
-			return err
-		}
-	}
-	if b.lastMessage != nil {
-		if err := c.writeFrame(output, outboundFrame{messages: [][]byte{b.lastMessage}}); err != nil {
-			return err
-		}
-	}
-	if b.isLast {
-		writeMessage(output, ws.OpClose, ws.NewCloseFrameBody(getCloseStatus(c.closing.Load().reason), ""))
-	}
-	return nil
+func (c *connection) discardOutput() {
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
+	c.backlog, c.pong, c.isSealed = nil, nil, true
 }
 
-func (c *connection) writeFrame(output *bufio.Writer, frame outboundFrame) error {
+func (c *connection) encodeFrame(output *bytes.Buffer, frame Frame) error {
 	now := c.gateway.options.Clock.Now()
 	c.timingMutex.Lock()
-	stamp := c.echo.CreateStamp(now)
+	notBefore := c.echo.BoundPeerTime(now)
 	c.timingMutex.Unlock()
-	frame.sentAt, frame.notBefore = stamp.GetSentAtUs(), stamp.GetNotBeforeUs()
-
-	size, err := c.codec.writeFrame(output, frame)
-	if err != nil {
-		return err
+	size, err := c.codec.writeFrame(output, outboundFrame{Frame: frame, sentAt: int64(now), notBefore: int64(notBefore)})
+	if err == nil {
+		c.gateway.metrics.framesSent.Inc()
+		c.gateway.metrics.bytesSent.Add(float64(size))
 	}
-	c.gateway.metrics.framesSent.Inc()
-	c.gateway.metrics.bytesSent.Add(float64(size))
-	return nil
+	return err
 }
 
 func getCloseStatus(reason closeReason) ws.StatusCode {

@@ -5,12 +5,61 @@ import (
 	"fmt"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// maxPeerMessageSize fits a bundle for every member of the largest call.
+const maxPeerMessageSize = limits.MaxCallSize*(8+limits.KeyCiphertextSize) + 1024
+
+// DecodePayload passes each message of payload to handle, which must not retain it. An error means that the writer
+// broke the protocol; the messages before the bad one have been handled.
+func DecodePayload(payload []byte, handle func(*pb.KeyRouteMessage) error) error {
+	var message pb.KeyRouteMessage
+	for len(payload) > 0 {
+		encoded, size := protowire.ConsumeBytes(payload)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		payload = payload[size:]
+		err := decodePeerMessage(encoded, &message)
+		if err == nil {
+			err = handle(&message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ValidateTargetCount checks the members that one message lists.
+func ValidateTargetCount(targetCount int) error {
+	if targetCount > limits.MaxCallSize {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_TOO_LARGE, "the message lists %d members, and the limit is %d", targetCount, limits.MaxCallSize)
+	}
+	return nil
+}
+
+// ValidateBundleSize checks that a bundle has one ciphertext for each recipient.
+func ValidateBundleSize(recipientCount, ciphertextSize int) error {
+	if expected := recipientCount * limits.KeyCiphertextSize; ciphertextSize != expected {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"the key bundle has %d bytes of ciphertexts, expected %d for %d recipients", ciphertextSize, expected, recipientCount)
+	}
+	return ValidateTargetCount(recipientCount)
+}
+
+// GetCiphertext returns the ciphertext for the recipient at index.
+func GetCiphertext(ciphertexts []byte, index int) []byte {
+	return ciphertexts[index*limits.KeyCiphertextSize:][:limits.KeyCiphertextSize]
+}
 
 // decodePeerMessage reuses the storage of message, which then refers to encoded.
 func decodePeerMessage(encoded []byte, message *pb.KeyRouteMessage) error {
@@ -25,9 +74,9 @@ func decodePeerMessage(encoded []byte, message *pb.KeyRouteMessage) error {
 	}
 	switch message.GetKind() {
 	case pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE:
-		return validateBundleSize(len(message.GetTargets()), len(message.GetCiphertexts()))
+		return ValidateBundleSize(len(message.GetTargets()), len(message.GetCiphertexts()))
 	case pb.KeyRouteKind_KEY_ROUTE_KIND_REQUEST, pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT:
-		return validateTargetCount(len(message.GetTargets()))
+		return ValidateTargetCount(len(message.GetTargets()))
 	default:
 		return fmt.Errorf("kind %d is unknown", message.GetKind())
 	}

@@ -1,7 +1,6 @@
 package keyroute
 
 import (
-	"bytes"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -30,30 +29,4 @@ func FuzzDecodeFields(f *testing.F) {
 			t.Errorf("decoded %v with error %v, expected %v with error %v", &actual, err, &expected, expectedErr)
 		}
 	})
-}
-
-func TestHeldKeyOutlivesItsPayload(t *testing.T) {
-	runCall(t, 2, 1, func(c *testCall) {
-		payload := encodePeerBundle(1, 0)
-		if err := c.routers[0].HandlePeerMessage(formatServerName(1), payload); err != nil {
-			c.t.Fatal(err)
-		}
-		clear(payload)
-		c.addMember(0, 1, true)
-		c.requireKeys(0, 1)
-	})
-}
-
-func TestQueuedPayloadsShareNoBuffer(t *testing.T) {
-	var destination peer
-	var expected []byte
-	for index := range uint64(16) {
-		message := &pb.KeyRouteMessage{KeyIndex: index + 1}
-		destination.appendMessage(message)
-		destination.closePayload()
-		expected = append(expected, encodePeerMessage(message)...)
-	}
-	if actual := bytes.Join(destination.outbox, nil); !bytes.Equal(actual, expected) {
-		t.Errorf("the outbox has %x, expected %x", actual, expected)
-	}
 }

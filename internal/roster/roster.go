@@ -118,6 +118,17 @@ func (r *Roster) ListEntries() iter.Seq[*Entry] {
 	}
 }
 
+// ListPublished yields the live entries that TakeChanges has added.
+func (r *Roster) ListPublished() iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for entry := range r.ListEntries() {
+			if entry.Handle != 0 && !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
 // HideExcluded applies the exclusion rule to the shown entries, after the room's state changed.
 func (r *Roster) HideExcluded() {
 	for entry := range r.ListEntries() {

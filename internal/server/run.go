@@ -13,22 +13,23 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/engine"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
-	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/store"
 )
 
 // run is one incarnation of the server. It implements federation.Handler by lane.
 type run struct {
-	store    *store.Store
-	engine   *engine.Engine
-	mirror   *mirror.Mirror
-	router   *keyroute.Router
+	store  *store.Store
+	engine *engine.Engine
+	mirror *mirror.Mirror
+	// edge is the link of this node's edge to engine.
+	edge     *edge.Link
 	network  *federation.Network
 	registry *prometheus.Registry
-	// links maps a peer's name to its federation.Link, for the router.
+	// links maps a peer's name to its federation.Link, for key messages.
 	links sync.Map
 }
 
@@ -81,12 +82,13 @@ func (s *server) executeRun(ctx context.Context) error {
 		return startError{error: fmt.Errorf("listen for peers: %w", err)}
 	}
 	defer listener.Close()
+	r.edge = connectEdge(s.edge, r)
+	defer s.disconnectEdge(r)
 	s.setRun(r, nil)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.engine.Run(ctx) })
 	group.Go(func() error { return r.network.Run(ctx, listener) })
-	group.Go(func() error { r.router.Run(ctx); return nil })
 	group.Go(func() error {
 		err := r.mirror.Run(ctx)
 		if errors.Is(err, mirror.ErrNoMirror) {
@@ -123,7 +125,6 @@ func (s *server) newRun(opened *store.Store, startedAt clock.Time) (r *run, err 
 		Logger:           s.Logger,
 		Registerer:       r.registry,
 	})
-	r.router = keyroute.New(keyroute.Options{ServerName: s.Config.ServerName, Clock: s.Clock, SendToPeer: r.sendKeys, Registerer: r.registry})
 	r.mirror, err = mirror.New(mirror.Options{
 		ServerName:  s.Config.ServerName,
 		Secret:      s.Secrets.StorageSecret,
@@ -149,8 +150,6 @@ func (s *server) newRun(opened *store.Store, startedAt clock.Time) (r *run, err 
 		Directory:     s.Directory,
 		Store:         opened,
 		Mirror:        r.mirror,
-		Router:        r.router,
-		Arrivals:      s.arrivals,
 		RequireLink:   r.network.Require,
 		Limits: engine.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,
@@ -182,8 +181,7 @@ func (r *run) HandleMessages(link federation.Link, lane federation.Lane, message
 	switch lane {
 	case federation.LaneKeys:
 		for _, message := range messages {
-			r.router.ObservePeerDelay(link.GetPeerName(), message.Dating.WrittenAt)
-			if err := r.router.HandlePeerMessage(link.GetPeerName(), message.Payload); err != nil {
+			if err := r.edge.HandleKeys(link.GetPeerName(), message.Payload, message.Dating.WrittenAt); err != nil {
 				return err
 			}
 		}

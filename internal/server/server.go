@@ -1,6 +1,6 @@
 // Package server composes one Rollcall server from its store, engine, federation links and gateway.
 //
-// The device listener lives as long as the process. Everything behind it is a run: one incarnation,
+// The device listener and the edge live as long as the process. Everything behind it is a run: one incarnation,
 // with its own store handle, engine, mirror and links. A storage failure ends the run, callers get
 // STORAGE_FAILED, and a new run recovers exactly as after a crash once the disk works again.
 package server
@@ -23,14 +23,14 @@ import (
 
 	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/apierror"
-	"github.com/rollcall/rollcall/internal/arrival"
 	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/engine"
 	"github.com/rollcall/rollcall/internal/gateway"
-	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/pages"
 	"github.com/rollcall/rollcall/internal/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -38,9 +38,6 @@ import (
 
 // reopenInterval is the wait between two attempts to open a failing store.
 const reopenInterval = time.Second
-
-// maxHandshakeDelay is how long a start may load its store before it answers TLS handshakes.
-const maxHandshakeDelay = time.Second
 
 // Options configure a server. Those after Logger default to the operating system's.
 type Options struct {
@@ -63,7 +60,7 @@ type server struct {
 	Options
 	secrets    atomic.Pointer[config.Secrets]
 	signingKey atomic.Pointer[ed25519.PrivateKey]
-	arrivals   *arrival.Tracker
+	edge       *edge.Edge
 	health     healthState
 
 	mu sync.Mutex
@@ -83,22 +80,24 @@ func Run(ctx context.Context, options Options) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	s := &server{Options: options, loaded: make(chan struct{})}
 	s.secrets.Store(options.Secrets)
-	// A gate waits for the operating system's poller, which another network does not use.
-	var gates gateway.Gates
+	budgetOptions := budget.Options{MaxRate: s.Config.Limits.MaxPacketsPerSecond}
+	// The probe waits for the operating system's poller, which another network does not use.
 	if s.Listen == nil {
 		probe, err := admission.NewProbe()
 		if err != nil {
 			return err
 		}
 		defer probe.Close()
-		gates = s.newGates(probe)
+		budgetOptions.WaitForBacklog = func() { s.waitForBacklog(probe) }
 	}
 	if err := s.applyDefaults(); err != nil {
 		return err
 	}
-	s.arrivals = arrival.NewTracker(s.Clock)
+	budgetOptions.Clock = s.Clock
+	packets := budget.New(budgetOptions)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s})
+	s.edge = edge.New(edge.Options{ServerName: s.Config.ServerName, Budget: packets, Clock: s.Clock, Logger: s.Logger, Registerer: registry})
 	authenticator := auth.New(auth.Options{ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, Clock: s.Clock, Logger: s.Logger})
 	deviceGateway, err := gateway.New(gateway.Options{
 		Config:        s.Config,
@@ -107,8 +106,7 @@ func Run(ctx context.Context, options Options) error {
 		Admin:         adminService{s},
 		Authenticator: authenticator,
 		MarkSecret:    s.Secrets.StorageSecret,
-		Gates:         gates,
-		Arrivals:      s.arrivals,
+		Budget:        packets,
 		CheckReady:    s.checkReady,
 		Gatherer:      prometheus.Gatherers{registry, prometheus.GathererFunc(s.gatherRunMetrics)},
 		Pages:         pages.NewHandler(s.Config.Devices.HasWildcardDomain),
@@ -126,22 +124,9 @@ func Run(ctx context.Context, options Options) error {
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
 	if sockets, isTCP := listener.(*tcp.Listener); isTCP {
 		limitConnections(sockets)
-		sockets.SetOverflowHandler(s.arrivals.RecordOverflow)
 	}
-	// Handshakes would take the cores from the loading. Connections are accepted meanwhile, because one
-	// that overflows the listener's queue costs its device seconds. The deadline sends unmarked ones to gates.Grace
-	// before the engine has started its grace period.
-	s.arrivals.ExtendDeadline(s.Clock.Now().Add(limits.ResumeGrace))
-	resumeMarked, resumeGrace := gates.Marked.Suspend(), gates.Grace.Suspend()
-	group.Go(func() error {
-		defer resumeGrace()
-		defer resumeMarked()
-		select {
-		case <-s.loaded:
-		case <-time.After(maxHandshakeDelay):
-		}
-		return nil
-	})
+	group.Go(func() error { packets.Run(groupContext); return nil })
+	group.Go(func() error { s.edge.Run(groupContext); return nil })
 	group.Go(func() error { return deviceGateway.Serve(groupContext, listener) })
 	group.Go(func() error { return s.supervise(groupContext) })
 	group.Go(func() error { s.monitorHealth(groupContext); return nil })
@@ -242,9 +227,16 @@ func (s *server) checkReady() error {
 
 // OpenSession implements gateway.Backend.
 func (s *server) OpenSession(userID, deviceID string, connection gateway.Connection) (gateway.Session, error) {
-	current, err := s.getRun()
-	if err != nil {
+	if _, err := s.getRun(); err != nil {
 		return nil, err
 	}
-	return current.engine.OpenSession(userID, deviceID, connection)
+	return s.edge.OpenSession(userID, deviceID, connection)
+}
+
+// waitForBacklog returns when the sockets, the goroutines and the core have handled what preceded the call.
+func (s *server) waitForBacklog(probe *admission.Probe) {
+	<-probe.Start()
+	if current, err := s.peekRun(); err == nil {
+		current.engine.WaitForQueues()
+	}
 }

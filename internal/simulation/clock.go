@@ -45,3 +45,17 @@ func (c *processClock) Sleep(ctx context.Context, duration time.Duration) error 
 	}
 	return c.host.WaitResumed(ctx)
 }
+
+// AfterFunc implements clock.Scheduler.
+func (c *processClock) AfterFunc(delay time.Duration, run func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(time.Duration(math.Ceil(float64(delay)/c.rate)), func() {
+		if c.host.WaitResumed(ctx) == nil && ctx.Err() == nil {
+			run()
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}

@@ -128,7 +128,7 @@ func TestKeyThatDiesWithAServerIsSentAgain(t *testing.T) {
 				a, leaver := f.join(serverA, "a"), f.join(serverA, "leaver")
 				b := f.startDevice(deviceOptions{server: serverB, id: "b", isListener: true}).waitJoined()
 				verifyKey := func() error { return verifyMedia([]*device{a}, []*device{b}) }
-				f.waitUntil(10*time.Second, verifyKey)
+				f.waitUntil(10*time.Second, func() error { return verifyMedia([]*device{a, leaver}, []*device{b}) })
 				nextHop := map[int]string{serverA: f.Servers[serverB].Name, serverB: b.hostName}[server]
 				f.Network.CutOneWay(f.Servers[server].Name, nextHop)
 				keyCount := len(b.getObservations().keys)

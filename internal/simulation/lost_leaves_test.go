@@ -232,7 +232,7 @@ func TestLeaveFromALateMirrorPrecedesTheNextRenewal(t *testing.T) {
 	})
 }
 
-func TestLateResumesShareOneSnapshotForTheEarlierDevices(t *testing.T) {
+func TestLateResumesCostTheEarlierDevicesNoSnapshot(t *testing.T) {
 	simulateRoom(t, 3, func(f *fixture) {
 		var snapshotCount atomic.Int32
 		countSnapshots := func(frame *pb.ServerFrame) bool {
@@ -259,8 +259,8 @@ func TestLateResumesShareOneSnapshotForTheEarlierDevices(t *testing.T) {
 		f.Network.HealAll()
 		f.waitUntil(5*time.Second, f.verifyCall(members...))
 		time.Sleep(time.Second)
-		if count := snapshotCount.Load(); count != 1 {
-			f.Errorf("10 late resumes gave the first device %d snapshots, expected 1", count)
+		if count := snapshotCount.Load(); count != 0 {
+			f.Errorf("10 late resumes gave the first device %d snapshots, expected 0", count)
 		}
 	})
 }

@@ -12,12 +12,10 @@ import (
 type Listener struct {
 	net.Listener
 	// slots counts the open connections. ctx ends the wait for one.
-	slots  *semaphore.Weighted
-	ctx    context.Context
-	cancel context.CancelFunc
-	// handleOverflow may be nil.
-	handleOverflow func()
-	evictions      evictionSet
+	slots     *semaphore.Weighted
+	ctx       context.Context
+	cancel    context.CancelFunc
+	evictions evictionSet
 }
 
 // NewListener wraps a TCP listener.
@@ -33,10 +31,6 @@ func NewListener(listener net.Listener) *Listener {
 func (l *Listener) SetLimit(connectionCount int) {
 	l.slots = semaphore.NewWeighted(int64(connectionCount))
 }
-
-// SetOverflowHandler makes Accept call handle when it finds the accept queue full. Only Accept shortens
-// the queue, so it misses no overflow. It must precede Accept.
-func (l *Listener) SetOverflowHandler(handle func()) { l.handleOverflow = handle }
 
 // acquireSlot reports false if the listener closes first.
 func (l *Listener) acquireSlot() bool {
@@ -54,9 +48,6 @@ func (l *Listener) acquireSlot() bool {
 func (l *Listener) Accept() (net.Conn, error) {
 	if !l.acquireSlot() {
 		return nil, net.ErrClosed
-	}
-	if l.handleOverflow != nil && isAcceptQueueFull(l.Listener) {
-		l.handleOverflow()
 	}
 	socket, err := l.Listener.Accept()
 	if err != nil {

@@ -54,14 +54,15 @@ func hasEvent(connection net.Conn, event int16) (isSet bool) {
 	return isSet
 }
 
-// isAcceptQueueFull reports false for a listener without a socket, and on an error.
-func isAcceptQueueFull(listener net.Listener) (isFull bool) {
-	controlSocket(listener, func(descriptor uintptr) {
-		// For a listener, Unacked is the length of the queue and Sacked its limit.
+// ReadCounters returns zeros for a closed connection.
+func (c *Conn) ReadCounters() (counters Counters) {
+	controlSocket(c, func(descriptor uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		isFull = err == nil && info.Unacked > info.Sacked
+		if err == nil {
+			counters = Counters{SegmentCount: int(info.Data_segs_out), RetransmissionCount: int(info.Total_retrans), SegmentSize: int(info.Snd_mss)}
+		}
 	})
-	return isFull
+	return counters
 }
 
 // controlSocket calls control with the descriptor of owner, if it has an open one.

@@ -16,4 +16,5 @@ func HasInput(net.Conn) bool { return false }
 // PeekInput returns at once.
 func PeekInput(net.Conn, time.Time, func(input []byte) (isDone bool)) error { return nil }
 
-func isAcceptQueueFull(net.Listener) bool { return false }
+// ReadCounters returns zeros.
+func (*Conn) ReadCounters() Counters { return Counters{} }

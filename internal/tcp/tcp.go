@@ -39,11 +39,20 @@ func DialWith(ctx context.Context, dialer *net.Dialer, network, address string) 
 type Conn struct {
 	*net.TCPConn
 	transfers
+	buffer outputBuffer
 	// listener is nil for a dialled connection.
 	listener *Listener
 	isClosed atomic.Bool
 	// isEvictionForbidden is guarded by the mutex of listener.evictions.
 	isEvictionForbidden bool
+}
+
+// Counters describe what a connection has sent. All are zero where the system states none.
+type Counters struct {
+	// SegmentCount is the segments with data, and includes RetransmissionCount.
+	SegmentCount, RetransmissionCount int
+	// SegmentSize is the most bytes in one.
+	SegmentSize int
 }
 
 func newConn(socket net.Conn) *Conn {

@@ -18,8 +18,8 @@ type transfers struct {
 // transfer is the Read or the Write in progress. It is part of Conn so that neither allocates.
 type transfer struct {
 	systemCall uintptr
-	// attempt is the method value of callSystem.
-	attempt func(descriptor uintptr) bool
+	// attempt and attemptOnce are the method values of callSystem and callSystemOnce.
+	attempt, attemptOnce func(descriptor uintptr) bool
 
 	mutex  sync.Mutex // guards the fields below
 	buffer []byte
@@ -31,6 +31,15 @@ func (c *transfers) initialize(socket *net.TCPConn) {
 	c.raw, _ = socket.SyscallConn() // It fails only for a nil connection.
 	c.input.systemCall, c.input.attempt = syscall.SYS_RECVFROM, c.input.callSystem
 	c.output.systemCall, c.output.attempt = syscall.SYS_SENDTO, c.output.callSystem
+	c.output.attemptOnce = c.output.callSystemOnce
+}
+
+// callSystemOnce counts a socket that is not ready as a transfer of nothing.
+func (t *transfer) callSystemOnce(descriptor uintptr) bool {
+	if !t.callSystem(descriptor) {
+		t.size, t.errno = 0, 0
+	}
+	return true
 }
 
 // callSystem reports false if the socket is not ready.
@@ -56,7 +65,19 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-func (c *Conn) Write(buffer []byte) (writtenSize int, _ error) {
+// tryWrite writes what the socket takes at once.
+func (c *Conn) tryWrite(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	t := &c.output
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.buffer = buffer
+	return c.finishTransfer(t, "write", c.raw.Write(t.attemptOnce))
+}
+
+func (c *Conn) writeAll(buffer []byte) (writtenSize int, _ error) {
 	t := &c.output
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -25,7 +25,7 @@ const (
 type EdgeBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Inputs []*SessionInput        `protobuf:"bytes,1,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	// Applied after `inputs`. The two lists have the same length.
+	// Applied after `inputs`, but before their closes. The two lists have the same length.
 	KeepAliveSessions []uint64 `protobuf:"varint,2,rep,packed,name=keep_alive_sessions,json=keepAliveSessions,proto3" json:"keep_alive_sessions,omitempty"`
 	KeepAliveTimesUs  []int64  `protobuf:"varint,3,rep,packed,name=keep_alive_times_us,json=keepAliveTimesUs,proto3" json:"keep_alive_times_us,omitempty"`
 	// The edge sheds joins.

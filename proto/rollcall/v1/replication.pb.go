@@ -628,7 +628,9 @@ type Renewal struct {
 	// With `signed_renewal`: the servers whose renewals the sender lacks.
 	UnreachableOrigins []string `protobuf:"bytes,4,rep,name=unreachable_origins,json=unreachableOrigins,proto3" json:"unreachable_origins,omitempty"`
 	// The index of the last record in the log of this incarnation.
-	LogIndex      uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	LogIndex uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// The sender sheds joins. The receiver then slows those to the rooms that they share.
+	IsOverloaded  bool `protobuf:"varint,15,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +698,13 @@ func (x *Renewal) GetLogIndex() uint64 {
 		return x.LogIndex
 	}
 	return 0
+}
+
+func (x *Renewal) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
+	}
+	return false
 }
 
 // SignedRenewal proves that an incarnation was renewing `number` seconds after its start.
@@ -1585,13 +1594,14 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x10entering_user_id\x18\x03 \x01(\tR\x0eenteringUserId\x12L\n" +
 	"\x12forwarded_renewals\x18\x04 \x03(\v2\x1d.rollcall.v1.ForwardedRenewalR\x11forwardedRenewals\x12#\n" +
 	"\rroster_digest\x18\x05 \x01(\x06R\frosterDigest\x12\x1b\n" +
-	"\tis_answer\x18\x06 \x01(\bR\bisAnswer\"\xd6\x01\n" +
+	"\tis_answer\x18\x06 \x01(\bR\bisAnswer\"\xfb\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\bas_of_us\x18\x01 \x01(\x03R\x06asOfUs\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12A\n" +
 	"\x0esigned_renewal\x18\x03 \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\x12/\n" +
 	"\x13unreachable_origins\x18\x04 \x03(\tR\x12unreachableOrigins\x12\x1b\n" +
-	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\"\x96\x01\n" +
+	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\x12#\n" +
+	"\ris_overloaded\x18\x0f \x01(\bR\fisOverloaded\"\x96\x01\n" +
 	"\rSignedRenewal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\x16\n" +

@@ -1,7 +1,6 @@
-package keyroute
+package edge
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
@@ -20,20 +19,15 @@ const (
 
 // rateLimiter is the generic cell rate algorithm. Its zero value has a full budget.
 type rateLimiter struct {
-	// refilledAt is the clock.Time at which the budget is full again.
-	refilledAt atomic.Int64
+	// refilledAt is when the budget is full again.
+	refilledAt clock.Time
 }
 
 func (l *rateLimiter) allow(now clock.Time, targetCount int, burst time.Duration) bool {
-	cost := costPerMessage + time.Duration(targetCount)*costPerTarget
-	for {
-		previous := l.refilledAt.Load()
-		next := max(clock.Time(previous), now).Add(cost)
-		if next.Sub(now) > burst {
-			return false
-		}
-		if l.refilledAt.CompareAndSwap(previous, int64(next)) {
-			return true
-		}
+	next := max(l.refilledAt, now).Add(costPerMessage + time.Duration(targetCount)*costPerTarget)
+	if next.Sub(now) > burst {
+		return false
 	}
+	l.refilledAt = next
+	return true
 }

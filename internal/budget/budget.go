@@ -1,0 +1,286 @@
+// Package budget shares the packets that a host can send among the work of its devices.
+//
+// One token bucket pays for everything. Its rate falls when the host loses packets or lacks CPU time, and rises
+// otherwise (feedback.go). While tokens last, nothing waits. When they run out, work queues by Class. A queued write
+// sends whatever its device lacks by its turn, so a longer queue means fewer writes and not a growing backlog.
+// See journal/packet-budget.md.
+package budget
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+)
+
+// Class is the priority of work, highest first.
+type Class int
+
+const (
+	// Confirmation is a write that a key's validity or a ban waits for.
+	Confirmation Class = iota
+	// Resume is the handshake or the first write of a device that holds a lease.
+	Resume
+	// Update is any other write to a device.
+	Update
+	// Handshake is that of a connection whose purpose is not known yet.
+	Handshake
+	// Join is a new membership. It needs no tokens, but room in the queue of updates.
+	Join
+	classCount
+)
+
+// policy keeps a class from starving.
+type policy struct {
+	// maxDelay, unless it is zero, is the wait after which a task runs without tokens.
+	maxDelay time.Duration
+	// minShare is the part of the rate at which tasks run without tokens.
+	minShare float64
+}
+
+var policies = [classCount]policy{
+	Confirmation: {maxDelay: 500 * time.Millisecond},
+	Resume:       {minShare: 0.25},
+	Update:       {maxDelay: MaxPace},
+	Handshake:    {minShare: 0.2},
+}
+
+const (
+	// MaxPace is the longest wait of a write: each device gets one a second, whatever the budget.
+	MaxPace = time.Second
+	// maxJoinPace admits a join only if writes would then wait less. The rest of MaxPace is left to rotations and resumes.
+	maxJoinPace = MaxPace / 2
+	// burstDuration is the size of the bucket, and maxDebtDuration how far it can be overdrawn.
+	burstDuration   = 20 * time.Millisecond
+	maxDebtDuration = 100 * time.Millisecond
+	// dispatchInterval is how often queued tasks are reconsidered.
+	dispatchInterval = 2 * time.Millisecond
+)
+
+// Task is work that waits for its turn. Run must not block.
+type Task interface{ Run() }
+
+type queuedTask struct {
+	task     Task
+	cost     float64
+	queuedAt clock.Time
+}
+
+type queue struct {
+	tasks []queuedTask
+	// shareAt is when policy.minShare next pays for a task.
+	shareAt clock.Time
+}
+
+// Options configure a Budget.
+type Options struct {
+	// MaxRate is the operator's ceiling in packets a second, or zero.
+	MaxRate int
+	// WaitForBacklog returns when the process has handled the input that preceded the call. It may be nil.
+	WaitForBacklog func()
+	Clock          clock.Clock
+}
+
+// Budget is safe for concurrent use. It needs Run for its feedback.
+type Budget struct {
+	options Options
+	losses  lossSampler
+
+	// mutex guards the fields below.
+	mutex      sync.Mutex
+	controller controller
+	tokens     float64
+	// admittedCost is the price of recent joins, whose writes may not be queued yet. It drains at the rate.
+	admittedCost float64
+	refilledAt   clock.Time
+	// spentCount is the packets since the last measurement.
+	spentCount float64
+	// busyAt is the time from which the process counts as short of CPU time, unless a measurement moves it.
+	busyAt        clock.Time
+	queues        [classCount]queue
+	isDispatching bool
+}
+
+// New returns a Budget.
+func New(options Options) *Budget {
+	b := &Budget{options: options, controller: newController(float64(options.MaxRate)), refilledAt: options.Clock.Now(), busyAt: never}
+	b.tokens = b.controller.rate * burstDuration.Seconds()
+	return b
+}
+
+const never = clock.Time(1<<63 - 1)
+
+// Spend charges for packets that could not wait. A negative packetCount is a refund.
+func (b *Budget) Spend(packetCount int) {
+	if packetCount != 0 {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.spend(float64(packetCount))
+	}
+}
+
+func (b *Budget) spend(cost float64) {
+	b.tokens = max(b.tokens-cost, -b.controller.rate*maxDebtDuration.Seconds())
+	b.spentCount += cost
+}
+
+// Submit charges cost and runs task: on the caller's goroutine if its turn is now, and else on the budget's.
+func (b *Budget) Submit(class Class, cost int, task Task, now clock.Time) {
+	queued := queuedTask{task: task, cost: float64(cost), queuedAt: now}
+	b.mutex.Lock()
+	b.refill(now)
+	isTurn := len(b.queues[class].tasks) == 0 && b.takeTurn(class, queued, now)
+	if !isTurn {
+		b.queues[class].tasks = append(b.queues[class].tasks, queued)
+		if !b.isDispatching {
+			b.isDispatching = true
+			clock.AfterFunc(b.options.Clock, dispatchInterval, b.dispatchTasks)
+		}
+	}
+	b.mutex.Unlock()
+	if isTurn {
+		task.Run()
+	}
+}
+
+// waiter is a Task that wakes a goroutine. One whose context has ended is dropped from its queue at no cost.
+type waiter struct {
+	ctx      context.Context
+	admitted chan struct{}
+}
+
+func (w waiter) Run() { close(w.admitted) }
+
+// Wait returns when it is the caller's turn, or with the error of ctx.
+func (b *Budget) Wait(ctx context.Context, class Class, cost int) error {
+	waiting := waiter{ctx: ctx, admitted: make(chan struct{})}
+	b.Submit(class, cost, waiting, b.options.Clock.Now())
+	select {
+	case <-waiting.admitted:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (b *Budget) refill(now clock.Time) {
+	if now > b.refilledAt {
+		earned := b.controller.rate * now.Sub(b.refilledAt).Seconds()
+		b.tokens = min(b.tokens+earned, b.controller.rate*burstDuration.Seconds())
+		b.admittedCost, b.refilledAt = max(b.admittedCost-earned, 0), now
+	}
+}
+
+// takeTurn charges for the first task of class, if that may run now.
+func (b *Budget) takeTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
+	if class == Join {
+		return b.admitJoin(first.cost, now)
+	}
+	own, limits := &b.queues[class], policies[class]
+	switch {
+	case b.tokens > 0 && !b.isOutranked(class, now):
+	case limits.maxDelay > 0 && now.Sub(first.queuedAt) >= limits.maxDelay:
+	case limits.minShare > 0 && now >= own.shareAt:
+		spacing := time.Duration(first.cost / (limits.minShare * b.controller.rate) * float64(time.Second))
+		own.shareAt = max(own.shareAt, now.Add(-dispatchInterval)).Add(spacing)
+	default:
+		return false
+	}
+	b.spend(first.cost)
+	return true
+}
+
+func (b *Budget) isOutranked(class Class, now clock.Time) bool {
+	for higher := range class {
+		if len(b.queues[higher].tasks) > 0 {
+			return true
+		}
+	}
+	return class == Handshake && now >= b.busyAt
+}
+
+// admitJoin lets a join whose price exceeds the whole allowance pass once the earlier ones are paid.
+func (b *Budget) admitJoin(price float64, now clock.Time) bool {
+	allowance := b.controller.rate * (maxJoinPace - b.getPace(now)).Seconds()
+	if now >= b.busyAt || allowance <= 0 || (b.admittedCost > 0 && b.admittedCost+price > allowance) {
+		return false
+	}
+	b.admittedCost += price
+	return true
+}
+
+// getPace returns how long the oldest resume or update has waited.
+func (b *Budget) getPace(now clock.Time) (pace time.Duration) {
+	for _, class := range [...]Class{Resume, Update} {
+		if tasks := b.queues[class].tasks; len(tasks) > 0 {
+			pace = max(pace, now.Sub(tasks[0].queuedAt))
+		}
+	}
+	return min(pace, MaxPace)
+}
+
+// dispatchTasks runs the tasks whose turn it is. One call at most is running or scheduled.
+func (b *Budget) dispatchTasks() {
+	for task := b.takeTask(); task != nil; task = b.takeTask() {
+		task.Run()
+	}
+}
+
+// takeTask returns nil after it has scheduled the next dispatch, if one is needed.
+func (b *Budget) takeTask() Task {
+	now := b.options.Clock.Now()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.refill(now)
+	isEmpty := true
+	for class := range classCount {
+		waiting := &b.queues[class]
+		for len(waiting.tasks) > 0 && isAbandoned(waiting.tasks[0].task) {
+			waiting.removeFirst()
+		}
+		if len(waiting.tasks) > 0 && b.takeTurn(class, waiting.tasks[0], now) {
+			return waiting.removeFirst()
+		}
+		isEmpty = isEmpty && len(waiting.tasks) == 0
+	}
+	b.isDispatching = !isEmpty
+	if b.isDispatching {
+		clock.AfterFunc(b.options.Clock, dispatchInterval, b.dispatchTasks)
+	}
+	return nil
+}
+
+func isAbandoned(task Task) bool {
+	waiting, isWaiter := task.(waiter)
+	return isWaiter && waiting.ctx.Err() != nil
+}
+
+func (q *queue) removeFirst() Task {
+	first := q.tasks[0].task
+	q.tasks[0].task, q.tasks = nil, q.tasks[1:]
+	if len(q.tasks) == 0 {
+		q.tasks = nil
+	}
+	return first
+}
+
+// Status describes a Budget.
+type Status struct {
+	// Rate is in packets a second.
+	Rate float64
+	// Pace is how long writes wait.
+	Pace time.Duration
+	// WaitingJoinCount may include joins that have just given up.
+	WaitingJoinCount int
+	// Shortage is what last lowered the rate.
+	Shortage Shortage
+}
+
+// GetStatus returns the present Status.
+func (b *Budget) GetStatus() Status {
+	now := b.options.Clock.Now()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return Status{Rate: b.controller.rate, Pace: b.getPace(now), WaitingJoinCount: len(b.queues[Join].tasks), Shortage: b.controller.shortage}
+}

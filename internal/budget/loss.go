@@ -1,0 +1,116 @@
+package budget
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/tcp"
+)
+
+const (
+	// lossDelay is how long after a write TCP has retransmitted it: 200 ms and a round trip.
+	lossDelay = 300 * time.Millisecond
+	// lossWindow is how long a sample counts.
+	lossWindow = 300 * time.Millisecond
+	// targetSampleCount is the writes that are sampled in each measurement. Each costs two system calls.
+	targetSampleCount = 64
+	// The host loses packets if minLossShare of them are retransmitted, to at least minLossyAccountCount accounts. An
+	// account counts once, so neither a few bad phones nor one device that withholds its acknowledgements lowers the rate.
+	minLossShare         = 0.04
+	minLossyAccountCount = 6
+)
+
+// Socket is a connection whose retransmissions can be read.
+type Socket interface {
+	// ReadCounters returns zeros if the connection has none.
+	ReadCounters() tcp.Counters
+}
+
+type lossSample struct {
+	account string
+	socket  Socket
+	before  tcp.Counters
+	// dueAt is when the counters are read again. lossShare is valid once socket is nil.
+	dueAt     clock.Time
+	lossShare float64
+}
+
+// lossSampler follows an even sample of writes.
+type lossSampler struct {
+	writeCount atomic.Int64
+	// skipCount is the writes between two samples.
+	skipCount atomic.Int64
+
+	mutex   sync.Mutex // guards samples
+	samples []*lossSample
+}
+
+// ObserveWrite must precede each write to socket, which belongs to account.
+func (b *Budget) ObserveWrite(account string, socket Socket, now clock.Time) {
+	// The stride doubles with each targetSampleCount samples, so a sudden burst costs few.
+	s := &b.losses
+	count, stride := s.writeCount.Add(1), s.skipCount.Load()+1
+	for stride*targetSampleCount*2 < count {
+		stride *= 2
+	}
+	if count%stride == 0 {
+		s.addSample(&lossSample{account: account, socket: socket, before: socket.ReadCounters(), dueAt: now.Add(lossDelay)})
+	}
+}
+
+// ObserveHandshake counts the retransmissions of a new connection, which are the only sign of loss after a restart.
+func (b *Budget) ObserveHandshake(account string, socket Socket, now clock.Time) {
+	b.losses.addSample(&lossSample{account: account, socket: socket, dueAt: now})
+}
+
+func (s *lossSampler) addSample(sample *lossSample) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.samples = append(s.samples, sample)
+}
+
+// measureLoss returns the share of packets that the host loses, or zero. One goroutine calls it.
+func (s *lossSampler) measureLoss(now clock.Time) float64 {
+	s.skipCount.Store(s.writeCount.Swap(0) / targetSampleCount)
+	s.mutex.Lock()
+	var retained []*lossSample
+	for _, sample := range s.samples {
+		if now.Sub(sample.dueAt) < lossWindow {
+			retained = append(retained, sample)
+		}
+	}
+	s.samples = retained
+	s.mutex.Unlock()
+
+	lossByAccount := make(map[string]float64, len(retained))
+	for _, sample := range retained {
+		if now >= sample.dueAt {
+			sample.finish()
+			lossByAccount[sample.account] = sample.lossShare
+		}
+	}
+	lossSum, lossyCount := 0.0, 0
+	for _, share := range lossByAccount {
+		if share > 0 {
+			lossSum, lossyCount = lossSum+share, lossyCount+1
+		}
+	}
+	if lossyCount < minLossyAccountCount || lossSum < minLossShare*float64(len(lossByAccount)) {
+		return 0
+	}
+	return lossSum / float64(len(lossByAccount))
+}
+
+func (s *lossSample) finish() {
+	if s.socket == nil {
+		return
+	}
+	after := s.socket.ReadCounters()
+	s.socket = nil
+	if after.RetransmissionCount > s.before.RetransmissionCount {
+		lostCount := after.RetransmissionCount - s.before.RetransmissionCount
+		s.lossShare = float64(lostCount) / float64(max(after.SegmentCount-s.before.SegmentCount-lostCount, lostCount))
+	}
+}

@@ -1,0 +1,132 @@
+package edge
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// baseJoinPrice is the packets of a joiner itself. Each idle device of its call adds a write and its answer.
+	baseJoinPrice  = 8
+	pricePerDevice = 2
+	// maxJoinDelay is how long a join waits before it is shed. An SDK dials again after 2.5 s without an answer.
+	maxJoinDelay = time.Second
+	// A retry costs one packet, and the hints spread them by retrySpacing. maxRetryDelay, with the SDK's jitter,
+	// brings every joiner back within 10 s of the end of an overload.
+	retrySpacing  = 2 * time.Millisecond
+	minRetryDelay = time.Second
+	maxRetryDelay = 5 * time.Second
+	// peerJoinSpacing is the time between two joins to the rooms that an overloaded server shares.
+	peerJoinSpacing = 20 * time.Millisecond
+
+	overloadCheckInterval = 250 * time.Millisecond
+	// overloadLinger is how long after the last shed join or late write the edge counts as overloaded.
+	overloadLinger = 3 * time.Second
+	// overloadPace is the wait of writes from which the edge is overloaded.
+	overloadPace = budget.MaxPace * 3 / 4
+)
+
+// overloadState is what the edge reports about its load.
+type overloadState struct {
+	// pace is a time.Duration, for the devices' frames.
+	pace         atomic.Int64
+	isOverloaded atomic.Bool
+	// overloadedAt and retryAt are of type clock.Time: the last sign of overload, and the last retry that was suggested.
+	overloadedAt, retryAt atomic.Int64
+}
+
+// AdmitJoin implements gateway.Session.
+func (s *session) AdmitJoin(ctx context.Context, join *pb.Join) error {
+	e := s.edge
+	price, isMember, overloadedPeer := baseJoinPrice, false, (*server)(nil)
+	if r := e.findRoom(join.RoomId); r != nil {
+		price, isMember, overloadedPeer = r.priceJoin(event.ComputeMembershipID(join.RoomId, s.userID, s.deviceID, join.PublicKey), join.IsSender)
+	}
+	// P6: a device that lost its connection before the snapshot repeats its Join, and a hint can outlast its lease.
+	if link := e.link.Load(); isMember || link == nil || !link.isSynchronized.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxJoinDelay)
+	defer cancel()
+	if overloadedPeer != nil && !e.waitForPeer(ctx, overloadedPeer) {
+		return e.shedJoin("server %s, which is in room %s, is overloaded", overloadedPeer.name, join.RoomId)
+	}
+	if e.options.Budget.Wait(ctx, budget.Join, price) == nil {
+		return nil
+	}
+	e.overload.overloadedAt.Store(int64(e.options.Clock.Now()))
+	return e.shedJoin("server %s is overloaded: it has no %s for a new join", e.self.name, e.getShortage())
+}
+
+// priceJoin returns the packets that a join would add. A device whose write is due already adds none.
+func (r *room) priceJoin(id event.MembershipID, isSender bool) (price int, isMember bool, overloadedPeer *server) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	price = baseJoinPrice
+	for _, own := range r.outboxes {
+		if own.version == r.version && (isSender || own.isSender) {
+			price += pricePerDevice
+		}
+	}
+	for _, remote := range r.origins[1:] {
+		if remote.memberCount > 0 && remote.isFollowing && remote.server.isOverloaded.Load() {
+			overloadedPeer = remote.server
+		}
+	}
+	return price, r.byID[id] != nil, overloadedPeer
+}
+
+// waitForPeer reports whether a join's turn came before ctx ended.
+func (e *Edge) waitForPeer(ctx context.Context, peer *server) bool {
+	delay, isReserved := reserveTurn(&peer.joinAt, e.options.Clock.Now(), peerJoinSpacing, maxJoinDelay/2)
+	return isReserved && e.options.Clock.Sleep(ctx, delay) == nil
+}
+
+// reserveTurn advances the clock.Time in lastAt by spacing, unless that turn would be more than maxDelay away.
+func reserveTurn(lastAt *atomic.Int64, now clock.Time, spacing, maxDelay time.Duration) (delay time.Duration, isReserved bool) {
+	for {
+		previous := lastAt.Load()
+		turn := max(clock.Time(previous).Add(spacing), now)
+		if turn.Sub(now) > maxDelay {
+			return maxDelay, false
+		}
+		if lastAt.CompareAndSwap(previous, int64(turn)) {
+			return turn.Sub(now), true
+		}
+	}
+}
+
+func (e *Edge) shedJoin(format string, arguments ...any) error {
+	e.metrics.shedJoins.Inc()
+	delay, _ := reserveTurn(&e.overload.retryAt, e.options.Clock.Now(), retrySpacing, maxRetryDelay-minRetryDelay)
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minRetryDelay+delay, format, arguments...)
+}
+
+func (e *Edge) getShortage() budget.Shortage {
+	return cmp.Or(e.options.Budget.GetStatus().Shortage, budget.PacketShortage)
+}
+
+// checkOverload publishes the pace, and logs the start and the end of an overload.
+func (e *Edge) checkOverload() {
+	state, status, now := &e.overload, e.options.Budget.GetStatus(), e.options.Clock.Now()
+	state.pace.Store(int64(status.Pace))
+	if status.Pace >= overloadPace {
+		state.overloadedAt.Store(int64(now))
+	}
+	isOverloaded := now.Sub(clock.Time(state.overloadedAt.Load())) < overloadLinger
+	switch wasOverloaded := state.isOverloaded.Swap(isOverloaded); {
+	case isOverloaded && !wasOverloaded:
+		e.options.Logger.Warn("overloaded: new joins wait, and running calls are served first",
+			"shortage", e.getShortage(), "packets_per_second", int(status.Rate), "pace", status.Pace, "waiting_joins", status.WaitingJoinCount)
+	case wasOverloaded && !isOverloaded:
+		e.options.Logger.Info("no longer overloaded", "packets_per_second", int(status.Rate))
+	}
+}

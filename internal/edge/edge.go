@@ -1,0 +1,161 @@
+// Package edge serves the devices of one node: it keeps a replica of each roster, routes keys, and decides when
+// each device is written to. The core owns memberships. The two exchange only the ordered messages of edge.proto, so
+// the core may be in this process or on another node, and may be replaced while the devices stay connected.
+//
+// An outbox holds state, not history: a roster version and the unacknowledged keys. A write brings its device up to
+// date, so delaying it saves work. Urgency (schedule.go) and the packet budget decide when to write, never what.
+//
+// Locks are taken in the order session.mutex, room.mutex, then any other. No method blocks on a socket.
+package edge
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/gateway"
+	"github.com/rollcall/rollcall/internal/keyroute"
+)
+
+// Options are the dependencies of an Edge. Only Registerer may be nil.
+type Options struct {
+	ServerName string
+	Budget     *budget.Budget
+	Clock      clock.Clock
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Edge lives as long as its process. It implements gateway.Backend, and is safe for concurrent use.
+type Edge struct {
+	options Options
+	metrics *metrics
+	keys    *keyroute.Batcher
+	self    *server
+	// link is nil while there is no core.
+	link     atomic.Pointer[Link]
+	overload overloadState
+	// promptReportAt is the clock.Time up to which prompt reports are spent.
+	promptReportAt atomic.Int64
+
+	// mutex guards the fields below.
+	mutex        sync.RWMutex
+	sessions     map[uint64]*session
+	sessionCount uint64
+	rooms        map[string]*room
+	servers      map[string]*server
+}
+
+// server is one server of the federation, this one included.
+type server struct {
+	name string
+	// index numbers the servers from 0.
+	index int
+	keys  *keyroute.Queue
+	// confirmedAt is the clock.Time of its last renewal.
+	confirmedAt atomic.Int64
+	// heldSize is the memory of its messages that wait for a member.
+	heldSize atomic.Int64
+	// backloggedUntil is the clock.Time until which it is sent no key request.
+	backloggedUntil atomic.Int64
+	// isOverloaded is its hint to slow the joins of shared rooms, and joinAt the clock.Time of the next one.
+	isOverloaded atomic.Bool
+	joinAt       atomic.Int64
+}
+
+// New returns an Edge without a core.
+func New(options Options) *Edge {
+	e := &Edge{options: options, sessions: map[uint64]*session{}, rooms: map[string]*room{}, servers: map[string]*server{}}
+	e.metrics = newMetrics(options.Registerer, e)
+	e.keys = keyroute.NewBatcher(options.Clock, e.sendKeys)
+	e.self = e.ensureServer(options.ServerName)
+	return e
+}
+
+// Run reports overload until ctx ends.
+func (e *Edge) Run(ctx context.Context) {
+	for e.options.Clock.Sleep(ctx, overloadCheckInterval) == nil {
+		e.checkOverload()
+	}
+}
+
+// OpenSession implements gateway.Backend.
+func (e *Edge) OpenSession(userID, deviceID string, connection gateway.Connection) (gateway.Session, error) {
+	opened := &session{edge: e, userID: userID, deviceID: deviceID, connection: connection, sessionOutput: sessionOutput{queuedClass: notQueued}}
+	e.mutex.Lock()
+	e.sessionCount++
+	opened.number, e.sessions[e.sessionCount] = e.sessionCount, opened
+	e.mutex.Unlock()
+	e.options.Budget.ObserveHandshake(userID, connection, e.options.Clock.Now())
+	// The core numbers sessions as they open, and lets no older one take a membership back.
+	opened.mutex.Lock()
+	defer opened.mutex.Unlock()
+	opened.ensureLink()
+	return opened, nil
+}
+
+// CloseConnections sends cause to every device and closes its connection.
+func (e *Edge) CloseConnections(cause error) {
+	for _, open := range e.listSessions() {
+		open.closeConnection(cause)
+	}
+}
+
+// listSessions returns the open sessions, oldest first.
+func (e *Edge) listSessions() (sessions []*session) {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	for _, number := range slices.Sorted(maps.Keys(e.sessions)) {
+		sessions = append(sessions, e.sessions[number])
+	}
+	return sessions
+}
+
+func (e *Edge) findSession(number uint64) *session {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return e.sessions[number]
+}
+
+func (e *Edge) findRoom(roomID string) *room {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return e.rooms[roomID]
+}
+
+func (e *Edge) ensureRoom(roomID string) *room {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.rooms[roomID] == nil {
+		e.rooms[roomID] = newRoom(e, roomID)
+	}
+	return e.rooms[roomID]
+}
+
+func (e *Edge) ensureServer(name string) *server {
+	e.mutex.RLock()
+	found := e.servers[name]
+	e.mutex.RUnlock()
+	if found != nil {
+		return found
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.servers[name] == nil {
+		e.servers[name] = &server{name: name, index: len(e.servers), keys: e.keys.NewQueue(name)}
+	}
+	return e.servers[name]
+}
+
+func (e *Edge) sendKeys(serverName string, payload []byte) {
+	if link := e.link.Load(); link == nil || !link.core.SendKeys(serverName, payload) {
+		e.metrics.countDrop(dropPeerUnavailable)
+	}
+}

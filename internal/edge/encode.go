@@ -1,0 +1,116 @@
+package edge
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/wire"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Field numbers of device.proto. A member is encoded once, and snapshots and deltas are assembled from those bytes.
+const (
+	snapshotField, deltaField protowire.Number = 3, 4
+
+	snapshotMembersField, snapshotConfirmationsField, snapshotVersionField protowire.Number = 1, 2, 3
+
+	deltaRemovalsField, deltaMembersField, deltaConfirmationsField protowire.Number = 1, 2, 3
+	deltaCounterField, deltaIsResumeField                          protowire.Number = 4, 5
+)
+
+func encodeMember(encoded *member, userID string) []byte {
+	content, originHandle := encoded.content, encoded.origin.handle
+	if encoded.isUnconfirmed {
+		originHandle = unconfirmedOrigin
+	}
+	return marshalMessage(&pb.Member{
+		Handle: encoded.handle, Origin: originHandle, UserId: userID, DeviceId: content.DeviceId,
+		PublicKey: content.PublicKey, IsSender: content.IsSender, ApplicationData: content.ApplicationData,
+	})
+}
+
+func marshalMessage(message proto.Message) []byte {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		panic("edge: a validated string is not UTF-8: " + err.Error())
+	}
+	return encoded
+}
+
+// appendBody appends a ServerMessage whose field is body.
+func (f *frameBuffer) appendBody(field protowire.Number, body []byte) {
+	messageSize := protowire.SizeTag(field) + protowire.SizeBytes(len(body))
+	f.Messages = wire.AppendBytes(wire.AppendHeader(f.Messages, wire.MessagesField, messageSize), field, body)
+}
+
+// appendConfirmations appends those of the origins that a device at version lacks.
+func (r *room) appendConfirmations(body []byte, field protowire.Number, version uint64) []byte {
+	for _, o := range r.origins {
+		if o.memberCount > 0 && o.version > version {
+			fields := wire.AppendVarint(make([]byte, 0, 32), 1, uint64(o.handle))
+			fields = wire.AppendVarint(wire.AppendVarint(fields, 2, uint64(o.getConfirmedAt())), 3, uint64(o.linkEpoch))
+			body = wire.AppendBytes(body, field, fields)
+		}
+	}
+	return body
+}
+
+func (r *room) appendSnapshot(frame *frameBuffer, hasVersions bool) {
+	body := frame.scratch[:0]
+	for _, listed := range r.byHandle {
+		body = wire.AppendBytes(body, snapshotMembersField, listed.encoded)
+	}
+	body = r.appendConfirmations(body, snapshotConfirmationsField, 0)
+	if hasVersions {
+		body = wire.AppendBytes(body, snapshotVersionField, marshalMessage(&pb.RosterVersion{ReplicaId: r.replicaID, Counter: r.version}))
+	}
+	frame.appendBody(snapshotField, body)
+	frame.scratch, frame.kind = body, writeSnapshot
+}
+
+// appendDifference brings the device of own to the present version, which must be reachable from its own. All removals
+// precede the confirmations, so none of those covers a member that the device wrongly holds for present.
+func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirmations bool) {
+	start, _ := slices.BinarySearchFunc(r.changes, own.version+1, func(logged change, version uint64) int { return cmp.Compare(logged.version, version) })
+	changes, body, hasMovedMember := r.changes[start:], frame.scratch[:0], false
+	for _, logged := range changes {
+		if changed := logged.member; changed.version == logged.version && changed.addedVersion <= own.version {
+			if changed.isRemoved {
+				body = wire.AppendBytes(body, deltaRemovalsField, changed.encoded)
+			} else if changed.movedVersion > own.version {
+				hasMovedMember = true
+			}
+		}
+	}
+	if hasMovedMember && !own.hasVersions {
+		// Only a snapshot tells such a device of a member's new origin.
+		frame.appendBody(deltaField, body)
+		r.appendSnapshot(frame, false)
+		return
+	}
+	for _, logged := range changes {
+		if changed := logged.member; changed.version == logged.version && !changed.isRemoved {
+			body = wire.AppendBytes(body, deltaMembersField, changed.encoded)
+		}
+	}
+	confirmedVersion := own.version
+	if needsAllConfirmations || own.isResuming {
+		confirmedVersion = 0
+	}
+	body = r.appendConfirmations(body, deltaConfirmationsField, confirmedVersion)
+	if len(body) == 0 && confirmedVersion != 0 && len(changes) == 0 {
+		return
+	}
+	if own.hasVersions {
+		body = wire.AppendVarint(body, deltaCounterField, r.version)
+	}
+	frame.kind = writeDelta
+	if own.isResuming {
+		body, frame.kind = wire.AppendVarint(body, deltaIsResumeField, 1), writeResume
+	}
+	frame.appendBody(deltaField, body)
+	frame.scratch = body
+}

@@ -1,0 +1,269 @@
+package edge
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/keyroute"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file routes key bundles and key requests. The sender's edge splits each by destination server, and the
+// destination queues one record in each recipient's outbox. A device speaks only for its own membership, and a
+// server only for its own members.
+
+const (
+	kindBundle  = pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE
+	kindRequest = pb.KeyRouteKind_KEY_ROUTE_KIND_REQUEST
+	kindReport  = pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT
+
+	// backlogAge is the age from which a payload has waited in a queue: twice the longest round trip.
+	backlogAge = 2 * time.Second
+	// maxRequestPause leaves the requests most of the 10 s that P5 allows after an outage.
+	maxRequestPause = 4 * time.Second
+	// maxHeldTargetCount is the largest bundle that waits for its recipients. Those that a larger one misses have left.
+	maxHeldTargetCount = 16
+)
+
+// recordHeader is the sender's handle and the key index.
+type recordHeader [limits.KeyRecordSize - limits.KeyCiphertextSize]byte
+
+// splitters holds a *[]*pb.KeyRouteMessage, with one reusable message for each origin of a room.
+var splitters = sync.Pool{New: func() any { return new([]*pb.KeyRouteMessage) }}
+
+// routeBundle skips the handles that are not in the roster. It does not retain bundle.
+func (o *outbox) routeBundle(bundle *pb.KeyBundle, now clock.Time) error {
+	err := keyroute.ValidateBundleSize(len(bundle.Recipients), len(bundle.Ciphertexts))
+	if err == nil {
+		err = o.route(bundle.Recipients, bundle, nil, now)
+	}
+	o.hasUnconfirmedKey = o.hasUnconfirmedKey || bundle.ReportId == 0 || err != nil
+	return err
+}
+
+// routeRequest skips the handles that name no sender.
+func (o *outbox) routeRequest(request *pb.KeyRequest, now clock.Time) error {
+	if err := keyroute.ValidateTargetCount(len(request.Members)); err != nil {
+		return err
+	}
+	return o.route(request.Members, nil, request, now)
+}
+
+// route splits bundle or request, of which the other is nil, by the home servers of handles.
+func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRequest, now clock.Time) error {
+	r, author := o.room, o.room.byID[o.id]
+	switch {
+	case author == nil:
+		return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "only a member of the call can send or request keys")
+	case bundle != nil && !author.isSender:
+		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "a key bundle needs a membership with is_sender set")
+	case !author.limiter.allow(now, len(handles), localBurst):
+		r.edge.metrics.countDrop(dropRateLimited)
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, time.Second, "the device sends or requests keys faster than the server allows")
+	}
+	parts := splitters.Get().(*[]*pb.KeyRouteMessage)
+	defer splitters.Put(parts)
+	for len(*parts) < len(r.origins) {
+		*parts = append(*parts, new(pb.KeyRouteMessage))
+	}
+	for index, handle := range handles {
+		target := r.byHandle[handle]
+		if target == nil || (bundle == nil && !target.isSender) {
+			continue
+		}
+		part := (*parts)[target.origin.handle-1]
+		part.Targets = append(part.Targets, target.prefix)
+		if bundle != nil {
+			part.Ciphertexts = append(part.Ciphertexts, keyroute.GetCiphertext(bundle.Ciphertexts, index)...)
+		}
+	}
+	// The local part is last, so that its report cannot look like the only one.
+	for index := len(r.origins) - 1; index >= 0; index-- {
+		part := (*parts)[index]
+		if len(part.Targets) == 0 {
+			continue
+		}
+		part.Kind, part.RoomId, part.MembershipId = kindRequest, r.id, o.id[:]
+		part.KeyIndex, part.ReportId = bundle.GetKeyIndex(), bundle.GetReportId()
+		part.CanDeferReport, part.IsConditional = bundle.GetCanDeferReport(), request.GetIsConditional()
+		if bundle != nil {
+			part.Kind = kindBundle
+			o.expectReport(r.origins[index], part)
+		}
+		r.sendToOrigin(r.origins[index], author, part, now)
+		part.MembershipId, part.Targets, part.Ciphertexts = nil, part.Targets[:0], part.Ciphertexts[:0]
+	}
+	return nil
+}
+
+// isOnlyEdgeOf reports whether all devices of home are on this edge.
+func (e *Edge) isOnlyEdgeOf(home *server) bool {
+	link := e.link.Load()
+	return home == e.self && (link == nil || !link.hasOtherEdges.Load())
+}
+
+func (r *room) sendToOrigin(destination *origin, author *member, message *pb.KeyRouteMessage, now clock.Time) {
+	switch home := destination.server; {
+	case r.edge.isOnlyEdgeOf(home):
+		r.deliverMessage(author, message, false, now)
+	case message.Kind == kindRequest && !message.IsConditional && now < clock.Time(home.backloggedUntil.Load()):
+		r.edge.metrics.countDrop(dropPeerBacklogged)
+	default:
+		r.edge.sendToServer(home, message, false)
+	}
+}
+
+func (e *Edge) sendToServer(destination *server, message *pb.KeyRouteMessage, canDefer bool) {
+	if !destination.keys.Send(message, canDefer) {
+		e.metrics.countDrop(dropOutboxFull)
+	}
+}
+
+// HandleKeys routes a payload of a server's key lane, which was written no earlier than writtenAt. An error means
+// that the server broke the protocol. It does not retain payload.
+//
+// While payloads arrive late, requests to that server are dropped: the missing keys are in its queue, and a resend
+// would only lengthen that queue. Devices ask again, except with a conditional request, which therefore passes.
+func (l *Link) HandleKeys(serverName string, payload []byte, writtenAt clock.Time) error {
+	e := l.edge
+	source, now := e.ensureServer(serverName), e.options.Clock.Now()
+	if age := now.Sub(writtenAt); age >= backlogAge {
+		source.backloggedUntil.Store(int64(now.Add(min(age, maxRequestPause))))
+	}
+	err := keyroute.DecodePayload(payload, func(message *pb.KeyRouteMessage) error {
+		r := e.findRoom(message.RoomId)
+		if r == nil {
+			e.refuseMessage(source, message)
+			return nil
+		}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return r.receiveMessage(source, message, true, now)
+	})
+	if err != nil {
+		return fmt.Errorf("key message from %s: %w", serverName, err)
+	}
+	return nil
+}
+
+// refuseMessage answers a bundle for a room in which no recipient is attached, so that none is awaited.
+func (e *Edge) refuseMessage(source *server, message *pb.KeyRouteMessage) {
+	e.metrics.countDrop(dropUnknownCall)
+	if message.Kind == kindBundle && message.ReportId != 0 && event.ValidateRoomID(message.RoomId) == nil {
+		e.sendToServer(source, &pb.KeyRouteMessage{
+			Kind: kindReport, RoomId: message.RoomId, MembershipId: message.MembershipId, ReportId: message.ReportId, Targets: message.Targets,
+		}, false)
+	}
+}
+
+// receiveMessage applies a message of source. canHold says whether it may wait for the roster.
+func (r *room) receiveMessage(source *server, message *pb.KeyRouteMessage, canHold bool, now clock.Time) error {
+	id := event.MembershipID(message.MembershipId)
+	if message.Kind == kindReport {
+		r.receiveReport(id, r.findOrigin(source.name), message.ReportId, message.Targets, now)
+		return nil
+	}
+	switch author := r.byID[id]; {
+	case author != nil && author.origin.server != source:
+		r.edge.metrics.countDrop(dropWrongOrigin)
+		return fmt.Errorf("membership %s is at home on %s", id, author.origin.server.name)
+	case author == nil || (message.Kind == kindBundle && !author.isSender):
+		if canHold {
+			r.holdMessage(id.GetPrefix(), source, message, now)
+		} else {
+			r.edge.metrics.countDrop(dropAuthorAbsent)
+		}
+	case !author.limiter.allow(now, len(message.Targets), remoteBurst):
+		r.edge.metrics.countDrop(dropRateLimited)
+	default:
+		r.deliverMessage(author, message, canHold, now)
+	}
+	return nil
+}
+
+func (r *room) deliverMessage(author *member, message *pb.KeyRouteMessage, canHold bool, now clock.Time) {
+	if message.Kind == kindBundle {
+		r.deliverBundle(author, message, canHold, now)
+	} else {
+		r.deliverRequest(author, message, now)
+	}
+}
+
+func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, canHold bool, now clock.Time) {
+	var header recordHeader
+	binary.BigEndian.PutUint32(header[:], sender.handle)
+	binary.BigEndian.PutUint64(header[4:], bundle.KeyIndex)
+	r.reports.sequence++
+	// P5: a rotation that a link's failover has delayed has no time left.
+	isUrgent := now.Sub(sender.addedAt) < joinDuration || now.Sub(sender.origin.relinkedAt) < limits.KeyFreshness
+	joinerInterval := min(r.getRoundInterval(), maxJoinerInterval)
+	var absentPrefixes []uint64
+	for index, prefix := range bundle.Targets {
+		recipient, ciphertext := r.findRecipient(prefix, now), keyroute.GetCiphertext(bundle.Ciphertexts, index)
+		switch {
+		case recipient == nil:
+			absentPrefixes = append(absentPrefixes, prefix)
+			r.missRecipient(sender, bundle, index, canHold, now)
+			continue
+		case recipient.lastSequence == r.reports.sequence:
+			continue
+		case now.Sub(recipient.createdAt) < joinDuration && recipient.createdAt >= sender.addedAt:
+			recipient.writeBy(max(now, recipient.keysWrittenAt.Add(joinerInterval)), now)
+		case isUrgent:
+			recipient.writeBy(r.reserveUrgentTime(now), now)
+		default:
+			recipient.writeBy(r.reserveBatchTime(now), now)
+		}
+		recipient.lastSequence = r.reports.sequence
+		recipient.queueKey(&header, ciphertext, now)
+	}
+	r.edge.metrics.deliveredKeys.Add(float64(len(bundle.Targets) - len(absentPrefixes)))
+	if bundle.ReportId != 0 {
+		r.awaitAcknowledgements(sender, bundle, absentPrefixes, now)
+	}
+}
+
+// findRecipient drops an outbox that has had no connection for a whole lease: its device is on another edge.
+func (r *room) findRecipient(prefix uint64, now clock.Time) *outbox {
+	found := r.outboxesByPrefix[prefix]
+	if found != nil && found.session == nil && now.Sub(found.activeAt) > changeRetention {
+		r.removeOutbox(found, now)
+		return nil
+	}
+	return found
+}
+
+// missRecipient holds the key at index, since a server can answer a join before this edge has attached the joiner.
+func (r *room) missRecipient(sender *member, bundle *pb.KeyRouteMessage, index int, canHold bool, now clock.Time) {
+	if !canHold || len(bundle.Targets) >= maxHeldTargetCount {
+		r.edge.metrics.countDrop(dropRecipientAbsent)
+		return
+	}
+	r.holdMessage(bundle.Targets[index], sender.origin.server, &pb.KeyRouteMessage{
+		Kind: kindBundle, MembershipId: bundle.MembershipId, KeyIndex: bundle.KeyIndex,
+		Targets: bundle.Targets[index : index+1], Ciphertexts: keyroute.GetCiphertext(bundle.Ciphertexts, index),
+	}, now)
+}
+
+// deliverRequest skips a conditional request that the sender would not answer.
+func (r *room) deliverRequest(requester *member, request *pb.KeyRouteMessage, now clock.Time) {
+	for _, prefix := range request.Targets {
+		sender := r.outboxesByPrefix[prefix]
+		if sender == nil || !sender.isSender || (request.IsConditional && !sender.mayHaveUnconfirmedKey(requester.origin)) {
+			continue
+		}
+		if sender.requesters == nil {
+			sender.requesters = map[uint32]bool{}
+		}
+		wasConditional, isMerged := sender.requesters[requester.handle]
+		sender.requesters[requester.handle] = request.IsConditional && (wasConditional || !isMerged)
+		sender.writeBy(r.reserveBatchTime(now), now)
+		r.edge.metrics.keyRequests.Inc()
+	}
+}

@@ -1,0 +1,223 @@
+package edge
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// keepAliveBatchDelay is how long a keep-alive waits for others before the core is told of it.
+	keepAliveBatchDelay = 100 * time.Millisecond
+	// maxInputCount is the queued inputs above which the readers of further requests wait.
+	maxInputCount = 4096
+)
+
+// Core is the edge's view of one run of the core.
+type Core struct {
+	// SendBatch is called by one goroutine at a time. It may block, and takes ownership of the batch.
+	SendBatch func(*pb.EdgeBatch)
+	// SendKeys queues payload on a server's key lane without blocking, and reports whether it did.
+	SendKeys func(serverName string, payload []byte) bool
+}
+
+// Link is the pair of streams between the edge and one run of the core. It is safe for concurrent use.
+type Link struct {
+	edge *Edge
+	core Core
+	// isSynchronized is set by the first complete batch.
+	isSynchronized atomic.Bool
+	hasOtherEdges  atomic.Bool
+	// applyMutex serialises the core's batches.
+	applyMutex sync.Mutex
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// batch is nil while empty. taken signals that it was sent.
+	batch *pb.EdgeBatch
+	taken sync.Cond
+	// isDue makes the sender take batch, and implies isSending.
+	isDue, isSending, isTimerRunning bool
+}
+
+// Connect starts a link to core, and resumes there the memberships of the connected devices. The previous link must be closed.
+func (e *Edge) Connect(core Core) *Link {
+	link := &Link{edge: e, core: core}
+	link.taken.L = &link.mutex
+	e.link.Store(link)
+	for _, open := range e.listSessions() {
+		open.mutex.Lock()
+		open.ensureLink()
+		open.mutex.Unlock()
+	}
+	return link
+}
+
+// Close ends the link. Devices stay connected, and are told to repeat their unanswered requests because of cause.
+func (l *Link) Close(cause error) {
+	l.applyMutex.Lock()
+	defer l.applyMutex.Unlock()
+	if l.edge.link.CompareAndSwap(l, nil) {
+		for _, open := range l.edge.listSessions() {
+			open.failRequests(cause)
+		}
+	}
+}
+
+// sendInput queues input without blocking.
+func (l *Link) sendInput(input *pb.SessionInput) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	batch := l.ensureBatch()
+	batch.Inputs = append(batch.Inputs, input)
+	// A request nearly always follows an Open.
+	if input.GetOpen() == nil {
+		l.startSender()
+	} else {
+		l.startTimer()
+	}
+}
+
+func (l *Link) sendKeepAlive(session uint64, writtenAt clock.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	batch := l.ensureBatch()
+	batch.KeepAliveSessions, batch.KeepAliveTimesUs = append(batch.KeepAliveSessions, session), append(batch.KeepAliveTimesUs, int64(writtenAt))
+	l.startTimer()
+}
+
+// waitForCapacity makes the reader of a connection wait while the core is far behind.
+func (l *Link) waitForCapacity() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.batch.GetInputs()) >= maxInputCount {
+		l.taken.Wait()
+	}
+}
+
+func (l *Link) ensureBatch() *pb.EdgeBatch {
+	if l.batch == nil {
+		l.batch = &pb.EdgeBatch{}
+	}
+	return l.batch
+}
+
+func (l *Link) startTimer() {
+	if !l.isTimerRunning {
+		l.isTimerRunning = true
+		clock.AfterFunc(l.edge.options.Clock, keepAliveBatchDelay, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.isTimerRunning = false
+			l.startSender()
+		})
+	}
+}
+
+func (l *Link) startSender() {
+	l.isDue = true
+	if !l.isSending {
+		l.isSending = true
+		go l.sendBatches()
+	}
+}
+
+func (l *Link) sendBatches() {
+	for batch := l.takeBatch(); batch != nil; batch = l.takeBatch() {
+		batch.IsOverloaded = l.edge.overload.isOverloaded.Load()
+		l.core.SendBatch(batch)
+	}
+}
+
+// takeBatch ends the sender if it returns nil.
+func (l *Link) takeBatch() (batch *pb.EdgeBatch) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isDue {
+		batch, l.batch = l.batch, nil
+		l.taken.Broadcast()
+	}
+	l.isDue, l.isSending = false, batch != nil
+	return batch
+}
+
+// ApplyBatch applies what the core has committed. It reads batch and keeps parts of it. convertTime returns a
+// lower bound, on the edge's clock, of a time on the core's, and zero for zero.
+func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) clock.Time) {
+	e := l.edge
+	l.applyMutex.Lock()
+	defer l.applyMutex.Unlock()
+	if e.link.Load() != l {
+		return
+	}
+	// A device must not see its own removal. No attachment precedes a detachment of its session in one batch.
+	for _, output := range batch.Outputs {
+		if open := e.findSession(output.Session); open != nil && output.GetDetachment() != nil {
+			open.detachOutbox()
+		}
+	}
+	if batch.IsComplete {
+		l.beginRun(batch)
+	}
+	for _, update := range batch.Rooms {
+		if update.IsUnloaded {
+			e.removeRoom(update.RoomId)
+		} else {
+			e.ensureRoom(update.RoomId).applyUpdate(update, batch.IsComplete, convertTime)
+		}
+	}
+	for _, output := range batch.Outputs {
+		if open := e.findSession(output.Session); open != nil {
+			open.applyOutput(output)
+		}
+	}
+	for _, renewal := range batch.Renewals {
+		renewed := e.ensureServer(renewal.ServerName)
+		renewed.confirmedAt.Store(max(renewed.confirmedAt.Load(), int64(convertTime(clock.Time(renewal.ConfirmedAtUs)))))
+		renewed.isOverloaded.Store(renewal.IsOverloaded)
+	}
+	// The first batch of a run may carry sessions' answers before the core shows any roster.
+	if len(batch.Renewals) > 0 {
+		l.hasOtherEdges.Store(batch.HasOtherEdges)
+	}
+}
+
+// beginRun empties the rooms that a complete batch omits.
+func (l *Link) beginRun(batch *pb.CoreBatch) {
+	e := l.edge
+	e.mutex.RLock()
+	omitted := maps.Clone(e.rooms)
+	e.mutex.RUnlock()
+	deviceCount := 0
+	for _, update := range batch.Rooms {
+		delete(omitted, update.RoomId)
+		for _, entry := range update.Entries {
+			if entry.ServerName == e.self.name {
+				deviceCount++
+			}
+		}
+	}
+	for _, roomID := range slices.Collect(maps.Keys(omitted)) {
+		e.removeRoom(roomID)
+	}
+	e.options.Budget.ExpectDevices(deviceCount)
+	l.isSynchronized.Store(true)
+}
+
+// removeRoom closes the connections that are still attached, so that their devices resume.
+func (e *Edge) removeRoom(roomID string) {
+	e.mutex.Lock()
+	removed := e.rooms[roomID]
+	delete(e.rooms, roomID)
+	e.mutex.Unlock()
+	if removed != nil {
+		for _, attached := range removed.close() {
+			attached.closeConnection(errRoomUnloaded)
+		}
+	}
+}

@@ -1,0 +1,223 @@
+package edge
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// maxKeysSize bounds the keys of an outbox. It holds three rotations of the largest call.
+	maxKeysSize = 4 << 20
+	// maxUnaskedSize is the unacknowledged keys above which a write asks for an acknowledgement, to free them.
+	maxUnaskedSize = 32 << 10
+)
+
+// outbox is what one local membership has yet to receive. It outlives the membership's connections, so that a
+// resume costs the rest of the call nothing. The room's mutex guards it.
+type outbox struct {
+	room *room
+	id   event.MembershipID
+	// index is that in room.outboxes.
+	index int
+	// session is nil while the device is disconnected. join is the request that attached it, and never changes meanwhile.
+	session *session
+	join    *pb.Join
+	// isSender repeats the member's, so that a round need not look it up.
+	isSender bool
+	// activeAt is the attachment, or the latest keep-alive or acknowledgement.
+	activeAt, createdAt clock.Time
+
+	// version is the roster that the device has been sent, or zero if it needs a snapshot.
+	version uint64
+	// hasVersions is set if the device understands them. isResuming makes the next delta the answer to a resume.
+	hasVersions, isResuming bool
+
+	// dueAt is when the next write is needed, in class, or never.
+	dueAt clock.Time
+	class budget.Class
+
+	// written has the keys that the device has yet to acknowledge, oldest first. keysSize counts unwritten too.
+	written   []keyGroup
+	unwritten keyGroup
+	keysSize  int
+	// keysWrittenAt is the last write with keys, and keysWrittenSize their size.
+	keysWrittenAt   clock.Time
+	keysWrittenSize int
+	// lastSequence is the bundle of the latest key, and askedSequence the last one before a request for an acknowledgement.
+	lastSequence, askedSequence uint64
+	senderState
+}
+
+// keyGroup is the key records of one write.
+type keyGroup struct {
+	records []byte
+	// sequence and queuedAt are those of its first bundle.
+	sequence uint64
+	queuedAt clock.Time
+	// keyCount is the acknowledgement that covers it.
+	keyCount uint64
+}
+
+// attachSession connects a membership's outbox to s. With canResume, the device keeps its roster if the log reaches it.
+func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, canResume bool, now clock.Time) *outbox {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	own := r.outboxesByPrefix[id.GetPrefix()]
+	if own == nil || own.id != id {
+		own = &outbox{room: r, id: id, index: len(r.outboxes), createdAt: now, dueAt: never, class: budget.Update}
+		r.outboxes, r.outboxesByPrefix[id.GetPrefix()] = append(r.outboxes, own), own
+	}
+	if listed := r.byID[id]; listed != nil {
+		own.isSender = listed.isSender
+	}
+	known := join.GetRosterVersion()
+	own.isResuming = canResume && join.IsResume && own.version != 0 && known.GetReplicaId() == r.replicaID && known.GetCounter() <= r.version
+	own.version = 0
+	if own.isResuming {
+		own.version = known.GetCounter()
+	}
+	own.session, own.join, own.hasVersions, own.activeAt, own.askedSequence = s, join, known != nil, now, 0
+	// The device repeats its unconfirmed keys on each connection.
+	own.senderState = senderState{requesters: own.requesters}
+	if len(own.written) > 0 {
+		merged := own.written[0]
+		for _, group := range append(own.written[1:], own.unwritten) {
+			merged.records = append(slices.Clip(merged.records), group.records...)
+		}
+		own.written, own.unwritten = nil, merged
+	}
+	r.releaseHeld(id.GetPrefix(), now)
+	return own
+}
+
+func (r *room) detachSession(s *session, own *outbox) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if own.session != s {
+		return
+	}
+	own.session = nil
+	if r.byID[own.id] == nil || r.outboxesByPrefix[own.id.GetPrefix()] != own {
+		r.removeOutbox(own, r.edge.options.Clock.Now())
+	}
+}
+
+func (r *room) removeOutbox(removed *outbox, now clock.Time) {
+	last := r.outboxes[len(r.outboxes)-1]
+	r.outboxes[removed.index], last.index = last, removed.index
+	r.outboxes = slices.Delete(r.outboxes, len(r.outboxes)-1, len(r.outboxes))
+	if prefix := removed.id.GetPrefix(); r.outboxesByPrefix[prefix] == removed {
+		delete(r.outboxesByPrefix, prefix)
+	}
+	removed.discardKeys(now)
+	r.trimChanges(now)
+}
+
+// queueKey appends one record of the bundle with the room's present sequence.
+func (o *outbox) queueKey(header *recordHeader, ciphertext []byte, now clock.Time) {
+	if o.keysSize >= maxKeysSize {
+		// After a snapshot the device asks for what it lacks.
+		o.room.edge.metrics.countDrops(dropOutboxFull, o.keysSize/limits.KeyRecordSize)
+		o.version, o.isResuming = 0, false
+		o.discardKeys(now)
+	}
+	group := &o.unwritten
+	if group.records == nil {
+		*group = keyGroup{records: make([]byte, 0, max(min(o.keysWrittenSize, maxUnaskedSize), limits.KeyRecordSize)), sequence: o.room.reports.sequence, queuedAt: now}
+	}
+	group.records = append(append(group.records, header[:]...), ciphertext...)
+	o.keysSize += limits.KeyRecordSize
+}
+
+// getOldestKeys returns the first unacknowledged group, whose sequence is zero if there is none.
+func (o *outbox) getOldestKeys() *keyGroup {
+	if len(o.written) > 0 {
+		return &o.written[0]
+	}
+	return &o.unwritten
+}
+
+// discardKeys leaves the device unconfirmed in every report that waits for it.
+func (o *outbox) discardKeys(now clock.Time) {
+	if oldest := o.getOldestKeys().sequence; oldest != 0 {
+		o.room.reports.markUnconfirmed(o.id.GetPrefix(), oldest)
+		o.written, o.unwritten, o.keysSize = nil, keyGroup{}, 0
+		o.room.wakeBy(now, now)
+	}
+}
+
+// acknowledgeKeys records that the device has installed the first keyCount keys of its connection.
+func (o *outbox) acknowledgeKeys(keyCount uint64, now clock.Time) {
+	o.activeAt = now
+	for len(o.written) > 0 && o.written[0].keyCount <= keyCount {
+		o.keysSize -= len(o.written[0].records)
+		o.written[0].records, o.written = nil, o.written[1:]
+	}
+	if len(o.written) == 0 {
+		o.written = nil
+	}
+	if o.room.reports.blocker == o {
+		o.room.sendReports(now)
+	}
+}
+
+// owesAcknowledgement reports whether a sender's switch waits for one that the device has not been asked for.
+func (o *outbox) owesAcknowledgement() bool {
+	oldest, urgent := o.getOldestKeys().sequence, o.room.reports.urgentSequence
+	return oldest != 0 && oldest <= urgent && o.askedSequence < urgent
+}
+
+// fillFrame adds to frame all that the device of s lacks, unless s is blocked. It needs s.mutex.
+func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	own := s.outbox
+	if own.session != s {
+		return
+	}
+	if s.needsConfirmations {
+		own.activeAt = now
+		r.trimChanges(now)
+	}
+	if s.isBlocked {
+		return
+	}
+	if own.version < r.oldestVersion {
+		r.appendSnapshot(frame, own.hasVersions)
+	} else {
+		r.appendDifference(frame, own, s.needsConfirmations)
+	}
+	own.version, own.isResuming, own.dueAt, own.class = r.version, false, never, budget.Update
+	own.appendReports(frame)
+	own.appendRequests(frame)
+
+	frame.NeedsAcknowledgement = own.owesAcknowledgement() || (s.needsConfirmations && len(own.written) > 0)
+	if group := own.unwritten; group.records != nil {
+		s.keyCount += uint64(len(group.records) / limits.KeyRecordSize)
+		group.keyCount, frame.Keys, frame.kind = s.keyCount, group.records, max(frame.kind, writeKeys)
+		own.written, own.unwritten, own.keysWrittenAt, own.keysWrittenSize = append(own.written, group), keyGroup{}, now, len(group.records)
+		frame.NeedsAcknowledgement = frame.NeedsAcknowledgement || (own.keysSize > maxUnaskedSize && own.askedSequence < own.written[0].sequence)
+	}
+	if frame.NeedsAcknowledgement {
+		own.askedSequence = r.reports.sequence
+	}
+}
+
+func (o *outbox) appendRequests(frame *frameBuffer) {
+	if o.requesters == nil {
+		return
+	}
+	for _, isConditional := range [...]bool{true, false} {
+		handles := slices.DeleteFunc(slices.Sorted(maps.Keys(o.requesters)), func(handle uint32) bool { return o.requesters[handle] != isConditional })
+		if len(handles) > 0 {
+			frame.Messages = appendMessage(frame.Messages, &pb.ServerMessage{Body: &pb.ServerMessage_KeyRequest{KeyRequest: &pb.KeyRequest{Members: handles, IsConditional: isConditional}}})
+		}
+	}
+	o.requesters, frame.kind = nil, max(frame.kind, writeKeyRequest)
+}

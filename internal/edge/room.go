@@ -1,0 +1,251 @@
+package edge
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// unconfirmedOrigin is the origin handle of the members that no confirmation covers.
+	unconfirmedOrigin = math.MaxUint32
+	// changeRetention covers a device that was away for as long as its lease lasts.
+	changeRetention = limits.LeaseDelay + limits.KeepAliveInterval
+	// maxChangeCount bounds the log of a room. A longer difference would exceed a snapshot.
+	maxChangeCount = limits.MaxCallSize
+)
+
+// room is the replica of one roster, and the outboxes of its devices on this edge.
+type room struct {
+	edge *Edge
+	id   string
+	// replicaID tells this replica's versions from those of another edge or an earlier load.
+	replicaID uint64
+
+	// mutex guards the fields below, and every member, origin and outbox of the room.
+	mutex sync.Mutex
+	// version counts the updates from 1. changes has those after oldestVersion, in order.
+	version, oldestVersion uint64
+	changes                []change
+	byID                   map[event.MembershipID]*member
+	// byHandle names members as devices do. A handle is never reused.
+	byHandle   map[uint32]*member
+	lastHandle uint32
+	// origins is indexed by handle, less one. This server is the first.
+	origins []*origin
+
+	outboxes []*outbox
+	// outboxesByPrefix names recipients as other servers do.
+	outboxesByPrefix map[uint64]*outbox
+	schedule
+	reports reportQueue
+	held    heldSet
+}
+
+// origin is one server's part in a room.
+type origin struct {
+	server *server
+	handle uint32
+	// While isFollowing, the server's renewals advance confirmedAt.
+	confirmedAt clock.Time
+	isFollowing bool
+	// linkEpoch is what devices are told, and coreEpoch what the present core last said. relinkedAt is its last change.
+	linkEpoch, coreEpoch uint32
+	relinkedAt           clock.Time
+	memberCount          int
+	// version is the last update after which devices needed the confirmation.
+	version uint64
+}
+
+func (o *origin) getConfirmedAt() clock.Time {
+	if o.isFollowing {
+		return max(o.confirmedAt, clock.Time(o.server.confirmedAt.Load()))
+	}
+	return o.confirmedAt
+}
+
+type member struct {
+	origin   *origin
+	prefix   uint64
+	handle   uint32
+	isSender bool
+	// isUnconfirmed gives the member unconfirmedOrigin.
+	isUnconfirmed bool
+	content       *pb.CallEntry
+	// encoded is the Member, or the Removal once isRemoved.
+	encoded   []byte
+	isRemoved bool
+	// The versions that added the member, changed its origin, and last changed it in any way.
+	addedVersion, movedVersion, version uint64
+	addedAt                             clock.Time
+	limiter                             rateLimiter
+}
+
+type change struct {
+	member    *member
+	version   uint64
+	changedAt clock.Time
+}
+
+func newRoom(e *Edge, roomID string) *room {
+	return &room{
+		edge: e, id: roomID, replicaID: rand.Uint64(), version: 1, oldestVersion: 1, origins: []*origin{{server: e.self, handle: 1}},
+		byID: map[event.MembershipID]*member{}, byHandle: map[uint32]*member{}, outboxesByPrefix: map[uint64]*outbox{},
+		schedule: schedule{wakeAt: never, urgentAt: never},
+	}
+}
+
+func (r *room) findOrigin(serverName string) *origin {
+	for _, candidate := range r.origins {
+		if candidate.server.name == serverName {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (r *room) ensureOrigin(serverName string) *origin {
+	found := r.findOrigin(serverName)
+	if found == nil {
+		found = &origin{server: r.edge.ensureServer(serverName), handle: uint32(len(r.origins) + 1)}
+		r.origins = append(r.origins, found)
+	}
+	return found
+}
+
+// applyUpdate makes one new version. With isComplete, update comes from a new core and lists every member.
+func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime func(clock.Time) clock.Time) {
+	now := r.edge.options.Clock.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.version++
+	var news rosterNews
+	if isComplete {
+		news.isCritical = r.removeOmittedMembers(update)
+	}
+	for _, removed := range update.Removals {
+		removal := &pb.Removal{Reason: removed.Removal.GetReason(), ConfirmedAtUs: int64(convertTime(clock.Time(removed.Removal.GetConfirmedAtUs())))}
+		r.removeMember(event.MembershipID(removed.MembershipId), removal, now, &news)
+	}
+	for _, entry := range update.Entries {
+		r.applyEntry(entry, now, &news)
+	}
+	for _, stated := range update.Origins {
+		o := r.ensureOrigin(stated.ServerName)
+		o.confirmedAt, o.isFollowing = max(o.getConfirmedAt(), convertTime(clock.Time(stated.ConfirmedAtUs))), stated.IsFollowing
+		isRelinked := isComplete || stated.LinkEpoch != o.coreEpoch
+		if isRelinked {
+			o.linkEpoch, o.coreEpoch, o.relinkedAt = o.linkEpoch+1, stated.LinkEpoch, now
+		}
+		if (isRelinked || stated.IsUrgent) && o.memberCount > 0 {
+			o.version, news.hasConfirmation = r.version, true
+		}
+	}
+	r.trimChanges(now)
+	r.scheduleNews(news, now)
+	for _, entry := range update.Entries {
+		r.releaseHeld(event.MembershipID(entry.MembershipId).GetPrefix(), now)
+	}
+}
+
+func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, news *rosterNews) {
+	id := event.MembershipID(entry.MembershipId)
+	changed := r.byID[id]
+	switch {
+	case changed == nil:
+		r.lastHandle++
+		changed = &member{origin: r.ensureOrigin(entry.ServerName), prefix: id.GetPrefix(), handle: r.lastHandle, addedVersion: r.version, addedAt: now}
+		changed.origin.memberCount++
+		r.byID[id], r.byHandle[changed.handle] = changed, changed
+		news.hasRecipient, news.hasSender = true, news.hasSender || entry.Content.IsSender
+	case changed.isUnconfirmed != entry.IsUnconfirmed:
+		changed.movedVersion = r.version
+		news.hasRecipient = news.hasRecipient || !entry.IsUnconfirmed
+	case changed.content.Revision == entry.Content.Revision && changed.isSender == entry.Content.IsSender && slices.Equal(changed.content.ApplicationData, entry.Content.ApplicationData):
+		return
+	}
+	changed.content, changed.isSender, changed.isUnconfirmed = entry.Content, entry.Content.IsSender, entry.IsUnconfirmed
+	changed.encoded = encodeMember(changed, entry.UserId)
+	if own := r.outboxesByPrefix[changed.prefix]; own != nil && own.id == id {
+		own.isSender = changed.isSender
+	}
+	// A sender needs a fresh confirmation before it encrypts a key for the member.
+	changed.origin.version = r.version
+	r.recordChange(changed, now, news)
+}
+
+func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now clock.Time, news *rosterNews) {
+	removed := r.byID[id]
+	if removed == nil {
+		return
+	}
+	delete(r.byID, id)
+	delete(r.byHandle, removed.handle)
+	removed.origin.memberCount--
+	if event.IsByModerator(removal.Reason) {
+		removal.ArrivedAtUs, news.isCritical = int64(now), true
+	}
+	removal.Handle = removed.handle
+	removed.isRemoved, removed.content, removed.encoded = true, nil, marshalMessage(removal)
+	r.recordChange(removed, now, news)
+	if own := r.outboxesByPrefix[removed.prefix]; own != nil && own.id == id && own.session == nil {
+		r.removeOutbox(own, now)
+	}
+}
+
+// removeOmittedMembers reports whether there was one. Their reasons are unknown, which only a snapshot can say.
+func (r *room) removeOmittedMembers(update *pb.RoomUpdate) (hasRemoved bool) {
+	for _, o := range r.origins {
+		o.confirmedAt, o.isFollowing = o.getConfirmedAt(), false
+	}
+	if len(r.byID) == 0 {
+		return false
+	}
+	isListed := make(map[event.MembershipID]bool, len(update.Entries))
+	for _, entry := range update.Entries {
+		isListed[event.MembershipID(entry.MembershipId)] = true
+	}
+	for id := range r.byID {
+		if !isListed[id] {
+			r.removeMember(id, &pb.Removal{}, r.edge.options.Clock.Now(), &rosterNews{})
+			r.oldestVersion, hasRemoved = r.version, true
+		}
+	}
+	return hasRemoved
+}
+
+func (r *room) recordChange(changed *member, now clock.Time, news *rosterNews) {
+	changed.version, news.hasChange = r.version, true
+	r.changes = append(r.changes, change{member: changed, version: r.version, changedAt: now})
+}
+
+// trimChanges drops the changes that no device can ask for.
+func (r *room) trimChanges(now clock.Time) {
+	for len(r.changes) > 0 && (len(r.outboxes) == 0 || len(r.changes) > maxChangeCount || now.Sub(r.changes[0].changedAt) > changeRetention) {
+		r.oldestVersion = max(r.oldestVersion, r.changes[0].version)
+		r.changes[0].member, r.changes = nil, r.changes[1:]
+	}
+	if len(r.changes) == 0 {
+		r.changes = nil
+	}
+}
+
+// close empties the room, and returns the sessions that were attached.
+func (r *room) close() (attached []*session) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, own := range r.outboxes {
+		if own.session != nil {
+			attached, own.session = append(attached, own.session), nil
+		}
+	}
+	r.outboxes, r.reports = nil, reportQueue{}
+	clear(r.outboxesByPrefix)
+	return attached
+}

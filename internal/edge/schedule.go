@@ -1,0 +1,163 @@
+package edge
+
+import (
+	"math"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/clock"
+)
+
+// This file decides when a device needs a write. The budget may then delay it by up to budget.MaxPace.
+//
+//	what waits                                          when it is written
+//	a new member for a sender; the keys of a join       at once, or in the room's next round
+//	a moderator's removal; an overdue confirmation      the same, ahead of other writes
+//	rotated keys, key requests, completed reports       after getBatchDelay
+//	anything else                                       within idleDelay
+const (
+	// roundIntervalPerMember bounds a call to 40,000 urgent writes a second. A join crosses one interval.
+	roundIntervalPerMember = 25 * time.Microsecond
+	minRoundInterval       = time.Millisecond
+	maxRoundInterval       = 50 * time.Millisecond
+	// maxJoinerInterval replaces it for the keys that converge on one joiner.
+	maxJoinerInterval = 4 * time.Millisecond
+	// joinDuration is how long the keys from and for a new member count as part of its join.
+	joinDuration = 2 * time.Second
+	// keyWait lets the entry of a new sender share a write with its key.
+	keyWait = 4 * time.Millisecond
+
+	// A batch collects the rotations of many senders. They begin at least 2.5 s before their deadline.
+	batchDelayPerMember = 2 * time.Millisecond
+	minBatchDelay       = 60 * time.Millisecond
+	maxBatchDelay       = 400 * time.Millisecond
+	idleDelay           = 950 * time.Millisecond
+	// maxSmallCallSize is the call in which every change is urgent, because its senders rotate at once.
+	maxSmallCallSize = 128
+
+	never = clock.Time(math.MaxInt64)
+)
+
+// schedule has the times that a room's outboxes share, so that one wake-up serves them all.
+type schedule struct {
+	// wakeAt is the next runRound, which stopTimer cancels.
+	wakeAt    clock.Time
+	stopTimer func()
+	// urgentAt is the next urgent round, and lastUrgentAt the previous one.
+	urgentAt, lastUrgentAt clock.Time
+	batchAt, idleAt        clock.Time
+}
+
+// rosterNews says who needs an update.
+type rosterNews struct {
+	hasChange bool
+	// hasRecipient: a member is owed keys. hasSender: its own key is about to follow.
+	hasRecipient, hasSender bool
+	hasConfirmation         bool
+	// isCritical: a member may have been removed by a moderator.
+	isCritical bool
+}
+
+func (r *room) getRoundInterval() time.Duration {
+	interval := min(time.Duration(len(r.byHandle))*roundIntervalPerMember, maxRoundInterval)
+	if interval < minRoundInterval {
+		return 0
+	}
+	return interval
+}
+
+// reserveUrgentTime returns the first round from earliest on.
+func (r *room) reserveUrgentTime(earliest clock.Time) clock.Time {
+	r.urgentAt = min(r.urgentAt, max(earliest, r.lastUrgentAt.Add(r.getRoundInterval())))
+	return r.urgentAt
+}
+
+func (r *room) reserveBatchTime(now clock.Time) clock.Time {
+	if r.batchAt <= now {
+		r.batchAt = now.Add(min(max(time.Duration(len(r.byHandle))*batchDelayPerMember, minBatchDelay), maxBatchDelay))
+	}
+	return r.batchAt
+}
+
+func (r *room) reserveIdleTime(now clock.Time) clock.Time {
+	if r.idleAt <= now {
+		r.idleAt = now.Add(idleDelay)
+	}
+	return r.idleAt
+}
+
+func (r *room) scheduleNews(news rosterNews, now clock.Time) {
+	if len(r.outboxes) == 0 || (!news.hasChange && !news.hasConfirmation && !news.isCritical) {
+		return
+	}
+	earliest := now
+	if news.hasSender {
+		earliest = now.Add(keyWait)
+	}
+	isUrgentForAll := news.isCritical || len(r.byHandle) <= maxSmallCallSize
+	for _, own := range r.outboxes {
+		if own.isSender && (news.isCritical || news.hasConfirmation) {
+			own.class = budget.Confirmation
+		}
+		if isUrgentForAll || (own.isSender && (news.hasRecipient || news.hasConfirmation)) {
+			own.writeBy(r.reserveUrgentTime(earliest), now)
+		} else {
+			own.writeBy(r.reserveIdleTime(now), now)
+		}
+	}
+}
+
+// writeBy has the device written to at dueAt, or sooner.
+func (o *outbox) writeBy(dueAt, now clock.Time) {
+	if dueAt < o.dueAt && o.session != nil {
+		o.dueAt = dueAt
+		o.room.wakeBy(dueAt, now)
+	}
+}
+
+func (r *room) wakeBy(at, now clock.Time) {
+	if at >= r.wakeAt || r.wakeAt <= now {
+		return
+	}
+	if r.stopTimer != nil {
+		r.stopTimer()
+	}
+	r.wakeAt, r.stopTimer = at, clock.AfterFunc(r.edge.options.Clock, at.Sub(now), r.runRound)
+}
+
+type dueWrite struct {
+	session *session
+	class   budget.Class
+}
+
+// runRound does the room's timed work, and requests the writes that are due.
+func (r *room) runRound() {
+	r.mutex.Lock()
+	// A timer may fire just before the coarser clock shows its time.
+	now := r.edge.options.Clock.Now()
+	if r.wakeAt != never && r.wakeAt.Sub(now) < minRoundInterval {
+		now = max(now, r.wakeAt)
+	}
+	r.wakeAt = now
+	nextAt := min(r.sendReports(now), r.expireHeld(now))
+	if r.urgentAt <= now {
+		r.urgentAt, r.lastUrgentAt = never, now
+	}
+	var due []dueWrite
+	for _, own := range r.outboxes {
+		if own.dueAt > now {
+			nextAt = min(nextAt, own.dueAt)
+			continue
+		}
+		own.dueAt = never
+		if own.session != nil {
+			due = append(due, dueWrite{own.session, own.class})
+		}
+	}
+	r.wakeAt = never
+	r.wakeBy(nextAt, now)
+	r.mutex.Unlock()
+	for _, write := range due {
+		write.session.requestWrite(write.class, now)
+	}
+}

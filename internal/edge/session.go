@@ -1,0 +1,295 @@
+package edge
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/gateway"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// receiptDelay lets a Reply share a write with the roster or the keys that accompany it.
+	receiptDelay = 8 * time.Millisecond
+	// minKeepAliveSpacing bounds the writes that one device can cause, also with a backlog after a pause.
+	minKeepAliveSpacing = 100 * time.Millisecond
+	// maxPendingRequestCount bounds the request IDs that a session remembers. An SDK has one at a time.
+	maxPendingRequestCount = 8
+)
+
+var (
+	errNotInCall    = apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "the connection has no membership; send Join and wait for the snapshot")
+	errNoCore       = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 200*time.Millisecond, "the server is not ready: this node has no link to the leader")
+	errRoomUnloaded = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server is loading the room again")
+)
+
+// session is one connection of a device. It implements gateway.Session.
+type session struct {
+	edge             *Edge
+	number           uint64
+	userID, deviceID string
+	connection       gateway.Connection
+
+	// mutex guards the fields below, and orders the writes to connection.
+	mutex sync.Mutex
+	// link is the one on which the core knows this session.
+	link *Link
+	// outbox is set from an Attachment to the next Detachment.
+	outbox *outbox
+	// join is the last Join, and pendingRequestIDs the requests that the core has yet to answer.
+	join              *pb.ClientMessage
+	pendingRequestIDs []uint32
+	// keepAliveAt is a lower bound of when the device last wrote a keep-alive or a request.
+	keepAliveAt clock.Time
+	// hasAttached is set by the first Attachment. isReattaching is set while a new core resumes the membership.
+	hasAttached, isReattaching, isClosed bool
+	sessionOutput
+}
+
+// ensureLink returns the present link, or nil, after it has introduced the session there.
+func (s *session) ensureLink() *Link {
+	link := s.edge.link.Load()
+	if link == nil || link == s.link || s.isClosed {
+		return link
+	}
+	s.link = link
+	link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: s.userID, DeviceId: s.deviceID}}})
+	s.isReattaching = s.outbox != nil
+	if s.isReattaching {
+		resume := proto.CloneOf(s.outbox.join)
+		resume.IsResume, resume.UnconfirmedMs = true, 0
+		s.sendRequest(link, &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: resume}}, s.keepAliveAt)
+	}
+	return link
+}
+
+func (s *session) sendRequest(link *Link, request *pb.ClientMessage, writtenAt clock.Time) {
+	link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(writtenAt)})
+}
+
+// HandleMessage implements gateway.Session.
+func (s *session) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time) error {
+	counters := &s.edge.metrics.receivedMessages
+	switch body := message.Body.(type) {
+	case *pb.ClientMessage_KeepAlive:
+		counters.keepAlives.Inc()
+		s.handleKeepAlive(writtenAt)
+		return nil
+	case *pb.ClientMessage_KeyBundle:
+		counters.bundles.Inc()
+		return s.withOutbox(func(own *outbox, now clock.Time) error { return own.routeBundle(body.KeyBundle, now) })
+	case *pb.ClientMessage_KeyRequest:
+		counters.keyRequests.Inc()
+		return s.withOutbox(func(own *outbox, now clock.Time) error { return own.routeRequest(body.KeyRequest, now) })
+	case *pb.ClientMessage_KeyAcknowledgement:
+		counters.acknowledgements.Inc()
+		// Without a membership there is nothing to acknowledge.
+		_ = s.withOutbox(func(own *outbox, now clock.Time) error {
+			own.acknowledgeKeys(body.KeyAcknowledgement.KeyCount, now)
+			return nil
+		})
+		return nil
+	case *pb.ClientMessage_IdentityRequest:
+		counters.requests.Inc()
+		return s.handleIdentityRequest(body.IdentityRequest)
+	default:
+		counters.requests.Inc()
+		return s.forwardRequest(message, writtenAt)
+	}
+}
+
+// withOutbox runs use under the room's mutex.
+func (s *session) withOutbox(use func(own *outbox, now clock.Time) error) error {
+	s.mutex.Lock()
+	own := s.outbox
+	s.mutex.Unlock()
+	if own == nil {
+		return errNotInCall
+	}
+	own.room.mutex.Lock()
+	defer own.room.mutex.Unlock()
+	if own.session != s {
+		return errNotInCall
+	}
+	return use(own, s.edge.options.Clock.Now())
+}
+
+// handleKeepAlive leaves the answer to FinishFrame.
+func (s *session) handleKeepAlive(writtenAt clock.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.keepAliveAt, s.needsConfirmations = max(s.keepAliveAt, writtenAt), true
+	if link := s.ensureLink(); link != nil {
+		link.sendKeepAlive(s.number, writtenAt)
+	}
+}
+
+// FinishFrame implements gateway.Session. A keep-alive is answered at once, whatever the budget: that write carries
+// TCP's acknowledgement, which would otherwise be a packet of its own.
+func (s *session) FinishFrame() {
+	now := s.edge.options.Clock.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.needsConfirmations && now.Sub(s.confirmedAt) >= minKeepAliveSpacing {
+		s.edge.options.Budget.Spend(s.writeFrame(now))
+		return
+	}
+	if s.needsConfirmations {
+		s.writeWithin(minKeepAliveSpacing, now)
+	}
+	s.edge.options.Budget.Spend(1)
+	s.edge.metrics.acknowledgementPackets.Inc()
+}
+
+func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time) error {
+	if link := s.edge.link.Load(); link != nil {
+		link.waitForCapacity()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	link := s.ensureLink()
+	if link == nil {
+		return errNoCore
+	}
+	if request.GetJoin() != nil {
+		s.join, s.keepAliveAt = request, max(s.keepAliveAt, writtenAt)
+	}
+	if len(s.pendingRequestIDs) == maxPendingRequestCount {
+		s.pendingRequestIDs = s.pendingRequestIDs[1:]
+	}
+	s.pendingRequestIDs = append(s.pendingRequestIDs, request.RequestId)
+	s.sendRequest(link, request, writtenAt)
+	return nil
+}
+
+func (s *session) handleIdentityRequest(request *pb.IdentityRequest) error {
+	if len(request.Members) > limits.MaxCallSize {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_TOO_LARGE, "identity request names %d members, limit is %d", len(request.Members), limits.MaxCallSize)
+	}
+	slices.Sort(request.Members)
+	list := &pb.IdentityList{}
+	err := s.withOutbox(func(own *outbox, _ clock.Time) error {
+		for _, handle := range slices.Compact(request.Members) {
+			if listed := own.room.byHandle[handle]; listed != nil {
+				list.Identities = append(list.Identities, &pb.MemberIdentity{Handle: handle, IdentityKey: listed.content.IdentityKey, IdentitySignature: listed.content.IdentitySignature})
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		s.Send(&pb.ServerMessage{Body: &pb.ServerMessage_Identities{Identities: list}}, 0)
+	}
+	return err
+}
+
+func (s *session) applyOutput(output *pb.SessionOutput) {
+	switch body := output.Body.(type) {
+	case *pb.SessionOutput_Attachment:
+		s.attachOutbox(body.Attachment)
+	case *pb.SessionOutput_Close:
+		s.closeConnection(apierror.Decode(body.Close))
+	case *pb.SessionOutput_Message:
+		if reply := body.Message.GetReply(); reply != nil {
+			s.applyReply(reply)
+		} else {
+			s.Send(body.Message, 0)
+		}
+	}
+}
+
+func (s *session) applyReply(reply *pb.Reply) {
+	s.mutex.Lock()
+	s.pendingRequestIDs = slices.DeleteFunc(s.pendingRequestIDs, func(id uint32) bool { return id == reply.RequestId })
+	isOwnRequest := s.isReattaching && reply.RequestId == 0
+	s.isReattaching = s.isReattaching && !isOwnRequest
+	s.mutex.Unlock()
+	switch refusal := reply.GetError(); {
+	case isOwnRequest && refusal != nil:
+		s.closeConnection(apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the new leader refused the resume: %s", refusal.Message))
+	case isOwnRequest:
+	case refusal != nil:
+		s.Send(gateway.NewRefusal(reply.RequestId, refusal), 0)
+	default:
+		s.Send(&pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: reply}}, receiptDelay)
+	}
+}
+
+func (s *session) failRequests(cause error) {
+	s.mutex.Lock()
+	requestIDs := s.pendingRequestIDs
+	s.pendingRequestIDs = nil
+	s.mutex.Unlock()
+	if _, isReportable := errors.AsType[*apierror.Error](cause); !isReportable {
+		cause = errNoCore
+	}
+	for _, requestID := range requestIDs {
+		s.Send(gateway.NewRefusal(requestID, apierror.Encode(cause)), 0)
+	}
+}
+
+func (s *session) attachOutbox(attachment *pb.Attachment) {
+	r, now := s.edge.ensureRoom(attachment.RoomId), s.edge.options.Clock.Now()
+	s.mutex.Lock()
+	// An answer to an earlier Join is followed by that of the last one.
+	if s.isClosed || s.outbox != nil || s.join.GetRequestId() != attachment.RequestId || s.join == nil {
+		s.mutex.Unlock()
+		return
+	}
+	join := s.join.GetJoin()
+	// A device drops keys between a Join and its answer, so only a new connection resumes by difference.
+	s.outbox = r.attachSession(s, event.MembershipID(attachment.MembershipId), join, !s.hasAttached, now)
+	s.hasAttached, s.leadingSize = true, len(s.messages)
+	s.mutex.Unlock()
+	if join.IsResume {
+		// The Reply follows within microseconds if the join is mirrored already, and can share the write.
+		clock.AfterFunc(s.edge.options.Clock, time.Millisecond, func() { s.requestWrite(budget.Resume, s.edge.options.Clock.Now()) })
+	} else {
+		go s.requestWrite(budget.Update, now)
+	}
+}
+
+func (s *session) detachOutbox() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.outbox != nil {
+		s.outbox.room.detachSession(s, s.outbox)
+		s.outbox = nil
+	}
+}
+
+func (s *session) closeConnection(cause error) {
+	s.Close()
+	s.connection.Close(cause)
+}
+
+// Close implements gateway.Session. The outbox outlives the connection, and keeps collecting keys for a resume.
+func (s *session) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return
+	}
+	if len(s.messages) > 0 {
+		s.connection.Write(gateway.Frame{Messages: s.messages})
+	}
+	s.isClosed, s.messages = true, nil
+	if s.outbox != nil {
+		s.outbox.room.detachSession(s, s.outbox)
+		s.outbox = nil
+	}
+	if link := s.edge.link.Load(); link != nil && link == s.link {
+		link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Close{Close: &pb.SessionClose{}}})
+	}
+	s.edge.mutex.Lock()
+	defer s.edge.mutex.Unlock()
+	delete(s.edge.sessions, s.number)
+}

@@ -1,0 +1,141 @@
+// Package keyroute carries media keys, key requests and delivery reports between servers. It packs messages into the
+// payloads of a link's key lane and unpacks them. It treats ciphertexts as bytes and keeps them only in memory.
+//
+// Delivery is best effort: whatever is dropped is never reported as delivered, and is repaired by the devices'
+// resends and key requests.
+package keyroute
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// flushInterval is the least time between two flushes. An idle Batcher sends at once.
+	flushInterval = 2 * time.Millisecond
+	// maxDeferral is how long a message that nothing waits for may wait for one to the same server.
+	maxDeferral = time.Second
+	// targetPayloadSize is the size at which another payload starts. A link of 64 kbit/s carries one in 3 s.
+	targetPayloadSize = 24 << 10
+	// maxQueueSize bounds what waits for one server between two flushes.
+	maxQueueSize = 16 << 20
+)
+
+// payloadBuffers lets a payload grow without garbage, so that it is allocated once.
+var payloadBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Batcher flushes the queues of all servers together, so that they share a wake-up. It is safe for concurrent use.
+type Batcher struct {
+	clock clock.Clock
+	send  func(serverName string, payload []byte)
+
+	// mutex guards the fields below and those of each Queue.
+	mutex sync.Mutex
+	due   []*Queue
+	// isFlushing is set while a flush is scheduled or running.
+	isFlushing bool
+	flushedAt  clock.Time
+}
+
+// Queue has the messages for one server.
+type Queue struct {
+	batcher    *Batcher
+	serverName string
+	payloads   [][]byte
+	// openPayload follows payloads, and is nil while empty. size counts both.
+	openPayload       *[]byte
+	size              int
+	isDue, isDeferred bool
+}
+
+// NewBatcher returns a Batcher that calls send, which must not block, from one goroutine at a time.
+func NewBatcher(timeSource clock.Clock, send func(serverName string, payload []byte)) *Batcher {
+	return &Batcher{clock: timeSource, send: send}
+}
+
+// NewQueue returns the queue of serverName.
+func (b *Batcher) NewQueue(serverName string) *Queue {
+	return &Queue{batcher: b, serverName: serverName}
+}
+
+// Send queues a copy of message, unless the queue is full. With canDefer it may wait up to 1 s for another message.
+func (q *Queue) Send(message *pb.KeyRouteMessage, canDefer bool) (isQueued bool) {
+	size := proto.Size(message)
+	q.batcher.mutex.Lock()
+	defer q.batcher.mutex.Unlock()
+	if q.size+size > maxQueueSize {
+		return false
+	}
+	if q.openPayload != nil && len(*q.openPayload)+protowire.SizeBytes(size) > targetPayloadSize {
+		q.closePayload()
+	}
+	if q.openPayload == nil {
+		q.openPayload = payloadBuffers.Get().(*[]byte)
+	}
+	// Only an invalid string can fail, and room IDs are valid.
+	*q.openPayload, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(*q.openPayload, uint64(size)), message)
+	q.size += size
+	switch {
+	case !canDefer:
+		q.markDue()
+	case !q.isDeferred:
+		q.isDeferred = true
+		clock.AfterFunc(q.batcher.clock, maxDeferral, q.endDeferral)
+	}
+	return true
+}
+
+func (q *Queue) endDeferral() {
+	q.batcher.mutex.Lock()
+	defer q.batcher.mutex.Unlock()
+	q.isDeferred = false
+	q.markDue()
+}
+
+func (q *Queue) markDue() {
+	if b := q.batcher; !q.isDue && q.size > 0 {
+		q.isDue, b.due = true, append(b.due, q)
+		b.scheduleFlush()
+	}
+}
+
+func (q *Queue) closePayload() {
+	if buffer := q.openPayload; buffer != nil {
+		q.payloads = append(q.payloads, bytes.Clone(*buffer))
+		*buffer, q.openPayload = (*buffer)[:0], nil
+		payloadBuffers.Put(buffer)
+	}
+}
+
+func (b *Batcher) scheduleFlush() {
+	if !b.isFlushing && len(b.due) > 0 {
+		b.isFlushing = true
+		clock.AfterFunc(b.clock, b.flushedAt.Add(flushInterval).Sub(b.clock.Now()), b.flushQueues)
+	}
+}
+
+func (b *Batcher) flushQueues() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	due := b.due
+	b.due, b.flushedAt = nil, b.clock.Now()
+	for _, queue := range due {
+		queue.closePayload()
+		payloads := queue.payloads
+		queue.payloads, queue.size, queue.isDue = nil, 0, false
+		b.mutex.Unlock()
+		for _, payload := range payloads {
+			b.send(queue.serverName, payload)
+		}
+		b.mutex.Lock()
+	}
+	b.isFlushing = false
+	b.scheduleFlush()
+}
