@@ -1,0 +1,117 @@
+package node
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// guard protects the group from a disk that was rolled back, which its node cannot see. Such a node has forgotten terms,
+// votes and entries. Each of those that mattered is known to a quorum that included the node, so it is known to
+// one of any majority that excludes the node. A starting node therefore
+//
+//  1. handles no Raft message until such a majority has reported;
+//  2. takes their highest term, as if it had voted in it, and so follows no deposed leader; and
+//  3. helps to elect nobody, itself included, whose log is behind theirs.
+//
+// After guardTimeout without a leader it proceeds with the nodes that it can hear. Its vote is then unverified, and the
+// leader replays the mirrors first. A node with a new ID has forgotten nothing, and starts at step 3.
+type guard struct {
+	// floor is the last entry of the longest log in those reports.
+	floor               *pb.LogPosition
+	lastLeaderContactAt clock.Time
+	// isVerified is set when the node has caught up, as far as verifiedIndex, with a leader whose own store was verified.
+	isVerified    bool
+	verifiedIndex uint64
+	// unverifiedVoteTerm is the last term in which an unverified node voted for this one.
+	unverifiedVoteTerm uint64
+}
+
+func (n *Node) hasGuardTimedOut() bool { return n.now.Sub(n.guard.lastLeaderContactAt) >= guardTimeout }
+
+// countReports returns how many of the nodes at addresses are reachable, other than this one, and the size of their majority.
+func (n *Node) countReports(addresses []string) (reportCount, majority int) {
+	for _, address := range addresses {
+		if p := n.peers[address]; p != nil && n.isReachable(p) {
+			reportCount++
+		}
+	}
+	return reportCount, len(addresses)/2 + 1
+}
+
+// hasEnoughReports is step 1. The stored members may be out of date too, so the configured addresses must agree.
+func (n *Node) hasEnoughReports() bool {
+	if n.hasGuardTimedOut() {
+		reportCount, majority := n.countReports(n.options.Addresses)
+		return reportCount+1 >= majority
+	}
+	var voters []string
+	for _, member := range n.group.Members {
+		if member.IsVoter {
+			voters = append(voters, member.Address)
+		}
+	}
+	return !slices.ContainsFunc([][]string{voters, n.options.Addresses}, func(addresses []string) bool {
+		reportCount, majority := n.countReports(addresses)
+		return reportCount < min(majority, len(addresses)-1)
+	})
+}
+
+// summarizeReports returns the highest term and the longest log of the reachable nodes of the group.
+func (n *Node) summarizeReports() (term uint64, lastEntry *pb.LogPosition) {
+	for _, p := range n.peers {
+		if n.isInGroup(p) {
+			term = max(term, p.report.Term)
+			lastEntry = slices.MaxFunc([]*pb.LogPosition{lastEntry, p.report.LastEntry}, comparePositions)
+		}
+	}
+	return term, lastEntry
+}
+
+// rejoinGroup is step 2.
+func (n *Node) rejoinGroup() error {
+	var term uint64
+	term, n.guard.floor = n.summarizeReports()
+	if state := n.log.state; term >= state.Term {
+		state.Term, state.Vote = term, state.NodeId
+	}
+	if err := n.saveLog(n.options.Store.NewBatch(), true); err != nil {
+		return err
+	}
+	return n.startRaft()
+}
+
+func (n *Node) advanceGuard() {
+	g := &n.guard
+	if g.floor != nil && n.hasGuardTimedOut() {
+		_, g.floor = n.summarizeReports()
+	}
+	if comparePositions(n.log.getLastEntry(), g.floor) >= 0 {
+		g.floor = nil
+	}
+	if l := n.leadership; l != nil {
+		g.isVerified = l.isVerified.Load()
+	} else if leader := n.findLeaderPeer(); leader != nil && leader.isVerified && !g.isVerified && g.verifiedIndex == 0 {
+		g.verifiedIndex = leader.report.AppliedIndex
+	}
+	if g.verifiedIndex != 0 && n.group.Applied.Index >= g.verifiedIndex && n.leadership == nil {
+		g.isVerified, g.verifiedIndex = true, 0
+	}
+}
+
+// mayCampaign and mayHandle are step 3.
+func (n *Node) mayCampaign() bool { return n.guard.floor == nil && !n.isStopping }
+
+func (n *Node) mayHandle(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return comparePositions(&pb.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}, n.guard.floor) >= 0
+	case raftpb.MsgTimeoutNow:
+		return n.mayCampaign()
+	default:
+		return true
+	}
+}

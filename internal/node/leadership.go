@@ -1,0 +1,157 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rollcall/rollcall/internal/store"
+)
+
+// ErrDeposed is the result of Sync and Confirm on the Store of a Leadership that has ended.
+var ErrDeposed = errors.New("this node no longer leads its server")
+
+// Leadership is one term in which this node leads. Its store has every entry of the earlier terms.
+type Leadership struct {
+	// Store is the only writer of the shared rows. Its user must close it.
+	Store *store.Store
+	// IsIntact is set if nodes with verified disks elected this one. Otherwise the store may lack acknowledged writes,
+	// as that of a single node may after any start, and its user must ask the mirrors.
+	IsIntact bool
+
+	node    *Node
+	term    uint64
+	overlay *store.Overlay
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	// isVerified and unreadyReason are the user's part of the reports.
+	isVerified    atomic.Bool
+	unreadyReason atomic.Pointer[string]
+
+	// Node.Run owns the fields below. The counts are of entries with writes, and of read indexes.
+	proposedCount, appliedCount   uint64
+	readCount, confirmedReadCount uint64
+	waiters                       []waiter
+}
+
+// waiter is a call of Commit or Confirm, which returns when the counts have been reached.
+type waiter struct {
+	entryCount, readCount uint64
+	done                  chan struct{}
+}
+
+func (n *Node) startLeadership() {
+	l := &Leadership{node: n, term: n.group.Applied.Term}
+	l.IsIntact = n.guard.isVerified && n.guard.unverifiedVoteTerm != l.term
+	l.isVerified.Store(l.IsIntact)
+	l.SetUnreadyReason("its leader is loading the store")
+	l.Store, l.overlay = n.options.Store.NewOverlay(l)
+	l.ctx, l.cancel = context.WithCancelCause(n.ctx)
+	n.leadership, n.guard.isVerified = l, l.IsIntact
+	n.options.Logger.Info("this node leads", "term", l.term, "is_intact", l.IsIntact)
+	// The other nodes connect their edges when they learn of it.
+	n.sendReports()
+}
+
+// getLeadership returns the Leadership, after ending it if Raft has left its term. A read index or an entry
+// of that term may still succeed, through the next leader, and proves nothing about this one.
+func (n *Node) getLeadership() *Leadership {
+	if n.leadership != nil {
+		if status := n.raft.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != n.leadership.term {
+			n.endLeadership()
+		}
+	}
+	return n.leadership
+}
+
+func (n *Node) endLeadership() {
+	if l := n.leadership; l != nil {
+		n.options.Logger.Info("this node no longer leads", "term", l.term)
+		l.cancel(ErrDeposed)
+		n.leadership = nil
+	}
+}
+
+// MarkVerified reports that the mirrors have been replayed. A node that catches up from now on needs no replay of its own.
+func (l *Leadership) MarkVerified() { l.isVerified.Store(true) }
+
+// SetUnreadyReason sets why the server is not ready, for all nodes. It is empty when the server is.
+func (l *Leadership) SetUnreadyReason(reason string) { l.unreadyReason.Store(&reason) }
+
+// Commit implements store.Log.
+func (l *Leadership) Commit() error { return l.awaitQuorum(true) }
+
+// Confirm implements store.Log.
+func (l *Leadership) Confirm() error { return l.awaitQuorum(false) }
+
+func (l *Leadership) awaitQuorum(includesWrites bool) error {
+	done := make(chan struct{})
+	l.node.post(func() error { return l.addWaiter(includesWrites, done) })
+	select {
+	case <-done:
+		return nil
+	case <-l.ctx.Done():
+		return ErrDeposed
+	}
+}
+
+func (l *Leadership) addWaiter(includesWrites bool, done chan struct{}) (err error) {
+	if l.node.getLeadership() != l {
+		return nil
+	}
+	added, hasProposed := waiter{done: done}, false
+	if includesWrites {
+		hasProposed, err = l.proposeWrites()
+		added.entryCount = l.proposedCount
+	}
+	// A quorum that stores a new entry confirms the leader. An entry that was proposed before the call does not.
+	if !hasProposed {
+		l.readCount++
+		added.readCount = l.readCount
+		l.node.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.readCount))
+	}
+	l.waiters = append(l.waiters, added)
+	return err
+}
+
+func (l *Leadership) proposeWrites() (hasProposed bool, _ error) {
+	entries := l.overlay.TakeEntries()
+	for _, entry := range entries {
+		if err := l.node.raft.Propose(entry); err != nil {
+			return false, fmt.Errorf("propose an entry in term %d: %w", l.term, err)
+		}
+		l.proposedCount++
+	}
+	return len(entries) > 0, nil
+}
+
+func (l *Leadership) recordReads(reads []raft.ReadState) {
+	for _, read := range reads {
+		if binary.BigEndian.Uint64(read.RequestCtx) == l.term {
+			l.confirmedReadCount = max(l.confirmedReadCount, binary.BigEndian.Uint64(read.RequestCtx[8:]))
+		}
+	}
+}
+
+// releaseEntries takes entries that the database has applied, and ends the waits that are over.
+func (l *Leadership) releaseEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if hasWrites(entry) {
+			l.overlay.ReleaseEntry()
+			l.appliedCount++
+		}
+	}
+	l.waiters = slices.DeleteFunc(l.waiters, func(next waiter) bool {
+		isOver := next.entryCount <= l.appliedCount && next.readCount <= l.confirmedReadCount
+		if isOver {
+			close(next.done)
+		}
+		return isOver
+	})
+}

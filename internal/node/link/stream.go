@@ -1,0 +1,93 @@
+package link
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// maxMessageSize exceeds the largest commit, and the rosters of a full server.
+	maxMessageSize = 512 << 20
+	// maxQueueSize ends a stream whose reader has stopped.
+	maxQueueSize   = 256 << 20
+	readBufferSize = 64 << 10
+	// maxIdleBufferSize frees the buffer of a burst.
+	maxIdleBufferSize = 1 << 20
+)
+
+var errQueueFull = errors.New("the other node does not read its messages")
+
+// NewReader buffers a connection for ReadMessage.
+func NewReader(input io.Reader) *bufio.Reader { return bufio.NewReaderSize(input, readBufferSize) }
+
+// ReadMessage reads one message of a Writer.
+func ReadMessage(input *bufio.Reader, message proto.Message) error {
+	return protodelim.UnmarshalOptions{MaxSize: maxMessageSize}.UnmarshalFrom(input, message)
+}
+
+// Writer queues messages, and writes all that are waiting at once. The reader gets a prefix of them.
+type Writer struct {
+	wakeup chan struct{}
+	// abort ends Run, even during a write.
+	abort func()
+
+	mutex sync.Mutex // guards the fields below
+	queue []byte
+	err   error
+}
+
+// NewWriter returns a Writer that calls abort, which must close the connection, when its queue overflows.
+func NewWriter(abort func()) *Writer { return &Writer{wakeup: make(chan struct{}, 1), abort: abort} }
+
+// Send encodes message and queues it. It never blocks.
+func (w *Writer) Send(message proto.Message) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err == nil && len(w.queue) > maxQueueSize {
+		w.err = errQueueFull
+	}
+	if w.err == nil {
+		w.queue = binary.AppendUvarint(w.queue, uint64(proto.Size(message)))
+		w.queue, w.err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(w.queue, message)
+	}
+	if w.err != nil {
+		w.queue = nil
+		w.abort()
+	}
+	select {
+	case w.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// Run writes to output until that fails or ctx ends. Later messages are dropped.
+func (w *Writer) Run(ctx context.Context, output io.Writer) (err error) {
+	var writing []byte
+	for err == nil {
+		select {
+		case <-w.wakeup:
+			w.mutex.Lock()
+			writing, w.queue, err = w.queue, writing[:0], w.err
+			w.mutex.Unlock()
+			if err == nil && len(writing) > 0 {
+				_, err = output.Write(writing)
+			}
+			if cap(writing) > maxIdleBufferSize {
+				writing = nil
+			}
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.queue, w.err = nil, err
+	return err
+}

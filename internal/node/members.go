@@ -1,0 +1,143 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// ErrNotRemovable marks a refusal of RemoveNode.
+var ErrNotRemovable = errors.New("the node cannot be removed")
+
+func (n *Node) findMember(address string) *pb.GroupMember {
+	if index := slices.IndexFunc(n.group.Members, func(member *pb.GroupMember) bool { return member.Address == address }); index >= 0 {
+		return n.group.Members[index]
+	}
+	return nil
+}
+
+func (n *Node) getProgress(nodeID uint64) (found tracker.Progress) {
+	n.raft.WithProgress(func(visitedID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if visitedID == nodeID {
+			found = progress
+		}
+	})
+	return found
+}
+
+// reconcileMembers moves the members one step towards the nodes that report. A new node is added without a vote, and gets
+// one when it has caught up. A node that was wiped has a new ID, and one that was rolled back contradicts what Raft knows of
+// its log, so the member at its address is removed first. Raft ignores a change while another is pending.
+func (n *Node) reconcileMembers() {
+	for _, p := range n.peers {
+		if !n.isInGroup(p) || p.report.IsStopping {
+			continue
+		}
+		switch member := n.findMember(p.address); {
+		case member == nil:
+			n.proposeMemberChange(raftpb.ConfChangeAddLearnerNode, p.report.NodeId, p.address)
+		case member.NodeId != p.report.NodeId || p.lostTerm == n.leadership.term:
+			n.proposeMemberChange(raftpb.ConfChangeRemoveNode, member.NodeId, p.address)
+		case !member.IsVoter && n.getProgress(member.NodeId).Match >= max(p.catchUpIndex, 1):
+			n.proposeMemberChange(raftpb.ConfChangeAddNode, member.NodeId, p.address)
+		default:
+			p.catchUpIndex = n.group.Applied.Index
+			continue
+		}
+		return
+	}
+}
+
+func (n *Node) proposeMemberChange(kind raftpb.ConfChangeType, nodeID uint64, address string) {
+	// A change that Raft drops is proposed again by a later tick.
+	_ = n.raft.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(nodeID), Context: []byte(address)})
+}
+
+func (n *Node) applyMemberChange(encoded []byte) error {
+	change := &raftpb.ConfChange{}
+	if err := proto.Unmarshal(encoded, change); err != nil {
+		return err
+	}
+	n.raft.ApplyConfChange(change)
+	address := string(change.GetContext())
+	n.group.Members = slices.DeleteFunc(n.group.Members, func(member *pb.GroupMember) bool { return member.NodeId == change.GetNodeId() })
+	if change.GetType() != raftpb.ConfChangeRemoveNode {
+		n.group.Members = append(n.group.Members, &pb.GroupMember{NodeId: change.GetNodeId(), Address: address, IsVoter: change.GetType() == raftpb.ConfChangeAddNode})
+	}
+	if p := n.ensurePeer(address); p != nil {
+		p.lostTerm = 0
+	}
+	n.options.Logger.Info("the nodes have changed", "change", change.GetType().String(), "address", address)
+	return nil
+}
+
+// RemoveNode removes the stopped node at address. It needs the leader, and returns when the change is committed.
+func (n *Node) RemoveNode(ctx context.Context, address string) error {
+	for isFirst := true; ; isFirst = false {
+		var refusal error
+		var isRemoved bool
+		err := n.call(ctx, func() error {
+			member, p := n.findMember(address), n.peers[address]
+			switch isRemoved = member == nil; {
+			case n.getLeadership() == nil:
+				refusal = ErrDeposed
+			case isRemoved && isFirst:
+				refusal = fmt.Errorf("%w: no node has the address %.80q", ErrNotRemovable, address)
+			case isRemoved:
+			case address == n.options.Address || p != nil && n.isReachable(p):
+				refusal = fmt.Errorf("%w: node %s is running, and would join again; stop it first", ErrNotRemovable, address)
+			default:
+				n.proposeMemberChange(raftpb.ConfChangeRemoveNode, member.NodeId, address)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if refusal != nil || isRemoved {
+			return refusal
+		}
+		_ = n.options.Clock.Sleep(ctx, tickInterval) // The next call returns the error.
+	}
+}
+
+// HandOver begins a shutdown. The node no longer campaigns. If it leads and another voter is reachable, it ends its Leadership and
+// makes that voter the leader. It returns when another node leads, or after one election timeout.
+func (n *Node) HandOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+	defer cancel()
+	isTransferring := make(chan bool, 1)
+	if n.call(ctx, func() error { isTransferring <- n.transferLeadership(); return nil }) == nil && <-isTransferring {
+		_, _ = n.AwaitLeader(ctx) // The others hold an election otherwise.
+	}
+}
+
+func (n *Node) transferLeadership() bool {
+	n.isStopping = true
+	if n.raft == nil || n.getLeadership() == nil {
+		return false
+	}
+	var successorID, successorIndex uint64
+	for _, member := range n.group.Members {
+		if p := n.peers[member.Address]; member.IsVoter && p != nil && n.isInGroup(p) && !p.report.IsStopping {
+			if index := n.getProgress(member.NodeId).Match; index > successorIndex {
+				successorID, successorIndex = member.NodeId, index
+			}
+		}
+	}
+	if successorID == raft.None {
+		return false
+	}
+	n.endLeadership()
+	n.publishLeader()
+	n.raft.TransferLeader(successorID)
+	return true
+}

@@ -1,0 +1,249 @@
+// Package node replicates a store over the nodes of one server, with go.etcd.io/raft/v3.
+//
+// The leader of each term gets a Leadership, whose Store is a view: its writes wait in an overlay, and its Sync and
+// Confirm return only when a quorum has confirmed this node in this same term (leadership.go). The database of every
+// node holds only committed entries (apply.go). A node takes part only once enough others have shown what its disk
+// may have forgotten (guard.go). The first node with a database founds the group, and the leader adds every node that
+// reports to it (join.go, members.go). docs/nodes.md has the operator's view.
+//
+// One goroutine, Run, owns all state. Other goroutines pass it functions.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/node/link"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	tickInterval = 50 * time.Millisecond
+	// heartbeatTickCount is also the interval of reports.
+	heartbeatTickCount = 2
+	// electionTimeout is the least silence before an election. Raft draws up to twice as much, which leaves
+	// half of the 4 s of a failover (P8) to the new leader's load and its links.
+	electionTimeout = time.Second
+	// silenceTimeout is the age from which a report no longer counts, and its stream is dialled again.
+	silenceTimeout = electionTimeout
+	// guardTimeout ends the wait of a starting node for nodes that may know more than its disk.
+	guardTimeout = 8 * time.Second
+
+	// defaultRetainedEntryCount covers an outage of 6 minutes at the highest rate of commits.
+	defaultRetainedEntryCount = 100_000
+	maxAppendSize             = 1 << 20
+	maxInflightCount          = 512
+	maxInflightSize           = 32 << 20
+	// maxInputCount bounds the inputs that share one write to the disk.
+	maxInputCount = 1024
+)
+
+// ErrMisconfigured marks a refusal to start that only the operator can resolve.
+var ErrMisconfigured = errors.New("this node cannot join its server")
+
+var errStopped = errors.New("the node has stopped")
+
+// Options configure a Node.
+type Options struct {
+	ServerName string
+	// Address is this node's, and one of Addresses.
+	Address   string
+	Addresses []string
+	Version   string
+	Store     *store.Store
+	Links     *link.Endpoint
+	// Directory is kept as new as that of any other node.
+	Directory *directory.Holder
+	// RetainedEntryCount is how many applied entries stay in the log. A node that is further behind gets a copy
+	// of the store. Zero selects the default.
+	RetainedEntryCount uint64
+	Clock              clock.Clock
+	Logger             *slog.Logger
+}
+
+// Node is one node of a server, for as long as its store is open. Its exported methods are safe for concurrent use.
+type Node struct {
+	options Options
+	inputs  chan func() error
+	// ctx ends with Run, which then waits for goroutines.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// leader and status are what other goroutines see.
+	leader atomic.Pointer[Leader]
+	status atomic.Pointer[Status]
+
+	log   *raftLog
+	group *pb.GroupState
+	// raft is nil until the node has joined a group and the guard admits it.
+	raft *raft.RawNode
+	// hasOwnDatabase is set for a store that is not blank and belongs to no group.
+	hasOwnDatabase bool
+	guard          guard
+	peers          map[string]*peer
+	// leadership is set from the first entry of its term that this node commits as the leader.
+	leadership *Leadership
+	// staged is the copy of the store that belongs to the snapshot message in this round of inputs.
+	staged *store.Import
+	// isStopping is set by HandOver.
+	isStopping bool
+	// waitReason says why raft is nil.
+	waitReason string
+	tickCount  int
+	// now advances only with the ticks, as Raft's time does, so a node that was stalled does not take the others for silent.
+	now clock.Time
+}
+
+// New loads the node's state. It returns ErrMisconfigured for the store of another server.
+func New(options Options) (*Node, error) {
+	n := &Node{options: options, inputs: make(chan func() error, maxInputCount), peers: map[string]*peer{}, now: options.Clock.Now()}
+	if n.options.RetainedEntryCount == 0 {
+		n.options.RetainedEntryCount = defaultRetainedEntryCount
+	}
+	if err := n.loadState(); err != nil {
+		return nil, err
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.guard.lastLeaderContactAt, n.waitReason = n.now, "it is waiting for the other nodes"
+	n.leader.Store(n.newLeader("", 0))
+	n.publishStatus()
+	return n, nil
+}
+
+// Run takes part in the group until ctx ends, and then returns nil. It fails with the store, or with ErrMisconfigured.
+// The Store of the last Leadership must be closed before the node's.
+func (n *Node) Run(ctx context.Context) (err error) {
+	defer n.goroutines.Wait()
+	defer n.cancel()
+	defer n.endLeadership()
+	defer func() {
+		// Raft panics when it cannot read its log.
+		if cause := n.options.Store.GetError(); cause != nil && recover() != nil {
+			err = cause
+		}
+	}()
+	n.goroutines.Go(func() { n.options.Links.HandleConnections(n.ctx, link.PurposeRaft, n.readMessages) })
+	n.goroutines.Go(func() { n.options.Links.HandleConnections(n.ctx, link.PurposeSnapshot, n.receiveSnapshot) })
+	n.goroutines.Go(func() {
+		// Each tick waits for the previous one, so that a slow disk does not bunch them into an election.
+		for n.options.Clock.Sleep(n.ctx, tickInterval) == nil {
+			_ = n.call(n.ctx, n.tick) // Run returns the error.
+		}
+	})
+	for _, address := range n.options.Addresses {
+		n.ensurePeer(address)
+	}
+	for err == nil {
+		select {
+		case input := <-n.inputs:
+			err = n.runRound(input)
+		case <-n.options.Store.Failed():
+			err = n.options.Store.GetError()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return err
+}
+
+// runRound runs first and the inputs behind it, and then does what Raft asks for.
+func (n *Node) runRound(first func() error) error {
+	err := first()
+	for count := len(n.inputs); count > 0 && err == nil && n.staged == nil; count-- {
+		err = (<-n.inputs)()
+	}
+	if n.staged != nil {
+		defer func() { n.staged.Discard(); n.staged = nil }()
+	}
+	for err == nil && n.raft != nil && n.raft.HasReady() {
+		err = n.handleReady(n.raft.Ready())
+	}
+	return err
+}
+
+// post has Run call input, unless Run ends first. An error of input ends Run.
+func (n *Node) post(input func() error) bool {
+	select {
+	case n.inputs <- input:
+		return true
+	case <-n.ctx.Done():
+		return false
+	}
+}
+
+// call is post that waits for input.
+func (n *Node) call(ctx context.Context, input func() error) error {
+	done := make(chan struct{})
+	n.post(func() error { defer close(done); return input() })
+	select {
+	case <-done:
+		return nil
+	case <-n.ctx.Done():
+		return errStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *Node) tick() error {
+	n.tickCount++
+	n.now = n.now.Add(tickInterval)
+	n.checkPeers()
+	if err := n.advanceJoin(); err != nil {
+		return err
+	}
+	if n.raft != nil {
+		n.advanceGuard()
+		if n.mayCampaign() || n.raft.BasicStatus().RaftState == raft.StateLeader {
+			n.raft.Tick()
+		} else if n.now.Sub(n.guard.lastLeaderContactAt) > electionTimeout {
+			_ = n.raft.ForgetLeader() // Without ticks, a dead leader's lease would block this node's vote. It cannot fail.
+		}
+	}
+	if l := n.getLeadership(); l != nil {
+		n.reconcileMembers()
+		// A write that nobody syncs must not stay in memory.
+		if _, err := l.proposeWrites(); err != nil {
+			return err
+		}
+	}
+	if n.tickCount%heartbeatTickCount == 0 {
+		n.sendReports()
+	}
+	n.publishStatus()
+	return nil
+}
+
+func (n *Node) startRaft() (err error) {
+	n.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        n.log.state.NodeId,
+		ElectionTick:              int(electionTimeout / tickInterval),
+		HeartbeatTick:             heartbeatTickCount,
+		Storage:                   raftStorage{n.log, n},
+		Applied:                   n.group.Applied.Index,
+		MaxSizePerMsg:             maxAppendSize,
+		MaxCommittedSizePerReady:  4 * maxAppendSize,
+		MaxInflightMsgs:           maxInflightCount,
+		MaxInflightBytes:          maxInflightSize,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		ReadOnlyOption:            raft.ReadOnlySafe,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(n.options.Logger.Handler(), slog.LevelDebug)},
+	})
+	if err != nil {
+		return fmt.Errorf("start Raft: %w", err)
+	}
+	return nil
+}

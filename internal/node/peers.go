@@ -1,0 +1,251 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/node/link"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	redialDelay = 100 * time.Millisecond
+	// streamTimeout closes an accepted stream that has been silent for this long.
+	streamTimeout = 10 * time.Second
+)
+
+// peer is another node. Each node sends one stream to every other, and only reads the streams that it accepts.
+type peer struct {
+	address string
+	// writer is nil without a stream. No message waits for a stream, so every report that a node reads was made after its start.
+	writer *link.Writer
+	// closeStream ends the stream or the dial that began at dialedAt. It is nil between two dials.
+	closeStream context.CancelFunc
+	dialedAt    clock.Time
+	dialError   error
+
+	// accepted is the latest stream from the peer. report, groupID and isVerified are from its latest report.
+	accepted   net.Conn
+	report     *pb.NodeReport
+	groupID    uint64
+	isVerified bool
+	heardAt    clock.Time
+
+	// lostTerm is the term in which the peer lacked an entry that it had acknowledged.
+	lostTerm uint64
+	// catchUpIndex is what the leader had applied one tick ago.
+	catchUpIndex uint64
+}
+
+// ensurePeer returns nil for this node's own address.
+func (n *Node) ensurePeer(address string) *peer {
+	if n.peers[address] == nil && address != n.options.Address {
+		n.peers[address] = &peer{address: address}
+	}
+	return n.peers[address]
+}
+
+func (n *Node) isReachable(p *peer) bool {
+	return p.report != nil && n.now.Sub(p.heardAt) < silenceTimeout
+}
+
+func (n *Node) isInGroup(p *peer) bool {
+	return n.isReachable(p) && p.groupID == n.log.state.GroupId && p.groupID != 0
+}
+
+// findPeerByID also finds a node that this one does not know as a member yet, which may be its leader.
+func (n *Node) findPeerByID(nodeID uint64) *peer {
+	for _, p := range n.peers {
+		if p.report.GetNodeId() == nodeID && p.groupID == n.log.state.GroupId {
+			return p
+		}
+	}
+	return nil
+}
+
+// findLeaderPeer returns the node that leads in this node's term and has a Leadership, or nil.
+func (n *Node) findLeaderPeer() *peer {
+	for _, p := range n.peers {
+		if n.isInGroup(p) && p.report.IsLeader && n.raft != nil && p.report.Term == n.raft.BasicStatus().GetTerm() {
+			return p
+		}
+	}
+	return nil
+}
+
+// checkPeers dials every node that is configured, a member or reporting. A stream to a silent node is dialled again, since TCP
+// would take long to retransmit after a cut.
+func (n *Node) checkPeers() {
+	for _, member := range n.group.Members {
+		n.ensurePeer(member.Address)
+	}
+	for address, p := range n.peers {
+		isSilent := !n.isReachable(p)
+		switch {
+		case p.closeStream != nil:
+			if isSilent && n.now.Sub(p.dialedAt) > silenceTimeout {
+				p.closeStream()
+			}
+		case isSilent && n.findMember(address) == nil && !slices.Contains(n.options.Addresses, address):
+			delete(n.peers, address)
+		case n.now.Sub(p.dialedAt) >= redialDelay:
+			ctx, cancel := context.WithCancel(n.ctx)
+			p.closeStream, p.dialedAt = cancel, n.now
+			n.goroutines.Go(func() {
+				err := n.writeMessages(ctx, cancel, p)
+				cancel()
+				n.post(func() error { p.writer, p.closeStream, p.dialError = nil, nil, err; return nil })
+			})
+		}
+	}
+}
+
+// writeMessages runs one stream to p, and returns an error only if its dial failed.
+func (n *Node) writeMessages(ctx context.Context, cancel context.CancelFunc, p *peer) error {
+	dialed, err := n.options.Links.Dial(ctx, p.address, link.PurposeRaft)
+	if err != nil {
+		return err
+	}
+	defer link.CloseWhenDone(ctx, dialed)()
+	writer := link.NewWriter(cancel)
+	n.post(func() error {
+		p.writer, p.dialError = writer, nil
+		n.sendReports()
+		return nil
+	})
+	n.goroutines.Go(func() {
+		_, _ = dialed.Read(make([]byte, 1)) // It returns when the other end closes.
+		cancel()
+	})
+	_ = writer.Run(ctx, dialed) // The next dial has the cause.
+	return nil
+}
+
+func (n *Node) newMessage() *pb.NodeMessage {
+	return &pb.NodeMessage{Address: n.options.Address, GroupId: n.log.state.GroupId, IsVerified: n.guard.isVerified}
+}
+
+func (n *Node) sendRaftMessage(message *raftpb.Message) {
+	p := n.findPeerByID(message.GetTo())
+	switch {
+	case message.GetType() == raftpb.MsgSnap:
+		n.sendSnapshot(p, message)
+	case p == nil || p.writer == nil:
+		n.raft.ReportUnreachable(message.GetTo())
+	default:
+		wrapped := n.newMessage()
+		wrapped.Body = &pb.NodeMessage_RaftMessage{RaftMessage: encodeMessage(message)}
+		if isFromLeader(message) {
+			wrapped.Acknowledged = &pb.LogPosition{Index: n.getProgress(message.GetTo()).Match}
+			wrapped.Acknowledged.Term, _ = n.log.Term(wrapped.Acknowledged.Index) // It is zero for a compacted entry.
+		}
+		p.writer.Send(wrapped)
+	}
+}
+
+func (n *Node) sendReports() {
+	current := n.options.Directory.Get()
+	report := &pb.NodeReport{
+		NodeId: n.log.state.NodeId, Term: n.log.state.Term, LastEntry: n.log.getLastEntry(), AppliedIndex: n.group.Applied.Index,
+		HasOwnDatabase: n.hasOwnDatabase, DirectoryVersion: current.GetVersion(), Version: n.options.Version, IsStopping: n.isStopping,
+	}
+	if l := n.leadership; l != nil {
+		report.IsLeader, report.UnreadyReason, report.Nodes = true, *l.unreadyReason.Load(), n.listNodes()
+	}
+	message := n.newMessage()
+	for _, p := range n.peers {
+		if p.writer == nil {
+			continue
+		}
+		message.Body = &pb.NodeMessage_Report{Report: report}
+		p.writer.Send(message)
+		if n.isReachable(p) && p.report.DirectoryVersion < current.GetVersion() {
+			message.Body = &pb.NodeMessage_Directory{Directory: current.Encode()}
+			p.writer.Send(message)
+		}
+	}
+}
+
+// readMessages runs on its own goroutine for each accepted stream.
+func (n *Node) readMessages(accepted net.Conn) {
+	reader := link.NewReader(accepted)
+	for isFirst := true; ; isFirst = false {
+		message := &pb.NodeMessage{}
+		if accepted.SetReadDeadline(time.Now().Add(streamTimeout)) != nil || link.ReadMessage(reader, message) != nil {
+			return
+		}
+		if content := message.GetDirectory(); content != nil {
+			if err := n.options.Directory.Install(content); err != nil && !errors.Is(err, directory.ErrOutdated) {
+				n.options.Logger.Error("cannot install the directory of another node", "node", message.Address, "error", err)
+			}
+			continue
+		}
+		decoded, replacesStream := &raftpb.Message{}, isFirst
+		if proto.Unmarshal(message.GetRaftMessage(), decoded) != nil {
+			return
+		}
+		n.post(func() error {
+			p := n.ensurePeer(message.Address)
+			if p != nil && replacesStream {
+				p.accepted = accepted
+			}
+			if p != nil && p.accepted == accepted {
+				n.handleMessage(p, message, decoded)
+			} else {
+				accepted.Close()
+			}
+			return nil
+		})
+	}
+}
+
+func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.Message) {
+	p.heardAt = n.now
+	if report := message.GetReport(); report != nil {
+		p.report, p.groupID, p.isVerified = report, message.GroupId, message.IsVerified
+		if report.IsLeader && n.raft != nil {
+			n.publishLeader()
+		}
+		return
+	}
+	if n.raft == nil || message.GroupId != n.log.state.GroupId {
+		return
+	}
+	if lost := message.GetLost(); lost != nil {
+		if l := n.getLeadership(); l != nil && l.term == lost.Term && n.getProgress(p.report.GetNodeId()).Match >= lost.Index {
+			p.lostTerm = lost.Term
+		}
+		return
+	}
+	if isFromLeader(decoded) && decoded.GetTo() == n.log.state.NodeId && decoded.GetTerm() >= n.raft.BasicStatus().GetTerm() {
+		n.guard.lastLeaderContactAt = n.now
+		// Raft would commit entries that this node has lost, or panic.
+		if !n.log.hasEntry(message.Acknowledged) {
+			if answer := n.newMessage(); p.writer != nil {
+				answer.Body = &pb.NodeMessage_Lost{Lost: &pb.LogPosition{Term: decoded.GetTerm(), Index: message.Acknowledged.Index}}
+				p.writer.Send(answer)
+			}
+			return
+		}
+	}
+	if decoded.GetType() == raftpb.MsgVoteResp && !decoded.GetReject() && !message.IsVerified {
+		n.guard.unverifiedVoteTerm = max(n.guard.unverifiedVoteTerm, decoded.GetTerm())
+	}
+	if decoded.GetType() != raftpb.MsgSnap {
+		n.stepRaft(decoded)
+	}
+}
+
+func (n *Node) stepRaft(message *raftpb.Message) {
+	if message.GetTo() == n.log.state.NodeId && n.mayHandle(message) {
+		_ = n.raft.Step(message) // It refuses the answers of removed nodes.
+	}
+}

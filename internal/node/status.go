@@ -1,0 +1,111 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Leader is the node that leads one term, as this node knows it.
+type Leader struct {
+	// Address is empty while no node is known to lead.
+	Address string
+	// Leadership is set if the leader is this node.
+	Leadership *Leadership
+	// Context ends when this is no longer true.
+	Context context.Context
+
+	term   uint64
+	cancel context.CancelFunc
+}
+
+// Status is what a node knew at its last tick.
+type Status struct {
+	IsLeader bool
+	Term     uint64
+	// UnreadyReason is empty if the node votes and has caught up, and its leader is ready.
+	UnreadyReason string
+	// Nodes is sorted by address, and read-only.
+	Nodes []*pb.NodeStatus
+}
+
+// GetStatus never blocks.
+func (n *Node) GetStatus() Status { return *n.status.Load() }
+
+// AwaitLeader returns the present leader, once there is one. It fails when ctx or Run ends.
+func (n *Node) AwaitLeader(ctx context.Context) (*Leader, error) {
+	for {
+		leader := n.leader.Load()
+		switch {
+		case n.ctx.Err() != nil:
+			return nil, errStopped
+		case leader.Address != "":
+			return leader, nil
+		}
+		select {
+		case <-leader.Context.Done():
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (n *Node) newLeader(address string, term uint64) *Leader {
+	leader := &Leader{Address: address, Leadership: n.leadership, term: term}
+	leader.Context, leader.cancel = context.WithCancel(n.ctx)
+	return leader
+}
+
+func (n *Node) publishLeader() {
+	var address string
+	var term uint64
+	if l := n.leadership; l != nil {
+		address, term = n.options.Address, l.term
+	} else if p := n.findLeaderPeer(); p != nil {
+		address, term = p.address, p.report.Term
+	}
+	if previous := n.leader.Load(); previous.Address != address || previous.term != term {
+		n.leader.Store(n.newLeader(address, term))
+		previous.cancel()
+	}
+}
+
+func (n *Node) publishStatus() {
+	n.publishLeader()
+	status := &Status{IsLeader: n.leadership != nil, Term: n.log.state.Term, Nodes: n.listNodes()}
+	switch leader, own := n.findLeaderPeer(), n.findMember(n.options.Address); {
+	case n.isStopping:
+		status.UnreadyReason = "this node is shutting down"
+	case n.raft == nil:
+		status.UnreadyReason = n.waitReason
+	case status.IsLeader:
+		status.UnreadyReason = *n.leadership.unreadyReason.Load()
+	case leader == nil:
+		status.UnreadyReason = "this node reaches no leader; a majority of the nodes must be up"
+	default:
+		status.UnreadyReason, status.Nodes = leader.report.UnreadyReason, leader.report.Nodes
+		if !n.guard.isVerified || !own.GetIsVoter() || own.GetNodeId() != n.log.state.NodeId {
+			status.UnreadyReason = cmp.Or(status.UnreadyReason, "this node is catching up with the leader")
+		}
+	}
+	n.status.Store(status)
+}
+
+func (n *Node) listNodes() (nodes []*pb.NodeStatus) {
+	for _, member := range n.group.Members {
+		listed := &pb.NodeStatus{Address: member.Address, IsVoter: member.IsVoter}
+		if p := n.peers[member.Address]; p != nil {
+			listed.IsReachable, listed.Version = n.isReachable(p), p.report.GetVersion()
+		} else if member.Address == n.options.Address {
+			listed.IsReachable, listed.IsLeader, listed.Version = true, n.leadership != nil, n.options.Version
+		}
+		if applied := n.group.Applied.Index; n.leadership != nil {
+			listed.LagEntryCount = applied - min(applied, n.getProgress(member.NodeId).Match)
+		}
+		nodes = append(nodes, listed)
+	}
+	slices.SortFunc(nodes, func(a, b *pb.NodeStatus) int { return cmp.Compare(a.Address, b.Address) })
+	return nodes
+}
