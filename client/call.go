@@ -29,14 +29,17 @@ type JoinOptions struct {
 type Call struct {
 	client    *Client
 	clock     clock.Clock
-	roomID    string
-	observer  Observer
 	connector connector
-	// startedAt is when the application asked to join.
-	startedAt clock.Time
 
 	// mutex guards the fields below. It is held during cryptography, and never during I/O.
 	mutex sync.Mutex
+	// roomID is empty while the call belongs to a Lobby. It, observer and startedAt are set once, by StartJoin.
+	roomID    string
+	observer  Observer
+	startedAt clock.Time
+	// wasWelcomed is true once the server has accepted a token. tokenRefusedAt is its first refusal since the last time, or zero.
+	wasWelcomed    bool
+	tokenRefusedAt clock.Time
 	// entry is what the next Join states: the options, or the last acknowledged Update.
 	entry *pb.Update
 	// membership points to membershipStorage. It is nil until the user ID is known, and after Close.
@@ -108,19 +111,35 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	if err := cmp.Or(event.ValidateRoomID(roomID), err); err != nil {
 		return nil, err
 	}
-	call := &Call{client: c, clock: c.options.Clock, roomID: roomID, entry: entry, startedAt: c.options.Clock.Now()}
+	call := c.takeCall()
+	defer call.mutex.Unlock()
+	now := call.readClock()
+	call.roomID, call.entry, call.startedAt = roomID, entry, now
 	if options.Observer != nil {
 		call.observer = *options.Observer
-	}
-	call.connector.initialize(&c.options, &call.observer, call)
-	if userID := c.GetUserID(); userID != "" {
-		call.startMembership(userID)
+		call.connector.observer.Store(&call.observer)
 	}
 	c.mutex.Lock()
 	c.calls = append(c.calls, call)
 	c.mutex.Unlock()
+	// The dial runs while the key pair is made.
 	call.connector.runChecks()
+	if userID := c.GetUserID(); userID != "" {
+		call.startMembership(userID)
+	}
+	if call.connection != nil {
+		// The connection of a Lobby may have died since its last keep-alive.
+		call.connection.queueKeepAlive(now)
+		call.advance(now)
+		call.connector.runChecks()
+	}
 	return call, nil
+}
+
+func (c *Client) newCall() *Call {
+	call := &Call{client: c, clock: c.options.Clock, entry: &pb.Update{}}
+	call.connector.initialize(c, call)
+	return call
 }
 
 func newEntry(isSender bool, applicationData []byte) (*pb.Update, error) {

@@ -15,9 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
-	"net/url"
-	"strings"
 	"sync"
 
 	"github.com/rollcall/rollcall/internal/clock"
@@ -26,7 +23,10 @@ import (
 
 // TokenSource returns the user's current access token. It is called for each connection attempt and
 // each RPC, possibly concurrently, so it should cache the token until it is about to expire.
+// An error is retried, unless it wraps ErrSignedOut.
 type TokenSource func(ctx context.Context) (string, error)
+
+var errNoTokenSource = errors.New("option Token is nil")
 
 // NewStaticToken returns a TokenSource that always returns token.
 func NewStaticToken(token string) TokenSource {
@@ -35,10 +35,12 @@ func NewStaticToken(token string) TokenSource {
 
 // Options configure a Client. ServerURL, Token and DeviceID are required.
 type Options struct {
-	// ServerURL is the home server, such as "https://rollcall.example.org". The scheme "http" is
-	// accepted for a loopback host only.
+	// ServerURL is the home server, such as "https://rollcall.example.org". It may have a path prefix.
+	// The scheme "http" is accepted for a loopback host only.
 	ServerURL string
-	Token     TokenSource
+	// FallbackURLs are other nodes of the same server. A server also sends its own list to each connection.
+	FallbackURLs []string
+	Token        TokenSource
 	// DeviceID distinguishes the devices of a user. A join replaces the membership that the same
 	// device had in that call.
 	DeviceID string
@@ -55,9 +57,14 @@ type Options struct {
 	Clock Clock
 }
 
-// Client is one device. It holds no connection: each Call has its own. It is safe for concurrent use.
+// Client is one device. Each Call has its own connection. It is safe for concurrent use.
 type Client struct {
-	options Options
+	options   Options
+	addresses *addressBook
+
+	// lobbyMutex guards lobby, which is nil unless its connection awaits a join. It is taken before Call.mutex.
+	lobbyMutex sync.Mutex
+	lobby      *Lobby
 
 	// mutex guards the fields below. No other lock is taken while it is held.
 	mutex sync.Mutex
@@ -73,22 +80,24 @@ func New(options Options) (*Client, error) {
 	if err := validateOptions(options); err != nil {
 		return nil, err
 	}
-	options.ServerURL = strings.TrimSuffix(options.ServerURL, "/")
+	addresses, err := newAddressBook(options)
+	if err != nil {
+		return nil, err
+	}
 	if options.Clock == nil {
 		options.Clock = clock.System{}
 	}
 	if options.IdentityKey == nil {
-		var err error
 		if _, options.IdentityKey, err = ed25519.GenerateKey(nil); err != nil {
 			return nil, fmt.Errorf("generate identity key: %w", err)
 		}
 	}
-	return &Client{options: options, userID: options.UserID, pins: map[deviceName]ed25519.PublicKey{}}, nil
+	return &Client{options: options, addresses: addresses, userID: options.UserID, pins: map[deviceName]ed25519.PublicKey{}}, nil
 }
 
 func validateOptions(options Options) error {
-	if err := validateEndpoint(options); err != nil {
-		return err
+	if options.Token == nil {
+		return errNoTokenSource
 	}
 	if size := len(options.IdentityKey); options.IdentityKey != nil && size != ed25519.PrivateKeySize {
 		return fmt.Errorf("option IdentityKey has %d bytes, expected %d", size, ed25519.PrivateKeySize)
@@ -99,22 +108,6 @@ func validateOptions(options Options) error {
 		}
 	}
 	return event.ValidateDeviceID(options.DeviceID)
-}
-
-func validateEndpoint(options Options) error {
-	if options.Token == nil {
-		return errors.New("option Token is nil")
-	}
-	serverURL := options.ServerURL
-	parsed, err := url.Parse(serverURL)
-	if err != nil || parsed.Hostname() == "" || parsed.RawQuery != "" || (parsed.Scheme != "https" && parsed.Scheme != "http") {
-		return fmt.Errorf("server URL %.200q must have the form https://host[:port]", serverURL)
-	}
-	address, _ := netip.ParseAddr(parsed.Hostname())
-	if parsed.Scheme == "http" && parsed.Hostname() != "localhost" && !address.IsLoopback() {
-		return fmt.Errorf("server URL %.200q would send the token unencrypted: http is accepted for a loopback host only", serverURL)
-	}
-	return nil
 }
 
 // GetUserID returns the device's user ID. Without Options.UserID it is empty until a call has connected.

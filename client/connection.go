@@ -48,12 +48,15 @@ type connection struct {
 	// close ends the dial or the connection, and never blocks.
 	close     context.CancelCauseFunc
 	startedAt clock.Time
+	serverURL string
 	// raw and socket are set before the connection becomes the owner's active one.
 	raw    net.Conn
 	socket webSocket
 
-	// isReached is set once the TCP connection exists. The owner's mutex guards it.
-	isReached bool
+	// The owner's mutex guards these three. isReached is set once the TCP connection exists, and with it
+	// ipAddress if the host has several. hasAlternative is true if the server has another URL or IP address.
+	isReached, hasAlternative bool
+	ipAddress                 string
 	// isWelcomed is set once the server has sent a frame.
 	isWelcomed atomic.Bool
 	// unansweredAt is when the oldest keep-alive was queued that no received byte has followed, or zero.
@@ -91,7 +94,7 @@ func (c *connection) dial() error {
 	if err != nil {
 		return fmt.Errorf("get token: %w", err)
 	}
-	stream, err := dialWebSocket(c.ctx, options, c.dialTCP, c.owner.resumeMark.Load().GetText())
+	stream, err := dialWebSocket(c.ctx, options, c.serverURL, c.dialTCP, c.owner.resumeMark.Load().GetText())
 	if err != nil {
 		return err
 	}
@@ -102,18 +105,19 @@ func (c *connection) dial() error {
 
 // dialTCP returns a connection that is closed when c.ctx ends, which interrupts all I/O on it.
 func (c *connection) dialTCP(_ context.Context, network, address string) (net.Conn, error) {
-	dial := c.owner.options.Dial
-	if dial == nil {
-		dial = tcp.Dial
+	result, addressCount := attempt{}, 1
+	if dial := c.owner.options.Dial; dial != nil {
+		result.socket, result.err = dial(c.ctx, network, address)
+	} else {
+		result, addressCount = c.owner.addresses.dialHost(c.ctx, address)
 	}
-	raw, err := dial(c.ctx, network, address)
-	if err != nil {
-		return nil, err
+	if result.err != nil {
+		return nil, result.err
 	}
-	c.raw = raw
-	c.owner.recordTCPConnection(c)
-	context.AfterFunc(c.ctx, func() { _ = raw.Close() })
-	return progressConn{raw, c}, nil
+	c.raw = result.socket
+	c.owner.recordTCPConnection(c, result.address, addressCount > 1)
+	context.AfterFunc(c.ctx, func() { _ = c.raw.Close() })
+	return progressConn{c.raw, c}, nil
 }
 
 // readFrame returns a frame that is valid until the next use of decoder.
@@ -178,12 +182,12 @@ func (c *connection) hasOutput() bool {
 	return c.isKeepAliveDue || c.isAcknowledgementDue || len(c.queue) > 0
 }
 
-func (c *connection) sendKeepAlive(now clock.Time) {
+// queueKeepAlive adds a keep-alive for the next flush.
+func (c *connection) queueKeepAlive(now clock.Time) {
 	c.unansweredAt.CompareAndSwap(0, int64(now))
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.isKeepAliveDue = true
-	c.mutex.Unlock()
-	c.flush()
 }
 
 // alignKeepAlive returns the last time up to at that is a multiple of keepAliveGrid on the server.
@@ -212,7 +216,7 @@ func (c *connection) runWriter() {
 		if frame == nil {
 			return
 		}
-		if observe := c.owner.observer.KeepAliveSent; extendsLease && observe != nil {
+		if observe := c.owner.observer.Load().KeepAliveSent; extendsLease && observe != nil {
 			observe()
 		}
 		// After a failed write the reader still gets the server's last Error, and then fails too.

@@ -47,6 +47,8 @@ const (
 var (
 	errSilent     = errors.New("the server did not answer a keep-alive in time")
 	errSuperseded = errors.New("the server did not complete the handshake in time")
+
+	noObserver Observer
 )
 
 // connectionHandler is the Call. The connector holds no lock when it calls a method.
@@ -65,12 +67,13 @@ type connectionHandler interface {
 // call's timer. Its checks take no lock that cryptography or the application can hold, so neither
 // delays a keep-alive.
 type connector struct {
-	options  *Options
-	clock    clock.Clock
-	observer *Observer
-	handler  connectionHandler
-	ctx      context.Context
-	cancel   context.CancelFunc
+	options   *Options
+	clock     clock.Clock
+	addresses *addressBook
+	observer  atomic.Pointer[Observer]
+	handler   connectionHandler
+	ctx       context.Context
+	cancel    context.CancelFunc
 	// goroutines counts the dials, the readers, the writers and the timer.
 	goroutines sync.WaitGroup
 	// isSilent is true while active has not answered in time.
@@ -86,7 +89,7 @@ type connector struct {
 	previous *connection
 	// dials are the handshakes in progress, oldest first: at most three.
 	dials []*connection
-	// hasConnected is false while there can be no lease to lose, so a slow handshake needs no second one.
+	// hasConnected is false while there can be no lease to lose, so a slow handshake needs no second one to the same address.
 	hasConnected bool
 	// lastErr is why the last connection or dial failed.
 	lastErr                error
@@ -97,8 +100,12 @@ type connector struct {
 	stopSleep func()
 }
 
-func (c *connector) initialize(options *Options, observer *Observer, handler connectionHandler) {
-	*c = connector{options: options, clock: options.Clock, observer: observer, handler: handler, timerAt: never, sleepingUntil: never, stopSleep: func() {}}
+func (c *connector) initialize(client *Client, handler connectionHandler) {
+	*c = connector{
+		options: &client.options, clock: client.options.Clock, addresses: client.addresses, handler: handler,
+		timerAt: never, sleepingUntil: never, stopSleep: func() {},
+	}
+	c.observer.Store(&noObserver)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 }
 
@@ -137,7 +144,8 @@ func (c *connector) checkConnection(now clock.Time) clock.Time {
 	if now >= c.keepAliveAt {
 		for _, open := range [...]*connection{c.active, c.previous} {
 			if open != nil {
-				open.sendKeepAlive(now)
+				open.queueKeepAlive(now)
+				open.flush()
 			}
 		}
 		// Silence does not shorten the interval: its usual cause is an overloaded server or network.
@@ -159,7 +167,7 @@ func drawKeepAliveTime(now clock.Time) clock.Time {
 func (c *connector) checkDials(now clock.Time) clock.Time {
 	if count := len(c.dials); count > 0 && c.dials[count-1].isReached {
 		spacing := limits.HandshakeSpacing
-		if !c.hasConnected {
+		if !c.hasConnected && !c.dials[count-1].hasAlternative {
 			spacing = handshakeTimeout
 		}
 		if at := c.dials[count-1].startedAt.Add(spacing); now < at {
@@ -176,7 +184,12 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	if len(c.dials) > 0 && now >= c.dials[0].startedAt.Add(handshakeTimeout) {
 		c.cancelDial(c.dials[0])
 	}
-	dialled := &connection{owner: c, startedAt: now, echo: clock.NewEcho(now)}
+	if c.active != nil {
+		c.addresses.avoid(c.active.serverURL, c.active.ipAddress)
+	}
+	urls := c.addresses.listURLs()
+	dialled := &connection{owner: c, serverURL: urls[0], hasAlternative: len(urls) > 1, startedAt: now, echo: clock.NewEcho(now)}
+	c.addresses.avoid(dialled.serverURL)
 	dialled.ctx, dialled.close = context.WithCancelCause(c.ctx)
 	c.dials, c.dialAt = append(c.dials, dialled), now.Add(dialSpacing)
 	c.goroutines.Go(func() { c.runDial(dialled) })
@@ -184,13 +197,14 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 }
 
 // recordTCPConnection cancels the dials that have none yet, each of which would cost another handshake.
-func (c *connector) recordTCPConnection(reached *connection) {
+func (c *connector) recordTCPConnection(reached *connection, ipAddress string, hasAlternative bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if reached.ctx.Err() != nil {
 		return
 	}
-	reached.isReached = true
+	reached.isReached, reached.ipAddress, reached.hasAlternative = true, ipAddress, reached.hasAlternative || hasAlternative
+	c.addresses.avoid(ipAddress)
 	for _, dialled := range c.dials {
 		if !dialled.isReached {
 			c.cancelDial(dialled)
@@ -313,8 +327,9 @@ func (c *connector) runDial(dialled *connection) {
 func (c *connector) endConnection(dialled *connection, err error) {
 	err = dialled.explainFailure(err)
 	dialled.close(err)
-	if wasActive := c.forgetConnection(dialled, err); wasActive && c.observer.ConnectionDown != nil {
-		c.observer.ConnectionDown(err)
+	wasActive := c.forgetConnection(dialled, err)
+	if observe := c.observer.Load().ConnectionDown; wasActive && observe != nil {
+		observe(err)
 	}
 }
 
@@ -347,11 +362,12 @@ func (c *connector) activateConnection(opened *connection) bool {
 	c.wakeBy(opened.getSilenceTime())
 	c.mutex.Unlock()
 
-	if replaced != nil && c.observer.ConnectionDown != nil {
-		c.observer.ConnectionDown(errSilent)
+	observer := c.observer.Load()
+	if replaced != nil && observer.ConnectionDown != nil {
+		observer.ConnectionDown(errSilent)
 	}
-	if c.observer.ConnectionUp != nil {
-		c.observer.ConnectionUp()
+	if observer.ConnectionUp != nil {
+		observer.ConnectionUp()
 	}
 	c.handler.handleConnect(opened)
 	opened.flush()
@@ -390,6 +406,7 @@ func (c *connector) recordAnswer(source *connection) {
 	if source != c.active {
 		return
 	}
+	c.addresses.prefer(source.serverURL, source.ipAddress)
 	if c.previous != nil {
 		c.previous.close(errSilent)
 		c.previous = nil
@@ -415,6 +432,9 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 	}
 	if wasActive = ended == c.active; wasActive {
 		c.active, c.lastErr, c.timerAt = nil, cause, now
+		if c.ctx.Err() == nil {
+			c.addresses.avoid(ended.serverURL, ended.ipAddress)
+		}
 		if len(c.dials) == 0 {
 			c.dialAt = max(c.dialAt, now.Add(rand.N(firstRedialJitter)))
 		}

@@ -10,7 +10,7 @@ import pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 type Observer struct {
 	// KeepAliveSent runs just before a keep-alive is written to a connection. A Join counts as one.
 	KeepAliveSent func()
-	// ConnectionUp runs when a connection has completed its WebSocket handshake.
+	// ConnectionUp runs when a connection has completed its WebSocket handshake, unless a Lobby opened it.
 	ConnectionUp func()
 	// ConnectionDown runs when that connection is lost, or replaced after it went silent.
 	ConnectionDown func(cause error)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -103,12 +104,13 @@ func (c *Call) handleConnect(opened *connection) {
 	c.advance(now)
 }
 
-// handleDialError gives up on a first join if the server's certificate is wrong, which a retry does
-// not change. A running call outlasts a botched certificate renewal instead.
+// handleDialError gives up on a first join if the certificate of the server's only URL is wrong, which a retry
+// does not change. A running call outlasts a botched certificate renewal instead.
 func (c *Call) handleDialError(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if _, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err); isCertificateError && !c.hasJoined() {
+	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
+	if errors.Is(err, ErrSignedOut) || (isCertificateError && !c.hasJoined() && len(c.client.addresses.listURLs()) == 1) {
 		c.endCall(err)
 	}
 }
@@ -168,11 +170,7 @@ func (c *Call) applyFrame(frame *pb.ServerFrame, now clock.Time, dating clock.Da
 func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating clock.Dating) error {
 	switch body := message.Body.(type) {
 	case *pb.ServerMessage_Welcome:
-		if err := c.client.confirmUserID(body.Welcome.UserId); err != nil {
-			c.endCall(err)
-		} else if c.membership == nil {
-			c.startMembership(body.Welcome.UserId)
-		}
+		c.applyWelcome(body.Welcome)
 	case *pb.ServerMessage_ResumeMark:
 		c.connector.setResumeMark(body.ResumeMark)
 	case *pb.ServerMessage_Error:
@@ -206,6 +204,19 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	return nil
 }
 
+func (c *Call) applyWelcome(welcome *pb.Welcome) {
+	if err := c.client.confirmUserID(welcome.UserId); err != nil {
+		c.endCall(err)
+		return
+	}
+	c.client.addresses.setNodeURLs(welcome.NodeUrls)
+	c.wasWelcomed, c.tokenRefusedAt = true, 0
+	c.notifyWaiters()
+	if c.membership == nil && c.roomID != "" {
+		c.startMembership(welcome.UserId)
+	}
+}
+
 // applyError handles an Error outside a Reply. It returns the error if the connection is over.
 func (c *Call) applyError(refusal *ServerError, now clock.Time) error {
 	switch refusal.Code {
@@ -216,8 +227,9 @@ func (c *Call) applyError(refusal *ServerError, now clock.Time) error {
 		c.connector.postponeDial(now.Add(refusal.RetryAfter))
 		return refusal
 	case pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, pb.ErrorCode_ERROR_CODE_TOKEN_EXPIRED:
-		// A running call redials, since the TokenSource may have a better token by then.
-		if !c.hasJoined() {
+		// A running call redials, since the TokenSource may have a better token by then, until its lease has fired.
+		c.tokenRefusedAt = cmp.Or(c.tokenRefusedAt, now)
+		if !c.hasJoined() || now.Sub(c.tokenRefusedAt) >= limits.LeaseDelay {
 			c.endCall(refusal)
 		}
 		return refusal

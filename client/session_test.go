@@ -25,8 +25,9 @@ func newOfflineCall(t testing.TB) *Call {
 	if err != nil {
 		t.Fatal(err)
 	}
-	call := &Call{client: device, clock: device.options.Clock, roomID: event.FormatRoomID(event.ID{}, "a.test"), entry: &pb.Update{IsSender: true}}
-	call.connector.initialize(&device.options, &call.observer, call)
+	call := device.newCall()
+	t.Cleanup(call.Close)
+	call.roomID, call.entry.IsSender = event.FormatRoomID(event.ID{}, "a.test"), true
 	call.startMembership("@own:a.test")
 	opened := &connection{owner: &call.connector, isWriting: true}
 	opened.ctx, opened.close = context.WithCancelCause(t.Context())

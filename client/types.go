@@ -98,6 +98,8 @@ var (
 	ErrLeft = errors.New("the device left the call")
 	// ErrClosed is the cause of a call that Close ended.
 	ErrClosed = errors.New("the call is closed")
+	// ErrSignedOut is for a TokenSource that will never have another token. The call that asked for one ends.
+	ErrSignedOut = errors.New("the user is signed out")
 	// ErrNotSender means that a listener tried to encrypt.
 	ErrNotSender = errors.New("the device is a listener: update the call with IsSender")
 )

@@ -39,9 +39,9 @@ type webSocket struct {
 	output     io.Writer
 }
 
-// dialWebSocket opens the device WebSocket of options.ServerURL on a TCP connection from dial.
-func dialWebSocket(ctx context.Context, options *Options, dial dialFunc, resumeMark string) (io.ReadWriter, error) {
-	target, err := url.Parse(options.ServerURL + devicePath)
+// dialWebSocket opens the device WebSocket of serverURL on a TCP connection from dial.
+func dialWebSocket(ctx context.Context, options *Options, serverURL string, dial dialFunc, resumeMark string) (io.ReadWriter, error) {
+	target, err := url.Parse(serverURL + devicePath)
 	if err != nil {
 		return nil, err
 	}

@@ -113,7 +113,6 @@ func TestDialsCarryTheLastMarkThatTheServerSent(t *testing.T) {
 		for _, lastMark := range []string{"issued-mark-2", ""} {
 			call := newOfflineCall(t)
 			dialled, accepted := net.Pipe()
-			call.client.options.ServerURL = serverURL
 			call.client.options.Dial = func(context.Context, string, string) (net.Conn, error) { return dialled, nil }
 			for _, text := range []string{"issued-mark-1", lastMark} {
 				_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{Text: text}}})
@@ -121,7 +120,7 @@ func TestDialsCarryTheLastMarkThatTheServerSent(t *testing.T) {
 			// A long retry hint says nothing about the mark.
 			call.membership.hasSnapshot = false
 			_ = call.applyError(&ServerError{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, RetryAfter: time.Minute}, call.readClock())
-			go func() { _ = (&connection{owner: &call.connector, ctx: t.Context()}).dial() }()
+			go func() { _ = (&connection{owner: &call.connector, ctx: t.Context(), serverURL: serverURL}).dial() }()
 			firstInput := make([]byte, 2048)
 			_, err := accepted.Read(firstInput)
 			if mark := string(regexp.MustCompile(`issued-mark-\d`).Find(firstInput)); err != nil || mark != lastMark {

@@ -19,7 +19,7 @@ func (d *device) verifyRemoved(reason pb.LeaveReason, denial client.Denial) func
 	return func() error {
 		state, expected := d.GetState(), client.RemovedError{Reason: reason, Denial: denial}
 		if removed, _ := errors.AsType[*client.RemovedError](state.Err); removed == nil || *removed != expected {
-			return fmt.Errorf("device %s is %v with error %v, expected %v", d.id, state.Phase, state.Err, &expected)
+			return fmt.Errorf("device %s has the state %+v, expected %+v", d.id, state, expected)
 		}
 		if _, err := d.Encrypt(nil); err == nil {
 			return fmt.Errorf("device %s encrypts after its removal", d.id)

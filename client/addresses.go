@@ -1,0 +1,181 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/tcp"
+)
+
+const (
+	// maxNodeCount bounds the URLs that a server can add.
+	maxNodeCount = 32
+	// maxRankCount bounds addressBook.ranks, while a host name keeps resolving to new addresses.
+	maxRankCount = 256
+	// attemptDelay is the time between the TCP connection attempts to one host's addresses (RFC 8305).
+	attemptDelay = 250 * time.Millisecond
+)
+
+// addressBook decides where to dial one server: which of its URLs, and which IP address of that URL's host.
+// The address that answered last is first, and the one that was tried or lost last is last.
+type addressBook struct {
+	// lookUp and dial are those of the system, except in tests.
+	lookUp func(ctx context.Context, host string) ([]string, error)
+	dial   dialFunc
+
+	// mutex guards the fields below. No other lock is taken while it is held.
+	mutex sync.Mutex
+	// urls starts with the configuredCount URLs of the options. The server's own list follows.
+	urls            []string
+	configuredCount int
+	// ranks orders URLs and IP addresses, ascending. lastRank is the greatest absolute value.
+	ranks    map[string]int
+	lastRank int
+}
+
+// parseServerURL returns serverURL without a final slash. It refuses a URL that would send the token in plain text.
+func parseServerURL(serverURL string) (string, error) {
+	parsed, err := url.Parse(serverURL)
+	if err != nil || parsed.Hostname() == "" || strings.ContainsAny(serverURL, "?#") || (parsed.Scheme != "https" && parsed.Scheme != "http") {
+		return "", fmt.Errorf("server URL %.200q must have the form https://host[:port][/path]", serverURL)
+	}
+	address, _ := netip.ParseAddr(parsed.Hostname())
+	if parsed.Scheme == "http" && parsed.Hostname() != "localhost" && !address.IsLoopback() {
+		return "", fmt.Errorf("server URL %.200q would send the token unencrypted: http is accepted for a loopback host only", serverURL)
+	}
+	return strings.TrimRight(parsed.String(), "/"), nil
+}
+
+func newAddressBook(options Options) (*addressBook, error) {
+	book := &addressBook{lookUp: net.DefaultResolver.LookupHost, dial: tcp.Dial}
+	for _, text := range append([]string{options.ServerURL}, shuffle(options.FallbackURLs)...) {
+		serverURL, err := parseServerURL(text)
+		if err != nil {
+			return nil, err
+		}
+		book.urls = append(book.urls, serverURL)
+	}
+	book.configuredCount = len(book.urls)
+	return book, nil
+}
+
+// shuffle returns a copy of urls in random order, so that the devices of a lost node spread over the others.
+func shuffle(urls []string) []string {
+	urls = slices.Clone(urls)
+	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
+	return urls
+}
+
+// setNodeURLs replaces the server's own list. It skips a URL that is invalid, or has another scheme than Options.ServerURL.
+func (b *addressBook) setNodeURLs(nodeURLs []string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.urls = b.urls[:b.configuredCount]
+	scheme, _, _ := strings.Cut(b.urls[0], "/")
+	for _, text := range shuffle(nodeURLs[:min(len(nodeURLs), maxNodeCount)]) {
+		nodeURL, err := parseServerURL(text)
+		if err == nil && strings.HasPrefix(nodeURL, scheme) && !slices.Contains(b.urls, nodeURL) {
+			b.urls = append(b.urls, nodeURL)
+		}
+	}
+}
+
+func (b *addressBook) listURLs() []string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.sortByRank(b.urls)
+}
+
+// sortByRank needs b.mutex.
+func (b *addressBook) sortByRank(addresses []string) []string {
+	return slices.SortedStableFunc(slices.Values(addresses), func(x, y string) int { return cmp.Compare(b.ranks[x], b.ranks[y]) })
+}
+
+// prefer moves URLs or IP addresses to the front, and avoid to the back.
+func (b *addressBook) prefer(addresses ...string) { b.setRank(-1, addresses) }
+func (b *addressBook) avoid(addresses ...string)  { b.setRank(+1, addresses) }
+
+func (b *addressBook) setRank(sign int, addresses []string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.ranks == nil || len(b.ranks) > maxRankCount {
+		b.ranks = map[string]int{}
+	}
+	b.lastRank++
+	for _, address := range addresses {
+		b.ranks[address] = sign * b.lastRank
+	}
+}
+
+// attempt is the result of one TCP connection attempt.
+type attempt struct {
+	socket  net.Conn
+	address string
+	err     error
+}
+
+// dialHost connects to the IP addresses of hostPort in their order, attemptDelay apart or as soon as one fails, and
+// returns the first connection. The standard dialer would always begin with the same address, and wait for it.
+func (b *addressBook) dialHost(ctx context.Context, hostPort string) (result attempt, addressCount int) {
+	addresses, err := b.resolveHost(ctx, hostPort)
+	if err != nil {
+		return attempt{err: err}, 0
+	}
+	if len(addresses) == 1 {
+		result.socket, result.err = b.dial(ctx, "tcp", addresses[0])
+		return result, 1
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan attempt, len(addresses))
+	for startedCount, endedCount := 0, 0; endedCount < startedCount || (startedCount < len(addresses) && ctx.Err() == nil); {
+		var nextStart <-chan time.Time
+		if startedCount < len(addresses) && ctx.Err() == nil {
+			go func(address string) {
+				socket, err := b.dial(ctx, "tcp", address)
+				results <- attempt{socket, address, err}
+			}(addresses[startedCount])
+			startedCount, nextStart = startedCount+1, time.After(attemptDelay)
+		}
+		select {
+		case <-nextStart:
+		case ended := <-results:
+			if endedCount++; result.socket == nil {
+				result = ended
+			} else if ended.err == nil {
+				_ = ended.socket.Close()
+			}
+			if ended.err == nil {
+				cancel()
+			}
+		}
+	}
+	if result.socket == nil {
+		result.err = cmp.Or(result.err, context.Cause(ctx))
+	}
+	return result, len(addresses)
+}
+
+// resolveHost returns the IP addresses of hostPort with its port, in their order.
+func (b *addressBook) resolveHost(ctx context.Context, hostPort string) ([]string, error) {
+	host, port, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := b.lookUp(ctx, host)
+	for index, address := range addresses {
+		addresses[index] = net.JoinHostPort(address, port)
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.sortByRank(addresses), err
+}

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"net"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func TestWelcomeAddsOnlyURLsThatKeepTheTokenEncrypted(t *testing.T) {
+	call := newOfflineCall(t)
+	for _, nodeURLs := range [][]string{
+		{"https://removed.test"},
+		{"https://a.test/", "https://b.test:8443/calls/", "http://127.0.0.1", "http://c.test", "https://d.test?query", "e.test"},
+	} {
+		_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: &pb.Welcome{UserId: "@own:a.test", NodeUrls: nodeURLs}}})
+	}
+	if urls, expected := call.client.addresses.listURLs(), []string{"https://a.test", "https://b.test:8443/calls"}; !slices.Equal(urls, expected) {
+		t.Errorf("the URLs are %q, expected %q", urls, expected)
+	}
+}
+
+func TestDialHostSkipsDeadAddressesAndStartsElsewhereAfterALoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		book := &addressBook{
+			lookUp: func(context.Context, string) ([]string, error) {
+				return []string{"refused", "dropped", "first", "second"}, nil
+			},
+			dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+				switch address {
+				case "refused:443":
+					return nil, syscall.ECONNREFUSED
+				case "dropped:443":
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				socket, _ := net.Pipe()
+				return socket, nil
+			},
+		}
+		requireDial := func(expected string, expectedDuration time.Duration) {
+			t.Helper()
+			start := time.Now()
+			if result, _ := book.dialHost(t.Context(), "a.test:443"); result.err != nil || result.address != expected || time.Since(start) != expectedDuration {
+				t.Errorf("the dial gave %+v after %v, expected %s after %v", result, time.Since(start), expected, expectedDuration)
+			}
+		}
+		requireDial("first:443", attemptDelay)
+		book.prefer("first:443")
+		requireDial("first:443", 0)
+		book.avoid("first:443")
+		requireDial("second:443", attemptDelay)
+	})
+}
