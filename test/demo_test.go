@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -139,7 +140,11 @@ func TestClusterPrintsWorkingCommands(t *testing.T) {
 
 func TestClusterDescribesItselfAndItsServersDieWithIt(t *testing.T) {
 	t.Parallel()
-	federation := startCommand(t, "cluster", "--servers", "2", "--plain-http", "--json")
+	reservation, err := cluster.ReservePorts("127.0.0.1", 3)
+	requireSuccess(t, err)
+	defer reservation.Close()
+	port := reservation.Port
+	federation := startCommand(t, "cluster", "--servers", "2", "--plain-http", "--json", "--port", strconv.Itoa(port))
 	var description struct {
 		MediaURL string `json:"media_url"`
 		RoomID   string `json:"room_id"`
@@ -151,6 +156,7 @@ func TestClusterDescribesItselfAndItsServersDieWithIt(t *testing.T) {
 	}
 	requireSuccess(t, json.Unmarshal([]byte(waitForText(t, federation.LogPath, "\n")), &description))
 	server := description.Servers[1]
+	requireSuccess(t, checkContains(server.URL+" "+description.MediaURL, fmt.Sprintf(":%d ", port+1), fmt.Sprintf(":%d", port+2)))
 	fragment, err := url.ParseQuery(strings.TrimPrefix(server.CallPageURL, server.URL+"/#"))
 	requireSuccess(t, err)
 	if fragment.Get("room") != description.RoomID || fragment.Get("media") != description.MediaURL || !strings.HasPrefix(server.URL, "http://") {

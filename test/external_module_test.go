@@ -57,6 +57,9 @@ func TestAnotherModuleRunsExampleFromGitURL(t *testing.T) {
 	runTool(t, application, environment, "go", "mod", "init", "example.test/application")
 	runTool(t, application, environment, "go", "get", modulePath+"/client@"+version)
 	runTool(t, application, environment, "go", "build", "-o", "application")
+	installed := t.TempDir()
+	runTool(t, installed, append(environment, "GOBIN="+installed), "go", "install", modulePath+"/cmd/rollcall@"+version)
+	requireSuccess(t, checkContains(runTool(t, installed, nil, "./rollcall", "--version"), "rollcall "+version))
 
 	federation := launchFederation(t, 2)
 	roomID := newServerShell(t, federation.Servers[0]).runCommand("room", "create", "--public", "--as", "owner")

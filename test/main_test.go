@@ -5,6 +5,7 @@ package test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -92,6 +93,8 @@ func checkContains(text string, expectedParts ...string) error {
 type shell struct {
 	t         *testing.T
 	directory string
+	// executable defaults to the one under test.
+	executable string
 }
 
 func newServerShell(t *testing.T, server *cluster.Server) shell {
@@ -102,7 +105,7 @@ func newServerShell(t *testing.T, server *cluster.Server) shell {
 func (s shell) tryCommand(arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), stepTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, executable, arguments...)
+	command := exec.CommandContext(ctx, cmp.Or(s.executable, executable), arguments...)
 	var stderr bytes.Buffer
 	command.Dir, command.Stderr = s.directory, &stderr
 	command.Env = slices.DeleteFunc(os.Environ(), func(pair string) bool { return strings.HasPrefix(pair, "ROLLCALL_") })
@@ -161,7 +164,12 @@ func superviseProcess(t testing.TB, process *cluster.Process) {
 
 func launchFederation(t *testing.T, serverCount int) *cluster.Federation {
 	t.Helper()
-	options := cluster.Options{RootDirectory: t.TempDir(), Executable: executable, Servers: make([]cluster.ServerOptions, serverCount)}
+	return launchWithOptions(t, cluster.Options{Servers: make([]cluster.ServerOptions, serverCount)})
+}
+
+func launchWithOptions(t *testing.T, options cluster.Options) *cluster.Federation {
+	t.Helper()
+	options.RootDirectory, options.Executable = t.TempDir(), executable
 	federation, err := cluster.Launch(newStepContext(t), options)
 	requireSuccess(t, err)
 	t.Cleanup(func() { federation.Close() })

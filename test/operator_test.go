@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/csv"
@@ -37,7 +38,7 @@ func reservePort(t *testing.T) string {
 func newOperator(t *testing.T, name string, authority shell, authorityKey string) *operator {
 	t.Helper()
 	devicePort := reservePort(t)
-	o := &operator{shell: shell{t: t, directory: t.TempDir()}, authority: authority, url: "https://127.0.0.1:" + devicePort}
+	o := &operator{shell: shell{t: t, directory: t.TempDir(), executable: authority.executable}, authority: authority, url: "https://127.0.0.1:" + devicePort}
 	o.forwardToAuthority(o.runCommand("init", name, "--authority", authorityKey,
 		"--host", "127.0.0.1", "--listen-host", "127.0.0.1", "--device-port", devicePort, "--federation-port", reservePort(t)))
 
@@ -45,7 +46,7 @@ func newOperator(t *testing.T, name string, authority shell, authorityKey string
 	o.tlsConfig.RootCAs.AppendCertsFromPEM([]byte(readFile(t, o.resolvePath("certificate.pem"))))
 	o.process = &cluster.Process{
 		Name:       name,
-		Command:    []string{executable, "serve", "--config", o.resolvePath("rollcall.toml")},
+		Command:    []string{cmp.Or(o.executable, executable), "serve", "--config", o.resolvePath("rollcall.toml")},
 		LogPath:    o.resolvePath("server.log"),
 		ReadyURL:   o.url + "/readyz",
 		HTTPClient: &http.Client{Transport: &http.Transport{TLSClientConfig: o.tlsConfig}},

@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: A mirror refuses records, so new events have one copy fewer (P1).
 
+      - alert: RollcallIdentityProviderDown
+        expr: rollcall_health_check{check="identity_provider"} == 2
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The keys of the OIDC provider cannot be fetched, so users may be locked out.
+
       - alert: RollcallMirrorBehind
         expr: rollcall_mirror_lag_records > 1000
         for: 5m

@@ -473,3 +473,23 @@ tests:
       - eval_time: 10m
         alertname: RollcallMirrorQuotaFull
         exp_alerts: []
+
+  - name: RollcallIdentityProviderDown fires
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="identity_provider"}', values: 2x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallIdentityProviderDown
+        exp_alerts:
+          - exp_labels: {instance: a, check: identity_provider, severity: critical}
+            exp_annotations:
+              summary: The keys of the OIDC provider cannot be fetched, so users may be locked out.
+  - name: RollcallIdentityProviderDown does not fire
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="identity_provider"}', values: 0x38 2 2}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallIdentityProviderDown
+        exp_alerts: []

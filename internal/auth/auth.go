@@ -5,9 +5,9 @@
 package auth
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
+	"encoding/json"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -70,7 +70,7 @@ type Authenticator struct {
 }
 
 // New returns an Authenticator. It starts no goroutine, and does not contact the OIDC provider
-// before the first token that needs it.
+// before the first token that needs it, or MonitorProvider.
 func New(options Options) *Authenticator {
 	if options.Clock == nil {
 		options.Clock = clock.System{}
@@ -88,15 +88,6 @@ func New(options Options) *Authenticator {
 
 // SetSecrets replaces the token key and the admin token.
 func (a *Authenticator) SetSecrets(secrets *config.Secrets) { a.secrets.Store(secrets) }
-
-// AuthenticateAdmin accepts the admin token only, in constant time.
-func (a *Authenticator) AuthenticateAdmin(token string) error {
-	actual, expected := sha256.Sum256([]byte(token)), sha256.Sum256([]byte(a.secrets.Load().AdminToken))
-	if subtle.ConstantTimeCompare(actual[:], expected[:]) != 1 || token == "" {
-		return refuseToken("this call needs the server's admin token")
-	}
-	return nil
-}
 
 // AuthenticateUser verifies a user's token. It waits only when it needs the OIDC provider's keys.
 func (a *Authenticator) AuthenticateUser(ctx context.Context, token string) (Identity, error) {
@@ -125,7 +116,31 @@ var acceptedAlgorithms = []jose.SignatureAlgorithm{
 	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512,
 }
 
-// checkClaims checks the registered claims of a token whose signature is valid.
+// claimSet has a token's claims undecoded, so that one which the server does not use can have any JSON type.
+type claimSet map[string]json.RawMessage
+
+// decodeClaim leaves target unchanged if the claim is absent or null.
+func (c claimSet) decodeClaim(name, expectedType string, target any) error {
+	if value, isPresent := c[name]; isPresent && string(value) != "null" && json.Unmarshal(value, target) != nil {
+		return refuseToken("the token's %q claim is %.80s, expected %s", name, value, expectedType)
+	}
+	return nil
+}
+
+// readClaims returns the claims of a token whose signature is valid, after it has checked the issuer, the audience and the times.
+func (a *Authenticator) readClaims(token *jwt.JSONWebToken, issuer, audience string) (claimSet, error) {
+	var all claimSet
+	if err := token.UnsafeClaimsWithoutVerification(&all); err != nil {
+		return nil, refuseToken("the token's payload is not a JSON object with distinct keys")
+	}
+	var claims jwt.Claims
+	err := cmp.Or(
+		all.decodeClaim("iss", "a string", &claims.Issuer), all.decodeClaim("aud", "a string or an array of strings", &claims.Audience),
+		all.decodeClaim("exp", "a number", &claims.Expiry), all.decodeClaim("nbf", "a number", &claims.NotBefore),
+	)
+	return all, cmp.Or(err, a.checkClaims(claims, issuer, audience))
+}
+
 func (a *Authenticator) checkClaims(claims jwt.Claims, issuer, audience string) error {
 	now := a.clock.WallTime()
 	switch {

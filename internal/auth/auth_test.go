@@ -94,14 +94,22 @@ func TestLocalTokens(t *testing.T) {
 func TestAdminToken(t *testing.T) {
 	secrets := config.GenerateSecrets()
 	a := New(Options{ServerName: "a.example", Secrets: secrets})
-	checkNoError(t, a.AuthenticateAdmin(secrets.AdminToken))
-	for _, token := range []string{"", secrets.AdminToken[1:], secrets.AdminToken + "A", issueToken(t, secrets, alice, time.Hour)} {
-		if a.AuthenticateAdmin(token) == nil {
-			t.Errorf("accepted %q", token)
+	scopes := []Scope{ScopeAdmin, ScopeMetrics, ScopeRoster}
+	for _, required := range scopes {
+		for _, held := range scopes {
+			if actual, err := a.AuthenticateAdmin(DeriveToken(secrets, held), required); (actual == held) != (held == required || held == ScopeAdmin) {
+				t.Errorf("the %s token for the scope %s returned %q and %v", held, required, actual, err)
+			}
 		}
-	}
-	if New(Options{Secrets: &config.Secrets{}}).AuthenticateAdmin("") == nil {
-		t.Error("accepted an empty admin token")
+		foreign := DeriveToken(config.GenerateSecrets(), required)
+		for _, token := range []string{"", secrets.AdminToken[1:], secrets.AdminToken + "A", foreign, issueToken(t, secrets, alice, time.Hour)} {
+			if _, err := a.AuthenticateAdmin(token, required); err == nil {
+				t.Errorf("accepted %q for the scope %s", token, required)
+			}
+		}
+		if _, err := New(Options{Secrets: &config.Secrets{}}).AuthenticateAdmin(DeriveToken(&config.Secrets{}, required), required); err == nil {
+			t.Errorf("accepted the %s token of an empty admin token", required)
+		}
 	}
 }
 

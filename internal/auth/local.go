@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -30,15 +31,16 @@ func IssueToken(secrets *config.Secrets, userID string, expiresAt time.Time) (st
 }
 
 func (a *Authenticator) verifyLocalToken(token *jwt.JSONWebToken) (Identity, error) {
-	var claims jwt.Claims
-	if err := token.Claims(a.secrets.Load().TokenKey, &claims); err != nil {
+	if token.Claims(a.secrets.Load().TokenKey) != nil {
 		return Identity{}, refuseToken("the token was not signed by %s", a.serverName)
 	}
-	if err := a.checkClaims(claims, a.serverName, a.serverName); err != nil {
+	claims, err := a.readClaims(token, a.serverName, a.serverName)
+	var userID string
+	if err = cmp.Or(err, claims.decodeClaim("sub", "a string", &userID)); err != nil {
 		return Identity{}, err
 	}
-	if event.ValidateUserID(claims.Subject) != nil || event.GetServerName(claims.Subject) != a.serverName {
-		return Identity{}, refuseToken("the token's subject %.80q is not a user ID of %s", claims.Subject, a.serverName)
+	if event.ValidateUserID(userID) != nil || event.GetServerName(userID) != a.serverName {
+		return Identity{}, refuseToken("the token's subject %.80q is not a user ID of %s", userID, a.serverName)
 	}
-	return Identity{UserID: claims.Subject}, nil
+	return Identity{UserID: userID}, nil
 }

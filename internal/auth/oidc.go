@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,28 +12,56 @@ import (
 )
 
 func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSONWebToken) (Identity, error) {
-	var claims jwt.Claims
-	var allClaims map[string]any
 	header := token.Headers[0]
 	err := a.provider.findKey(ctx, func(key jose.JSONWebKey) bool {
 		return (header.KeyID == "" || header.KeyID == key.KeyID) &&
 			(key.Algorithm == "" || key.Algorithm == header.Algorithm) &&
-			token.Claims(key.Key, &claims, &allClaims) == nil
+			token.Claims(key.Key) == nil
 	})
 	if err != nil {
 		return Identity{}, err
 	}
 	settings := a.provider.settings
-	if err := a.checkClaims(claims, settings.Issuer, settings.Audience); err != nil {
+	claims, err := a.readClaims(token, settings.Issuer, settings.Audience)
+	var name string
+	if err = cmp.Or(err, claims.decodeClaim(settings.UserClaim, "a string", &name)); err != nil {
 		return Identity{}, err
 	}
-	name, _ := allClaims[settings.UserClaim].(string)
 	if name == "" {
 		return Identity{}, refuseToken("the token has no %q claim with a string value", settings.UserClaim)
 	}
 	// At many providers anyone can enter any address. Some encode the boolean as a string.
-	if settings.UserClaim == "email" && !slices.Contains([]any{true, "true"}, allClaims["email_verified"]) {
+	if settings.UserClaim == "email" && !slices.Contains([]string{`true`, `"true"`}, string(claims["email_verified"])) {
 		return Identity{}, refuseToken(`the token's "email_verified" claim is not true`)
 	}
 	return Identity{UserID: event.MapUserID(name, a.serverName)}, nil
+}
+
+// MonitorProvider fetches the OIDC provider's keys at once and then periodically, until ctx ends.
+func (a *Authenticator) MonitorProvider(ctx context.Context) {
+	for a.provider != nil && ctx.Err() == nil {
+		interval := monitorInterval
+		select {
+		case result := <-a.provider.startFetch(a.provider.cache.Load()):
+			if result.Val.(*keyCache).failure != nil {
+				interval = monitorRetryInterval
+			}
+		case <-ctx.Done():
+		}
+		_ = a.clock.Sleep(ctx, interval) // The loop's condition notices the end of ctx.
+	}
+}
+
+// ProviderStatus is the outcome of the fetches of the OIDC provider's keys.
+type ProviderStatus struct {
+	// KeyCount is the number of keys in use. They are from the last fetch that succeeded.
+	KeyCount int
+	// Failure is from the last fetch. Before the first one it is nil, and KeyCount is zero.
+	Failure error
+}
+
+// GetProviderStatus must not be called without an OIDC provider.
+func (a *Authenticator) GetProviderStatus() ProviderStatus {
+	cache := a.provider.cache.Load()
+	return ProviderStatus{KeyCount: len(cache.keys), Failure: cache.failure}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -208,4 +209,24 @@ func TestProviderOutage(t *testing.T) {
 		p.isDown = true
 	})
 	checkToken(t, a, "down, with old keys", token, accepted)
+}
+
+func TestOnlyUsedClaimsNeedTheirStandardType(t *testing.T) {
+	p := startProvider(t)
+	a := p.newAuthenticator("employee")
+	for _, test := range []struct {
+		claim         string
+		value         any
+		expectedCause string
+	}{
+		{"sub", 42, ""}, {"jti", 7, ""}, {"iat", "2027-01-01", ""}, {"nbf", nil, ""},
+		{"exp", "tomorrow", `"exp" claim is "tomorrow", expected a number`}, {"aud", 1, `"aud" claim is 1`}, {"employee", 42, `"employee" claim is 42`},
+	} {
+		claims := map[string]any{"employee": "e1"}
+		claims[test.claim] = test.value
+		_, err := a.AuthenticateUser(t.Context(), p.signToken(p.Keypair, claims))
+		if (err == nil) != (test.expectedCause == "") || err != nil && !strings.Contains(err.Error(), test.expectedCause) {
+			t.Errorf("%s = %v: error = %v, expected %q", test.claim, test.value, err, test.expectedCause)
+		}
+	}
 }

@@ -29,9 +29,12 @@ const (
 	maxKeyAge = 5 * time.Minute
 	// maxRefreshWait is how long a token that verifies under an old key waits for that fetch. It is
 	// far below limits.ResumeGrace, so a provider that hangs costs no device its membership.
-	maxRefreshWait  = 500 * time.Millisecond
-	fetchTimeout    = 5 * time.Second
-	maxDocumentSize = 1 << 20
+	maxRefreshWait = 500 * time.Millisecond
+	// monitorInterval and monitorRetryInterval follow a fetch of MonitorProvider that succeeded, and one that failed.
+	monitorInterval      = 30 * time.Second
+	monitorRetryInterval = 5 * time.Second
+	fetchTimeout         = 5 * time.Second
+	maxDocumentSize      = 1 << 20
 )
 
 // provider caches the signing keys of the OIDC provider. While it is down, the last keys stay in use.
@@ -51,9 +54,9 @@ type keyCache struct {
 	// keys and fetchedAt are from the last fetch that succeeded.
 	keys      []jose.JSONWebKey
 	fetchedAt clock.Time
-	// attemptedAt and hasFailed are from the last fetch.
+	// attemptedAt and failure are from the last fetch.
 	attemptedAt clock.Time
-	hasFailed   bool
+	failure     error
 }
 
 func newProvider(settings config.OIDC, clock clock.Clock, logger *slog.Logger) *provider {
@@ -83,9 +86,9 @@ func (p *provider) findKey(ctx context.Context, verify func(jose.JSONWebKey) boo
 
 	isCurrent := false
 	select {
-	case result := <-p.fetches.DoChan("", func() (any, error) { return p.refreshKeys(cache), nil }):
+	case result := <-p.startFetch(cache):
 		cache = result.Val.(*keyCache)
-		isCurrent = !cache.hasFailed
+		isCurrent = cache.failure == nil
 	case <-ctx.Done():
 	}
 	switch {
@@ -96,6 +99,11 @@ func (p *provider) findKey(ctx context.Context, verify func(jose.JSONWebKey) boo
 	default:
 		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minFetchInterval, "the server cannot fetch the keys of its OIDC provider")
 	}
+}
+
+// startFetch joins the running fetch, if there is one. The result's value is a *keyCache.
+func (p *provider) startFetch(previous *keyCache) <-chan singleflight.Result {
+	return p.fetches.DoChan("", func() (any, error) { return p.refreshKeys(previous), nil })
 }
 
 // refreshKeys returns a cache that is newer than previous. It waits out minFetchInterval instead of
@@ -111,10 +119,10 @@ func (p *provider) refreshKeys(previous *keyCache) *keyCache {
 	keys, err := p.fetchKeys(ctx)
 
 	next := *previous
-	next.attemptedAt, next.hasFailed = p.clock.Now(), err != nil
+	next.attemptedAt, next.failure = p.clock.Now(), err
 	if err == nil {
 		next.keys, next.fetchedAt = keys, next.attemptedAt
-	} else if !previous.hasFailed {
+	} else if previous.failure == nil {
 		p.logger.Warn("cannot fetch the keys of the OIDC provider", "issuer", p.settings.Issuer, "error", err)
 	}
 	p.cache.Store(&next)

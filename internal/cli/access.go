@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/terminal"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -13,13 +16,29 @@ type tokenCommand struct {
 	configFlag
 	User     string        `arg:"" optional:"" help:"A user of this server: alice or @alice:server."`
 	Lifetime time.Duration `default:"24h" help:"How long the user's token is valid."`
-	Admin    bool          `help:"Print the admin token instead."`
+	Admin    bool          `xor:"scope" help:"Print the admin token instead."`
+	Metrics  bool          `xor:"scope" help:"Print the token that only reads /metrics."`
+	Roster   bool          `xor:"scope" help:"Print the token that only watches rosters, for an SFU."`
+}
+
+// getScope returns "" for a user's token.
+func (c *tokenCommand) getScope() auth.Scope {
+	switch {
+	case c.Admin:
+		return auth.ScopeAdmin
+	case c.Metrics:
+		return auth.ScopeMetrics
+	case c.Roster:
+		return auth.ScopeRoster
+	default:
+		return ""
+	}
 }
 
 // Validate implements kong's hook.
 func (c *tokenCommand) Validate() error {
-	if c.Admin == (c.User != "") {
-		return errors.New("expected either a user or --admin")
+	if (c.getScope() == "") == (c.User == "") {
+		return errors.New("expected either a user or --admin, --metrics or --roster")
 	}
 	if c.Lifetime <= 0 {
 		return fmt.Errorf("--lifetime must be positive, not %s", c.Lifetime)
@@ -28,10 +47,10 @@ func (c *tokenCommand) Validate() error {
 }
 
 func (c *tokenCommand) Run(console *Console) error {
-	if c.Admin {
+	if c.User == "" {
 		_, secrets, err := c.loadServerFiles()
 		if err == nil {
-			console.printLine("%s", secrets.AdminToken)
+			console.printLine("%s", auth.DeriveToken(secrets, c.getScope()))
 		}
 		return err
 	}
@@ -43,8 +62,9 @@ func (c *tokenCommand) Run(console *Console) error {
 }
 
 type userCommand struct {
-	Suspend   userSuspendCommand   `cmd:"" help:"End a user's memberships and refuse the user's tokens."`
-	Reinstate userReinstateCommand `cmd:"" help:"Lift a suspension."`
+	Suspend     userSuspendCommand     `cmd:"" help:"End a user's memberships and refuse the user's tokens."`
+	Reinstate   userReinstateCommand   `cmd:"" help:"Lift a suspension."`
+	Suspensions userSuspensionsCommand `cmd:"" help:"List the suspended users and the revoked devices."`
 }
 
 type deviceCommand struct {
@@ -104,4 +124,22 @@ type deviceReinstateCommand struct{ deviceArguments }
 
 func (c *deviceReinstateCommand) Run(ctx context.Context, console *Console) error {
 	return c.setAccess(ctx, console, c.Device, false)
+}
+
+type userSuspensionsCommand struct{ adminFlags }
+
+func (c *userSuspensionsCommand) Run(ctx context.Context, console *Console) error {
+	admin, err := c.newAdminClient()
+	if err != nil {
+		return err
+	}
+	listed, err := admin.ListDenials(ctx, &pb.ListDenialsRequest{})
+	if err != nil {
+		return err
+	}
+	table := terminal.NewTable(console.Stdout, "USER", "DEVICE", "SINCE")
+	for _, denial := range listed.Denials {
+		table.AddRow(denial.UserId, cmp.Or(denial.DeviceId, "(every device)"), formatTime(time.UnixMilli(denial.DeniedAtMs).UTC()))
+	}
+	return table.Flush()
 }

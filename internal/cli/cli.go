@@ -28,6 +28,8 @@ const (
 const commandTimeout = time.Minute
 
 type commands struct {
+	VersionFlag kong.VersionFlag `name:"version" help:"Print the version."`
+
 	Demo    demoCommand    `cmd:"" unbounded:"" group:"Try it" help:"Play a narrated call on three local servers."`
 	Cluster clusterCommand `cmd:"" unbounded:"" group:"Try it" help:"Run a local federation until Ctrl-C."`
 	Join    joinCommand    `cmd:"" unbounded:"" group:"Try it" help:"Join a call. Each typed line is an encrypted frame."`
@@ -40,13 +42,13 @@ type commands struct {
 	Init      initCommand      `cmd:"" group:"Set up a server" help:"Create the files of a new server."`
 	Config    configCommand    `cmd:"" group:"Set up a server" help:"Check the configuration."`
 	Serve     serveCommand     `cmd:"" unbounded:"" group:"Set up a server" help:"Run the server."`
-	Token     tokenCommand     `cmd:"" group:"Set up a server" help:"Print a user's token or the admin token."`
+	Token     tokenCommand     `cmd:"" group:"Set up a server" help:"Print a user's token, or one for the admin API, metrics or rosters."`
 	Key       keyCommand       `cmd:"" group:"Set up a server" help:"Show or rotate the server's signing key."`
 	Directory directoryCommand `cmd:"" group:"Set up a server" help:"Edit, sign and publish the list of servers."`
 
 	Status  statusCommand  `cmd:"" group:"Operate a server" help:"Show peers, mirrors and calls."`
 	Doctor  doctorCommand  `cmd:"" group:"Operate a server" help:"Check this server, and explain why a peer is unreachable."`
-	User    userCommand    `cmd:"" group:"Operate a server" help:"Suspend or reinstate a user."`
+	User    userCommand    `cmd:"" group:"Operate a server" help:"Suspend or reinstate a user, or list the suspensions."`
 	Device  deviceCommand  `cmd:"" group:"Operate a server" help:"Revoke or reinstate a device."`
 	Backup  backupCommand  `cmd:"" unbounded:"" group:"Operate a server" help:"Save the database of a running server."`
 	Restore restoreCommand `cmd:"" group:"Operate a server" help:"Recreate the database of a stopped server from a backup."`
@@ -71,6 +73,7 @@ func Run(ctx context.Context, arguments []string, console *Console) int {
 		kong.Writers(console.Stdout, console.Stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Exit(func(int) { hasPrintedHelp = true }),
+		kong.Vars{"version": console.describeVersion()},
 		kong.Bind(console),
 	)
 	if len(arguments) == 0 {
@@ -130,9 +133,13 @@ func (c *Console) getVersion() string {
 	return c.Version
 }
 
+func (c *Console) describeVersion() string {
+	return fmt.Sprintf("rollcall %s (%s, %s/%s)", c.getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+}
+
 type versionCommand struct{}
 
 func (versionCommand) Run(console *Console) error {
-	console.printLine("rollcall %s (%s, %s/%s)", console.getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	console.printLine("%s", console.describeVersion())
 	return nil
 }

@@ -140,6 +140,7 @@ func TestMistakesNameTheirCause(t *testing.T) {
 	expectOutput(t, 1, "status", "rollcall.toml", "--server")
 	runCommand(t, 0, "init a.test")
 	expectOutput(t, 2, "token", "either a user or --admin")
+	expectOutput(t, 2, "cluster --port 65533", "--port must be at most 65532")
 	expectOutput(t, 2, "cluster --servers 0", "--servers must be 1 to")
 	expectOutput(t, 2, "cluster --servers 201", "--servers must be 1 to")
 	expectOutput(t, 1, "token @alice:b.test", `belongs to server "b.test"`)
@@ -151,7 +152,19 @@ func TestMistakesNameTheirCause(t *testing.T) {
 	expectOutput(t, 1, "config check", "rollcall.toml:2", "server_nme")
 }
 
-func TestVersionIsPrinted(t *testing.T) { expectOutput(t, 0, "version", "rollcall v1.2.3") }
+func TestVersionIsPrinted(t *testing.T) {
+	expectOutput(t, 0, "version", "rollcall v1.2.3")
+	expectOutput(t, 0, "--version", "rollcall v1.2.3")
+}
+
+func TestOverrideOfAnUnlistedServerFailsTheCheck(t *testing.T) {
+	t.Chdir(t.TempDir())
+	runCommand(t, 0, "init a.test")
+	t.Setenv("ROLLCALL_FEDERATION_ADDRESS_OVERRIDES", "a.test=127.0.0.1:1")
+	runCommand(t, 0, "config check")
+	t.Setenv("ROLLCALL_FEDERATION_ADDRESS_OVERRIDES", "a.tset=127.0.0.1:1")
+	expectOutput(t, 1, "config check", `names the server "a.tset"`)
+}
 
 func TestEveryCommandHasHelpAndIsDocumented(t *testing.T) {
 	manual, err := os.ReadFile("../../docs/cli.md")

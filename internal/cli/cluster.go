@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"os"
 	"slices"
@@ -29,15 +30,19 @@ func (demoCommand) Run(ctx context.Context, console *Console) error {
 const maxClusterServerCount = 200
 
 type clusterCommand struct {
-	Servers   int  `default:"3" help:"How many server processes to start."`
-	PlainHTTP bool `name:"plain-http" help:"Use plain HTTP on loopback, so that a browser needs no certificate."`
-	JSON      bool `help:"Print one line of JSON instead of instructions."`
+	Servers   int    `default:"3" help:"How many server processes to start."`
+	Port      uint16 `help:"The first server's device port. The other servers and then the forwarder get the following ones (default: free ports)."`
+	PlainHTTP bool   `name:"plain-http" help:"Use plain HTTP on loopback, so that a browser needs no certificate."`
+	JSON      bool   `help:"Print one line of JSON instead of instructions."`
 }
 
 // Validate implements kong's hook.
 func (c *clusterCommand) Validate() error {
 	if c.Servers < 1 || c.Servers > maxClusterServerCount {
 		return fmt.Errorf("--servers must be 1 to %d, not %d", maxClusterServerCount, c.Servers)
+	}
+	if int(c.Port)+c.Servers > math.MaxUint16 {
+		return fmt.Errorf("--port must be at most %d with %d servers, not %d", math.MaxUint16-c.Servers, c.Servers, c.Port)
 	}
 	return nil
 }
@@ -66,7 +71,14 @@ type serverDescription struct {
 }
 
 func (c *clusterCommand) Run(ctx context.Context, console *Console) (err error) {
-	deployment, err := demo.Deploy(ctx, make([]cluster.ServerOptions, c.Servers), c.PlainHTTP)
+	servers, mediaPort := make([]cluster.ServerOptions, c.Servers), 0
+	if c.Port != 0 {
+		for index := range servers {
+			servers[index].DevicePort = int(c.Port) + index
+		}
+		mediaPort = int(c.Port) + c.Servers
+	}
+	deployment, err := demo.Deploy(ctx, servers, mediaPort, c.PlainHTTP)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/config"
@@ -56,6 +58,11 @@ func checkDirectoryEntry(loaded config.Config, secrets *config.Secrets) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(loaded.Federation.AddressOverrides)) {
+		if _, isListed := listing.GetServer(name); !isListed {
+			return fmt.Errorf("federation.address_overrides names the server %q, which %s does not list", name, path)
+		}
 	}
 	return nil
 }

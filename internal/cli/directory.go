@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -15,13 +16,14 @@ import (
 )
 
 type directoryCommand struct {
-	Create     directoryCreateCommand     `cmd:"" help:"Create an authority key and an empty directory."`
-	Add        directoryAddCommand        `cmd:"" help:"Add a server."`
-	SetAddress directorySetAddressCommand `cmd:"" help:"Change a server's federation address."`
-	RotateKey  directoryRotateKeyCommand  `cmd:"" help:"Make a new key current for a server, after 'rollcall key rotate' there."`
-	Revoke     directoryRevokeCommand     `cmd:"" help:"Exclude a server for good."`
-	Show       directoryShowCommand       `cmd:"" help:"Check the signature of a directory file and list its servers."`
-	Publish    directoryPublishCommand    `cmd:"" help:"Install a directory file on one server, which spreads it to the others."`
+	Create           directoryCreateCommand           `cmd:"" help:"Create an authority key and an empty directory."`
+	Add              directoryAddCommand              `cmd:"" help:"Add a server."`
+	SetAddress       directorySetAddressCommand       `cmd:"" help:"Change a server's federation address."`
+	RotateKey        directoryRotateKeyCommand        `cmd:"" help:"Make a new key current for a server, after 'rollcall key rotate' there."`
+	Revoke           directoryRevokeCommand           `cmd:"" help:"Exclude a server for good."`
+	ReplaceAuthority directoryReplaceAuthorityCommand `cmd:"" help:"Sign the directory with a new authority key, after the old one was lost or stolen."`
+	Show             directoryShowCommand             `cmd:"" help:"Check the signature of a directory file and list its servers."`
+	Publish          directoryPublishCommand          `cmd:"" help:"Install a directory file on one server, which spreads it to the others."`
 }
 
 type directoryFileFlag struct {
@@ -156,6 +158,32 @@ func (c *directoryRevokeCommand) Run(console *Console) error {
 	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
 		return current.RevokeServer(authority, c.Name)
 	})
+}
+
+type directoryReplaceAuthorityCommand struct{ authorityFlags }
+
+func (c *directoryReplaceAuthorityCommand) Run(console *Console) error {
+	current, err := directory.ReadFile(c.File, nil)
+	if err = cmp.Or(err, checkAbsent(c.AuthorityKey)); err != nil {
+		return err
+	}
+	_, authority, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return err
+	}
+	replaced, err := current.ReplaceAuthority(authority)
+	if err != nil {
+		return err
+	}
+	if err := keypem.CreateFile(c.AuthorityKey, authority); err != nil {
+		return err
+	}
+	if err := atomicfile.Replace(c.File, replaced.Encode(), 0o644); err != nil {
+		return err
+	}
+	console.printNotice("Created %s and signed %s with it. Each operator installs that file, sets directory_authority to this key, and restarts:", c.AuthorityKey, c.File)
+	console.printLine("%s", directory.FormatPublicKey(replaced.GetAuthority()))
+	return nil
 }
 
 type directoryShowCommand struct{ directoryFileFlag }

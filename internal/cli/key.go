@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"crypto/ed25519"
+
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/terminal"
 )
 
 type keyCommand struct {
+	Create keyCreateCommand `cmd:"" help:"Create new secrets in place of a lost key file. The database and its backups are then unusable."`
 	Show   keyShowCommand   `cmd:"" help:"Print the newest public key in the key file."`
 	Rotate keyRotateCommand `cmd:"" help:"Add a signing key, which the server uses once the directory names it."`
 }
@@ -33,7 +36,27 @@ func (c *keyRotateCommand) Run(console *Console) error {
 		return err
 	}
 	console.printLine("Added a signing key to %s. Update your copy of that file; no restart is needed.", loaded.KeyFile)
-	console.printLine("Ask the federation's authority to run this, and to publish the result:")
-	console.printLine("  %s", terminal.FormatCommand("rollcall", "directory", "rotate-key", loaded.ServerName, directory.FormatPublicKey(publicKey)))
+	printRotationRequest(console, loaded.ServerName, publicKey)
 	return nil
+}
+
+type keyCreateCommand struct{ configFlag }
+
+func (c *keyCreateCommand) Run(console *Console) error {
+	loaded, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	secrets := config.GenerateSecrets()
+	if err := config.CreateKeyFile(loaded.KeyFile, secrets); err != nil {
+		return err
+	}
+	console.printLine("Created %s. Keep a copy on another machine.", loaded.KeyFile)
+	printRotationRequest(console, loaded.ServerName, secrets.GetPublicKey())
+	return nil
+}
+
+func printRotationRequest(console *Console, serverName string, publicKey ed25519.PublicKey) {
+	console.printLine("Ask the federation's authority to run this, and to publish the result:")
+	console.printLine("  %s", terminal.FormatCommand("rollcall", "directory", "rotate-key", serverName, directory.FormatPublicKey(publicKey)))
 }

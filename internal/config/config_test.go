@@ -62,8 +62,12 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{`certificate_file = "c"`, "f: devices.private_key_file: a value is required"},
 		{"[limits]\n# comment\nmax_call_size = 20001", "f:8: limits.max_call_size: expected 1 to 20000, not 20001"},
 		{"[limits]\nrequest_burst = 0", "f:7: limits.request_burst: expected 1 to"},
-		{"[limits]\nmax_call_size = 'many'", `f:7: "limits.max_call_size": cannot decode TOML string`},
-		{"[log]\nlevel = 'loud'", "f:7: "},
+		{"[limits]\nmax_call_size = 'many'", "f:7: limits.max_call_size: expected a whole number"},
+		{"[limits]\nmax_call_size = '100'", "f:7: limits.max_call_size: expected a whole number without quotes"},
+		{"is_behind_proxy = 'true'", "f:6: devices.is_behind_proxy: expected true or false"},
+		{"issuer = 'https://id.example'", "unknown key; [oidc] has a key of that name"},
+		{"[log]\nformat = 'json'\n[log]\nformat = 'text'", "f:9: log.format: line 7 sets another value"},
+		{"[log]\nlevel = 'loud'", "f:7: log.level: expected 'DEBUG', 'INFO', 'WARN' or 'ERROR'"},
 		{"[log]\nformat = 'xml'", "f:7: log.format: "},
 		{"[oidc]\nissuer = 'http://id.example'\naudience = 'a'", "f:7: oidc.issuer: expected an https URL"},
 		{"[oidc]\nissuer = 'https://id.example'", "oidc.audience: a value is required"},
@@ -111,6 +115,8 @@ func TestEnvironmentOverrides(t *testing.T) {
 	for variable, expected := range map[string]string{
 		"ROLLCALL_LIMITS_MAX_CALL_SIZE=x": "ROLLCALL_LIMITS_MAX_CALL_SIZE: expected an integer",
 		"ROLLCALL_LIMITS_MAX_CALLS=1":     "ROLLCALL_LIMITS_MAX_CALLS: unknown setting",
+		"ROLLCALL_DEVICES_PORT=443":       "ROLLCALL_DEVICES_PORT: unknown setting",
+		"ROLLCALL_LOG_LEVEL=loud":         "expected 'DEBUG', ",
 		"ROLLCALL_SERVER_NAME=A":          "ROLLCALL_SERVER_NAME: server_name: ",
 	} {
 		_, err := parse("f", []byte(minimalFile), []string{variable})
@@ -180,5 +186,29 @@ func TestNodeSettings(t *testing.T) {
 	}
 	if text, err := NewDefault().Encode(); err != nil || strings.Contains(string(text), "[nodes]") {
 		t.Errorf("earlier versions refuse the file of a single node (%v):\n%s", err, text)
+	}
+}
+
+func TestVariablesOfAKubernetesServiceAreIgnored(t *testing.T) {
+	for _, suffix := range []string{
+		"SERVICE_HOST=10.0.0.1", "SERVICE_PORT=8448", "SERVICE_PORT_PEER_LINKS=8448", "PORT=tcp://10.0.0.1:8448",
+		"PORT_8448_TCP=tcp://10.0.0.1:8448", "PORT_8448_TCP_PROTO=tcp", "PORT_8448_TCP_PORT=8448", "PORT_8448_TCP_ADDR=10.0.0.1",
+	} {
+		_, err := parse("f", []byte(minimalFile), []string{"ROLLCALL_FEDERATION_" + suffix, "ROLLCALL_DEVICES_HEADLESS_" + suffix})
+		checkNoError(t, err)
+	}
+}
+
+func TestBlockAppendedToAWrittenFileTakesEffect(t *testing.T) {
+	expected, err := parse("/etc/f", []byte(minimalFile), nil)
+	checkNoError(t, err)
+	written, err := expected.Encode()
+	checkNoError(t, err)
+	const blocks = "\n[oidc]\nissuer = 'https://id.example'\naudience = 'rollcall'\nuser_claim = 'email'\n  [ log ] # JSON\nformat = 'json'\n"
+	actual, err := parse("/etc/f", append(written, blocks...), nil)
+	checkNoError(t, err)
+	expected.OIDC, expected.Log.Format = OIDC{Issuer: "https://id.example", Audience: "rollcall", UserClaim: "email"}, "json"
+	if expected.Federation.AddressOverrides = map[string]string{}; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("loaded %+v, expected %+v", actual, expected)
 	}
 }

@@ -1,18 +1,16 @@
 package config
 
 import (
-	"bytes"
 	"encoding"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"strconv"
 	"strings"
-
-	"github.com/pelletier/go-toml/v2"
-	"github.com/pelletier/go-toml/v2/unstable"
 
 	"github.com/rollcall/rollcall/internal/textfile"
 )
@@ -66,56 +64,6 @@ func parse(path string, text []byte, environment []string) (Config, error) {
 	return c, nil
 }
 
-// decodeTOML refuses unknown keys. Its errors name the line without quoting it.
-func decodeTOML(path string, text []byte, target any) error {
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
-	describe := func(at *toml.DecodeError, cause string) error {
-		lineNumber, _ := at.Position()
-		if key := at.Key(); len(key) > 0 {
-			cause = fmt.Sprintf("%q: %s", strings.Join(key, "."), cause)
-		}
-		return fmt.Errorf("%s:%d: %s", path, lineNumber, cause)
-	}
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		var errs []error
-		for i := range unknown.Errors {
-			errs = append(errs, describe(&unknown.Errors[i], "unknown key"))
-		}
-		return errors.Join(errs...)
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		return describe(malformed, strings.TrimPrefix(malformed.Error(), "toml: "))
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
-// findLineNumbers maps the dotted key of each table and assignment of valid TOML to its line.
-func findLineNumbers(text []byte) map[string]int {
-	lineNumbers := map[string]int{}
-	var parser unstable.Parser
-	var table string
-	for parser.Reset(text); parser.NextExpression(); {
-		expression := parser.Expression()
-		var parts []string
-		var lineNumber int
-		for key := expression.Key(); key.Next(); {
-			parts = append(parts, string(key.Node().Data))
-			lineNumber = parser.Shape(key.Node().Raw).Start.Line
-		}
-		key := strings.Join(parts, ".")
-		if expression.Kind == unstable.KeyValue {
-			key = table + key
-		} else {
-			table = key + "."
-		}
-		lineNumbers[key] = lineNumber
-	}
-	return lineNumbers
-}
-
 // setting is one field of a Config, under its dotted key.
 type setting struct {
 	key   string
@@ -134,6 +82,31 @@ func listSettings(prefix string, table reflect.Value) []setting {
 	}
 	return settings
 }
+
+// describeType completes "expected ...".
+func (s setting) describeType() string {
+	switch s.value.Interface().(type) {
+	case slog.Level:
+		return "'DEBUG', 'INFO', 'WARN' or 'ERROR'"
+	case Duration:
+		return "a duration such as '90s' or '-5m'"
+	case PublicKey:
+		return fmt.Sprintf("a key of %d bytes in base64", keySize)
+	case int:
+		return "a whole number without quotes or a unit"
+	case bool:
+		return "true or false without quotes"
+	case []string:
+		return "a list such as ['a', 'b']"
+	case map[string]string:
+		return "a table such as {'name' = 'host:port'}"
+	default:
+		return "text in quotes"
+	}
+}
+
+// serviceVariable matches the NAME=VALUE that Kubernetes adds for each Service, such as one named rollcall-federation.
+var serviceVariable = regexp.MustCompile(`^\w+_(SERVICE_HOST=|SERVICE_PORT(_\w+)?=|PORT=\w+://|PORT_\d+_(TCP|UDP|SCTP)(_PROTO|_PORT|_ADDR)?=)`)
 
 func formatVariableName(key string) string {
 	return environmentPrefix + strings.ToUpper(strings.ReplaceAll(key, ".", "_"))
@@ -158,7 +131,7 @@ func applyEnvironment(settings []setting, environment []string) (map[string]stri
 			}
 			isKnown, variables[s.key] = true, name
 		}
-		if isInTable && !isKnown {
+		if isInTable && !isKnown && !serviceVariable.MatchString(entry) {
 			return nil, fmt.Errorf("%s: unknown setting", name)
 		}
 	}
@@ -168,7 +141,9 @@ func applyEnvironment(settings []setting, environment []string) (map[string]stri
 func (s setting) assign(text string) (err error) {
 	switch target := s.value.Addr().Interface().(type) {
 	case encoding.TextUnmarshaler:
-		return target.UnmarshalText([]byte(text))
+		if target.UnmarshalText([]byte(text)) != nil {
+			return fmt.Errorf("expected %s, not %q", s.describeType(), text)
+		}
 	case *string:
 		*target = text
 	case *int:

@@ -39,7 +39,7 @@ type Secrets struct {
 	StorageSecret []byte
 	// TokenKey signs the tokens of `rollcall token`.
 	TokenKey []byte
-	// AdminToken authorises AdminService and /metrics.
+	// AdminToken authorises AdminService, and the tokens with a smaller scope derive from it.
 	AdminToken string
 }
 
@@ -54,7 +54,7 @@ type keyFile struct {
 	SigningKeys   []string `toml:"signing_keys,multiline" comment:"Ed25519 seeds, oldest first. The directory says which one is current."`
 	StorageSecret string   `toml:"storage_secret" comment:"Encrypts the log that mirrors hold. Never change it: a lost disk is recovered with it."`
 	TokenKey      string   `toml:"token_key" comment:"Signs the tokens of 'rollcall token'. Changing it invalidates all of them."`
-	AdminToken    string   `toml:"admin_token" comment:"The bearer token for the admin API and /metrics."`
+	AdminToken    string   `toml:"admin_token" comment:"The bearer token for the admin API. Changing it also changes the metrics token and the roster token."`
 }
 
 // GenerateSecrets returns random secrets with one signing key.
@@ -98,7 +98,11 @@ func AddSigningKey(path string) (ed25519.PublicKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := atomicfile.Replace(path, content, 0o600); err != nil {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := atomicfile.Replace(path, content, info.Mode().Perm()); err != nil {
 		return nil, err
 	}
 	return secrets.GetPublicKey(), nil
@@ -113,14 +117,14 @@ func (s *Secrets) encode() ([]byte, error) {
 	return toml.Marshal(file)
 }
 
-// ReadSecretFile reads a text file that only its owner may access.
+// ReadSecretFile reads a text file that only its owner and its group may access. A mounted secret needs the group.
 func ReadSecretFile(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && runtime.GOOS != "windows" {
-		return nil, fmt.Errorf("%s has mode %04o, which gives other users access; run chmod 600 on it", path, mode)
+	if mode := info.Mode().Perm(); mode&0o007 != 0 && runtime.GOOS != "windows" {
+		return nil, fmt.Errorf("%s has mode %04o, which gives every user access; run chmod o= on it, or mount it with mode 0440", path, mode)
 	}
 	return textfile.Read(path)
 }

@@ -31,9 +31,17 @@ func TestKeyFileIsPrivateAndNeverReplaced(t *testing.T) {
 	if loaded, err := LoadSecrets(path); err != nil || !reflect.DeepEqual(loaded, secrets) {
 		t.Errorf("the loaded secrets differ: %v", err)
 	}
-	checkNoError(t, os.Chmod(path, 0o640))
+	for _, mode := range []fs.FileMode{0o440, 0o660} {
+		checkNoError(t, os.Chmod(path, mode))
+		_, err := AddSigningKey(path)
+		checkNoError(t, err)
+		if info, err := os.Stat(path); err != nil || info.Mode() != mode {
+			t.Errorf("a rotation changed the mode %v: %v, %v", mode, info, err)
+		}
+	}
+	checkNoError(t, os.Chmod(path, 0o644))
 	_, err := LoadSecrets(path)
-	checkError(t, err, "has mode 0640")
+	checkError(t, err, "has mode 0644")
 }
 
 func TestKeyFileErrorsOmitSecrets(t *testing.T) {

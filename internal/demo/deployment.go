@@ -30,17 +30,18 @@ type Deployment struct {
 	// RoomID is a public room that Moderator created.
 	RoomID string
 
+	mediaPort     int
 	stopForwarder context.CancelFunc
 	forwarder     errgroup.Group
 }
 
-// Deploy starts servers as child processes of this executable. The caller must call Close.
-func Deploy(ctx context.Context, servers []cluster.ServerOptions, usePlainHTTP bool) (*Deployment, error) {
+// Deploy starts servers as child processes of this executable. A mediaPort of zero is any free one. The caller must call Close.
+func Deploy(ctx context.Context, servers []cluster.ServerOptions, mediaPort int, usePlainHTTP bool) (*Deployment, error) {
 	rootDirectory, err := os.MkdirTemp("", "rollcall-")
 	if err != nil {
 		return nil, err
 	}
-	d := &Deployment{RootDirectory: rootDirectory}
+	d := &Deployment{RootDirectory: rootDirectory, mediaPort: mediaPort}
 	if err := d.start(ctx, servers, usePlainHTTP); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -84,7 +85,7 @@ func (d *Deployment) startForwarder(usePlainHTTP bool) error {
 		}
 		certificate = &loaded
 	}
-	listener, mediaURL, err := media.Listen("127.0.0.1:0", certificate)
+	listener, mediaURL, err := media.Listen(fmt.Sprint("127.0.0.1:", d.mediaPort), certificate)
 	if err != nil {
 		return err
 	}

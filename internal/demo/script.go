@@ -41,7 +41,7 @@ func Run(ctx context.Context, output io.Writer) (err error) {
 	defer cancel()
 	s := &script{output: output}
 	s.printHeading("1. Three operators each start a server, with its own process, key and database")
-	s.Deployment, err = Deploy(ctx, []cluster.ServerOptions{{Name: "north.test"}, {Name: "east.test"}, {Name: "south.test"}}, false)
+	s.Deployment, err = Deploy(ctx, []cluster.ServerOptions{{Name: "north.test"}, {Name: "east.test"}, {Name: "south.test"}}, 0, false)
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,12 @@ func (d *Directory) RevokeServer(authority ed25519.PrivateKey, name string) (*Di
 	return d.editServer(authority, name, func(server *Server) { server.IsRevoked = true })
 }
 
+// ReplaceAuthority returns the same version under another authority. Servers exchange only newer
+// versions, so their links stay up while they change to it one by one.
+func (d *Directory) ReplaceAuthority(authority ed25519.PrivateKey) (*Directory, error) {
+	return sign(authority, d.version, d.ListServers())
+}
+
 func (d *Directory) editServer(authority ed25519.PrivateKey, name string, edit func(*Server)) (*Directory, error) {
 	if _, err := d.GetActiveServer(name); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -111,6 +112,22 @@ func (e *Engine) countPermittedMemberships(userID string) (membershipCount int) 
 		}
 	}
 	return membershipCount
+}
+
+// ListDenials returns the suspensions and revocations that are in force.
+func (e *Engine) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, err error) {
+	err = e.await(ctx, func() error {
+		for _, rule := range e.accessRules {
+			if rule.IsDenied {
+				denials = append(denials, &pb.AccessDenial{UserId: rule.UserId, DeviceId: rule.DeviceId, DeniedAtMs: rule.Revision})
+			}
+		}
+		return e.requireReady()
+	})
+	slices.SortFunc(denials, func(a, b *pb.AccessDenial) int {
+		return cmp.Or(cmp.Compare(a.UserId, b.UserId), cmp.Compare(a.DeviceId, b.DeviceId))
+	})
+	return denials, err
 }
 
 // applyAccessRule has the next seal end the memberships that the rule denies.

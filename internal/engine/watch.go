@@ -53,7 +53,7 @@ func (e *Engine) WatchRosters(ctx context.Context, roomIDs []string, send func([
 				continue
 			}
 			for entry := range r.roster.ListPublished() {
-				members = append(members, &pb.RosterChange{RoomId: r.id, MembershipId: entry.ID[:]})
+				members = append(members, &pb.RosterChange{RoomId: r.id, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId()})
 			}
 		}
 		e.watchers[w], released = struct{}{}, e.batch.released
@@ -91,7 +91,7 @@ func (e *Engine) notifyWatchers(r *room, changes []roster.Change) {
 	var encoded []*pb.RosterChange
 	for _, change := range changes {
 		if !change.IsUpdate {
-			encoded = append(encoded, &pb.RosterChange{RoomId: r.id, MembershipId: change.Entry.ID[:], LeaveReason: change.LeaveReason})
+			encoded = append(encoded, &pb.RosterChange{RoomId: r.id, MembershipId: change.Entry.ID[:], UserId: change.Entry.UserID, DeviceId: change.Entry.Content.GetDeviceId(), LeaveReason: change.LeaveReason})
 		}
 	}
 	if len(encoded) == 0 {

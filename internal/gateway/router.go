@@ -33,13 +33,15 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	})
 	path, rooms := rollcallv1connect.NewRoomServiceHandler(g.options.Rooms, g.newServiceOptions(maxRoomRequestSize))
 	router.Handle(path, crossOrigin.Handler(g.requireUser(limitBody(rooms, maxRoomRequestSize))))
-	path, admin := rollcallv1connect.NewAdminServiceHandler(g.options.Admin, g.newServiceOptions(maxAdminRequestSize))
-	router.Handle(path, crossOrigin.Handler(g.requireAdmin(limitBody(admin, maxAdminRequestSize))))
+	path, admin := rollcallv1connect.NewAdminServiceHandler(g.options.Admin, g.newServiceOptions(maxAdminRequestSize), connect.WithInterceptors(auditInterceptor{g.options.Logger}))
+	admin = limitBody(admin, maxAdminRequestSize)
+	router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeAdmin, admin)))
+	router.Handle(rollcallv1connect.AdminServiceWatchRostersProcedure, crossOrigin.Handler(g.requireScope(auth.ScopeRoster, admin)))
 
 	router.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	router.HandleFunc("GET /readyz", g.serveReadiness)
 	if g.options.Gatherer != nil {
-		router.Handle("GET /metrics", g.requireAdmin(promhttp.HandlerFor(g.options.Gatherer, promhttp.HandlerOpts{})))
+		router.Handle("GET /metrics", g.requireScope(auth.ScopeMetrics, promhttp.HandlerFor(g.options.Gatherer, promhttp.HandlerOpts{})))
 	}
 	if g.options.Pages != nil {
 		router.Handle("/", g.options.Pages)
@@ -85,20 +87,6 @@ func (g *Gateway) requireUser(next http.Handler) http.Handler {
 		}
 		tcp.AllowEviction(getSocket(request), requestEvictionDelay, func() {})
 		next.ServeHTTP(writer, request.WithContext(auth.WithIdentity(request.Context(), identity)))
-	})
-}
-
-// requireAdmin authenticates a request before its body is read, and lets its response stream for
-// any length of time.
-func (g *Gateway) requireAdmin(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := g.options.Authenticator.AuthenticateAdmin(getBearerToken(request)); err != nil {
-			g.writeError(writer, request, err)
-			return
-		}
-		tcp.ForbidEviction(getSocket(request))
-		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{}) // A failure shows in the first write.
-		next.ServeHTTP(writer, request)
 	})
 }
 

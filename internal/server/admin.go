@@ -87,6 +87,15 @@ func (s adminService) SetAccess(ctx context.Context, request *pb.SetAccessReques
 	return &pb.SetAccessResponse{Receipt: receipt}, err
 }
 
+func (s adminService) ListDenials(ctx context.Context, _ *pb.ListDenialsRequest) (*pb.ListDenialsResponse, error) {
+	current, err := s.getRun()
+	if err != nil {
+		return nil, err
+	}
+	denials, err := current.engine.ListDenials(ctx)
+	return &pb.ListDenialsResponse{Denials: denials}, err
+}
+
 func (s adminService) GetDirectory(context.Context, *pb.GetDirectoryRequest) (*pb.GetDirectoryResponse, error) {
 	return &pb.GetDirectoryResponse{Directory: s.Directory.Get().Encode()}, nil
 }

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -24,6 +26,7 @@ const (
 
 // healthState is what the checks cannot read from a component.
 type healthState struct {
+	authenticator *auth.Authenticator
 	// isDuplicate is set once this process has stopped serving because it is the old copy of a server.
 	isDuplicate atomic.Bool
 }
@@ -33,6 +36,9 @@ func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 	checks := []*pb.HealthCheck{
 		newHealthCheck("directory", s.Directory.GetSaveError(), "saved"),
 		newHealthCheck("single_instance", s.checkSingleInstance(current), "no other copy of this server has been seen"),
+	}
+	if s.Config.OIDC.Issuer != "" {
+		checks = append(checks, checkProvider(s.health.authenticator.GetProviderStatus()))
 	}
 	if current != nil {
 		checks = append(checks,
@@ -47,6 +53,18 @@ func newHealthCheck(name string, failure error, successDetail string) *pb.Health
 		return &pb.HealthCheck{Name: name, Level: pb.HealthLevel_HEALTH_LEVEL_FAILED, Detail: failure.Error()}
 	}
 	return &pb.HealthCheck{Name: name, Level: pb.HealthLevel_HEALTH_LEVEL_OK, Detail: successDetail}
+}
+
+func checkProvider(status auth.ProviderStatus) *pb.HealthCheck {
+	const name = "identity_provider"
+	switch {
+	case status.Failure != nil:
+		return newHealthCheck(name, fmt.Errorf("the OIDC provider's keys cannot be fetched, and %d earlier keys are in use: %w", status.KeyCount, status.Failure), "")
+	case status.KeyCount == 0:
+		return newHealthCheck(name, errors.New("the OIDC provider has not served a usable signing key, so its users cannot connect"), "")
+	default:
+		return newHealthCheck(name, nil, fmt.Sprintf("%d signing keys", status.KeyCount))
+	}
 }
 
 // checkQuotas takes a subjectFormat with one verb, for the peer's name.
@@ -93,8 +111,11 @@ func (s *server) stopIfDuplicate(ctx context.Context, runError error) bool {
 	return true
 }
 
-// monitorHealth logs each change of a check's level, until ctx ends.
+// monitorHealth keeps the checks current and logs each change of their levels, until ctx ends.
 func (s *server) monitorHealth(ctx context.Context) {
+	var providerMonitor sync.WaitGroup
+	defer providerMonitor.Wait()
+	providerMonitor.Go(func() { s.health.authenticator.MonitorProvider(ctx) })
 	logLevels := map[pb.HealthLevel]slog.Level{pb.HealthLevel_HEALTH_LEVEL_WARNING: slog.LevelWarn, pb.HealthLevel_HEALTH_LEVEL_FAILED: slog.LevelError}
 	loggedLevels := map[string]slog.Level{}
 	for s.Clock.Sleep(ctx, healthInterval) == nil {

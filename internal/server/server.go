@@ -99,6 +99,7 @@ func Run(ctx context.Context, options Options) error {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s})
 	s.edge = edge.New(edge.Options{ServerName: s.Config.ServerName, Budget: packets, Clock: s.Clock, Logger: s.Logger, Registerer: registry})
 	authenticator := auth.New(auth.Options{ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, Clock: s.Clock, Logger: s.Logger})
+	s.health.authenticator = authenticator
 	deviceGateway, err := gateway.New(gateway.Options{
 		Config:        s.Config,
 		Backend:       s,

@@ -803,6 +803,8 @@ type RosterChange struct {
 	MembershipId []byte                 `protobuf:"bytes,2,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
 	// UNSPECIFIED when the membership entered the roster.
 	LeaveReason   LeaveReason `protobuf:"varint,3,opt,name=leave_reason,json=leaveReason,proto3,enum=rollcall.v1.LeaveReason" json:"leave_reason,omitempty"`
+	UserId        string      `protobuf:"bytes,5,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	DeviceId      string      `protobuf:"bytes,6,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +858,20 @@ func (x *RosterChange) GetLeaveReason() LeaveReason {
 		return x.LeaveReason
 	}
 	return LeaveReason_LEAVE_REASON_UNSPECIFIED
+}
+
+func (x *RosterChange) GetUserId() string {
+	if x != nil {
+		return x.UserId
+	}
+	return ""
+}
+
+func (x *RosterChange) GetDeviceId() string {
+	if x != nil {
+		return x.DeviceId
+	}
+	return ""
 }
 
 type SetAccessRequest struct {
@@ -963,6 +979,149 @@ func (x *SetAccessResponse) GetReceipt() *Receipt {
 	return nil
 }
 
+type ListDenialsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDenialsRequest) Reset() {
+	*x = ListDenialsRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDenialsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDenialsRequest) ProtoMessage() {}
+
+func (x *ListDenialsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDenialsRequest.ProtoReflect.Descriptor instead.
+func (*ListDenialsRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{13}
+}
+
+type ListDenialsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by user ID and device ID.
+	Denials       []*AccessDenial `protobuf:"bytes,1,rep,name=denials,proto3" json:"denials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDenialsResponse) Reset() {
+	*x = ListDenialsResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDenialsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDenialsResponse) ProtoMessage() {}
+
+func (x *ListDenialsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDenialsResponse.ProtoReflect.Descriptor instead.
+func (*ListDenialsResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListDenialsResponse) GetDenials() []*AccessDenial {
+	if x != nil {
+		return x.Denials
+	}
+	return nil
+}
+
+type AccessDenial struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	UserId string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	// Empty if the user is suspended.
+	DeviceId string `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	// When the denial was last set, on the server's wall clock.
+	DeniedAtMs    int64 `protobuf:"varint,3,opt,name=denied_at_ms,json=deniedAtMs,proto3" json:"denied_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessDenial) Reset() {
+	*x = AccessDenial{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessDenial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessDenial) ProtoMessage() {}
+
+func (x *AccessDenial) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessDenial.ProtoReflect.Descriptor instead.
+func (*AccessDenial) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AccessDenial) GetUserId() string {
+	if x != nil {
+		return x.UserId
+	}
+	return ""
+}
+
+func (x *AccessDenial) GetDeviceId() string {
+	if x != nil {
+		return x.DeviceId
+	}
+	return ""
+}
+
+func (x *AccessDenial) GetDeniedAtMs() int64 {
+	if x != nil {
+		return x.DeniedAtMs
+	}
+	return 0
+}
+
 type GetDirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -971,7 +1130,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[13]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1142,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[13]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1155,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{16}
 }
 
 type GetDirectoryResponse struct {
@@ -1009,7 +1168,7 @@ type GetDirectoryResponse struct {
 
 func (x *GetDirectoryResponse) Reset() {
 	*x = GetDirectoryResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[14]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1180,7 @@ func (x *GetDirectoryResponse) String() string {
 func (*GetDirectoryResponse) ProtoMessage() {}
 
 func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[14]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1193,7 @@ func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*GetDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetDirectoryResponse) GetDirectory() []byte {
@@ -1054,7 +1213,7 @@ type PublishDirectoryRequest struct {
 
 func (x *PublishDirectoryRequest) Reset() {
 	*x = PublishDirectoryRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[15]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1225,7 @@ func (x *PublishDirectoryRequest) String() string {
 func (*PublishDirectoryRequest) ProtoMessage() {}
 
 func (x *PublishDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[15]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1238,7 @@ func (x *PublishDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*PublishDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PublishDirectoryRequest) GetDirectory() []byte {
@@ -1098,7 +1257,7 @@ type PublishDirectoryResponse struct {
 
 func (x *PublishDirectoryResponse) Reset() {
 	*x = PublishDirectoryResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1269,7 @@ func (x *PublishDirectoryResponse) String() string {
 func (*PublishDirectoryResponse) ProtoMessage() {}
 
 func (x *PublishDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1282,7 @@ func (x *PublishDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*PublishDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PublishDirectoryResponse) GetVersion() uint64 {
@@ -1142,7 +1301,7 @@ type DiagnosePeerRequest struct {
 
 func (x *DiagnosePeerRequest) Reset() {
 	*x = DiagnosePeerRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1313,7 @@ func (x *DiagnosePeerRequest) String() string {
 func (*DiagnosePeerRequest) ProtoMessage() {}
 
 func (x *DiagnosePeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1326,7 @@ func (x *DiagnosePeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosePeerRequest.ProtoReflect.Descriptor instead.
 func (*DiagnosePeerRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DiagnosePeerRequest) GetServerName() string {
@@ -1186,7 +1345,7 @@ type DiagnosePeerResponse struct {
 
 func (x *DiagnosePeerResponse) Reset() {
 	*x = DiagnosePeerResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1357,7 @@ func (x *DiagnosePeerResponse) String() string {
 func (*DiagnosePeerResponse) ProtoMessage() {}
 
 func (x *DiagnosePeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1370,7 @@ func (x *DiagnosePeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosePeerResponse.ProtoReflect.Descriptor instead.
 func (*DiagnosePeerResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DiagnosePeerResponse) GetSteps() []*DiagnosisStep {
@@ -1232,7 +1391,7 @@ type DiagnosisStep struct {
 
 func (x *DiagnosisStep) Reset() {
 	*x = DiagnosisStep{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1403,7 @@ func (x *DiagnosisStep) String() string {
 func (*DiagnosisStep) ProtoMessage() {}
 
 func (x *DiagnosisStep) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1416,7 @@ func (x *DiagnosisStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosisStep.ProtoReflect.Descriptor instead.
 func (*DiagnosisStep) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DiagnosisStep) GetName() string {
@@ -1289,7 +1448,7 @@ type CreateBackupRequest struct {
 
 func (x *CreateBackupRequest) Reset() {
 	*x = CreateBackupRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1460,7 @@ func (x *CreateBackupRequest) String() string {
 func (*CreateBackupRequest) ProtoMessage() {}
 
 func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1473,7 @@ func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
 func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{23}
 }
 
 type CreateBackupResponse struct {
@@ -1326,7 +1485,7 @@ type CreateBackupResponse struct {
 
 func (x *CreateBackupResponse) Reset() {
 	*x = CreateBackupResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1497,7 @@ func (x *CreateBackupResponse) String() string {
 func (*CreateBackupResponse) ProtoMessage() {}
 
 func (x *CreateBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1510,7 @@ func (x *CreateBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupResponse.ProtoReflect.Descriptor instead.
 func (*CreateBackupResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateBackupResponse) GetChunk() []byte {
@@ -1379,7 +1538,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1550,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1563,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -1457,7 +1616,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1628,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1641,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{26}
 }
 
 type ListNodesResponse struct {
@@ -1497,7 +1656,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1668,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1681,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListNodesResponse) GetIsLeader() bool {
@@ -1548,7 +1707,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1719,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1732,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveNodeRequest) GetAddress() string {
@@ -1591,7 +1750,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1762,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1775,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{29}
 }
 
 var File_rollcall_v1_admin_service_proto protoreflect.FileDescriptor
@@ -1680,17 +1839,27 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x13WatchRostersRequest\x12\x19\n" +
 	"\broom_ids\x18\x01 \x03(\tR\aroomIds\"K\n" +
 	"\x14WatchRostersResponse\x123\n" +
-	"\achanges\x18\x01 \x03(\v2\x19.rollcall.v1.RosterChangeR\achanges\"\x89\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x19.rollcall.v1.RosterChangeR\achanges\"\xbf\x01\n" +
 	"\fRosterChange\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12#\n" +
 	"\rmembership_id\x18\x02 \x01(\fR\fmembershipId\x12;\n" +
-	"\fleave_reason\x18\x03 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\vleaveReason\"e\n" +
+	"\fleave_reason\x18\x03 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\vleaveReason\x12\x17\n" +
+	"\auser_id\x18\x05 \x01(\tR\x06userId\x12\x1b\n" +
+	"\tdevice_id\x18\x06 \x01(\tR\bdeviceId\"e\n" +
 	"\x10SetAccessRequest\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12\x1b\n" +
 	"\tis_denied\x18\x03 \x01(\bR\bisDenied\"C\n" +
 	"\x11SetAccessResponse\x12.\n" +
-	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"\x15\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"\x14\n" +
+	"\x12ListDenialsRequest\"J\n" +
+	"\x13ListDenialsResponse\x123\n" +
+	"\adenials\x18\x01 \x03(\v2\x19.rollcall.v1.AccessDenialR\adenials\"f\n" +
+	"\fAccessDenial\x12\x17\n" +
+	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
+	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12 \n" +
+	"\fdenied_at_ms\x18\x03 \x01(\x03R\n" +
+	"deniedAtMs\"\x15\n" +
 	"\x13GetDirectoryRequest\"4\n" +
 	"\x14GetDirectoryResponse\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"7\n" +
@@ -1736,13 +1905,14 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x0ePEER_PATH_IDLE\x10\x01\x12\x12\n" +
 	"\x0ePEER_PATH_DOWN\x10\x02\x12\x14\n" +
 	"\x10PEER_PATH_DIRECT\x10\x03\x12\x15\n" +
-	"\x11PEER_PATH_RELAYED\x10\x042\x99\a\n" +
+	"\x11PEER_PATH_RELAYED\x10\x042\xeb\a\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.rollcall.v1.GetStatusRequest\x1a\x1e.rollcall.v1.GetStatusResponse\x12J\n" +
 	"\tListCalls\x12\x1d.rollcall.v1.ListCallsRequest\x1a\x1e.rollcall.v1.ListCallsResponse\x12U\n" +
 	"\fWatchRosters\x12 .rollcall.v1.WatchRostersRequest\x1a!.rollcall.v1.WatchRostersResponse0\x01\x12Q\n" +
 	"\x0eListRoomEvents\x12\x1e.rollcall.v1.ListEventsRequest\x1a\x1f.rollcall.v1.ListEventsResponse\x12J\n" +
-	"\tSetAccess\x12\x1d.rollcall.v1.SetAccessRequest\x1a\x1e.rollcall.v1.SetAccessResponse\x12S\n" +
+	"\tSetAccess\x12\x1d.rollcall.v1.SetAccessRequest\x1a\x1e.rollcall.v1.SetAccessResponse\x12P\n" +
+	"\vListDenials\x12\x1f.rollcall.v1.ListDenialsRequest\x1a .rollcall.v1.ListDenialsResponse\x12S\n" +
 	"\fGetDirectory\x12 .rollcall.v1.GetDirectoryRequest\x1a!.rollcall.v1.GetDirectoryResponse\x12_\n" +
 	"\x10PublishDirectory\x12$.rollcall.v1.PublishDirectoryRequest\x1a%.rollcall.v1.PublishDirectoryResponse\x12S\n" +
 	"\fDiagnosePeer\x12 .rollcall.v1.DiagnosePeerRequest\x1a!.rollcall.v1.DiagnosePeerResponse\x12U\n" +
@@ -1765,7 +1935,7 @@ func file_rollcall_v1_admin_service_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_admin_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(HealthLevel)(0),                 // 0: rollcall.v1.HealthLevel
 	(PeerPath)(0),                    // 1: rollcall.v1.PeerPath
@@ -1782,67 +1952,73 @@ var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(*RosterChange)(nil),             // 12: rollcall.v1.RosterChange
 	(*SetAccessRequest)(nil),         // 13: rollcall.v1.SetAccessRequest
 	(*SetAccessResponse)(nil),        // 14: rollcall.v1.SetAccessResponse
-	(*GetDirectoryRequest)(nil),      // 15: rollcall.v1.GetDirectoryRequest
-	(*GetDirectoryResponse)(nil),     // 16: rollcall.v1.GetDirectoryResponse
-	(*PublishDirectoryRequest)(nil),  // 17: rollcall.v1.PublishDirectoryRequest
-	(*PublishDirectoryResponse)(nil), // 18: rollcall.v1.PublishDirectoryResponse
-	(*DiagnosePeerRequest)(nil),      // 19: rollcall.v1.DiagnosePeerRequest
-	(*DiagnosePeerResponse)(nil),     // 20: rollcall.v1.DiagnosePeerResponse
-	(*DiagnosisStep)(nil),            // 21: rollcall.v1.DiagnosisStep
-	(*CreateBackupRequest)(nil),      // 22: rollcall.v1.CreateBackupRequest
-	(*CreateBackupResponse)(nil),     // 23: rollcall.v1.CreateBackupResponse
-	(*NodeStatus)(nil),               // 24: rollcall.v1.NodeStatus
-	(*ListNodesRequest)(nil),         // 25: rollcall.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 26: rollcall.v1.ListNodesResponse
-	(*RemoveNodeRequest)(nil),        // 27: rollcall.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),       // 28: rollcall.v1.RemoveNodeResponse
-	(*RosterDigest)(nil),             // 29: rollcall.v1.RosterDigest
-	(LeaveReason)(0),                 // 30: rollcall.v1.LeaveReason
-	(*Receipt)(nil),                  // 31: rollcall.v1.Receipt
-	(*ListEventsRequest)(nil),        // 32: rollcall.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),       // 33: rollcall.v1.ListEventsResponse
+	(*ListDenialsRequest)(nil),       // 15: rollcall.v1.ListDenialsRequest
+	(*ListDenialsResponse)(nil),      // 16: rollcall.v1.ListDenialsResponse
+	(*AccessDenial)(nil),             // 17: rollcall.v1.AccessDenial
+	(*GetDirectoryRequest)(nil),      // 18: rollcall.v1.GetDirectoryRequest
+	(*GetDirectoryResponse)(nil),     // 19: rollcall.v1.GetDirectoryResponse
+	(*PublishDirectoryRequest)(nil),  // 20: rollcall.v1.PublishDirectoryRequest
+	(*PublishDirectoryResponse)(nil), // 21: rollcall.v1.PublishDirectoryResponse
+	(*DiagnosePeerRequest)(nil),      // 22: rollcall.v1.DiagnosePeerRequest
+	(*DiagnosePeerResponse)(nil),     // 23: rollcall.v1.DiagnosePeerResponse
+	(*DiagnosisStep)(nil),            // 24: rollcall.v1.DiagnosisStep
+	(*CreateBackupRequest)(nil),      // 25: rollcall.v1.CreateBackupRequest
+	(*CreateBackupResponse)(nil),     // 26: rollcall.v1.CreateBackupResponse
+	(*NodeStatus)(nil),               // 27: rollcall.v1.NodeStatus
+	(*ListNodesRequest)(nil),         // 28: rollcall.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 29: rollcall.v1.ListNodesResponse
+	(*RemoveNodeRequest)(nil),        // 30: rollcall.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),       // 31: rollcall.v1.RemoveNodeResponse
+	(*RosterDigest)(nil),             // 32: rollcall.v1.RosterDigest
+	(LeaveReason)(0),                 // 33: rollcall.v1.LeaveReason
+	(*Receipt)(nil),                  // 34: rollcall.v1.Receipt
+	(*ListEventsRequest)(nil),        // 35: rollcall.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),       // 36: rollcall.v1.ListEventsResponse
 }
 var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	5,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
 	6,  // 1: rollcall.v1.GetStatusResponse.mirrors:type_name -> rollcall.v1.MirrorStatus
 	4,  // 2: rollcall.v1.GetStatusResponse.checks:type_name -> rollcall.v1.HealthCheck
-	24, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	27, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
 	0,  // 4: rollcall.v1.HealthCheck.level:type_name -> rollcall.v1.HealthLevel
 	1,  // 5: rollcall.v1.PeerStatus.path:type_name -> rollcall.v1.PeerPath
 	9,  // 6: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
-	29, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
+	32, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
 	12, // 8: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
-	30, // 9: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
-	31, // 10: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
-	21, // 11: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
-	24, // 12: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
-	2,  // 13: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
-	7,  // 14: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
-	10, // 15: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	32, // 16: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
-	13, // 17: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	15, // 18: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	17, // 19: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	19, // 20: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	22, // 21: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	25, // 22: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	27, // 23: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	3,  // 24: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	8,  // 25: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	11, // 26: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	33, // 27: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
-	14, // 28: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	16, // 29: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	18, // 30: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	20, // 31: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	23, // 32: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	26, // 33: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	28, // 34: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	24, // [24:35] is the sub-list for method output_type
-	13, // [13:24] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	33, // 9: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
+	34, // 10: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
+	17, // 11: rollcall.v1.ListDenialsResponse.denials:type_name -> rollcall.v1.AccessDenial
+	24, // 12: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
+	27, // 13: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	2,  // 14: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
+	7,  // 15: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
+	10, // 16: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
+	35, // 17: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
+	13, // 18: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	15, // 19: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
+	18, // 20: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	20, // 21: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	22, // 22: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	25, // 23: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	28, // 24: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	30, // 25: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	3,  // 26: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	8,  // 27: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	11, // 28: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	36, // 29: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	14, // 30: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	16, // 31: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
+	19, // 32: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	21, // 33: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	23, // 34: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	26, // 35: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	29, // 36: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	31, // 37: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	26, // [26:38] is the sub-list for method output_type
+	14, // [14:26] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_admin_service_proto_init() }
@@ -1860,7 +2036,7 @@ func file_rollcall_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_admin_service_proto_rawDesc), len(file_rollcall_v1_admin_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -45,6 +45,9 @@ const (
 	AdminServiceListRoomEventsProcedure = "/rollcall.v1.AdminService/ListRoomEvents"
 	// AdminServiceSetAccessProcedure is the fully-qualified name of the AdminService's SetAccess RPC.
 	AdminServiceSetAccessProcedure = "/rollcall.v1.AdminService/SetAccess"
+	// AdminServiceListDenialsProcedure is the fully-qualified name of the AdminService's ListDenials
+	// RPC.
+	AdminServiceListDenialsProcedure = "/rollcall.v1.AdminService/ListDenials"
 	// AdminServiceGetDirectoryProcedure is the fully-qualified name of the AdminService's GetDirectory
 	// RPC.
 	AdminServiceGetDirectoryProcedure = "/rollcall.v1.AdminService/GetDirectory"
@@ -75,6 +78,8 @@ type AdminServiceClient interface {
 	ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// SetAccess suspends a user or revokes a device, which ends its memberships, or lifts that.
 	SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error)
+	// ListDenials lists the suspended users and the revoked devices.
+	ListDenials(context.Context, *v1.ListDenialsRequest) (*v1.ListDenialsResponse, error)
 	GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error)
 	// PublishDirectory installs a newer signed directory, which then spreads over the links.
 	PublishDirectory(context.Context, *v1.PublishDirectoryRequest) (*v1.PublishDirectoryResponse, error)
@@ -129,6 +134,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("SetAccess")),
 			connect.WithClientOptions(opts...),
 		),
+		listDenials: connect.NewClient[v1.ListDenialsRequest, v1.ListDenialsResponse](
+			httpClient,
+			baseURL+AdminServiceListDenialsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListDenials")),
+			connect.WithClientOptions(opts...),
+		),
 		getDirectory: connect.NewClient[v1.GetDirectoryRequest, v1.GetDirectoryResponse](
 			httpClient,
 			baseURL+AdminServiceGetDirectoryProcedure,
@@ -175,6 +186,7 @@ type adminServiceClient struct {
 	watchRosters     *connect.Client[v1.WatchRostersRequest, v1.WatchRostersResponse]
 	listRoomEvents   *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
 	setAccess        *connect.Client[v1.SetAccessRequest, v1.SetAccessResponse]
+	listDenials      *connect.Client[v1.ListDenialsRequest, v1.ListDenialsResponse]
 	getDirectory     *connect.Client[v1.GetDirectoryRequest, v1.GetDirectoryResponse]
 	publishDirectory *connect.Client[v1.PublishDirectoryRequest, v1.PublishDirectoryResponse]
 	diagnosePeer     *connect.Client[v1.DiagnosePeerRequest, v1.DiagnosePeerResponse]
@@ -218,6 +230,15 @@ func (c *adminServiceClient) ListRoomEvents(ctx context.Context, req *v1.ListEve
 // SetAccess calls rollcall.v1.AdminService.SetAccess.
 func (c *adminServiceClient) SetAccess(ctx context.Context, req *v1.SetAccessRequest) (*v1.SetAccessResponse, error) {
 	response, err := c.setAccess.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListDenials calls rollcall.v1.AdminService.ListDenials.
+func (c *adminServiceClient) ListDenials(ctx context.Context, req *v1.ListDenialsRequest) (*v1.ListDenialsResponse, error) {
+	response, err := c.listDenials.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -286,6 +307,8 @@ type AdminServiceHandler interface {
 	ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// SetAccess suspends a user or revokes a device, which ends its memberships, or lifts that.
 	SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error)
+	// ListDenials lists the suspended users and the revoked devices.
+	ListDenials(context.Context, *v1.ListDenialsRequest) (*v1.ListDenialsResponse, error)
 	GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error)
 	// PublishDirectory installs a newer signed directory, which then spreads over the links.
 	PublishDirectory(context.Context, *v1.PublishDirectoryRequest) (*v1.PublishDirectoryResponse, error)
@@ -336,6 +359,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("SetAccess")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceListDenialsHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListDenialsProcedure,
+		svc.ListDenials,
+		connect.WithSchema(adminServiceMethods.ByName("ListDenials")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceGetDirectoryHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceGetDirectoryProcedure,
 		svc.GetDirectory,
@@ -384,6 +413,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListRoomEventsHandler.ServeHTTP(w, r)
 		case AdminServiceSetAccessProcedure:
 			adminServiceSetAccessHandler.ServeHTTP(w, r)
+		case AdminServiceListDenialsProcedure:
+			adminServiceListDenialsHandler.ServeHTTP(w, r)
 		case AdminServiceGetDirectoryProcedure:
 			adminServiceGetDirectoryHandler.ServeHTTP(w, r)
 		case AdminServicePublishDirectoryProcedure:
@@ -423,6 +454,10 @@ func (UnimplementedAdminServiceHandler) ListRoomEvents(context.Context, *v1.List
 
 func (UnimplementedAdminServiceHandler) SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.SetAccess is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListDenials(context.Context, *v1.ListDenialsRequest) (*v1.ListDenialsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.ListDenials is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error) {

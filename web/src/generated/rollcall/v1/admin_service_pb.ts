@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/admin_service.proto.
  */
 export const file_rollcall_v1_admin_service: GenFile = /*@__PURE__*/
-  fileDesc("Ch9yb2xsY2FsbC92MS9hZG1pbl9zZXJ2aWNlLnByb3RvEgtyb2xsY2FsbC52MSISChBHZXRTdGF0dXNSZXF1ZXN0IukCChFHZXRTdGF0dXNSZXNwb25zZRITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEhAKCGlzX3JlYWR5GAMgASgIEhYKDnVucmVhZHlfcmVhc29uGAQgASgJEhkKEWRpcmVjdG9yeV92ZXJzaW9uGAUgASgEEhQKDGRldmljZV9jb3VudBgGIAEoDRISCgpjYWxsX2NvdW50GAcgASgNEhkKEWxvYWRlZF9yb29tX2NvdW50GAggASgNEiYKBXBlZXJzGAkgAygLMhcucm9sbGNhbGwudjEuUGVlclN0YXR1cxIqCgdtaXJyb3JzGAogAygLMhkucm9sbGNhbGwudjEuTWlycm9yU3RhdHVzEigKBmNoZWNrcxgLIAMoCzIYLnJvbGxjYWxsLnYxLkhlYWx0aENoZWNrEiYKBW5vZGVzGBQgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cyJUCgtIZWFsdGhDaGVjaxIMCgRuYW1lGAEgASgJEicKBWxldmVsGAIgASgOMhgucm9sbGNhbGwudjEuSGVhbHRoTGV2ZWwSDgoGZGV0YWlsGAMgASgJIuEBCgpQZWVyU3RhdHVzEhMKC3NlcnZlcl9uYW1lGAEgASgJEiMKBHBhdGgYAiABKA4yFS5yb2xsY2FsbC52MS5QZWVyUGF0aBISCgpyZWxheV9uYW1lGAMgASgJEhUKDXJvdW5kX3RyaXBfbXMYBCABKAESGwoOcmVuZXdhbF9hZ2VfbXMYBSABKAFIAIgBARIZChFzaGFyZWRfcm9vbV9jb3VudBgGIAEoDRISCgpsYXN0X2Vycm9yGAcgASgJEg8KB3ZlcnNpb24YCCABKAlCEQoPX3JlbmV3YWxfYWdlX21zIlMKDE1pcnJvclN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIUCgxpc19jb25uZWN0ZWQYAiABKAgSGAoQbGFnX3JlY29yZF9jb3VudBgDIAEoBCIyChBMaXN0Q2FsbHNSZXF1ZXN0Eg0KBWxpbWl0GAEgASgNEg8KB2NvbXBhcmUYAiABKAgiOwoRTGlzdENhbGxzUmVzcG9uc2USJgoFY2FsbHMYASADKAsyFy5yb2xsY2FsbC52MS5DYWxsU3RhdHVzIpoBCgpDYWxsU3RhdHVzEg8KB3Jvb21faWQYASABKAkSDAoEbmFtZRgCIAEoCRIUCgxtZW1iZXJfY291bnQYAyABKA0SGgoSbG9jYWxfbWVtYmVyX2NvdW50GAQgASgNEg8KB3NlcnZlcnMYBSADKAkSKgoHZGlnZXN0cxgGIAMoCzIZLnJvbGxjYWxsLnYxLlJvc3RlckRpZ2VzdCInChNXYXRjaFJvc3RlcnNSZXF1ZXN0EhAKCHJvb21faWRzGAEgAygJIkIKFFdhdGNoUm9zdGVyc1Jlc3BvbnNlEioKB2NoYW5nZXMYASADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2UiZgoMUm9zdGVyQ2hhbmdlEg8KB3Jvb21faWQYASABKAkSFQoNbWVtYmVyc2hpcF9pZBgCIAEoDBIuCgxsZWF2ZV9yZWFzb24YAyABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbiJJChBTZXRBY2Nlc3NSZXF1ZXN0Eg8KB3VzZXJfaWQYASABKAkSEQoJZGV2aWNlX2lkGAIgASgJEhEKCWlzX2RlbmllZBgDIAEoCCI6ChFTZXRBY2Nlc3NSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCIVChNHZXREaXJlY3RvcnlSZXF1ZXN0IikKFEdldERpcmVjdG9yeVJlc3BvbnNlEhEKCWRpcmVjdG9yeRgBIAEoDCIsChdQdWJsaXNoRGlyZWN0b3J5UmVxdWVzdBIRCglkaXJlY3RvcnkYASABKAwiKwoYUHVibGlzaERpcmVjdG9yeVJlc3BvbnNlEg8KB3ZlcnNpb24YASABKAQiKgoTRGlhZ25vc2VQZWVyUmVxdWVzdBITCgtzZXJ2ZXJfbmFtZRgBIAEoCSJBChREaWFnbm9zZVBlZXJSZXNwb25zZRIpCgVzdGVwcxgBIAMoCzIaLnJvbGxjYWxsLnYxLkRpYWdub3Npc1N0ZXAiQQoNRGlhZ25vc2lzU3RlcBIMCgRuYW1lGAEgASgJEhIKCmhhc19wYXNzZWQYAiABKAgSDgoGZGV0YWlsGAMgASgJIhUKE0NyZWF0ZUJhY2t1cFJlcXVlc3QiJQoUQ3JlYXRlQmFja3VwUmVzcG9uc2USDQoFY2h1bmsYASABKAwiggEKCk5vZGVTdGF0dXMSDwoHYWRkcmVzcxgBIAEoCRIRCglpc19sZWFkZXIYAiABKAgSEAoIaXNfdm90ZXIYAyABKAgSFAoMaXNfcmVhY2hhYmxlGAQgASgIEhcKD2xhZ19lbnRyeV9jb3VudBgFIAEoBBIPCgd2ZXJzaW9uGAYgASgJIhIKEExpc3ROb2Rlc1JlcXVlc3QiTgoRTGlzdE5vZGVzUmVzcG9uc2USEQoJaXNfbGVhZGVyGAEgASgIEiYKBW5vZGVzGAIgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cyIkChFSZW1vdmVOb2RlUmVxdWVzdBIPCgdhZGRyZXNzGAEgASgJIhQKElJlbW92ZU5vZGVSZXNwb25zZSpzCgtIZWFsdGhMZXZlbBIcChhIRUFMVEhfTEVWRUxfVU5TUEVDSUZJRUQQABITCg9IRUFMVEhfTEVWRUxfT0sQARIYChRIRUFMVEhfTEVWRUxfV0FSTklORxACEhcKE0hFQUxUSF9MRVZFTF9GQUlMRUQQAyp6CghQZWVyUGF0aBIZChVQRUVSX1BBVEhfVU5TUEVDSUZJRUQQABISCg5QRUVSX1BBVEhfSURMRRABEhIKDlBFRVJfUEFUSF9ET1dOEAISFAoQUEVFUl9QQVRIX0RJUkVDVBADEhUKEVBFRVJfUEFUSF9SRUxBWUVEEAQymQcKDEFkbWluU2VydmljZRJKCglHZXRTdGF0dXMSHS5yb2xsY2FsbC52MS5HZXRTdGF0dXNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuR2V0U3RhdHVzUmVzcG9uc2USSgoJTGlzdENhbGxzEh0ucm9sbGNhbGwudjEuTGlzdENhbGxzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkxpc3RDYWxsc1Jlc3BvbnNlElUKDFdhdGNoUm9zdGVycxIgLnJvbGxjYWxsLnYxLldhdGNoUm9zdGVyc1JlcXVlc3QaIS5yb2xsY2FsbC52MS5XYXRjaFJvc3RlcnNSZXNwb25zZTABElEKDkxpc3RSb29tRXZlbnRzEh4ucm9sbGNhbGwudjEuTGlzdEV2ZW50c1JlcXVlc3QaHy5yb2xsY2FsbC52MS5MaXN0RXZlbnRzUmVzcG9uc2USSgoJU2V0QWNjZXNzEh0ucm9sbGNhbGwudjEuU2V0QWNjZXNzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLlNldEFjY2Vzc1Jlc3BvbnNlElMKDEdldERpcmVjdG9yeRIgLnJvbGxjYWxsLnYxLkdldERpcmVjdG9yeVJlcXVlc3QaIS5yb2xsY2FsbC52MS5HZXREaXJlY3RvcnlSZXNwb25zZRJfChBQdWJsaXNoRGlyZWN0b3J5EiQucm9sbGNhbGwudjEuUHVibGlzaERpcmVjdG9yeVJlcXVlc3QaJS5yb2xsY2FsbC52MS5QdWJsaXNoRGlyZWN0b3J5UmVzcG9uc2USUwoMRGlhZ25vc2VQZWVyEiAucm9sbGNhbGwudjEuRGlhZ25vc2VQZWVyUmVxdWVzdBohLnJvbGxjYWxsLnYxLkRpYWdub3NlUGVlclJlc3BvbnNlElUKDENyZWF0ZUJhY2t1cBIgLnJvbGxjYWxsLnYxLkNyZWF0ZUJhY2t1cFJlcXVlc3QaIS5yb2xsY2FsbC52MS5DcmVhdGVCYWNrdXBSZXNwb25zZTABEkoKCUxpc3ROb2RlcxIdLnJvbGxjYWxsLnYxLkxpc3ROb2Rlc1JlcXVlc3QaHi5yb2xsY2FsbC52MS5MaXN0Tm9kZXNSZXNwb25zZRJNCgpSZW1vdmVOb2RlEh4ucm9sbGNhbGwudjEuUmVtb3ZlTm9kZVJlcXVlc3QaHy5yb2xsY2FsbC52MS5SZW1vdmVOb2RlUmVzcG9uc2ViBnByb3RvMw", [file_rollcall_v1_common, file_rollcall_v1_event, file_rollcall_v1_room_service]);
+  fileDesc("Ch9yb2xsY2FsbC92MS9hZG1pbl9zZXJ2aWNlLnByb3RvEgtyb2xsY2FsbC52MSISChBHZXRTdGF0dXNSZXF1ZXN0IukCChFHZXRTdGF0dXNSZXNwb25zZRITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEhAKCGlzX3JlYWR5GAMgASgIEhYKDnVucmVhZHlfcmVhc29uGAQgASgJEhkKEWRpcmVjdG9yeV92ZXJzaW9uGAUgASgEEhQKDGRldmljZV9jb3VudBgGIAEoDRISCgpjYWxsX2NvdW50GAcgASgNEhkKEWxvYWRlZF9yb29tX2NvdW50GAggASgNEiYKBXBlZXJzGAkgAygLMhcucm9sbGNhbGwudjEuUGVlclN0YXR1cxIqCgdtaXJyb3JzGAogAygLMhkucm9sbGNhbGwudjEuTWlycm9yU3RhdHVzEigKBmNoZWNrcxgLIAMoCzIYLnJvbGxjYWxsLnYxLkhlYWx0aENoZWNrEiYKBW5vZGVzGBQgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cyJUCgtIZWFsdGhDaGVjaxIMCgRuYW1lGAEgASgJEicKBWxldmVsGAIgASgOMhgucm9sbGNhbGwudjEuSGVhbHRoTGV2ZWwSDgoGZGV0YWlsGAMgASgJIuEBCgpQZWVyU3RhdHVzEhMKC3NlcnZlcl9uYW1lGAEgASgJEiMKBHBhdGgYAiABKA4yFS5yb2xsY2FsbC52MS5QZWVyUGF0aBISCgpyZWxheV9uYW1lGAMgASgJEhUKDXJvdW5kX3RyaXBfbXMYBCABKAESGwoOcmVuZXdhbF9hZ2VfbXMYBSABKAFIAIgBARIZChFzaGFyZWRfcm9vbV9jb3VudBgGIAEoDRISCgpsYXN0X2Vycm9yGAcgASgJEg8KB3ZlcnNpb24YCCABKAlCEQoPX3JlbmV3YWxfYWdlX21zIlMKDE1pcnJvclN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIUCgxpc19jb25uZWN0ZWQYAiABKAgSGAoQbGFnX3JlY29yZF9jb3VudBgDIAEoBCIyChBMaXN0Q2FsbHNSZXF1ZXN0Eg0KBWxpbWl0GAEgASgNEg8KB2NvbXBhcmUYAiABKAgiOwoRTGlzdENhbGxzUmVzcG9uc2USJgoFY2FsbHMYASADKAsyFy5yb2xsY2FsbC52MS5DYWxsU3RhdHVzIpoBCgpDYWxsU3RhdHVzEg8KB3Jvb21faWQYASABKAkSDAoEbmFtZRgCIAEoCRIUCgxtZW1iZXJfY291bnQYAyABKA0SGgoSbG9jYWxfbWVtYmVyX2NvdW50GAQgASgNEg8KB3NlcnZlcnMYBSADKAkSKgoHZGlnZXN0cxgGIAMoCzIZLnJvbGxjYWxsLnYxLlJvc3RlckRpZ2VzdCInChNXYXRjaFJvc3RlcnNSZXF1ZXN0EhAKCHJvb21faWRzGAEgAygJIkIKFFdhdGNoUm9zdGVyc1Jlc3BvbnNlEioKB2NoYW5nZXMYASADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2UiigEKDFJvc3RlckNoYW5nZRIPCgdyb29tX2lkGAEgASgJEhUKDW1lbWJlcnNoaXBfaWQYAiABKAwSLgoMbGVhdmVfcmVhc29uGAMgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SDwoHdXNlcl9pZBgFIAEoCRIRCglkZXZpY2VfaWQYBiABKAkiSQoQU2V0QWNjZXNzUmVxdWVzdBIPCgd1c2VyX2lkGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIRCglpc19kZW5pZWQYAyABKAgiOgoRU2V0QWNjZXNzUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiFAoSTGlzdERlbmlhbHNSZXF1ZXN0IkEKE0xpc3REZW5pYWxzUmVzcG9uc2USKgoHZGVuaWFscxgBIAMoCzIZLnJvbGxjYWxsLnYxLkFjY2Vzc0RlbmlhbCJICgxBY2Nlc3NEZW5pYWwSDwoHdXNlcl9pZBgBIAEoCRIRCglkZXZpY2VfaWQYAiABKAkSFAoMZGVuaWVkX2F0X21zGAMgASgDIhUKE0dldERpcmVjdG9yeVJlcXVlc3QiKQoUR2V0RGlyZWN0b3J5UmVzcG9uc2USEQoJZGlyZWN0b3J5GAEgASgMIiwKF1B1Ymxpc2hEaXJlY3RvcnlSZXF1ZXN0EhEKCWRpcmVjdG9yeRgBIAEoDCIrChhQdWJsaXNoRGlyZWN0b3J5UmVzcG9uc2USDwoHdmVyc2lvbhgBIAEoBCIqChNEaWFnbm9zZVBlZXJSZXF1ZXN0EhMKC3NlcnZlcl9uYW1lGAEgASgJIkEKFERpYWdub3NlUGVlclJlc3BvbnNlEikKBXN0ZXBzGAEgAygLMhoucm9sbGNhbGwudjEuRGlhZ25vc2lzU3RlcCJBCg1EaWFnbm9zaXNTdGVwEgwKBG5hbWUYASABKAkSEgoKaGFzX3Bhc3NlZBgCIAEoCBIOCgZkZXRhaWwYAyABKAkiFQoTQ3JlYXRlQmFja3VwUmVxdWVzdCIlChRDcmVhdGVCYWNrdXBSZXNwb25zZRINCgVjaHVuaxgBIAEoDCKCAQoKTm9kZVN0YXR1cxIPCgdhZGRyZXNzGAEgASgJEhEKCWlzX2xlYWRlchgCIAEoCBIQCghpc192b3RlchgDIAEoCBIUCgxpc19yZWFjaGFibGUYBCABKAgSFwoPbGFnX2VudHJ5X2NvdW50GAUgASgEEg8KB3ZlcnNpb24YBiABKAkiEgoQTGlzdE5vZGVzUmVxdWVzdCJOChFMaXN0Tm9kZXNSZXNwb25zZRIRCglpc19sZWFkZXIYASABKAgSJgoFbm9kZXMYAiADKAsyFy5yb2xsY2FsbC52MS5Ob2RlU3RhdHVzIiQKEVJlbW92ZU5vZGVSZXF1ZXN0Eg8KB2FkZHJlc3MYASABKAkiFAoSUmVtb3ZlTm9kZVJlc3BvbnNlKnMKC0hlYWx0aExldmVsEhwKGEhFQUxUSF9MRVZFTF9VTlNQRUNJRklFRBAAEhMKD0hFQUxUSF9MRVZFTF9PSxABEhgKFEhFQUxUSF9MRVZFTF9XQVJOSU5HEAISFwoTSEVBTFRIX0xFVkVMX0ZBSUxFRBADKnoKCFBlZXJQYXRoEhkKFVBFRVJfUEFUSF9VTlNQRUNJRklFRBAAEhIKDlBFRVJfUEFUSF9JRExFEAESEgoOUEVFUl9QQVRIX0RPV04QAhIUChBQRUVSX1BBVEhfRElSRUNUEAMSFQoRUEVFUl9QQVRIX1JFTEFZRUQQBDLrBwoMQWRtaW5TZXJ2aWNlEkoKCUdldFN0YXR1cxIdLnJvbGxjYWxsLnYxLkdldFN0YXR1c1JlcXVlc3QaHi5yb2xsY2FsbC52MS5HZXRTdGF0dXNSZXNwb25zZRJKCglMaXN0Q2FsbHMSHS5yb2xsY2FsbC52MS5MaXN0Q2FsbHNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuTGlzdENhbGxzUmVzcG9uc2USVQoMV2F0Y2hSb3N0ZXJzEiAucm9sbGNhbGwudjEuV2F0Y2hSb3N0ZXJzUmVxdWVzdBohLnJvbGxjYWxsLnYxLldhdGNoUm9zdGVyc1Jlc3BvbnNlMAESUQoOTGlzdFJvb21FdmVudHMSHi5yb2xsY2FsbC52MS5MaXN0RXZlbnRzUmVxdWVzdBofLnJvbGxjYWxsLnYxLkxpc3RFdmVudHNSZXNwb25zZRJKCglTZXRBY2Nlc3MSHS5yb2xsY2FsbC52MS5TZXRBY2Nlc3NSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuU2V0QWNjZXNzUmVzcG9uc2USUAoLTGlzdERlbmlhbHMSHy5yb2xsY2FsbC52MS5MaXN0RGVuaWFsc1JlcXVlc3QaIC5yb2xsY2FsbC52MS5MaXN0RGVuaWFsc1Jlc3BvbnNlElMKDEdldERpcmVjdG9yeRIgLnJvbGxjYWxsLnYxLkdldERpcmVjdG9yeVJlcXVlc3QaIS5yb2xsY2FsbC52MS5HZXREaXJlY3RvcnlSZXNwb25zZRJfChBQdWJsaXNoRGlyZWN0b3J5EiQucm9sbGNhbGwudjEuUHVibGlzaERpcmVjdG9yeVJlcXVlc3QaJS5yb2xsY2FsbC52MS5QdWJsaXNoRGlyZWN0b3J5UmVzcG9uc2USUwoMRGlhZ25vc2VQZWVyEiAucm9sbGNhbGwudjEuRGlhZ25vc2VQZWVyUmVxdWVzdBohLnJvbGxjYWxsLnYxLkRpYWdub3NlUGVlclJlc3BvbnNlElUKDENyZWF0ZUJhY2t1cBIgLnJvbGxjYWxsLnYxLkNyZWF0ZUJhY2t1cFJlcXVlc3QaIS5yb2xsY2FsbC52MS5DcmVhdGVCYWNrdXBSZXNwb25zZTABEkoKCUxpc3ROb2RlcxIdLnJvbGxjYWxsLnYxLkxpc3ROb2Rlc1JlcXVlc3QaHi5yb2xsY2FsbC52MS5MaXN0Tm9kZXNSZXNwb25zZRJNCgpSZW1vdmVOb2RlEh4ucm9sbGNhbGwudjEuUmVtb3ZlTm9kZVJlcXVlc3QaHy5yb2xsY2FsbC52MS5SZW1vdmVOb2RlUmVzcG9uc2ViBnByb3RvMw", [file_rollcall_v1_common, file_rollcall_v1_event, file_rollcall_v1_room_service]);
 
 /**
  * @generated from message rollcall.v1.GetStatusRequest
@@ -368,6 +368,16 @@ export type RosterChange = Message<"rollcall.v1.RosterChange"> & {
    * @generated from field: rollcall.v1.LeaveReason leave_reason = 3;
    */
   leaveReason: LeaveReason;
+
+  /**
+   * @generated from field: string user_id = 5;
+   */
+  userId: string;
+
+  /**
+   * @generated from field: string device_id = 6;
+   */
+  deviceId: string;
 };
 
 /**
@@ -424,6 +434,69 @@ export const SetAccessResponseSchema: GenMessage<SetAccessResponse> = /*@__PURE_
   messageDesc(file_rollcall_v1_admin_service, 12);
 
 /**
+ * @generated from message rollcall.v1.ListDenialsRequest
+ */
+export type ListDenialsRequest = Message<"rollcall.v1.ListDenialsRequest"> & {
+};
+
+/**
+ * Describes the message rollcall.v1.ListDenialsRequest.
+ * Use `create(ListDenialsRequestSchema)` to create a new message.
+ */
+export const ListDenialsRequestSchema: GenMessage<ListDenialsRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 13);
+
+/**
+ * @generated from message rollcall.v1.ListDenialsResponse
+ */
+export type ListDenialsResponse = Message<"rollcall.v1.ListDenialsResponse"> & {
+  /**
+   * Sorted by user ID and device ID.
+   *
+   * @generated from field: repeated rollcall.v1.AccessDenial denials = 1;
+   */
+  denials: AccessDenial[];
+};
+
+/**
+ * Describes the message rollcall.v1.ListDenialsResponse.
+ * Use `create(ListDenialsResponseSchema)` to create a new message.
+ */
+export const ListDenialsResponseSchema: GenMessage<ListDenialsResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 14);
+
+/**
+ * @generated from message rollcall.v1.AccessDenial
+ */
+export type AccessDenial = Message<"rollcall.v1.AccessDenial"> & {
+  /**
+   * @generated from field: string user_id = 1;
+   */
+  userId: string;
+
+  /**
+   * Empty if the user is suspended.
+   *
+   * @generated from field: string device_id = 2;
+   */
+  deviceId: string;
+
+  /**
+   * When the denial was last set, on the server's wall clock.
+   *
+   * @generated from field: int64 denied_at_ms = 3;
+   */
+  deniedAtMs: bigint;
+};
+
+/**
+ * Describes the message rollcall.v1.AccessDenial.
+ * Use `create(AccessDenialSchema)` to create a new message.
+ */
+export const AccessDenialSchema: GenMessage<AccessDenial> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 15);
+
+/**
  * @generated from message rollcall.v1.GetDirectoryRequest
  */
 export type GetDirectoryRequest = Message<"rollcall.v1.GetDirectoryRequest"> & {
@@ -434,7 +507,7 @@ export type GetDirectoryRequest = Message<"rollcall.v1.GetDirectoryRequest"> & {
  * Use `create(GetDirectoryRequestSchema)` to create a new message.
  */
 export const GetDirectoryRequestSchema: GenMessage<GetDirectoryRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 13);
+  messageDesc(file_rollcall_v1_admin_service, 16);
 
 /**
  * @generated from message rollcall.v1.GetDirectoryResponse
@@ -453,7 +526,7 @@ export type GetDirectoryResponse = Message<"rollcall.v1.GetDirectoryResponse"> &
  * Use `create(GetDirectoryResponseSchema)` to create a new message.
  */
 export const GetDirectoryResponseSchema: GenMessage<GetDirectoryResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 14);
+  messageDesc(file_rollcall_v1_admin_service, 17);
 
 /**
  * @generated from message rollcall.v1.PublishDirectoryRequest
@@ -472,7 +545,7 @@ export type PublishDirectoryRequest = Message<"rollcall.v1.PublishDirectoryReque
  * Use `create(PublishDirectoryRequestSchema)` to create a new message.
  */
 export const PublishDirectoryRequestSchema: GenMessage<PublishDirectoryRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 15);
+  messageDesc(file_rollcall_v1_admin_service, 18);
 
 /**
  * @generated from message rollcall.v1.PublishDirectoryResponse
@@ -489,7 +562,7 @@ export type PublishDirectoryResponse = Message<"rollcall.v1.PublishDirectoryResp
  * Use `create(PublishDirectoryResponseSchema)` to create a new message.
  */
 export const PublishDirectoryResponseSchema: GenMessage<PublishDirectoryResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 16);
+  messageDesc(file_rollcall_v1_admin_service, 19);
 
 /**
  * @generated from message rollcall.v1.DiagnosePeerRequest
@@ -506,7 +579,7 @@ export type DiagnosePeerRequest = Message<"rollcall.v1.DiagnosePeerRequest"> & {
  * Use `create(DiagnosePeerRequestSchema)` to create a new message.
  */
 export const DiagnosePeerRequestSchema: GenMessage<DiagnosePeerRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 17);
+  messageDesc(file_rollcall_v1_admin_service, 20);
 
 /**
  * @generated from message rollcall.v1.DiagnosePeerResponse
@@ -523,7 +596,7 @@ export type DiagnosePeerResponse = Message<"rollcall.v1.DiagnosePeerResponse"> &
  * Use `create(DiagnosePeerResponseSchema)` to create a new message.
  */
 export const DiagnosePeerResponseSchema: GenMessage<DiagnosePeerResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 18);
+  messageDesc(file_rollcall_v1_admin_service, 21);
 
 /**
  * @generated from message rollcall.v1.DiagnosisStep
@@ -550,7 +623,7 @@ export type DiagnosisStep = Message<"rollcall.v1.DiagnosisStep"> & {
  * Use `create(DiagnosisStepSchema)` to create a new message.
  */
 export const DiagnosisStepSchema: GenMessage<DiagnosisStep> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 19);
+  messageDesc(file_rollcall_v1_admin_service, 22);
 
 /**
  * @generated from message rollcall.v1.CreateBackupRequest
@@ -563,7 +636,7 @@ export type CreateBackupRequest = Message<"rollcall.v1.CreateBackupRequest"> & {
  * Use `create(CreateBackupRequestSchema)` to create a new message.
  */
 export const CreateBackupRequestSchema: GenMessage<CreateBackupRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 20);
+  messageDesc(file_rollcall_v1_admin_service, 23);
 
 /**
  * @generated from message rollcall.v1.CreateBackupResponse
@@ -580,7 +653,7 @@ export type CreateBackupResponse = Message<"rollcall.v1.CreateBackupResponse"> &
  * Use `create(CreateBackupResponseSchema)` to create a new message.
  */
 export const CreateBackupResponseSchema: GenMessage<CreateBackupResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 21);
+  messageDesc(file_rollcall_v1_admin_service, 24);
 
 /**
  * @generated from message rollcall.v1.NodeStatus
@@ -630,7 +703,7 @@ export type NodeStatus = Message<"rollcall.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 22);
+  messageDesc(file_rollcall_v1_admin_service, 25);
 
 /**
  * @generated from message rollcall.v1.ListNodesRequest
@@ -643,7 +716,7 @@ export type ListNodesRequest = Message<"rollcall.v1.ListNodesRequest"> & {
  * Use `create(ListNodesRequestSchema)` to create a new message.
  */
 export const ListNodesRequestSchema: GenMessage<ListNodesRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 23);
+  messageDesc(file_rollcall_v1_admin_service, 26);
 
 /**
  * @generated from message rollcall.v1.ListNodesResponse
@@ -669,7 +742,7 @@ export type ListNodesResponse = Message<"rollcall.v1.ListNodesResponse"> & {
  * Use `create(ListNodesResponseSchema)` to create a new message.
  */
 export const ListNodesResponseSchema: GenMessage<ListNodesResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 24);
+  messageDesc(file_rollcall_v1_admin_service, 27);
 
 /**
  * @generated from message rollcall.v1.RemoveNodeRequest
@@ -686,7 +759,7 @@ export type RemoveNodeRequest = Message<"rollcall.v1.RemoveNodeRequest"> & {
  * Use `create(RemoveNodeRequestSchema)` to create a new message.
  */
 export const RemoveNodeRequestSchema: GenMessage<RemoveNodeRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 25);
+  messageDesc(file_rollcall_v1_admin_service, 28);
 
 /**
  * @generated from message rollcall.v1.RemoveNodeResponse
@@ -699,7 +772,7 @@ export type RemoveNodeResponse = Message<"rollcall.v1.RemoveNodeResponse"> & {
  * Use `create(RemoveNodeResponseSchema)` to create a new message.
  */
 export const RemoveNodeResponseSchema: GenMessage<RemoveNodeResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 26);
+  messageDesc(file_rollcall_v1_admin_service, 29);
 
 /**
  * @generated from enum rollcall.v1.HealthLevel
@@ -771,7 +844,7 @@ export const PeerPathSchema: GenEnum<PeerPath> = /*@__PURE__*/
   enumDesc(file_rollcall_v1_admin_service, 1);
 
 /**
- * AdminService needs the server's admin token in "Authorization: Bearer".
+ * AdminService needs the server's admin token in "Authorization: Bearer". WatchRosters also accepts its roster token.
  *
  * @generated from service rollcall.v1.AdminService
  */
@@ -824,6 +897,16 @@ export const AdminService: GenService<{
     methodKind: "unary";
     input: typeof SetAccessRequestSchema;
     output: typeof SetAccessResponseSchema;
+  },
+  /**
+   * ListDenials lists the suspended users and the revoked devices.
+   *
+   * @generated from rpc rollcall.v1.AdminService.ListDenials
+   */
+  listDenials: {
+    methodKind: "unary";
+    input: typeof ListDenialsRequestSchema;
+    output: typeof ListDenialsResponseSchema;
   },
   /**
    * @generated from rpc rollcall.v1.AdminService.GetDirectory

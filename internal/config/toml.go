@@ -1,0 +1,158 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+)
+
+// decodeTOML decodes text over the defaults in target, a pointer to a struct. Unlike TOML it lets a table appear again, as
+// it does when a block from the docs is appended to the file of init. The later block may replace only default values.
+func decodeTOML(path string, text []byte, target any) error {
+	settings := listSettings("", reflect.ValueOf(target).Elem())
+	formatValues := func() (values []string) {
+		for _, s := range settings {
+			values = append(values, fmt.Sprint(s.value))
+		}
+		return values
+	}
+	defaults, previousLineNumbers := formatValues(), map[string]int{}
+	for _, part := range splitAtRepeatedTables(text) {
+		previous := formatValues()
+		if err := decodePart(path, part, target, settings); err != nil {
+			return err
+		}
+		lineNumbers := findLineNumbers(part)
+		for index, value := range formatValues() {
+			key := settings[index].key
+			if previous[index] != defaults[index] && previous[index] != value {
+				return fmt.Errorf("%s:%d: %s: line %d sets another value", path, lineNumbers[key], key, previousLineNumbers[key])
+			}
+			previousLineNumbers[key] = max(previousLineNumbers[key], lineNumbers[key])
+		}
+	}
+	return nil
+}
+
+// splitAtRepeatedTables returns parts in which no table repeats. Leading line feeds keep their line numbers.
+func splitAtRepeatedTables(text []byte) (parts [][]byte) {
+	lines, tables, startIndex := bytes.SplitAfter(text, []byte("\n")), map[string]bool{}, 0
+	addPart := func(endIndex int) {
+		parts = append(parts, slices.Concat(bytes.Repeat([]byte("\n"), startIndex), bytes.Join(lines[startIndex:endIndex], nil)))
+		startIndex = endIndex
+		clear(tables)
+	}
+	for next := range listExpressions(text) {
+		if next.isTable {
+			if tables[next.key] && len(parts) < maxPartCount {
+				addPart(next.lineNumber - 1)
+			}
+			tables[next.key] = true
+		}
+	}
+	addPart(len(lines))
+	return parts
+}
+
+// maxPartCount keeps the work linear in the size of the file.
+const maxPartCount = 32
+
+// decodePart refuses unknown keys. Its errors name the line without quoting it, since that may hold a secret.
+func decodePart(path string, text []byte, target any, settings []setting) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	describe := func(at *toml.DecodeError, cause string) error {
+		lineNumber, _ := at.Position()
+		if key := at.Key(); len(key) > 0 {
+			cause = fmt.Sprintf("%q: %s", strings.Join(key, "."), cause)
+		}
+		return fmt.Errorf("%s:%d: %s", path, lineNumber, cause)
+	}
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var errs []error
+		for i := range unknown.Errors {
+			errs = append(errs, describe(&unknown.Errors[i], "unknown key"+suggestSetting(unknown.Errors[i].Key(), settings)))
+		}
+		return errors.Join(errs...)
+	}
+	malformed, ok := errors.AsType[*toml.DecodeError](err)
+	if !ok {
+		if err != nil {
+			err = fmt.Errorf("%s: %w", path, err)
+		}
+		return err
+	}
+	if isWellFormed := toml.Unmarshal(text, new(map[string]any)) == nil; isWellFormed {
+		errorLine, _ := malformed.Position()
+		lineNumbers := findLineNumbers(text)
+		for _, s := range settings {
+			if lineNumbers[s.key] == errorLine {
+				return fmt.Errorf("%s:%d: %s: expected %s", path, errorLine, s.key, s.describeType())
+			}
+		}
+	}
+	return describe(malformed, strings.TrimPrefix(malformed.Error(), "toml: "))
+}
+
+// suggestSetting names the table of a key that was put under another one.
+func suggestSetting(key toml.Key, settings []setting) string {
+	for _, s := range settings {
+		table, name, isInTable := strings.Cut(s.key, ".")
+		switch {
+		case len(key) == 0:
+		case isInTable && name == key[len(key)-1]:
+			return fmt.Sprintf("; [%s] has a key of that name", table)
+		case s.key == key[len(key)-1]:
+			return "; it belongs before the first table"
+		}
+	}
+	return ""
+}
+
+// expression is a table's header or an assignment, under its dotted key.
+type expression struct {
+	key        string
+	lineNumber int
+	isTable    bool
+}
+
+// listExpressions ends at the first syntax error.
+func listExpressions(text []byte) iter.Seq[expression] {
+	return func(yield func(expression) bool) {
+		var parser unstable.Parser
+		table, lineNumber, offset := "", 1, 0
+		for parser.Reset(text); parser.NextExpression(); {
+			node := parser.Expression()
+			var parts []string
+			for key := node.Key(); key.Next(); {
+				keyOffset := int(key.Node().Raw.Offset)
+				parts = append(parts, string(key.Node().Data))
+				lineNumber, offset = lineNumber+bytes.Count(text[offset:keyOffset], []byte("\n")), keyOffset
+			}
+			next := expression{key: strings.Join(parts, "."), lineNumber: lineNumber, isTable: node.Kind != unstable.KeyValue}
+			if next.isTable {
+				table = next.key + "."
+			} else {
+				next.key = table + next.key
+			}
+			if !yield(next) {
+				return
+			}
+		}
+	}
+}
+
+// findLineNumbers maps the dotted key of each table and assignment to its last line.
+func findLineNumbers(text []byte) map[string]int {
+	lineNumbers := map[string]int{}
+	for next := range listExpressions(text) {
+		lineNumbers[next.key] = next.lineNumber
+	}
+	return lineNumbers
+}

@@ -1,0 +1,126 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+)
+
+// previousRelease is the commit from which an upgrade must work.
+const previousRelease = "e65c586"
+
+func (o *operator) restartServer() {
+	o.t.Helper()
+	requireSuccess(o.t, o.process.Restart(newStepContext(o.t)))
+}
+
+func startTwoOperators(t *testing.T, executable string) (north, south *operator) {
+	authority := shell{t: t, directory: t.TempDir(), executable: executable}
+	authorityKey := authority.runCommand("directory", "create")
+	north, south = newOperator(t, "north.test", authority, authorityKey), newOperator(t, "south.test", authority, authorityKey)
+	north.startNewServer()
+	south.startNewServer()
+	north.waitUntilReady()
+	south.waitUntilReady()
+	return north, south
+}
+
+func TestAuthorityKeyIsReplacedDuringACall(t *testing.T) {
+	t.Parallel()
+	north, south := startTwoOperators(t, executable)
+	authority := north.authority
+	call := startMonitoredCall(t, north.runCommand("room", "create", "--public", "--as", "alice"))
+	north.addMember(call, "alice")
+	thief := shell{t: t, directory: t.TempDir()}
+	requireSuccess(t, os.CopyFS(thief.directory, os.DirFS(authority.directory)))
+	requireSuccess(t, os.Chmod(thief.resolvePath("authority.key"), 0o600))
+
+	authority.expectFailure("already exists", "directory", "replace-authority")
+	requireSuccess(t, os.Remove(authority.resolvePath("authority.key")))
+	newKey := authority.runCommand("directory", "replace-authority")
+	for index, o := range []*operator{north, south} {
+		settings := regexp.MustCompile(`directory_authority = .*`).ReplaceAllLiteralString(readFile(t, o.resolvePath("rollcall.toml")), "directory_authority = '"+newKey+"'")
+		requireSuccess(t, os.WriteFile(o.resolvePath("rollcall.toml"), []byte(settings), 0o644))
+		requireSuccess(t, os.WriteFile(o.resolvePath("directory.toml"), []byte(readFile(t, authority.resolvePath("directory.toml"))), 0o644))
+		o.restartServer()
+		south.addMember(call, fmt.Sprint("guest", index))
+	}
+
+	thief.runCommand("directory", "revoke", "south.test")
+	north.expectFailure("bad directory signature", "directory", "publish", "--file", thief.resolvePath("directory.toml"))
+	south.forwardToAuthority(south.runCommand("key", "rotate"))
+	north.publishDirectory()
+	south.waitForOutput("directory version 4", "status")
+}
+
+func TestServerWithALostKeyFileReturnsUnderItsName(t *testing.T) {
+	t.Parallel()
+	north, south := startTwoOperators(t, executable)
+	roomID := south.runCommand("room", "create", "Council", "--public", "--as", "bob")
+	north.runCommand("room", "join", roomID, "--as", "alice")
+	south.runCommand("room", "ban", roomID, "@mallory:south.test", "--as", "bob")
+	north.waitForOutput("@mallory:south.test ban", "room", "show", roomID, "--as", "alice")
+	south.runCommand("backup", "backup.tar")
+	requireSuccess(t, south.process.Stop())
+	south.expectFailure("exists", "key", "create")
+	requireSuccess(t, os.Remove(south.resolvePath("rollcall.key")))
+
+	south.forwardToAuthority(south.runCommand("key", "create"))
+	north.publishDirectory()
+	requireSuccess(t, os.WriteFile(south.resolvePath("directory.toml"), []byte(readFile(t, north.resolvePath("directory.toml"))), 0o644))
+	requireSuccess(t, os.RemoveAll(south.resolvePath("data")))
+	south.runCommand("restore", "backup.tar")
+	south.expectFailure("does not belong to this server name and key file", "serve")
+
+	requireSuccess(t, os.RemoveAll(south.resolvePath("data")))
+	south.runCommand("init", "south.test", "--database-only")
+	south.startNewServer()
+	south.waitUntilReady()
+	call := startMonitoredCall(t, roomID)
+	north.addMember(call, "alice")
+	south.addMember(call, "bob")
+	south.expectFailure("banned", "room", "join", roomID, "--as", "mallory")
+}
+
+func buildPreviousRelease(t *testing.T) string {
+	t.Helper()
+	if os.Getenv("ROLLCALL_TEST_EXTERNAL_MODULE") == "" {
+		t.Skip("needs git and the Go module proxy; set ROLLCALL_TEST_EXTERNAL_MODULE=1")
+	}
+	source := t.TempDir()
+	runTool(t, "..", nil, "git", "archive", "--output", filepath.Join(source, "source.tar"), previousRelease)
+	runTool(t, source, nil, "tar", "--extract", "--file", "source.tar")
+	runTool(t, source, nil, "go", "build", "-buildvcs=false", "-o", "rollcall", "./cmd/rollcall")
+	return filepath.Join(source, "rollcall")
+}
+
+func TestRollingUpgradeAndRollbackDuringACall(t *testing.T) {
+	t.Parallel()
+	previous := buildPreviousRelease(t)
+	north, south := startTwoOperators(t, previous)
+	call := startMonitoredCall(t, north.runCommand("room", "create", "--public", "--as", "alice"))
+	north.addMember(call, "alice")
+	south.addMember(call, "bob")
+	for _, o := range []*operator{north, south} {
+		o.runCommand("backup", "before-upgrade.tar")
+		o.executable, o.process.Command[0] = executable, executable
+		o.restartServer()
+		o.addMember(call, "upgraded")
+		o.runCommand("doctor")
+	}
+	north.runCommand("user", "suspend", "@mallory:north.test")
+
+	for _, o := range []*operator{north, south} {
+		requireSuccess(t, o.process.Stop())
+		o.executable, o.process.Command[0] = previous, previous
+		if isFromBackup := o == north; isFromBackup {
+			requireSuccess(t, os.RemoveAll(o.resolvePath("data")))
+			o.runCommand("restore", "before-upgrade.tar")
+		}
+		o.restartServer()
+		o.addMember(call, "downgraded")
+	}
+	north.expectFailure("suspended", "room", "create", "--as", "mallory")
+}
