@@ -84,6 +84,45 @@ A run of 110 s with seven overlapping faults reported no violation. With the fau
 checker, the same scenario reported 311 for P1, 141 for P2, 2,010 for P3, 797 for P4, 35,633 for P5 and
 192 for P6. No fault can break P7, so only the scripted histories exercise its reports.
 
+## Broken builds
+
+Six builds with one deliberate fault each had passed. Each was rebuilt from a patch of a few lines, and run on the stricter checker.
+
+| Patch | Why it passed | Scenario | Now reported |
+| --- | --- | --- | --- |
+| `RouteBundle` returns at once, and the gateway closes each connection after 8 s | Each reconnection began an allowance, so P5 had 0 checks | `smoke` | 20,298 `key_missing`, 13,905 `frame_undecryptable`, 92 `join_incomplete`; 416 unplanned reconnections |
+| `createMembership` refuses each ID with an even first byte | An incomplete join was only a count | `smoke` | 70 `join_incomplete` |
+| The same with a retry hint, for ever | | `smoke` | 47 `join_incomplete`; 67 shed joins |
+| `sealBundle` also seals for the last member that was removed | The hook named a zero ID, which the checker dropped | `smoke` | 385 `unknown_recipient` |
+| `rotateGeneration` ratchets the current secret | Indexes differ, and a probe ratcheted only by the difference of the steps | `smoke` | 964 `departed_decrypted` |
+| `Decrypt` fails for a call's first 7 s | P5 allows 10 s, and the figure timed key receipts | `smoke` | 5,217 `key_unusable`; the median join went from 0.06 s to 7.4 s |
+| `useCurrent` accepts 3 s past `valid_until` | No sender of `faults-short` was deaf during a leave | `stalled-senders` | 4 `key_used_after_leave` |
+
+A build that sheds joins at random without being overloaded still passes, since each retry can succeed and clients cannot
+see overload. The summary shows its shed joins.
+
+Join to decrypt could have been timed by frames alone. At one frame a second and 8 receivers that cannot resolve 100 ms, and
+a test frame for each pair costs a cipher setup for each of a hall's 4 million pairs. So receipts still time a join, and the
+ordinary frames audit them: a failure with the key at hand is a violation, and extends the join to the next success.
+
+A server's roster outage was excused whenever it reached no other server of the room, which included every call on one server.
+Only the wait for a mirror is excused now. 600 simulated schedules broke none of the new rules.
+
+## Two reports from overloaded runs
+
+Both were the checker's faults, and both were reproduced by dropping server 0's packets above a limit.
+
+**A ghost that was added and removed at the same instant.** The roster stream shares the lossy network, and the checker dated a change by
+its arrival. `RosterChange` now has the server's time, and the stream's fastest change relates the two clocks. With 360 devices that
+stay 5 s each, and limits of 200 to 500 packets a second, 398 additions arrived over 5 s after their leave, up to 24 s. The server had
+made every one in time. My first version estimated the offset for each stream and did not date snapshots. It left 82 false reports in one run,
+because a stream that reopens under overload is late from its first byte. The other rules still use the arrival, which is stricter.
+
+**A lockout of 22 s without a violation of P4.** `busy-hour-small` at 7,000 packets a second gave a p99 of 41 s. All of a sample of the
+759 stops that were over 15 s late came after the last frame of the run. A sender that cannot rotate is muted, only a frame shows that, and the
+final comparison of an overloaded run takes tens of seconds. The figure now ends with the frames, and was at most 14.8 s in the six runs above. A second cause, found by
+reading: a muted sender that switched to an expired key counted as using it.
+
 ## Two reports that no promise backs
 
 **An event that is acknowledged during the final read** was reported as lost, and a server that entered the room then as unavailable. The end of a run is now the start of the last read, and

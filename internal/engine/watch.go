@@ -53,7 +53,7 @@ func (e *Engine) WatchRosters(ctx context.Context, roomIDs []string, send func([
 				continue
 			}
 			for entry := range r.roster.ListPublished() {
-				members = append(members, &pb.RosterChange{RoomId: r.id, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId()})
+				members = append(members, &pb.RosterChange{RoomId: r.id, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), ChangedAtUs: int64(e.now)})
 			}
 		}
 		e.watchers[w], released = struct{}{}, e.batch.released
@@ -97,6 +97,12 @@ func (e *Engine) notifyWatchers(r *room, changes []roster.Change) {
 	if len(encoded) == 0 {
 		return
 	}
+	e.addEffect(func() {
+		now := int64(e.options.Clock.Now())
+		for _, change := range encoded {
+			change.ChangedAtUs = now
+		}
+	})
 	for w := range e.watchers {
 		if w.isWatching(r) {
 			e.addEffect(func() { w.enqueue(encoded) })

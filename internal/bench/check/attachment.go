@@ -52,7 +52,7 @@ func (d *Device) RecordJoinDeferral(now time.Duration) {
 		return
 	}
 	// While the server recovers or reaches no server of the room, the hint has another cause than overload.
-	if !c.canEnterRoom(d.home, now) || !c.timeline.servers[d.home].reachableSettled.contains(now) {
+	if !c.canEnterRoom(d.home, now) {
 		return
 	}
 	if !d.wasShed {
@@ -66,11 +66,14 @@ func (d *Device) RecordJoinDeferral(now time.Duration) {
 	}
 }
 
-// canEnterRoom reports whether the server is settled with a server of the room, or is one. It needs c.mutex.
+// canEnterRoom reports whether no fault keeps a device of home from joining: the server is settled with a server
+// of the room, or is one. It needs c.mutex.
 func (c *Call) canEnterRoom(home int, at time.Duration) bool {
 	for _, server := range c.servers {
-		if server.isInRoom() && c.timeline.getPath(home, server.number).settled.contains(at) && !server.mayHaveLostRoom(c.timeline, at) {
-			return true
+		path := c.timeline.getPath(home, server.number)
+		hasRoom := server.isInRoom() && server.enteredAt+catchUpAllowance <= at && !server.mayHaveLostRoom(c.timeline, at)
+		if hasRoom && path.settled.contains(at) && !path.capped.contains(at) {
+			return c.timeline.servers[home].reachableSettled.contains(at)
 		}
 	}
 	return false

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,8 @@ type CallOptions struct {
 	CreatorServer int
 	// MeasureFrom is where the figures start. Promises are checked from time 0.
 	MeasureFrom time.Duration
+	// FramesEnd, unless zero, is when frames stop. Only they show whether a sender is muted.
+	FramesEnd time.Duration
 	// HasMediaDelay is set if frames are held back. One that then takes over maxMediaDelay is not owed.
 	HasMediaDelay bool
 }
@@ -36,6 +39,8 @@ type Call struct {
 	settlementVersion atomic.Uint64
 	// settled is the cache of listSettledMembers, and needs no lock.
 	settled atomic.Pointer[settledSet]
+	// hasUnusableKey is set once RuleKeyUnusable is broken. Until then a decryption changes no join's figure.
+	hasUnusableKey atomic.Bool
 
 	// mutex guards the rest, and the fields of membership and Device that say so.
 	mutex sync.Mutex
@@ -48,6 +53,7 @@ type Call struct {
 	servers        []*roomServer
 	receipts       []receipt
 	heals          []heal
+	joinSamples    []joinSample
 	// finalReadAt is when the latest read of the final states began, or never.
 	finalReadAt time.Duration
 	// report collects the figures and checks that are not counted per device.
@@ -78,6 +84,7 @@ type receipt struct {
 
 // NewCall returns the checker of a call whose room exists, or is about to be created.
 func NewCall(options CallOptions) *Call {
+	options.FramesEnd = cmp.Or(options.FramesEnd, never)
 	c := &Call{options: options, timeline: options.Timeline, users: map[string]*user{}, finalReadAt: never}
 	c.report.Checks = map[Promise]int64{}
 	c.memberships.Store(new([]*membership))
@@ -103,6 +110,7 @@ func (c *Call) RecordBanRequest(now time.Duration, userID string) {
 	banned := c.getUser(userID)
 	banned.banRequestedAt = min(banned.banRequestedAt, now)
 	for _, m := range banned.memberships {
+		m.banRequestedAt.storeMin(now)
 		m.dismiss(now, "ban requested")
 		c.abortEntry(m.home)
 	}
@@ -122,6 +130,7 @@ func (c *Call) RecordBanReceipt(now time.Duration, userID string, acknowledgemen
 	defer c.mutex.Unlock()
 	c.addReceipt(now, c.options.CreatorServer, acknowledgement, nil, never)
 	banned := c.getUser(userID)
+	c.checkMirroring(now, c.options.CreatorServer, acknowledgement, nil, banned.banRequestedAt, banned.banRequestedAt)
 	banned.banAcknowledgedAt = min(banned.banAcknowledgedAt, now)
 	banned.isBanMirrored = acknowledgement.GetIsMirrored()
 	for _, m := range banned.memberships {
@@ -237,6 +246,8 @@ func (c *Call) recordLeave(now time.Duration, m *membership, server int, reason 
 			c.violations.add(RuleWrongfulLeave, now, m,
 				"%v was removed with %v, as seen on server %d, although nobody asked for that and its last keep-alive was sent at %v",
 				m, reason, server, seconds(m.keepAliveSentAt.load()))
+		} else if now < m.endedAt.load() && len(c.timeline.listDiskLosses(m.home, always, now)) > 0 && now < m.findGapEnd(c.timeline, now) {
+			c.report.ExcusedRejoinCount++
 		}
 		m.leaveReason = reason
 	}

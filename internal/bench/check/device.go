@@ -16,6 +16,8 @@ type Device struct {
 	attachedAt, detachedAt   atomicTime
 	interruptedAt, resumedAt atomicTime
 	stoppedAt                atomicTime
+	// lastKeyAt is when it last received a key. It is set before that receipt is applied.
+	lastKeyAt atomicTime
 
 	call             *Call
 	userID, deviceID string
@@ -35,6 +37,8 @@ type Device struct {
 	earlierInterruptions intervalSet
 	// scheduledAt is the scheduled time of a join that is not requested yet, or never.
 	scheduledAt time.Duration
+	// startedAt is when it began to connect, or never.
+	startedAt time.Duration
 	// unrejoined is the last membership for which a missing rejoin was reported.
 	unrejoined *membership
 
@@ -55,7 +59,7 @@ func (c *Call) AddDevice(userID, deviceID string, homeServer int) *Device {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	d := c.deviceSlab.allocate()
-	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never, droppedAt: never}
+	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never, startedAt: never, droppedAt: never}
 	for _, unset := range []*atomicTime{&d.attachedAt, &d.detachedAt, &d.interruptedAt, &d.resumedAt} {
 		unset.store(always)
 	}
@@ -69,6 +73,13 @@ func (d *Device) RecordJoinScheduled(scheduledAt time.Duration) {
 	d.call.mutex.Lock()
 	defer d.call.mutex.Unlock()
 	d.scheduledAt = min(d.scheduledAt, scheduledAt)
+}
+
+// RecordStart records that the device begins to connect, which the generator's lag can delay.
+func (d *Device) RecordStart(now time.Duration) {
+	d.call.mutex.Lock()
+	defer d.call.mutex.Unlock()
+	d.startedAt = min(d.startedAt, now)
 }
 
 // RecordInterruption records that the generator stops the device from reading or from connecting.
@@ -102,7 +113,7 @@ func (d *Device) stop(now time.Duration, hasVanished bool) {
 		d.checkRejoin(now)
 		d.stoppedAt.store(now)
 		d.hasVanished = hasVanished
-		d.countUnrequestedJoin(now)
+		d.countUnrequestedJoin(now, now)
 		if m := d.current.Load(); m != nil {
 			m.endedAt.storeMin(now)
 		}
@@ -213,6 +224,7 @@ func (d *Device) RecordJoinReceipt(now time.Duration, acknowledgement *pb.Receip
 		m.settlesAt.storeMin(now + decryptabilityLimit)
 		c.invalidateSettledSet()
 		m.isJoinMirrored = m.isJoinMirrored || acknowledgement.GetIsMirrored()
+		c.checkMirroring(now, m.home, acknowledgement, m, m.requestedAt, m.requestedAt)
 		c.addReceipt(now, m.home, acknowledgement, m, max(m.firstListedAtHomeAt, d.connectedAt))
 		c.admitUser(m, now)
 	})
@@ -223,6 +235,9 @@ func (d *Device) RecordJoinRefusal(now time.Duration) {
 	d.updateMembership(func(c *Call, m *membership) {
 		if progress := m.join.Load(); progress != nil && m.dismissedAt == never {
 			progress.isRefused.Store(true)
+			if c.canEnterRoom(m.home, now) {
+				c.violations.add(RuleJoinIncomplete, now, m, "the join of %v was refused", m)
+			}
 		}
 		m.dismiss(now, "join refused")
 	})
@@ -243,6 +258,8 @@ func (d *Device) RecordLeaveRequest(now time.Duration) {
 func (d *Device) RecordLeaveReceipt(now time.Duration, acknowledgement *pb.Receipt) {
 	d.updateMembership(func(c *Call, m *membership) {
 		m.leaveAcknowledgedAt, d.isLeaving = min(m.leaveAcknowledgedAt, now), false
+		// The receipt can be that of an earlier leave.
+		c.checkMirroring(now, m.home, acknowledgement, m, m.requestedAt, min(m.dismissedAt, now))
 		c.addReceipt(now, m.home, acknowledgement, m, max(m.leftAt.load(), d.connectedAt))
 		c.recordLeave(now, m, m.home, pb.LeaveReason_LEAVE_REASON_HANG_UP)
 	})

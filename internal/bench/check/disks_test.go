@@ -239,7 +239,7 @@ func TestReceiptIsNotDatedBeforeItsConnection(t *testing.T) {
 		}},
 		"leave": {10, func(h *history, hasReconnected bool) {
 			h.bob.RecordLeaveRequest(h.now)
-			h.RecordServerChange(h.now, 1, h.bob.id, hangUp)
+			h.RecordServerChange(h.now, 0, 1, h.bob.id, hangUp)
 			unmirrored := h.resumeWithUnmirroredReceipt(hasReconnected)
 			h.bob.RecordLeaveReceipt(h.now, unmirrored)
 		}},
@@ -273,11 +273,11 @@ func TestServerLeavesTheRoomOnlyIfEveryCopyOfItsEntryIsLost(t *testing.T) {
 		h := &history{Call: NewCall(newHistory(t, test.faults...).options)}
 		bob := h.connect("bob", 1)
 		if h.requestJoin(bob); test.hasWitness {
-			h.RecordServerChange(h.now, 0, bob.id, added)
+			h.RecordServerChange(h.now, 0, 0, bob.id, added)
 		}
 		h.RecordServerStreamBreak(toDuration(3), 1)
-		if h.RecordServerSnapshot(toDuration(9), 1, nil); test.isListedLater {
-			h.RecordServerChange(toDuration(10), 1, bob.id, added)
+		if h.RecordServerSnapshot(toDuration(9), 0, 1, nil); test.isListedLater {
+			h.RecordServerChange(toDuration(10), 0, 1, bob.id, added)
 		}
 		if expected := test.isExpectedInRoom && !test.isEventKept; h.getServer(1).isInRoom() != expected {
 			t.Errorf("%s: isInRoom is %t before the end, expected %t", name, !expected, expected)

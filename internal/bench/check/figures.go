@@ -108,10 +108,20 @@ func (c *Call) measureMembership(m *membership, now time.Duration) {
 	// Without a sender that still used one of its keys when it ended, nobody had to lock it out.
 	if lockedOutAt := m.lockedOutAt.load(); lockedOutAt >= min(m.dismissedAt, m.leftAt.load()) {
 		if bannedAt := m.banAcknowledgedAt.load(); bannedAt != never {
-			c.addSample(&c.report.KickToLockout, bannedAt, lockedOutAt, now)
+			c.addLockoutSample(&c.report.KickToLockout, bannedAt, lockedOutAt, now)
 		} else {
-			c.addSample(&c.report.LeaveToLockout, m.leftAt.load(), lockedOutAt, now)
+			c.addLockoutSample(&c.report.LeaveToLockout, m.leftAt.load(), lockedOutAt, now)
 		}
+	}
+}
+
+// addLockoutSample ends with the frames, because a sender that has not switched by then may be muted.
+func (c *Call) addLockoutSample(histogram *Histogram, start, lockedOutAt, now time.Duration) {
+	if lockedOutAt > c.options.FramesEnd {
+		lockedOutAt = never
+	}
+	if start < c.options.FramesEnd {
+		c.addSample(histogram, start, lockedOutAt, min(now, c.options.FramesEnd))
 	}
 }
 

@@ -143,8 +143,12 @@ func TestDepartureFigures(t *testing.T) {
 func TestHealToConvergence(t *testing.T) {
 	h := newMeasuredHistory(t, newFault(Partition, 20, 40, 2), newFault(Kill, 60, 63, 1))
 	dave := h.join("dave", 0, 0, 1)
+	h.exchangeKeys(dave)
 	h.advanceTo(41)
 	erin := h.join("erin", 0, 0, 1) // A change after the heal does not count.
+	h.exchangeKeys(erin)
+	h.shareKey(dave, newKeyIndex(1, 0), erin)
+	h.shareKey(erin, newKeyIndex(1, 0), dave)
 	h.advanceTo(41.5)
 	h.changeRosters(dave, added, 2)
 	h.advanceTo(44)
@@ -218,6 +222,35 @@ func TestHistogramMatchesSortedSamples(t *testing.T) {
 			if actual < exact || actual > exact+exact/127+time.Microsecond {
 				t.Fatalf("quantile %d/4 is %v, expected %v", quarters, actual, exact)
 			}
+		}
+	})
+}
+
+func TestLockoutCountsNoTimeWithoutFrames(t *testing.T) {
+	t.Run("a muted sender switches to an expired key", func(t *testing.T) {
+		h := newMeasuredHistory(t, newFault(Isolate, 19, 99, 0))
+		h.shareKey(h.alice, newKeyIndex(2, 0), h.bob)
+		h.alice.sendFrame(h.now, h.now, newKeyIndex(1, 0))
+		h.leave(h.bob)
+		h.rotate(h.carol, newKeyIndex(2, 0))
+		h.advanceTo(30)
+		h.alice.RecordFrameWithheld(h.now)
+		h.advanceTo(42)
+		h.alice.RecordKeySwitch(h.now, newKeyIndex(2, 0))
+		h.alice.RecordFrameWithheld(h.now)
+		expectSamples(t, "LeaveToLockout", h.finish().LeaveToLockout, 1, 10)
+	})
+	t.Run("the final comparison is slow", func(t *testing.T) {
+		h := newMeasuredHistory(t)
+		h.options.FramesEnd = toDuration(24)
+		h.leave(h.bob)
+		h.advanceTo(42)
+		h.rotate(h.alice, newKeyIndex(2, 0))
+		h.rotate(h.carol, newKeyIndex(2, 0))
+		report := h.finish()
+		expectSamples(t, "LeaveToLockout", report.LeaveToLockout, 1, 4)
+		if report.UnfinishedSampleCount != 1 {
+			t.Errorf("UnfinishedSampleCount is %d, expected 1", report.UnfinishedSampleCount)
 		}
 	})
 }

@@ -36,7 +36,7 @@ func (c *Call) Finish(now time.Duration, states map[int]FinalState) *Report {
 	for _, d := range devices {
 		d.changeAttachment(now, func() {
 			d.checkRejoin(now)
-			d.countUnrequestedJoin(never)
+			d.countUnrequestedJoin(now, never)
 		})
 		c.releaseMembership(d.current.Load(), now, never)
 	}
@@ -63,6 +63,7 @@ func (c *Call) Finish(now time.Duration, states map[int]FinalState) *Report {
 	for _, d := range devices {
 		d.counters.export(report)
 	}
+	c.exportJoinSamples(report)
 	c.exportViolations(report)
 	return report
 }

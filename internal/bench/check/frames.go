@@ -78,6 +78,7 @@ func (d *Device) RecordFrameSent(frame Frame) {
 		}
 		used.stoppedAt = never
 	}
+	used.stoppedAt = max(used.stoppedAt, now)
 	used.addUse(stepUse{rank, frame.EncryptedAt, now})
 
 	var owedCount int64
@@ -146,37 +147,6 @@ func (d *Device) RecordFrameWithheld(now time.Duration) {
 		d.counters.cappedMissingKeys.Add(1)
 	}
 	c.countFrame(now, &d.counters.frames.withheld, &d.counters.settledFrames.withheld, owed != nil)
-}
-
-// RecordDecryption records the device's attempt to decrypt a frame that was handed to it.
-func (d *Device) RecordDecryption(now time.Duration, frame Frame, outcome Outcome) {
-	c, receiver := d.call, d.current.Load()
-	sender := c.findMembership(frame.Sender)
-	if receiver == nil || sender == nil {
-		return
-	}
-	c.checkSecrecy(receiver, sender, frame, outcome)
-	isOwed := sender.isSettled(c.timeline, frame.SentAt) && c.isOwed(sender, receiver, frame.SentAt) &&
-		sender.isSettled(c.timeline, now) && c.isOwed(sender, receiver, now) && (!c.options.HasMediaDelay || now <= frame.SentAt+maxMediaDelay)
-	if isOwed {
-		d.counters.decryptabilityChecks.Add(1)
-	}
-	all, settled := &d.counters.frames, &d.counters.settledFrames
-	if outcome == Decrypted {
-		c.countFrame(frame.SentAt, &all.decrypted, &settled.decrypted, isOwed)
-		return
-	}
-	if isOwed && outcome == Undecryptable {
-		if c.isCapped(sender, receiver, frame.SentAt) {
-			d.counters.cappedMissingKeys.Add(1)
-			isOwed = false
-		} else {
-			c.violations.add(RuleFrameUndecryptable, now, receiver,
-				"%v could not decrypt the frame that %v sent at %v under key index %#x",
-				receiver, sender, seconds(frame.SentAt), frame.KeyIndex)
-		}
-	}
-	c.countFrame(frame.SentAt, &all.undecryptable, &settled.undecryptable, isOwed)
 }
 
 // RecordProbe records an attempt, with the keys of the holder, that is not counted as a frame: a

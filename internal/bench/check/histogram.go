@@ -29,9 +29,11 @@ type Distribution struct {
 }
 
 // Add adds a sample. A negative one counts as zero.
-func (h *Histogram) Add(sample time.Duration) {
+func (h *Histogram) Add(sample time.Duration) { h.addRounded(sample, significantBitCount) }
+
+func (h *Histogram) addRounded(sample time.Duration, bitCount int) {
 	microseconds := (max(sample, 0) + time.Microsecond - 1).Microseconds()
-	droppedBitCount := max(bits.Len64(uint64(microseconds))-significantBitCount, 0)
+	droppedBitCount := max(bits.Len64(uint64(microseconds))-bitCount, 0)
 	h.addCount(microseconds|(1<<droppedBitCount-1), 1)
 	h.Max = max(h.Max, sample)
 }

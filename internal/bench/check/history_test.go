@@ -91,6 +91,7 @@ func (h *history) connect(name string, home int) *participant {
 	p := &participant{Device: h.AddDevice(name, "phone", home), nextKeepAliveAt: never}
 	h.participants = append(h.participants, p)
 	p.RecordJoinScheduled(h.now)
+	p.RecordStart(h.now)
 	p.RecordConnect(h.now)
 	return p
 }
@@ -120,7 +121,7 @@ func (h *history) changeRosters(p *participant, reason pb.LeaveReason, servers .
 		servers = []int{0, 1, 2}
 	}
 	for _, server := range servers {
-		h.RecordServerChange(h.now, server, p.id, reason)
+		h.RecordServerChange(h.now, 0, server, p.id, reason)
 		delete(h.rosters[server], p.id)
 		if reason == added {
 			h.rosters[server][p.id] = true
@@ -167,7 +168,7 @@ func (h *history) ban(p *participant, servers ...int) {
 }
 
 func (h *history) restoreStream(server int) {
-	h.RecordServerSnapshot(h.now, server, slices.Collect(maps.Keys(h.rosters[server])))
+	h.RecordServerSnapshot(h.now, 0, server, slices.Collect(maps.Keys(h.rosters[server])))
 }
 
 // shareKey encrypts a key for the receivers, and delivers it.
@@ -177,6 +178,14 @@ func (h *history) shareKey(sender *participant, keyIndex uint64, receivers ...*p
 			sender.RecordKeysEncrypted(h.now, keyIndex, []MembershipID{receiver.id})
 			receiver.RecordKeyReceived(h.now, sender.id, keyIndex)
 		}
+	}
+}
+
+// exchangeKeys gives a joiner and the first three participants each other's first key.
+func (h *history) exchangeKeys(joiner *participant) {
+	for _, peer := range []*participant{h.alice, h.bob, h.carol} {
+		h.shareKey(joiner, newKeyIndex(1, 0), peer)
+		h.shareKey(peer, newKeyIndex(1, 0), joiner)
 	}
 }
 

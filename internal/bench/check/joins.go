@@ -30,6 +30,8 @@ type joinDirection struct {
 	// closed holds the peers whose pair is complete or excluded.
 	closed      bitset
 	completedAt time.Duration
+	// isFailing is set from a decryption that failed with its key at hand until one succeeds.
+	isFailing bool
 }
 
 func newJoinProgress(scheduledAt time.Duration, peers []*membership) *joinProgress {
@@ -42,8 +44,12 @@ func isPeer(joiner, m *membership) bool {
 }
 
 // isPeerAvailable reports whether neither a fault nor the generator has kept the peer from
-// completing the pair by now. The joiner's own outages exclude nobody: they count as latency.
+// completing the pair by now. The joiner's own outages exclude nobody: they count as latency. A peer
+// that was shed until after the joiner's admission was not present.
 func (c *Call) isPeerAvailable(joiner, peer *membership, now time.Duration) bool {
+	if peer.admittedAt.load() > max(joiner.admittedAt.load(), peer.requestedAt) {
+		return false
+	}
 	connected := c.timeline.getPath(joiner.home, peer.home).connected
 	for _, reachable := range c.timeline.servers[joiner.home].reachable {
 		start, end := max(joiner.requestedAt, reachable.start), min(now, reachable.end-1)
@@ -73,22 +79,45 @@ func (c *Call) recordRosterProgress(now time.Duration, joiner, m *membership) {
 	}
 }
 
-// recordPairProgress notes that the receiver can decrypt the sender for the first time.
-func (c *Call) recordPairProgress(now time.Duration, sender, receiver *membership) {
-	joiner, peer := sender, receiver
+// findPairProgress returns the later of two joins, its peer and the pair's direction. progress is nil unless
+// that join measures the pair.
+func findPairProgress(sender, receiver *membership) (joiner, peer *membership, progress *joinProgress, direction *joinDirection) {
+	joiner, peer = sender, receiver
 	if joiner.index < peer.index {
 		joiner, peer = peer, joiner
 	}
-	progress := joiner.join.Load()
-	if progress == nil || !isPeer(joiner, peer) {
+	progress = joiner.join.Load()
+	switch {
+	case progress == nil || !isPeer(joiner, peer):
+		return nil, nil, nil, nil
+	case joiner == sender:
+		return joiner, peer, progress, &progress.outbound
+	}
+	return joiner, peer, progress, &progress.inbound
+}
+
+// recordPairDecryption makes a join last until a real decryption succeeds, if one has failed although the key had arrived.
+func (c *Call) recordPairDecryption(now time.Duration, sender, receiver *membership, isDecrypted bool) {
+	_, _, progress, direction := findPairProgress(sender, receiver)
+	if progress == nil {
 		return
 	}
 	progress.mutex.Lock()
 	defer progress.mutex.Unlock()
-	direction := &progress.inbound
-	if joiner == sender {
-		direction = &progress.outbound
+	if direction.isFailing {
+		direction.completedAt = max(direction.completedAt, now)
 	}
+	direction.isFailing = !isDecrypted
+}
+
+// recordPairProgress notes that the receiver holds the sender's key in use for the first time.
+func (c *Call) recordPairProgress(now time.Duration, sender, receiver *membership) {
+	joiner, peer, progress, direction := findPairProgress(sender, receiver)
+	if progress == nil {
+		return
+	}
+	progress.mutex.Lock()
+	defer progress.mutex.Unlock()
 	direction.closed.add(peer.index)
 	if completedAt := min(now, peer.endedAt.load()); c.isPeerAvailable(joiner, peer, completedAt) {
 		direction.completedAt = max(direction.completedAt, completedAt)
@@ -98,9 +127,10 @@ func (c *Call) recordPairProgress(now time.Duration, sender, receiver *membershi
 }
 
 // closePairs decides the pairs that are still open at end, and reports whether the join is
-// complete. The joiner has waited for a peer that left until it left.
-func (c *Call) closePairs(joiner *membership, progress *joinProgress, end time.Duration) bool {
-	isComplete := progress.selfListedAt != never
+// complete. The joiner has waited for a peer that left until it left. overduePeer is one of an open pair to
+// which P5 applies.
+func (c *Call) closePairs(joiner *membership, progress *joinProgress, end time.Duration) (isComplete bool, overduePeer *membership) {
+	isComplete = progress.selfListedAt != never && !progress.inbound.isFailing && !progress.outbound.isFailing
 	closePair := func(direction *joinDirection, peer *membership) {
 		switch peerEndedAt := peer.endedAt.load(); {
 		case direction.closed.contains(peer.index):
@@ -110,6 +140,9 @@ func (c *Call) closePairs(joiner *membership, progress *joinProgress, end time.D
 			direction.completedAt = max(direction.completedAt, peerEndedAt)
 		default:
 			isComplete = false
+			if joiner.isSettled(c.timeline, end-1) && c.isOwed(joiner, peer, end-1) && !c.isCapped(joiner, peer, end-1) {
+				overduePeer = peer
+			}
 		}
 	}
 	for _, peer := range progress.peers {
@@ -123,7 +156,7 @@ func (c *Call) closePairs(joiner *membership, progress *joinProgress, end time.D
 			closePair(&progress.inbound, peer)
 		}
 	}
-	return isComplete
+	return isComplete, overduePeer
 }
 
 // measureJoin adds the join to the figures, once, and frees its progress.
@@ -133,7 +166,8 @@ func (c *Call) measureJoin(joiner *membership, now time.Duration) {
 		return
 	}
 	progress.mutex.Lock()
-	isComplete := c.closePairs(joiner, progress, min(now, joiner.endedAt.load()))
+	end, hasRoster := min(now, joiner.endedAt.load()), progress.selfListedAt != never
+	isComplete, overduePeer := c.closePairs(joiner, progress, end)
 	start, excludedPairCount := progress.scheduledAt, progress.excludedPairCount
 	roster := max(progress.selfListedAt, progress.rosterAt) - start
 	outbound := max(progress.selfListedAt, progress.outbound.completedAt) - start
@@ -142,9 +176,17 @@ func (c *Call) measureJoin(joiner *membership, now time.Duration) {
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if isComplete {
-		c.report.getMinuteHistogram(int(start / time.Minute)).Add(max(outbound, inbound))
+	sample := joinSample{start, never}
+	switch {
+	case isComplete:
+		sample.completedAt = start + max(outbound, inbound)
+	case progress.isRefused.Load(): // RecordJoinRefusal has judged it.
+	case !hasRoster:
+		joiner.device.checkMissingRoster(joiner, start, end, joiner.endedAt.load() == never)
+	case overduePeer != nil:
+		c.violations.add(RuleJoinIncomplete, end, joiner, "%v and %v never had each other's keys", joiner, overduePeer)
 	}
+	c.joinSamples = append(c.joinSamples, sample)
 	if !c.isMeasured(start) {
 		return
 	}
@@ -167,11 +209,33 @@ func (c *Call) measureJoin(joiner *membership, now time.Duration) {
 
 // countUnrequestedJoin counts a scheduled join that never got as far as its request. It needs
 // Call.mutex.
-func (d *Device) countUnrequestedJoin(abandonedAt time.Duration) {
-	if d.call.isMeasured(d.scheduledAt) {
-		d.call.countFailedJoin(d.scheduledAt, abandonedAt)
+func (d *Device) countUnrequestedJoin(now, abandonedAt time.Duration) {
+	c := d.call
+	if d.scheduledAt == never {
+		return
+	}
+	d.checkMissingRoster(nil, d.scheduledAt, now, abandonedAt == never)
+	c.joinSamples = append(c.joinSamples, joinSample{d.scheduledAt, never})
+	if c.isMeasured(d.scheduledAt) {
+		c.countFailedJoin(d.scheduledAt, abandonedAt)
 	}
 	d.scheduledAt = never
+}
+
+// checkMissingRoster judges a join that has had no roster until end, when the run ends or else the device departs.
+// A device that departs while it is shed, or that the generator started late, has not shown that the join
+// would never have completed. It needs Call.mutex.
+func (d *Device) checkMissingRoster(m *membership, scheduledAt, end time.Duration, isRunOver bool) {
+	c, start := d.call, d.startedAt
+	if isRunOver {
+		start = scheduledAt
+	}
+	isBanned := c.getUser(d.userID).banRequestedAt < end
+	isOverdue := end >= start+decryptabilityLimit && (isRunOver || !d.wasShed) && !d.wasInterrupted(end-catchUpAllowance, end-1)
+	if isOverdue && !isBanned && c.canEnterRoom(d.home, end-1) {
+		c.violations.add(RuleJoinIncomplete, end, m, "the join of %q on server %d, scheduled at %v, never got a roster (started: %t, shed: %t)",
+			d.userID, d.home, seconds(scheduledAt), d.startedAt != never, d.wasShed)
+	}
 }
 
 func (c *Call) countFailedJoin(scheduledAt, abandonedAt time.Duration) {

@@ -98,15 +98,19 @@ func (d *Device) RecordKeysEncrypted(now time.Duration, keyIndex uint64, recipie
 	number, rank := splitKeyIndex(keyIndex)
 	shared := c.touchGeneration(sender, keys, number, now)
 	for _, id := range recipients {
-		if recipient := c.findMembership(id); recipient != nil {
-			shared.holders.getPointer(recipient.index).encrypted.lowerTo(rank)
+		recipient := c.findMembership(id)
+		if recipient == nil {
+			c.violations.add(RuleUnknownRecipient, now, sender, "%v encrypted generation %d for %x, which no device requested", sender, number, string(id[:4]))
+			continue
 		}
+		shared.holders.getPointer(recipient.index).encrypted.lowerTo(rank)
 	}
 }
 
 // RecordKeyReceived records that the device installed a key of the sender.
 func (d *Device) RecordKeyReceived(now time.Duration, senderID MembershipID, keyIndex uint64) {
 	c, receiver := d.call, d.current.Load()
+	d.lastKeyAt.store(now)
 	if sender := c.findMembership(senderID); sender != nil && receiver != nil {
 		c.submitReceipt(sender, keyReceipt{receiver: receiver, at: now, keyIndex: keyIndex})
 	}
@@ -136,10 +140,13 @@ func (c *Call) switchKey(now time.Duration, sender *membership, keys *senderKeys
 	number, rank := splitKeyIndex(keyIndex)
 	next := c.touchGeneration(sender, keys, number, now)
 	if previous := keys.current; previous != next {
+		// A muted sender may switch to a key that has expired too, so it stays muted until its next frame.
+		if previous == nil || previous.stoppedAt >= now {
+			next.stoppedAt = never
+		}
 		if previous != nil {
 			previous.stoppedAt, previous.touchedAt = min(previous.stoppedAt, now), now
 		}
-		next.stoppedAt = never
 	}
 	keys.current, keys.currentRank, keys.switchedAt = next, rank, now
 	keys.waiting = slices.DeleteFunc(keys.waiting, func(receiver *membership) bool {

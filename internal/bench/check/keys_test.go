@@ -265,3 +265,33 @@ func TestFrameOfAnEarlierMembershipIsWithheldByTheCurrentOne(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyForAnUnknownRecipient(t *testing.T) {
+	h := newHistory(t)
+	h.alice.RecordKeysEncrypted(h.now, newKeyIndex(2, 0), []MembershipID{h.bob.id, {}})
+	expectRules(t, h.finish(), RuleUnknownRecipient)
+}
+
+func TestLateFrameIsDatedByItsSending(t *testing.T) {
+	deliverAt := func(change func(*history)) func(*history, float64) {
+		return func(h *history, seconds float64) {
+			h.options.HasMediaDelay = true
+			h.advanceTo(20)
+			frame := h.alice.sendFrame(h.now, h.now, newKeyIndex(1, 0))
+			h.advanceTo(21)
+			change(h)
+			h.bob.RecordDecryption(toDuration(seconds), frame, Undecryptable)
+		}
+	}
+	undecryptable := []Rule{RuleFrameUndecryptable}
+	runBoundaryTests(t, []boundaryTest{
+		{name: "no change", script: deliverAt(func(*history) {}), allowed: 25.001, forbidden: 25, expected: undecryptable},
+		{name: "sender leaves", script: deliverAt(func(h *history) { h.leave(h.alice) }), allowed: 25.001, forbidden: 25, expected: undecryptable},
+		{name: "sender is banned", script: deliverAt(func(h *history) { h.ban(h.alice) }), allowed: 21, forbidden: 20.999, expected: undecryptable},
+		{name: "receiver leaves", script: deliverAt(func(h *history) { h.leave(h.bob) }), allowed: 21, forbidden: 20.999, expected: undecryptable},
+		{
+			name: "path is cut", faults: []Fault{newFault(Partition, 21, 99, 0)},
+			script: deliverAt(func(*history) {}), allowed: 25.001, forbidden: 25, expected: undecryptable,
+		},
+	})
+}

@@ -36,6 +36,7 @@ type membership struct {
 	admittedAt         atomicTime
 	leftAt             atomicTime // when the leave was recorded
 	joinAcknowledgedAt atomicTime
+	banRequestedAt     atomicTime
 	banAcknowledgedAt  atomicTime
 	keepAliveSentAt    atomicTime
 	// lockedOutAt is the latest time at which a sender stopped using a key that it holds.
@@ -89,7 +90,7 @@ func newMembership(device *Device, index int, id MembershipID, isSender bool, no
 		lastRequestedAt: now, leaveAcknowledgedAt: never, dismissedAt: never, keepAliveDeliveredAt: now, lapseEndedAt: always,
 		keepAliveAnsweredAt: now, firstListedAtHomeAt: never, listedAtHomeAt: now, checkedUntil: now, divergedAt: never,
 	}
-	for _, unset := range []*atomicTime{&m.settlesAt, &m.endedAt, &m.leftAt, &m.joinAcknowledgedAt, &m.banAcknowledgedAt} {
+	for _, unset := range []*atomicTime{&m.settlesAt, &m.endedAt, &m.leftAt, &m.joinAcknowledgedAt, &m.banRequestedAt, &m.banAcknowledgedAt} {
 		unset.store(never)
 	}
 	m.keepAliveSentAt.store(now)

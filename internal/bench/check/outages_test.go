@@ -159,9 +159,9 @@ func TestServerMayDropTheRosterOnlyIfItsUnacknowledgedUserIsBanned(t *testing.T)
 		call := NewCall(CallOptions{Timeline: timeline})
 		call.AddDevice("alice", "phone", 0).RecordJoinRequest(0, MembershipID{1}, true)
 		call.AddDevice("dave", "phone", 1).RecordJoinRequest(0, MembershipID{2}, true)
-		call.RecordServerChange(1, 1, MembershipID{1}, added)
+		call.RecordServerChange(1, 0, 1, MembershipID{1}, added)
 		call.RecordBanRequest(2, user)
-		call.RecordServerChange(3, 1, MembershipID{1}, banned)
+		call.RecordServerChange(3, 0, 1, MembershipID{1}, banned)
 		if actual := call.violations.counts[RuleWrongfulLeave]; actual != expected {
 			t.Errorf("a ban of %s gave %d wrongful leaves, expected %d", user, actual, expected)
 		}
@@ -170,7 +170,7 @@ func TestServerMayDropTheRosterOnlyIfItsUnacknowledgedUserIsBanned(t *testing.T)
 
 func TestMemberMayReturnOnlyIfItsBanHadNoSecondCopy(t *testing.T) {
 	for isMirrored, expected := range map[bool][]Rule{false: nil, true: {RuleMemberReturned}} {
-		h := newHistory(t, newFault(Rollback, 21, 22, 0))
+		h := newHistory(t, newFault(Partition, 18, 19, 0), newFault(Rollback, 21, 22, 0))
 		h.advanceTo(20)
 		receipt := h.newReceipt()
 		receipt.IsMirrored = isMirrored
@@ -288,11 +288,11 @@ func TestHealIsNotChargedWithALaterEntry(t *testing.T) {
 	}
 	call := NewCall(CallOptions{Timeline: timeline})
 	call.AddDevice("alice", "phone", 0).RecordJoinRequest(0, MembershipID{1}, true)
-	call.RecordServerChange(0, 0, MembershipID{1}, added)
+	call.RecordServerChange(0, 0, 0, MembershipID{1}, added)
 	entrant := call.AddDevice("dave", "phone", 2)
 	entrant.RecordJoinRequest(toDuration(20), MembershipID{2}, true)
 	entrant.RecordJoinReceipt(toDuration(20), nil)
-	call.RecordServerChange(toDuration(21), 2, MembershipID{1}, added)
+	call.RecordServerChange(toDuration(21), 0, 2, MembershipID{1}, added)
 	if actual := call.heals[0].convergedAt; actual != toDuration(6) {
 		t.Errorf("the call converged at %v, expected 6 s", actual)
 	}
@@ -323,7 +323,7 @@ func TestAbsenceFromASnapshotIsALeaveUnlessTheJoinWasLost(t *testing.T) {
 		h := newHistory(t, newFault(kind, 20, 21, 1), newFault(Partition, 15, 40, 1))
 		h.advanceTo(22)
 		h.vanish(h.bob)
-		h.RecordServerSnapshot(toDuration(23), 1, nil)
+		h.RecordServerSnapshot(toDuration(23), 0, 1, nil)
 		if actual := h.bob.current.Load().leftAt.load(); actual != expected {
 			t.Errorf("after a fault of kind %s, the leave is dated %v, expected %v", kind, actual, expected)
 		}
@@ -351,8 +351,8 @@ func TestDeviceMayBeAheadOnlyOfAChangeThatItsServerMakes(t *testing.T) {
 		h.advanceTo(40.5)
 		h.alice.RecordRosterAddition(h.now, h.carol.id)
 		h.advanceTo(seconds)
-		h.RecordServerChange(h.now, 0, h.carol.id, entryExpired)
-		h.RecordServerChange(h.now, 0, h.carol.id, added)
+		h.RecordServerChange(h.now, 0, 0, h.carol.id, entryExpired)
+		h.RecordServerChange(h.now, 0, 0, h.carol.id, added)
 		h.advanceTo(55)
 	}
 	cut := newFault(Partition, 20, 200, 2)
@@ -405,7 +405,7 @@ func TestAbsenceFromASnapshotIsALeaveIfTheJoinSurvivedTheDiskLoss(t *testing.T) 
 		}
 		h.advanceTo(38)
 		h.vanish(h.bob)
-		h.RecordServerSnapshot(toDuration(61), 1, nil)
+		h.RecordServerSnapshot(toDuration(61), 0, 1, nil)
 		if actual := h.bob.current.Load().leftAt.load(); actual != expected {
 			t.Errorf("with isListed %t, the leave is dated %v, expected %v", isListed, actual, expected)
 		}

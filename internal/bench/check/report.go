@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // Promise is "P1" to "P7".
@@ -65,6 +66,13 @@ type Report struct {
 	CappedMissingKeyCount int64 `json:"capped_missing_key_count"`
 	// ExcusedLostEventCount counts acknowledged events of which faults destroyed every copy.
 	ExcusedLostEventCount int64 `json:"excused_lost_event_count"`
+	// ExcusedRejoinCount counts the memberships of live devices that ended after a disk loss.
+	ExcusedRejoinCount int64 `json:"excused_rejoin_count"`
+	// ExcusedUnreadyTimes has, for each server that had to wait for a mirror beyond its allowance, the longest
+	// time for which it served no roster.
+	ExcusedUnreadyTimes map[int]time.Duration `json:"excused_unready_times,omitempty"`
+	// Seconds ignores MeasureFrom.
+	Seconds Seconds `json:"seconds,omitempty"`
 
 	JoinToDecrypt Histogram `json:"join_to_decrypt"`
 	// The stages of a join, each from its scheduled time.
@@ -107,6 +115,11 @@ func (r *Report) Merge(other *Report) {
 	r.addExamples(other.Examples)
 	r.CappedMissingKeyCount += other.CappedMissingKeyCount
 	r.ExcusedLostEventCount += other.ExcusedLostEventCount
+	r.ExcusedRejoinCount += other.ExcusedRejoinCount
+	for server, unreadyTime := range other.ExcusedUnreadyTimes {
+		r.addUnreadyTime(server, unreadyTime)
+	}
+	r.Seconds.merge(other.Seconds)
 
 	r.JoinToDecrypt.Merge(&other.JoinToDecrypt)
 	r.JoinToRoster.Merge(&other.JoinToRoster)
@@ -131,6 +144,13 @@ func (r *Report) Merge(other *Report) {
 	r.KeyDeliveryCount += other.KeyDeliveryCount
 	r.Frames.add(other.Frames)
 	r.SettledFrames.add(other.SettledFrames)
+}
+
+func (r *Report) addUnreadyTime(server int, unreadyTime time.Duration) {
+	if r.ExcusedUnreadyTimes == nil {
+		r.ExcusedUnreadyTimes = map[int]time.Duration{}
+	}
+	r.ExcusedUnreadyTimes[server] = max(r.ExcusedUnreadyTimes[server], unreadyTime)
 }
 
 func (r *Report) getMinuteHistogram(minute int) *Histogram {

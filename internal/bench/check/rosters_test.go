@@ -17,6 +17,7 @@ func TestReplication(t *testing.T) {
 	replicateJoin := func(h *history, seconds float64) {
 		h.advanceTo(20)
 		dave := h.join("dave", 0, 0, 1)
+		h.exchangeKeys(dave)
 		h.advanceTo(seconds)
 		h.changeRosters(dave, added, 2)
 	}
@@ -47,7 +48,7 @@ func TestReplication(t *testing.T) {
 				h.advanceTo(20)
 				h.RecordServerStreamBreak(h.now, 1)
 				h.advanceTo(24)
-				h.RecordServerSnapshot(h.now, 1, []MembershipID{h.alice.id, h.carol.id})
+				h.RecordServerSnapshot(h.now, 0, 1, []MembershipID{h.alice.id, h.carol.id})
 				h.advanceTo(seconds)
 				h.changeRosters(h.bob, added, 1)
 			},
@@ -155,6 +156,7 @@ func TestConvergence(t *testing.T) {
 				h.advanceTo(20)
 				h.alice.isListening = false
 				dave := h.join("dave", 1)
+				h.exchangeKeys(dave)
 				h.advanceTo(seconds)
 				h.alice.RecordRosterAddition(h.now, dave.id)
 			},
@@ -174,7 +176,7 @@ func TestConvergence(t *testing.T) {
 				h.advanceTo(20)
 				h.alice.RecordInterruption(h.now)
 				h.alice.isListening = false
-				h.join("dave", 1)
+				h.exchangeKeys(h.join("dave", 1))
 				h.advanceTo(60)
 				h.alice.RecordResumption(h.now)
 				h.advanceTo(seconds)
@@ -252,7 +254,7 @@ func TestSingleChanges(t *testing.T) {
 			h.leave(h.bob)
 			h.alice.RecordRosterAddition(h.now, h.bob.id)
 		}, []Rule{RuleMemberReturned}},
-		{"unknown member", func(h *history) { h.RecordServerChange(h.now, 0, MembershipID{1}, added) }, []Rule{RuleUnknownMember}},
+		{"unknown member", func(h *history) { h.RecordServerChange(h.now, 0, 0, MembershipID{1}, added) }, []Rule{RuleUnknownMember}},
 		{"final rosters differ", editState(func(s *FinalState) { s.Members = s.Members[1:] }), []Rule{RuleFinalRostersDiffer}},
 		{"final rosters differ in order", editState(func(s *FinalState) { slices.Reverse(s.Members) }), nil},
 		{"final heads differ", editState(func(s *FinalState) { s.Heads = s.Heads[1:] }), []Rule{RuleFinalHeadsDiffer}},
@@ -370,5 +372,48 @@ func TestExampleExplainsTheViolation(t *testing.T) {
 	}
 	if example.Promise != P1 || example.AtS != 25 || example.Call != "call" {
 		t.Errorf("example is %+v, expected P1 at 25 s in the call", example)
+	}
+}
+
+func TestGhostIsDatedByTheServerIfItsStreamIsLate(t *testing.T) {
+	for delay, expected := range map[float64]int64{2: 0, 1.999: 1} {
+		h := newMeasuredHistory(t)
+		dave := h.join("dave", 0, 0, 1)
+		h.leave(dave, 0, 1)
+		h.advanceTo(27)
+		h.RecordServerChange(h.now, toDuration(delay), 2, dave.id, added)
+		h.RecordServerChange(h.now, toDuration(delay), 2, dave.id, hangUp)
+		if actual := h.finish().ViolationsByRule[RuleGhost]; actual != expected {
+			t.Errorf("a stream that was %v s late gave %d ghosts, expected %d", delay, actual, expected)
+		}
+	}
+}
+
+func TestOnlyAServerWithoutADatabaseMayWaitForAMirror(t *testing.T) {
+	for kind, expected := range map[FaultKind][]Rule{Wipe: nil, Kill: {RuleRosterUnavailable}} {
+		h := newHistory(t, newFault(Kill, 20, 90, 1, 2), newFault(kind, 22, 24, 0))
+		h.advanceTo(22)
+		h.detachDevices()
+		for server := range serverCount {
+			h.RecordServerStreamBreak(h.now, server)
+		}
+		h.advanceTo(92)
+		for server := range serverCount {
+			h.restoreStream(server)
+		}
+		report := h.finish()
+		expectRules(t, report, expected...)
+		if unreadyTimes := report.ExcusedUnreadyTimes; kind == Wipe && (len(unreadyTimes) != 1 || unreadyTimes[0] != toDuration(70)) {
+			t.Errorf("the excused times are %v, expected 70 s for server 0", unreadyTimes)
+		}
+	}
+}
+
+func TestRejoinAfterALongDiskLossIsCounted(t *testing.T) {
+	h := newHistory(t, newFault(Wipe, 20, 40, 1))
+	h.advanceTo(41)
+	h.expireLease(h.bob)
+	if report := h.finish(); report.ExcusedRejoinCount != 1 || report.Violations[P6] != 0 {
+		t.Errorf("got %d excused rejoins and the violations %v, expected 1 and none of P6", report.ExcusedRejoinCount, report.ViolationsByRule)
 	}
 }

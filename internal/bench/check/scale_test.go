@@ -56,7 +56,7 @@ func (c *idealCall) join(count int) {
 		d.RecordJoinRequest(c.now, id, true)
 		d.RecordJoinReceipt(c.now, &pb.Receipt{})
 		for server := range c.serverCount {
-			c.RecordServerChange(c.now, server, id, added)
+			c.RecordServerChange(c.now, 0, server, id, added)
 		}
 	}
 	c.forEachDevice(func(index int, d *Device) {
@@ -78,7 +78,7 @@ func (c *idealCall) leave(count int) {
 		d.RecordLeaveReceipt(c.now, &pb.Receipt{})
 		d.RecordStop(c.now)
 		for server := range c.serverCount {
-			c.RecordServerChange(c.now, server, ids[index], hangUp)
+			c.RecordServerChange(c.now, 0, server, ids[index], hangUp)
 		}
 	}
 	c.devices, c.ids = c.devices[count:], c.ids[count:]

@@ -45,8 +45,9 @@ func (c *Call) getServer(number int) *roomServer {
 }
 
 // RecordServerChange records one RosterChange of the server's WatchRosters stream. Every stream
-// counts as open, with an empty roster, at time 0.
-func (c *Call) RecordServerChange(now time.Duration, number int, id MembershipID, reason pb.LeaveReason) {
+// counts as open, with an empty roster, at time 0. The change is known to have taken at least delay to
+// arrive, which only the rule against ghosts allows for.
+func (c *Call) RecordServerChange(now, delay time.Duration, number int, id MembershipID, reason pb.LeaveReason) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	server, m := c.getServer(number), c.findServerMember(now, number, id)
@@ -55,7 +56,7 @@ func (c *Call) RecordServerChange(now time.Duration, number int, id MembershipID
 	}
 	c.checkViews(m, now)
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
-		c.addToServer(now, server, m)
+		c.addToServer(now, delay, server, m)
 	} else {
 		c.removeFromServer(now, server, m, reason)
 	}
@@ -73,7 +74,7 @@ func (c *Call) RecordServerStreamBreak(now time.Duration, number int) {
 
 // RecordServerSnapshot records the call's part of a stream's first response. After a break, every
 // call that uses the server needs it, even if its part is empty.
-func (c *Call) RecordServerSnapshot(now time.Duration, number int, members []MembershipID) {
+func (c *Call) RecordServerSnapshot(now, delay time.Duration, number int, members []MembershipID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	server := c.getServer(number)
@@ -84,7 +85,7 @@ func (c *Call) RecordServerSnapshot(now time.Duration, number int, members []Mem
 	for _, id := range members {
 		if m := c.findServerMember(now, number, id); m != nil {
 			listed.add(m.index)
-			c.addToServer(now, server, m)
+			c.addToServer(now, delay, server, m)
 		}
 	}
 	for _, m := range c.listMemberships() {
@@ -105,7 +106,7 @@ func (c *Call) findServerMember(now time.Duration, server int, id MembershipID) 
 	return m
 }
 
-func (c *Call) addToServer(now time.Duration, server *roomServer, m *membership) {
+func (c *Call) addToServer(now, delay time.Duration, server *roomServer, m *membership) {
 	server.restoreEntry(now)
 	server.listedAt = now
 	if server.number == m.home {
@@ -129,9 +130,9 @@ func (c *Call) addToServer(now time.Duration, server *roomServer, m *membership)
 	switch {
 	case view.isDropped:
 		c.violations.add(RuleMemberReturned, now, m, "server %d added %v again after its leave", server.number, m)
-	case now > leftAt+ghostLimit && path.connected.contains(now) && !isSecondHand:
+	case now-delay > leftAt+ghostLimit && path.connected.contains(now) && !isSecondHand:
 		c.violations.add(RuleGhost, now, m,
-			"server %d added %v, whose leave was recorded at %v", server.number, m, seconds(leftAt))
+			"server %d added %v at %v, whose leave was recorded at %v", server.number, m, seconds(now-delay), seconds(leftAt))
 	}
 	view.isPresent, view.isReported, view.changeDueAt = true, false, never
 	view.firstAddedAt, view.changedAt = min(view.firstAddedAt, now), now
@@ -176,8 +177,8 @@ func (c *Call) removeFromServer(now time.Duration, server *roomServer, m *member
 	}
 }
 
-// closeStreamGap checks that a server whose stream broke served its roster again in time. A server
-// that reaches no other server of the room may be unable to recover, and may stay unready.
+// closeStreamGap checks that a server whose stream broke served its roster again in time. Only one
+// without a database may stay unready, until it can reach a mirror.
 func (c *Call) closeStreamGap(server *roomServer, now time.Duration) {
 	brokeAt := server.streamBrokeAt
 	server.streamBrokeAt = never
@@ -186,16 +187,14 @@ func (c *Call) closeStreamGap(server *roomServer, now time.Duration) {
 	}
 	c.report.Checks[P3]++
 	c.extendConvergence(server, server, interval{brokeAt, now}, now)
-	for _, other := range c.servers {
-		if other == server || !other.isInRoom() {
-			continue
-		}
-		start := max(brokeAt, server.enteredAt, other.enteredAt) + agreementLimit
-		if at, isFound := c.timeline.getPath(server.number, other.number).settled.findFirst(start, now); isFound {
-			c.violations.add(RuleRosterUnavailable, at, nil,
-				"server %d served no roster from %v to %v", server.number, seconds(brokeAt), seconds(now))
-			return
-		}
+	own := c.timeline.getPath(server.number, server.number)
+	at, isOverdue := own.settled.findFirst(max(brokeAt, server.enteredAt)+agreementLimit, now)
+	running, isUp := own.connected.findInterval(now)
+	switch {
+	case isOverdue:
+		c.violations.add(RuleRosterUnavailable, at, nil, "server %d served no roster from %v to %v", server.number, seconds(brokeAt), seconds(now))
+	case isUp && now > max(brokeAt, server.enteredAt, running.start)+catchUpAllowance:
+		c.report.addUnreadyTime(server.number, now-brokeAt)
 	}
 }
 

@@ -49,6 +49,8 @@ type TimelineOptions struct {
 	// RoundTrip is that of a link without a fault.
 	RoundTrip time.Duration
 	Faults    []Fault
+	// HasApproximateFaults is set if a fault may be shorter than stated.
+	HasApproximateFaults bool
 	// KeyMbitPerSecond is the bandwidth that keys need on a link. A cap at or above it excuses
 	// nothing. Zero means that every cap is below it.
 	KeyMbitPerSecond float64
@@ -56,8 +58,9 @@ type TimelineOptions struct {
 
 // Timeline says when each server was up and each pair was connected. It is immutable.
 type Timeline struct {
-	faults  []Fault
-	servers []serverTimeline
+	faults               []Fault
+	hasApproximateFaults bool
+	servers              []serverTimeline
 	// paths has ServerCount² elements. A server's path to itself exists while it is up.
 	paths []pathTimeline
 }
@@ -72,6 +75,8 @@ type serverTimeline struct {
 	mirrors    []int
 	// These are when it is connected to at least one of its mirrors, and to all of them.
 	anyMirrorConnected, allMirrorsConnected intervalSet
+	// anyMirrorReached is when data can flow from it to a mirror, however slowly.
+	anyMirrorReached intervalSet
 }
 
 type pathTimeline struct {
@@ -99,9 +104,10 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 	}
 	slices.SortStableFunc(options.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	timeline := &Timeline{
-		faults:  options.Faults,
-		servers: make([]serverTimeline, count),
-		paths:   make([]pathTimeline, count*count),
+		faults:               options.Faults,
+		hasApproximateFaults: options.HasApproximateFaults,
+		servers:              make([]serverTimeline, count),
+		paths:                make([]pathTimeline, count*count),
 	}
 	boundaries := []time.Duration{always, never}
 	for _, fault := range options.Faults {
@@ -201,8 +207,12 @@ func (b *timelineBuilder) addEpoch(epoch interval, network *topology) {
 			path.capped.add(epoch.start, epoch.end+catchUpAllowance)
 		}
 	}
+	reaches := network.computeReachability()
 	for index := range b.timeline.servers {
 		server := &b.timeline.servers[index]
+		if slices.ContainsFunc(server.mirrors, func(mirror int) bool { return reaches[index][mirror] }) {
+			server.anyMirrorReached.add(epoch.start, epoch.end)
+		}
 		connected := slices.DeleteFunc(slices.Clone(server.mirrors), func(mirror int) bool { return !b.routes[index*count+mirror].exists() })
 		if len(connected) == 0 {
 			continue
@@ -212,7 +222,7 @@ func (b *timelineBuilder) addEpoch(epoch interval, network *topology) {
 			server.allMirrorsConnected.add(epoch.start, epoch.end)
 		}
 	}
-	b.addExpiries(epoch, network.computeReachability())
+	b.addExpiries(epoch, reaches)
 }
 
 func (b *timelineBuilder) addExpiries(epoch interval, reaches [][]bool) {

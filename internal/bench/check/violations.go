@@ -17,6 +17,8 @@ const (
 	RuleJoinNotReplicated  Rule = "P1.join_not_replicated"
 	RuleLeaveNotReplicated Rule = "P1.leave_not_replicated"
 	RuleEventNotDurable    Rule = "P1.event_not_durable"
+	RuleNotMirrored        Rule = "P1.not_mirrored"
+	RuleFalselyMirrored    Rule = "P1.falsely_mirrored"
 	RuleSilentMemberKept   Rule = "P2.silent_member_kept"
 	RuleExpiredMemberKept  Rule = "P2.expired_member_kept"
 	RuleCutOffMemberKept   Rule = "P2.cut_off_member_kept"
@@ -33,6 +35,9 @@ const (
 	RuleKeyUsedAfterLeave  Rule = "P4.key_used_after_leave"
 	RuleKeyUsedAfterBan    Rule = "P4.key_used_after_ban"
 	RuleDepartedDecrypted  Rule = "P4.departed_decrypted"
+	RuleUnknownRecipient   Rule = "P4.unknown_recipient"
+	RuleJoinIncomplete     Rule = "P5.join_incomplete"
+	RuleKeyUnusable        Rule = "P5.key_unusable"
 	RuleKeyMissing         Rule = "P5.key_missing"
 	RuleFrameUndecryptable Rule = "P5.frame_undecryptable"
 	RuleFrameWithheld      Rule = "P5.frame_withheld"
@@ -61,6 +66,7 @@ type violation struct {
 type violationLog struct {
 	mutex    sync.Mutex
 	counts   map[Rule]int64
+	seconds  Seconds
 	examples []violation
 }
 
@@ -70,6 +76,7 @@ func (l *violationLog) add(rule Rule, at time.Duration, subject *membership, for
 	if l.counts == nil {
 		l.counts = map[Rule]int64{}
 	}
+	l.seconds.getSecond(at).ViolationCount++
 	if l.counts[rule]++; l.counts[rule] <= maxExamplesPerRule {
 		l.examples = append(l.examples, violation{rule, at, subject, fmt.Sprintf(format, arguments...)})
 	}
@@ -85,6 +92,7 @@ func (c *Call) exportViolations(report *Report) {
 	c.violations.mutex.Lock()
 	defer c.violations.mutex.Unlock()
 	addCounts(&report.ViolationsByRule, c.violations.counts)
+	report.Seconds.merge(c.violations.seconds)
 	for rule, count := range c.violations.counts {
 		report.Violations[rule.getPromise()] += count
 	}

@@ -68,6 +68,7 @@ func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
 	d.link = newAccessLink(c, d.server)
 	d.earlierFrames = c.selectEarlierFrames(step)
 
+	d.recordNow(record{kind: recordStart})
 	endpoint := environment.GetEndpoint(d.server)
 	sdkClient, err := client.New(client.Options{
 		ServerURL: endpoint.URL, TLSConfig: endpoint.TLSConfig, Dial: d.link.dial, Clock: environment.GetDeviceClock(),

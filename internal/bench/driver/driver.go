@@ -107,7 +107,7 @@ type Driver struct {
 func New(options Options) (*Driver, error) {
 	s := options.Plan.Scenario
 	d := &Driver{Options: options, schedule: fault.NewSchedule(s, s.Faults), duration: s.Duration.ToDuration(), measureFrom: s.MeasureFrom.ToDuration()}
-	timelineOptions := check.TimelineOptions{ServerCount: s.Servers.Count, RoundTrip: s.Network.RoundTrip.ToDuration()}
+	timelineOptions := check.TimelineOptions{ServerCount: s.Servers.Count, RoundTrip: s.Network.RoundTrip.ToDuration(), HasApproximateFaults: len(options.ExternalFaults) > 0}
 	for server := range s.Servers.Count {
 		timelineOptions.ServerNames = append(timelineOptions.ServerNames, options.Environment.GetEndpoint(server).Name)
 	}

@@ -25,11 +25,12 @@ const (
 	fieldKeyIndex
 	fieldFrame // with the outcome
 	fieldReceipt
+	fieldDelay
 )
 
 var fieldsByKind = [recordKindCount]fieldSet{
-	recordServerChange:   fieldMembership | fieldReason,
-	recordServerSnapshot: fieldMemberships,
+	recordServerChange:   fieldMembership | fieldReason | fieldDelay,
+	recordServerSnapshot: fieldMemberships | fieldDelay,
 	recordProbe:          fieldMembership | fieldFrame,
 	recordBanReceipt:     fieldReceipt,
 	recordJoinRequest:    fieldMembership,
@@ -71,6 +72,9 @@ func (e *recordEncoder) encodeRecord(r *record) {
 	}
 	if fields&fieldReason != 0 {
 		e.appendNumber(uint64(uint32(r.reason)))
+	}
+	if fields&fieldDelay != 0 {
+		e.appendDuration(r.delay)
 	}
 	if fields&fieldKeyIndex != 0 {
 		e.appendNumber(r.keyIndex)
@@ -140,6 +144,9 @@ func (d *recordDecoder) decodeRecord(r *record) error {
 	}
 	if fields&fieldReason != 0 {
 		r.reason = pb.LeaveReason(d.readNumber("reason", math.MaxUint32))
+	}
+	if fields&fieldDelay != 0 {
+		r.delay = d.readDuration()
 	}
 	if fields&fieldKeyIndex != 0 {
 		r.keyIndex = d.readNumber("key index", math.MaxUint64)

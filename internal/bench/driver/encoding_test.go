@@ -26,6 +26,9 @@ func drawRecord(t *rapid.T) record {
 	if fields&fieldReason != 0 {
 		r.reason = pb.LeaveReason(rapid.Int32().Draw(t, "reason"))
 	}
+	if fields&fieldDelay != 0 {
+		r.delay = times.Draw(t, "delay")
+	}
 	if fields&fieldKeyIndex != 0 {
 		r.keyIndex = rapid.Uint64().Draw(t, "keyIndex")
 	}

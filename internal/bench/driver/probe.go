@@ -2,6 +2,8 @@ package driver
 
 import (
 	"cmp"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +23,10 @@ const (
 	// begins just after the 15 s limit of a hang-up, and covers that of a lease that fires 30 s later.
 	probeDelay   = 16 * time.Second
 	probeTimeout = 60 * time.Second
+
+	// crossGenerationStepCount is how far a departed membership ratchets its newest key of a sender, whatever
+	// the frame's index says, on its first attempt.
+	crossGenerationStepCount = 16
 
 	// A joiner tries a frame of up to earlierFrameCount senders, sent earlierFrameAge before its join.
 	earlierFrameCount = 4
@@ -93,20 +99,43 @@ func tryKey(key client.Key, frame sentFrame) check.Outcome {
 	return check.Decrypted
 }
 
+// derivesFrameKey reports whether secret, or one of its next ratchet steps (RFC 9605, section 5.1), decrypts frame.
+func derivesFrameKey(secret [32]byte, frame sentFrame) bool {
+	for range crossGenerationStepCount {
+		if tryKey(client.Key{Sender: frame.Sender, Index: client.KeyIndex(frame.record.KeyIndex), Secret: secret}, frame) == check.Decrypted {
+			return true
+		}
+		next, _ := hkdf.Key(sha256.New, secret[:], nil, "SFrame 1.0 Ratchet", len(secret)) // It fails only for other lengths.
+		secret = [32]byte(next)
+	}
+	return false
+}
+
 // tryFrame tries frame with every key that the holder received from its sender. It does not repeat
 // an attempt that failed, and then returns false.
 func (l *keyLog) tryFrame(frame sentFrame) (outcome check.Outcome, hasTried bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	senderPrefix, current := binary.BigEndian.Uint64(frame.Sender[:]), attempt{frame.record.KeyIndex, len(l.keys)}
-	if previous, hasFailed := l.failures[senderPrefix]; hasFailed && previous == current {
+	previous, hasFailed := l.failures[senderPrefix]
+	if hasFailed && previous == current {
 		return check.Undecryptable, false
 	}
+	var newest *loggedKey
 	for index := range l.keys {
 		key := &l.keys[index]
-		if key.senderPrefix == senderPrefix && tryKey(client.Key{Sender: frame.Sender, Index: key.index, Secret: key.secret}, frame) == check.Decrypted {
+		if key.senderPrefix != senderPrefix {
+			continue
+		}
+		if tryKey(client.Key{Sender: frame.Sender, Index: key.index, Secret: key.secret}, frame) == check.Decrypted {
 			return check.Decrypted, true
 		}
+		if newest == nil || key.index > newest.index {
+			newest = key
+		}
+	}
+	if !hasFailed && newest != nil && derivesFrameKey(newest.secret, frame) {
+		return check.Decrypted, true
 	}
 	if l.failures == nil {
 		l.failures = map[uint64]attempt{}

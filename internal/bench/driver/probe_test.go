@@ -42,4 +42,10 @@ func TestDepartedKeysDecryptWhatTheyCanDerive(t *testing.T) {
 	assertOutcome("new secret again", sealFrame(rotated, 0), check.Undecryptable, false)
 	d.keepKey(rotated)
 	assertOutcome("key that arrived after the departure", sealFrame(rotated, 0), check.Decrypted, true)
+
+	d.keys = &keyLog{}
+	d.keepKey(first)
+	ratcheted := client.Key{Sender: sender, Index: second.Index, Secret: first.Secret}
+	sframe.AES128GCMSHA256.RatchetKey(ratcheted.Secret[:])
+	assertOutcome("generation that is a ratchet step of the last", sealFrame(ratcheted, 2), check.Decrypted, true)
 }

@@ -35,6 +35,7 @@ const (
 
 	// The subject of the rest is the join step that started the device.
 	recordJoinScheduled
+	recordStart
 	recordConnect
 	recordDisconnect
 	recordInterruption
@@ -73,6 +74,7 @@ type record struct {
 	membership  check.MembershipID
 	memberships []check.MembershipID
 	keyIndex    uint64
+	delay       time.Duration
 	frame       check.Frame
 	outcome     check.Outcome
 	receipt     *pb.Receipt
@@ -99,7 +101,7 @@ type userState struct {
 func newCallChecker(c *call, timeline *check.Timeline) *callChecker {
 	options := check.CallOptions{
 		Name: fmt.Sprintf("%s call %d", c.Group.Name, c.Index), Timeline: timeline, CreatorServer: c.Servers[0], MeasureFrom: c.driver.measureFrom,
-		HasMediaDelay: c.driver.Plan.Scenario.Network.MediaDelay > 0,
+		FramesEnd: c.driver.duration, HasMediaDelay: c.driver.Plan.Scenario.Network.MediaDelay > 0,
 	}
 	return &callChecker{Call: check.NewCall(options), call: c, devices: make([]*check.Device, len(c.script.Steps)), users: map[int]userState{}}
 }
@@ -128,9 +130,9 @@ func (c *callChecker) addRecord(r record) {
 	switch r.kind {
 	case recordWatermark:
 	case recordServerChange:
-		c.RecordServerChange(r.at, r.subject, r.membership, r.reason)
+		c.RecordServerChange(r.at, r.delay, r.subject, r.membership, r.reason)
 	case recordServerSnapshot:
-		c.RecordServerSnapshot(r.at, r.subject, r.memberships)
+		c.RecordServerSnapshot(r.at, r.delay, r.subject, r.memberships)
 	case recordServerStreamBreak:
 		c.RecordServerStreamBreak(r.at, r.subject)
 	case recordProbe:
@@ -151,6 +153,8 @@ func (c *callChecker) addRecord(r record) {
 
 func (c *callChecker) addDeviceRecord(device *check.Device, r *record) {
 	switch r.kind {
+	case recordStart:
+		device.RecordStart(r.at)
 	case recordConnect:
 		device.RecordConnect(r.at)
 	case recordDisconnect:

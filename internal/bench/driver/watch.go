@@ -6,8 +6,10 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/cluster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -23,6 +25,7 @@ type watcher struct {
 	// opened is closed at the first response of the first stream.
 	opened    chan struct{}
 	hasOpened bool
+	delays    delayEstimator
 	lastError atomic.Pointer[error]
 }
 
@@ -83,8 +86,11 @@ func (w *watcher) readStream(admin rollcallv1connect.AdminServiceClient, request
 	for stream.Receive() {
 		now := d.Clock.GetElapsed()
 		for _, change := range stream.Msg().GetChanges() {
+			delay := w.delays.estimateDelay(now, change.GetChangedAtUs())
 			if c := w.calls[change.GetRoomId()]; c != nil {
-				c.recorder.addRecord(record{kind: recordServerChange, subject: w.server, at: now, membership: parseID(change.GetMembershipId()), reason: change.GetLeaveReason()})
+				c.recorder.addRecord(record{
+					kind: recordServerChange, subject: w.server, at: now, delay: delay, membership: parseID(change.GetMembershipId()), reason: change.GetLeaveReason(),
+				})
 			}
 		}
 	}
@@ -106,11 +112,42 @@ func (w *watcher) recordSnapshot(response *pb.WatchRostersResponse) {
 		return
 	}
 	now := max(w.driver.Clock.GetElapsed(), 0)
+	if w.mayHaveAnotherClock(now) {
+		w.delays = delayEstimator{}
+	}
+	var delay time.Duration
 	members := map[string][]check.MembershipID{}
 	for _, change := range response.GetChanges() {
+		delay = w.delays.estimateDelay(now, change.GetChangedAtUs())
 		members[change.GetRoomId()] = append(members[change.GetRoomId()], parseID(change.GetMembershipId()))
 	}
 	for roomID, c := range w.calls {
-		c.recorder.addRecord(record{kind: recordServerSnapshot, subject: w.server, at: now, memberships: members[roomID]})
+		c.recorder.addRecord(record{kind: recordServerSnapshot, subject: w.server, at: now, delay: delay, memberships: members[roomID]})
 	}
+}
+
+// mayHaveAnotherClock reports whether a stream that opens now may come from another process than the fastest change did.
+func (w *watcher) mayHaveAnotherClock(now time.Duration) bool {
+	d := w.driver
+	return d.Plan.Scenario.Servers.GetNodeCount(w.server) > 1 || slices.ContainsFunc(slices.Concat(d.schedule.Faults, d.ExternalFaults), func(f fault.Interval) bool {
+		return slices.Contains(f.Servers, w.server) && f.Start <= now && f.End >= w.delays.sampledAt
+	})
+}
+
+// delayEstimator relates a server's clock to the run's by its fastest change, which arrived at sampledAt.
+type delayEstimator struct {
+	leastOffset, sampledAt time.Duration
+	hasOffset              bool
+}
+
+// estimateDelay returns a lower bound of the time that a change took to arrive. It is zero for an undated change.
+func (e *delayEstimator) estimateDelay(now time.Duration, changedAtMicroseconds int64) time.Duration {
+	if changedAtMicroseconds == 0 {
+		return 0
+	}
+	offset := now - time.Duration(changedAtMicroseconds)*time.Microsecond
+	if !e.hasOffset || offset < e.leastOffset {
+		e.leastOffset, e.sampledAt, e.hasOffset = offset, now, true
+	}
+	return offset - e.leastOffset
 }

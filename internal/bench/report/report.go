@@ -19,10 +19,23 @@ type Report struct {
 	Checks                map[check.Promise]int64 `json:"checks"`
 	CappedMissingKeyCount int64                   `json:"capped_missing_key_count"`
 	ExcusedLostEventCount int64                   `json:"excused_lost_event_count"`
-	HealToConvergence     check.Distribution      `json:"heal_to_convergence_ms"`
-	Groups                map[string]Group        `json:"groups"`
-	Servers               []Server                `json:"servers"`
-	Generator             Generator               `json:"generator"`
+	ExcusedRejoinCount    int64                   `json:"excused_rejoin_count"`
+	// ExcusedUnreadyS is keyed by server.
+	ExcusedUnreadyS   map[int]float64    `json:"excused_unready_s"`
+	HealToConvergence check.Distribution `json:"heal_to_convergence_ms"`
+	Groups            map[string]Group   `json:"groups"`
+	Servers           []Server           `json:"servers"`
+	Generator         Generator          `json:"generator"`
+	Timeline          []Second           `json:"timeline"`
+}
+
+// Second is one second from time 0, of all groups. JoinP99 covers the joins that were offered in it.
+type Second struct {
+	Second             int     `json:"second"`
+	OfferedJoinCount   int64   `json:"offered_join_count"`
+	CompletedJoinCount int64   `json:"completed_join_count"`
+	JoinP99            float64 `json:"join_p99_ms"`
+	ViolationCount     int64   `json:"violation_count"`
 }
 
 // Group is the figures of one call group.
@@ -108,6 +121,11 @@ func (r *Result) BuildReport() *Report {
 	report.ViolationExamples = append([]check.Example{}, total.Examples...)
 	maps.Copy(report.ViolationsByRule, total.ViolationsByRule)
 	report.CappedMissingKeyCount, report.ExcusedLostEventCount = total.CappedMissingKeyCount, total.ExcusedLostEventCount
+	report.ExcusedRejoinCount, report.ExcusedUnreadyS = total.ExcusedRejoinCount, map[int]float64{}
+	for server, unreadyTime := range total.ExcusedUnreadyTimes {
+		report.ExcusedUnreadyS[server] = unreadyTime.Seconds()
+	}
+	report.Timeline = buildTimeline(total.Seconds)
 	report.HealToConvergence = total.HealToConvergence.Summarize()
 	for _, host := range r.Hosts {
 		for _, process := range host.Processes {
@@ -115,6 +133,16 @@ func (r *Result) BuildReport() *Report {
 		}
 	}
 	return report
+}
+
+// buildTimeline leaves out the seconds in which nothing happened.
+func buildTimeline(seconds check.Seconds) []Second {
+	timeline := []Second{}
+	for _, number := range slices.Sorted(maps.Keys(seconds)) {
+		second := seconds[number]
+		timeline = append(timeline, Second{number, second.OfferedJoinCount, second.CompletedJoinCount, second.JoinToDecrypt.Summarize().P99, second.ViolationCount})
+	}
+	return timeline
 }
 
 func buildGroup(result *driver.GroupResult) Group {

@@ -79,6 +79,7 @@ func FuzzParseResult(f *testing.F) {
 	f.Add(seed)
 	f.Add([]byte(`{"RunID": "run", "Load": {"Groups": {"group": null}}}`))
 	f.Add([]byte(`{"RunID": "run", "Load": {"Groups": {"group": {"Check": {"join_to_decrypt_by_minute": {"0": null}}}}}}`))
+	f.Add([]byte(`{"RunID": "run", "Load": {"Groups": {"group": {"Check": {"seconds": {"0": null}}}}}}`))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if result, err := parseResult(content); err == nil {
 			if err := result.BuildReport().WriteSummary(&strings.Builder{}); err != nil {

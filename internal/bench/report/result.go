@@ -138,7 +138,8 @@ func parseResult(content []byte) (*Result, error) {
 		return nil, errors.New("not a result of rollcall-bench: RunID is missing")
 	}
 	for name, group := range result.Load.Groups {
-		if group == nil || slices.Contains(slices.Collect(maps.Values(group.Check.JoinToDecryptByMinute)), nil) {
+		if group == nil || slices.Contains(slices.Collect(maps.Values(group.Check.JoinToDecryptByMinute)), nil) ||
+			slices.Contains(slices.Collect(maps.Values(group.Check.Seconds)), nil) {
 			return nil, fmt.Errorf("group %.80q has a null value", name)
 		}
 	}

@@ -802,9 +802,11 @@ type RosterChange struct {
 	RoomId       string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
 	MembershipId []byte                 `protobuf:"bytes,2,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
 	// UNSPECIFIED when the membership entered the roster.
-	LeaveReason   LeaveReason `protobuf:"varint,3,opt,name=leave_reason,json=leaveReason,proto3,enum=rollcall.v1.LeaveReason" json:"leave_reason,omitempty"`
-	UserId        string      `protobuf:"bytes,5,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
-	DeviceId      string      `protobuf:"bytes,6,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	LeaveReason LeaveReason `protobuf:"varint,3,opt,name=leave_reason,json=leaveReason,proto3,enum=rollcall.v1.LeaveReason" json:"leave_reason,omitempty"`
+	// When the change became visible, or the first response was read, on the monotonic clock of the process.
+	ChangedAtUs   int64  `protobuf:"varint,4,opt,name=changed_at_us,json=changedAtUs,proto3" json:"changed_at_us,omitempty"`
+	UserId        string `protobuf:"bytes,5,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	DeviceId      string `protobuf:"bytes,6,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +860,13 @@ func (x *RosterChange) GetLeaveReason() LeaveReason {
 		return x.LeaveReason
 	}
 	return LeaveReason_LEAVE_REASON_UNSPECIFIED
+}
+
+func (x *RosterChange) GetChangedAtUs() int64 {
+	if x != nil {
+		return x.ChangedAtUs
+	}
+	return 0
 }
 
 func (x *RosterChange) GetUserId() string {
@@ -1839,11 +1848,12 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x13WatchRostersRequest\x12\x19\n" +
 	"\broom_ids\x18\x01 \x03(\tR\aroomIds\"K\n" +
 	"\x14WatchRostersResponse\x123\n" +
-	"\achanges\x18\x01 \x03(\v2\x19.rollcall.v1.RosterChangeR\achanges\"\xbf\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x19.rollcall.v1.RosterChangeR\achanges\"\xe3\x01\n" +
 	"\fRosterChange\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12#\n" +
 	"\rmembership_id\x18\x02 \x01(\fR\fmembershipId\x12;\n" +
-	"\fleave_reason\x18\x03 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\vleaveReason\x12\x17\n" +
+	"\fleave_reason\x18\x03 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\vleaveReason\x12\"\n" +
+	"\rchanged_at_us\x18\x04 \x01(\x03R\vchangedAtUs\x12\x17\n" +
 	"\auser_id\x18\x05 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x06 \x01(\tR\bdeviceId\"e\n" +
 	"\x10SetAccessRequest\x12\x17\n" +

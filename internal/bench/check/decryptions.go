@@ -1,0 +1,61 @@
+package check
+
+import "time"
+
+// RecordDecryption records the device's attempt to decrypt a frame that was handed to it.
+func (d *Device) RecordDecryption(now time.Duration, frame Frame, outcome Outcome) {
+	c, receiver := d.call, d.current.Load()
+	sender := c.findMembership(frame.Sender)
+	if receiver == nil || sender == nil {
+		return
+	}
+	c.checkSecrecy(receiver, sender, frame, outcome)
+	// A frame is dated by its sending, but nobody has to accept one from a sender that has been banned since.
+	isInTime := now < receiver.endedAt.load() && (now < sender.endedAt.load() || now < sender.banRequestedAt.load()) &&
+		(!c.options.HasMediaDelay || now <= frame.SentAt+maxMediaDelay)
+	isOwed := isInTime && sender.isSettled(c.timeline, frame.SentAt) && c.isOwed(sender, receiver, frame.SentAt)
+	if isOwed {
+		d.counters.decryptabilityChecks.Add(1)
+	}
+	all, settled := &d.counters.frames, &d.counters.settledFrames
+	switch {
+	case outcome == Decrypted:
+		if c.hasUnusableKey.Load() {
+			c.recordPairDecryption(now, sender, receiver, true)
+		}
+		c.countFrame(frame.SentAt, &all.decrypted, &settled.decrypted, isOwed)
+		return
+	case outcome != Undecryptable:
+	case isOwed && c.isCapped(sender, receiver, frame.SentAt):
+		d.counters.cappedMissingKeys.Add(1)
+		isOwed = false
+	case isOwed:
+		c.violations.add(RuleFrameUndecryptable, now, receiver,
+			"%v could not decrypt the frame that %v sent at %v under key index %#x", receiver, sender, seconds(frame.SentAt), frame.KeyIndex)
+	case isInTime && c.isNewPair(sender, receiver, now) && c.heldKeyBeforeFrame(sender, receiver, frame):
+		c.hasUnusableKey.Store(true)
+		c.recordPairDecryption(now, sender, receiver, false)
+		c.violations.add(RuleKeyUnusable, now, receiver,
+			"%v could not decrypt the frame that %v sent at %v, although it had received key index %#x", receiver, sender, seconds(frame.SentAt), frame.KeyIndex)
+	}
+	c.countFrame(frame.SentAt, &all.undecryptable, &settled.undecryptable, isOwed)
+}
+
+// isNewPair reports whether the later join of two current members is too recent, and their path has been too
+// stable, for the receiver to have dropped any key of the sender.
+func (c *Call) isNewPair(sender, receiver *membership, now time.Duration) bool {
+	return now < min(sender.endedAt.load(), max(sender.admittedAt.load(), receiver.admittedAt.load())+decryptabilityLimit) &&
+		c.timeline.getPath(sender.home, receiver.home).settled.covers(max(sender.requestedAt, receiver.requestedAt), now)
+}
+
+// heldKeyBeforeFrame is false if the receiver has got any key since the frame, because receipts are not dated.
+func (c *Call) heldKeyBeforeFrame(sender, receiver *membership, frame Frame) bool {
+	keys := c.lockKeys(sender)
+	if keys == nil {
+		return false
+	}
+	defer c.unlockKeys(sender, keys)
+	number, rank := splitKeyIndex(frame.KeyIndex)
+	used := keys.generations[number]
+	return used != nil && used.holders.get(receiver.index).received.derives(rank) && receiver.device.lastKeyAt.load() < frame.EncryptedAt
+}

@@ -1,0 +1,35 @@
+package check
+
+import "testing"
+
+func TestReceiptSaysWhetherAMirrorWasReachable(t *testing.T) {
+	hangUpWith := func(isMirrored bool) func(*history, float64) {
+		return func(h *history, seconds float64) {
+			h.advanceTo(seconds)
+			receipt := h.newReceipt()
+			receipt.IsMirrored = isMirrored
+			h.alice.RecordLeaveRequest(h.now)
+			h.alice.RecordLeaveReceipt(h.now, receipt)
+		}
+	}
+	banWithMirroredReceipt := func(h *history, seconds float64) {
+		h.advanceTo(seconds)
+		h.RecordBanRequest(h.now, "dave")
+		h.RecordBanReceipt(h.now, "dave", h.newReceipt())
+	}
+	notMirrored := []Rule{RuleNotMirrored}
+	runBoundaryTests(t, []boundaryTest{
+		{
+			name: "false after a cut", faults: []Fault{newFault(Partition, 5, 12, 0)},
+			script: hangUpWith(false), allowed: 21.999, forbidden: 22, expected: notMirrored,
+		},
+		{
+			name: "false with one of two mirrors", faults: []Fault{newFault(Kill, 21, 99, 1), newFault(Kill, 23, 99, 2)},
+			script: hangUpWith(false), allowed: 23, forbidden: 22.999, expected: notMirrored,
+		},
+		{
+			name: "true in a cut", faults: []Fault{newFault(Partition, 21, 99, 0)},
+			script: banWithMirroredReceipt, allowed: 21.999, forbidden: 22, expected: []Rule{RuleFalselyMirrored},
+		},
+	})
+}
