@@ -2,6 +2,7 @@ package engine
 
 import (
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
@@ -101,7 +102,7 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 	}
 	if isNew {
 		if writer == r.own && source != fromLocal {
-			e.recordLostEvent()
+			e.stepRecovery(recovery.LostEvent{})
 		}
 		e.applyContent(writer, applied, source, isHistory)
 		e.storeEvent(r, applied, source)
@@ -190,7 +191,7 @@ func (e *Engine) applyContent(writer *origin, applied *event.Event, source event
 		}
 		r.rebuild.recordEvent(applied)
 		hasTime := e.limitHoldTime(maxAttachTime)
-		if !e.readiness.isRecovered {
+		if !e.recovery.HasReplayed() {
 			hasTime = r.control.isWithinReplayBudget // Nothing is served before the mirrors are replayed.
 		}
 		changes := r.control.add(applied, source == fromLocal, hasTime)
@@ -252,7 +253,7 @@ func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
 
 // admitEligible shows the entries that the present renewal covers and only the room's state hid.
 func (e *Engine) admitEligible(o *origin) {
-	if o.entries.IsFollowing() {
+	if o.entries.IsCovered() {
 		o.entries.Follow(e.now)
 	}
 }

@@ -188,7 +188,7 @@ func TestLoadLetsNoFurtherAccountReportADeparture(t *testing.T) {
 		for subject := range reporters {
 			subject.connect(true)
 		}
-		time.Sleep(2 * lostJoinTimeout)
+		time.Sleep(2 * limits.LostJoinTimeout)
 		for subject, userID := range reporters {
 			reporter := &testDevice{server: a, userID: userID, roomID: subject.roomID, publicKey: subject.publicKey}
 			reporter.session = must(a.edge.OpenSession(userID, "phone", reporter))

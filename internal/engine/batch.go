@@ -174,17 +174,12 @@ func (e *Engine) commit(pacer *clock.Pacer) {
 // seal turns the state that the batch changed into messages. The order is the protocol: due leaves,
 // then this server's own renewal, then what devices and peers are told, and renewals to peers last.
 func (e *Engine) seal() {
-	if e.readiness.hasCaughtUp {
+	isRenewing := e.recovery.IsRenewing()
+	if isRenewing {
 		e.fireLeases()
 		e.endExcludedMemberships()
 		e.expireDepartures()
-	}
-	isRenewing := e.readiness.hasCaughtUp && !e.leases.HasOverdue(e.now)
-	if isRenewing {
-		e.creditRenewal(e.self, e.now)
-		e.checkReady()
-	} else if e.checkShortOutage() {
-		e.creditRenewal(e.self, e.now)
+		e.renewOwnEntries()
 	}
 	if e.now >= e.nextRenewalAt {
 		e.startComparisons()
@@ -192,16 +187,16 @@ func (e *Engine) seal() {
 	for _, dirty := range e.dirtyRooms {
 		dirty.isDirty = false
 		e.saveGraphSnapshot(dirty)
-		if e.isServingDevices() {
+		if e.recovery.IsServing() {
 			e.publishRoster(dirty)
 		}
-		if e.readiness.isRecovered {
+		if e.recovery.HasReplayed() {
 			e.replicateRoom(dirty)
 		}
 	}
 	clear(e.dirtyRooms)
 	e.dirtyRooms = e.dirtyRooms[:0]
-	e.flushEdges(e.isServingDevices())
+	e.flushEdges(e.recovery.IsServing())
 	e.applyWrites()
 	if isRenewing {
 		e.sendRenewals()

@@ -113,7 +113,7 @@ func (r *room) newRosterReport(requestID uint64) *pb.RosterReport {
 }
 
 func (e *Engine) handleRosterQuery(sender *origin, requestID uint64) {
-	if sender.isParticipant && e.readiness.isReady {
+	if sender.isParticipant && e.recovery.IsServing() {
 		e.sendToPeer(sender.peer, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_RosterReport{RosterReport: sender.room.newRosterReport(requestID)}})
 	}
 }

@@ -13,8 +13,8 @@ const maxReportedDepartureCount = 1 << 18
 //
 // A server that reaches no mirror cannot tell a rollback from a restart, and P6 makes it accept
 // resumes. A device that was disconnected when its leave was recorded would get its membership back,
-// and new keys with it, which P4 forbids. A short outage would even show a member that hung up. The
-// other devices of the call hold the only reachable copy of such a leave, and report it when they
+// and new keys with it, which P4 forbids. The other
+// devices of the call hold the only reachable copy of such a leave, and report it when they
 // resume. A false report costs its subject one rejoin.
 type departure struct {
 	roomID string
@@ -79,7 +79,7 @@ func (e *Engine) addDepartures(roomID, userID string, prefixes ...uint64) {
 
 // expireDepartures ends the period after a start in which reports count.
 func (e *Engine) expireDepartures() {
-	if e.readiness.isReady && !e.mayRecoverLostJoins() {
+	if e.recovery.HasDecidedMemberships() && !e.mayRecoverLostJoins() {
 		e.reportedDepartures = nil
 	}
 }

@@ -24,11 +24,11 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/lease"
-	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -78,6 +78,9 @@ type Options struct {
 	Directory     *directory.Holder
 	Store         *store.Store
 	Mirror        Mirror
+	// GetLastKeepAlive is set if the store is known to have every event of the earlier runs, as after a
+	// failover. It returns the last keep-alive of a membership, if that is known.
+	GetLastKeepAlive func(event.MembershipID) (clock.Time, bool)
 	// RequireLink keeps a link to peer up until release is called. It must not block.
 	RequireLink func(peer string) (release func())
 	Limits      Limits
@@ -115,7 +118,13 @@ type Engine struct {
 	shedUntil clock.Time
 	// mirrorIndex is the index of the last mirror record.
 	mirrorIndex uint64
-	readiness   readiness
+	recovery    *recovery.Machine
+	// readinessChanged is closed and replaced when requireReady or requireRosters may have stopped failing.
+	readinessChanged chan struct{}
+	// absences has the rooms with a local membership that holds no running lease.
+	absences map[*room]*roomAbsences
+	// awaitingLogStatus has the resumed memberships that wait for evidence of a disk loss.
+	awaitingLogStatus []*membership
 
 	rooms map[string]*room
 	// loads has the rooms that are not in rooms yet.
@@ -198,7 +207,8 @@ func New(options Options) (*Engine, error) {
 		writeGate:     make(gate, maxQueuedWriteCount),
 		now:           options.Clock.Now(),
 		batch:         newBatch(),
-		readiness:     readiness{changed: make(chan struct{})},
+		recovery:      recovery.New(recovery.Options{StartedAt: options.StartedAt, IsLogComplete: options.GetLastKeepAlive != nil}),
+		absences:      make(map[*room]*roomAbsences),
 		rooms:         make(map[string]*room),
 		graphPages:    paged.NewCache(options.Store.GetPageFile(), int(pageIdleTimeout/tickInterval), maxGraphPageCount),
 		timedRooms:    make(map[*room]struct{}),
@@ -212,6 +222,7 @@ func New(options Options) (*Engine, error) {
 		watchers:      make(map[*watcher]struct{}),
 		queries:       make(map[uint64]*rosterQuery),
 
+		readinessChanged:    make(chan struct{}),
 		reportedDepartures:  make(map[departure]bool),
 		unjoinedLeaveCounts: make(map[string]int),
 		unloadedCharges:     make(map[store.RoomHash][]waitingOrigin),
@@ -236,8 +247,7 @@ func New(options Options) (*Engine, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.now = options.Clock.Now()
-	e.readiness.outage.loadedAt = e.now
-	e.startGrace(max(options.StartedAt.Add(resumeTimeout), e.now.Add(limits.RecoveryTimeout)))
+	e.stepRecovery(recovery.Loaded{})
 	return e, nil
 }
 
@@ -277,9 +287,7 @@ func (e *Engine) runChange(change func() error) (err error) {
 	defer e.recoverPageError(&err)
 	previous := e.now
 	e.now = e.options.Clock.Now()
-	if isLoaded := e.readiness.grace.minEndsAt != 0; isLoaded {
-		e.detectStall(e.now.Sub(previous))
-	}
+	e.detectStall(e.now.Sub(previous))
 	return change()
 }
 
@@ -377,8 +385,7 @@ func (e *Engine) runTimers() error {
 	e.graphPages.Sweep()
 	e.graphPages.Trim()
 	e.expireParkedJoins()
-	e.checkCatchUp()
-	e.decideResumes()
+	e.advanceRecovery()
 	return nil
 }
 

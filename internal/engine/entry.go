@@ -282,7 +282,7 @@ func (e *Engine) handleAnnouncement(p *peer, hash store.RoomHash) {
 		offer.Proof = computeOfferProof(e.self.Name, events[0].RoomID)
 	}
 	// A server that is still replaying its mirrors does not know that it lacks the room.
-	if offer.IsResident || e.readiness.isRecovered {
+	if offer.IsResident || e.recovery.HasReplayed() {
 		e.sendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Offer{Offer: offer}})
 	}
 }

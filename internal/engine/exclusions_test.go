@@ -291,9 +291,9 @@ func TestBanDuringALoadIsNotLoggedBeforeTheMirrorsAreReplayed(t *testing.T) {
 		must(0, f.injectEvents("a", "b", roomID, ban))
 		release()
 		inspectRoom(b, roomID, func(*room) bool {
-			if e := b.engine; e.readiness.isRecovered || e.mirrorIndex != 0 || e.batch.record != nil {
+			if e := b.engine; e.recovery.HasReplayed() || e.mirrorIndex != 0 || e.batch.record != nil {
 				t.Errorf("isRecovered is %t, mirrorIndex is %d and the open record has %d events, expected false, 0 and 0",
-					e.readiness.isRecovered, e.mirrorIndex, len(e.batch.record.GetEvents()))
+					e.recovery.HasReplayed(), e.mirrorIndex, len(e.batch.record.GetEvents()))
 			}
 			return true
 		})

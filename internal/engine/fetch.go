@@ -130,7 +130,7 @@ func (e *Engine) advanceFetch(r *room) (hasOffers bool) {
 		index := (r.fetch.turn + offset) % len(remotes)
 		source := remotes[index]
 		// The mirrors are a cheaper source than the peers for a server that lost its disk.
-		if e.now < max(source.offersDueAt, source.refetchAt) || !e.readiness.isRecovered {
+		if e.now < max(source.offersDueAt, source.refetchAt) || !e.recovery.HasReplayed() {
 			hasOffers = hasOffers || len(source.offers) > 0
 			continue
 		}

@@ -171,8 +171,7 @@ func (e *Engine) createMembership(r *room, request *joinRequest) error {
 	}
 	e.replaceExpiredMembership(request)
 	created := e.memberships[request.id]
-	// A join is no resume, so it must not extend the running grace period.
-	created.isNew, created.countedGrace, created.resumedGrace = true, e.readiness.grace.minEndsAt, e.readiness.grace.minEndsAt
+	created.isNew = true
 	e.bindSession(created, request)
 	return nil
 }

@@ -23,7 +23,7 @@ func (s *session) handleLeave(requestID uint32, leave *pb.Leave) error {
 		e.cancelJoin(s)
 	}
 	isLive := e.memberships[id] != nil
-	if err := e.requireReady(); err != nil && (!isLive || !e.readiness.isRecovered) {
+	if err := e.requireReady(); err != nil && (!isLive || !e.recovery.HasReplayed()) {
 		return err
 	}
 	r, err := e.findRoom(leave.RoomId)

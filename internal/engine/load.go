@@ -165,7 +165,7 @@ func (e *Engine) finishLoad(load *roomLoad, r *room) {
 	for ignored := range load.ignoredPeers {
 		e.setAwaitingMarks(e.ensureOrigin(r, ignored.Name), true)
 	}
-	if e.readiness.isRecovered {
+	if e.recovery.HasReplayed() {
 		e.askFormerServers(r)
 		e.startRoomCatchUp(r)
 	}

@@ -26,19 +26,21 @@ type membership struct {
 	session *session
 	// isNew is set if this run created the membership, so that no disk can have lost its leave.
 	isNew bool
-	// isAwaitingLogStatus is set once the membership is in readiness.awaitingLogStatus.
+	// isUnresumed is set while the disk may have lost the membership's leave (resume.go).
+	isUnresumed bool
+	// isAwaitingLogStatus is set while the membership is in Engine.awaitingLogStatus.
 	isAwaitingLogStatus bool
 	// keepAliveAt is the latest keep-alive on any connection.
 	keepAliveAt clock.Time
 	// decidedAt is the latest joinRequest.decidedAt of the membership in this run.
 	decidedAt clock.Time
-	// countedGrace and resumedGrace are the minEndsAt of the last grace periods that counted a keep-alive and a resume.
-	countedGrace, resumedGrace clock.Time
+	// countedGraceStart names the last grace period that a resume of the membership extended.
+	countedGraceStart clock.Time
 }
 
-// recordKeepAlive extends the lease, unless the membership is unconfirmed (resume.go).
+// recordKeepAlive extends the lease, unless the membership is unresumed (resume.go).
 func (m *membership) recordKeepAlive(writtenAt clock.Time) {
-	if m.keepAliveAt = max(m.keepAliveAt, writtenAt); !m.entry.IsUnconfirmed() {
+	if m.keepAliveAt = max(m.keepAliveAt, writtenAt); !m.isUnresumed {
 		m.lease.Extend(m.keepAliveAt)
 	}
 }
@@ -46,9 +48,11 @@ func (m *membership) recordKeepAlive(writtenAt clock.Time) {
 // addMembership starts with an overdue lease. A join extends it at once; an entry from the disk, a
 // mirror or a peer keeps it until the device resumes, or else gets its leave.
 func (e *Engine) addMembership(r *room, entry *roster.Entry) {
-	added := &membership{room: r, entry: entry, decidedAt: unknownDecisionTime}
-	entry.SetUnconfirmed(true)
-	added.lease = e.leases.Add(added, 0)
+	added := &membership{room: r, entry: entry, decidedAt: unknownDecisionTime, isUnresumed: e.options.GetLastKeepAlive == nil}
+	if !added.isUnresumed {
+		added.keepAliveAt, _ = e.options.GetLastKeepAlive(entry.ID)
+	}
+	added.lease = e.leases.Add(added, added.keepAliveAt)
 	e.memberships[entry.ID] = added
 	e.membershipsOf[entry.UserID] = append(e.membershipsOf[entry.UserID], added)
 	r.mayExcludeOwn = r.mayExcludeOwn || e.getOwnExclusion(added) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
@@ -65,6 +69,7 @@ func (e *Engine) addMembership(r *room, entry *roster.Entry) {
 func (e *Engine) removeMembership(removed *membership, reason pb.LeaveReason) {
 	userID := removed.entry.UserID
 	e.leases.Remove(removed.lease)
+	e.removeAbsence(removed)
 	delete(e.memberships, removed.entry.ID)
 	if e.membershipsOf[userID] = slices.DeleteFunc(e.membershipsOf[userID], func(m *membership) bool { return m == removed }); len(e.membershipsOf[userID]) == 0 {
 		delete(e.membershipsOf, userID)
@@ -123,15 +128,6 @@ func (e *Engine) updateEntry(m *membership, isSender bool, applicationData []byt
 	return err
 }
 
-// fireLeases commits the leave of every silent device. No limit applies to it.
-func (e *Engine) fireLeases() {
-	e.decideResumes()
-	e.extendGrace()
-	for due, ok := e.leases.PopDue(e.now); ok; due, ok = e.leases.PopDue(e.now) {
-		e.expireMembership(due)
-	}
-}
-
 func (e *Engine) expireMembership(expired *membership) {
 	e.options.Metrics.firedLeases.Inc()
 	e.endMembership(expired, cmp.Or(e.getOwnExclusion(expired), pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED))
@@ -155,7 +151,7 @@ func (e *Engine) endExcludedMemberships() {
 // mayAttachLostJoin reports whether a recovered entry may be ahead of its user's join of the room. The roster
 // hides such an entry, but it must not get a leave (P6).
 func (e *Engine) mayAttachLostJoin(r *room) bool {
-	return e.readiness.hasLostEvents && r.control.hasWork()
+	return e.recovery.HasLostEvents() && r.control.hasWork()
 }
 
 // getOwnExclusion returns why a local membership must end, or UNSPECIFIED.

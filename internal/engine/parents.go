@@ -20,7 +20,7 @@ const maxRequestedParentCount = 64
 // requestMissingParents follows an answer of sender.
 func (e *Engine) requestMissingParents(sender *origin) {
 	r := sender.room
-	if !r.control.waiting.hasMissingParents() || !e.readiness.isRecovered {
+	if !r.control.waiting.hasMissingParents() || !e.recovery.HasReplayed() {
 		return
 	}
 	request := &pb.ParentRequest{EventIds: r.control.waiting.listMissingParents(sender.peer.Name, maxRequestedParentCount)}

@@ -3,17 +3,12 @@ package engine
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
-// lostJoinTimeout is how long after a start the resume of an unknown membership waits for a mirror
-// or a peer that answers late. P6: six round trips of under 1 s. P5: the rejoin begins within 10 s.
-const lostJoinTimeout = 8 * time.Second
-
-func (e *Engine) mayRecoverLostJoins() bool { return e.now.Sub(e.options.StartedAt) < lostJoinTimeout }
+func (e *Engine) mayRecoverLostJoins() bool { return e.recovery.MayRecoverLostEvents(e.now) }
 
 // parkJoin holds a resume until recovery has brought its membership back, or cannot any more, and any
 // join until its room is loaded and its user has joined that.
@@ -37,7 +32,7 @@ func (e *Engine) resumeParkedJoins() {
 
 // expireParkedJoins also forgets the resumes of closed connections, once they could extend no lease.
 func (e *Engine) expireParkedJoins() {
-	if e.readiness.isReady && !e.mayRecoverLostJoins() {
+	if e.recovery.IsServing() && !e.mayRecoverLostJoins() {
 		e.resumeParkedJoins()
 	}
 	maps.DeleteFunc(e.parkedJoins, func(_ event.MembershipID, request *joinRequest) bool {

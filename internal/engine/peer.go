@@ -31,10 +31,10 @@ const (
 // peer is what this server knows of one server across all rooms.
 type peer struct {
 	roster.Source
-	// incarnation and logIndex are from the last renewal.
-	incarnation event.Incarnation
-	logIndex    uint64
-	ledger      roster.Ledger
+	// incarnation is from the last renewal, and renewedIncarnation and logIndex are from the last full one.
+	incarnation, renewedIncarnation event.Incarnation
+	logIndex                        uint64
+	ledger                          roster.Ledger
 	// detachedAsOf is the ConfirmedAt at which an outage last detached all of origins.
 	detachedAsOf clock.Time
 	// publishedConfirmedAt is the ConfirmedAt that the edges have.
@@ -48,8 +48,10 @@ type peer struct {
 	signedRenewalSentAt clock.Time
 	// linkEpoch grows when keys for the peer may have been lost, as with each new link.
 	linkEpoch uint32
-	// returnedEpoch is the linkEpoch in which the peer last returned a renewal of this server.
-	returnedEpoch uint32
+	// hasHiddenAbsentEntry is set if roster.Origin.HasHiddenAbsentEntry held in any room at the last tick.
+	hasHiddenAbsentEntry bool
+	// ignoresPartialRenewals is set if the peer's last renewal came from a release without them.
+	ignoresPartialRenewals bool
 	// retainCount counts the reasons to have a link, and releaseLink is set while there is one.
 	retainCount     int
 	releaseLink     func()

@@ -69,7 +69,7 @@ func (e *Engine) attachJoiners(r *room) {
 			return true
 		}
 		s, entry := request.session, request.session.membership.entry
-		if r.catchUp != nil || !entry.IsShown() || entry.IsUnconfirmed() {
+		if r.catchUp != nil || !s.membership.isAdmitted() {
 			return false
 		}
 		s.join, s.isAttached = nil, true

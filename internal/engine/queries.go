@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/rollcall/rollcall/internal/limits"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -67,8 +66,9 @@ func (e *Engine) describeRoom(r *room) *pb.GetRoomResponse {
 // GetRoster returns a room's roster and heads.
 func (e *Engine) GetRoster(ctx context.Context, roomID, userID string) (*pb.GetRosterResponse, error) {
 	response := &pb.GetRosterResponse{}
+	var incomplete error
 	err := e.readRoom(ctx, roomID, userID, func(r *room) {
-		response.Entries = e.listEntries(r, (*roster.Entry).IsShown)
+		incomplete, response.Entries = e.requireRoster(r), e.listEntries(r, (*roster.Entry).IsListed)
 		for _, writer := range r.origins {
 			for _, position := range writer.streams {
 				if position.Complete > 0 {
@@ -77,7 +77,7 @@ func (e *Engine) GetRoster(ctx context.Context, roomID, userID string) (*pb.GetR
 			}
 		}
 	})
-	if err != nil {
+	if err = cmp.Or(err, incomplete); err != nil {
 		return nil, err
 	}
 	sortEntries(response.Entries)
@@ -89,8 +89,8 @@ func (e *Engine) listEntries(r *room, isListed func(*roster.Entry) bool) (entrie
 	wallTime := e.options.Clock.WallTime()
 	for _, o := range r.origins {
 		var expiresAt *timestamppb.Timestamp
-		if renewedAt := o.entries.GetRenewedAt(); renewedAt != 0 {
-			expiresAt = timestamppb.New(wallTime.Add(limits.EntryTTL - e.now.Sub(renewedAt)).Truncate(time.Millisecond))
+		if expiry := o.entries.GetExpiryTime(); expiry != 0 {
+			expiresAt = timestamppb.New(wallTime.Add(expiry.Sub(e.now)).Truncate(time.Millisecond))
 		}
 		for entry := range o.entries.ListEntries() {
 			if isListed(entry) {

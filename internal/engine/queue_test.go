@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/recovery"
 )
 
 func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
@@ -44,7 +45,7 @@ func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 }
 
 func newQueueEngine() *Engine {
-	e := &Engine{options: Options{Clock: clock.NewRuntime()}}
+	e := &Engine{recovery: recovery.New(recovery.Options{}), options: Options{Clock: clock.NewRuntime()}}
 	e.peerQueue.engine = e
 	return e
 }

@@ -9,39 +9,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/apierror"
-	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// stallThreshold is the gap between two ticks from which the process counts as having been paused.
-const stallThreshold = time.Second
-
-// readiness is the progress of recovery. A start sets the flags in order. A long stall clears only
-// isReady, because the server still knows all its own events.
-type readiness struct {
-	// isRecovered: the mirrors have been replayed, so the server can add to its log and state its marks.
-	isRecovered bool
-	// hasCaughtUp: the peers have been heard or have timed out, so leases fire and renewals start.
-	hasCaughtUp bool
-	// isReady: the server has renewed since, so it shows rosters and accepts joins.
-	isReady bool
-	// catchUpDeadline is when to stop waiting for peers, or zero when the server waits for none.
-	catchUpDeadline clock.Time
-	// hasLostRooms is set when peers name rooms that neither the disk nor a mirror has. Nothing then
-	// tells how much is still to come, so the catch-up takes its full time.
-	hasLostRooms bool
-	// hasLostEvents is set when a peer or a mirror returns an own event that the disk lacks.
-	hasLostEvents bool
-	outage        shortOutage
-	// awaitingLogStatus has the resumed memberships that wait for evidence of a disk loss (resume.go).
-	awaitingLogStatus []*membership
-	grace             gracePeriod
-	// changed is closed and replaced when isReady is set.
-	changed chan struct{}
-}
+// This file connects the engine to the state machine of package recovery.
 
 // Replay applies one record of this server's log from a mirror. It is idempotent.
 func (e *Engine) Replay(payload []byte) error {
@@ -63,7 +38,7 @@ func (e *Engine) Replay(payload []byte) error {
 			if err != nil {
 				return err
 			}
-			if e.applyEvent(r, replayed, fromMirror) && e.readiness.isRecovered {
+			if e.applyEvent(r, replayed, fromMirror) && e.recovery.HasReplayed() {
 				e.askFormerServers(r)
 			}
 		}
@@ -80,12 +55,10 @@ func (e *Engine) Replay(payload []byte) error {
 // MarkRecovered reports that the mirrors have been replayed, and starts the catch-up from peers.
 func (e *Engine) MarkRecovered() {
 	_ = e.update(func() error { // A stopped engine has nothing to recover.
-		e.readiness.isRecovered = true
-		e.recordRecoveredLog()
+		e.stepRecovery(recovery.Replayed{})
 		// An empty record places this run in the log, and gives every receipt an index to wait for.
 		e.getWrites()
 		e.getLogRecord(0)
-		e.readiness.catchUpDeadline = e.now.Add(limits.RecoveryTimeout)
 		e.markAllDirty()
 		for _, r := range e.rooms {
 			e.askFormerServers(r)
@@ -93,47 +66,60 @@ func (e *Engine) MarkRecovered() {
 		for _, p := range e.peers {
 			e.requestDeferredRooms(p)
 		}
-		e.checkCatchUp()
-		e.decideResumes()
+		e.advanceRecovery()
 		return nil
 	})
 }
 
-// detectStall handles a gap in which the process did not run. Keep-alives from the gap are dated as
-// old, so devices get time to send new ones.
-func (e *Engine) detectStall(gap time.Duration) {
-	if gap < stallThreshold {
-		return
+// stepRecovery passes input to the state machine, and executes its effects.
+func (e *Engine) stepRecovery(input recovery.Input) {
+	e.recovery.Step(e.now, input)
+	ready := e.recovery.Ready()
+	if ready.MustRecordLoss {
+		e.options.Mirror.RecordLoss(e.getWrites())
 	}
-	e.options.Logger.Warn("the process was stalled", "duration", gap)
-	e.startGrace(e.now.Add(resumeTimeout))
-	if gap >= limits.LinkTimeout && e.readiness.isRecovered {
-		e.readiness.isReady, e.readiness.outage = false, shortOutage{}
-		e.readiness.catchUpDeadline = e.now.Add(limits.RecoveryTimeout)
+	if ready.HasDecidedMemberships {
+		e.clearLoss()
+	}
+	if ready.HasCaughtUp || ready.IsServing {
+		e.markAllDirty()
+	}
+	if ready.IsServing {
+		e.options.Logger.Info("ready", "devices", len(e.memberships), "absent_devices", e.countAbsentMemberships(), "rooms", len(e.rooms))
+		e.signalReadiness()
+		e.resumeParkedJoins()
+	}
+}
+
+func (e *Engine) signalReadiness() {
+	close(e.readinessChanged)
+	e.readinessChanged = make(chan struct{})
+}
+
+// detectStall handles a gap in which the process did not run.
+func (e *Engine) detectStall(gap time.Duration) {
+	if gap >= limits.StallThreshold && e.recovery.GetPhase() != recovery.Loading {
+		e.options.Logger.Warn("the process was stalled", "duration", gap)
+		e.stepRecovery(recovery.Stalled{Duration: gap})
 		e.expireOrigins()
 	}
 }
 
-// checkCatchUp ends the wait for peers once each has renewed every shared room, or at the deadline.
-func (e *Engine) checkCatchUp() {
-	if deadline := e.readiness.catchUpDeadline; deadline == 0 || (e.now < deadline && e.isAwaitingPeer()) {
-		return
+// advanceRecovery runs at each tick.
+func (e *Engine) advanceRecovery() {
+	if e.recovery.GetPhase() == recovery.CatchingUp {
+		e.stepRecovery(recovery.PeerStatus{IsAnyAwaited: e.isAwaitingPeer()})
 	}
-	e.readiness.catchUpDeadline = 0
-	if !e.readiness.hasCaughtUp {
-		e.readiness.hasCaughtUp = true
-		e.markAllDirty()
-	}
+	e.decideResumes()
+	e.scheduleAbsences()
 }
 
+// isAwaitingPeer reports whether a peer has yet to renew a shared room, or to return an own event.
 func (e *Engine) isAwaitingPeer() bool {
-	if e.readiness.hasLostRooms && !e.readiness.hasCaughtUp {
-		return true
-	}
 	offersOwnEvents := func(offer historyOffer) bool { return offer.stream.Origin == e.self.Name }
 	for _, r := range e.rooms {
 		for _, remote := range r.listRemoteOrigins() {
-			if remote.isParticipant && r.own.isParticipant && (!remote.entries.IsFollowing() || slices.ContainsFunc(remote.offers, offersOwnEvents)) {
+			if remote.isParticipant && r.own.isParticipant && (!remote.entries.IsCovered() || slices.ContainsFunc(remote.offers, offersOwnEvents)) {
 				return true
 			}
 		}
@@ -141,24 +127,17 @@ func (e *Engine) isAwaitingPeer() bool {
 	return false
 }
 
-// checkReady runs after each renewal of this server.
-func (e *Engine) checkReady() {
-	if e.readiness.isReady || e.readiness.catchUpDeadline != 0 {
-		return
-	}
-	e.readiness.isReady = true
-	e.endShortOutage()
-	e.clearLoss()
-	close(e.readiness.changed)
-	e.readiness.changed = make(chan struct{})
-	e.options.Logger.Info("ready", "devices", len(e.memberships), "rooms", len(e.rooms))
-	e.markAllDirty()
-	e.resumeParkedJoins()
+var mirroredLogStatuses = map[mirror.LogStatus]recovery.LogStatus{
+	mirror.LogUnverified: recovery.LogUnverified, mirror.LogIntact: recovery.LogIntact, mirror.LogTruncated: recovery.LogTruncated,
+}
+
+func (e *Engine) getLogStatus() recovery.LogStatus {
+	return e.recovery.GetLogStatus(e.now, mirroredLogStatuses[e.options.Mirror.GetLogStatus()])
 }
 
 // clearLoss forgets a disk loss once every membership of an earlier run is decided.
 func (e *Engine) clearLoss() {
-	if e.readiness.isReady && len(e.loads) == 0 && e.getLogStatus() == mirror.LogTruncated {
+	if e.recovery.HasDecidedMemberships() && len(e.loads) == 0 && e.getLogStatus() == recovery.LogTruncated {
 		e.options.Mirror.ClearLoss(e.getWrites())
 	}
 }
@@ -167,29 +146,41 @@ func (e *Engine) clearLoss() {
 func (e *Engine) CheckReady() error { return e.stage(e.requireReady) }
 
 func (e *Engine) requireReady() error {
-	var awaited string
-	switch {
-	case e.readiness.isReady:
+	switch e.recovery.GetPhase() {
+	case recovery.Serving:
 		return nil
-	case !e.readiness.isRecovered:
-		awaited = "its mirrors"
-	case e.readiness.catchUpDeadline != 0:
-		awaited = "its peers"
+	case recovery.CatchingUp:
+		return e.newUnreadyError("its peers")
 	default:
-		awaited = "its devices to resume"
+		return e.newUnreadyError("its mirrors")
 	}
+}
+
+func (e *Engine) newUnreadyError(awaited string) error {
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "server %s is not ready: it is waiting for %s", e.self.Name, awaited)
 }
 
-// updateWhenReady waits until the server is ready, and then runs change under the mutex.
-func (e *Engine) updateWhenReady(ctx context.Context, change func()) error {
+// requireRoster fails while the API would omit members of r that are expected back within seconds.
+func (e *Engine) requireRoster(r *room) error {
+	if e.absences[r].hasUnresumedMember() && e.recovery.IsListingIncomplete(e.now, e.getLogStatus()) {
+		return e.newUnreadyError("the room's devices to resume")
+	}
+	return nil
+}
+
+// updateWithRosters waits until the API can show the rosters of the selected rooms, and then runs change under the mutex.
+func (e *Engine) updateWithRosters(ctx context.Context, isSelected func(*room) bool, change func()) error {
 	for {
 		var changed chan struct{}
 		err := e.update(func() error {
-			if e.readiness.isReady {
+			isComplete := e.recovery.IsServing()
+			for r := range e.absences {
+				isComplete = isComplete && (!isSelected(r) || e.requireRoster(r) == nil)
+			}
+			if isComplete {
 				change()
 			} else {
-				changed = e.readiness.changed
+				changed = e.readinessChanged
 			}
 			return nil
 		})

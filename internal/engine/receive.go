@@ -77,12 +77,11 @@ func (in *inbound) handleMessage(message *pb.ReplicationMessage) error {
 	}
 	switch body := message.Body.(type) {
 	case *pb.ReplicationMessage_Renewal:
-		return in.stage(func() error {
-			e.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(e.now.Sub(in.dating.ConvertTime(clock.Time(body.Renewal.AsOfUs))).Seconds())
-			return e.handleRenewal(p, body.Renewal, in.dating)
-		})
+		return in.stage(func() error { return e.handleRenewal(p, body.Renewal, fullRenewal, in.dating) })
+	case *pb.ReplicationMessage_PartialRenewal:
+		return in.stage(func() error { return e.handleRenewal(p, body.PartialRenewal, partialRenewal, in.dating) })
 	case *pb.ReplicationMessage_ReturnedRenewal:
-		return in.stage(func() error { e.handleReturnedRenewal(p, body.ReturnedRenewal, in.dating); return nil })
+		return in.stage(func() error { e.handleReturnedRenewal(body.ReturnedRenewal, in.dating); return nil })
 	case *pb.ReplicationMessage_Announcement:
 		return in.handleRoomHash(body.Announcement, func(hash store.RoomHash) { e.handleAnnouncement(p, hash) })
 	case *pb.ReplicationMessage_Offer:
@@ -108,6 +107,9 @@ func (in *inbound) handleRoomMessage(message *pb.ReplicationMessage) error {
 		return in.handleEvents(roomID, body.HistoryPage)
 	case *pb.ReplicationMessage_Summary:
 		return in.handleSummary(roomID, body.Summary)
+	case *pb.ReplicationMessage_Absences:
+		absences := roster.DecodeAbsences(body.Absences)
+		return in.withOrigin(roomID, func(o *origin) { e.setAbsences(o, absences) })
 	case *pb.ReplicationMessage_Refusal:
 		return in.withOrigin(roomID, func(o *origin) { e.handleRefusal(o, body.Refusal, message.RefusedUserId) })
 	case *pb.ReplicationMessage_HistoryRequest:

@@ -22,7 +22,7 @@ func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source e
 		isEntrant := isSendersOwn && !sender.isParticipant && e.mayRead(sender)
 		isAllowed := !isSendersOwn || !sender.isOutsider() || sender.isWithinOutsiderQuota(received)
 		// Before the mirrors are replayed, a push only raises the mark, and is fetched afterwards.
-		isNew := isAllowed && e.readiness.isRecovered && e.applyEvent(r, received, source)
+		isNew := isAllowed && e.recovery.HasReplayed() && e.applyEvent(r, received, source)
 		if hasNewEvent = hasNewEvent || isNew; !isNew {
 			r.control.exclusions.observeEvent(received)
 		}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -28,11 +30,18 @@ const (
 	forwardingDelay = 2 * limits.RedialInterval
 )
 
-// sendRenewals puts a renewal behind each peer's messages of the batch, and once a second sends a
-// signed one to every peer. A peer's first renewal is signed too, since it shows entries that the
+// renewalKind says whether a renewal excepts the absent memberships (absences.go).
+type renewalKind uint8
+
+const (
+	fullRenewal renewalKind = iota
+	partialRenewal
+)
+
+// sendRenewals puts a renewal behind each peer's messages of the batch, and once a second sends one
+// to every peer. A full one is then signed. So is a peer's first, since it shows entries that the
 // peer can pass on only with a signature.
 func (e *Engine) sendRenewals() {
-	renewal := &pb.Renewal{AsOfUs: int64(e.now), Incarnation: e.self.incarnation[:], LogIndex: e.mirrorIndex, IsOverloaded: e.isOverloaded()}
 	recipients, isDue := e.busyPeers, e.now >= e.nextRenewalAt
 	if isDue {
 		e.nextRenewalAt, recipients = e.now.Add(limits.RenewalInterval-tickInterval), nil
@@ -42,40 +51,75 @@ func (e *Engine) sendRenewals() {
 			}
 		}
 	}
-	if isDue || slices.ContainsFunc(recipients, func(p *peer) bool { return e.now.Sub(p.signedRenewalSentAt) > limits.RenewalInterval }) {
+	if len(recipients) == 0 {
+		return
+	}
+	renewal := &pb.Renewal{AsOfUs: int64(e.now), Incarnation: e.self.incarnation[:], LogIndex: e.mirrorIndex, AcceptsPartialRenewals: true, IsOverloaded: e.isOverloaded()}
+	message := &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Renewal{Renewal: renewal}}
+	switch {
+	case e.getRenewalKind() == partialRenewal:
+		message.Body, renewal.UnreachableOrigins = &pb.ReplicationMessage_PartialRenewal{PartialRenewal: renewal}, e.listUnreachableOrigins()
+	case isDue || slices.ContainsFunc(recipients, func(p *peer) bool { return e.now.Sub(p.signedRenewalSentAt) > limits.RenewalInterval }):
 		renewal.SignedRenewal = roster.SignRenewal(e.self.Name, e.self.incarnation, e.now.Sub(e.options.StartedAt), e.options.GetSigningKey())
+		renewal.UnreachableOrigins = e.listUnreachableOrigins()
 		for _, p := range recipients {
 			p.signedRenewalSentAt = e.now
 		}
-		for _, p := range e.peers {
-			if p.sharedRoomCount > 0 && e.isUnreachable(p) {
-				renewal.UnreachableOrigins = append(renewal.UnreachableOrigins, p.Name)
-			}
-		}
 	}
-	if len(recipients) > 0 {
-		frame := encodeFrame(&pb.ReplicationMessage{Body: &pb.ReplicationMessage_Renewal{Renewal: renewal}})
-		for _, p := range recipients {
-			e.sendEncodedToPeer(p, frame)
-		}
+	frame := encodeFrame(message)
+	for _, p := range recipients {
+		e.sendEncodedToPeer(p, frame)
 	}
 }
 
-func (e *Engine) isUnreachable(p *peer) bool {
-	return p != e.self && e.now.Sub(max(p.ConfirmedAt, e.options.StartedAt)) > outageThreshold
+func (e *Engine) listUnreachableOrigins() (names []string) {
+	for _, p := range e.peers {
+		if p.sharedRoomCount > 0 && e.lacksRenewals(p) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
 }
 
-func (e *Engine) handleRenewal(p *peer, renewal *pb.Renewal, dating clock.Dating) error {
+// returnRenewal tells a peer of its own last full renewal.
+func (e *Engine) returnRenewal(p *peer) {
+	if p.RenewedAt != 0 {
+		renewal := &pb.Renewal{AsOfUs: int64(p.RenewedAt), Incarnation: p.renewedIncarnation[:], LogIndex: p.logIndex}
+		e.sendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_ReturnedRenewal{ReturnedRenewal: renewal}})
+	}
+}
+
+func (e *Engine) handleReturnedRenewal(renewal *pb.Renewal, dating clock.Dating) {
+	if !bytes.Equal(renewal.Incarnation, e.self.incarnation[:]) {
+		e.stepRecovery(recovery.ReturnedRenewal{RenewedAt: dating.ConvertTime(clock.Time(renewal.AsOfUs))})
+	}
+}
+
+// lacksRenewals reports whether this server wants the last full renewal of p from other servers. P3: they may
+// show absent entries of p, which p's own partial renewals never add.
+func (e *Engine) lacksRenewals(p *peer) bool {
+	return p != e.self && (p.hasHiddenAbsentEntry || e.now.Sub(max(p.ConfirmedAt, e.options.StartedAt)) > outageThreshold)
+}
+
+func (e *Engine) handleRenewal(p *peer, renewal *pb.Renewal, kind renewalKind, dating clock.Dating) error {
 	if len(renewal.Incarnation) != len(p.incarnation) {
 		return fmt.Errorf("renewal: incarnation has %d bytes, expected %d", len(renewal.Incarnation), len(p.incarnation))
 	}
 	if count := len(renewal.UnreachableOrigins); count > directory.MaxServerCount {
 		return fmt.Errorf("renewal: %d unreachable origins, limit is %d", count, directory.MaxServerCount)
 	}
-	p.incarnation, p.logIndex, p.isOverloaded = event.Incarnation(renewal.Incarnation), renewal.LogIndex, renewal.IsOverloaded
+	p.incarnation, p.isOverloaded, p.ignoresPartialRenewals = event.Incarnation(renewal.Incarnation), renewal.IsOverloaded, !renewal.AcceptsPartialRenewals
+	if kind == fullRenewal {
+		p.renewedIncarnation, p.logIndex = p.incarnation, renewal.LogIndex
+	}
 	confirmedAt := dating.ConvertTime(clock.Time(renewal.AsOfUs))
-	if signed := renewal.SignedRenewal; signed.GetOrigin() == p.Name && proto.Size(signed) <= maxSignedRenewalSize {
+	e.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(e.now.Sub(confirmedAt).Seconds())
+	signed := renewal.SignedRenewal
+	isSigned := kind == fullRenewal && signed.GetOrigin() == p.Name && proto.Size(signed) <= maxSignedRenewalSize
+	if isSigned {
 		p.ledger.RecordFirstHand(signed, confirmedAt)
+	}
+	if isSigned || kind == partialRenewal {
 		p.unreachableOrigins = nil
 		for _, name := range renewal.UnreachableOrigins {
 			if p.unreachableOrigins == nil {
@@ -84,7 +128,7 @@ func (e *Engine) handleRenewal(p *peer, renewal *pb.Renewal, dating clock.Dating
 			p.unreachableOrigins[name] = true
 		}
 	}
-	e.creditRenewal(p, confirmedAt)
+	e.creditRenewal(p, kind, confirmedAt)
 	return nil
 }
 
@@ -93,8 +137,11 @@ const maxSignedRenewalSize = 512
 
 // creditRenewal renews, in constant time, every room that follows the peer. It visits only the rooms
 // that changed or lost their cover since the previous renewal.
-func (e *Engine) creditRenewal(p *peer, confirmedAt clock.Time) {
+func (e *Engine) creditRenewal(p *peer, kind renewalKind, confirmedAt clock.Time) {
 	p.ConfirmedAt = max(p.ConfirmedAt, confirmedAt)
+	if kind == fullRenewal {
+		p.RenewedAt = p.ConfirmedAt
+	}
 	if len(p.awaitingRenewal) == 0 || e.now.Sub(confirmedAt) > limits.RosterFreshness {
 		return
 	}
@@ -107,8 +154,11 @@ func (e *Engine) creditRenewal(p *peer, confirmedAt clock.Time) {
 			e.scheduleAudit(o)
 			continue
 		}
-		delete(p.detached, o)
-		if p.ConfirmedAt.Sub(previous) > confirmationPushGap || e.now.Sub(previous) > limits.SilentOriginAge || o.publishedEpoch != p.linkEpoch {
+		if o.entries.GetAbsences() == nil {
+			delete(p.detached, o)
+		}
+		isPushed := p.ConfirmedAt.Sub(previous) > confirmationPushGap || e.now.Sub(previous) > limits.SilentOriginAge || o.publishedEpoch != p.linkEpoch
+		if isPushed && o.entries.IsFollowing() {
 			o.needsConfirmation, o.publishedEpoch = true, p.linkEpoch
 		}
 		e.markDirty(o.room)
@@ -149,9 +199,15 @@ func (e *Engine) detachSilentPeer(p *peer) {
 func (e *Engine) expireOrigins() {
 	for _, p := range e.peers {
 		e.detachSilentPeer(p)
+		p.hasHiddenAbsentEntry = false
 		for o := range p.detached {
-			if o.entries.Expire(e.now); o.entries.CountShown() == 0 {
+			shownCount := o.entries.CountShown()
+			o.entries.Expire(e.now)
+			p.hasHiddenAbsentEntry = p.hasHiddenAbsentEntry || o.entries.HasHiddenAbsentEntry()
+			if o.entries.CountShown() == 0 && (o.entries.GetAbsences() == nil || p.link == nil) {
 				delete(p.detached, o)
+			}
+			if o.entries.CountShown() != shownCount {
 				e.markDirty(o.room)
 			}
 		}
@@ -182,7 +238,7 @@ func (e *Engine) scheduleForwarding() {
 			}
 			for candidate := range smaller.origins {
 				r := candidate.room
-				if counterpart := r.findOrigin(other.Name); counterpart != nil && r.findOrigin(name).entries.CountShown() > 0 {
+				if counterpart := r.findOrigin(other.Name); counterpart != nil && e.canForward(r.findOrigin(name)) {
 					r.findOrigin(recipient.Name).needsSummary = true
 					e.markDirty(r)
 				}
@@ -191,13 +247,17 @@ func (e *Engine) scheduleForwarding() {
 	}
 }
 
+func (e *Engine) canForward(o *origin) bool {
+	return o.peer.ledger.Latest != nil && o.entries.CountShown() > 0 && e.now.Sub(o.entries.GetRenewedAt()) < limits.EntryTTL
+}
+
 // listForwardedRenewals returns the renewals that the recipient lacks in a room.
 func (e *Engine) listForwardedRenewals(recipient *origin) (renewals []*pb.ForwardedRenewal) {
 	if len(recipient.peer.unreachableOrigins) == 0 {
 		return nil
 	}
 	for _, o := range recipient.room.listRemoteOrigins() {
-		if !recipient.peer.unreachableOrigins[o.peer.Name] || o.peer.ledger.Latest == nil || o.entries.CountShown() == 0 {
+		if !recipient.peer.unreachableOrigins[o.peer.Name] || !e.canForward(o) {
 			continue
 		}
 		renewal := &pb.ForwardedRenewal{SignedRenewal: o.peer.ledger.Latest, ConfirmedAtUs: int64(o.entries.GetRenewedAt())}
@@ -214,7 +274,7 @@ func (e *Engine) listForwardedRenewals(recipient *origin) (renewals []*pb.Forwar
 // handleForwardedRenewal takes a renewal whose signature has been verified.
 func (e *Engine) handleForwardedRenewal(forwarder *origin, renewal *pb.ForwardedRenewal, marks map[string][]stream.Mark, dating clock.Dating) {
 	r, name := forwarder.room, renewal.SignedRenewal.Origin
-	if p := e.peers[name]; p == nil || !forwarder.isParticipant || !e.isUnreachable(p) || !e.isActiveServer(name) || len(renewal.MembershipPrefixes) > limits.MaxCallSize {
+	if p := e.peers[name]; p == nil || !forwarder.isParticipant || !e.lacksRenewals(p) || !e.isActiveServer(name) || len(renewal.MembershipPrefixes) > limits.MaxCallSize {
 		return
 	}
 	o := e.ensureOrigin(r, name)
@@ -248,7 +308,7 @@ func (e *Engine) applyForwardedRenewal(o *origin) {
 		return
 	}
 	o.forwarded = nil
-	if e.isUnreachable(o.peer) {
+	if e.lacksRenewals(o.peer) && (!o.entries.IsCovered() || o.entries.HasHiddenAbsentEntry()) {
 		e.detachOrigin(o)
 		e.awaitRenewal(o)
 		o.entries.ApplyForwarded(forwarded.renewedAt, forwarded.prefixes, e.now)

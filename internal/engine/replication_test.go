@@ -127,7 +127,7 @@ func TestEachRenewalOfABacklogIsPushedUntilOneIsRecent(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		e := f.servers["b"].engine
 		for _, age := range []time.Duration{limits.SilentOriginAge + time.Second, 0} {
-			_ = e.update(func() error { e.creditRenewal(e.peers["a"], e.now.Add(-age)); e.seal(); return nil })
+			_ = e.update(func() error { e.creditRenewal(e.peers["a"], fullRenewal, e.now.Add(-age)); e.seal(); return nil })
 		}
 		time.Sleep(tickInterval)
 		devices[1].mu.Lock()
@@ -219,14 +219,16 @@ func TestRolledBackServerRecoversFromPeersAndRevivesNobody(t *testing.T) {
 		a.start()
 		devices[0].connect(true)
 		resumer.connect(true)
-		time.Sleep(resumeTimeout - time.Second)
-		if err := a.engine.CheckReady(); err == nil {
-			t.Error("the server is ready while a recovered entry has no keep-alive")
+		time.Sleep(limits.GracePeriod - time.Second)
+		listed := must(a.engine.GetRoster(f.t.Context(), roomID, "@u:a")).Entries
+		if slices.ContainsFunc(listed, func(entry *pb.RosterEntry) bool { return entry.UserId == "@silent:a" }) {
+			t.Error("the server lists a recovered entry that has no keep-alive")
 		}
 		time.Sleep(2 * time.Second)
 		f.expectRoster(roomID, abc, "@resumer:a", "@u:a", "@u:b", "@u:c")
 		f.expectSameView(devices...)
-		if additions := devices[1].getView().additions; additions["@leaver:a"] != 1 || additions["@resumer:a"] != 1 {
+		// A snapshot adds the device's own member again too.
+		if additions := devices[1].getView().additions; additions["@leaver:a"] != 1 || additions["@resumer:a"] != additions["@u:b"] {
 			t.Errorf("additions are %v, expected each member once", additions)
 		}
 	})
@@ -241,7 +243,7 @@ func TestServerRecoversARoomThatItsDiskNeverHad(t *testing.T) {
 		b.disk = backup
 		b.start()
 		devices[1].connect(true)
-		time.Sleep(resumeTimeout + time.Second)
+		time.Sleep(limits.GracePeriod + time.Second)
 		f.expectRoster(roomID, abc[:2], "@u:a", "@u:b")
 		f.expectSameView(devices...)
 	})

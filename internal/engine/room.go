@@ -46,6 +46,8 @@ type room struct {
 	fetch   historyFetch
 	// compareAt and probeAt are timers of summary.go, and zero when unset.
 	compareAt, probeAt clock.Time
+	// holdEndsAt, unless it is zero, is when a resumed device can no longer wait for its confirmation.
+	holdEndsAt clock.Time
 	// hashingIndex is the index in origins at which advanceDigests stopped.
 	hashingIndex int
 
@@ -225,7 +227,7 @@ func (e *Engine) unloadIdleRooms() {
 // participant is unreachable, because only loaded rooms are compared when a link comes up.
 func (e *Engine) isIdle(r *room) bool {
 	_, isTimed := e.timedRooms[r]
-	if !e.readiness.isReady || r.isDirty || isTimed || r.compareAt != 0 || r.roster.Len() > 0 || r.own.entries.CountEntries() > 0 || e.now.Sub(r.usedAt) < idleTimeout {
+	if !e.recovery.IsServing() || r.isDirty || isTimed || r.compareAt != 0 || r.roster.Len() > 0 || r.own.entries.CountEntries() > 0 || e.now.Sub(r.usedAt) < idleTimeout {
 		return false
 	}
 	for _, remote := range r.listRemoteOrigins() {

@@ -53,7 +53,6 @@ func (s *session) recordKeepAlive(writtenAt clock.Time) {
 	s.keepAliveAt = max(s.keepAliveAt, writtenAt)
 	if s.membership != nil {
 		s.membership.recordKeepAlive(s.keepAliveAt)
-		s.engine.countKeepAlive(s.membership)
 	}
 }
 

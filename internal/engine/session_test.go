@@ -94,7 +94,7 @@ func TestCrashLoopDoesNotExtendASilentMember(t *testing.T) {
 	})
 }
 
-func TestRestartIsReadyOnceEveryDeviceIsBack(t *testing.T) {
+func TestUnverifiedLogDelaysOnlyTheRosterOfARoomWithAMissingDevice(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, devices := f.startCall(abc[:2])
 		a := f.servers["a"]
@@ -102,8 +102,8 @@ func TestRestartIsReadyOnceEveryDeviceIsBack(t *testing.T) {
 		a.start()
 		time.Sleep(time.Second)
 		_, err := a.engine.GetRoster(context.Background(), roomID, "@u:a")
-		expectError(t, encodeError(err), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "its devices to resume")
-		expectError(t, a.join("new", roomID).getView().lastReply.GetError(), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "not ready")
+		expectError(t, encodeError(err), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the room's devices to resume")
+		f.expectSameView(a.join("new", a.createRoom()))
 		devices[0].connect(true)
 		time.Sleep(2 * tickInterval)
 		f.expectSameView(devices...)
@@ -124,7 +124,7 @@ func TestSlowReconnectionStormEvictsNobody(t *testing.T) {
 		a.crash()
 		a.start()
 		for _, device := range devices {
-			time.Sleep((maxResumeGrace + 300*time.Millisecond) / deviceCount)
+			time.Sleep((limits.GracePeriod + 300*time.Millisecond) / deviceCount)
 			device.connect(true)
 		}
 		time.Sleep(time.Second)

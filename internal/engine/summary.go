@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -39,6 +41,7 @@ func (r *room) encodeMarks() (marks []*pb.StreamMark) {
 
 func (e *Engine) sendSummary(recipient *origin, summary *pb.RoomSummary) {
 	summary.RosterDigest, summary.ForwardedRenewals = recipient.room.roster.GetDigest(), e.listForwardedRenewals(recipient)
+	summary.Absences = recipient.room.own.entries.GetAbsences().Encode()
 	e.sendToPeer(recipient.peer, newSummaryMessage(recipient.room.id, summary))
 }
 
@@ -65,14 +68,15 @@ func (e *Engine) handleSummary(p *peer, roomID string, summary *pb.RoomSummary, 
 	if !e.isCovered(sender) {
 		e.detachOrigin(sender)
 	}
-	if !sender.entries.IsFollowing() {
+	e.setAbsences(sender, roster.DecodeAbsences(summary.Absences))
+	if !sender.entries.IsCovered() {
 		e.awaitRenewal(sender)
 	}
 	if summary.NeedsAnswer {
 		e.handleRequest(sender, summary.EnteringUserId, marks)
 	}
 	hasSameEvents := e.collectOffers(sender, marks, summary.IsAnswer)
-	if hasSameEvents && !summary.IsAnswer && !summary.NeedsAnswer && sender.entries.IsFollowing() && summary.RosterDigest != r.roster.GetDigest() {
+	if hasSameEvents && !summary.IsAnswer && !summary.NeedsAnswer && sender.entries.IsCovered() && !r.roster.HasAbsences() && summary.RosterDigest != r.roster.GetDigest() {
 		e.options.Metrics.rosterDisagreements.Inc()
 	}
 	for _, renewal := range summary.ForwardedRenewals {
@@ -119,7 +123,7 @@ func (e *Engine) handleUnknownRoom(p *peer, roomID string, summary *pb.RoomSumma
 	case summary.EnteringUserId != "" && summary.NeedsAnswer:
 		e.sendRefusal(p, roomID, "", newNotResidentError(e.self.Name))
 	case summary.IsAnswer || len(marks[e.self.Name]) == 0:
-	case e.readiness.isRecovered:
+	case e.recovery.HasReplayed():
 		e.requestLostRoom(p, roomID)
 	case len(p.deferredRooms) < maxDeferredRoomCount:
 		p.deferredRooms = append(p.deferredRooms, roomID)
@@ -141,7 +145,7 @@ func (e *Engine) requestDeferredRooms(p *peer) {
 }
 
 func (e *Engine) requestLostRoom(p *peer, roomID string) {
-	e.readiness.hasLostRooms = true
+	e.stepRecovery(recovery.LostRoom{})
 	e.sendToPeer(p, newSummaryMessage(roomID, &pb.RoomSummary{NeedsAnswer: true}))
 }
 

@@ -40,20 +40,17 @@ func (w *watcher) enqueue(changes []*pb.RosterChange) {
 
 // WatchRosters passes send every member of the rooms' rosters, and then each change, until ctx ends.
 // Without roomIDs it watches every room.
-func (e *Engine) WatchRosters(ctx context.Context, roomIDs []string, send func([]*pb.RosterChange) error) error {
+func (e *Engine) WatchRosters(ctx context.Context, roomIDs []string, send func(*pb.WatchRostersResponse) error) error {
 	w := &watcher{roomIDs: make(map[string]bool, len(roomIDs)), available: make(chan struct{}, 1)}
 	for _, roomID := range roomIDs {
 		w.roomIDs[roomID] = true
 	}
-	var members []*pb.RosterChange
+	response := &pb.WatchRostersResponse{}
 	var released chan struct{}
-	err := e.updateWhenReady(ctx, func() {
+	err := e.updateWithRosters(ctx, w.isWatching, func() {
 		for _, r := range e.rooms {
-			if !w.isWatching(r) {
-				continue
-			}
-			for entry := range r.roster.ListPublished() {
-				members = append(members, &pb.RosterChange{RoomId: r.id, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), ChangedAtUs: int64(e.now)})
+			if w.isWatching(r) {
+				e.appendRoster(response, r)
 			}
 		}
 		e.watchers[w], released = struct{}{}, e.batch.released
@@ -67,8 +64,8 @@ func (e *Engine) WatchRosters(ctx context.Context, roomIDs []string, send func([
 	if _, err := receive(ctx, e, released); err != nil {
 		return err
 	}
-	for changes := members; ; {
-		if err := send(changes); err != nil {
+	for {
+		if err := send(response); err != nil {
 			return err
 		}
 		if _, err := receive(ctx, e, w.available); err != nil {
@@ -76,10 +73,27 @@ func (e *Engine) WatchRosters(ctx context.Context, roomIDs []string, send func([
 		}
 		w.mu.Lock()
 		hasOverflowed := w.hasOverflowed
-		changes, w.changes = w.changes, nil
+		response, w.changes = &pb.WatchRostersResponse{Changes: w.changes}, nil
 		w.mu.Unlock()
 		if hasOverflowed {
 			return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the reader fell more than %d roster changes behind", maxWatchBacklog)
+		}
+	}
+}
+
+func (e *Engine) newRosterChange(r *room, entry *roster.Entry, reason pb.LeaveReason) *pb.RosterChange {
+	return &pb.RosterChange{RoomId: r.id, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), LeaveReason: reason, ChangedAtUs: int64(e.now)}
+}
+
+func (e *Engine) appendRoster(response *pb.WatchRostersResponse, r *room) {
+	for entry := range r.own.entries.ListEntries() {
+		if !entry.WasListed() && r.own.entries.IsAbsent(entry) {
+			response.AbsentMembers = append(response.AbsentMembers, e.newRosterChange(r, entry, 0))
+		}
+	}
+	for entry := range r.roster.ListPublished() {
+		if entry.WasListed() {
+			response.Changes = append(response.Changes, e.newRosterChange(r, entry, 0))
 		}
 	}
 }
@@ -90,9 +104,13 @@ func (e *Engine) notifyWatchers(r *room, changes []roster.Change) {
 	}
 	var encoded []*pb.RosterChange
 	for _, change := range changes {
-		if !change.IsUpdate {
-			encoded = append(encoded, &pb.RosterChange{RoomId: r.id, MembershipId: change.Entry.ID[:], UserId: change.Entry.UserID, DeviceId: change.Entry.Content.GetDeviceId(), LeaveReason: change.LeaveReason})
+		if !change.IsListingChange && !change.IsRemoval() {
+			continue
 		}
+		if change.IsUpdate && !change.Entry.IsListed() {
+			change.LeaveReason = pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
+		}
+		encoded = append(encoded, e.newRosterChange(r, change.Entry, change.LeaveReason))
 	}
 	if len(encoded) == 0 {
 		return

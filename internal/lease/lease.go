@@ -1,6 +1,6 @@
 // Package lease tracks the deadlines at which a home server publishes the leaves of silent devices.
 // It is pure and not safe for concurrent use. Leases are never stored: after a start, each live
-// entry of the server's own gets an overdue lease, which its device has one grace period to extend.
+// entry of the server's own gets an overdue lease.
 package lease
 
 import (
@@ -29,8 +29,6 @@ func (l *Lease[Holder]) Extend(writtenAt clock.Time) {
 // Table holds the running leases. The zero Table is empty.
 type Table[Holder any] struct {
 	queue leaseHeap[Holder]
-	// graceUntil is the time before which no lease fires.
-	graceUntil clock.Time
 }
 
 // Add starts a lease as of a keep-alive written at writtenAt. Zero makes it overdue.
@@ -48,12 +46,18 @@ func (t *Table[Holder]) Remove(removed *Lease[Holder]) {
 	}
 }
 
-// GrantGrace keeps every lease from firing before until.
-func (t *Table[Holder]) GrantGrace(until clock.Time) { t.graceUntil = max(t.graceUntil, until) }
+// Restore puts back a lease that PopDue has removed, if a keep-alive has since extended it beyond now.
+// It reports whether it did.
+func (t *Table[Holder]) Restore(popped *Lease[Holder], now clock.Time) bool {
+	if popped.deadline <= now {
+		return false
+	}
+	popped.queuedDeadline = popped.deadline
+	heap.Push(&t.queue, popped)
+	return true
+}
 
-// HasOverdue reports whether a lease is past its deadline. The server must not renew while one is,
-// or a grace period would extend a silent device's stay on other servers' rosters.
-func (t *Table[Holder]) HasOverdue(now clock.Time) bool {
+func (t *Table[Holder]) hasOverdue(now clock.Time) bool {
 	for len(t.queue) > 0 && t.queue[0].queuedDeadline <= now {
 		first := t.queue[0]
 		if first.deadline <= now {
@@ -65,9 +69,9 @@ func (t *Table[Holder]) HasOverdue(now clock.Time) bool {
 	return false
 }
 
-// PopDue removes one lease that must fire, and returns its holder.
+// PopDue removes one lease that is past its deadline, and returns its holder.
 func (t *Table[Holder]) PopDue(now clock.Time) (holder Holder, ok bool) {
-	if now < t.graceUntil || !t.HasOverdue(now) {
+	if !t.hasOverdue(now) {
 		return holder, false
 	}
 	return heap.Pop(&t.queue).(*Lease[Holder]).holder, true

@@ -15,8 +15,9 @@ import (
 func TestTableAgreesWithAListOfDeadlines(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var table Table[int]
-		now, graceUntil := clock.Epoch, clock.Time(0)
+		now := clock.Epoch
 		leases, deadlines := []*Lease[int]{}, map[int]clock.Time{}
+		popped := map[int]clock.Time{}
 		drawAge := func(t *rapid.T) time.Duration {
 			return time.Duration(rapid.IntRange(0, 25).Draw(t, "seconds")) * time.Second
 		}
@@ -40,6 +41,8 @@ func TestTableAgreesWithAListOfDeadlines(t *testing.T) {
 				leases[holder].Extend(writtenAt)
 				if deadline, isRunning := deadlines[holder]; isRunning {
 					deadlines[holder] = max(deadline, writtenAt.Add(limits.LeaseDelay))
+				} else if deadline, isPopped := popped[holder]; isPopped {
+					popped[holder] = max(deadline, writtenAt.Add(limits.LeaseDelay))
 				}
 			},
 			"remove": func(t *rapid.T) {
@@ -47,29 +50,38 @@ func TestTableAgreesWithAListOfDeadlines(t *testing.T) {
 				table.Remove(leases[holder])
 				delete(deadlines, holder)
 			},
-			"stall": func(*rapid.T) {
-				graceUntil = now.Add(limits.ResumeGrace)
-				table.GrantGrace(graceUntil)
+			"restore": func(t *rapid.T) {
+				holder := drawHolder(t)
+				deadline, isPopped := popped[holder]
+				if !isPopped {
+					t.Skip("the lease was not popped")
+				}
+				if isRestored := table.Restore(leases[holder], now); isRestored != (deadline > now) {
+					t.Fatalf("Restore returned %t at %d for the deadline %d", isRestored, now, deadline)
+				}
+				if deadline > now {
+					deadlines[holder] = deadline
+					delete(popped, holder)
+				}
 			},
 			"advance": func(t *rapid.T) { now = now.Add(drawAge(t)) },
 			"fire": func(t *rapid.T) {
-				var fired, expected []int
+				var fired []int
 				for holder, ok := table.PopDue(now); ok; holder, ok = table.PopDue(now) {
 					fired = append(fired, holder)
 				}
-				if now >= graceUntil {
-					expected = listOverdue()
-				}
+				expected := listOverdue()
 				if slices.Sort(fired); !slices.Equal(fired, expected) {
 					t.Fatalf("fired %v, expected %v", fired, expected)
 				}
 				for _, holder := range fired {
+					popped[holder] = deadlines[holder]
 					delete(deadlines, holder)
 				}
 			},
 			"": func(t *rapid.T) {
-				if table.HasOverdue(now) != (len(listOverdue()) > 0) || table.Len() != len(deadlines) {
-					t.Fatalf("HasOverdue is %t with %d leases, expected overdue %v of %d", table.HasOverdue(now), table.Len(), listOverdue(), len(deadlines))
+				if table.hasOverdue(now) != (len(listOverdue()) > 0) || table.Len() != len(deadlines) {
+					t.Fatalf("hasOverdue is %t with %d leases, expected overdue %v of %d", table.hasOverdue(now), table.Len(), listOverdue(), len(deadlines))
 				}
 			},
 		})

@@ -42,6 +42,34 @@ const (
 	// ResumeGrace is how long devices have to reach a server that restarted or stalled (P6).
 	ResumeGrace = 5 * time.Second
 
+	// GracePeriod is how long after a start or a stall no lease fires. P6: a device that can reach the server
+	// only at the end of ResumeGrace dials within 0.5 s, and its Join arrives 3.5 round trips of under 1 s later.
+	GracePeriod = ResumeGrace + 4*time.Second
+
+	// GracePerResume extends the grace period for each membership's first resume, to at most MaxResumeGap after
+	// that resume. P6: a server that takes 100 resumes a second or more evicts nobody, however long it needs.
+	GracePerResume = 10 * time.Millisecond
+	MaxResumeGap   = 5 * time.Second
+
+	// LegacyGraceReduction shortens the grace period while a peer ignores partial renewals.
+	// P3 and P5: that peer needs a full renewal, and its devices their keys, within 10 s.
+	LegacyGraceReduction = 2 * time.Second
+
+	// MaxHeldConfirmationAge is the age of a resumed device's last confirmation at which its call stops waiting for
+	// the other devices. P5: it leaves the device 3 s to rotate.
+	MaxHeldConfirmationAge = KeyValidity - 3*time.Second
+
+	// MaxUnconfirmedDuration is how long after a device's last confirmation its lease is still running.
+	// The confirmation may follow the last keep-alive by one interval.
+	MaxUnconfirmedDuration = LeaseDelay - KeepAliveInterval
+
+	// LostJoinTimeout is how long after a start a resume waits for a mirror or a peer that answers late.
+	// P6: six round trips of under 1 s. P5: the rejoin begins within 10 s.
+	LostJoinTimeout = 8 * time.Second
+
+	// StallThreshold is the gap between two readings of the clock from which a server counts as having been paused.
+	StallThreshold = time.Second
+
 	// RecoveryTimeout is how long a starting server waits for mirrors and peers that do not answer.
 	RecoveryTimeout = 2 * time.Second
 

@@ -14,8 +14,9 @@ import (
 // Source is a server's stream of renewals, shared by all rosters. Advancing ConfirmedAt renews
 // every Origin that follows it, so a renewal costs nothing per room or per device.
 type Source struct {
-	Name        string
-	ConfirmedAt clock.Time
+	Name string
+	// ConfirmedAt is the last renewal, and RenewedAt the last full one.
+	ConfirmedAt, RenewedAt clock.Time
 }
 
 // Origin is one server's entries in one roster.
@@ -28,26 +29,55 @@ type Origin struct {
 	entries map[event.MembershipID]*Entry
 	// hidden is the entries that are not shown. It is nil when empty.
 	hidden map[*Entry]struct{}
-	// While isFollowing, the confirmation is that of Source. Otherwise it is detachedAt.
-	isFollowing bool
-	detachedAt  clock.Time
+	// While isCovered, the renewals of Source from coveredAt on apply. Otherwise coveredAt is the last that did.
+	isCovered bool
+	coveredAt clock.Time
+	// confirmedAt and renewedAt are the two dates of Source as of the last Detach.
+	confirmedAt, renewedAt clock.Time
 	// forwardedAt is the latest second-hand renewal.
 	forwardedAt clock.Time
+	// absences is nil unless the renewals except an entry. hasMarkedEntries is set while an entry may be
+	// unconfirmed or unlisted.
+	absences         *Absences
+	hasMarkedEntries bool
 }
 
-// GetConfirmedAt returns the last first-hand renewal that covered the origin, which keys rely on.
+// GetConfirmedAt returns the last first-hand renewal that confirmed the origin, which keys rely on.
 func (o *Origin) GetConfirmedAt() clock.Time {
-	if o.isFollowing {
+	if o.IsFollowing() {
 		return o.Source.ConfirmedAt
 	}
-	return o.detachedAt
+	return o.confirmedAt
 }
 
-// GetRenewedAt returns the last renewal, first-hand or second-hand, which expiry relies on.
-func (o *Origin) GetRenewedAt() clock.Time { return max(o.GetConfirmedAt(), o.forwardedAt) }
+// GetRenewedAt returns the last full renewal, first-hand or second-hand, from which the TTL counts.
+func (o *Origin) GetRenewedAt() clock.Time {
+	if o.isCovered && o.Source.RenewedAt >= o.coveredAt {
+		return max(o.Source.RenewedAt, o.forwardedAt)
+	}
+	return max(o.renewedAt, o.forwardedAt)
+}
 
-// IsFollowing reports whether the renewals of Source apply.
-func (o *Origin) IsFollowing() bool { return o.isFollowing }
+// GetExpiryTime returns when the entries that are not absent expire without another renewal, or zero before the first.
+func (o *Origin) GetExpiryTime() clock.Time {
+	if o.getCoveredAt() == 0 && o.forwardedAt == 0 {
+		return 0
+	}
+	return max(o.GetRenewedAt().Add(limits.EntryTTL), o.getCoveredAt().Add(limits.RosterFreshness))
+}
+
+func (o *Origin) getCoveredAt() clock.Time {
+	if o.isCovered {
+		return o.Source.ConfirmedAt
+	}
+	return o.coveredAt
+}
+
+// IsCovered reports whether the renewals of Source apply to the roster.
+func (o *Origin) IsCovered() bool { return o.isCovered }
+
+// IsFollowing reports whether they also advance GetConfirmedAt.
+func (o *Origin) IsFollowing() bool { return o.isCovered && (o.absences == nil || !o.absences.IsHeld) }
 
 // Find returns a live entry, or nil.
 func (o *Origin) Find(id event.MembershipID) *Entry { return o.entries[id] }
@@ -109,7 +139,9 @@ func (o *Origin) EndCheckpoint() {
 
 // Detach freezes the confirmation until the next Follow. The caller detaches before it applies a
 // new event of the origin, and when the origin's events may have a gap or its renewals stop.
-func (o *Origin) Detach() { o.detachedAt, o.isFollowing = o.GetConfirmedAt(), false }
+func (o *Origin) Detach() {
+	o.confirmedAt, o.renewedAt, o.coveredAt, o.isCovered = o.GetConfirmedAt(), o.GetRenewedAt(), o.getCoveredAt(), false
+}
 
 // Follow applies the latest renewal of Source, which must cover every live entry, and each later
 // one. It does nothing, and returns false, unless that renewal is fresh.
@@ -117,8 +149,11 @@ func (o *Origin) Follow(now clock.Time) bool {
 	if now.Sub(o.Source.ConfirmedAt) > limits.RosterFreshness {
 		return false
 	}
-	o.isFollowing = true
-	o.admit(func(*Entry) bool { return true })
+	if !o.isCovered {
+		o.isCovered, o.coveredAt = true, o.Source.ConfirmedAt
+	}
+	o.markAbsentEntries()
+	o.admit(func(entry *Entry) bool { return !o.IsAbsent(entry) || o.absences.Audience > AudienceNone })
 	return true
 }
 
@@ -131,14 +166,19 @@ func (o *Origin) ApplyForwarded(renewedAt clock.Time, prefixes map[uint64]bool, 
 	o.admit(func(entry *Entry) bool { return prefixes[entry.ID.GetPrefix()] })
 }
 
-// Expire hides the entries if the last renewal is older than their TTL.
+// Expire hides the entries whose TTL has ended, except those that a fresh partial renewal covers.
 func (o *Origin) Expire(now clock.Time) {
 	if o.CountShown() == 0 || now.Sub(o.GetRenewedAt()) < limits.EntryTTL {
 		return
 	}
-	o.Detach()
+	hasExpired := now >= o.GetExpiryTime()
+	if hasExpired {
+		o.Detach()
+	}
 	for _, entry := range o.entries {
-		o.hide(entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
+		if hasExpired || o.IsAbsent(entry) {
+			o.hide(entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
+		}
 	}
 }
 

@@ -33,9 +33,10 @@ type Entry struct {
 	isWithheld bool
 	// isDirty is set while the entry is in Roster.dirtyEntries, and isUpdated if Content changed since.
 	isDirty, isUpdated bool
-	// isUnconfirmed is the value of SetUnconfirmed, and hasNewOrigin that of TakeOriginChange.
-	isUnconfirmed, hasNewOrigin bool
-	hiddenReason                pb.LeaveReason
+	isUnconfirmed      bool
+	// isUnlisted is set while only devices are shown the entry. wasListed is IsListed as of the last TakeChanges.
+	isUnlisted, wasListed bool
+	hiddenReason          pb.LeaveReason
 	// hiddenConfirmedAt is the last first-hand renewal that covered a hidden entry.
 	hiddenConfirmedAt clock.Time
 }
@@ -43,23 +44,17 @@ type Entry struct {
 // IsShown reports whether the entry is in the roster.
 func (e *Entry) IsShown() bool { return e.isShown }
 
+// IsListed reports whether the API shows the entry too.
+func (e *Entry) IsListed() bool { return e.isShown && !e.isUnlisted }
+
+// WasListed returns IsListed as of the last TakeChanges.
+func (e *Entry) WasListed() bool { return e.wasListed }
+
 // UnconfirmedOrigin is the origin handle of unconfirmed entries. No confirmation ever names it.
 const UnconfirmedOrigin = math.MaxUint32
 
 // IsUnconfirmed reports whether the confirmations of the entry's origin leave it out.
 func (e *Entry) IsUnconfirmed() bool { return e.isUnconfirmed }
-
-// SetUnconfirmed changes IsUnconfirmed, which is an update if the entry is shown.
-func (e *Entry) SetUnconfirmed(isUnconfirmed bool) {
-	e.isUnconfirmed, e.hasNewOrigin = isUnconfirmed, e.Handle != 0
-	e.markUpdated()
-}
-
-// TakeOriginChange reports, once, that GetOriginHandle has changed since the entry was added.
-func (e *Entry) TakeOriginChange() (hasNewOrigin bool) {
-	hasNewOrigin, e.hasNewOrigin = e.hasNewOrigin, false
-	return hasNewOrigin
-}
 
 // GetOriginHandle returns the handle whose confirmations apply to the entry.
 func (e *Entry) GetOriginHandle() uint32 {
@@ -144,6 +139,8 @@ type Change struct {
 	Handle uint32
 	// IsUpdate distinguishes new content from a new member.
 	IsUpdate bool
+	// IsListingChange marks a change of Entry.IsListed.
+	IsListingChange bool
 	// LeaveReason is set for a removal, and ConfirmedAt is then the last renewal that covered it.
 	LeaveReason pb.LeaveReason
 	ConfirmedAt clock.Time
@@ -156,18 +153,20 @@ func (c Change) IsRemoval() bool { return c.LeaveReason != pb.LeaveReason_LEAVE_
 func (r *Roster) TakeChanges() []Change {
 	var changes []Change
 	for _, entry := range r.dirtyEntries {
+		change := Change{Entry: entry, Handle: entry.Handle, IsListingChange: entry.IsListed() != entry.wasListed}
 		switch {
 		case entry.isShown && entry.Handle == 0:
 			r.lastHandle++
-			entry.Handle = r.lastHandle
-			changes = append(changes, Change{Entry: entry, Handle: entry.Handle})
+			entry.Handle, change.Handle = r.lastHandle, r.lastHandle
+			changes = append(changes, change)
 		case entry.isShown && entry.isUpdated:
-			changes = append(changes, Change{Entry: entry, Handle: entry.Handle, IsUpdate: true})
+			change.IsUpdate = true
+			changes = append(changes, change)
 		case !entry.isShown && entry.Handle != 0:
-			changes = append(changes, Change{Entry: entry, Handle: entry.Handle, LeaveReason: entry.hiddenReason, ConfirmedAt: entry.hiddenConfirmedAt})
-			entry.Handle = 0
+			change.LeaveReason, change.ConfirmedAt, entry.Handle = entry.hiddenReason, entry.hiddenConfirmedAt, 0
+			changes = append(changes, change)
 		}
-		entry.isDirty, entry.isUpdated = false, false
+		entry.isDirty, entry.isUpdated, entry.wasListed = false, false, entry.IsListed()
 	}
 	r.dirtyEntries = nil
 	return changes

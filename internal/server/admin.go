@@ -65,9 +65,7 @@ func (s adminService) WatchRosters(ctx context.Context, request *pb.WatchRosters
 	if err != nil {
 		return err
 	}
-	return current.engine.WatchRosters(ctx, request.RoomIds, func(changes []*pb.RosterChange) error {
-		return stream.Send(&pb.WatchRostersResponse{Changes: changes})
-	})
+	return current.engine.WatchRosters(ctx, request.RoomIds, stream.Send)
 }
 
 func (s adminService) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequest) (*pb.ListEventsResponse, error) {

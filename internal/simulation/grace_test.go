@@ -51,14 +51,14 @@ func TestHandshakeThatOutlastsTheGracePeriodKeepsTheMembership(t *testing.T) {
 	}
 }
 
-func TestUnauthenticatedConnectionsDelayReadinessByABoundedTime(t *testing.T) {
+func TestUnauthenticatedConnectionsDelayNeitherReadinessNorALeave(t *testing.T) {
 	for _, test := range []struct {
-		name, request         string
-		duration, readyWithin time.Duration
+		name, request string
+		duration      time.Duration
 	}{
-		{"early idle connections", "", 4 * time.Second, 7200 * time.Millisecond},
-		{"health checks", "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n", time.Minute, 7200 * time.Millisecond},
-		{"incomplete requests", "GET /v1/device", time.Minute, 9200 * time.Millisecond},
+		{"early idle connections", "", 4 * time.Second},
+		{"health checks", "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n", time.Minute},
+		{"incomplete requests", "GET /v1/device", time.Minute},
 	} {
 		for name, interruptServer := range outages {
 			t.Run(fmt.Sprint(test.name, " after a ", name), func(t *testing.T) {
@@ -71,9 +71,10 @@ func TestUnauthenticatedConnectionsDelayReadinessByABoundedTime(t *testing.T) {
 					defer sender.Wait()
 					defer cancel()
 					sender.Go(func() { f.sendRequests(ctx, test.request) })
+					returnedAt := time.Now()
 					time.Sleep(time.Second)
-					f.requireNoError(f.Servers[serverA].WaitUntilReady(test.readyWithin - time.Second))
-					f.waitUntil(time.Second, f.verifyCall(a))
+					f.requireNoError(f.Servers[serverA].WaitUntilReady(1200 * time.Millisecond))
+					f.waitUntil(9200*time.Millisecond-time.Since(returnedAt), f.verifyCall(a))
 				})
 			})
 		}
@@ -102,7 +103,7 @@ func TestRepeatedHangUpDoesNotDelayReadiness(t *testing.T) {
 		startedAt := time.Now()
 		time.Sleep(time.Second)
 		for leaver := f.connectRawDevice(serverA, "leaver"); leaver.request(f.newLeave(1)) != nil; time.Sleep(100 * time.Millisecond) {
-			if elapsed := time.Since(startedAt); elapsed > 7200*time.Millisecond {
+			if elapsed := time.Since(startedAt); elapsed > 2200*time.Millisecond {
 				f.Fatalf("the hang-up is still refused %v after the start", elapsed)
 			}
 		}
@@ -152,12 +153,12 @@ func TestNewJoinsDoNotExtendTheGracePeriodOfAReadyServer(t *testing.T) {
 		f.join(serverA, "absent").disconnect()
 		time.Sleep(12 * time.Second)
 		f.pauseServer(serverA, 2*time.Second)
-		for index := range 37 {
+		for index := range 46 {
 			f.startDevice(deviceOptions{server: serverA, id: fmt.Sprint("joiner", index), isListener: true})
 			time.Sleep(200 * time.Millisecond)
 		}
 		if b.countChanges(client.MemberRemoved, "absent") == 0 {
-			f.Error("the absent device is still listed 7.4 s after the pause")
+			f.Error("the absent device is still listed 9.2 s after the pause")
 		}
 	})
 }

@@ -254,7 +254,8 @@ func TestLateResumesCostTheEarlierDevicesNoSnapshot(t *testing.T) {
 		}
 		f.Servers[serverA].Crash()
 		f.requireNoError(f.Servers[serverA].Start())
-		time.Sleep(4500 * time.Millisecond)
+		// The call has stopped waiting for the late devices.
+		time.Sleep(5300 * time.Millisecond)
 		snapshotCount.Store(0)
 		f.Network.HealAll()
 		f.waitUntil(5*time.Second, f.verifyCall(members...))

@@ -116,6 +116,12 @@ func (w *watcher) recordSnapshot(response *pb.WatchRostersResponse) {
 		w.delays = delayEstimator{}
 	}
 	var delay time.Duration
+	// The snapshot's lack of these is no leave, which the stream reports when it is committed.
+	for _, absent := range response.GetAbsentMembers() {
+		if c := w.calls[absent.GetRoomId()]; c != nil {
+			c.recorder.addRecord(record{kind: recordServerChange, subject: w.server, at: now, membership: parseID(absent.GetMembershipId()), reason: pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED})
+		}
+	}
 	members := map[string][]check.MembershipID{}
 	for _, change := range response.GetChanges() {
 		delay = w.delays.estimateDelay(now, change.GetChangedAtUs())

@@ -755,7 +755,10 @@ func (x *WatchRostersRequest) GetRoomIds() []string {
 type WatchRostersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first response has every member of every roster, and may be empty.
-	Changes       []*RosterChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*RosterChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// In the first response: this server's memberships that have not left, but are not on a roster until their
+	// devices are back after its start or its stall. A later change adds each, or gives its leave.
+	AbsentMembers []*RosterChange `protobuf:"bytes,2,rep,name=absent_members,json=absentMembers,proto3" json:"absent_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,6 +796,13 @@ func (*WatchRostersResponse) Descriptor() ([]byte, []int) {
 func (x *WatchRostersResponse) GetChanges() []*RosterChange {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *WatchRostersResponse) GetAbsentMembers() []*RosterChange {
+	if x != nil {
+		return x.AbsentMembers
 	}
 	return nil
 }
@@ -1846,9 +1856,10 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\aservers\x18\x05 \x03(\tR\aservers\x123\n" +
 	"\adigests\x18\x06 \x03(\v2\x19.rollcall.v1.RosterDigestR\adigests\"0\n" +
 	"\x13WatchRostersRequest\x12\x19\n" +
-	"\broom_ids\x18\x01 \x03(\tR\aroomIds\"K\n" +
+	"\broom_ids\x18\x01 \x03(\tR\aroomIds\"\x8d\x01\n" +
 	"\x14WatchRostersResponse\x123\n" +
-	"\achanges\x18\x01 \x03(\v2\x19.rollcall.v1.RosterChangeR\achanges\"\xe3\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x19.rollcall.v1.RosterChangeR\achanges\x12@\n" +
+	"\x0eabsent_members\x18\x02 \x03(\v2\x19.rollcall.v1.RosterChangeR\rabsentMembers\"\xe3\x01\n" +
 	"\fRosterChange\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12#\n" +
 	"\rmembership_id\x18\x02 \x01(\fR\fmembershipId\x12;\n" +
@@ -1995,40 +2006,41 @@ var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	9,  // 6: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
 	32, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
 	12, // 8: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
-	33, // 9: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
-	34, // 10: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
-	17, // 11: rollcall.v1.ListDenialsResponse.denials:type_name -> rollcall.v1.AccessDenial
-	24, // 12: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
-	27, // 13: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
-	2,  // 14: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
-	7,  // 15: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
-	10, // 16: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	35, // 17: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
-	13, // 18: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	15, // 19: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
-	18, // 20: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	20, // 21: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	22, // 22: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	25, // 23: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	28, // 24: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	30, // 25: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	3,  // 26: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	8,  // 27: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	11, // 28: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	36, // 29: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
-	14, // 30: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	16, // 31: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
-	19, // 32: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	21, // 33: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	23, // 34: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	26, // 35: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	29, // 36: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	31, // 37: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	26, // [26:38] is the sub-list for method output_type
-	14, // [14:26] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 9: rollcall.v1.WatchRostersResponse.absent_members:type_name -> rollcall.v1.RosterChange
+	33, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
+	34, // 11: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
+	17, // 12: rollcall.v1.ListDenialsResponse.denials:type_name -> rollcall.v1.AccessDenial
+	24, // 13: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
+	27, // 14: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	2,  // 15: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
+	7,  // 16: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
+	10, // 17: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
+	35, // 18: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
+	13, // 19: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	15, // 20: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
+	18, // 21: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	20, // 22: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	22, // 23: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	25, // 24: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	28, // 25: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	30, // 26: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	3,  // 27: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	8,  // 28: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	11, // 29: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	36, // 30: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	14, // 31: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	16, // 32: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
+	19, // 33: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	21, // 34: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	23, // 35: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	26, // 36: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	29, // 37: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	31, // 38: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	27, // [27:39] is the sub-list for method output_type
+	15, // [15:27] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_admin_service_proto_init() }

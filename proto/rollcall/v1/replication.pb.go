@@ -87,6 +87,8 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_ProofRequest
 	//	*ReplicationMessage_ProofPage
 	//	*ReplicationMessage_RelayAcknowledgement
+	//	*ReplicationMessage_PartialRenewal
+	//	*ReplicationMessage_Absences
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
 	// With `refusal`: the `entering_user_id` of the summary that is refused, if any.
 	RefusedUserId string `protobuf:"bytes,13,opt,name=refused_user_id,json=refusedUserId,proto3" json:"refused_user_id,omitempty"`
@@ -273,6 +275,24 @@ func (x *ReplicationMessage) GetRelayAcknowledgement() uint64 {
 	return 0
 }
 
+func (x *ReplicationMessage) GetPartialRenewal() *Renewal {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_PartialRenewal); ok {
+			return x.PartialRenewal
+		}
+	}
+	return nil
+}
+
+func (x *ReplicationMessage) GetAbsences() *Absences {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_Absences); ok {
+			return x.Absences
+		}
+	}
+	return nil
+}
+
 func (x *ReplicationMessage) GetRefusedUserId() string {
 	if x != nil {
 		return x.RefusedUserId
@@ -333,7 +353,7 @@ type ReplicationMessage_ParentRequest struct {
 }
 
 type ReplicationMessage_ReturnedRenewal struct {
-	// Sent when a link comes up: the receiver's own last renewal, with `as_of_us` on the sender's
+	// Sent when a link comes up: the receiver's own last full renewal, with `as_of_us` on the sender's
 	// clock. It tells a restarted server how long it was down.
 	ReturnedRenewal *Renewal `protobuf:"bytes,14,opt,name=returned_renewal,json=returnedRenewal,proto3,oneof"`
 }
@@ -349,6 +369,17 @@ type ReplicationMessage_ProofPage struct {
 type ReplicationMessage_RelayAcknowledgement struct {
 	// The `relay_page_id` of a ProofPage that the sender has taken.
 	RelayAcknowledgement uint64 `protobuf:"varint,17,opt,name=relay_acknowledgement,json=relayAcknowledgement,proto3,oneof"`
+}
+
+type ReplicationMessage_PartialRenewal struct {
+	// A renewal that excepts the memberships in each room's Absences. It extends no entry's TTL, and
+	// has no `signed_renewal`. While it is fresh, the other entries do not expire.
+	PartialRenewal *Renewal `protobuf:"bytes,18,opt,name=partial_renewal,json=partialRenewal,proto3,oneof"`
+}
+
+type ReplicationMessage_Absences struct {
+	// Replaces the sender's previous Absences in the room.
+	Absences *Absences `protobuf:"bytes,19,opt,name=absences,proto3,oneof"`
 }
 
 func (*ReplicationMessage_Events) isReplicationMessage_Body() {}
@@ -380,6 +411,10 @@ func (*ReplicationMessage_ProofRequest) isReplicationMessage_Body() {}
 func (*ReplicationMessage_ProofPage) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_RelayAcknowledgement) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_PartialRenewal) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_Absences) isReplicationMessage_Body() {}
 
 type EventBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -537,8 +572,10 @@ type RoomSummary struct {
 	EnteringUserId    string              `protobuf:"bytes,3,opt,name=entering_user_id,json=enteringUserId,proto3" json:"entering_user_id,omitempty"`
 	ForwardedRenewals []*ForwardedRenewal `protobuf:"bytes,4,rep,name=forwarded_renewals,json=forwardedRenewals,proto3" json:"forwarded_renewals,omitempty"`
 	// The XOR of the membership ID prefixes in the sender's roster.
-	RosterDigest  uint64 `protobuf:"fixed64,5,opt,name=roster_digest,json=rosterDigest,proto3" json:"roster_digest,omitempty"`
-	IsAnswer      bool   `protobuf:"varint,6,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
+	RosterDigest uint64 `protobuf:"fixed64,5,opt,name=roster_digest,json=rosterDigest,proto3" json:"roster_digest,omitempty"`
+	IsAnswer     bool   `protobuf:"varint,6,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
+	// Replaces the sender's previous Absences in the room, also if it is unset.
+	Absences      *Absences `protobuf:"bytes,7,opt,name=absences,proto3" json:"absences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +652,13 @@ func (x *RoomSummary) GetIsAnswer() bool {
 	return false
 }
 
+func (x *RoomSummary) GetAbsences() *Absences {
+	if x != nil {
+		return x.Absences
+	}
+	return nil
+}
+
 // Renewal says that, in every room summarised on this link, the receiver has been sent each event
 // that the sender committed before `as_of_us`, and each live entry of the sender holds a lease.
 type Renewal struct {
@@ -625,14 +669,16 @@ type Renewal struct {
 	Incarnation []byte `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Present once a second, for the receiver to forward.
 	SignedRenewal *SignedRenewal `protobuf:"bytes,3,opt,name=signed_renewal,json=signedRenewal,proto3" json:"signed_renewal,omitempty"`
-	// With `signed_renewal`: the servers whose renewals the sender lacks.
+	// With `signed_renewal`, and in a partial renewal: the servers whose renewals the sender lacks.
 	UnreachableOrigins []string `protobuf:"bytes,4,rep,name=unreachable_origins,json=unreachableOrigins,proto3" json:"unreachable_origins,omitempty"`
 	// The index of the last record in the log of this incarnation.
 	LogIndex uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// The sender sheds joins. The receiver then slows those to the rooms that they share.
-	IsOverloaded  bool `protobuf:"varint,15,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOverloaded bool `protobuf:"varint,15,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// The sender applies `partial_renewal`.
+	AcceptsPartialRenewals bool `protobuf:"varint,6,opt,name=accepts_partial_renewals,json=acceptsPartialRenewals,proto3" json:"accepts_partial_renewals,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Renewal) Reset() {
@@ -707,6 +753,79 @@ func (x *Renewal) GetIsOverloaded() bool {
 	return false
 }
 
+func (x *Renewal) GetAcceptsPartialRenewals() bool {
+	if x != nil {
+		return x.AcceptsPartialRenewals
+	}
+	return false
+}
+
+// Absences names the sender's memberships in one room that hold no running lease, and whose leaves
+// wait for the end of a grace period. No partial renewal adds them to a roster.
+type Absences struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Overdue after a stall. Partial renewals confirm them for keys.
+	OverduePrefixes []uint64 `protobuf:"fixed64,1,rep,packed,name=overdue_prefixes,json=overduePrefixes,proto3" json:"overdue_prefixes,omitempty"`
+	// Not resumed since a start, so the sender may have lost their leaves. They get no confirmation.
+	UnresumedPrefixes []uint64 `protobuf:"fixed64,2,rep,packed,name=unresumed_prefixes,json=unresumedPrefixes,proto3" json:"unresumed_prefixes,omitempty"`
+	// No membership of the sender in this room gets a confirmation yet, because the unresumed ones
+	// are expected soon. That spares the devices two changes of each of those.
+	IsHeld        bool `protobuf:"varint,3,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Absences) Reset() {
+	*x = Absences{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absences) ProtoMessage() {}
+
+func (x *Absences) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absences.ProtoReflect.Descriptor instead.
+func (*Absences) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Absences) GetOverduePrefixes() []uint64 {
+	if x != nil {
+		return x.OverduePrefixes
+	}
+	return nil
+}
+
+func (x *Absences) GetUnresumedPrefixes() []uint64 {
+	if x != nil {
+		return x.UnresumedPrefixes
+	}
+	return nil
+}
+
+func (x *Absences) GetIsHeld() bool {
+	if x != nil {
+		return x.IsHeld
+	}
+	return false
+}
+
 // SignedRenewal proves that an incarnation was renewing `number` seconds after its start.
 type SignedRenewal struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -723,7 +842,7 @@ type SignedRenewal struct {
 
 func (x *SignedRenewal) Reset() {
 	*x = SignedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +854,7 @@ func (x *SignedRenewal) String() string {
 func (*SignedRenewal) ProtoMessage() {}
 
 func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +867,7 @@ func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRenewal.ProtoReflect.Descriptor instead.
 func (*SignedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SignedRenewal) GetOrigin() string {
@@ -801,7 +920,7 @@ type ForwardedRenewal struct {
 
 func (x *ForwardedRenewal) Reset() {
 	*x = ForwardedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +932,7 @@ func (x *ForwardedRenewal) String() string {
 func (*ForwardedRenewal) ProtoMessage() {}
 
 func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +945,7 @@ func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRenewal.ProtoReflect.Descriptor instead.
 func (*ForwardedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ForwardedRenewal) GetSignedRenewal() *SignedRenewal {
@@ -863,7 +982,7 @@ type RoomOffer struct {
 
 func (x *RoomOffer) Reset() {
 	*x = RoomOffer{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +994,7 @@ func (x *RoomOffer) String() string {
 func (*RoomOffer) ProtoMessage() {}
 
 func (x *RoomOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +1007,7 @@ func (x *RoomOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomOffer.ProtoReflect.Descriptor instead.
 func (*RoomOffer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RoomOffer) GetRoomHash() []byte {
@@ -922,7 +1041,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1053,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1066,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryRequest) GetCursors() []*StreamMark {
@@ -968,7 +1087,7 @@ type ParentRequest struct {
 
 func (x *ParentRequest) Reset() {
 	*x = ParentRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1099,7 @@ func (x *ParentRequest) String() string {
 func (*ParentRequest) ProtoMessage() {}
 
 func (x *ParentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1112,7 @@ func (x *ParentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentRequest.ProtoReflect.Descriptor instead.
 func (*ParentRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ParentRequest) GetEventIds() [][]byte {
@@ -1018,7 +1137,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1149,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1162,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProofRequest) GetEventIds() [][]byte {
@@ -1093,7 +1212,7 @@ type ProofPage struct {
 
 func (x *ProofPage) Reset() {
 	*x = ProofPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1224,7 @@ func (x *ProofPage) String() string {
 func (*ProofPage) ProtoMessage() {}
 
 func (x *ProofPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1237,7 @@ func (x *ProofPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofPage.ProtoReflect.Descriptor instead.
 func (*ProofPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProofPage) GetLinks() []*ProofLink {
@@ -1172,7 +1291,7 @@ type ProofLink struct {
 
 func (x *ProofLink) Reset() {
 	*x = ProofLink{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1303,7 @@ func (x *ProofLink) String() string {
 func (*ProofLink) ProtoMessage() {}
 
 func (x *ProofLink) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1316,7 @@ func (x *ProofLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofLink.ProtoReflect.Descriptor instead.
 func (*ProofLink) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProofLink) GetEvent() *SignedEvent {
@@ -1232,7 +1351,7 @@ type RosterReport struct {
 
 func (x *RosterReport) Reset() {
 	*x = RosterReport{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1363,7 @@ func (x *RosterReport) String() string {
 func (*RosterReport) ProtoMessage() {}
 
 func (x *RosterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1376,7 @@ func (x *RosterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterReport.ProtoReflect.Descriptor instead.
 func (*RosterReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RosterReport) GetRequestId() uint64 {
@@ -1295,7 +1414,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1426,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1439,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogRecord) GetEvents() []*SignedEvent {
@@ -1362,7 +1481,7 @@ type LocalTombstone struct {
 
 func (x *LocalTombstone) Reset() {
 	*x = LocalTombstone{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1493,7 @@ func (x *LocalTombstone) String() string {
 func (*LocalTombstone) ProtoMessage() {}
 
 func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1506,7 @@ func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalTombstone.ProtoReflect.Descriptor instead.
 func (*LocalTombstone) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LocalTombstone) GetMembershipId() []byte {
@@ -1421,7 +1540,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1552,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1565,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Expiry) GetDeviceKey() []byte {
@@ -1490,7 +1609,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1621,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1634,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -1552,7 +1671,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"O\n" +
 	"\x10ReplicationFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xa5\a\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\x9b\b\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -1571,7 +1690,9 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\rproof_request\x18\x0f \x01(\v2\x19.rollcall.v1.ProofRequestH\x00R\fproofRequest\x127\n" +
 	"\n" +
 	"proof_page\x18\x10 \x01(\v2\x16.rollcall.v1.ProofPageH\x00R\tproofPage\x125\n" +
-	"\x15relay_acknowledgement\x18\x11 \x01(\x04H\x00R\x14relayAcknowledgement\x12&\n" +
+	"\x15relay_acknowledgement\x18\x11 \x01(\x04H\x00R\x14relayAcknowledgement\x12?\n" +
+	"\x0fpartial_renewal\x18\x12 \x01(\v2\x14.rollcall.v1.RenewalH\x00R\x0epartialRenewal\x123\n" +
+	"\babsences\x18\x13 \x01(\v2\x15.rollcall.v1.AbsencesH\x00R\babsences\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
 	"\x04body\"w\n" +
 	"\n" +
@@ -1587,21 +1708,27 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0eis_call_stream\x18\x03 \x01(\bR\fisCallStream\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12/\n" +
 	"\x13checkpoint_sequence\x18\x05 \x01(\x04R\x12checkpointSequence\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\x99\x02\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xcc\x02\n" +
 	"\vRoomSummary\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\x12!\n" +
 	"\fneeds_answer\x18\x02 \x01(\bR\vneedsAnswer\x12(\n" +
 	"\x10entering_user_id\x18\x03 \x01(\tR\x0eenteringUserId\x12L\n" +
 	"\x12forwarded_renewals\x18\x04 \x03(\v2\x1d.rollcall.v1.ForwardedRenewalR\x11forwardedRenewals\x12#\n" +
 	"\rroster_digest\x18\x05 \x01(\x06R\frosterDigest\x12\x1b\n" +
-	"\tis_answer\x18\x06 \x01(\bR\bisAnswer\"\xfb\x01\n" +
+	"\tis_answer\x18\x06 \x01(\bR\bisAnswer\x121\n" +
+	"\babsences\x18\a \x01(\v2\x15.rollcall.v1.AbsencesR\babsences\"\xb5\x02\n" +
 	"\aRenewal\x12\x18\n" +
 	"\bas_of_us\x18\x01 \x01(\x03R\x06asOfUs\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12A\n" +
 	"\x0esigned_renewal\x18\x03 \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\x12/\n" +
 	"\x13unreachable_origins\x18\x04 \x03(\tR\x12unreachableOrigins\x12\x1b\n" +
 	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\x12#\n" +
-	"\ris_overloaded\x18\x0f \x01(\bR\fisOverloaded\"\x96\x01\n" +
+	"\ris_overloaded\x18\x0f \x01(\bR\fisOverloaded\x128\n" +
+	"\x18accepts_partial_renewals\x18\x06 \x01(\bR\x16acceptsPartialRenewals\"}\n" +
+	"\bAbsences\x12)\n" +
+	"\x10overdue_prefixes\x18\x01 \x03(\x06R\x0foverduePrefixes\x12-\n" +
+	"\x12unresumed_prefixes\x18\x02 \x03(\x06R\x11unresumedPrefixes\x12\x17\n" +
+	"\ais_held\x18\x03 \x01(\bR\x06isHeld\"\x96\x01\n" +
 	"\rSignedRenewal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\x16\n" +
@@ -1681,7 +1808,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -1689,56 +1816,60 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*StreamMark)(nil),         // 3: rollcall.v1.StreamMark
 	(*RoomSummary)(nil),        // 4: rollcall.v1.RoomSummary
 	(*Renewal)(nil),            // 5: rollcall.v1.Renewal
-	(*SignedRenewal)(nil),      // 6: rollcall.v1.SignedRenewal
-	(*ForwardedRenewal)(nil),   // 7: rollcall.v1.ForwardedRenewal
-	(*RoomOffer)(nil),          // 8: rollcall.v1.RoomOffer
-	(*HistoryRequest)(nil),     // 9: rollcall.v1.HistoryRequest
-	(*ParentRequest)(nil),      // 10: rollcall.v1.ParentRequest
-	(*ProofRequest)(nil),       // 11: rollcall.v1.ProofRequest
-	(*ProofPage)(nil),          // 12: rollcall.v1.ProofPage
-	(*ProofLink)(nil),          // 13: rollcall.v1.ProofLink
-	(*RosterReport)(nil),       // 14: rollcall.v1.RosterReport
-	(*LogRecord)(nil),          // 15: rollcall.v1.LogRecord
-	(*LocalTombstone)(nil),     // 16: rollcall.v1.LocalTombstone
-	(*Expiry)(nil),             // 17: rollcall.v1.Expiry
-	(*AccessRule)(nil),         // 18: rollcall.v1.AccessRule
-	(*Error)(nil),              // 19: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 20: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 21: rollcall.v1.LeaveReason
+	(*Absences)(nil),           // 6: rollcall.v1.Absences
+	(*SignedRenewal)(nil),      // 7: rollcall.v1.SignedRenewal
+	(*ForwardedRenewal)(nil),   // 8: rollcall.v1.ForwardedRenewal
+	(*RoomOffer)(nil),          // 9: rollcall.v1.RoomOffer
+	(*HistoryRequest)(nil),     // 10: rollcall.v1.HistoryRequest
+	(*ParentRequest)(nil),      // 11: rollcall.v1.ParentRequest
+	(*ProofRequest)(nil),       // 12: rollcall.v1.ProofRequest
+	(*ProofPage)(nil),          // 13: rollcall.v1.ProofPage
+	(*ProofLink)(nil),          // 14: rollcall.v1.ProofLink
+	(*RosterReport)(nil),       // 15: rollcall.v1.RosterReport
+	(*LogRecord)(nil),          // 16: rollcall.v1.LogRecord
+	(*LocalTombstone)(nil),     // 17: rollcall.v1.LocalTombstone
+	(*Expiry)(nil),             // 18: rollcall.v1.Expiry
+	(*AccessRule)(nil),         // 19: rollcall.v1.AccessRule
+	(*Error)(nil),              // 20: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 21: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 22: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	4,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	5,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	19, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
-	8,  // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
-	9,  // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
+	20, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	9,  // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
+	10, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
-	14, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
-	10, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
+	15, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
+	11, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
 	5,  // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
-	11, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
-	12, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
-	20, // 13: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	3,  // 14: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	3,  // 15: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	7,  // 16: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	6,  // 17: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	6,  // 18: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	3,  // 19: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	13, // 20: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	20, // 21: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	20, // 22: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	18, // 23: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	16, // 24: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	17, // 25: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	21, // 26: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	12, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
+	13, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
+	5,  // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
+	6,  // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
+	21, // 15: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	3,  // 16: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	3,  // 17: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	8,  // 18: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	6,  // 19: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
+	7,  // 20: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	7,  // 21: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	3,  // 22: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	14, // 23: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	21, // 24: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	21, // 25: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	19, // 26: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	17, // 27: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	18, // 28: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	22, // 29: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -1764,6 +1895,8 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_ProofRequest)(nil),
 		(*ReplicationMessage_ProofPage)(nil),
 		(*ReplicationMessage_RelayAcknowledgement)(nil),
+		(*ReplicationMessage_PartialRenewal)(nil),
+		(*ReplicationMessage_Absences)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1771,7 +1904,7 @@ func file_rollcall_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

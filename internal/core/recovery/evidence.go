@@ -1,0 +1,50 @@
+package recovery
+
+import (
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// LogStatus says whether the disk has lost events of earlier runs.
+type LogStatus uint8
+
+const (
+	// LogUnverified means that evidence may still arrive.
+	LogUnverified LogStatus = iota
+	// LogIntact means that there is no evidence of a loss, and that none is awaited.
+	LogIntact
+	// LogTruncated means that there is evidence of a loss.
+	LogTruncated
+)
+
+// GetLogStatus adds the peers' evidence to the mirrors'. P6: a log that nobody has shown to be truncated
+// within limits.LostJoinTimeout counts as intact.
+func (m *Machine) GetLogStatus(now clock.Time, mirrored LogStatus) LogStatus {
+	switch {
+	case m.hasLostEvents || mirrored == LogTruncated:
+		return LogTruncated
+	case m.options.IsLogComplete:
+		return LogIntact
+	case !m.hasCaughtUp:
+		// A peer may have events that the mirrors missed.
+		return LogUnverified
+	case !m.MayRecoverLostEvents(now):
+		return LogIntact
+	default:
+		return mirrored
+	}
+}
+
+// HasLostEvents reports whether a peer or a mirror has returned an own event that the disk lacked.
+func (m *Machine) HasLostEvents() bool { return m.hasLostEvents }
+
+// MayRecoverLostEvents reports whether a mirror or a peer that answers late is still waited for.
+func (m *Machine) MayRecoverLostEvents(now clock.Time) bool {
+	return !m.options.IsLogComplete && now.Sub(m.options.StartedAt) < limits.LostJoinTimeout
+}
+
+// IsLeaseProven reports whether a device whose last confirmation was at confirmedAt still had a running lease
+// when this run started. No lost part of the log can then have fired it.
+func (m *Machine) IsLeaseProven(confirmedAt clock.Time) bool {
+	return m.options.StartedAt.Sub(confirmedAt) < limits.MaxUnconfirmedDuration
+}

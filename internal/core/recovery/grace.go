@@ -1,0 +1,56 @@
+package recovery
+
+import (
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/roster"
+)
+
+// In the grace period after a start or a stall, no lease fires (P6). That extends nobody's stay (P2): on every
+// server, an absent membership's TTL counts from the last full renewal.
+
+func (m *Machine) startGrace(now clock.Time) {
+	m.graceStartedAt, m.graceEndsAt = now, max(m.graceEndsAt, now.Add(limits.GracePeriod))
+}
+
+// extendGrace lets a storm of resumes finish. Each is authenticated and counts once, so no flood extends the period.
+func (m *Machine) extendGrace(now clock.Time) {
+	if now < m.graceEndsAt {
+		m.graceEndsAt = max(m.graceEndsAt, min(m.graceEndsAt.Add(limits.GracePerResume), now.Add(limits.MaxResumeGap)))
+	}
+}
+
+// GetGraceStartTime identifies the latest grace period.
+func (m *Machine) GetGraceStartTime() clock.Time { return m.graceStartedAt }
+
+// GetGraceEndTime returns when the absent memberships get their leaves, if every peer applies partial renewals.
+func (m *Machine) GetGraceEndTime() clock.Time { return m.graceEndsAt }
+
+// GetHoldEndTime returns until when a call may wait for its unresumed devices, before it goes on without them.
+func (m *Machine) GetHoldEndTime() clock.Time { return m.options.StartedAt.Add(limits.ResumeGrace) }
+
+// GetAudience returns who is shown this server's own absent entries. The API lists them exactly as other
+// servers do, unless the disk may have lost their leaves. The devices, which were cut off with them, keep
+// them for one grace period in any case.
+func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, status LogStatus) roster.Audience {
+	renewedAt := m.returnedAt
+	if absence == roster.Overdue {
+		renewedAt = max(renewedAt, m.renewedAt)
+	}
+	isUnexpired := renewedAt != 0 && now < renewedAt.Add(limits.EntryTTL)
+	switch {
+	case isUnexpired && (absence == roster.Overdue || status == LogIntact):
+		return roster.AudienceAll
+	case isUnexpired || now < m.graceStartedAt.Add(limits.GracePeriod):
+		return roster.AudienceDevices
+	default:
+		return roster.AudienceNone
+	}
+}
+
+// IsListingIncomplete reports whether the API should wait for a room's unresumed devices: it cannot list them,
+// although their entries may well be unexpired.
+func (m *Machine) IsListingIncomplete(now clock.Time, status LogStatus) bool {
+	hasExpired := m.returnedAt != 0 && now >= m.returnedAt.Add(limits.EntryTTL)
+	return now < m.GetHoldEndTime() && !hasExpired && m.GetAudience(now, roster.Unresumed, status) != roster.AudienceAll
+}

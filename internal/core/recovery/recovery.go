@@ -1,0 +1,182 @@
+// Package recovery is the state machine that takes a server from a start or a stall to serving. It is
+// pure and not safe for concurrent use: the caller passes each input to Step, and executes what Ready returns.
+//
+// No phase waits for a device. A membership that holds no running lease is absent: renewals except it,
+// and its leave waits for the end of the grace period (grace.go). evidence.go judges whether the disk has lost events.
+package recovery
+
+import (
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// Phase is the progress of recovery. A long stall goes back from Serving to CatchingUp.
+type Phase uint8
+
+const (
+	// Loading reads the active rooms from the store.
+	Loading Phase = iota
+	// Replaying waits for the mirrors. The server adds nothing to its log, and states no marks.
+	Replaying
+	// CatchingUp waits for the peers. The server shows no roster, and accepts no join.
+	CatchingUp
+	// Serving is normal operation.
+	Serving
+)
+
+// Input is one of the types below.
+type Input interface{ isInput() }
+
+type (
+	// Loaded reports that the active rooms are in memory.
+	Loaded struct{}
+	// Replayed reports that the mirrors have been replayed, or have timed out.
+	Replayed struct{}
+	// PeerStatus is passed regularly in the phase CatchingUp.
+	PeerStatus struct{ IsAnyAwaited bool }
+	// Renewed reports that the server has renewed its own entries.
+	Renewed struct{ IsFull bool }
+	// Stalled reports a gap of at least limits.StallThreshold in which the process did not run.
+	Stalled struct{ Duration time.Duration }
+	// Resumed reports a membership's first resume in a grace period.
+	Resumed struct{}
+	// ReturnedRenewal is a peer's date of the last full renewal of an earlier run.
+	ReturnedRenewal struct{ RenewedAt clock.Time }
+	// LostEvent precedes the storing of an own event that the disk lacked.
+	LostEvent struct{}
+	// LostRoom reports that a peer has own events in a room that neither the disk nor a mirror has.
+	LostRoom struct{}
+)
+
+func (Loaded) isInput()          {}
+func (Replayed) isInput()        {}
+func (PeerStatus) isInput()      {}
+func (Renewed) isInput()         {}
+func (Stalled) isInput()         {}
+func (Resumed) isInput()         {}
+func (ReturnedRenewal) isInput() {}
+func (LostEvent) isInput()       {}
+func (LostRoom) isInput()        {}
+
+// Ready has the effects of the inputs since the last call of Machine.Ready. Each is set once for each transition.
+type Ready struct {
+	// HasCaughtUp and IsServing report that the methods of those names have become true.
+	HasCaughtUp, IsServing bool
+	// MustRecordLoss asks for a mark on the disk, because storing a lost event destroys the evidence of the loss.
+	MustRecordLoss bool
+	// HasDecidedMemberships allows the removal of that mark.
+	HasDecidedMemberships bool
+}
+
+// Options describe one run of a server.
+type Options struct {
+	// StartedAt is when devices could first reach the server.
+	StartedAt clock.Time
+	// IsLogComplete is set if the store is known to have every event of the earlier runs.
+	IsLogComplete bool
+}
+
+// Machine is the recovery of one run.
+type Machine struct {
+	options Options
+	phase   Phase
+	// catchUpDeadline is when to stop waiting for peers, or zero when the server waits for none.
+	catchUpDeadline clock.Time
+	// hasCaughtUp concerns the whole run, so no stall clears it.
+	hasCaughtUp                 bool
+	hasLostEvents, hasLostRooms bool
+	// returnedAt is the last full renewal of the earlier runs, and renewedAt that of this run. Zero means unknown.
+	returnedAt, renewedAt       clock.Time
+	graceStartedAt, graceEndsAt clock.Time
+	ready                       Ready
+}
+
+// New returns a Machine in the phase Loading.
+func New(options Options) *Machine {
+	m := &Machine{options: options}
+	m.startGrace(options.StartedAt)
+	return m
+}
+
+// Step applies input at the time now.
+func (m *Machine) Step(now clock.Time, input Input) {
+	switch input := input.(type) {
+	case Loaded:
+		m.phase = Replaying
+		// Devices get no answer during a slow load.
+		m.graceEndsAt = max(m.graceEndsAt, now.Add(limits.ResumeGrace))
+	case Replayed:
+		m.startCatchUp(now)
+	case PeerStatus:
+		m.checkCatchUp(now, input.IsAnyAwaited)
+	case Renewed:
+		m.recordRenewal(now, input.IsFull)
+	case Stalled:
+		m.startGrace(now)
+		if input.Duration >= limits.LinkTimeout && m.HasReplayed() {
+			m.startCatchUp(now)
+		}
+	case Resumed:
+		m.extendGrace(now)
+	case ReturnedRenewal:
+		m.returnedAt = max(m.returnedAt, min(input.RenewedAt, m.options.StartedAt), 1)
+	case LostEvent:
+		m.ready.MustRecordLoss = m.ready.MustRecordLoss || (!m.hasLostEvents && !m.HasDecidedMemberships())
+		m.hasLostEvents = true
+	case LostRoom:
+		m.hasLostRooms = true
+	}
+}
+
+// Ready returns the pending effects, and forgets them.
+func (m *Machine) Ready() (ready Ready) {
+	ready, m.ready = m.ready, Ready{}
+	return ready
+}
+
+func (m *Machine) startCatchUp(now clock.Time) {
+	m.phase, m.catchUpDeadline = CatchingUp, now.Add(limits.RecoveryTimeout)
+}
+
+func (m *Machine) checkCatchUp(now clock.Time, isAnyAwaited bool) {
+	// After a lost room nothing tells how much is still to come, so the first catch-up takes its full time.
+	isAwaited := isAnyAwaited || (m.hasLostRooms && !m.hasCaughtUp)
+	if m.catchUpDeadline == 0 || (isAwaited && now < m.catchUpDeadline) {
+		return
+	}
+	m.ready.HasCaughtUp = m.ready.HasCaughtUp || !m.hasCaughtUp
+	m.catchUpDeadline, m.hasCaughtUp = 0, true
+}
+
+// recordRenewal begins Serving, because only a renewal puts the server's own entries on its rosters.
+func (m *Machine) recordRenewal(now clock.Time, isFull bool) {
+	if isFull {
+		m.ready.HasDecidedMemberships = m.ready.HasDecidedMemberships || !m.HasDecidedMemberships()
+		m.renewedAt = now
+	}
+	if m.phase == CatchingUp && m.catchUpDeadline == 0 {
+		m.phase, m.ready.IsServing = Serving, true
+	}
+}
+
+// GetPhase returns the present phase.
+func (m *Machine) GetPhase() Phase { return m.phase }
+
+// HasReplayed reports whether the server can add to its log and state its marks.
+func (m *Machine) HasReplayed() bool { return m.phase > Replaying }
+
+// HasCaughtUp reports whether the peers have been heard or have timed out since the start.
+func (m *Machine) HasCaughtUp() bool { return m.hasCaughtUp }
+
+// IsRenewing reports whether the server has all its own events that it can get, so that it fires leases and renews.
+func (m *Machine) IsRenewing() bool {
+	return m.hasCaughtUp || (m.options.IsLogComplete && m.HasReplayed())
+}
+
+// IsServing reports whether the server shows rosters and accepts joins.
+func (m *Machine) IsServing() bool { return m.phase == Serving }
+
+// HasDecidedMemberships reports whether each loaded membership of an earlier run has resumed or ended.
+func (m *Machine) HasDecidedMemberships() bool { return m.renewedAt != 0 }
