@@ -34,15 +34,21 @@ P2
 P2        LEASE           silence_age<12
 P2        EXPIRY          silence_age<24
 P2        ECHO_DATING     silence_age<
-P2        RECOVERY_HOLD   silence_age<24
-P2        OVERDUE_HOLD    silence_age<24
+P2        RESTART_LEASE   silence_age<24
+P2        ABSENCES        silence_age<24
+P2        FULL_TTL        silence_age<24
 P4
 P4        VALID_UNTIL     departure_age<6
 P4        FREEZE          departure_age<6
 P4        BACKDATING      departure_age<6
 P4        ECHO_DATING     departure_age<6
 P4        RENEWAL_ORDER   departure_age<6
+P4        UNRESUMED       departure_age<6
+P6
+P6        GRACE           return_age==255
+P6        PARTIAL_COVER   was_renewed
 NO_GHOST
+NO_GHOST  NAMED_ADMISSION departure_age<=2
 NO_GHOST  FRESHNESS       departure_age<=2
 NO_GHOST  ECHO_DATING     departure_age<=2
 NO_GHOST  RENEWAL_ORDER   departure_age<=2

@@ -3,7 +3,7 @@
  *
  *   device --keep-alive--> home server --events, renewals--> peer --deltas--> sender
  *
- * Compile with one of -DP2, -DP4 and -DNO_GHOST. Each -DWITHOUT_* switches one rule off.
+ * Compile with one of -DP2, -DP4, -DP6 and -DNO_GHOST. Each -DWITHOUT_* switches one rule off.
  *
  * A tick is 2.5 s. Every instant is stored as its age and saturates, so the state space is finite
  * and the search covers runs of any length, with any number of faults.
@@ -14,15 +14,17 @@
 #define KEY_VALIDITY       6  /* 14 s, rounded up */
 #define ROSTER_FRESHNESS   2  /* 5 s */
 #define REMOVAL_BACKDATING 2  /* 5 s */
-#define RESUME_GRACE       2  /* 5 s */
+#define GRACE_PERIOD       4  /* 9 s, rounded up */
 #define REPLICATION_DELAY  2  /* 5 s: the longest delay between connected servers */
 
 #define CONNECTED_LIMIT    12 /* P2: 30 s */
 #define EXPIRY_LIMIT       24 /* P2: 60 s */
 #define LOCKOUT_LIMIT      6  /* P4: 15 s */
 #define GHOST_LIMIT        2  /* P3: 5 s */
+#define RESUME_LIMIT       3  /* P6: 5 s to reach the server, and the handshake */
 
 #define NONE 255
+#define STALE (ROSTER_FRESHNESS + 1)
 #define advance(age, limit) age = (age < limit -> age + 1 : age)
 
 #ifdef WITHOUT_ECHO_DATING
@@ -35,25 +37,32 @@
 byte silence_age;          /* since the device's last keep-alive; P2 only */
 byte departure_age = NONE; /* since the leave or the ban was recorded */
 bool was_connected = true; /* no fault so far; P2 only */
+bool has_hung_up;
+byte return_age = NONE;    /* since the home server's last start or stall; P6 only */
+bool was_renewed;          /* in this tick, without delay, and with a running lease; P6 only */
 
 /* The home server. Only log_length survives a crash. */
-mtype = { UP, STALLED, CRASHED, RECOVERING };
+mtype = { UP, STALLED, CRASHED, FULL, PARTIAL, OVERDUE, UNRESUMED };
 mtype home = UP;
 #define JOINED 1
 #define LEFT   2
 byte log_length = JOINED;  /* the durable log: the join, then the leave */
 byte lease_age;            /* LEASE_DELAY means overdue */
 byte grace;                /* the ticks for which an overdue lease does not fire */
+bool is_unresumed;
 byte keep_alive_age = NONE; /* the keep-alive in flight */
 
 /* The link. It delivers in order, so a renewal is behind the events sent before it. */
 byte sent_length;
 byte renewal_age = NONE;   /* the renewal in flight */
 byte renewal_mark;         /* sent_length when it was written */
+mtype renewal_kind = FULL; /* PARTIAL names only other memberships; OVERDUE and UNRESUMED name this one */
 
 /* The peer. */
 byte received_length;
-byte confirmed_age = ENTRY_TTL;
+byte confirmed_age = KEY_VALIDITY; /* the last renewal that confirmed the membership; P4 only */
+byte renewed_age = ENTRY_TTL;      /* the last full renewal */
+byte covered_age = STALE;          /* the last renewal, unless it names the membership */
 bool is_listed;
 
 /* The sender, a device of the peer. */
@@ -63,7 +72,7 @@ byte key_age = KEY_VALIDITY; /* confirmed_at of the generations that the members
 bool is_ban_in_flight;
 bool is_banned;
 
-#define is_running   (home == UP || home == RECOVERING)
+#define is_running   (home == UP)
 #define is_overdue   (log_length == JOINED && lease_age == LEASE_DELAY)
 #define is_ban_due   (is_ban_in_flight && departure_age == REPLICATION_DELAY)
 #define is_leave_due (was_connected && departure_age == REPLICATION_DELAY && received_length < LEFT)
@@ -74,10 +83,35 @@ bool is_banned;
 #define is_lease_due (is_running && is_overdue && grace == 0)
 #endif
 
-#ifdef WITHOUT_OVERDUE_HOLD
-#define may_renew (home == UP)
+#ifdef WITHOUT_ABSENCES
+#define is_absent false
 #else
-#define may_renew (home == UP && !is_overdue)
+#define is_absent is_overdue
+#endif
+
+#ifdef WITHOUT_FULL_TTL
+#define extends_ttl true
+#else
+#define extends_ttl (renewal_kind == FULL)
+#endif
+
+#ifdef WITHOUT_UNRESUMED
+#define is_confirming true
+#else
+#define is_confirming (renewal_kind != UNRESUMED)
+#endif
+
+#define is_covering (renewal_kind == FULL || renewal_kind == PARTIAL)
+#ifdef WITHOUT_NAMED_ADMISSION
+#define is_admitting true
+#else
+#define is_admitting is_covering
+#endif
+
+#ifdef WITHOUT_PARTIAL_COVER
+#define is_unexpired (renewed_age < ENTRY_TTL)
+#else
+#define is_unexpired (renewed_age < ENTRY_TTL || covered_age < STALE)
 #endif
 
 #ifdef WITHOUT_RENEWAL_ORDER
@@ -85,6 +119,8 @@ bool is_banned;
 #else
 #define is_log_sent (sent_length == log_length)
 #endif
+
+#define may_renew (is_running && !is_lease_due && is_log_sent && renewal_age == NONE)
 
 #ifdef WITHOUT_FRESHNESS
 #define is_renewal_fresh true
@@ -111,31 +147,59 @@ inline record_departure() {
 inline commit_leave() {
   log_length = LEFT;
   lease_age = 0;
+  is_unresumed = false;
   grace = 0;
   keep_alive_age = NONE;
   record_departure()
+}
+
+inline write_renewal(kind) {
+  renewal_age = 0;
+  renewal_mark = sent_length;
+  renewal_kind = kind
+}
+
+inline clear_renewal() {
+  renewal_age = NONE;
+  renewal_mark = 0;
+  renewal_kind = FULL
+}
+
+inline start_grace() {
+  home = UP;
+#ifndef WITHOUT_GRACE
+  grace = GRACE_PERIOD;
+#endif
+#ifdef P6
+  return_age = 0;
+#endif
 }
 
 /* Loses what is in flight. The next connection resends from the peer's mark. */
 inline cut_link() {
   was_connected = false;
   sent_length = received_length;
-  renewal_age = NONE;
-  renewal_mark = 0
+  clear_renewal()
 }
 
 inline receive_renewal() {
-  confirmed_age = (date(renewal_age) < confirmed_age -> date(renewal_age) : confirmed_age);
+#ifdef P4
+  confirmed_age = (is_confirming && date(renewal_age) < confirmed_age -> date(renewal_age) : confirmed_age);
+#endif
+#ifdef P6
+  was_renewed = renewal_age == 0 && is_covering;
+#endif
+  renewed_age = (extends_ttl && date(renewal_age) < renewed_age -> date(renewal_age) : renewed_age);
+  covered_age = (is_covering && date(renewal_age) < STALE -> date(renewal_age) : STALE);
   if
-  :: !is_listed && received_length == JOINED && is_renewal_fresh ->
+  :: !is_listed && received_length == JOINED && is_renewal_fresh && is_admitting ->
      is_listed = true;
 #ifdef NO_GHOST
      assert(departure_age == NONE || departure_age <= GHOST_LIMIT)
 #endif
   :: else
   fi;
-  renewal_age = NONE;
-  renewal_mark = 0
+  clear_renewal()
 }
 
 /* The worst case for P4: the sender never rotates, and gives a listed member its key at once. */
@@ -152,7 +216,9 @@ inline advance_time() {
   advance(departure_age, LOCKOUT_LIMIT);
   advance(keep_alive_age, LEASE_DELAY);
   advance(renewal_age, ENTRY_TTL);
-  advance(confirmed_age, ENTRY_TTL);
+  advance(confirmed_age, KEY_VALIDITY);
+  advance(renewed_age, ENTRY_TTL);
+  advance(covered_age, STALE);
   advance(delta_age, KEY_VALIDITY);
   advance(key_age, KEY_VALIDITY);
   if
@@ -160,8 +226,13 @@ inline advance_time() {
   :: else
   fi;
   grace = (grace > 0 -> grace - 1 : 0);
+#ifdef P6
+  assert(!is_listed || !was_renewed || is_unexpired);
+  was_renewed = false;
+  return_age = (return_age < RESUME_LIMIT -> return_age + 1 : NONE);
+#endif
 #ifndef WITHOUT_EXPIRY
-  is_listed = is_listed && confirmed_age < ENTRY_TTL;
+  is_listed = is_listed && is_unexpired;
 #endif
 #ifdef P2
   advance(silence_age, EXPIRY_LIMIT);
@@ -177,29 +248,33 @@ active proctype protocol() {
   :: d_step { !is_lease_due && !is_ban_due && !is_leave_due -> advance_time() }
 
   /* The device. It can fall silent at any time. */
-  :: d_step { log_length == JOINED && keep_alive_age == NONE -> keep_alive_age = 0; silence_age = 0 }
+  :: d_step { log_length == JOINED && !has_hung_up && keep_alive_age == NONE -> keep_alive_age = 0; silence_age = 0 }
   :: d_step { keep_alive_age != NONE -> keep_alive_age = NONE }
-  :: d_step { is_running && log_length == JOINED -> commit_leave() } /* a hang-up */
+  :: d_step { is_running && log_length == JOINED -> has_hung_up = true; commit_leave() }
 
-  /* The home server. A keep-alive during recovery is a resume. */
+  /* The home server. The first keep-alive after a start is a resume. */
   :: d_step { is_running && keep_alive_age != NONE ->
        lease_age = (date(keep_alive_age) < lease_age -> date(keep_alive_age) : lease_age);
-       keep_alive_age = NONE }
-  :: d_step { is_lease_due -> commit_leave() }
-  :: d_step { home == RECOVERING && !is_overdue -> home = UP; grace = 0 }
+       is_unresumed = false; keep_alive_age = NONE }
+  :: d_step { is_lease_due -> assert(return_age == NONE); commit_leave() }
   :: d_step { is_running && sent_length < log_length -> sent_length++ }
-  :: d_step { may_renew && is_log_sent && renewal_age == NONE ->
-       renewal_age = 0; renewal_mark = sent_length }
+  :: d_step { may_renew && is_absent -> write_renewal((is_unresumed -> UNRESUMED : OVERDUE)) }
+  :: d_step { may_renew && !is_absent -> write_renewal(FULL) }
+  :: d_step { may_renew && !is_absent -> write_renewal(PARTIAL) } /* another device is missing */
 
   /* Faults. */
   :: d_step { cut_link() }
   :: d_step { home == UP -> home = STALLED; grace = 0; was_connected = false }
-  :: d_step { home == STALLED -> home = UP; grace = RESUME_GRACE }
+  :: d_step { home == STALLED -> start_grace() }
   :: d_step { home != CRASHED -> home = CRASHED; grace = 0; was_connected = false;
-       lease_age = (log_length == JOINED -> LEASE_DELAY : 0) }
-  :: d_step { home == CRASHED -> home = RECOVERING; grace = RESUME_GRACE; cut_link();
-#ifdef WITHOUT_RECOVERY_HOLD
-       lease_age = 0
+       lease_age = 0; is_unresumed = false; cut_link() }
+#if defined(P4) || defined(NO_GHOST)
+  /* The disk loses a hang-up of which no copy exists. */
+  :: d_step { home == CRASHED && has_hung_up && received_length < LEFT -> log_length = JOINED }
+#endif
+  :: d_step { home == CRASHED -> start_grace(); is_unresumed = log_length == JOINED;
+#ifndef WITHOUT_RESTART_LEASE
+       lease_age = (is_unresumed -> LEASE_DELAY : 0)
 #endif
      }
 
@@ -211,7 +286,7 @@ active proctype protocol() {
 #ifdef P4
   /* The sender. */
   :: d_step { delta_age == NONE ->
-       delta_age = (confirmed_age < KEY_VALIDITY -> confirmed_age : KEY_VALIDITY);
+       delta_age = confirmed_age;
        delta_is_listed = is_listed }
   :: d_step { delta_age != NONE -> receive_delta() }
   :: d_step { delta_age != NONE -> delta_age = NONE; delta_is_listed = false }
