@@ -23,6 +23,13 @@
 #define GHOST_LIMIT        2  /* P3: 5 s */
 #define RESUME_LIMIT       3  /* P6: 5 s to reach the server, and the handshake */
 
+/* Older renewals have no effect on the property. */
+#if defined(P2) || defined(P6)
+#define MAX_RENEWAL_AGE ENTRY_TTL
+#else
+#define MAX_RENEWAL_AGE KEY_VALIDITY
+#endif
+
 #define NONE 255
 #define STALE (ROSTER_FRESHNESS + 1)
 #define advance(age, limit) age = (age < limit -> age + 1 : age)
@@ -189,8 +196,10 @@ inline receive_renewal() {
 #ifdef P6
   was_renewed = renewal_age == 0 && is_covering;
 #endif
+#if defined(P2) || defined(P6)
   renewed_age = (extends_ttl && date(renewal_age) < renewed_age -> date(renewal_age) : renewed_age);
   covered_age = (is_covering && date(renewal_age) < STALE -> date(renewal_age) : STALE);
+#endif
   if
   :: !is_listed && received_length == JOINED && is_renewal_fresh && is_admitting ->
      is_listed = true;
@@ -215,7 +224,7 @@ inline receive_delta() {
 inline advance_time() {
   advance(departure_age, LOCKOUT_LIMIT);
   advance(keep_alive_age, LEASE_DELAY);
-  advance(renewal_age, ENTRY_TTL);
+  advance(renewal_age, MAX_RENEWAL_AGE);
   advance(confirmed_age, KEY_VALIDITY);
   advance(renewed_age, ENTRY_TTL);
   advance(covered_age, STALE);
@@ -231,7 +240,7 @@ inline advance_time() {
   was_renewed = false;
   return_age = (return_age < RESUME_LIMIT -> return_age + 1 : NONE);
 #endif
-#ifndef WITHOUT_EXPIRY
+#if (defined(P2) || defined(P6)) && !defined(WITHOUT_EXPIRY)
   is_listed = is_listed && is_unexpired;
 #endif
 #ifdef P2
@@ -282,6 +291,9 @@ active proctype protocol() {
   :: d_step { received_length < (renewal_age == NONE -> sent_length : renewal_mark) ->
        received_length++; is_listed = is_listed && received_length < LEFT }
   :: d_step { renewal_age != NONE && received_length >= renewal_mark -> receive_renewal() }
+#if defined(P4) || defined(NO_GHOST)
+  :: d_step { is_listed -> is_listed = false } /* an expiry, at any time */
+#endif
 
 #ifdef P4
   /* The sender. */
