@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -65,25 +66,25 @@ func (g *forger) signLargeRemoval(parents ...event.ID) *event.Event {
 	return g.signEvent(&pb.Event{Sender: g.server.getUserID("u"), Content: removal}, parents...)
 }
 
+// inspectRoom waits for a load, and for the jobs that no test blocks.
 func inspectRoom[Result any](s *testServer, roomID string, inspect func(*room) Result) (result Result) {
-	_ = s.engine.retryWhileBusy(context.Background(), func() error {
-		return s.engine.stage(func() error {
-			r, err := s.engine.findRoom(roomID)
-			if err == nil {
-				result = inspect(r)
-			}
-			return err
-		})
+	synctest.Wait()
+	_ = s.engine.updateWhenIdle(context.Background(), make(gate, 1), func() error {
+		r, err := s.engine.findRoom(roomID)
+		if err == nil {
+			result = inspect(r)
+		}
+		return err
 	})
 	return result
 }
 
 func (s *testServer) listHeads(roomID string) []event.ID {
-	return inspectRoom(s, roomID, func(r *room) []event.ID { return r.control.GetHeads() })
+	return inspectRoom(s, roomID, func(r *room) []event.ID { return r.getState().GetHeads() })
 }
 
 func (s *testServer) countMembers(roomID string) int {
-	return inspectRoom(s, roomID, func(r *room) int { return len(must(listMembers(r.control.Graph))) })
+	return inspectRoom(s, roomID, func(r *room) int { return len(must(listMembers(r.getState()))) })
 }
 
 func (s *testServer) createPrivateRoom() string {
@@ -273,7 +274,7 @@ func TestPendingQuotaSurvivesARestart(t *testing.T) {
 		a := f.servers["a"]
 		a.crash()
 		a.start()
-		if size := inspectRoom(a, roomID, func(r *room) int { return r.findOrigin("m").peer.pendingSize }); size < maxPendingSize {
+		if size := a.engine.graphs.GetPendingSize("m"); size < maxPendingSize {
 			t.Errorf("%d bytes are charged, expected at least %d", size, maxPendingSize)
 		}
 	})
@@ -313,8 +314,8 @@ func TestLongCascadeOfWaitingEventsReleasesTheMutex(t *testing.T) {
 		}
 		slow.step.Store(int64(time.Millisecond))
 		must(0, f.injectEvents("m", "a", roomID, root))
-		if count := a.countMembers(roomID) - countBefore; count > int(maxAttachTime/time.Millisecond) {
-			t.Errorf("%d events of 1 ms each entered the graph at once, expected at most %v of them", count, maxAttachTime)
+		if count := a.countMembers(roomID) - countBefore; count > int(a.tuning.MaxInlineTime/time.Millisecond) {
+			t.Errorf("%d events of 1 ms each entered the graph at once, expected at most %v of them", count, a.tuning.MaxInlineTime)
 		}
 		time.Sleep(5 * time.Second)
 		if count := a.countMembers(roomID) - countBefore; count != chainLength+1 {
@@ -344,7 +345,7 @@ func TestLargeEventsAreChargedByTheirSize(t *testing.T) {
 		roomID, _ := f.startCall([]string{"a", "m"})
 		f.fillPendingQuota("a", roomID)
 		tokens := inspectRoom(f.servers["a"], roomID, func(r *room) float64 { return r.findOrigin("m").peer.limiter.Tokens() })
-		if charged := peerWorkBurst - tokens; charged < maxPendingSize/bytesPerWorkUnit {
+		if charged := peerWorkBurst - tokens; charged < float64(maxPendingSize/bytesPerWorkUnit) {
 			t.Errorf("%d bytes cost %v units, expected at least %d", maxPendingSize, charged, maxPendingSize/bytesPerWorkUnit)
 		}
 	})

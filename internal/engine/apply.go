@@ -4,14 +4,10 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
-	roomgraph "github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
-
-// maxPendingSize bounds the bytes of one origin's control events that are not attached to a graph.
-// Beyond it only awaited events are taken.
-const maxPendingSize = 32 << 20
 
 // eventSource is how an event reached this server.
 type eventSource uint8
@@ -50,13 +46,9 @@ func (e *Engine) setControlParents(r *room, body *pb.Event) error {
 		if err := event.ValidateContent(body); err != nil {
 			return newInvalidArgumentError(err)
 		}
-		err := r.control.prepare(body, e.limitHoldTime(maxAttachTime))
-		if r.control.isBusy() {
-			e.markTimed(r)
-		}
-		return err
+		return r.convertGraphError(r.control.Prepare(body))
 	}
-	for _, head := range r.control.GetHeads() {
+	for _, head := range r.getState().GetHeads() {
 		body.ControlParents = append(body.ControlParents, head[:])
 	}
 	return nil
@@ -66,7 +58,7 @@ func (e *Engine) setControlParents(r *room, body *pb.Event) error {
 func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 	signed, err := e.signEvent(r, body)
 	if err == nil && signed.Stream.Class == event.ClassControl {
-		err = r.control.usage.checkLocalEvent(signed, r.control.GetCreator())
+		err = r.control.Usage.CheckLocalEvent(signed, r.getState().GetCreator())
 	}
 	if err != nil {
 		return nil, err
@@ -138,10 +130,10 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 func (e *Engine) isWithinQuota(writer *origin, candidate *event.Event) bool {
 	control := writer.room.control
 	switch {
-	case !writer.streams.HasCapacityFor(candidate.Stream) || control.usage.isRefused(candidate.Stream):
+	case !writer.streams.HasCapacityFor(candidate.Stream) || control.Usage.IsRefused(candidate.Stream):
 		return false
 	case candidate.Stream.Class == event.ClassControl:
-		return writer.peer.pendingSize < maxPendingSize || control.canAttach(candidate) || control.waiting.isAwaited(candidate)
+		return control.HasCapacityFor(candidate)
 	default:
 		// Twice the call size, because entries from history are live until their leaves are fetched.
 		return candidate.Body.GetCallLeave() != nil || writer.entries.CountEntries() < 2*limits.MaxCallSize
@@ -186,23 +178,24 @@ func (e *Engine) applyContent(writer *origin, applied *event.Event, source event
 			e.removeMembership(ended, content.CallLeave.Reason)
 		}
 	default:
-		if r.control.isKnown(applied.ID) {
-			return
-		}
-		r.rebuild.recordEvent(applied)
-		hasTime := e.limitHoldTime(maxAttachTime)
-		if !e.recovery.HasReplayed() {
-			hasTime = r.control.isWithinReplayBudget // Nothing is served before the mirrors are replayed.
-		}
-		changes := r.control.add(applied, source == fromLocal, hasTime)
-		r.control.exclusions.observeEvent(applied)
-		e.applyStateChanges(r, append(changes, r.control.takeChanges()...))
-		if r.control.hasWork() {
-			e.markTimed(r)
-		}
-		if source == fromMirror && r.control.hasWork() {
-			e.startReplayCatchUp(r)
-		}
+		e.addControlEvent(r, applied, source)
+	}
+}
+
+func (e *Engine) addControlEvent(r *room, added *event.Event, source eventSource) {
+	graphSource := graph.FromPeer
+	switch {
+	case source == fromLocal:
+		graphSource = graph.FromLocal
+	case source == fromMirror && e.recovery.HasReplayed():
+		graphSource = graph.FromMirror
+	case source == fromMirror:
+		graphSource = graph.FromStartupMirror
+	}
+	r.control.Add(added, graphSource)
+	e.applyGraphUpdate(r)
+	if source == fromMirror && r.control.HasWork() {
+		e.startRoomCatchUp(r)
 	}
 }
 
@@ -213,49 +206,6 @@ func (e *Engine) applyEntry(writer *origin, applied *event.Event, isHistory bool
 		e.addMembership(writer.room, writer.entries.Find(applied.MembershipID))
 	}
 	return isCurrent
-}
-
-// applyStateChanges updates the participants and the roster from the resolved state.
-func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
-	wasParticipant, mayExclude, mayAdmitAny := r.own.isParticipant, false, false
-	for _, change := range changes {
-		if change.Type == roomgraph.TypeCallRemoval {
-			mayExclude, mayAdmitAny = true, true
-		}
-		isJoined, wasJoined := change.Current == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, change.Previous == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
-		if isJoined == wasJoined {
-			continue
-		}
-		home := e.ensureOrigin(r, event.GetServerName(change.UserID))
-		e.setParticipant(home, r.control.HasServer(home.peer.Name))
-		if home == r.own {
-			e.getWrites().SetRoomJoined(change.UserID, r.hash, isJoined)
-			if _, isKnown := e.roomCountBounds[change.UserID]; isKnown && isJoined {
-				e.roomCountBounds[change.UserID]++
-			}
-		}
-		mayExclude = mayExclude || wasJoined
-		e.admitEligible(home)
-	}
-	if mayExclude {
-		r.roster.HideExcluded()
-		r.mayExcludeOwn = true
-	}
-	if e.advanceRelay(r) {
-		e.markTimed(r)
-	}
-	if mayAdmitAny || wasParticipant != r.own.isParticipant {
-		for _, o := range r.origins {
-			e.admitEligible(o)
-		}
-	}
-}
-
-// admitEligible shows the entries that the present renewal covers and only the room's state hid.
-func (e *Engine) admitEligible(o *origin) {
-	if o.entries.IsCovered() {
-		o.entries.Follow(e.now)
-	}
 }
 
 func newInvalidArgumentError(cause error) error {

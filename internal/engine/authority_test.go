@@ -25,8 +25,8 @@ func (f *testFederation) blockFetches(reader, source string) {
 // isExcluded reports whether a ban of userID applies, whether it is attached or not.
 func (s *testServer) isExcluded(roomID, userID string) bool {
 	return inspectRoom(s, roomID, func(r *room) bool {
-		return r.control.GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN ||
-			r.control.getExclusion(userID, event.MembershipID{}) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+		return r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN ||
+			r.control.GetExclusion(userID, event.MembershipID{}) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	})
 }
 

@@ -1,41 +1,22 @@
 package engine
 
 import (
-	"bytes"
 	"context"
-	"runtime/debug"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/paged"
-	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// blockLoads keeps background loads from starting until release is called.
-func (s *testServer) blockLoads() (release func()) {
-	scheduler := &s.engine.mediumLoads
-	for range maxMediumLoadCount {
-		scheduler.acquireSlot(0)
-	}
-	return sync.OnceFunc(func() {
-		for range maxMediumLoadCount {
-			scheduler.releaseSlot()
-		}
-	})
-}
-
-// enlargeRoom takes a room beyond maxSmallRoomSize with rejected events of server m.
+// enlargeRoom takes a room beyond MaxInlineLoadSize with rejected events of server m.
 func (f *testFederation) enlargeRoom(roomID string) {
 	f.muteServer("m")
 	writer := f.servers["m"].newForger(roomID)
-	for range maxSmallRoomSize/largeRemovalSize + 1 {
+	for range graph.NewTuning().MaxInlineLoadSize/largeRemovalSize + 1 {
 		must(0, f.injectEvents("b", "a", roomID, writer.signLargeRemoval(f.servers["a"].listHeads(roomID)...)))
 	}
 	time.Sleep(10 * time.Second)
@@ -66,7 +47,7 @@ func TestLoadOfAnIdleRoomDelaysNoOtherRoomAndLosesNoMessage(t *testing.T) {
 			f.t.Fatalf("a request ended during the load with %v", <-results)
 		}
 
-		b.crash() // Only the dropped messages of server c show that it is in the room.
+		b.crash() // Only the queued messages of server c show that it is in the room.
 		release()
 		time.Sleep(3 * time.Second)
 		must(0, <-results)
@@ -85,7 +66,9 @@ func (s *testServer) unloadAfterStart(roomID string) {
 		}
 		r.mayExcludeOwn = false
 		s.engine.unloadRoom(r)
-		return s.engine.startLoad(roomID)
+		load := s.engine.startLoad(roomID)
+		load.isPartOfStart = true
+		return load
 	})
 }
 
@@ -121,7 +104,7 @@ func TestMembershipsSurviveALoadThatOutlastsTheStart(t *testing.T) {
 	})
 }
 
-// P4: the devices' server is connected to the banning server throughout, and drops its push.
+// P4: the devices' server is connected to the banning server throughout.
 func TestBanDuringALoadPrecedesTheFirstSnapshotAndRead(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		a, b := f.servers["a"], f.servers["b"]
@@ -155,9 +138,9 @@ func TestCatchUpAfterALoadEndsAtItsTimeout(t *testing.T) {
 		runFederation(t, []string{"a", "m"}, func(f *testFederation) {
 			a := f.servers["a"]
 			roomID, _ := f.startCall([]string{"a", "m"})
+			f.servers["m"].crash()
 			release := a.restartWithBlockedLoad(roomID)
 			time.Sleep(2 * limits.ResumeGrace)
-			f.muteServer("m")
 			release()
 			startedAt := time.Now()
 			inspectRoom(a, roomID, func(r *room) bool {
@@ -208,27 +191,24 @@ func TestRoomStaysUsableDuringItsRebuild(t *testing.T) {
 	setControlQuota(t, testControlQuota)
 	runFederation(t, abm, func(f *testFederation) {
 		a, b := f.servers["a"], f.servers["b"]
-		file := b.usePausingPageFile()
 		roomID, _ := f.startCall(abm)
 		f.muteServer("m")
 		b.join("banned", roomID)
 		time.Sleep(time.Second)
-		resume := sync.OnceFunc(func() { close(file.resumed) })
+		resume := b.blockLoads()
 		defer resume()
 		must(0, f.injectEvents("m", "b", roomID, f.servers["m"].newForger(roomID).signChain(testControlQuota, b.listHeads(roomID)...)...))
-		select {
-		case <-file.paused: // The rebuild has read its events.
-		case <-time.After(time.Second):
-			f.t.Fatal("no rebuild runs in the background")
-		}
 		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:b", ActionBan, ""))
 		b.join("late", roomID)
 		time.Sleep(5 * time.Second)
 		f.expectRoster(roomID, abm[:2], "@late:b", "@u:a", "@u:b")
+		if !inspectRoom(b, roomID, func(r *room) bool { return r.control.IsStale() }) {
+			t.Error("the graph is current, expected a blocked rebuild")
+		}
 
 		resume()
 		time.Sleep(5 * time.Second)
-		if inspectRoom(b, roomID, func(r *room) bool { return r.control.isStale() }) {
+		if inspectRoom(b, roomID, func(r *room) bool { return r.control.IsStale() }) {
 			t.Error("the graph is stale, expected the rebuild to have ended")
 		}
 		f.expectRoster(roomID, abm[:2], "@late:b", "@u:a", "@u:b")
@@ -236,47 +216,37 @@ func TestRoomStaysUsableDuringItsRebuild(t *testing.T) {
 	})
 }
 
-// pausingPageFile pauses the first background load that trims its cache.
-type pausingPageFile struct {
-	paged.File
-	once            sync.Once
-	paused, resumed chan struct{}
-}
-
-func (f *pausingPageFile) AwaitCapacity() error {
-	if bytes.Contains(debug.Stack(), []byte("loadInBackground")) {
-		f.once.Do(func() { close(f.paused); <-f.resumed })
-	}
-	return nil
-}
-
-// usePausingPageFile must precede the server's first room.
-func (s *testServer) usePausingPageFile() *pausingPageFile {
-	file := &pausingPageFile{File: s.engine.options.Store.GetPageFile(), paused: make(chan struct{}), resumed: make(chan struct{})}
-	must(0, s.engine.stage(func() error { s.engine.graphPages = paged.NewCache(file, 1, 4); return nil }))
-	return file
-}
-
 func TestStartDoesNotWaitForASlowLoad(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		opened := must(store.Open(store.Options{Directory: "data", FS: vfs.NewMem()}))
-		defer opened.Close()
-		loaded := loadEngine(opened)
-		defer loaded.Close()
-		file := (&testServer{engine: loaded}).usePausingPageFile()
-		h, head := newControlHistory()
-		for index := range largePowerLevelsCount {
-			head = h.appendEvent(newLargePowerLevels("@creator:a", index), head)
-		}
-		h.storeEvents(opened)
-		startedAt := time.Now()
-		must(0, loaded.loadActiveRooms())
-		<-file.paused
-		countBefore, elapsed := loaded.GetStatus().LoadedRoomCount, time.Since(startedAt)
-		close(file.resumed)
-		loaded.loaders.Wait()
-		if count := loaded.GetStatus().LoadedRoomCount; countBefore != 0 || count != 1 || elapsed != maxStartDelay {
+	runFederation(t, abm, func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, _ := f.startCall([]string{"b", "a"})
+		f.enlargeRoom(roomID)
+		a.crash()
+		release, startedAt := a.blockLoads(), time.Now()
+		a.start()
+		countBefore, elapsed := a.engine.GetStatus().LoadedRoomCount, time.Since(startedAt)
+		release()
+		synctest.Wait()
+		if count := a.engine.GetStatus().LoadedRoomCount; countBefore != 0 || count != 1 || elapsed != maxStartDelay {
 			t.Errorf("%d rooms were loaded after %v and %d at the end, expected 0 after %v and 1", countBefore, elapsed, count, maxStartDelay)
+		}
+	})
+}
+
+func TestIdleRoomAnswersAtTheEndOfItsLoadWithoutItsPeers(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, devices := f.startCall([]string{"b", "a"})
+		f.enlargeRoom(roomID)
+		for _, device := range devices {
+			device.leave()
+		}
+		time.Sleep(3 * idleTimeout)
+		f.muteServer("b")
+		loadedCount, startedAt := a.engine.GetStatus().LoadedRoomCount, time.Now()
+		must(a.engine.GetRoom(context.Background(), roomID, "@u:a"))
+		if elapsed := time.Since(startedAt); loadedCount != 0 || elapsed >= linkDelay {
+			t.Errorf("the request took %v with %d loaded rooms, expected less than %v with 0", elapsed, loadedCount, linkDelay)
 		}
 	})
 }

@@ -186,7 +186,6 @@ func (e *Engine) seal() {
 	}
 	for _, dirty := range e.dirtyRooms {
 		dirty.isDirty = false
-		e.saveGraphSnapshot(dirty)
 		if e.recovery.IsServing() {
 			e.publishRoster(dirty)
 		}

@@ -5,14 +5,13 @@ import (
 	"runtime"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
-	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -32,84 +31,6 @@ func readHeapSize() int {
 	return int(stats.HeapAlloc)
 }
 
-// measureGraphSize returns the heap bytes that a room's graph retained, and loads the graph again.
-func (s *testServer) measureGraphSize(roomID string) int {
-	time.Sleep(time.Second)
-	defer synctest.Wait()
-	return inspectRoom(s, roomID, func(r *room) int {
-		// A rebuild keeps the exclusions, which an earlier call has released.
-		newExclusionRestore(r.control.exclusions, store.Room{HasProofLinks: true}, r.control).advanceRestore(hasUnlimitedTime)
-		sizeBefore, usage := readHeapSize(), r.control.usage
-		s.engine.closeGraph(r, r.control)
-		r.control.exclusions.releasePages()
-		r.control = newControlGraph(roomID)
-		s.engine.newExclusionTable(roomID).setGraph(r.control)
-		r.control.usage = usage
-		defer s.engine.startRebuild(r)
-		return sizeBefore - readHeapSize()
-	})
-}
-
-func (s *testServer) rebuildGraph(roomID string) {
-	synctest.Wait()
-	inspectRoom(s, roomID, func(r *room) bool { s.engine.startRebuild(r); return true })
-	synctest.Wait()
-}
-
-// With the small quota, server m is suspended, and a load restores its events through their children.
-func TestAwaitedEventsStayWithinTheMemoryBound(t *testing.T) {
-	for _, isSuspended := range []bool{false, true} {
-		t.Run(map[bool]string{false: "within the quota", true: "suspended"}[isSuspended], func(t *testing.T) {
-			const chainSize, sizeLimit = 2 * maxPendingSize, 2*maxPendingSize + 8<<20 // Encoded and decoded.
-			if isSuspended {
-				setControlQuota(t, chainSize/controlUnitSize/2)
-			}
-			runFederation(t, []string{"a", "m", "n"}, func(f *testFederation) {
-				roomID, _ := f.startCall([]string{"a", "m"})
-				f.muteServer("m")
-				f.muteServer("n")
-				a, flooder := f.servers["a"], f.servers["m"].newForger(roomID)
-				memberCount, chain := a.countMembers(roomID), flooder.signJoins(1, a.listHeads(roomID)...)
-				for index := range chainSize / largeRemovalSize {
-					chain = append(chain, flooder.signLargeRemoval(chain[index].ID))
-				}
-				f.injectAwaitedChain("a", roomID, chain[1:])
-				for _, phase := range []string{"on arrival", "after a load"} {
-					size := a.measureGraphSize(roomID)
-					if t.Logf("%s: the graph retains %d KiB", phase, size>>10); size > sizeLimit {
-						t.Errorf("%s: expected at most %d KiB", phase, sizeLimit>>10)
-					}
-				}
-				loadedSizes := make(chan int)
-				inspectRoom(a, roomID, func(*room) bool {
-					a.engine.loadInBackground(roomID, false, func(_ *controlGraph, loader *graphLoader) error {
-						size := 0
-						for _, loaded := range loader.cached.events {
-							size += len(loaded.Signed.Body)
-						}
-						loadedSizes <- size
-						return nil
-					})
-					return true
-				})
-				if size := <-loadedSizes; size > maxLoadCacheSize {
-					t.Errorf("a load holds %d bytes of events at once, expected at most %d", size, maxLoadCacheSize)
-				}
-
-				a.crash()
-				a.start()
-				time.Sleep(2 * limits.ResumeGrace)
-				f.muteServer("m")
-				f.muteServer("n")
-				must(0, f.injectEvents("n", "a", roomID, chain[0]))
-				if count := a.countMembers(roomID) - memberCount; count != 2 {
-					t.Errorf("%d members were added, expected the 2 at the ends of the chain", count)
-				}
-			})
-		})
-	}
-}
-
 func TestAwaitedEventsStopAtTheHardLimit(t *testing.T) {
 	setControlQuota(t, testControlQuota)
 	runFederation(t, []string{"a", "b", "m", "n"}, func(f *testFederation) {
@@ -127,7 +48,7 @@ func TestAwaitedEventsStopAtTheHardLimit(t *testing.T) {
 		stored := slices.DeleteFunc(b.listHistory(roomID), func(listed *event.Event) bool {
 			return listed.Stream.Origin != "m" || listed.Stream.Class != event.ClassControl
 		})
-		if expected := 4 * (testControlQuota + limits.MaxEventSize/controlUnitSize); len(stored) != expected {
+		if expected := 4 * (testControlQuota + limits.MaxEventSize/graph.UnitSize); len(stored) != expected {
 			t.Errorf("%d events of server m are stored, expected %d", len(stored), expected)
 		}
 		b.join("late", roomID)
@@ -180,7 +101,7 @@ func TestBanAppliesWhileTheHardLimitRefusesItsParent(t *testing.T) {
 		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:b", ActionBan, ""))
 		a.join("late", otherRoomID)
 		time.Sleep(10 * time.Second)
-		if inspectRoom(b, roomID, func(r *room) int { return r.findOrigin("a").peer.pendingSize }) == 0 {
+		if b.engine.graphs.GetPendingSize("a") == 0 {
 			t.Error("the ban is attached, expected it to wait for its parent")
 		}
 		f.expectRoster(roomID, abm[1:2], "@u:a", "@u:b")
@@ -201,26 +122,10 @@ func TestWaitingBanAppliesAfterTheLoadOfALargeHistory(t *testing.T) {
 		must(0, f.injectEvents("a", "b", roomID, writer.signEvent(ban, event.ID{})))
 		b.rebuildGraph(roomID)
 		reason := inspectRoom(b, roomID, func(r *room) pb.LeaveReason {
-			return r.control.getExclusion("@u:a", event.MembershipID{})
+			return r.control.GetExclusion("@u:a", event.MembershipID{})
 		})
 		if reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
 			t.Errorf("the exclusion is %v, expected REMOVED_FROM_ROOM", reason)
-		}
-	})
-}
-
-// The previous graph holds the origin's whole budget while the next one is built.
-func TestWaitingBanAppliesAfterARebuildAtTheCacheLimit(t *testing.T) {
-	runFederation(t, abc[:2], func(f *testFederation) {
-		roomID, _ := f.startCall(abc[:2])
-		f.muteServer("a")
-		b := f.servers["b"]
-		inspectRoom(b, roomID, func(r *room) bool { r.control.cachedSizes["a"] = maxCachedSize - 1; return true })
-		ban := newMemberEvent("@owner:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
-		must(0, f.injectEvents("a", "b", roomID, f.servers["a"].newForger(roomID).signEvent(ban, event.ID{})))
-		b.rebuildGraph(roomID)
-		if count := b.countExclusions(roomID); count != 1 || !b.isExcluded(roomID, "@u:a") {
-			t.Errorf("%d waiting bans apply, expected 1", count)
 		}
 	})
 }
@@ -239,7 +144,7 @@ func TestWaitingRemovalAppliesUntilItIsAttachedAndReplaced(t *testing.T) {
 		replacement := signRemoval(removal.ID)
 		for index, injected := range []*event.Event{removal, parent, replacement} {
 			must(0, f.injectEvents("a", "b", roomID, injected))
-			reason := inspectRoom(b, roomID, func(r *room) pb.LeaveReason { return r.control.getExclusion("@absent:b", removedID) })
+			reason := inspectRoom(b, roomID, func(r *room) pb.LeaveReason { return r.control.GetExclusion("@absent:b", removedID) })
 			if isRemoved := reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL; isRemoved == (injected == replacement) {
 				t.Errorf("after event %d, isRemoved is %t, expected %t", index, isRemoved, !isRemoved)
 			}
@@ -253,7 +158,7 @@ func (f *testFederation) revokeServer(name string) {
 }
 
 func (s *testServer) countControlUnits(roomID, serverName string) int {
-	return inspectRoom(s, roomID, func(r *room) int { return r.control.usage.countUnits(serverName) })
+	return inspectRoom(s, roomID, func(r *room) int { return r.control.Usage.GetUnitCount(serverName) })
 }
 
 // The colluders also leave server b with 30 times as many missing parents as one request names.
@@ -290,7 +195,7 @@ func TestHardLimitCoversAllOriginsAndARevocationDoublesIt(t *testing.T) {
 	runFederation(t, []string{"a", "l", "m", "n"}, func(f *testFederation) {
 		roomID, _ := f.startCall(abc[:1])
 		f.muteServer("n")
-		a, limit := f.servers["a"], originControlQuota.getUnawaitedLimit()
+		a, limit := f.servers["a"], testControlQuota+limits.MaxEventSize/graph.UnitSize
 		expectCount := func(expected int) {
 			for _, name := range []string{"l", "m"} {
 				f.injectAwaitedChain("a", roomID, f.servers[name].newForger(roomID).signChain(4*limit, event.ID{}))

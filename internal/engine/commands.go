@@ -11,53 +11,34 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// commitRequest runs change under the mutex of a ready server, and waits for the receipt of the
-// event that it returns, which may be nil.
+// commitRequest runs change in a turn of a ready server, and waits for the receipt of the event that it returns, which may be nil.
 func (e *Engine) commitRequest(ctx context.Context, change func() (*event.Event, error)) (*pb.Receipt, error) {
-	return e.awaitOutcome(ctx, func(outcomes chan<- outcome) error {
-		return e.updateForRequest(e.writeGate, func() error {
-			if err := e.requireReady(); err != nil {
-				return err
-			}
-			e.finishRequest(outcomes)(change())
-			return nil
-		})
-	})
+	return e.awaitReceipt(ctx, func(finish func(*event.Event, error)) { finish(change()) })
 }
 
-// outcome is the result of a request that changes something.
-type outcome struct {
-	receipt *pb.Receipt
-	err     error
-}
-
-// finishRequest returns the function that, under the mutex, sends a request's one outcome.
-func (e *Engine) finishRequest(outcomes chan<- outcome) func(*event.Event, error) {
-	return func(committed *event.Event, err error) {
-		if err != nil {
-			outcomes <- outcome{err: err}
+// awaitReceipt is commitRequest for a change that may finish in a later turn.
+func (e *Engine) awaitReceipt(ctx context.Context, start func(finish func(*event.Event, error))) (*pb.Receipt, error) {
+	receipts := make(chan *pb.Receipt, 1)
+	err := e.runRequest(ctx, e.writeGate, func(finish func(error)) {
+		if err := e.requireReady(); err != nil {
+			finish(err)
 			return
 		}
-		var eventID []byte
-		if committed != nil {
-			eventID = committed.ID[:]
-		}
-		e.addReceipt(eventID, func(receipt *pb.Receipt) { outcomes <- outcome{receipt: receipt} })
-	}
-}
-
-// awaitOutcome calls start, which fails or causes one outcome, and again after a *busyError.
-func (e *Engine) awaitOutcome(ctx context.Context, start func(chan<- outcome) error) (*pb.Receipt, error) {
-	var result outcome
-	err := e.retryWhileBusy(ctx, func() (err error) {
-		outcomes := make(chan outcome, 1)
-		if err := start(outcomes); err != nil {
-			return err
-		}
-		result, err = receive(ctx, e, outcomes)
-		return cmp.Or(err, result.err)
+		start(func(committed *event.Event, err error) {
+			var eventID []byte
+			if committed != nil {
+				eventID = committed.ID[:]
+			}
+			if err == nil {
+				e.addReceipt(eventID, func(receipt *pb.Receipt) { receipts <- receipt })
+			}
+			finish(err)
+		})
 	})
-	return result.receipt, err
+	if err != nil {
+		return nil, err
+	}
+	return receive(ctx, e, receipts)
 }
 
 // findMemberRoom is findJoinedRoom for a room whose resolved state has every acknowledged event.
@@ -66,7 +47,7 @@ func (e *Engine) findMemberRoom(roomID, userID string) (*room, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r, r.control.checkIdle(roomID)
+	return r, r.checkIdle()
 }
 
 // findJoinedRoom returns a room that userID has joined, and from which no waiting ban or kick excludes it. Anyone
@@ -78,14 +59,14 @@ func (e *Engine) findJoinedRoom(roomID, userID string) (*room, error) {
 	r, err := e.findRoom(roomID)
 	switch {
 	case r == nil:
-	case r.control.CheckVersion() != nil:
-		err = r.control.CheckVersion()
+	case r.getState().CheckVersion() != nil:
+		err = r.getState().CheckVersion()
 	case r.catchUp != nil:
-		err = r.catchUp.busy
-	case r.control.GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && !r.control.hasWaitingExclusion(userID):
+		err = newBusyError(roomID)
+	case r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && !r.control.HasWaitingExclusion(userID):
 		return r, nil
 	default:
-		err = r.control.checkIdle(roomID)
+		err = r.checkIdle()
 	}
 	return nil, cmp.Or[error](err, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not in room %s", userID, roomID))
 }
@@ -105,8 +86,8 @@ func (e *Engine) commitControls(ctx context.Context, roomID, userID string, chan
 		}
 		err = change(r, func(body *pb.Event, err error) error {
 			if err != nil {
-				// During a task, the state that change read may lack an acknowledged event.
-				return cmp.Or(r.control.checkIdle(roomID), err)
+				// During a resolution, the state that change read may lack an acknowledged event.
+				return cmp.Or(r.checkIdle(), err)
 			}
 			body.Sender = userID
 			committed, err = e.commitEvent(r, body)
@@ -161,19 +142,20 @@ func (e *Engine) CreateRoom(ctx context.Context, userID, name string, joinRule p
 
 // JoinRoom makes userID a member, after entering the room if this server is not in it.
 func (e *Engine) JoinRoom(ctx context.Context, roomID, userID string) (*pb.Receipt, error) {
-	return e.awaitOutcome(ctx, func(outcomes chan<- outcome) error {
-		return e.update(func() error {
-			if err := cmp.Or(newInvalidArgumentError(event.ValidateRoomID(roomID)), e.requireReady(), e.checkAccess(userID, ""), e.checkLoad()); err != nil {
-				return err
+	if err := event.ValidateRoomID(roomID); err != nil {
+		return nil, newInvalidArgumentError(err)
+	}
+	return e.awaitReceipt(ctx, func(finish func(*event.Event, error)) {
+		if err := cmp.Or(e.checkAccess(userID, ""), e.checkLoad()); err != nil {
+			finish(nil, err)
+			return
+		}
+		e.withResidentRoom(roomID, userID, func(r *room, err error) {
+			if err != nil {
+				finish(nil, err)
+				return
 			}
-			e.withResidentRoom(roomID, userID, func(r *room, err error) {
-				if err != nil {
-					e.finishRequest(outcomes)(nil, err)
-					return
-				}
-				e.finishRequest(outcomes)(e.joinRoom(r, userID))
-			})
-			return nil
+			finish(e.joinRoom(r, userID))
 		})
 	})
 }
@@ -205,7 +187,7 @@ func (e *Engine) ChangeMember(ctx context.Context, roomID, userID, typedID strin
 		relations = []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_BAN}
 	}
 	return e.commitModeration(ctx, roomID, userID, typedID, relations, func(r *room, targetID string) (*pb.Event, error) {
-		relation := r.control.GetMembership(targetID)
+		relation := r.getState().GetMembership(targetID)
 		switch isBanned := relation == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
 		case action == ActionUnban && !isBanned:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %.80q is not banned", typedID)
@@ -239,7 +221,7 @@ func (e *Engine) SetJoinRule(ctx context.Context, roomID, userID string, joinRul
 // SetPowerLevel changes the level of the user typedID.
 func (e *Engine) SetPowerLevel(ctx context.Context, roomID, userID, typedID string, level int64) (*pb.Receipt, error) {
 	return e.commitModeration(ctx, roomID, userID, typedID, anyRelation, func(r *room, targetID string) (*pb.Event, error) {
-		return r.control.BuildLevelChange(targetID, level), nil
+		return r.getState().BuildLevelChange(targetID, level), nil
 	})
 }
 
@@ -269,7 +251,7 @@ func (r *room) buildRemoval(targetID, deviceID string) (*pb.Event, error) {
 		if isMatch {
 			matchCount++
 		}
-		if isMatch || (entry.UserID == targetID && r.control.getExclusion(targetID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) {
+		if isMatch || (entry.UserID == targetID && r.control.GetExclusion(targetID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) {
 			removal.MembershipPrefixes = append(removal.MembershipPrefixes, entry.ID.GetPrefix())
 		}
 	}

@@ -25,14 +25,12 @@ type rosterQuery struct {
 // CompareRosters returns the roster digest of every server of a room.
 func (e *Engine) CompareRosters(ctx context.Context, roomID, userID string) ([]*pb.RosterDigest, error) {
 	var query *rosterQuery
-	err := e.retryWhileBusy(ctx, func() error {
-		return e.update(func() error {
-			r, err := e.findMemberRoom(roomID, userID)
-			if err == nil {
-				query = e.startRosterQuery(r)
-			}
-			return err
-		})
+	err := e.updateWhenIdle(ctx, e.readGate, func() error {
+		r, err := e.findMemberRoom(roomID, userID)
+		if err == nil {
+			query = e.startRosterQuery(r)
+		}
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -62,7 +60,7 @@ func (e *Engine) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb.
 		})
 		for _, r := range rooms[:min(limit, len(rooms))] {
 			call := &pb.CallStatus{
-				RoomId: r.id, Name: r.control.GetName(), Servers: r.control.ListServers(),
+				RoomId: r.id, Name: r.getState().GetName(), Servers: r.getState().ListServers(),
 				MemberCount: uint32(r.roster.Len()), LocalMemberCount: uint32(r.own.entries.CountShown()),
 			}
 			if calls = append(calls, call); compare {
@@ -82,7 +80,7 @@ func (e *Engine) startRosterQuery(r *room) *rosterQuery {
 	e.queryCount++
 	query := &rosterQuery{id: e.queryCount, remainingCount: 1, answered: make(chan struct{})}
 	e.queries[query.id] = query
-	for _, name := range r.control.ListServers() {
+	for _, name := range r.getState().ListServers() {
 		query.digests = append(query.digests, &pb.RosterDigest{ServerName: name})
 		if p := e.ensurePeer(name); p.link != nil {
 			query.remainingCount++

@@ -68,8 +68,8 @@ func (e *Engine) findLocalTombstone(id event.MembershipID) pb.LeaveReason {
 func (e *Engine) commitExpiry(expired *membership) {
 	r, entry := expired.room, expired.entry
 	deviceKey := computeDeviceKey(r.id, entry.UserID, entry.Content.DeviceId)
-	expiry := &pb.Expiry{DeviceKey: deviceKey[:], MembershipId: bytes.Clone(entry.ID[:]), CallEndDigest: r.control.GetCallEndDigest()}
-	if member := r.control.GetMemberEvent(entry.UserID); member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+	expiry := &pb.Expiry{DeviceKey: deviceKey[:], MembershipId: bytes.Clone(entry.ID[:]), CallEndDigest: r.getState().GetCallEndDigest()}
+	if member := r.getState().GetMemberEvent(entry.UserID); member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		expiry.RoomJoinEventId = member.ID[:]
 	}
 	e.commitDecisions(&pb.LogRecord{Expiries: []*pb.Expiry{expiry}})
@@ -119,14 +119,14 @@ func (e *Engine) findLaterDecision(r *room, request *joinRequest, id event.Membe
 		return reason
 	}
 	userID, expiry := request.session.userID, e.findExpiry(request)
-	member := r.control.GetMemberEvent(userID)
+	member := r.getState().GetMemberEvent(userID)
 	switch {
 	case !bytes.Equal(expiry.GetMembershipId(), id[:]):
-	case r.control.checkIdle(r.id) != nil: // The state is incomplete. A rejoin waits for it, and is checked again.
+	case r.checkIdle() != nil: // The state is incomplete. A rejoin waits for it, and is checked again.
 	case len(expiry.RoomJoinEventId) > 0 && member.Sender != "" && !bytes.Equal(expiry.RoomJoinEventId, member.ID[:]):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
-	case expiry.CallEndDigest != r.control.GetCallEndDigest():
+	case expiry.CallEndDigest != r.getState().GetCallEndDigest():
 		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
 	}
-	return r.control.getExclusion(userID, id)
+	return r.control.GetExclusion(userID, id)
 }

@@ -9,7 +9,7 @@ import (
 
 // findRoomDenial returns why the resolved state has userID outside the room, or nil if it does not.
 func (r *room) findRoomDenial(userID string) *pb.Denial {
-	switch member := r.control.GetMemberEvent(userID); {
+	switch member := r.getState().GetMemberEvent(userID); {
 	case member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_BAN:
 		return &pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_BANNED, ModeratorId: member.Sender, Reason: member.Reason}
 	case member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE:
@@ -30,7 +30,7 @@ func (r *room) explainRefusedJoin(userID string, err error) error {
 	if denial := r.findRoomDenial(userID); denial.GetCause() == pb.DenialCause_DENIAL_CAUSE_BANNED {
 		return refusal.WithDenial(denial)
 	}
-	if r.control.GetJoinRule() != pb.JoinRule_JOIN_RULE_PUBLIC {
+	if r.getState().GetJoinRule() != pb.JoinRule_JOIN_RULE_PUBLIC {
 		return refusal.WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_NOT_INVITED})
 	}
 	return err

@@ -10,8 +10,7 @@ import (
 // A digest follows the events that arrive in order. After a second event under one sequence number,
 // and for a short position row, it is computed again from the store.
 
-// tickHashTime is the time into a tick at which hashing stops. It exceeds tickAttachTime, so that a
-// backlog of either kind leaves time for the other.
+// tickHashTime is the time into a tick at which hashing stops.
 const tickHashTime = tickInterval / 3
 
 // hashNextSequence extends the digest of position by the stored events of one sequence number.
@@ -30,7 +29,7 @@ func (e *Engine) hashNextSequence(r *room, position *stream.Position) {
 // advanceDigests works on stale digests, and reports whether any remain. Origins take turns, because
 // one of them can keep its own digest stale.
 func (e *Engine) advanceDigests(r *room) bool {
-	hasTime := e.limitHoldTime(tickHashTime)
+	hasTime := func() bool { return e.options.Clock.Now().Sub(e.now) < tickHashTime }
 	for range r.origins {
 		r.hashingIndex = (r.hashingIndex + 1) % len(r.origins)
 		writer := r.origins[r.hashingIndex]

@@ -5,8 +5,8 @@
 // state at once, and adds its writes and its effects to the open batch. One goroutine seals the
 // batch, waits for its fsync, and only then releases the effects in order (batch.go). So nothing is
 // acknowledged, shown or sent before it is durable, and a renewal follows the events that it covers.
-// Signature checks, key routing and the loads of large rooms (load.go) run outside the mutex. A long
-// resolution is suspended between holds of it (task.go). Peers that find it taken share a hold (queue.go).
+// Signature checks, key routing and the jobs of package graph run outside the mutex. One hold of it is a turn.
+// Peers that find it taken share a hold (queue.go).
 //
 // When the store fails, memory is ahead of the disk. The engine then releases nothing more and Run
 // returns; the server starts a new Engine, exactly as after a crash.
@@ -19,7 +19,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -28,8 +27,8 @@ import (
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/lease"
-	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -83,6 +82,8 @@ type Options struct {
 	GetLastKeepAlive func(event.MembershipID) (clock.Time, bool)
 	// RequireLink keeps a link to peer up until release is called. It must not block.
 	RequireLink func(peer string) (release func())
+	// GraphTuning is nil outside tests and the simulation.
+	GraphTuning *graph.Tuning
 	Limits      Limits
 	Clock       clock.Clock
 	Logger      *slog.Logger
@@ -100,11 +101,6 @@ type Engine struct {
 	// few of them and not for all. They are separate so that a ban does not queue behind reads.
 	readGate, writeGate gate
 	peerQueue           changeQueue
-	// loaders are the goroutines of background loads, which take turns in mediumLoads or largeLoads.
-	loaders                 sync.WaitGroup
-	mediumLoads, largeLoads loadScheduler
-	// suspendedLoadSize is the part of maxSuspendedLoadSize that is in use.
-	suspendedLoadSize atomic.Int64
 
 	// mu guards the fields below and everything reachable from them.
 	mu  sync.Mutex
@@ -131,19 +127,9 @@ type Engine struct {
 	loads map[string]*roomLoad
 	// revokedUnitCounts is what this run has taken beyond each room's hard limit.
 	revokedUnitCounts map[store.RoomHash]int
-	taskClasses       taskClasses
-	// graphPages evicts the parts of the rooms' graphs that are not in use.
-	graphPages *paged.Cache
-	// unloadedCharges is the part of each peer's pendingSize that unloaded rooms account for.
-	unloadedCharges map[store.RoomHash][]waitingOrigin
-	// cachedSizes counts the bytes of each origin's waiting events that are in memory.
-	cachedSizes map[string]int
-	// dueProofSets has the sets that need runReview, in their order of turns.
-	dueProofSets map[store.ProofSource][]*proofSet
-	// outsiderUnitCounts has the units of the proofs that each source gave in rooms that it was not known to have joined.
-	outsiderUnitCounts map[store.ProofSource]int
-	// proofMessageCount numbers the proof requests and the relayed pages.
-	proofMessageCount uint64
+	graphs            *graph.Pool
+	// waiting has the queue of each busy room.
+	waiting map[string][]func()
 	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
 	dirtyRooms []*room
 	timedRooms map[*room]struct{}
@@ -210,7 +196,6 @@ func New(options Options) (*Engine, error) {
 		recovery:      recovery.New(recovery.Options{StartedAt: options.StartedAt, IsLogComplete: options.GetLastKeepAlive != nil}),
 		absences:      make(map[*room]*roomAbsences),
 		rooms:         make(map[string]*room),
-		graphPages:    paged.NewCache(options.Store.GetPageFile(), int(pageIdleTimeout/tickInterval), maxGraphPageCount),
 		timedRooms:    make(map[*room]struct{}),
 		searches:      make(map[store.RoomHash]*room),
 		peers:         make(map[string]*peer),
@@ -225,17 +210,13 @@ func New(options Options) (*Engine, error) {
 		readinessChanged:    make(chan struct{}),
 		reportedDepartures:  make(map[departure]bool),
 		unjoinedLeaveCounts: make(map[string]int),
-		unloadedCharges:     make(map[store.RoomHash][]waitingOrigin),
 		roomCountBounds:     make(map[string]int),
 		revokedUnitCounts:   make(map[store.RoomHash]int),
 		loads:               make(map[string]*roomLoad),
-		mediumLoads:         loadScheduler{freeSlotCount: maxMediumLoadCount},
-		largeLoads:          loadScheduler{freeSlotCount: maxLargeLoadCount},
-		dueProofSets:        make(map[store.ProofSource][]*proofSet),
-		outsiderUnitCounts:  make(map[store.ProofSource]int),
-		cachedSizes:         make(map[string]int),
+		waiting:             make(map[string][]func()),
 	}
 	e.peerQueue.engine = e
+	e.graphs = e.newGraphPool()
 	e.self = e.ensurePeer(options.ServerName)
 	e.self.incarnation = options.Incarnation
 	if err := e.loadAccessRules(); err != nil {
@@ -268,15 +249,12 @@ func (e *Engine) Run(ctx context.Context) error {
 	return err
 }
 
-// Close stops the engine and its background loads. A second call has no effect.
+// Close stops the engine and its jobs. A second call has no effect.
 func (e *Engine) Close() {
-	defer e.loaders.Wait()
+	defer e.graphs.Close()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.stop(apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", e.self.Name))
-	for r := range e.timedRooms {
-		r.control.endTask()
-	}
 }
 
 // runChange reads the clock and runs change, unless the engine has stopped. It needs mu.
@@ -284,6 +262,7 @@ func (e *Engine) runChange(change func() error) (err error) {
 	if e.err != nil {
 		return e.err
 	}
+	defer e.graphs.EndTurn()
 	defer e.recoverPageError(&err)
 	previous := e.now
 	e.now = e.options.Clock.Now()
@@ -313,11 +292,9 @@ func (e *Engine) updateForRequest(admission gate, change func() error) error {
 // await runs change under mu, and returns once all that it saw or wrote is durable.
 func (e *Engine) await(ctx context.Context, change func() error) error {
 	var released chan struct{}
-	err := e.retryWhileBusy(ctx, func() error {
-		return e.updateForRequest(e.readGate, func() error {
-			released = e.batch.released
-			return change()
-		})
+	err := e.updateWhenIdle(ctx, e.readGate, func() error {
+		released = e.batch.released
+		return change()
 	})
 	if err != nil {
 		return err
@@ -371,7 +348,6 @@ func (e *Engine) runTimers() error {
 			delete(e.timedRooms, timed)
 		}
 	}
-	e.advanceReviews()
 	if e.now >= e.nextForwardingAt {
 		e.nextForwardingAt = e.now.Add(comparisonInterval)
 		e.scheduleForwarding()
@@ -382,8 +358,7 @@ func (e *Engine) runTimers() error {
 		// New maps, because a cleared map keeps the capacity of its largest burst.
 		e.unjoinedLeaveCounts, e.roomCountBounds = make(map[string]int), make(map[string]int)
 	}
-	e.graphPages.Sweep()
-	e.graphPages.Trim()
+	e.graphs.RunTimers()
 	e.expireParkedJoins()
 	e.advanceRecovery()
 	return nil
@@ -394,11 +369,12 @@ func (e *Engine) runRoomTimers(r *room) bool {
 	if len(r.awaitingSnapshot) > 0 {
 		e.markDirty(r)
 	}
-	isAttaching, isHashing, isRefusing := e.advanceGraph(r), e.advanceDigests(r), e.advanceRevocations(r)
+	isAttaching, isHashing, isRefusing := r.control.HasWork(), e.advanceDigests(r), e.advanceRevocations(r)
 	if isAttaching || isRefusing {
-		e.searchProofs(r)
+		r.control.SearchProofs()
+		e.applyGraphUpdate(r)
 	}
 	isEntering, isProbing, isFetching := e.advanceEntry(r), e.advanceProbe(r), e.advanceFetch(r)
-	isCatchingUp, isRelaying, isSaving := e.advanceRoomCatchUp(r), e.advanceRelay(r), e.advanceGraphSnapshot(r)
-	return e.advanceForwardedRenewals(r) || isCatchingUp || isRelaying || isSaving || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching
+	isCatchingUp, isRelaying := e.advanceRoomCatchUp(r), e.advanceRelay(r)
+	return e.advanceForwardedRenewals(r) || isCatchingUp || isRelaying || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching
 }

@@ -70,18 +70,22 @@ func (entry *roomEntry) getUserFor(remote *origin) string {
 func (e *Engine) withResidentRoom(roomID, userID string, resume func(*room, error)) {
 	r, err := e.ensureRoom(roomID)
 	if err == nil {
-		err = r.control.CheckVersion()
+		err = r.getState().CheckVersion()
 	}
 	if err != nil || r.isResident() {
 		resume(r, err)
 		return
 	}
 	if r.entry != nil && len(r.entry.waiters) == 0 {
+		if err := r.checkIdle(); err != nil {
+			resume(r, err) // The join of the first user is being attached.
+			return
+		}
 		e.endEntry(r)
 	}
 	if r.entry == nil {
 		r.entry = &roomEntry{userID: userID, servers: make(map[*peer]*entryServer), announceAt: e.now.Add(announceDelay)}
-		for _, name := range append(r.control.ListServers(), event.GetServerName(roomID)) {
+		for _, name := range append(r.getState().ListServers(), event.GetServerName(roomID)) {
 			if name != e.self.Name && e.isActiveServer(name) {
 				e.askServer(r, e.ensurePeer(name))
 			}
@@ -110,7 +114,7 @@ func (e *Engine) askServer(r *room, p *peer) {
 }
 
 func (r *room) authorizeJoin(userID string) error {
-	return r.explainRefusedJoin(userID, r.control.Authorize(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
+	return r.explainRefusedJoin(userID, r.getState().Authorize(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
 }
 
 // admitGuest lets a server read the room if the user that it names may join.
@@ -144,42 +148,50 @@ func (e *Engine) observeEntrySummary(sender *origin, marks map[string][]stream.M
 	}
 }
 
-// checkEntry resumes the waiters once the control graph has reached the resident's marks.
-func (e *Engine) checkEntry(r *room) {
+// checkEntry resumes the waiters once the control graph has reached the resident's marks. It reports whether they
+// wait only for the end of a resolution.
+func (e *Engine) checkEntry(r *room) (isAwaitingJob bool) {
 	entry := r.entry
 	if entry == nil || entry.target == nil {
-		return
+		return false
 	}
 	for _, marks := range entry.target {
 		for _, mark := range marks {
-			if mark.Stream.Class == event.ClassControl && r.getMark(mark.Stream).Complete < mark.Complete && !r.control.usage.isRefused(mark.Stream) {
-				return
+			if mark.Stream.Class == event.ClassControl && r.getMark(mark.Stream).Complete < mark.Complete && !r.control.Usage.IsRefused(mark.Stream) {
+				return false
 			}
 		}
 	}
 	// Marks do not cover a suspended origin, whose events are fetched by ID when they are parents. One may be withheld,
 	// and any origin's events may be slow to attach. So after entryTimeout it is enough that the graph has every moderation
 	// event and authorises entry.userID.
-	isIncomplete := r.control.hasWork() || (r.control.usage.suspendedCount > 0 && r.control.waiting.hasMissingParents())
-	if isIncomplete && (e.now < entry.waiters[0].timeoutAt || r.control.isStale() || r.control.hasWaitingModeration() ||
-		r.authorizeJoin(entry.userID) != nil || r.control.checkIdle(r.id) != nil) {
-		return
+	isIncomplete := r.control.HasWork() || (r.control.Usage.HasSuspension() && r.control.HasMissingParents())
+	if isIncomplete && (e.now < entry.waiters[0].timeoutAt || r.control.IsStale() || r.control.HasWaitingModeration() || r.authorizeJoin(entry.userID) != nil) {
+		return false
+	}
+	if r.checkIdle() != nil {
+		return true
 	}
 	waiters := entry.waiters
 	entry.waiters, entry.target, entry.announceAt = nil, nil, e.now.Add(announceInterval)
 	for _, waiter := range waiters {
 		waiter.resume(r, nil)
 	}
-	if !r.own.isParticipant || len(r.control.ListServers()) == 1 {
-		// Nobody joined, or there is nobody to confirm it. The join may still be on its way to the resident.
+	if r.needsNoConfirmation() {
 		e.endEntry(r)
-		return
+		return false
 	}
 	for p, server := range entry.servers {
 		if server.isAsked {
 			e.askServer(r, p)
 		}
 	}
+	return false
+}
+
+// needsNoConfirmation reports whether nobody has joined, or there is nobody to confirm it.
+func (r *room) needsNoConfirmation() bool {
+	return !r.control.IsBusy() && (!r.own.isParticipant || len(r.getState().ListServers()) == 1)
 }
 
 func (e *Engine) observeEntryRefusal(sender *origin, refusal *pb.Error, refusedUserID string) {
@@ -225,17 +237,16 @@ func (e *Engine) endEntry(r *room) {
 
 // advanceEntry runs the entry's timers, and reports whether it goes on.
 func (e *Engine) advanceEntry(r *room) bool {
-	e.checkEntry(r)
+	isAwaitingJob := e.checkEntry(r)
 	entry := r.entry
 	if entry == nil {
 		return false
 	}
-	if len(entry.waiters) == 0 && !r.own.isParticipant {
+	if len(entry.waiters) == 0 && r.needsNoConfirmation() {
 		e.endEntry(r)
 		return false
 	}
-	// checkEntry has reserved the graph if the waiters need only the end of its task.
-	if len(entry.waiters) > 0 && e.now >= entry.waiters[0].timeoutAt && !r.control.isReserved() {
+	if len(entry.waiters) > 0 && e.now >= entry.waiters[0].timeoutAt && !isAwaitingJob {
 		err := apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "no server of room %s answered within %v", r.id, entryTimeout)
 		if !e.failWaiters(r, err, func(waiter entryWaiter) bool { return e.now >= waiter.timeoutAt }) {
 			return false

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -36,17 +37,17 @@ func newBan(sender, target string) *pb.Event {
 
 // Server a has the creator but no device, so that its own confirmation limits no key.
 func TestBanAppliesWithoutBeingCachedOrStored(t *testing.T) {
-	for name, obstructBan := range map[string]func(*room, *forger){
-		"not cached":  func(r *room, _ *forger) { r.control.cachedSizes["a"] = maxCachedSize },
-		"not stored":  func(r *room, _ *forger) { r.findOrigin("a").peer.pendingSize = maxPendingSize },
-		"after a gap": func(_ *room, writer *forger) { writer.sequence++ },
+	for name, obstructBan := range map[string]func(*graph.Tuning, *forger){
+		"not cached":  func(tuning *graph.Tuning, _ *forger) { tuning.MaxCachedSize = 0 },
+		"not stored":  func(tuning *graph.Tuning, _ *forger) { tuning.MaxPendingSize = 0 },
+		"after a gap": func(_ *graph.Tuning, writer *forger) { writer.sequence++ },
 	} {
 		runFederation(t, abm, func(f *testFederation) {
 			roomID, devices := f.startCall(abm)
 			devices[0].leave()
 			time.Sleep(time.Second)
 			b, writer := f.servers["b"], f.servers["a"].newForger(roomID)
-			inspectRoom(b, roomID, func(r *room) bool { obstructBan(r, writer); return true })
+			b.changeTuning(func(tuning *graph.Tuning) { obstructBan(tuning, writer) })
 			f.dropMessages("b", "a")
 			f.dropMessages("b", "m")
 			parent := f.servers["m"].newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0]
@@ -158,7 +159,7 @@ func TestBanAfterAGapReachesEveryServerAndEndsWithItsAuthority(t *testing.T) {
 			}
 		}
 		expectExclusionCount(1)
-		inspectRoom(a, roomID, func(r *room) bool { a.engine.startRebuild(r); return true })
+		a.rebuildGraph(roomID)
 		expectExclusionCount(1)
 		f.expectRoster(roomID, abm[:2], "@u:a", "@u:m")
 		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 0))
@@ -174,22 +175,20 @@ func TestOnlyAuthorizedBansExceedTheBudgetsUpToTheControlQuota(t *testing.T) {
 		time.Sleep(time.Second)
 		f.dropMessages("b", "a")
 		f.dropMessages("b", "m")
-		b, expectedCount := f.servers["b"], 0
-		inspectRoom(b, roomID, func(r *room) bool {
-			for _, name := range []string{"a", "m"} {
-				r.control.cachedSizes[name], r.findOrigin(name).peer.pendingSize = maxCachedSize, maxPendingSize
-			}
-			return true
-		})
+		b, expectedCount, moderatorCount := f.servers["b"], 0, 0
+		b.changeTuning(func(tuning *graph.Tuning) { tuning.MaxCachedSize, tuning.MaxPendingSize = 0, 0 })
 		for _, sender := range []string{"@unauthorised:m", "@u:m", "@owner:a"} {
 			writer := f.servers[event.GetServerName(sender)].newForger(roomID)
 			writer.sequence++
 			var bans []*event.Event
-			for size := 0; size < 2<<20; size += getCachedSize(bans[len(bans)-1]) {
+			for size := 0; size < 2<<20; size += len(bans[len(bans)-1].Signed.Body) + 512 {
 				bans = append(bans, writer.signEvent(newBan(sender, fmt.Sprintf("@%s%d:b", writer.server.name, len(bans))), event.ID{}))
 				if sender != "@unauthorised:m" {
 					expectedCount++
 				}
+			}
+			if sender == "@u:m" {
+				moderatorCount = len(bans)
 			}
 			must(0, f.injectEvents(writer.server.name, "b", roomID, bans...))
 			if count := b.countExclusions(roomID); count != expectedCount {
@@ -199,17 +198,16 @@ func TestOnlyAuthorizedBansExceedTheBudgetsUpToTheControlQuota(t *testing.T) {
 		if b.rebuildGraph(roomID); b.countExclusions(roomID) != expectedCount {
 			t.Fatalf("%d exclusions after a rebuild, expected %d", b.countExclusions(roomID), expectedCount)
 		}
-		if count := b.countStoredLinks(roomID); count != expectedCount || inspectRoom(b, roomID, func(r *room) bool { return r.control.waiting != nil }) {
+		if count := b.countStoredLinks(roomID); count != expectedCount || b.getGraphStats(roomID).WaitingCount > 0 {
 			t.Errorf("%d links are stored, expected %d and no waiting event", count, expectedCount)
 		}
 
-		writer := f.servers["m"].newForger(roomID)
+		writer, creatorCount := f.servers["m"].newForger(roomID), expectedCount-moderatorCount
 		for writer.sequence++; writer.sequence < 2000; {
 			must(0, f.injectEvents("m", "b", roomID, writer.signEvent(newBan("@u:m", "@other:b"), event.ID{})))
 		}
-		countNodes := func(r *room) int { return int(r.control.exclusions.sets[0].nodes.Len()) - 1 }
-		if count := inspectRoom(b, roomID, countNodes); count != int(originControlQuota) {
-			t.Errorf("%d bans of server m are kept, expected %d", count, originControlQuota)
+		if count := b.getGraphStats(roomID).ProofNodeCount - creatorCount; count != int(controlQuota) {
+			t.Errorf("%d bans of server m are kept, expected %d", count, controlQuota)
 		}
 		time.Sleep(time.Second)
 	})
@@ -248,7 +246,7 @@ func TestBanAfterAGapSurvivesARestartAndReachesAnAbsentServer(t *testing.T) {
 
 // Server b is cut off from the creator's server, and its fetches from the moderator's server do not finish.
 func TestPushedBanCarriesTheAuthorityOfItsSender(t *testing.T) {
-	for name, cachedSize := range map[string]int{"within the budget": 0, "beyond the budget": maxCachedSize} {
+	for name, cachedSize := range map[string]int{"within the budget": 1 << 20, "beyond the budget": 0} {
 		t.Run(name, func(t *testing.T) {
 			runFederation(t, abc, func(f *testFederation) {
 				a, b, c, ctx := f.servers["a"], f.servers["b"], f.servers["c"], context.Background()
@@ -260,7 +258,7 @@ func TestPushedBanCarriesTheAuthorityOfItsSender(t *testing.T) {
 				time.Sleep(time.Second)
 				f.cut("a", "b")
 				f.dropMessages("b", "c")
-				inspectRoom(b, roomID, func(r *room) bool { r.control.cachedSizes["a"] = cachedSize; return true })
+				b.changeTuning(func(tuning *graph.Tuning) { tuning.MaxCachedSize = cachedSize })
 				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@unrelated:a", ActionInvite, ""))
 				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@moderator:c", ActionInvite, ""))
 				must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:a", 100))
@@ -287,7 +285,9 @@ func TestBanDuringALoadIsNotLoggedBeforeTheMirrorsAreReplayed(t *testing.T) {
 		a, b := f.servers["a"], f.servers["b"]
 		release := b.restartWithBlockedLoad(roomID)
 		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@other:b", ActionBan, ""))
-		ban := inspectRoom(a, roomID, func(r *room) *event.Event { return a.engine.findControlEvent(r.hash, r.control.GetHeads()[0]) })
+		ban := inspectRoom(a, roomID, func(r *room) *event.Event {
+			return must(a.engine.getStore().FindControlEvent(r.hash, r.getState().GetHeads()[0]))
+		})
 		must(0, f.injectEvents("a", "b", roomID, ban))
 		release()
 		inspectRoom(b, roomID, func(*room) bool {
@@ -298,7 +298,7 @@ func TestBanDuringALoadIsNotLoggedBeforeTheMirrorsAreReplayed(t *testing.T) {
 			return true
 		})
 		time.Sleep(time.Second)
-		if actual := inspectRoom(b, roomID, func(r *room) pb.RoomMembership { return r.control.GetMembership("@other:b") }); actual != pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+		if actual := inspectRoom(b, roomID, func(r *room) pb.RoomMembership { return r.getState().GetMembership("@other:b") }); actual != pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
 			t.Errorf("the membership is %v after the replay, expected a ban", actual)
 		}
 	})
@@ -323,7 +323,7 @@ func TestBanByANewModeratorAppliesDuringALongResolution(t *testing.T) {
 		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@moderator:a", 50))
 		must(a.engine.ChangeMember(ctx, roomID, "@moderator:a", "@u:m", ActionBan, ""))
 		time.Sleep(time.Second)
-		if inspectRoom(b, roomID, func(r *room) bool { return r.control.GetMembership("@moderator:a") != 0 }) {
+		if inspectRoom(b, roomID, func(r *room) bool { return r.getState().GetMembership("@moderator:a") != 0 }) {
 			t.Fatal("the moderator's join is attached, expected it to wait")
 		}
 		f.expectRoster(roomID, abm[1:2], "@u:a", "@u:b")
@@ -373,14 +373,7 @@ func TestPeersRemovalOfOwnDevicesIsNotKept(t *testing.T) {
 	})
 }
 
-func (s *testServer) countExclusions(roomID string) int {
-	return inspectRoom(s, roomID, func(r *room) int {
-		if applied := r.control.exclusions.applied; applied != nil {
-			return len(applied.proofCounts)
-		}
-		return 0
-	})
-}
+func (s *testServer) countExclusions(roomID string) int { return s.getGraphStats(roomID).AppliedCount }
 
 func (s *testServer) countStoredLinks(roomID string) int {
 	return inspectRoom(s, roomID, func(r *room) int {

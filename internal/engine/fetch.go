@@ -65,7 +65,7 @@ func (e *Engine) collectOffers(sender *origin, marks map[string][]stream.Mark, i
 				unmatchedCount--
 				continue
 			}
-			if hasSameEvents = false; r.control.usage.isRefused(theirs.Stream) {
+			if hasSameEvents = false; r.control.Usage.IsRefused(theirs.Stream) {
 				continue
 			}
 			delay := fetchDelay
@@ -98,7 +98,7 @@ func (e *Engine) addOffer(sender *origin, offer historyOffer, delay time.Duratio
 
 // getCursor returns the sequence number after which to fetch, and whether anything is left.
 func (r *room) getCursor(offer historyOffer) (uint64, bool) {
-	if r.control.usage.isRefused(offer.stream) {
+	if r.control.Usage.IsRefused(offer.stream) {
 		return 0, false
 	}
 	if offer.isAudit {

@@ -27,6 +27,7 @@ import (
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/gateway"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/tcp"
@@ -56,7 +57,10 @@ type testServer struct {
 	disk       *vfs.MemFS
 	limits     Limits
 	// clock replaces the federation's clock for the engine, if it is set.
-	clock  clock.Clock
+	clock clock.Clock
+	// tuning is that of the running engine. Tests change it in a turn.
+	tuning *graph.Tuning
+	jobs   jobThrottle
 	engine *Engine
 	edge   *edge.Edge
 	stop   func()
@@ -112,8 +116,11 @@ func (s *testServer) start() { s.startIncarnation(NewIncarnation()) }
 func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 	f := s.federation
 	opened := must(store.Open(store.Options{Directory: "/data", FS: s.disk}))
+	s.tuning = newTestTuning()
+	s.tuning.Throttle = s.throttleJob
 	s.engine = must(New(Options{
-		ServerName: s.name, Incarnation: incarnation, StartedAt: f.clock.Now(), Directory: f.holder, Store: opened,
+		GraphTuning: s.tuning,
+		ServerName:  s.name, Incarnation: incarnation, StartedAt: f.clock.Now(), Directory: f.holder, Store: opened,
 		GetSigningKey: func() ed25519.PrivateKey { return s.key },
 		Mirror:        absentMirror{},
 		RequireLink:   func(string) func() { return func() {} },
@@ -167,6 +174,7 @@ func (s *testServer) crash() {
 	survivor := s.copyDisk()
 	s.stop()
 	s.disk, s.stop = survivor, nil
+	s.jobs.blocked.Clear()
 }
 
 func (s *testServer) copyDisk() *vfs.MemFS { return s.disk.CrashClone(vfs.CrashCloneCfg{}) }
@@ -187,6 +195,7 @@ func (s *testServer) createRoom() string {
 
 // listUsers returns the sorted user IDs of the server's roster.
 func (s *testServer) listUsers(roomID string) (userIDs []string) {
+	synctest.Wait()
 	_ = s.engine.stage(func() error {
 		for entry := range must(s.engine.ensureRoom(roomID)).roster.ListEntries() {
 			if entry.IsShown() {

@@ -20,7 +20,7 @@ func (e *Engine) ListEvents(ctx context.Context, userID string, request *pb.List
 	err = e.readRoom(ctx, request.RoomId, userID, func(r *room) {
 		response = e.readEventPage(request)
 		// A moderator is whoever may end the call.
-		response.IsRestricted = r.control.Authorize(&pb.Event{Sender: userID, Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{}}}) != nil
+		response.IsRestricted = r.getState().Authorize(&pb.Event{Sender: userID, Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{}}}) != nil
 	})
 	if err != nil {
 		return nil, err

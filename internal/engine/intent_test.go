@@ -11,12 +11,14 @@ import (
 )
 
 func (s *testServer) findEventOfReceipt(roomID string, receipt *pb.Receipt) *event.Event {
-	return inspectRoom(s, roomID, func(r *room) *event.Event { return s.engine.findControlEvent(r.hash, event.ID(receipt.EventId)) })
+	return inspectRoom(s, roomID, func(r *room) *event.Event {
+		return must(s.engine.getStore().FindControlEvent(r.hash, event.ID(receipt.EventId)))
+	})
 }
 
 func (s *testServer) buildProof(roomID string, eventID []byte) []*pb.ProofLink {
 	return inspectRoom(s, roomID, func(r *room) []*pb.ProofLink {
-		return s.engine.buildProofPage(r, [][]byte{eventID}, nil, maxPageSize).Links
+		return r.control.AnswerProofRequest(&pb.ProofRequest{EventIds: [][]byte{eventID}}).Links
 	})
 }
 
@@ -71,7 +73,7 @@ func TestAcknowledgedBanWaitsForNoLevelChange(t *testing.T) {
 			f.muteServer("m")
 			f.cut("a", "b")
 			f.blockFetches("b", "c")
-			body := inspectRoom(c, roomID, func(r *room) *pb.Event { return r.control.BuildLevelChange("@u:m", 0) })
+			body := inspectRoom(c, roomID, func(r *room) *pb.Event { return r.getState().BuildLevelChange("@u:m", 0) })
 			body.Sender = "@u:m"
 			modify(body)
 			must(0, f.injectEvents("m", "c", roomID, f.servers["m"].newForger(roomID).signEvent(body, c.listHeads(roomID)...)))

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -106,7 +107,9 @@ func (e *Engine) startJoin(request *joinRequest) {
 		if err == nil {
 			err = e.createMembership(r, request)
 		}
-		if err != nil {
+		if _, isBusy := errors.AsType[*busyError](err); isBusy {
+			e.parkJoin(request)
+		} else if err != nil {
 			e.failJoin(request, err)
 		}
 	})
@@ -148,18 +151,11 @@ func (e *Engine) createMembership(r *room, request *joinRequest) error {
 		}
 	}
 	// An automatic rejoin must not undo a kick, but it repeats a join of the room that a disk lost.
-	if request.message.IsRejoin && r.control.GetMembership(s.userID) == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
+	if request.message.IsRejoin && r.getState().GetMembership(s.userID) == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", s.userID, r.id).WithDenial(r.findRoomDenial(s.userID))
 	}
-	var err error
-	if !r.control.isReserved() {
-		_, err = e.joinRoom(r, s.userID)
-	}
-	if r.control.checkIdle(r.id) != nil || r.control.isReserved() {
-		e.parkJoin(request)
-		return nil //nolint:nilerr // advanceGraph starts the join again.
-	}
-	if err != nil {
+	_, joinErr := e.joinRoom(r, s.userID)
+	if err := cmp.Or(r.checkIdle(), joinErr); err != nil {
 		return err
 	}
 	entry := &pb.Event{Sender: s.userID, Content: &pb.Event_CallEntry{CallEntry: request.newEntry()}}
@@ -191,16 +187,16 @@ func (e *Engine) checkCapacity(r *room, userID string) error {
 
 // joinRoom makes a local user a member of the room. It returns nil if the user already is one.
 func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
-	if err := r.control.checkIdle(r.id); err != nil {
+	if err := r.checkIdle(); err != nil {
 		return nil, err
 	}
-	if r.isReplayingModeration() {
-		return nil, r.catchUp.busy
+	if r.catchUp != nil && r.control.HasPendingReplay() {
+		return nil, newBusyError(r.id)
 	}
-	if r.control.hasWaitingExclusion(userID) {
+	if r.control.HasWaitingExclusion(userID) {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, r.id)
 	}
-	if r.control.GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+	if r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		return nil, nil
 	}
 	if err := e.checkRoomCount(userID); err != nil {

@@ -40,7 +40,7 @@ func (s *session) handleLeave(requestID uint32, leave *pb.Leave) error {
 			return err
 		}
 	}
-	if !isLive && (r == nil || r.control.GetMembership(s.userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN) {
+	if !isLive && (r == nil || r.getState().GetMembership(s.userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN) {
 		// A user who is not in the room can send no event to it.
 		e.commitLocalTombstone(id[:], pb.LeaveReason_LEAVE_REASON_HANG_UP)
 		e.addReceipt(nil, s.newReplier(requestID))

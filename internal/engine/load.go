@@ -10,52 +10,35 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/governor"
+	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
-	// maxSmallRoomSize is the bytes of control events and live entries up to which a room is loaded by the
-	// caller that needs it. A larger one is loaded in the background.
-	maxSmallRoomSize = 4 << 20
 	// maxStartDelay is how long a start waits for background loads.
 	maxStartDelay = time.Second
+	// maxRoomCatchUpDuration replaces limits.RecoveryTimeout for a peer that has answered, and whose events are
+	// still being fetched. It is within the 10 s of P3.
+	maxRoomCatchUpDuration = 8 * time.Second
 )
-
-// busyError is the error of a request for a room that is being loaded, or whose graph has a suspended task.
-type busyError struct {
-	error
-	// done is closed when the request can be repeated.
-	done chan struct{}
-}
-
-func newBusyError(roomID string) *busyError {
-	return &busyError{apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "the server is computing the state of room %s", roomID), make(chan struct{})}
-}
-
-func (b *busyError) Unwrap() error { return b.error }
 
 // roomLoad is the background load of a room.
 type roomLoad struct {
-	busy *busyError
-	// ignoredPeers has the peers whose messages for the room were dropped.
-	ignoredPeers map[*peer]bool
-	// exclusions takes what the load must not drop.
-	exclusions *exclusionTable
+	// isPartOfStart is set if the room was active when the previous run ended.
+	isPartOfStart bool
 	// departureReports is nil unless the load began while reports count.
 	departureReports map[departureReport]bool
 }
 
-// readSmallRoom fails with store.ErrRoomTooLarge if the room needs a background load. That includes any room with
-// a backlog, or with stored proofs, whose size does not bound the time of their replay.
-func readSmallRoom(source *store.Store, roomID string) (store.Room, error) {
-	stored, err := source.ReadRoom(store.HashRoomID(roomID), maxSmallRoomSize)
-	if stored.HasProofLinks || stored.HasBacklog {
-		return store.Room{}, store.ErrRoomTooLarge
-	}
-	return stored, err
+// roomCatchUp is the time after a background load or a replay in which the resolved state may lack a ban. The room
+// then gives no device a snapshot, and so no key, and answers no API request.
+type roomCatchUp struct {
+	startedAt clock.Time
+	// awaitsPeers repeats the server's catch-up for a room that missed it.
+	awaitsPeers bool
 }
 
 // findRoom returns a room, which it loads if needed, or nil if the store has none of its events. The
@@ -65,115 +48,83 @@ func (e *Engine) findRoom(roomID string) (*room, error) {
 		found.usedAt = e.now
 		return found, nil
 	}
-	if load := e.loads[roomID]; load != nil {
-		return nil, load.busy
+	if e.loads[roomID] != nil {
+		return nil, newBusyError(roomID)
 	}
-	stored, err := readSmallRoom(e.getStore(), roomID)
-	if errors.Is(err, store.ErrRoomTooLarge) {
-		return nil, e.startLoad(roomID).busy
+	e.applyWrites()
+	control, stored, err := e.graphs.LoadInline(roomID)
+	if errors.Is(err, graph.ErrNeedsJob) {
+		e.startLoad(roomID)
+		return nil, newBusyError(roomID)
 	}
-	if e.checkStore(err); len(stored.Positions) == 0 {
+	if e.checkStore(err); control == nil {
 		return nil, nil
 	}
-	graph := loadSmallGraph(roomID, e.self.Name, stored, e.graphPages)
-	if graph == nil {
-		return nil, e.startLoad(roomID).busy
-	}
 	e.getWrites().SetRoomActive(roomID, true)
-	return e.addRoom(roomID, stored, graph), nil
+	return e.addRoom(roomID, stored, control), nil
 }
 
 // ensureRoom is findRoom, but adds an empty room for an unknown ID.
 func (e *Engine) ensureRoom(roomID string) (*room, error) {
 	found, err := e.findRoom(roomID)
 	if found == nil && err == nil {
-		found = e.addRoom(roomID, store.Room{}, loadSmallGraph(roomID, e.self.Name, store.Room{}, nil))
+		found = e.addRoom(roomID, store.Room{}, e.graphs.NewGraph(roomID))
 	}
 	return found, err
 }
 
-// findRoomForPeer is findRoom for a message of p. Waiting would delay the peer's other rooms, so the caller
-// drops the message during a load, and the room is compared with p afterwards.
-func (e *Engine) findRoomForPeer(p *peer, roomID string) (found *room, isLoading bool) {
-	found, err := e.findRoom(roomID)
-	if err != nil {
-		e.loads[roomID].ignoredPeers[p] = true
-	}
-	return found, err != nil
-}
-
-// retryWhileBusy repeats request, which takes the mutex, for as long as it fails with a *busyError.
-func (e *Engine) retryWhileBusy(ctx context.Context, request func() error) error {
-	for {
-		err := request()
-		busy, isBusy := errors.AsType[*busyError](err)
-		if !isBusy {
-			return err
-		}
-		if _, err := receive(ctx, e, busy.done); err != nil {
-			return err
-		}
-	}
-}
-
 func (e *Engine) startLoad(roomID string) *roomLoad {
-	load := &roomLoad{busy: newBusyError(roomID), ignoredPeers: make(map[*peer]bool), exclusions: e.newExclusionTable(roomID)}
+	load := &roomLoad{}
 	if e.loads[roomID] = load; e.reportedDepartures != nil {
 		load.departureReports = make(map[departureReport]bool)
 	}
-	hasBacklog, err := e.getStore().HasBacklog(store.HashRoomID(roomID))
-	e.checkStore(err)
-	e.loadInBackground(roomID, hasBacklog, func(graph *controlGraph, loader *graphLoader) error {
-		if err := e.restoreExclusions(load, graph, loader); err != nil {
-			return err
-		}
-		// The live entries are read last, so that no suspended load holds them.
-		stored, err := e.options.Store.ReadRoomWithoutGraph(loader.hash)
-		if err != nil {
-			return err
-		}
-		return e.update(func() error {
-			r := e.addRoom(roomID, stored, graph)
-			if hasBacklog {
-				e.resetBacklog(r)
-			}
-			e.finishLoad(load, r)
-			return nil
-		})
-	})
+	e.graphs.StartLoad(roomID, func(control *graph.Graph, stored store.Room) { e.finishLoad(load, e.addRoom(roomID, stored, control)) })
 	return load
 }
 
-// restoreExclusions runs an exclusionRestore in short holds of the mutex.
-func (e *Engine) restoreExclusions(load *roomLoad, graph *controlGraph, loader *graphLoader) error {
-	var restore *exclusionRestore
-	err := e.stage(func() error {
-		e.detachLoader(loader.hash, graph)
-		restore, loader.pages = newExclusionRestore(load.exclusions, store.Room{HasProofLinks: true}, graph), nil
-		return nil
-	})
-	for isRestoring := true; isRestoring && err == nil; {
-		loader.yieldSlot(0)
-		err = e.update(func() error { isRestoring = restore.advanceRestore(e.limitHoldTime(tickReviewTime)); return nil })
-	}
-	return err
-}
-
+// finishLoad runs the room's whole queue in one turn, so that no renewal covers only a part of a peer's messages.
 func (e *Engine) finishLoad(load *roomLoad, r *room) {
 	delete(e.loads, r.id)
 	e.getWrites().SetRoomActive(r.id, true)
-	for ignored := range load.ignoredPeers {
-		e.setAwaitingMarks(e.ensureOrigin(r, ignored.Name), true)
-	}
 	if e.recovery.HasReplayed() {
 		e.askFormerServers(r)
-		e.startRoomCatchUp(r)
+		e.startRoomCatchUp(r).awaitsPeers = load.isPartOfStart
 	}
 	e.applyDepartureReports(r, load)
-	e.resumeParkedJoins()
+	e.resumeWaiting(r.id)
+	e.advanceRoomCatchUp(r)
 	e.decideResumes()
 	e.clearLoss()
-	close(load.busy.done)
+}
+
+func (e *Engine) startRoomCatchUp(r *room) *roomCatchUp {
+	if r.catchUp == nil {
+		r.catchUp = &roomCatchUp{startedAt: e.now}
+		e.markTimed(r)
+	}
+	return r.catchUp
+}
+
+// advanceRoomCatchUp reports whether the room still waits.
+func (e *Engine) advanceRoomCatchUp(r *room) bool {
+	if r.catchUp == nil {
+		return false
+	}
+	elapsed := e.now.Sub(r.catchUp.startedAt)
+	isAwaited := func(remote *origin) bool {
+		if remote.hasStated {
+			return elapsed < maxRoomCatchUpDuration && !e.isCovered(remote) && !r.control.Usage.IsSuspended(remote.peer.Name)
+		}
+		return elapsed < limits.RecoveryTimeout && (remote.isParticipant || remote.isAwaitingMarks)
+	}
+	if r.control.HasPendingReplay() || (elapsed < limits.RecoveryTimeout && r.control.IsProving()) ||
+		(r.catchUp.awaitsPeers && slices.ContainsFunc(r.listRemoteOrigins(), isAwaited)) {
+		return true
+	}
+	r.catchUp = nil
+	e.markDirty(r)
+	e.resumeWaiting(r.id)
+	return r.catchUp != nil
 }
 
 // loadActiveRooms reads and resolves the rooms in parallel, since a restart mutes devices if it is slow.
@@ -190,26 +141,22 @@ func (e *Engine) loadActiveRooms() error {
 		group.Go(func() error { return e.loadActiveRoom(roomID) })
 	}
 	if err := cmp.Or(group.Wait(), e.awaitLoads(ctx)); err != nil {
-		e.loaders.Wait()
+		e.graphs.Close()
 		// Unlike e.err, the store's error wraps its cause, by which the caller recognises a full disk.
 		return cmp.Or(e.options.Store.GetError(), err)
 	}
 	return nil
 }
 
-// loadActiveRoom resolves a small room outside the mutex. An error stops the engine.
+// loadActiveRoom resolves a small room outside any turn. An error stops the engine.
 func (e *Engine) loadActiveRoom(roomID string) error {
-	var graph *controlGraph
-	stored, err := readSmallRoom(e.options.Store, roomID)
-	if err == nil {
-		graph = loadSmallGraph(roomID, e.options.ServerName, stored, nil)
-	}
+	control, stored, err := e.graphs.LoadInline(roomID)
 	return e.stage(func() error {
 		switch {
-		case graph != nil:
-			e.addRoom(roomID, stored, graph)
-		case err == nil || errors.Is(err, store.ErrRoomTooLarge):
-			e.startLoad(roomID)
+		case control != nil:
+			e.addRoom(roomID, stored, control)
+		case errors.Is(err, graph.ErrNeedsJob):
+			e.startLoad(roomID).isPartOfStart = true
 		default:
 			e.checkStore(err)
 		}
@@ -219,10 +166,10 @@ func (e *Engine) loadActiveRoom(roomID string) error {
 
 // awaitLoads waits for the present loads until ctx ends. It fails only if the engine has stopped.
 func (e *Engine) awaitLoads(ctx context.Context) error {
-	var loads []*roomLoad
-	_ = e.stage(func() error { loads = slices.Collect(maps.Values(e.loads)); return nil })
-	for _, load := range loads {
-		_, _ = receive(ctx, e, load.busy.done)
+	var roomIDs []string
+	_ = e.stage(func() error { roomIDs = slices.Collect(maps.Keys(e.loads)); return nil })
+	for _, roomID := range roomIDs {
+		_ = e.updateWhenIdle(ctx, e.readGate, func() error { _, err := e.findRoom(roomID); return err })
 	}
 	return e.stage(func() error { return nil })
 }

@@ -151,7 +151,7 @@ func (e *Engine) endExcludedMemberships() {
 // mayAttachLostJoin reports whether a recovered entry may be ahead of its user's join of the room. The roster
 // hides such an entry, but it must not get a leave (P6).
 func (e *Engine) mayAttachLostJoin(r *room) bool {
-	return e.recovery.HasLostEvents() && r.control.hasWork()
+	return e.recovery.HasLostEvents() && r.control.HasWork()
 }
 
 // getOwnExclusion returns why a local membership must end, or UNSPECIFIED.
@@ -161,7 +161,7 @@ func (e *Engine) getOwnExclusion(m *membership) pb.LeaveReason {
 	}
 	reason := m.room.getExclusion(m.entry)
 	if !m.isNew && e.mayAttachLostJoin(m.room) {
-		reason = m.room.control.getExclusion(m.entry.UserID, m.entry.ID)
+		reason = m.room.control.GetExclusion(m.entry.UserID, m.entry.ID)
 	}
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !m.isNew && e.reportedDepartures[departure{m.room.id, m.entry.ID.GetPrefix()}] {
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED

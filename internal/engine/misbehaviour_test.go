@@ -180,7 +180,7 @@ func TestEndlessGraphIsBoundedAndHarmsOnlyItsOrigin(t *testing.T) {
 			})))
 		}
 		_ = a.stage(func() error {
-			if size := a.peers["m"].pendingSize; size < maxPendingSize || size > maxPendingSize+limits.MaxEventSize {
+			if size := a.graphs.GetPendingSize("m"); size < maxPendingSize || size > maxPendingSize+limits.MaxEventSize {
 				t.Errorf("%d bytes are pending, expected the limit of %d", size, maxPendingSize)
 			}
 			return nil

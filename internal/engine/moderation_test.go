@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -82,6 +83,7 @@ func TestRestoredServerAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testin
 					for _, crashed := range f.servers {
 						crashed.crash()
 					}
+					release := b.blockJobs(roomID, graph.JobResolution)
 					b.start()
 					if test.isSplit {
 						const firstEventCount = 1800
@@ -93,16 +95,16 @@ func TestRestoredServerAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testin
 					}
 					must(0, b.engine.Replay(encodeMessage(&pb.LogRecord{Events: listSigned(events)})))
 					b.expectSlowEventsToWait(roomID)
-					release := b.suspendGraph(roomID)
 					if time.Sleep(time.Second); test.isRestarted {
 						b.crash()
+						release = b.blockJobs(roomID, graph.JobResolution)
 						b.start()
-						release = b.suspendGraph(roomID)
 					}
 					time.Sleep(2 * limits.ResumeGrace)
 
 					slow.step.Store(int64(time.Millisecond))
 					release()
+					time.Sleep(time.Second)
 					excluded := b.join("excluded", roomID)
 					time.Sleep(3 * time.Second)
 					slow.step.Store(0)

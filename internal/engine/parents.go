@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/graph"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -20,10 +20,10 @@ const maxRequestedParentCount = 64
 // requestMissingParents follows an answer of sender.
 func (e *Engine) requestMissingParents(sender *origin) {
 	r := sender.room
-	if !r.control.waiting.hasMissingParents() || !e.recovery.HasReplayed() {
+	if !e.recovery.HasReplayed() {
 		return
 	}
-	request := &pb.ParentRequest{EventIds: r.control.waiting.listMissingParents(sender.peer.Name, maxRequestedParentCount)}
+	request := &pb.ParentRequest{EventIds: r.control.ListMissingParents(sender.peer.Name, maxRequestedParentCount)}
 	if len(request.EventIds) > 0 {
 		e.sendToPeer(sender.peer, &pb.ReplicationMessage{RoomId: r.id, Body: &pb.ReplicationMessage_ParentRequest{ParentRequest: request}})
 	}
@@ -36,50 +36,22 @@ func validateEventIDs(fieldName string, ids [][]byte, countLimit int) error {
 	return nil
 }
 
-// serveParents sends a page of the requested control events and their ancestors of the same origin.
-// The order is depth-first, in which the reader awaits each event as it arrives.
 func (e *Engine) serveParents(reader *origin, request *pb.ParentRequest) {
 	if !e.mayRead(reader) {
 		return
 	}
-	r, batch, size := reader.room, &pb.EventBatch{}, 0
-	isVisited := make(map[event.ID]bool)
-	var visit func(id event.ID, childOrigin string)
-	visit = func(id event.ID, childOrigin string) {
-		if size >= maxPageSize || isVisited[id] || !r.control.Has(id) {
-			return
-		}
-		isVisited[id] = true
-		found := e.findControlEvent(r.hash, id)
-		if found == nil {
-			return
-		}
-		if size += len(found.Signed.Body); childOrigin == "" || childOrigin == found.Stream.Origin {
-			batch.Events = append(batch.Events, found.Signed)
-			for _, parent := range found.Body.ControlParents {
-				visit(event.ID(parent), found.Stream.Origin)
-			}
-		}
-	}
-	for _, id := range request.EventIds {
-		visit(event.ID(id), "")
-	}
+	r := reader.room
+	batch := &pb.EventBatch{Events: r.control.ReadParents(request.EventIds, maxPageSize)}
 	if len(batch.Events) > 0 {
 		reader.peer.chargeWork(len(batch.Events))
 		e.sendToPeer(reader.peer, newEventsMessage(r, batch))
 	}
 }
 
-func (e *Engine) findControlEvent(hash store.RoomHash, id event.ID) *event.Event {
-	found, err := e.getStore().FindControlEvent(hash, id)
-	e.checkStore(err)
-	return found
-}
-
 // applyAwaited takes a control event that has no position in its stream yet, if another origin waits
 // for it, and reports whether it did.
 func (e *Engine) applyAwaited(writer *origin, awaited *event.Event, source eventSource) bool {
-	if !writer.room.control.waiting.isAwaited(awaited) || !e.admitAwaited(writer, awaited, source) {
+	if !writer.room.control.IsAwaited(awaited) || !e.admitAwaited(writer, awaited, source) {
 		return false
 	}
 	e.applyOutOfOrder(writer, awaited, source)
@@ -108,9 +80,9 @@ const exhaustedUnitCount = math.MaxInt32
 // admitAwaited applies the hard limit. A refusal can split the room, so revoking the origin must end it: each
 // run takes up to another hard limit of revoked origins' events. A mirror has only what was admitted once.
 func (e *Engine) admitAwaited(writer *origin, awaited *event.Event, source eventSource) bool {
-	r, unitCount := writer.room, countControlUnits(awaited)
+	r, unitCount := writer.room, graph.CountUnits(awaited)
 	switch {
-	case source == fromMirror || r.control.usage.isWithinHardLimit(awaited):
+	case source == fromMirror || r.control.Usage.IsWithinHardLimit(awaited):
 		return true
 	case e.isActiveServer(writer.peer.Name):
 		if !writer.isAwaitingRevocation {
@@ -119,7 +91,7 @@ func (e *Engine) admitAwaited(writer *origin, awaited *event.Event, source event
 		writer.isAwaitingRevocation = true
 		e.markTimed(r)
 		return false
-	case e.revokedUnitCounts[r.hash]+unitCount > r.control.usage.getHardLimit():
+	case e.revokedUnitCounts[r.hash]+unitCount > r.control.Usage.GetHardLimit():
 		if e.revokedUnitCounts[r.hash] != exhaustedUnitCount {
 			e.options.Logger.Warn("the room refuses further events of revoked servers until the next start", "room", r.id)
 		}

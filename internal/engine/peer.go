@@ -24,6 +24,10 @@ const (
 	peerHoldRate   = 500 * time.Millisecond
 	peerHoldBurst  = 5 * time.Second
 	maxChargedHold = time.Second
+	// maxQueuedSize is the bytes of a peer's messages in the queues of loading rooms from which its link is not read.
+	// Each message counts queuedMessageOverhead more.
+	maxQueuedSize         = 8 << 20
+	queuedMessageOverhead = 256
 	// frameSplitSize starts another frame. One message can be larger, up to the link's limit.
 	frameSplitSize = 512 << 10
 )
@@ -69,9 +73,9 @@ type peer struct {
 	frames [][]byte
 	// limiter counts work units, and holdLimiter microseconds. They are safe for concurrent use.
 	limiter, holdLimiter *rate.Limiter
-	pendingSize          int
-	// reviewDeadline is that of reviewOnArrival.
-	reviewDeadline clock.Time
+	// queuedSize is the bytes of the peer's messages that wait for loads. queueDrained is nil unless a lane waits for it to fall.
+	queuedSize   int
+	queueDrained chan struct{}
 }
 
 func (e *Engine) ensurePeer(name string) *peer {
@@ -93,6 +97,17 @@ func (e *Engine) ensurePeer(name string) *peer {
 // chargeWork makes the peer's next messages wait for work that it has caused.
 func (p *peer) chargeWork(eventCount int) {
 	p.limiter.ReserveN(time.Now(), min(eventCount, peerWorkBurst))
+}
+
+func (p *peer) addQueuedSize(delta int) {
+	p.queuedSize += delta
+	switch isFull := p.queuedSize > maxQueuedSize; {
+	case isFull && p.queueDrained == nil:
+		p.queueDrained = make(chan struct{})
+	case !isFull && p.queueDrained != nil:
+		close(p.queueDrained)
+		p.queueDrained = nil
+	}
 }
 
 func (e *Engine) retainLink(p *peer) {

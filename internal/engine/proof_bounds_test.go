@@ -8,27 +8,13 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// countProofNodes returns the number of nodes in the room's sets, and of those that have an event.
-func (s *testServer) countProofNodes(roomID string) (nodeCount, eventCount int) {
-	must(0, s.engine.stage(func() error {
-		for _, set := range s.engine.findExclusionTable(roomID).sets {
-			for index := proofIndex(1); index < set.nodes.Len(); index++ {
-				if nodeCount++; set.nodes.At(index).hasEvent {
-					eventCount++
-				}
-			}
-		}
-		return nil
-	}))
-	return nodeCount, eventCount
-}
-
 // injectFalseBans has server m send server a two quotas of unauthorised bans after gaps, and returns how many are kept.
 func (f *testFederation) injectFalseBans(roomID string, isRelayed bool) int {
-	for writer := f.servers["m"].newForger(roomID); int(writer.sequence) < 4*int(originControlQuota); {
+	for writer := f.servers["m"].newForger(roomID); int(writer.sequence) < 4*int(controlQuota); {
 		writer.sequence++
 		if ban := writer.signEvent(newBan("@u:m", "@u:a"), event.ID{}); isRelayed {
 			must(0, f.injectProof("m", "a", roomID, true, newLink(ban)))
@@ -36,8 +22,7 @@ func (f *testFederation) injectFalseBans(roomID string, isRelayed bool) int {
 			must(0, f.injectEvents("m", "a", roomID, ban))
 		}
 	}
-	_, eventCount := f.servers["a"].countProofNodes(roomID)
-	return eventCount
+	return f.servers["a"].getGraphStats(roomID).ProofNodeCount
 }
 
 func TestProofsOfAnOutsiderShareOneQuotaOverAllRooms(t *testing.T) {
@@ -53,16 +38,12 @@ func TestProofsOfAnOutsiderShareOneQuotaOverAllRooms(t *testing.T) {
 					t.Errorf("isRelayed=%t, %s: %d bans are kept, expected %d", isRelayed, phase, actual, expected)
 				}
 			}
-			firstID, loadingID := a.createPrivateRoom(), a.createPrivateRoom()
+			firstID := a.createPrivateRoom()
 			expectKeptCount("first room", firstID, quota)
 			expectKeptCount("second room", a.createPrivateRoom(), allowance)
 			expectKeptCount("joined room", sharedID, quota)
-			release := a.blockLoads()
-			a.unloadAfterStart(loadingID)
-			expectKeptCount("loading room", loadingID, allowance)
 			a.unloadAfterStart(firstID)
-			release()
-			expectKeptCount("after the first room was unloaded", a.createPrivateRoom(), quota-2*allowance)
+			expectKeptCount("after the first room was unloaded", a.createPrivateRoom(), quota-allowance)
 
 			roomID := a.createPrivateRoom()
 			must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:m", 50))
@@ -88,10 +69,10 @@ func TestReplacedProofsOfARelayedBanCountTowardsTheQuota(t *testing.T) {
 			link.AuthEventIds[0] = []byte(rand.Text() + rand.Text())[:len(event.ID{})]
 			must(0, f.injectProof("m", "a", roomID, true, link))
 			time.Sleep(tickInterval)
-			inspectRoom(f.servers["a"], roomID, func(r *room) bool { r.control.exclusions.scheduleReviews(); return true })
+			f.servers["a"].rebuildGraph(roomID) // It reviews every proof.
 			time.Sleep(tickInterval)
 		}
-		if nodeCount, _ := f.servers["a"].countProofNodes(roomID); nodeCount != 1+quota {
+		if nodeCount := f.servers["a"].getGraphStats(roomID).ProofNodeCount; nodeCount != 1+quota {
 			t.Errorf("the set has %d nodes, expected %d", nodeCount, 1+quota)
 		}
 	})
@@ -107,8 +88,8 @@ func TestSmallRoomWithStoredProofsLoadsInTheBackground(t *testing.T) {
 		time.Sleep(time.Second)
 		isLoading := inspectRoom(b, roomID, func(r *room) bool {
 			b.engine.unloadRoom(r)
-			_, isLoading := b.engine.findRoomForPeer(b.engine.ensurePeer("a"), roomID)
-			return isLoading
+			_, err := b.engine.findRoom(roomID)
+			return err != nil
 		})
 		if isExcluded := b.isExcluded(roomID, "@target:b"); !isLoading || !isExcluded {
 			t.Errorf("isLoading is %t and isExcluded is %t, expected both", isLoading, isExcluded)
@@ -131,20 +112,17 @@ func TestProofPageEndsAtItsTimeLimit(t *testing.T) {
 			page := inspectRoom(b, roomID, func(r *room) *pb.ProofPage {
 				slow.step.Store(int64(step))
 				defer slow.step.Store(0)
-				return b.engine.buildProofPage(r, ids, nil, maxPageSize)
+				return r.control.AnswerProofRequest(&pb.ProofRequest{EventIds: ids})
 			})
 			if count := len(page.Links); count == 0 || count > maxCount || int(page.AnsweredCount) != count {
 				t.Errorf("at %v for each link, the page has %d links and answered_count %d, expected 1 to %d of both", step, count, page.AnsweredCount, maxCount)
 			}
 		}
 		time.Sleep(time.Second)
-		relayedCount := inspectRoom(b, roomID, func(r *room) uint32 {
+		relayedCount := inspectRoom(b, roomID, func(r *room) int {
 			slow.step.Store(int64(time.Second))
 			defer slow.step.Store(0)
-			recipient := r.findOrigin("a")
-			recipient.relay = relayCursor{}
-			b.engine.relayExclusions(recipient)
-			return recipient.relay.sentCount
+			return len(r.control.BuildRelayPage(&graph.RelayCursor{}).Links)
 		})
 		if relayedCount != 1 {
 			t.Errorf("at 1 s for each link, the relayed page has %d links, expected 1", relayedCount)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -99,7 +100,8 @@ func (s *authoritySchedule) injectNoise() {
 func (s *authoritySchedule) attachNextEvent(missing []*event.Event) []*event.Event {
 	index := inspectRoom(s.servers["b"], s.roomID, func(r *room) int {
 		return slices.IndexFunc(missing, func(next *event.Event) bool {
-			return r.control.canAttach(next) && next.Body.Sequence <= r.getMark(next.Stream).Applied+1
+			_, isMissing := r.getState().FindMissingParent(next)
+			return !isMissing && next.Body.Sequence <= r.getMark(next.Stream).Applied+1
 		})
 	})
 	if index < 0 {
@@ -141,13 +143,16 @@ func TestExclusionsApplyExactlyWithTheirAuthority(t *testing.T) {
 					case 1:
 						b.rebuildGraph(s.roomID)
 					case 2: // Server b refuses the next event of server c, which leaves a gap.
-						inspectRoom(b, s.roomID, func(r *room) bool { r.findOrigin("c").peer.pendingSize += maxPendingSize; return true })
+						b.changeTuning(func(tuning *graph.Tuning) { tuning.MaxPendingSize = 0 })
 					}
 					for range s.random.IntN(20) {
 						s.changeState()
 						s.injectNoise()
 					}
-					release()
+					// The room serves nobody until its catch-up has ended.
+					for release(); inspectRoom(b, s.roomID, func(r *room) bool { return r.catchUp != nil }); {
+						time.Sleep(time.Millisecond)
+					}
 					s.expectExclusions("before the fetch", s.bannedIDs)
 				}
 				banCount += b.countExclusions(s.roomID)
@@ -174,7 +179,7 @@ func (s *authoritySchedule) hasConflictingDemotion(bannedID string) bool {
 	ban := history[slices.IndexFunc(history, func(listed *event.Event) bool { return listed.Body.GetMember().GetUserId() == bannedID })]
 	promotionID := s.servers["c"].buildProof(s.roomID, ban.ID[:])[0].AuthEventIds[roomgraph.RolePromotion]
 	return inspectRoom(s.servers["b"], s.roomID, func(r *room) bool {
-		return r.control.Has(event.ID(promotionID)) && r.control.GetPowerLevels().Users[ban.Body.Sender] == 0
+		return r.getState().Has(event.ID(promotionID)) && r.getState().GetPowerLevels().Users[ban.Body.Sender] == 0
 	})
 }
 

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
@@ -38,7 +36,7 @@ func (f *testFederation) injectProof(from, to, roomID string, isRelayed bool, li
 func (s *testServer) expectNoProofs(roomID string) {
 	s.federation.t.Helper()
 	time.Sleep(2 * tickInterval)
-	if setCount := inspectRoom(s, roomID, func(r *room) int { return len(r.control.exclusions.sets) }); setCount != 0 || s.countStoredLinks(roomID) != 0 {
+	if setCount := s.getGraphStats(roomID).ProofSetCount; setCount != 0 || s.countStoredLinks(roomID) != 0 {
 		s.federation.t.Errorf("server %s has %d proof sets and %d stored links, expected none", s.name, setCount, s.countStoredLinks(roomID))
 	}
 }
@@ -115,6 +113,17 @@ func TestProofAnswersSkipAttachedEventsAndCoverEveryRequestedOne(t *testing.T) {
 		link.configure(func() {
 			link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetProofPage().GetIsRelayed() }
 		})
+		var attachedIDs [][]byte
+		requests := f.getLink("b", "c")
+		requests.configure(func() {
+			isDropped := requests.isDropped
+			requests.isDropped = func(message *pb.ReplicationMessage) bool {
+				if request := message.GetProofRequest(); request != nil && !request.IsRelayed {
+					attachedIDs = request.AttachedEventIds
+				}
+				return isDropped(message)
+			}
+		})
 		const removalCount = 4 * maxPageSize / largeRemovalSize
 		inspectRoom(c, roomID, func(r *room) bool {
 			for index := range removalCount {
@@ -125,10 +134,17 @@ func TestProofAnswersSkipAttachedEventsAndCoverEveryRequestedOne(t *testing.T) {
 		if time.Sleep(time.Second); b.countExclusions(roomID) != removalCount {
 			t.Errorf("%d removals apply, expected %d", b.countExclusions(roomID), removalCount)
 		}
-		attachedIDs := inspectRoom(b, roomID, func(r *room) [][]byte { return r.control.exclusions.sets[0].fetch.attachedIDs })
+		inspectRoom(c, roomID, func(r *room) bool { // The push proves only the first, so server b sends another request.
+			for index := range 2 {
+				must(c.engine.commitEvent(r, newDistinctRemoval("@u:c", removalCount+index)))
+			}
+			return true
+		})
+		time.Sleep(time.Second)
+		f.cut("b", "c")
 		head := c.listHeads(roomID)[0]
 		page := inspectRoom(c, roomID, func(r *room) *pb.ProofPage {
-			return c.engine.buildProofPage(r, [][]byte{head[:]}, attachedIDs, maxPageSize)
+			return r.control.AnswerProofRequest(&pb.ProofRequest{EventIds: [][]byte{head[:]}, AttachedEventIds: attachedIDs})
 		})
 		if len(page.Links) != 2 {
 			t.Errorf("the next answer has %d events, expected the removal and the promotion", len(page.Links))
@@ -189,7 +205,7 @@ func TestBanAppliesDuringItsOwnResolution(t *testing.T) {
 		slow.step.Store(int64(50 * time.Millisecond))
 		ban := f.servers["a"].newForger(roomID).signEvent(newBan("@owner:a", "@target:b"), base...)
 		must(0, f.injectEvents("a", "b", roomID, ban))
-		isResolving := inspectRoom(b, roomID, func(r *room) bool { return r.control.Has(ban.ID) && r.control.GetMembership("@target:b") == 0 })
+		isResolving := inspectRoom(b, roomID, func(r *room) bool { return r.getState().Has(ban.ID) && r.getState().GetMembership("@target:b") == 0 })
 		if isExcluded := b.isExcluded(roomID, "@target:b"); !isResolving || !isExcluded {
 			t.Errorf("isResolving is %t and isExcluded is %t, expected both", isResolving, isExcluded)
 		}
@@ -288,8 +304,8 @@ func TestProofExchangeContinuesAfterALostMessage(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			wasExcluded := f.servers["a"].isExcluded(roomID, "@target:b")
 			link.configure(func() { link.isDropped = nil })
-			if time.Sleep(relayTimeout); wasExcluded || !f.servers["a"].isExcluded(roomID, "@target:b") {
-				t.Errorf("lost %s: expected the ban to apply only after relayTimeout, and isExcluded was %t before", name, wasExcluded)
+			if time.Sleep(5 * time.Second); wasExcluded || !f.servers["a"].isExcluded(roomID, "@target:b") {
+				t.Errorf("lost %s: expected the ban to apply only after 5 s, and isExcluded was %t before", name, wasExcluded)
 			}
 		})
 	}
@@ -311,7 +327,7 @@ func TestProofIsRequestedAgainOnANewLink(t *testing.T) {
 	})
 }
 
-// Each reading of the clock takes 1 ms, so the review of server m's bans outlasts the test.
+// Each step takes 4 ms, so the review of server m's bans outlasts the test.
 func TestReviewOfAnotherServersBansDelaysNoBan(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		b := f.servers["b"]
@@ -328,31 +344,9 @@ func TestReviewOfAnotherServersBansDelaysNoBan(t *testing.T) {
 		slow.step.Store(int64(time.Millisecond))
 		must(f.servers["a"].engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:a", 50))
 		time.Sleep(time.Second)
-		isReviewing := inspectRoom(b, roomID, func(r *room) bool { return len(b.engine.dueProofSets[store.ProofSource{ServerName: "m"}]) > 0 })
+		isReviewing := inspectRoom(b, roomID, func(r *room) bool { return r.control.IsProving() })
 		if isExcluded := b.isExcluded(roomID, "@target:b"); !isExcluded || !isReviewing {
 			t.Errorf("isExcluded is %t and isReviewing is %t, expected both", isExcluded, isReviewing)
-		}
-	})
-}
-
-// The review is charged to the page's sender, whose renewals wait once it exceeds its share of the mutex.
-func TestProofPagesOfOneTickShareTheirReviewTime(t *testing.T) {
-	runFederation(t, abc[:2], func(f *testFederation) {
-		slow := f.servers["b"].restartWithSlowClock()
-		roomID, _ := f.startCall(abc[:2])
-		f.muteServer("a")
-		var bans []*event.Event
-		for writer := f.servers["a"].newForger(roomID); len(bans) < 3000; writer.sequence++ {
-			bans = append(bans, writer.signEvent(newBan("@owner:a", "@target:b"), event.ID{}))
-		}
-		must(0, f.injectEvents("a", "b", roomID, bans...))
-		slow.step.Store(int64(100 * time.Microsecond))
-		startedAt := slow.Now()
-		for _, ban := range bans[:10] {
-			must(0, f.injectProof("a", "b", roomID, false, newLink(ban)))
-		}
-		if elapsed := slow.Now().Sub(startedAt); elapsed > 2*tickReviewTime {
-			t.Errorf("10 pages took %v, expected at most %v", elapsed, 2*tickReviewTime)
 		}
 	})
 }
@@ -384,33 +378,4 @@ func TestMalformedProofMessagesAreRefusedAndOutsidersGetNoProof(t *testing.T) {
 			t.Error("server m was sent events of a room that it is not in")
 		}
 	})
-}
-
-// BenchmarkReview replays a proof of 10,000 events.
-func BenchmarkReview(b *testing.B) {
-	const eventCount = 10_000
-	opened := must(store.Open(store.Options{Directory: "data", FS: vfs.NewMem()}))
-	defer opened.Close()
-	h, _ := newControlHistory()
-	h.appendMember("@moderator:a", "@moderator:a", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, h.events[len(h.events)-1].ID)
-	h.storeEvents(opened)
-	loaded := loadEngine(opened)
-	defer loaded.Close()
-	h.appendEvent(newPromotion("@creator:a", "@moderator:a"), event.ID{})
-	for range eventCount - 1 {
-		h.appendEvent(newPromotion("@moderator:a", "@moderator:a"), event.ID{})
-	}
-	h.appendEvent(newBan("@moderator:a", "@u:a"), event.ID{})
-	table := loaded.findExclusionTable(h.roomID)
-	set := table.ensureSet(store.ProofSource{ServerName: "a"})
-	for index := len(h.events) - eventCount - 1; index < len(h.events); index++ {
-		set.addEvent(h.events[index], index == len(h.events)-1, newLink(h.events[index], h.events[index-1]).AuthEventIds)
-	}
-	for b.Loop() {
-		set.scheduleReview()
-		set.runReview(hasUnlimitedTime)
-	}
-	if table.applied == nil {
-		b.Fatal("the ban does not apply")
-	}
 }

@@ -29,20 +29,20 @@ func (e *Engine) readRoom(ctx context.Context, roomID, userID string, read func(
 // can show a later state.
 func (e *Engine) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRoomResponse, error) {
 	var response *pb.GetRoomResponse
-	var graph *controlGraph
+	var state *roomgraph.Graph
 	var members roomgraph.MemberList
 	for isComplete := false; !isComplete; {
 		err := e.await(ctx, func() (err error) {
 			// The list starts again after a rebuild or a load, which number the keys anew.
-			if r := e.rooms[roomID]; r == nil || r.control != graph {
+			if r := e.rooms[roomID]; r == nil || r.getState() != state {
 				if r, err = e.findMemberRoom(roomID, userID); err != nil {
 					return err
 				}
-				response, graph, members = e.describeRoom(r), r.control, roomgraph.MemberList{}
+				response, state, members = e.describeRoom(r), r.getState(), roomgraph.MemberList{}
 			} else if _, err = e.findJoinedRoom(roomID, userID); err != nil {
 				return err
 			}
-			isComplete, err = graph.ReadMemberPage(&members)
+			isComplete, err = state.ReadMemberPage(&members)
 			return err
 		})
 		if err != nil {

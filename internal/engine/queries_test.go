@@ -45,7 +45,7 @@ func TestGetRoomReleasesTheMutexBetweenPagesAndSurvivesARebuild(t *testing.T) {
 			}
 		}}
 		actual := must(a.engine.GetRoom(ctx, roomID, "@owner:a")).Members
-		expected := inspectRoom(a, roomID, func(r *room) []*pb.RoomMember { return must(listMembers(r.control.Graph)) })
+		expected := inspectRoom(a, roomID, func(r *room) []*pb.RoomMember { return must(listMembers(r.getState())) })
 		if !slices.EqualFunc(actual, expected, func(first, second *pb.RoomMember) bool { return first.UserId == second.UserId }) || waitCount != 4 {
 			t.Errorf("%d members were listed in %d pages, expected %d in 1 page before the rebuild and 3 after it", len(actual), waitCount, len(expected))
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/graph"
 )
 
 func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
@@ -45,7 +46,7 @@ func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 }
 
 func newQueueEngine() *Engine {
-	e := &Engine{recovery: recovery.New(recovery.Options{}), options: Options{Clock: clock.NewRuntime()}}
+	e := &Engine{recovery: recovery.New(recovery.Options{}), options: Options{Clock: clock.NewRuntime()}, graphs: &graph.Pool{}}
 	e.peerQueue.engine = e
 	return e
 }

@@ -10,18 +10,10 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/store"
-	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const testControlQuota = 512
-
-func setControlQuota(t *testing.T, quota controlQuota) {
-	previous := originControlQuota
-	originControlQuota = quota
-	t.Cleanup(func() { originControlQuota = previous })
-}
 
 // signChain returns count joins of one unit each. Each is the parent of the next.
 func (g *forger) signChain(count int, parents ...event.ID) (chain []*event.Event) {
@@ -124,11 +116,6 @@ func TestStoredEventOfASuspendedOriginAttachesForItsChild(t *testing.T) {
 		memberCount := b.countMembers(roomID)
 		chain := f.servers["m"].newForger(roomID).signChain(testControlQuota, b.listHeads(roomID)...)
 		must(0, f.injectEvents("m", "b", roomID, chain[:100]...))
-		// The snapshot has events that the suspension removes.
-		must(0, b.engine.update(func() error {
-			b.engine.startGraphSnapshot(must(b.engine.findRoom(roomID)))
-			return nil
-		}))
 		must(0, f.injectEvents("m", "b", roomID, chain[100:]...))
 		time.Sleep(time.Second)
 		must(0, f.injectEvents("a", "b", roomID, f.servers["a"].newForger(roomID).signJoins(1, chain[9].ID)...))
@@ -155,7 +142,7 @@ func TestHonestServerStopsBelowItsQuota(t *testing.T) {
 					break
 				}
 			}
-			return inspectRoom(a, roomID, func(r *room) int { return r.control.usage.countUnits("a") })
+			return inspectRoom(a, roomID, func(r *room) int { return r.control.Usage.GetUnitCount("a") })
 		}
 		createJoin := func(userID string) *pb.Event {
 			return newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")
@@ -206,7 +193,7 @@ func TestModeratorsCannotUseUpTheReserveForModeration(t *testing.T) {
 			for range testControlQuota {
 				_ = banUser(moderator, "@target:a") // The usage shows how many were refused.
 			}
-			actual = append(actual, inspectRoom(a, roomID, func(r *room) int { return r.control.usage.countUnits("a") }))
+			actual = append(actual, inspectRoom(a, roomID, func(r *room) int { return r.control.Usage.GetUnitCount("a") }))
 		}
 		if expected := []int{128, 192, 256, 320, 384, 384, 384, 384}; !slices.Equal(actual, expected) {
 			t.Errorf("the moderators were refused at %v units, expected %v", actual, expected)
@@ -232,7 +219,7 @@ func TestPendingQuotaCoversUnloadedRooms(t *testing.T) {
 		a := f.servers["a"]
 		expectCharge := func(phase string, expectedRoomCount int) {
 			must(0, a.engine.stage(func() error {
-				size := a.engine.ensurePeer("m").pendingSize
+				size := a.engine.graphs.GetPendingSize("m")
 				if size < maxPendingSize || size > maxPendingSize+limits.MaxEventSize || len(a.engine.rooms) != expectedRoomCount {
 					t.Errorf("%s: %d bytes are charged with %d loaded rooms, expected %d and %d", phase, size, len(a.engine.rooms), maxPendingSize, expectedRoomCount)
 				}
@@ -249,35 +236,4 @@ func TestPendingQuotaCoversUnloadedRooms(t *testing.T) {
 		a.start()
 		expectCharge("after a restart", 1)
 	})
-}
-
-// BenchmarkLoadAtTheQuota reads and loads a room in which one origin is just below or above its quota.
-func BenchmarkLoadAtTheQuota(b *testing.B) {
-	for _, shape := range []string{"chain", "heads"} {
-		opened := must(store.Open(store.Options{Directory: b.TempDir()}))
-		h, parent := newControlHistory()
-		hash, storedCount := store.HashRoomID(h.roomID), 0
-		for suspendedCount, addedCount := range []int{int(originControlQuota), 1} {
-			for range addedCount {
-				userID := fmt.Sprintf("@user%d:flooder", len(h.events))
-				if id := h.appendMember(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, parent); shape == "chain" {
-					parent = id
-				}
-			}
-			for ; storedCount < len(h.events); storedCount++ {
-				writes := opened.NewBatch()
-				writes.PutEvent(hash, h.events[storedCount])
-				writes.PutPosition(hash, &stream.Position{Stream: h.events[storedCount].Stream})
-				must(0, opened.Apply(writes))
-			}
-			b.Run(fmt.Sprintf("%s/suspended=%d", shape, suspendedCount), func(b *testing.B) {
-				for b.Loop() {
-					if count := loadStoredGraph(opened, h.roomID).usage.suspendedCount; count != suspendedCount {
-						b.Fatalf("%d origins are suspended, expected %d", count, suspendedCount)
-					}
-				}
-			})
-		}
-		must(0, opened.Close())
-	}
 }

@@ -49,7 +49,7 @@ func (e *Engine) Replay(payload []byte) error {
 		e.applyWrites()
 		return e.err
 	}
-	return e.retryWhileBusy(context.Background(), func() error { return e.update(applyRecord) })
+	return e.updateWhenIdle(context.Background(), e.writeGate, applyRecord)
 }
 
 // MarkRecovered reports that the mirrors have been replayed, and starts the catch-up from peers.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
@@ -30,11 +31,13 @@ const maxFrameFieldCount = 8 * maxMarkCount
 // HandleMessages implements federation.Handler for the events and history lanes. An error closes the
 // link, which affects only that peer.
 func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, frames []federation.Message) error {
-	received := &inboundBatch{engine: e, lane: lane, verifiedRenewals: make(map[string]bool)}
+	received := &inboundBatch{engine: e, link: link, lane: lane, verifiedRenewals: make(map[string]bool)}
 	var backlog chan struct{}
 	err := e.peerQueue.stage(func() error {
 		if received.peer = e.ensurePeer(link.GetPeerName()); e.batch.eventCount >= maxBatchEventCount {
 			backlog = e.batch.released
+		} else {
+			backlog = received.peer.queueDrained
 		}
 		return nil
 	})
@@ -52,6 +55,8 @@ func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, fram
 type inbound struct {
 	*inboundBatch
 	dating clock.Dating
+	// message is the one being verified. chargedMessage is the last that was added to the peer's queuedSize.
+	message, chargedMessage *pb.ReplicationMessage
 }
 
 func (in *inbound) handleFrame(payload []byte) error {
@@ -69,6 +74,7 @@ func (in *inbound) handleFrame(payload []byte) error {
 
 func (in *inbound) handleMessage(message *pb.ReplicationMessage) error {
 	e, p := in.engine, in.peer
+	in.message = message
 	if (in.lane == federation.LaneHistory) != (message.GetHistoryPage() != nil || message.GetProofPage().GetIsRelayed()) {
 		return errors.New("history pages and relayed proof pages, and nothing else, belong on the history lane")
 	}
@@ -135,13 +141,44 @@ func (in *inbound) handleRoomMessage(message *pb.ReplicationMessage) error {
 	return nil
 }
 
-// withOrigin calls handle, under the mutex, with the peer's part in a room. It ignores an unknown or loading room.
-func (in *inbound) withOrigin(roomID string, handle func(*origin)) error {
+// withRoom calls handle in a turn, with nil for an unknown room. Waiting for a load would delay the peer's other
+// rooms, so handle then goes into the room's queue.
+func (in *inbound) withRoom(roomID string, handle func(*room)) error {
+	e, message := in.engine, in.message
 	return in.stage(func() error {
-		if r, _ := in.engine.findRoomForPeer(in.peer, roomID); r != nil {
+		r, err := e.findRoom(roomID)
+		if err == nil {
+			handle(r)
+			return nil
+		}
+		size := 0
+		if in.chargedMessage != message {
+			in.chargedMessage, size = message, proto.Size(message)+queuedMessageOverhead
+		}
+		in.peer.addQueuedSize(size)
+		e.enqueueIfBusy(err, func() {
+			in.peer.addQueuedSize(-size)
+			handle(e.rooms[roomID])
+		})
+		return nil
+	})
+}
+
+// withLinkedRoom is withRoom for a message that holds only on the link that carried it.
+func (in *inbound) withLinkedRoom(roomID string, handle func(*room)) error {
+	return in.withRoom(roomID, func(r *room) {
+		if in.peer.link == in.link {
+			handle(r)
+		}
+	})
+}
+
+// withOrigin is withLinkedRoom for the peer's part in a known room.
+func (in *inbound) withOrigin(roomID string, handle func(*origin)) error {
+	return in.withLinkedRoom(roomID, func(r *room) {
+		if r != nil {
 			handle(in.engine.ensureOrigin(r, in.peer.Name))
 		}
-		return nil
 	})
 }
 
@@ -199,10 +236,7 @@ func (in *inbound) handleSummary(roomID string, summary *pb.RoomSummary) error {
 	if err != nil {
 		return err
 	}
-	return in.stage(func() error {
-		in.engine.handleSummary(in.peer, roomID, summary, marks, in.dating)
-		return nil
-	})
+	return in.withLinkedRoom(roomID, func(r *room) { in.engine.handleSummary(in.peer, r, roomID, summary, marks, in.dating) })
 }
 
 func (in *inbound) handleEvents(roomID string, batch *pb.EventBatch) error {
@@ -261,16 +295,10 @@ func (in *inbound) handleCheckpoint(roomID string, events []*event.Event, encode
 
 func (in *inbound) applyEvents(roomID string, events []*event.Event, source eventSource) error {
 	for chunk := range slices.Chunk(events, eventChunkSize) {
-		err := in.stage(func() error {
-			e := in.engine
-			if r, isLoading := e.findRoomForPeer(in.peer, roomID); r != nil {
+		err := in.withRoom(roomID, func(r *room) {
+			if e := in.engine; r != nil {
 				e.applyPeerEvents(e.ensureOrigin(r, in.peer.Name), chunk, source, in.lane)
-			} else if isLoading {
-				for _, received := range chunk {
-					e.loads[roomID].exclusions.observeEvent(received)
-				}
 			}
-			return nil
 		})
 		if err != nil {
 			return err

@@ -20,6 +20,7 @@ const (
 type inboundBatch struct {
 	engine *Engine
 	peer   *peer
+	link   federation.Link
 	lane   federation.Lane
 	// verifiedRenewals is keyed by encoding, since many rooms forward the same renewal.
 	verifiedRenewals map[string]bool

@@ -24,7 +24,7 @@ func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source e
 		// Before the mirrors are replayed, a push only raises the mark, and is fetched afterwards.
 		isNew := isAllowed && e.recovery.HasReplayed() && e.applyEvent(r, received, source)
 		if hasNewEvent = hasNewEvent || isNew; !isNew {
-			r.control.exclusions.observeEvent(received)
+			r.control.ObserveEvent(received)
 		}
 		if isNew && isEntrant && received.Stream.Class == event.ClassControl {
 			// Passing an entrant's join on introduces it to those who are entering at the same time.
@@ -34,9 +34,9 @@ func (e *Engine) applyPeerEvents(sender *origin, events []*event.Event, source e
 			e.raiseStatedMark(sender, received)
 		}
 	}
-	r.control.exclusions.publishChanges()
+	e.applyGraphUpdate(r)
 	// Without a new event, another probe would only bring the same answer again.
-	if hasNewEvent && r.control.waiting.hasMissingParents() {
+	if hasNewEvent && (r.control.HasMissingParents() || r.control.HasWork()) {
 		e.scheduleProbe(sender)
 	}
 	e.advanceForwardedRenewals(r)

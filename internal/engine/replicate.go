@@ -25,8 +25,8 @@ const (
 func (e *Engine) replicateRoom(r *room) {
 	outgoing, pushes := r.outgoing, encodePushes(r, r.outgoing)
 	r.outgoing = nil
-	if proofs := e.encodePushedProofs(r, outgoing); proofs != nil {
-		pushes = append(pushes, proofs)
+	if proofs := r.control.BuildPushedProofs(outgoing); proofs != nil {
+		pushes = append(pushes, encodeFrame(newProofMessage(r.id, proofs)))
 	}
 	var marks []*pb.StreamMark
 	for _, remote := range r.listRemoteOrigins() {
@@ -92,7 +92,7 @@ func (o *origin) selectReadable(events []*event.Event) []*event.Event {
 }
 
 func (o *origin) wasAdmitted() bool {
-	return o.isParticipant || o.room.control.WasAdmitted(o.peer.Name)
+	return o.isParticipant || o.room.getState().WasAdmitted(o.peer.Name)
 }
 
 // isOutsider reports whether nothing shows that a server may write to the room. Its join may still be
@@ -145,7 +145,7 @@ func (e *Engine) sendControlEvents(recipient *origin, marks map[string][]stream.
 	}
 	var cursors []stream.Mark
 	for _, writer := range slices.SortedFunc(slices.Values(r.origins), func(a, b *origin) int { return cmp.Compare(getRank(b), getRank(a)) }) {
-		if r.control.usage.isSuspended(writer.peer.Name) && len(marks[writer.peer.Name]) > 0 {
+		if r.control.Usage.IsSuspended(writer.peer.Name) && len(marks[writer.peer.Name]) > 0 {
 			// The recipient would refuse them, or else fetches them after the summary.
 			continue
 		}

@@ -336,7 +336,7 @@ func TestHistoryPageOmitsAStreamWithoutEventsBelowItsMark(t *testing.T) {
 		hasSent, request := f.recordMessages("a", "b"), &pb.HistoryRequest{Cursors: []*pb.StreamMark{{Origin: "m", Incarnation: writer.incarnation[:]}}}
 		must(0, f.inject("b", "a", &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_HistoryRequest{HistoryRequest: request}}))
 		time.Sleep(time.Second)
-		isStored := inspectRoom(f.servers["a"], roomID, func(r *room) bool { return r.control.Has(awaited.ID) })
+		isStored := inspectRoom(f.servers["a"], roomID, func(r *room) bool { return r.getState().Has(awaited.ID) })
 		if isSent := hasSent(awaited.Body.Sender); !isStored || isSent {
 			t.Errorf("isStored is %t and isSent is %t for the event after the gap, expected true and false", isStored, isSent)
 		}

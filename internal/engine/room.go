@@ -5,6 +5,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
@@ -12,20 +13,14 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-const (
-	// idleTimeout is how long a room with an empty call stays in memory after its last use.
-	idleTimeout = time.Minute
-	// pageIdleTimeout is the least time for which a page of a graph stays in memory after its last use.
-	pageIdleTimeout = 2 * time.Second
-	// maxGraphPageCount caps the resident pages of all graphs at 256 MiB. It overrides pageIdleTimeout.
-	maxGraphPageCount = 256 << 20 / paged.PageSize
-)
+// idleTimeout is how long a room with an empty call stays in memory after its last use.
+const idleTimeout = time.Minute
 
 // room is a loaded room. It holds live state only; history stays in the store.
 type room struct {
 	id      string
 	hash    store.RoomHash
-	control *controlGraph
+	control *graph.Graph
 	roster  *roster.Roster
 	// origins has each server that wrote to the room or asked about it. own is the first.
 	origins []*origin
@@ -39,10 +34,8 @@ type room struct {
 
 	// entry is set while this server is entering the room.
 	entry *roomEntry
-	// catchUp is set from a background load until the peers have been heard.
+	// catchUp is nil unless a load or a replay may have left a ban unapplied.
 	catchUp *roomCatchUp
-	// rebuild is set while control is being replaced.
-	rebuild *graphRebuild
 	fetch   historyFetch
 	// compareAt and probeAt are timers of summary.go, and zero when unset.
 	compareAt, probeAt clock.Time
@@ -101,20 +94,16 @@ type exchange struct {
 	offersDueAt clock.Time
 	// refetchAt is zero unless a history request to the peer is unanswered.
 	refetchAt clock.Time
-	relay     relayCursor
+	relay     graph.RelayCursor
 }
 
-// addRoom restores the exclusions of a small room at once. A background load has restored its own.
-func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph) *room {
+func (e *Engine) addRoom(roomID string, stored store.Room, control *graph.Graph) *room {
 	r := &room{id: roomID, hash: store.HashRoomID(roomID), control: control, usedAt: e.now, mayExcludeOwn: true}
-	if control.exclusions == nil {
-		newExclusionRestore(e.newExclusionTable(roomID), stored, control).advanceRestore(hasUnlimitedTime)
-	}
 	r.roster = roster.New(r.getExclusion)
 	r.leaves.isComplete = len(stored.Positions) == 0
 	r.own = e.ensureOrigin(r, e.self.Name)
 	e.rooms[roomID] = r
-	e.adoptGraph(r)
+	control.Open()
 	for _, position := range stored.Positions {
 		writer := e.ensureOrigin(r, position.Stream.Origin)
 		position.Stream.Origin = writer.peer.Name // Shares the string.
@@ -122,15 +111,11 @@ func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph
 			e.markTimed(r)
 		}
 	}
-	for _, serverName := range control.ListServers() {
-		e.setParticipant(e.ensureOrigin(r, serverName), true)
-	}
+	e.resetParticipants(r)
 	for _, entry := range stored.LiveEntries {
 		e.applyEntry(e.ensureOrigin(r, entry.Stream.Origin), entry, false)
 	}
-	if e.advanceRelay(r) {
-		e.markTimed(r)
-	}
+	e.applyGraphUpdate(r)
 	e.awaitRenewal(r.own)
 	e.markDirty(r)
 	return r
@@ -139,20 +124,20 @@ func (e *Engine) addRoom(roomID string, stored store.Room, control *controlGraph
 // getExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because
 // its peers no longer tell it of leaves.
 func (r *room) getExclusion(entry *roster.Entry) pb.LeaveReason {
-	if !r.own.isParticipant || r.control.GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+	if !r.own.isParticipant || r.getState().GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	}
-	return r.control.getExclusion(entry.UserID, entry.ID)
+	return r.control.GetExclusion(entry.UserID, entry.ID)
 }
 
 // isCreated reports whether the server has the room's create event.
-func (r *room) isCreated() bool { return r.control.GetCreator() != "" }
+func (r *room) isCreated() bool { return r.getState().GetCreator() != "" }
 
 // isResident reports whether the server's copy of the control graph is current: peers keep it so,
 // or the room has no other server that could have changed it. A graph without the creator's join
 // is incomplete.
 func (r *room) isResident() bool {
-	return r.own.isParticipant || (r.control.WasAdmitted(event.GetServerName(r.id)) && len(r.control.ListServers()) == 0)
+	return r.own.isParticipant || (r.getState().WasAdmitted(event.GetServerName(r.id)) && len(r.getState().ListServers()) == 0)
 }
 
 func (r *room) findOrigin(serverName string) *origin {
@@ -236,7 +221,7 @@ func (e *Engine) isIdle(r *room) bool {
 			return false
 		}
 	}
-	return true
+	return r.control.CanClose()
 }
 
 func (e *Engine) unloadRoom(r *room) {
@@ -247,35 +232,21 @@ func (e *Engine) unloadRoom(r *room) {
 		delete(o.peer.awaitingRenewal, o)
 		delete(o.peer.detached, o)
 	}
-	e.closeGraph(r, r.control)
-	r.control.exclusions.releasePages()
+	isCreated := r.isCreated()
+	hasCharges := r.control.Close()
 	delete(e.rooms, r.id)
 	// A room with charges is loaded at the next start, which restores them.
-	if r.isCreated() && e.unloadedCharges[r.hash] == nil {
+	if isCreated && !hasCharges {
 		e.getWrites().SetRoomActive(r.id, false)
 	}
 	e.roomUpdates = append(e.roomUpdates, &pb.RoomUpdate{RoomId: r.id, IsUnloaded: true})
-	r.control = newControlGraph(r.id) // A request that outlives the room must not read released pages.
-	e.newExclusionTable(r.id).setGraph(r.control)
 }
 
 // recoverPageError is deferred under mu. It turns a failure of the page file into a failure of the
 // store, so the next Engine rebuilds the graph from its events.
 func (e *Engine) recoverPageError(result *error) {
-	if err := convertPageError(recover()); err != nil {
+	if err := paged.ConvertPanic(recover()); err != nil {
 		e.checkStore(err)
 		*result = e.err
-	}
-}
-
-// convertPageError takes the result of recover, and panics again unless it is nil or a failure of the page file.
-func convertPageError(recovered any) error {
-	switch cause := recovered.(type) {
-	case nil:
-		return nil
-	case *paged.FileError:
-		return cause
-	default:
-		panic(cause)
 	}
 }

@@ -33,10 +33,10 @@ func (e *Engine) GetRoomView(ctx context.Context, roomID, userID string, view pb
 // describeSettings omits the members and the entries.
 func describeSettings(r *room) *pb.GetRoomResponse {
 	return &pb.GetRoomResponse{
-		Name:        r.control.GetName(),
-		Creator:     r.control.GetCreator(),
-		JoinRule:    r.control.GetJoinRule(),
-		PowerLevels: r.control.GetPowerLevels(),
-		Servers:     r.control.ListServers(),
+		Name:        r.getState().GetName(),
+		Creator:     r.getState().GetCreator(),
+		JoinRule:    r.getState().GetJoinRule(),
+		PowerLevels: r.getState().GetPowerLevels(),
+		Servers:     r.getState().ListServers(),
 	}
 }

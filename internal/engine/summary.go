@@ -49,19 +49,16 @@ func newSummaryMessage(roomID string, summary *pb.RoomSummary) *pb.ReplicationMe
 	return &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_Summary{Summary: summary}}
 }
 
-func (e *Engine) handleSummary(p *peer, roomID string, summary *pb.RoomSummary, marks map[string][]stream.Mark, dating clock.Dating) {
-	r, isLoading := e.findRoomForPeer(p, roomID)
-	if summary.IsAnswer || summary.NeedsAnswer {
-		e.restartProofExchange(p, roomID)
-	}
-	if isLoading {
-		return
-	}
+// handleSummary takes a nil r for an unknown room.
+func (e *Engine) handleSummary(p *peer, r *room, roomID string, summary *pb.RoomSummary, marks map[string][]stream.Mark, dating clock.Dating) {
 	if r == nil || !r.isCreated() {
 		e.handleUnknownRoom(p, roomID, summary, marks)
 		return
 	}
 	sender := e.ensureOrigin(r, p.Name)
+	if summary.IsAnswer || summary.NeedsAnswer {
+		e.restartProofExchange(sender)
+	}
 	e.setAwaitingMarks(sender, false)
 	// A copy, because pushes raise it while the request still needs the original.
 	sender.hasStated, sender.stated = true, slices.Clone(marks[p.Name])
@@ -134,14 +131,20 @@ func (e *Engine) handleUnknownRoom(p *peer, roomID string, summary *pb.RoomSumma
 // summary of the others: the peer may have entered them while this server was down.
 func (e *Engine) requestDeferredRooms(p *peer) {
 	for _, roomID := range p.deferredRooms {
-		if r, isLoading := e.findRoomForPeer(p, roomID); r != nil {
-			e.setAwaitingMarks(e.ensureOrigin(r, p.Name), true)
-			e.markDirty(r)
-		} else if !isLoading {
-			e.requestLostRoom(p, roomID)
-		}
+		e.requestDeferredRoom(p, roomID)
 	}
 	p.deferredRooms = nil
+}
+
+func (e *Engine) requestDeferredRoom(p *peer, roomID string) {
+	switch r, err := e.findRoom(roomID); {
+	case e.enqueueIfBusy(err, func() { e.requestDeferredRoom(p, roomID) }):
+	case r == nil:
+		e.requestLostRoom(p, roomID)
+	default:
+		e.setAwaitingMarks(e.ensureOrigin(r, p.Name), true)
+		e.markDirty(r)
+	}
 }
 
 func (e *Engine) requestLostRoom(p *peer, roomID string) {
@@ -225,7 +228,7 @@ func (e *Engine) advanceProbe(r *room) bool {
 	if r.probeAt != 0 && e.now >= r.probeAt {
 		r.probeAt = 0
 		for _, remote := range r.listRemoteOrigins() {
-			if remote.isProbeDue && r.control.waiting.hasMissingParents() {
+			if remote.isProbeDue && r.control.HasMissingParents() {
 				remote.needsAnswer = true
 				e.markDirty(r)
 			}

@@ -42,7 +42,7 @@ func (e *Engine) commitModeration(ctx context.Context, roomID, userID, typedID s
 ) (*pb.Receipt, error) {
 	var result *pb.ModerationResult
 	receipt, err := e.commitControls(ctx, roomID, userID, func(r *room, commit func(*pb.Event, error) error) (err error) {
-		isKnown := func(targetID string) bool { return slices.Contains(relations, r.control.GetMembership(targetID)) }
+		isKnown := func(targetID string) bool { return slices.Contains(relations, r.getState().GetMembership(targetID)) }
 		if result, err = resolveTarget(typedID, isKnown, r.listCallUsers); err != nil {
 			return commit(nil, err)
 		}

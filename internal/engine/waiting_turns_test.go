@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -34,7 +35,7 @@ func (f *testFederation) injectSlowEvents(roomID string, slow *slowClock) {
 
 func (s *testServer) expectSlowEventsToWait(roomID string) {
 	s.federation.t.Helper()
-	if inspectRoom(s, roomID, func(r *room) int { return r.control.waiting.getSize("m") }) == 0 {
+	if inspectRoom(s, roomID, func(*room) int { return s.engine.graphs.GetPendingSize("m") }) == 0 {
 		s.federation.t.Errorf("server %s has attached every event of server m, expected some to wait", s.name)
 	}
 }
@@ -80,25 +81,37 @@ func TestJoinsShareTheResolutionOfAnotherOriginsFork(t *testing.T) {
 	})
 }
 
-// The rooms count as so large that they share one task.
-func TestSlowEventsOfOneRoomDoNotKeepTheTaskOfAnother(t *testing.T) {
+// More rooms have slow events than jobs can run.
+func TestSlowEventsOfSomeRoomsDoNotKeepTheSlotOfAnother(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		a := f.servers["a"]
 		slow := a.restartWithSlowClock()
-		roomID, _ := f.startCall([]string{"a", "m"})
 		otherRoomID, _ := f.startCall(abm[:2])
-		f.muteServer("m")
-		for _, enlargedID := range []string{roomID, otherRoomID} {
-			inspectRoom(a, enlargedID, func(r *room) bool { r.control.usage.totalCount += maxSuspendedUnitCount; return true })
+		slowEvents := make(map[string][]*event.Event)
+		for range 5 {
+			roomID, _ := f.startCall([]string{"a", "m"})
+			slowEvents[roomID] = nil
 		}
-		f.injectSlowEvents(roomID, slow)
+		f.muteServer("m")
+		for roomID := range slowEvents {
+			slowEvents[roomID] = f.signSlowEvents(roomID, 1000, 400)
+		}
+		a.changeTuning(func(tuning *graph.Tuning) { tuning.MaxInlineTime = 0 })
+		slow.step.Store(int64(time.Millisecond))
+		for roomID, events := range slowEvents {
+			must(0, f.injectEvents("m", "a", roomID, events...))
+		}
 		for index := range 5 {
 			userID := fmt.Sprintf("@late%d:b", index)
 			must(f.servers["b"].engine.JoinRoom(context.Background(), otherRoomID, userID))
 			time.Sleep(2 * time.Second)
 			a.expectMembership(otherRoomID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
 		}
-		a.expectSlowEventsToWait(roomID)
+		for roomID := range slowEvents {
+			if !a.isBusy(roomID) {
+				t.Error("a room has attached its slow events, expected some to wait")
+			}
+		}
 	})
 }
 
@@ -130,19 +143,22 @@ func TestLoadAttachesExactlyTheEventsThatWereAttached(t *testing.T) {
 		f.injectSlowEvents(roomID, slow)
 		must(0, f.injectEvents("b", "a", roomID, joins[0]))
 		time.Sleep(2 * time.Second)
-		slow.step.Store(int64(tickAttachTime))
+		a.suspendGraph(roomID)
 		must(0, f.injectEvents("b", "a", roomID, joins[1]))
 		f.servers["b"].crash()
 		f.servers["m"].crash()
 		time.Sleep(2 * tickInterval)
+		var release func()
 		for range 2 {
 			a.crash()
+			release = a.blockJobs(roomID, graph.JobResolution)
 			slow.step.Store(0)
 			a.start()
 			a.expectMembership(roomID, joins[0].Body.Sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
 			a.expectSlowEventsToWait(roomID)
 			time.Sleep(tickInterval / 2)
 		}
+		release()
 		time.Sleep(time.Second)
 		a.expectMembership(roomID, joins[1].Body.Sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
 		if must(a.engine.options.Store.HasBacklog(store.HashRoomID(roomID))) {
@@ -164,6 +180,7 @@ func TestLoadWithABacklogAttachesOwnEventsAndAppliesBans(t *testing.T) {
 		must(0, f.injectEvents("b", "a", roomID, append(slowEvents, join, ban)...))
 		time.Sleep(time.Second)
 		a.crash()
+		a.blockJobs(roomID, graph.JobResolution)
 		a.start()
 		a.expectMembership(roomID, join.Body.Sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
 		if a.expectSlowEventsToWait(roomID); !a.isExcluded(roomID, "@u:m") {
@@ -189,14 +206,9 @@ func TestBanOfAnUnreachableOriginIsProvedByAServerThatAttachedIt(t *testing.T) {
 		must(0, f.injectEvents("m", "a", roomID, ban, forged))
 		must(0, f.injectEvents("m", "b", roomID, ban, forged))
 		c.crash()
-		time.Sleep(3 * proofSearchInterval)
+		time.Sleep(3 * time.Second)
 		if !a.isExcluded(roomID, "@u:m") || a.isExcluded(roomID, "@u:a") {
 			t.Fatal("expected the valid ban to apply, and not the unauthorised one")
-		}
-		if inspectRoom(a, roomID, func(r *room) proofIndex {
-			return r.control.exclusions.findSet(store.ProofSource{ServerName: "b", IsRelayed: true}).findNode(forged.ID, true)
-		}) != 0 {
-			t.Error("the proofs of server b have a ban that it rejected")
 		}
 		release()
 		a.expectNoProofs(roomID)
@@ -235,11 +247,11 @@ func TestReplayOfAMirrorLeavesSlowEventsWaitingAndAttachesOwnEventsBeforeAnyRead
 		time.Sleep(time.Second)
 		f.servers["m"].crash()
 		a.crash()
+		release := a.blockJobs(roomID, graph.JobResolution)
 		a.start()
 		must(0, a.engine.Replay(encodeMessage(&pb.LogRecord{Events: listSigned(events)})))
 		a.expectSlowEventsToWait(roomID)
 
-		release := a.suspendGraph(roomID)
 		time.Sleep(2 * limits.ResumeGrace)
 		slow.step.Store(int64(time.Millisecond))
 		time.AfterFunc(time.Second, release)

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"sync/atomic"
 )
 
-// maxSweepPageCount bounds the pages that one sweep examines, and so its time to about 1 ms.
-const maxSweepPageCount = 2048
+// workingSetDivisor gives the part of the cap that Trim leaves a Cache, however many pages its forks hold.
+const workingSetDivisor = 256
 
 var errChecksum = errors.New("the checksum does not match")
 
@@ -27,16 +28,36 @@ type FileError struct{ error }
 
 func (e *FileError) Unwrap() error { return e.error }
 
-// Cache evicts the pages that were not used recently. Between calls of Trim it can exceed maxPageCount.
+// ConvertPanic takes the result of recover. It returns a *FileError or nil, and panics again with any other value.
+func ConvertPanic(recovered any) error {
+	switch cause := recovered.(type) {
+	case nil:
+		return nil
+	case *FileError:
+		return cause
+	default:
+		panic(cause)
+	}
+}
+
+// Cache evicts the pages that were not used recently. A Cache and its forks share one cap, and each evicts only
+// its own pages. Between calls of Trim they can exceed the cap.
 type Cache struct {
+	*cacheGroup
+	sweepCount uint64
+	// queue has each resident page once, in ascending order of dueSweep. It may also have released pages.
+	queue []queuedPage
+}
+
+// cacheGroup is what forks share. It is safe for concurrent use.
+type cacheGroup struct {
 	file           File
 	seed           maphash.Seed
 	idleSweepCount uint64
-	sweepCount     uint64
-	maxPageCount   int
-	// queue has each resident page once, in ascending order of dueSweep. It may also have released pages.
-	queue []queuedPage
-	slots *slotAllocator
+	maxPageCount   int64
+	// pageCount is the total length of the queues.
+	pageCount atomic.Int64
+	slots     slotAllocator
 }
 
 type queuedPage struct {
@@ -47,48 +68,52 @@ type queuedPage struct {
 
 // NewCache returns a Cache that evicts a page one to two times idleSweepCount sweeps after its last use.
 func NewCache(file File, idleSweepCount, maxPageCount int) *Cache {
-	slots := &slotAllocator{free: make(map[uint32][]uint32)}
-	return &Cache{file: file, slots: slots, seed: maphash.MakeSeed(), idleSweepCount: uint64(idleSweepCount), maxPageCount: maxPageCount}
+	group := &cacheGroup{file: file, seed: maphash.MakeSeed(), idleSweepCount: uint64(idleSweepCount), maxPageCount: int64(maxPageCount)}
+	group.slots.free = make(map[uint32][]uint32)
+	return &Cache{cacheGroup: group}
 }
 
-// Fork returns an empty Cache on the same File, which another goroutine may use. Its cap is at most that of c.
-func (c *Cache) Fork(maxPageCount int) *Cache {
-	return &Cache{file: c.file, slots: c.slots, seed: c.seed, idleSweepCount: c.idleSweepCount, maxPageCount: min(maxPageCount, c.maxPageCount)}
+// Fork returns an empty Cache on the same File and under the same cap, which another goroutine may use.
+func (c *Cache) Fork() *Cache { return &Cache{cacheGroup: c.cacheGroup} }
+
+// IsEmpty reports whether no page is resident.
+func (c *Cache) IsEmpty() bool { return len(c.queue) == 0 }
+
+// Close follows the release of every attached array.
+func (c *Cache) Close() {
+	c.pageCount.Add(-int64(len(c.queue)))
+	c.queue = nil
 }
 
-// Sweep evicts idle pages. It invalidates every pointer to an element of an attached array.
-func (c *Cache) Sweep() {
-	c.sweepCount++
-	for range maxSweepPageCount {
-		if len(c.queue) == 0 {
-			c.queue = nil
-			return
-		}
-		if c.queue[0].dueSweep > c.sweepCount {
-			return
-		}
+// Sweep evicts idle pages, and returns how many it examined, which is at most countLimit. It invalidates every
+// pointer to an element of an attached array.
+func (c *Cache) Sweep(countLimit int) (count int) {
+	for c.sweepCount++; count < countLimit && len(c.queue) > 0 && c.queue[0].dueSweep <= c.sweepCount; count++ {
 		c.examineFirstPage()
 	}
-}
-
-// Trim evicts pages until at most maxPageCount are resident, and invalidates pointers as Sweep does. It
-// does nothing on a nil Cache.
-func (c *Cache) Trim() {
-	if c != nil && len(c.queue) > c.maxPageCount {
-		c.evictPages(c.maxPageCount)
-	}
-}
-
-// EvictAll is Trim with a limit of no pages.
-func (c *Cache) EvictAll() {
-	if c != nil && len(c.queue) > 0 {
-		c.evictPages(0)
+	if len(c.queue) == 0 {
 		c.queue = nil
 	}
+	return count
 }
 
-func (c *Cache) evictPages(keptCount int) {
-	for len(c.queue) > keptCount {
+// Trim evicts pages beyond a small working set while the cap is exceeded, and invalidates pointers as Sweep does.
+// It does nothing on a nil Cache.
+func (c *Cache) Trim() {
+	if c != nil && c.pageCount.Load() > c.maxPageCount {
+		c.evictExcess(int(c.maxPageCount / workingSetDivisor))
+	}
+}
+
+// TrimFully is Trim without the working set.
+func (c *Cache) TrimFully() { c.evictExcess(0) }
+
+func (c *Cache) evictExcess(keptCount int) {
+	hasExcess := func() bool { return len(c.queue) > keptCount && c.pageCount.Load() > c.maxPageCount }
+	if !hasExcess() {
+		return
+	}
+	for hasExcess() {
 		c.examineFirstPage()
 	}
 	if err := c.file.AwaitCapacity(); err != nil {
@@ -100,6 +125,7 @@ func (c *Cache) evictPages(keptCount int) {
 func (c *Cache) examineFirstPage() {
 	next := c.queue[0]
 	c.queue[0], c.queue = queuedPage{}, c.queue[1:]
+	c.pageCount.Add(-1)
 	if next.table.entries == nil {
 		return // The array was released.
 	}
@@ -109,6 +135,7 @@ func (c *Cache) examineFirstPage() {
 }
 
 func (c *Cache) enqueuePage(table *pageTable, pageIndex uint32) {
+	c.pageCount.Add(1)
 	c.queue = append(c.queue, queuedPage{table: table, pageIndex: pageIndex, dueSweep: c.sweepCount + c.idleSweepCount})
 }
 

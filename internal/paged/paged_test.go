@@ -35,7 +35,7 @@ func (f *memoryFile) ReadPage(slot uint32, page *Page) error {
 
 func runSweeps(cache *Cache, sweepCount int) {
 	for range sweepCount {
-		cache.Sweep()
+		cache.Sweep(2048)
 	}
 }
 
@@ -64,7 +64,7 @@ func TestArraysAndStringsAgreeWithSlices(t *testing.T) {
 				index := rapid.Uint32Range(0, arrays[i].Len()-1).Draw(t, "index")
 				*arrays[i].At(index), models[i][index] = value, value
 			case operation == "sweep":
-				cache.Sweep()
+				cache.Sweep(2048)
 			case operation == "trim":
 				cache.Trim()
 			case operation == "text":
@@ -148,7 +148,7 @@ func TestLostOrCorruptPagePanicsWithFileError(t *testing.T) {
 	}
 }
 
-// Each round builds an array in a fork, moves it to the first Cache, and releases it.
+// Each round builds an array in a fork, and releases it.
 func TestLargeArrayAgreesWithASliceAndReusesItsSlots(t *testing.T) {
 	const pageCount = directPageCount + 10*groupPageCount + 3
 	file, random := newMemoryFile(), rand.New(rand.NewPCG(1, 2))
@@ -156,42 +156,60 @@ func TestLargeArrayAgreesWithASliceAndReusesItsSlots(t *testing.T) {
 	for range 3 {
 		var array Array[uint32, Page]
 		var model []byte
-		for phase, current := range []*Cache{cache.Fork(2), cache} {
-			array.Attach(current)
-			for len(model) < pageCount*(phase+1)/2 {
-				array.Append(Page{})
-				model = append(model, 0)
-				for range 5 {
-					index := random.IntN(len(model))
-					if actual := array.At(uint32(index))[0]; actual != model[index] {
-						t.Fatalf("page %d has %d, expected %d", index, actual, model[index])
-					}
-					model[index] = byte(random.Int())
-					array.At(uint32(index))[0] = model[index]
-					current.Trim()
+		current := cache.Fork()
+		array.Attach(current)
+		for len(model) < pageCount {
+			array.Append(Page{})
+			model = append(model, 0)
+			for range 5 {
+				index := random.IntN(len(model))
+				if actual := array.At(uint32(index))[0]; actual != model[index] {
+					t.Fatalf("page %d has %d, expected %d", index, actual, model[index])
 				}
+				model[index] = byte(random.Int())
+				array.At(uint32(index))[0] = model[index]
+				current.Trim()
 			}
 		}
-		runSweeps(cache, 2)
+		runSweeps(current, 2)
 		array.Release()
+		current.Close()
 	}
 	if expected := pageCount + 11; len(file.pages) > expected+2*groupPageCount {
 		t.Errorf("the file has %d slots, expected about %d", len(file.pages), expected)
 	}
 }
 
-func TestAttachMovesTheResidentPagesOfGroups(t *testing.T) {
+func TestAttachCoversTheResidentPagesOfGroups(t *testing.T) {
 	const pageCount = directPageCount + 2*groupPageCount
 	file := newMemoryFile()
 	cache := NewCache(file, 1, 4)
 	var array Array[uint32, Page]
-	fork := cache.Fork(4)
-	array.Attach(fork)
 	array.Grow(pageCount)
-	fork.Trim()
 	array.Attach(cache)
 	if runSweeps(cache, 2); len(file.pages) != pageCount+2 {
 		t.Errorf("the file has %d slots, expected %d", len(file.pages), pageCount+2)
+	}
+}
+
+func TestForksShareTheCapAndKeepAWorkingSet(t *testing.T) {
+	const workingSetCount, maxPageCount = 2, 2 * workingSetDivisor
+	first := NewCache(newMemoryFile(), 1, maxPageCount)
+	second := first.Fork()
+	var arrays [2]Array[uint32, Page]
+	for index, cache := range []*Cache{first, second} {
+		arrays[index].Attach(cache)
+		arrays[index].Grow(maxPageCount)
+		cache.Trim()
+	}
+	if len(first.queue) != maxPageCount || len(second.queue) != workingSetCount {
+		t.Errorf("%d and %d pages are resident, expected %d and %d", len(first.queue), len(second.queue), maxPageCount, workingSetCount)
+	}
+	second.TrimFully()
+	arrays[0].Release()
+	first.Close()
+	if count := first.pageCount.Load(); count != 0 {
+		t.Errorf("%d pages count towards the cap, expected 0", count)
 	}
 }
 

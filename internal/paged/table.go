@@ -42,8 +42,7 @@ type pageGroup struct {
 	pageCount, residentCount uint8
 }
 
-// Attach lets cache evict the present and future pages. A second call moves them from a Cache, which
-// must not be used again, to the one that it was forked from. cache may be nil for an empty array.
+// Attach lets cache evict the present and future pages. It is called once. cache may be nil for an empty array.
 func (t *pageTable) Attach(cache *Cache) {
 	t.cache = cache
 	t.enqueueResidentPages(t.entries, 0)

@@ -136,9 +136,9 @@ func (g *Graph) listArrays() []pagedArray {
 
 // EnablePaging lets cache evict the parts of the graph that are not in use. From then on any method
 // can panic with a *paged.FileError, which leaves the graph unusable. The owner must call ReleasePages.
-// It does nothing if cache is nil. A second call moves the graph from a fork of cache.
+// It does nothing if cache is nil or paging is enabled.
 func (g *Graph) EnablePaging(cache *paged.Cache) {
-	if cache == nil || g.cache == cache {
+	if cache == nil || g.cache != nil {
 		return
 	}
 	g.cache = cache

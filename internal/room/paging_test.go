@@ -52,7 +52,7 @@ func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
 		}
 		for range paged.PageSize / 8 { // The table of IDs doubles once.
 			for range g.random.IntN(3) {
-				cache.Sweep()
+				cache.Sweep(2048)
 			}
 			added := g.generateEvent()
 			pagedGraph.Yield = yield
@@ -91,7 +91,7 @@ func TestRefusedSnapshotReleasesItsPages(t *testing.T) {
 	_, err := RestoreGraph(f.roomID, f.takeSnapshot(), newEventFinder(f.events[:3]), cache, nil)
 	expectError(t, err, errMalformedSnapshot.Error())
 	for range 3 {
-		cache.Sweep()
+		cache.Sweep(2048)
 	}
 	if len(file.pages) > 0 {
 		t.Errorf("the cache evicted %d pages of the refused graph, expected 0", len(file.pages))
@@ -103,7 +103,7 @@ func TestJoinReadsFewPagesOfAnEvictedGraph(t *testing.T) {
 	f.sendJoins(20_000, 10)
 	file, cache := enablePaging(f.Graph, 1<<20)
 	for range 20 {
-		cache.Sweep()
+		cache.Sweep(2048)
 	}
 	if f.send(join(outsider)); file.readCount == 0 || file.readCount > 40 {
 		t.Errorf("a join read %d of %d pages, expected 1 to 40", file.readCount, len(file.pages))

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -39,7 +40,15 @@ func (g *Graph) Authorize(body *pb.Event) error {
 //
 // The error is that of Authorize, LIMIT_EXCEEDED if IsFull, or UNAVAILABLE when the permission arises
 // only from merging more heads than one event can name.
-func (g *Graph) Prepare(body *pb.Event) error {
+func (g *Graph) Prepare(body *pb.Event) error { return g.prepare(body, true) }
+
+// ErrNeedsResolution is the error of PrepareQuickly that a call of Prepare ends, until the next Add.
+var ErrNeedsResolution = errors.New("choosing the parents needs a state resolution")
+
+// PrepareQuickly is Prepare without any work in proportion to the graph.
+func (g *Graph) PrepareQuickly(body *pb.Event) error { return g.prepare(body, false) }
+
+func (g *Graph) prepare(body *pb.Event, mayResolve bool) error {
 	prepared := describeBody(body)
 	auth, err := g.authorizeCurrent(&prepared)
 	if err != nil || prepared.kind == kindCreate {
@@ -49,7 +58,7 @@ func (g *Graph) Prepare(body *pb.Event) error {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the states of room %s have reached the limit of %d blocks; use a new room", g.roomID, MaxBlockCount)
 	}
 	replaced := g.findCurrent(prepared.keyName)
-	parents, err := g.selectParents(&prepared, append(auth[:], replaced))
+	parents, err := g.selectParents(&prepared, append(auth[:], replaced), mayResolve)
 	if err != nil {
 		return err
 	}
@@ -86,18 +95,24 @@ func (g *Graph) authorizeCurrent(checked *action) (authEvents, error) {
 // selectParents returns heads at which an event is valid, given that it is valid at all of them. A
 // subset can resolve against the event, so excess heads are removed in runs of halving length, and a
 // removal stands only if the event is still valid.
-func (g *Graph) selectParents(prepared *action, preferred []nodeIndex) ([]nodeIndex, error) {
+func (g *Graph) selectParents(prepared *action, preferred []nodeIndex, mayResolve bool) ([]nodeIndex, error) {
 	parents, attemptCount := g.rankHeads(event.GetServerName(prepared.sender), preferred), 0
 	// The first parent keeps the server's events in one chain, so that it stays within the head limit.
 	pinnedCount := 0
 	if g.findOrigin(event.GetServerName(prepared.sender)) != nil {
 		pinnedCount = 1
 	}
+	if mayResolve && len(g.candidates) > maxParentAttemptCount {
+		g.releaseCandidates()
+	}
 	countExcess := func() int { return len(parents) - limits.MaxControlParentCount }
 	for runLength := countExcess(); runLength > 0; runLength /= 2 {
 		for end := len(parents); end > pinnedCount && countExcess() > 0 && attemptCount < maxParentAttemptCount; attemptCount++ {
 			start := max(pinnedCount, end-min(runLength, countExcess()))
 			remaining := slices.Concat(parents[:start], parents[end:])
+			if !mayResolve && g.findCandidate(remaining) < 0 {
+				return nil, ErrNeedsResolution
+			}
 			if _, err := g.authorizeAt(prepared, remaining, g.resolveCandidates(remaining)); err == nil {
 				parents = remaining
 			}
@@ -117,18 +132,18 @@ type candidateState struct {
 	state   stateSet
 }
 
-// resolveCandidates is resolveEvents, but keeps the result until the next event, so that repeating a
-// Prepare that yielded repeats no resolution.
+// resolveCandidates is resolveEvents, but keeps the result until the next event, for PrepareQuickly.
 func (g *Graph) resolveCandidates(parents []nodeIndex) stateSet {
-	if index := slices.IndexFunc(g.candidates, func(known candidateState) bool { return slices.Equal(known.parents, parents) }); index >= 0 {
+	if index := g.findCandidate(parents); index >= 0 {
 		return g.candidates[index].state
-	}
-	if len(g.candidates) == 2*maxParentAttemptCount {
-		g.releaseCandidates()
 	}
 	state := g.resolveEvents(parents)
 	g.candidates = append(g.candidates, candidateState{parents, state})
 	return state
+}
+
+func (g *Graph) findCandidate(parents []nodeIndex) int {
+	return slices.IndexFunc(g.candidates, func(known candidateState) bool { return slices.Equal(known.parents, parents) })
 }
 
 func (g *Graph) releaseCandidates() {

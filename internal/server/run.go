@@ -150,6 +150,7 @@ func (s *server) newRun(opened *store.Store, startedAt clock.Time) (r *run, err 
 		Directory:     s.Directory,
 		Store:         opened,
 		Mirror:        r.mirror,
+		GraphTuning:   s.GraphTuning,
 		RequireLink:   r.network.Require,
 		Limits: engine.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,

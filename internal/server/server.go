@@ -31,6 +31,7 @@ import (
 	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/engine"
 	"github.com/rollcall/rollcall/internal/gateway"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/pages"
 	"github.com/rollcall/rollcall/internal/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -53,6 +54,8 @@ type Options struct {
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	// Directory replaces the configured directory file.
 	Directory *directory.Holder
+	// GraphTuning is nil outside the simulation.
+	GraphTuning *graph.Tuning
 }
 
 // server is the part that outlives runs.

@@ -47,6 +47,8 @@ type Options struct {
 	ServerCount int
 	// RoundTrip is that of every link between servers, until a scenario's schedule replaces it.
 	RoundTrip time.Duration
+	// HasLowThresholds makes the small rooms of a scenario take the paths of large ones; see newGraphTuning.
+	HasLowThresholds bool
 }
 
 // Federation is a set of simulated servers. It implements driver.Environment.
@@ -56,8 +58,9 @@ type Federation struct {
 	// Clock is the time of the run. Its start is set by whoever plays one.
 	Clock runclock.Clock
 
-	cluster *cluster.Federation
-	log     runLog
+	hasLowThresholds bool
+	cluster          *cluster.Federation
+	log              runLog
 	// processes counts every server.Run, those of killed servers included.
 	processes sync.WaitGroup
 
@@ -70,8 +73,9 @@ type Federation struct {
 // Start returns a Federation whose servers are ready. The caller must call Close.
 func Start(options Options) (*Federation, error) {
 	f := &Federation{
-		Network: memnet.New(memnet.Conditions{Latency: options.RoundTrip / 2}),
-		random:  rand.New(rand.NewPCG(uint64(options.Seed), 1)),
+		Network:          memnet.New(memnet.Conditions{Latency: options.RoundTrip / 2}),
+		hasLowThresholds: options.HasLowThresholds,
+		random:           rand.New(rand.NewPCG(uint64(options.Seed), 1)),
 	}
 	f.log.clock = &f.Clock
 	f.Clock.SetStart(time.Now())

@@ -69,8 +69,12 @@ func simulateRoom(t *testing.T, serverCount int, test func(*fixture)) {
 }
 
 // simulateScenario fails the test for each violation, and for each operation of the driver that failed.
-func simulateScenario(t *testing.T, s *scenario.Scenario) {
-	simulate(t, Options{Seed: s.Seed, ServerCount: s.Servers.Count}, func(f *fixture) {
+func simulateScenario(t *testing.T, s *scenario.Scenario) { simulateScenarioWith(t, s, Options{}) }
+
+// simulateScenarioWith takes the seed and the servers from s.
+func simulateScenarioWith(t *testing.T, s *scenario.Scenario, options Options) {
+	options.Seed, options.ServerCount = s.Seed, s.Servers.Count
+	simulate(t, options, func(f *fixture) {
 		result, err := f.Play(f.Context(), s)
 		f.requireNoError(err)
 		report := result.MergeChecks()

@@ -14,9 +14,13 @@ var (
 	seedCount = flag.Int64("seed-count", 16, "number of seeds of the random schedules")
 )
 
-func TestRandomSchedules(t *testing.T) { simulateSeeds(t, SingleDisk) }
+func TestRandomSchedules(t *testing.T) { simulateSeeds(t, SingleDisk, Options{}) }
 
-func TestMultiDiskSchedules(t *testing.T) { simulateSeeds(t, MultiDisk) }
+func TestMultiDiskSchedules(t *testing.T) { simulateSeeds(t, MultiDisk, Options{}) }
+
+func TestLowThresholdSchedules(t *testing.T) {
+	simulateSeeds(t, SingleDisk, Options{HasLowThresholds: true})
+}
 
 // In this schedule a device stalls for 5 s inside its handshake, and vanishes before its next keep-alive.
 func TestResumeAfterASlowHandshakeGetsAFullLease(t *testing.T) {
@@ -38,10 +42,10 @@ func TestSenderIsDecryptedAfterACrashLoopOfItsServer(t *testing.T) {
 	simulateScenario(t, GenerateScenario(1180173, SingleDisk))
 }
 
-func simulateSeeds(t *testing.T, profile Profile) {
+func simulateSeeds(t *testing.T, profile Profile, options Options) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { simulateScenario(t, GenerateScenario(seed, profile)) })
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { simulateScenarioWith(t, GenerateScenario(seed, profile), options) })
 	}
 }
 

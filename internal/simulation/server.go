@@ -89,13 +89,14 @@ func (s *Server) Start() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &process{ctx: ctx, cancel: cancel, clock: f.newClock(s.host, s.wallOffset)}
 	options := server.Options{
-		Config:    s.identity.Config,
-		Secrets:   s.identity.Secrets,
-		Logger:    s.logger,
-		Clock:     started.clock,
-		FS:        s.disk.wrapFileSystem(ctx, s.files, started.clock),
-		Directory: directory.NewHolder(f.cluster.Directory, func([]byte) error { return nil }),
-		Dial:      s.host.Dial,
+		Config:      s.identity.Config,
+		Secrets:     s.identity.Secrets,
+		Logger:      s.logger,
+		Clock:       started.clock,
+		FS:          s.disk.wrapFileSystem(ctx, s.files, started.clock),
+		Directory:   directory.NewHolder(f.cluster.Directory, func([]byte) error { return nil }),
+		GraphTuning: f.newGraphTuning(started.clock),
+		Dial:        s.host.Dial,
 		Listen: func(address string) (net.Listener, error) {
 			if err := ctx.Err(); err != nil {
 				return nil, err

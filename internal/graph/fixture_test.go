@@ -1,0 +1,229 @@
+package graph
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// testOwner is the owner of a Pool on server a. It applies each Update's writes at once.
+type testOwner struct {
+	*Pool
+	store *store.Store
+	mutex sync.Mutex
+	err   error
+}
+
+// newTestOwner keeps the store on disk, so that its pages are not on the heap. configure may be nil.
+func newTestOwner(t testing.TB, configure func(*Tuning, paged.File)) *testOwner {
+	o, tuning := &testOwner{store: must(store.Open(store.Options{Directory: t.TempDir()}))}, NewTuning()
+	if configure != nil {
+		configure(tuning, o.store.GetPageFile())
+	}
+	o.Pool = NewPool(Options{
+		ServerName: "a", Store: o.store, Clock: clock.NewRuntime(), Tuning: tuning, RunTurn: o.runTurn, Observe: o.applyUpdate,
+		FlushWrites: func() {}, Fail: func(err error) { o.err = err }, IsLinked: func(string) bool { return false },
+	})
+	t.Cleanup(func() {
+		o.Close()
+		o.store.Close()
+	})
+	return o
+}
+
+func (o *testOwner) runTurn(change func()) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	defer o.EndTurn()
+	change()
+}
+
+func (o *testOwner) applyUpdate(g *Graph) {
+	writes := o.store.NewBatch()
+	for _, write := range g.TakeUpdate().Writes {
+		write(writes)
+	}
+	must(0, o.store.Apply(writes))
+}
+
+// openGraph returns an empty graph.
+func (o *testOwner) openGraph(roomID string) *Graph {
+	g := o.NewGraph(roomID)
+	o.runTurn(g.Open)
+	return g
+}
+
+// addEvents stores and adds each event in its own turn, and waits for the jobs.
+func (o *testOwner) addEvents(g *Graph, events ...*event.Event) {
+	(&controlHistory{roomID: g.roomID, events: events}).storeEvents(o.store)
+	for _, added := range events {
+		o.runTurn(func() {
+			g.Add(added, FromPeer)
+			if g.NeedsRebuild() {
+				g.StartRebuild()
+			}
+			o.applyUpdate(g)
+		})
+	}
+	o.jobs.Wait()
+}
+
+// loadByJob returns nil if the load has failed.
+func (o *testOwner) loadByJob(roomID string) (loaded *Graph) {
+	o.runTurn(func() {
+		o.StartLoad(roomID, func(g *Graph, _ store.Room) {
+			loaded = g
+			g.Open()
+		})
+	})
+	o.jobs.Wait()
+	return loaded
+}
+
+func (o *testOwner) runTicks(count int) {
+	for range count {
+		o.runTurn(o.RunTimers)
+	}
+}
+
+func (o *testOwner) countMembers(g *Graph) (count int) {
+	o.runTurn(func() {
+		var list room.MemberList
+		for isComplete := false; !isComplete; {
+			isComplete = must(g.GetState().ReadMemberPage(&list))
+		}
+		count = len(list.SortMembers())
+	})
+	return count
+}
+
+// measureSize closes g, and returns the heap bytes that it retained.
+func (o *testOwner) measureSize(g *Graph) int {
+	time.Sleep(200 * time.Millisecond) // The page writes finish.
+	sizeBefore := readHeapSize()
+	o.runTurn(func() { g.Close() })
+	return sizeBefore - readHeapSize()
+}
+
+func readHeapSize() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // Empties each sync.Pool.
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// controlHistory is the unsigned control events of a public room.
+type controlHistory struct {
+	roomID string
+	events []*event.Event
+}
+
+// newControlHistory also returns the only head.
+func newControlHistory() (*controlHistory, event.ID) { return newControlHistoryOf("@creator:a") }
+
+func newControlHistoryOf(creator string) (*controlHistory, event.ID) {
+	h := &controlHistory{}
+	head := h.appendEvent(&pb.Event{Sender: creator, Content: &pb.Event_Create{Create: &pb.RoomCreate{RoomVersion: event.RoomVersion}}})
+	head = h.appendMember(creator, creator, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+	return h, h.appendEvent(&pb.Event{Sender: creator, Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC}}}, head)
+}
+
+func (h *controlHistory) appendEvent(body *pb.Event, parents ...event.ID) event.ID {
+	body.RoomId, body.Origin = h.roomID, event.GetServerName(body.Sender)
+	body.Incarnation, body.Sequence, body.CreatedAtMs = make([]byte, len(event.Incarnation{})), uint64(len(h.events)+1), int64(len(h.events))
+	for _, parent := range parents {
+		body.ControlParents = append(body.ControlParents, parent[:])
+	}
+	appended := must(event.Decode(&pb.SignedEvent{Body: must(proto.Marshal(body))}))
+	h.roomID, h.events = appended.RoomID, append(h.events, appended)
+	return appended.ID
+}
+
+func (h *controlHistory) appendMember(sender, target string, membership pb.RoomMembership, parents ...event.ID) event.ID {
+	return h.appendEvent(&pb.Event{Sender: sender, Content: &pb.Event_Member{Member: &pb.RoomMember{UserId: target, Membership: membership}}}, parents...)
+}
+
+// appendBranch has a user of serverName join at head and invite inviteCount others, one after another.
+// Each invite also names extraParents.
+func (h *controlHistory) appendBranch(serverName string, inviteCount int, head event.ID, extraParents ...event.ID) {
+	sender := "@sender:" + serverName
+	head = h.appendMember(sender, sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+	for i := range inviteCount {
+		head = h.appendMember(sender, fmt.Sprintf("@user%d:%s", i, serverName), pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, slices.Concat(extraParents, []event.ID{head})...)
+	}
+}
+
+// storeEvents writes the history as an active room.
+func (h *controlHistory) storeEvents(opened *store.Store) {
+	writes, hash := opened.NewBatch(), store.HashRoomID(h.roomID)
+	for _, stored := range h.events {
+		writes.PutEvent(hash, stored)
+		writes.PutPosition(hash, &stream.Position{Stream: stored.Stream})
+	}
+	writes.SetRoomActive(h.roomID, true)
+	must(0, opened.Apply(writes))
+}
+
+// newDistinctRemoval returns a largest removal that replaces none with another index.
+func newDistinctRemoval(sender string, index int) *pb.Event {
+	removal, random := &pb.CallRemoval{UserId: fmt.Sprintf("@user%d:a", index)}, rand.New(rand.NewPCG(uint64(index), 0))
+	for range limits.MaxCallSize {
+		removal.MembershipPrefixes = append(removal.MembershipPrefixes, random.Uint64())
+	}
+	return &pb.Event{Sender: sender, Content: &pb.Event_CallRemoval{CallRemoval: removal}}
+}
+
+// largeRemovalSize is the size of the content of newDistinctRemoval.
+const largeRemovalSize = 8 * limits.MaxCallSize
+
+func newPromotion(sender, userID string) *pb.Event {
+	levels := &pb.PowerLevels{Users: map[string]int64{userID: 50}}
+	return &pb.Event{Sender: sender, Intent: pb.Intent_INTENT_PROMOTE, IntentUserId: []byte(userID), Content: &pb.Event_PowerLevels{PowerLevels: levels}}
+}
+
+// newMergeHistory has a branch whose every event also names the branch's base, and so replays the branch.
+func newMergeHistory(mergeCount int) *controlHistory {
+	h, base := newControlHistory()
+	h.appendBranch("m", mergeCount, base, base)
+	return h
+}
+
+func newForkedHistory(branchLength int) *controlHistory {
+	h, base := newControlHistory()
+	h.appendBranch("b", branchLength, base)
+	h.appendBranch("c", branchLength, base)
+	return h
+}
+
+// measureAllocatedSize is a measure of work that, unlike time, does not depend on the machine's load.
+// State resolution allocates for each event that it replays.
+func measureAllocatedSize(run func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}

@@ -1,0 +1,196 @@
+package graph
+
+import (
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rollcall/rollcall/internal/paged"
+)
+
+// JobKind is the work of a job. A graph has at most one job of each kind.
+type JobKind int
+
+// The kinds of jobs.
+const (
+	// JobLoad builds a graph from the store, for a load or a rebuild.
+	JobLoad JobKind = iota
+	JobResolution
+	JobReview
+	jobKindCount
+)
+
+const (
+	maxLoadCount   = 3
+	maxReviewCount = 2
+	// maxResolvedUnitCount bounds the graphs that jobs resolve at once, since a resolution takes up to 90 bytes for
+	// each unit. A graph counts as a quarter to a half of it, so 2 to 4 jobs run.
+	maxResolvedUnitCount = 1 << 19
+	// maxJobDuration is the time after which a job starts no further round, and gives its slot to the next.
+	maxJobDuration = 20 * time.Millisecond
+)
+
+// job is one goroutine's work on a graph.
+type job struct {
+	graph  *Graph
+	kind   JobKind
+	slots  *semaphore.Weighted
+	weight int64
+	work   func(yield func())
+	// turn is set while the job runs under the lock of a turn that waits for it. It takes whether the job has ended.
+	turn chan<- bool
+}
+
+func (g *Graph) newJob(kind JobKind, work func(yield func())) *job {
+	j := &job{graph: g, kind: kind, slots: g.pool.loadSlots, weight: 1, work: work}
+	switch kind {
+	case JobResolution:
+		j.slots, j.weight = g.pool.resolutionSlots, int64(min(max(g.Usage.totalCount, maxResolvedUnitCount/4), maxResolvedUnitCount/2))
+	case JobReview:
+		j.slots = g.pool.reviewSlots
+	}
+	g.isRunning[kind] = true
+	return j
+}
+
+// start runs the job once it has a slot and the turn has ended.
+func (j *job) start() {
+	pool := j.graph.pool
+	pool.jobs.Go(func() {
+		if j.slots.Acquire(pool.ctx, j.weight) == nil {
+			j.resume()
+			j.run()
+		}
+	})
+}
+
+// startInTurn is start, but the turn waits for the job while hasTime holds. Nearly all resolutions end by then, and
+// their results need no second turn.
+func (j *job) startInTurn(hasTime func() bool) {
+	g := j.graph
+	if !hasTime() || !j.slots.TryAcquire(j.weight) {
+		j.start()
+		return
+	}
+	hasEnded := make(chan bool)
+	j.turn, g.current.hasTime = hasEnded, hasTime
+	g.pool.jobs.Go(j.run)
+	g.isRunning[j.kind] = !<-hasEnded
+	g.checkFailure()
+}
+
+// run needs the slot and the lock.
+func (j *job) run() {
+	g := j.graph
+	j.runWork()
+	j.slots.Release(j.weight)
+	if j.turn != nil {
+		j.turn <- true
+		return
+	}
+	g.unlock()
+	g.pool.options.RunTurn(func() { g.finishJob(j.kind) })
+}
+
+func (j *job) runWork() {
+	defer func() { j.graph.recordFailure(paged.ConvertPanic(recover())) }()
+	if j.graph.isUsable() {
+		j.work(j.yield)
+	}
+}
+
+// yield lets a turn or another job use the graph. It invalidates pointers into pages.
+func (j *job) yield() {
+	g := j.graph
+	switch {
+	case j.turn == nil:
+		g.unlock()
+	case g.current.hasTime():
+		return
+	default:
+		g.current.hasTime = hasNoTime
+		j.turn <- false
+		j.turn = nil
+	}
+	j.resume()
+	if g.pageError != nil {
+		panic(g.pageError) // The other user has left the pages inconsistent.
+	}
+}
+
+func (j *job) resume() {
+	j.graph.throttle(j.kind)
+	j.graph.lock()
+}
+
+func (g *Graph) throttle(kind JobKind) {
+	if throttle := g.pool.tuning.Throttle; throttle != nil {
+		throttle(g.pool.ctx, g.roomID, kind)
+	}
+}
+
+// A channel passes the lock on in order. With a sync.Mutex, a job that yields would take it again at once.
+func (g *Graph) lock()   { g.token <- struct{}{} }
+func (g *Graph) unlock() { <-g.token }
+
+func (g *Graph) hasJob() bool { return g.isRunning != [jobKindCount]bool{} }
+
+// resolve runs work, which may resolve the graph. It has ended afterwards unless IsBusy holds.
+func (g *Graph) resolve(hasTime func() bool, work func()) {
+	if g.isLarge() {
+		g.newResolution(work).startInTurn(hasTime)
+		return
+	}
+	g.current.hasTime = hasTime
+	work()
+}
+
+func (g *Graph) newResolution(work func()) *job {
+	resolved := g.current
+	resolved.hasTime = hasNoTime
+	return g.newJob(JobResolution, func(yield func()) { resolved.runWithYield(yield, work) })
+}
+
+func (g *Graph) isLarge() bool { return g.Usage.totalCount > g.pool.tuning.MaxInlineUnitCount }
+
+// startDueJobs starts a job for each kind of work that has none.
+func (g *Graph) startDueJobs() {
+	if !g.isUsable() {
+		return
+	}
+	if !g.IsBusy() && g.current.canAdvance() {
+		g.newResolution(func() {
+			g.current.hasTime = g.limitDuration(maxJobDuration)
+			g.current.attachReady()
+		}).start()
+	}
+	if !g.isRunning[JobReview] && g.exclusions.isReviewDue {
+		g.newJob(JobReview, g.exclusions.runReviews).start()
+	}
+	if !g.isRunning[JobLoad] && g.rebuild != nil && g.rebuild.hasWork() {
+		g.newJob(JobLoad, g.rebuild.advance).start()
+	}
+}
+
+// finishJob runs in a turn, so that the requests that waited for the job precede the next one.
+func (g *Graph) finishJob(kind JobKind) {
+	g.acquire()
+	g.isRunning[kind] = false
+	if kind == JobResolution {
+		g.isAwaited = false
+	}
+	if g.isUsable() {
+		g.finishRebuild()
+		g.pool.options.Observe(g)
+	}
+}
+
+// limitDuration returns a function that reports whether less than limit has passed.
+func (g *Graph) limitDuration(limit time.Duration) func() bool {
+	clock := g.pool.options.Clock
+	deadline := clock.Now().Add(limit)
+	return func() bool { return clock.Now() < deadline }
+}
+
+func hasUnlimitedTime() bool { return true }
+func hasNoTime() bool        { return false }

@@ -1,0 +1,162 @@
+package graph
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/store"
+)
+
+const (
+	// maxInlineLoadStepCount is about 0.1 s of resolutions. The size of a room does not bound their number, because
+	// no snapshot covers the events that were still waiting.
+	maxInlineLoadStepCount = 1 << 22
+	// maxReplayStepsPerUnit is about 25 µs.
+	maxReplayStepsPerUnit = 1 << 10
+)
+
+// ErrNeedsJob means that the room is for StartLoad.
+var ErrNeedsJob = errors.New("the room is too large for an inline load")
+
+// LoadInline returns a room's graph and its other rows, or a nil graph if the store has none of its events. It needs no
+// turn, and the caller must call Open. A room with a backlog or stored proofs fails with ErrNeedsJob too, because their
+// size does not bound the time of their replay.
+func (p *Pool) LoadInline(roomID string) (*Graph, store.Room, error) {
+	stored, err := p.options.Store.ReadRoom(store.HashRoomID(roomID), p.tuning.MaxInlineLoadSize)
+	if errors.Is(err, store.ErrRoomTooLarge) || stored.HasProofLinks || stored.HasBacklog {
+		return nil, store.Room{}, ErrNeedsJob
+	}
+	if err != nil || len(stored.Positions) == 0 {
+		return nil, store.Room{}, err
+	}
+	g, err := p.buildGraph(roomID, func(g *Graph) { g.loadStoredRoom(stored) })
+	return g, stored, err
+}
+
+func (g *Graph) loadStoredRoom(stored store.Room) {
+	d, byID := g.current, make(map[event.ID]*event.Event, len(stored.ControlEvents))
+	for _, loaded := range stored.ControlEvents {
+		byID[loaded.ID] = loaded
+		g.Usage.chargeEvent(loaded, d.LocalServer)
+	}
+	d.findStored = func(id event.ID) *event.Event { return byID[id] }
+	d.hasTime = func() bool { return d.GetStepCount() < maxInlineLoadStepCount }
+	d.restoreSnapshot(stored.GraphSnapshot)
+	d.loadEvents(slices.Values(stored.ControlEvents))
+	if d.hasTime() {
+		g.exclusions.restoreWaitingEvents()
+	} else {
+		g.recordFailure(ErrNeedsJob)
+	}
+}
+
+// StartLoad builds a room's graph in a job, and calls finish in a turn. The room's rows must not change until then.
+// The Room has no ControlEvents, and finish must call Open.
+func (p *Pool) StartLoad(roomID string, finish func(*Graph, store.Room)) {
+	p.options.FlushWrites()
+	p.jobs.Go(func() {
+		if p.loadSlots.Acquire(p.ctx, 1) != nil {
+			return
+		}
+		defer p.loadSlots.Release(1)
+		var stored store.Room
+		g, err := p.buildGraph(roomID, (*Graph).loadByScan)
+		if err == nil {
+			stored, err = p.options.Store.ReadRoomWithoutGraph(g.hash)
+		}
+		p.options.RunTurn(func() {
+			if err == nil {
+				finish(g, stored)
+			} else {
+				p.options.Fail(err)
+			}
+		})
+	})
+}
+
+// buildGraph calls load with a graph that no other goroutine has, and that therefore needs no lock.
+func (p *Pool) buildGraph(roomID string, load func(*Graph)) (built *Graph, err error) {
+	g := p.newGraph(roomID)
+	defer func() {
+		if err = cmp.Or(paged.ConvertPanic(recover()), g.err, p.ctx.Err()); err != nil {
+			g.releasePages()
+			built = nil
+		}
+	}()
+	load(g)
+	g.pages.TrimFully()
+	return g, nil
+}
+
+func (g *Graph) loadByScan() {
+	d, source := g.current, g.pool.options.Store
+	events := newScanner(g, func() { g.throttle(JobLoad) })
+	for scanned := range events.scanEvents {
+		g.Usage.chargeEvent(scanned, d.LocalServer)
+	}
+	hasBacklog, backlogErr := source.HasBacklog(g.hash)
+	snapshot, snapshotErr := source.ReadGraphSnapshot(g.hash)
+	g.recordFailure(cmp.Or(backlogErr, snapshotErr))
+	d.findStored = events.findEvent
+	d.restoreSnapshot(snapshot)
+	if hasBacklog {
+		d.loadAroundBacklog(events.scanEvents)
+		g.resetBacklog()
+	} else {
+		d.loadEvents(events.scanEvents)
+	}
+	g.exclusions.restoreStoredProofs()
+	g.exclusions.restoreWaitingEvents()
+}
+
+// isWithinReplayBudget keeps the replay of the mirrors linear in the graph. Jobs attach what exceeds it.
+func (d *dag) isWithinReplayBudget() bool {
+	return d.GetStepCount() < maxInlineLoadStepCount+maxReplayStepsPerUnit*d.owner.Usage.totalCount
+}
+
+// restoreSnapshot starts the load of a graph whose Usage counts every stored event. Most rooms have no
+// snapshot, which only saves time.
+func (d *dag) restoreSnapshot(stored []byte) {
+	d.suspendedCount = d.owner.Usage.suspendedCount
+	if snapshot, isCurrent := bytes.CutPrefix(stored, d.encodeSnapshotPrefix()); isCurrent {
+		if restored, err := room.RestoreGraph(d.GetRoomID(), snapshot, d.findStored, d.owner.pages, nil); err == nil {
+			restored.LocalServer, d.Graph = d.LocalServer, restored
+		}
+	}
+	d.EnablePaging(d.owner.pages)
+}
+
+// loadEvents adds stored events, in any order, and resolves the heads once. It stops early unless hasTime holds.
+func (d *dag) loadEvents(events iter.Seq[*event.Event]) {
+	d.Load(func() {
+		for loaded := range events {
+			switch {
+			case !d.hasTime():
+				return
+			case !d.needsEvent(loaded):
+				d.owner.pages.Trim()
+			case d.hasParents(loaded) && !d.IsFull():
+				d.attach(loaded, 0)
+			default:
+				// Its parent may follow, and must not take an element of waitingSet.missing until then.
+				d.enqueueEvent(loaded)
+			}
+		}
+		for d.canAdvance() && d.hasTime() {
+			d.attachNext()
+		}
+	})
+	d.releaseEmptyWaitingSet()
+}
+
+// needsEvent is false for a known event, and for one of a suspended origin that no other event waits for.
+func (d *dag) needsEvent(stored *event.Event) bool {
+	isOmitted := d.owner.Usage.IsRefused(stored.Stream) && stored.Body.GetCreate() == nil && !d.waiting.isMissing(stored.ID)
+	return !isOmitted && !d.isKnown(stored.ID)
+}

@@ -1,0 +1,139 @@
+package graph
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func TestLoadOfALongForkIsLinear(t *testing.T) {
+	measureLoad := func(branchLength int) uint64 {
+		o, h := newTestOwner(t, nil), newForkedHistory(branchLength)
+		return measureAllocatedSize(func() {
+			g := must(o.buildGraph(h.roomID, func(g *Graph) { g.loadStoredRoom(store.Room{ControlEvents: h.events}) }))
+			if count := o.countMembers(g); count != 2*branchLength+3 {
+				t.Errorf("the room has %d members, expected %d", count, 2*branchLength+3)
+			}
+		})
+	}
+	if shortSize, longSize := measureLoad(200), measureLoad(2000); longSize > 20*shortSize {
+		t.Errorf("a fork of 10 times the length allocated %d times the bytes, expected at most 20", longSize/shortSize)
+	}
+}
+
+func TestLoadOfRepeatedMergesWithAnOldEventIsLinear(t *testing.T) {
+	const mergeCount = 1500
+	o, h := newTestOwner(t, nil), newMergeHistory(mergeCount)
+	g := o.openGraph(h.roomID)
+	arrivalSize := measureAllocatedSize(func() {
+		for chunk := range slices.Chunk(h.events, 10) {
+			o.addEvents(g, chunk...)
+			o.runTicks(1)
+		}
+	})
+	loadSize := measureAllocatedSize(func() { g = o.loadByJob(h.roomID) })
+	if count := o.countMembers(g); count != mergeCount+2 {
+		t.Errorf("the room has %d members, expected %d", count, mergeCount+2)
+	}
+	// An event replays 750 others on average when it arrives. A load may repeat 128 of those.
+	if loadSize > arrivalSize/4 {
+		t.Errorf("the load allocated %d bytes, expected at most a quarter of the %d at arrival", loadSize, arrivalSize)
+	}
+}
+
+// No snapshot covers the merges, as if they had still been waiting at a crash.
+func TestSmallRoomWithSlowEventsNeedsAJob(t *testing.T) {
+	const mergeCount = 1500
+	o, h := newTestOwner(t, nil), newMergeHistory(mergeCount)
+	h.storeEvents(o.store)
+	if _, _, err := o.LoadInline(h.roomID); !errors.Is(err, ErrNeedsJob) {
+		t.Errorf("LoadInline returned %v, expected ErrNeedsJob", err)
+	}
+	if count := o.countMembers(o.loadByJob(h.roomID)); count != mergeCount+2 {
+		t.Errorf("the room has %d members, expected %d", count, mergeCount+2)
+	}
+}
+
+func TestSnapshotOfALargeGraphIsWrittenOverSeveralTicks(t *testing.T) {
+	o := newTestOwner(t, nil)
+	h, base := newControlHistory()
+	h.appendBranch("m", 6000, base)
+	for tip := h.events[len(h.events)-1].ID; len(h.events) < 6150; {
+		h.appendMember("@outsider:m", "@invited:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, base, tip)
+	}
+	g := o.openGraph(h.roomID)
+	o.addEvents(g, h.events...)
+	var snapshot []byte
+	for range 5 {
+		o.runTicks(1)
+		previousSize := len(snapshot)
+		if snapshot = must(o.store.ReadGraphSnapshot(g.hash)); len(snapshot)-previousSize > snapshotChunkSize+1<<10 {
+			t.Errorf("%d bytes were written at once, expected about %d", len(snapshot)-previousSize, snapshotChunkSize)
+		}
+	}
+	restored := must(room.RestoreGraph(h.roomID, snapshot[1:], g.findStored, nil, nil))
+	if !restored.Has(h.events[len(h.events)-1].ID) || len(snapshot) < 3*snapshotChunkSize/2 {
+		t.Errorf("the snapshot has %d bytes, expected every event in more than one chunk", len(snapshot))
+	}
+}
+
+func TestSnapshotFromBeforeASuspensionIsNotRestored(t *testing.T) {
+	const quota = 100
+	o := newTestOwner(t, func(tuning *Tuning, _ paged.File) { tuning.Quota = quota })
+	h, base := newControlHistory()
+	h.appendBranch("m", quota, base)
+	g := o.openGraph(h.roomID)
+	o.addEvents(g, h.events[:quota/2]...)
+	o.runTurn(func() { g.acquire(); g.startSnapshot() })
+	o.runTicks(1)
+	o.addEvents(g, h.events[quota/2:]...)
+	if rebuiltCount, loadedCount := o.countMembers(g), o.countMembers(o.loadByJob(h.roomID)); rebuiltCount != 1 || loadedCount != 1 {
+		t.Errorf("the room has %d members after the rebuild and %d after a load, expected only its creator", rebuiltCount, loadedCount)
+	}
+}
+
+type unreadablePageFile struct{ paged.File }
+
+func (unreadablePageFile) ReadPage(uint32, *paged.Page) error { return syscall.EIO }
+
+func TestUnreadablePageFailsALoad(t *testing.T) {
+	o := newTestOwner(t, func(tuning *Tuning, file paged.File) { tuning.Pages = paged.NewCache(unreadablePageFile{file}, 1, 0) })
+	h := newForkedHistory(10)
+	h.storeEvents(o.store)
+	_, _, inlineErr := o.LoadInline(h.roomID)
+	if g := o.loadByJob(h.roomID); g != nil || !errors.Is(o.err, syscall.EIO) || !errors.Is(inlineErr, syscall.EIO) {
+		t.Errorf("the job failed with %v and LoadInline with %v, expected EIO", o.err, inlineErr)
+	}
+}
+
+func TestUnreadablePageOfAResolutionFailsTheNextTurn(t *testing.T) {
+	o := newTestOwner(t, func(tuning *Tuning, file paged.File) {
+		tuning.MaxInlineTime, tuning.Pages = 0, paged.NewCache(unreadablePageFile{file}, 1, maxPageCount)
+	})
+	h := newForkedHistory(1000)
+	g := o.openGraph(h.roomID)
+	o.addEvents(g, h.events[:len(h.events)-1]...)
+	o.options.RunTurn = func(change func()) {
+		defer func() { o.err = paged.ConvertPanic(recover()) }()
+		o.runTurn(change)
+	}
+	o.tuning.Throttle = func(context.Context, string, JobKind) {
+		o.runTurn(func() {
+			g.acquire()
+			for range 3 {
+				g.pages.Sweep(maxPageCount)
+			}
+		})
+	}
+	o.addEvents(g, h.events[len(h.events)-1])
+	if !errors.Is(o.err, syscall.EIO) {
+		t.Errorf("the turn after the job failed with %v, expected EIO", o.err)
+	}
+}

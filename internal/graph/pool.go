@@ -1,0 +1,199 @@
+package graph
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/store"
+)
+
+const (
+	// idleSweepCount is the least number of calls of RunTimers for which an unused page stays in memory.
+	idleSweepCount = 20
+	// maxPageCount caps the resident pages of all graphs at 256 MiB. It overrides idleSweepCount.
+	maxPageCount = 256 << 20 / paged.PageSize
+	// maxSweepPageCount bounds the pages that RunTimers examines, and so its time to about 1 ms.
+	maxSweepPageCount = 2048
+)
+
+// Tuning has the limits that only tests and the simulation change.
+type Tuning struct {
+	// Quota is that of one origin in one room. All servers must use the same value.
+	Quota Quota
+	// MaxPendingSize bounds the bytes of one origin's stored events that are not attached, over all rooms. Beyond it
+	// only awaited events are taken. MaxCachedSize bounds those that are also in memory.
+	MaxPendingSize, MaxCachedSize int
+	// MaxInlineUnitCount is the size of a graph from which one event may take too long for a turn.
+	MaxInlineUnitCount int
+	// MaxInlineTime is how long one turn resolves graphs, or waits for jobs that do.
+	MaxInlineTime time.Duration
+	// MaxInlineLoadSize is the bytes of control events and live entries up to which LoadInline succeeds.
+	MaxInlineLoadSize int
+	// Throttle is nil, or is called by each job at its start and between its steps. It must return once ctx has ended.
+	Throttle func(ctx context.Context, roomID string, kind JobKind)
+	// Pages replaces the cache on the store's page file, if it is set.
+	Pages *paged.Cache
+}
+
+// NewTuning returns the values of a server.
+func NewTuning() *Tuning {
+	return &Tuning{
+		Quota: 1 << 17, MaxPendingSize: 32 << 20, MaxCachedSize: 4 << 20,
+		MaxInlineUnitCount: 1 << 13, MaxInlineTime: 100 * time.Millisecond, MaxInlineLoadSize: 4 << 20,
+	}
+}
+
+// Options are the dependencies of a Pool.
+type Options struct {
+	ServerName string
+	Store      *store.Store
+	Clock      clock.Clock
+	// Tuning is nil for NewTuning.
+	Tuning *Tuning
+	// RunTurn has the owner run change in a turn. Jobs call it, and it may block.
+	RunTurn func(change func())
+
+	// The remaining functions are called only in a turn.
+
+	// Observe reports that a job of the graph has ended, or that its timers have caused an Update.
+	Observe func(*Graph)
+	// FlushWrites makes every event that was added so far readable in Store.
+	FlushWrites func()
+	// Fail reports a failure of the store or the page file. No result of the turn may be used afterwards.
+	Fail func(error)
+	// IsLinked reports whether a message to the server would be sent.
+	IsLinked func(serverName string) bool
+}
+
+// Pool has what the graphs of one server share. Its methods need a turn, unless they state otherwise.
+type Pool struct {
+	options Options
+	tuning  *Tuning
+	pages   *paged.Cache
+
+	// ctx ends at Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+	jobs   sync.WaitGroup
+	// Each of slots admits jobs in order. A rebuild takes the slot of a load.
+	loadSlots, resolutionSlots, reviewSlots *semaphore.Weighted
+
+	// pendingSizes and cachedSizes count the bytes of each origin's waiting events.
+	pendingSizes, cachedSizes sharedCounts[string]
+	// outsiderUnitCounts has the units of the proofs that each source gave in rooms that it had not joined.
+	outsiderUnitCounts sharedCounts[store.ProofSource]
+
+	// Only turns use the remaining fields.
+
+	// held has the graphs that the present turn has locked.
+	held []*Graph
+	// inlineDeadline is zero until the present turn resolves a graph.
+	inlineDeadline clock.Time
+	// timed has the graphs that have resident pages or other timers, in the order of their next sweep.
+	timed []*Graph
+	// closedCharges is the part of pendingSizes that each closed graph accounts for.
+	closedCharges map[store.RoomHash][]waitingOrigin
+	// messageCount numbers the proof requests and the relayed pages.
+	messageCount uint64
+}
+
+// NewPool returns a Pool whose owner must call Close before it closes the store.
+func NewPool(options Options) *Pool {
+	p := &Pool{
+		options: options, tuning: options.Tuning, closedCharges: make(map[store.RoomHash][]waitingOrigin),
+		loadSlots: semaphore.NewWeighted(maxLoadCount), resolutionSlots: semaphore.NewWeighted(maxResolvedUnitCount), reviewSlots: semaphore.NewWeighted(maxReviewCount),
+	}
+	if p.tuning == nil {
+		p.tuning = NewTuning()
+	}
+	if p.pages = p.tuning.Pages; p.pages == nil {
+		p.pages = paged.NewCache(options.Store.GetPageFile(), idleSweepCount, maxPageCount)
+	}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	return p
+}
+
+// Close returns once each job has finished its present event. It must follow the last turn.
+func (p *Pool) Close() {
+	p.cancel()
+	p.jobs.Wait()
+}
+
+// EndTurn starts the jobs that the turn has made necessary, and unlocks the graphs that it has used.
+func (p *Pool) EndTurn() {
+	for _, g := range p.held {
+		g.startDueJobs()
+		if g.hasJob() {
+			p.options.FlushWrites()
+		}
+		if !g.isTimed && g.needsTimers() {
+			g.isTimed, p.timed = true, append(p.timed, g)
+		}
+		g.isHeld = false
+		g.unlock()
+	}
+	clear(p.held)
+	p.held, p.inlineDeadline = p.held[:0], 0
+}
+
+// hasInlineTime reports whether the turn may go on resolving.
+func (p *Pool) hasInlineTime() bool {
+	now := p.options.Clock.Now()
+	if p.inlineDeadline == 0 {
+		p.inlineDeadline = now.Add(p.tuning.MaxInlineTime)
+	}
+	return now < p.inlineDeadline
+}
+
+// RunTimers is called every 100 ms.
+func (p *Pool) RunTimers() {
+	timed, sweepLimit := p.timed, maxSweepPageCount
+	p.timed = nil
+	for _, g := range timed {
+		g.acquire()
+		// EndTurn lists the graph again, behind those that the sweep did not reach.
+		g.isTimed = sweepLimit == 0
+		if g.isTimed {
+			p.timed = append(p.timed, g)
+		}
+		if !g.isClosed {
+			sweepLimit -= g.pages.Sweep(sweepLimit)
+			g.runTimers()
+		}
+	}
+}
+
+// GetPendingSize returns the bytes of an origin's events that wait, in any room.
+func (p *Pool) GetPendingSize(serverName string) int { return p.pendingSizes.getCount(serverName) }
+
+func (p *Pool) chargeOrigins(origins []waitingOrigin, sign int) {
+	for _, charged := range origins {
+		p.pendingSizes.addCount(charged.name, sign*charged.size)
+	}
+}
+
+// sharedCounts is safe for concurrent use.
+type sharedCounts[Key comparable] struct {
+	mutex  sync.Mutex
+	counts map[Key]int
+}
+
+func (c *sharedCounts[Key]) getCount(key Key) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.counts[key]
+}
+
+func (c *sharedCounts[Key]) addCount(key Key, delta int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.counts == nil {
+		c.counts = make(map[Key]int)
+	}
+	c.counts[key] += delta
+}
