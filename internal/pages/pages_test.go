@@ -16,6 +16,7 @@ func TestHandler(t *testing.T) {
 		{http.MethodGet, "/", http.StatusOK, "text/html"},
 		{http.MethodGet, "/federation.html", http.StatusOK, "text/html"},
 		{http.MethodGet, "/call.js", http.StatusOK, "text/javascript"},
+		{http.MethodGet, "/key-worker.js", http.StatusOK, "text/javascript"},
 		{http.MethodGet, "/timer-worker.js", http.StatusOK, "text/javascript"},
 		{http.MethodGet, "/media-worker.js", http.StatusOK, "text/javascript"},
 		{http.MethodGet, "/style.css", http.StatusOK, "text/css"},

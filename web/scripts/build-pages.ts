@@ -10,6 +10,7 @@ await build({
   entryPoints: [
     { in: "pages/call/main.ts", out: "call" },
     { in: "pages/federation/main.ts", out: "federation" },
+    { in: "src/key-worker.ts", out: "key-worker" },
     { in: "src/timer-worker.ts", out: "timer-worker" },
     { in: "pages/call/media-worker.ts", out: "media-worker" },
     { in: "pages/call/index.html", out: "index" },

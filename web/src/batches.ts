@@ -1,7 +1,7 @@
-/** About 10 ms of the costliest work, which is a key agreement with each item. */
+/** About 10 ms of the costliest work, which is the check of a signature for each item. */
 const batchSize = 64;
 
-export function splitIntoBatches<Item>(items: readonly Item[]): Item[][] {
+function splitIntoBatches<Item>(items: readonly Item[]): Item[][] {
   const length = Math.ceil(items.length / batchSize);
   return Array.from({ length }, (_, index) => items.slice(index * batchSize, (index + 1) * batchSize));
 }
@@ -34,10 +34,14 @@ export function yieldToEventLoop(): Promise<void> {
   });
 }
 
+/** After this long, a backlog of tasks lets the event loop run. */
+const maxSliceMs = 2;
+
 /** Runs asynchronous tasks one at a time, in order. A task that fails does not stop the later ones. */
 export class TaskQueue {
   #tail = Promise.resolve();
   #length = 0;
+  #sliceStartMs = 0;
 
   constructor(private readonly onError: (error: unknown) => void) {}
 
@@ -48,13 +52,18 @@ export class TaskQueue {
 
   /** Returns a promise that resolves when `task` has finished or failed. */
   add(task: () => unknown): Promise<void> {
-    this.#length++;
+    if (this.#length++ === 0) this.#sliceStartMs = performance.now();
     this.#tail = this.#tail
-      .then(task)
+      .then(() => (performance.now() - this.#sliceStartMs < maxSliceMs ? task() : this.#startSlice().then(task)))
       .catch(this.onError)
       .then(() => {
         this.#length--;
       });
     return this.#tail;
+  }
+
+  async #startSlice(): Promise<void> {
+    await yieldToEventLoop();
+    this.#sliceStartMs = performance.now();
   }
 }

@@ -3,7 +3,7 @@ export type Bytes = Uint8Array<ArrayBuffer>;
 
 export const emptyBytes: Bytes = new Uint8Array();
 
-const hexDigits = Array.from({ length: 256 }, (_, value) => value.toString(16).padStart(2, "0"));
+const hexDigits = "0123456789abcdef";
 const textEncoder = new TextEncoder();
 
 export function encodeText(text: string): Bytes {
@@ -11,21 +11,25 @@ export function encodeText(text: string): Bytes {
 }
 
 export function encodeHex(bytes: Uint8Array): string {
-  let text = "";
-  for (const value of bytes) text += hexDigits[value] ?? "";
-  return text;
+  const codes: number[] = [];
+  for (const value of bytes) codes.push(hexDigits.charCodeAt(value >> 4), hexDigits.charCodeAt(value & 15));
+  // Unlike a concatenation, this is a flat string, which a Map hashes without copying it first.
+  return bytes.length <= 1_024 ? String.fromCharCode(...codes) : new TextDecoder().decode(Uint8Array.from(codes));
 }
 
 export function decodeHex(text: string): Bytes {
-  if (!/^([0-9a-f]{2})*$/i.test(text)) {
+  if (text.length % 2 !== 0 || /[^0-9a-f]/i.test(text)) {
     throw new TypeError(`expected an even number of hexadecimal digits, got ${JSON.stringify(text.slice(0, 80))}`);
   }
   const bytes = new Uint8Array(text.length / 2);
   for (let index = 0; index < bytes.length; index++) {
-    bytes[index] = parseInt(text.slice(2 * index, 2 * index + 2), 16);
+    bytes[index] = (decodeDigit(text.charCodeAt(2 * index)) << 4) | decodeDigit(text.charCodeAt(2 * index + 1));
   }
   return bytes;
 }
+
+/** Letters have bit 6 set, and their low four bits count from 1. */
+const decodeDigit = (code: number): number => (code & 15) + 9 * (code >> 6);
 
 /** Returns the low `size` bytes of `value`, big-endian. */
 export function encodeInteger(value: bigint | number, size: number): Bytes {
@@ -52,11 +56,62 @@ export function concatBytes(...parts: Uint8Array[]): Bytes {
   return result;
 }
 
-/** Prefixes `bytes` with their 2-byte length. */
-export function encodeField(bytes: Uint8Array): Bytes {
-  return concatBytes(encodeInteger(bytes.length, 2), bytes);
-}
-
 export function areBytesEqual(left: Uint8Array, right: Uint8Array): boolean {
   return left.length === right.length && left.every((value, index) => value === right[index]);
+}
+
+/**
+ * Assembles the input of a WebCrypto call, which copies it before it returns. In a browser a new buffer for
+ * each call costs as much as the call's cryptography. Nonces are copied out, so that they never depend on this.
+ */
+export class ScratchBuffer {
+  #bytes = new Uint8Array(256);
+  #view = new DataView(this.#bytes.buffer);
+  #size = 0;
+
+  appendBytes(bytes: Uint8Array): this {
+    const offset = this.#extendBy(bytes.length);
+    this.#bytes.set(bytes, offset);
+    return this;
+  }
+
+  appendUint16(value: number): this {
+    const offset = this.#extendBy(2);
+    this.#view.setUint16(offset, value);
+    return this;
+  }
+
+  /** Appends the low 64 bits of `value`. */
+  appendUint64(value: bigint): this {
+    const offset = this.#extendBy(8);
+    this.#view.setBigUint64(offset, value);
+    return this;
+  }
+
+  /** Prefixes `value`, in UTF-8 if it is text, with its 2-byte length. */
+  appendField(value: Uint8Array | string): this {
+    if (typeof value !== "string") return this.appendUint16(value.length).appendBytes(value);
+    const offset = this.#extendBy(2 + 3 * value.length);
+    const { written } = textEncoder.encodeInto(value, this.#bytes.subarray(offset + 2));
+    this.#view.setUint16(offset, written);
+    this.#size = offset + 2 + written;
+    return this;
+  }
+
+  /** Returns what was appended since the previous call. It is valid until the next append. */
+  takeBytes(): Bytes {
+    const bytes = this.#bytes.subarray(0, this.#size);
+    this.#size = 0;
+    return bytes;
+  }
+
+  /** Returns the offset of `size` more bytes. */
+  #extendBy(size: number): number {
+    this.#size += size;
+    if (this.#size > this.#bytes.length) {
+      this.#bytes = concatBytes(this.#bytes, new Uint8Array(this.#size));
+      this.#view = new DataView(this.#bytes.buffer);
+    }
+    return this.#size - size;
+  }
 }

@@ -1,6 +1,6 @@
 // Membership IDs, identity signatures and the safety code.
 
-import { type Bytes, concatBytes, decodeHex, decodeInteger, encodeField, encodeHex, encodeText } from "./bytes.js";
+import { type Bytes, concatBytes, decodeHex, decodeInteger, encodeHex, encodeText, ScratchBuffer } from "./bytes.js";
 
 /** One stay of one device in one call: 32 bytes as 64 lowercase hexadecimal digits. */
 export type MembershipId = string;
@@ -11,6 +11,7 @@ export const encodeMembershipId: (id: MembershipId) => Bytes = decodeHex;
 const membershipIdLabel = encodeText("rollcall.v1 membership id");
 const signatureLabel = encodeText("rollcall.v1 membership");
 const safetyCodeLabel = encodeText("rollcall.v1 safety code");
+const scratch = new ScratchBuffer();
 
 /** Returns an Ed25519 key pair. A browser can store it in IndexedDB without `isExtractable`. */
 export function generateIdentityKey(isExtractable = false): Promise<CryptoKeyPair> {
@@ -25,8 +26,8 @@ export async function computeMembershipId(
   roomId: string,
   { userId, deviceId, publicKey }: { userId: string; deviceId: string; publicKey: Uint8Array },
 ): Promise<MembershipId> {
-  const fields = [encodeText(roomId), encodeText(userId), encodeText(deviceId), publicKey].map(encodeField);
-  return encodeHex(await computeDigest(concatBytes(membershipIdLabel, ...fields)));
+  scratch.appendBytes(membershipIdLabel).appendField(roomId).appendField(userId).appendField(deviceId);
+  return encodeHex(await computeDigest(scratch.appendField(publicKey).takeBytes()));
 }
 
 export async function signMembership(identityKey: CryptoKeyPair, id: MembershipId): Promise<Bytes> {

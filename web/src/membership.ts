@@ -1,4 +1,4 @@
-import { mapInBatches, TaskQueue } from "./batches.js";
+import { mapInBatches, TaskQueue, yieldToEventLoop } from "./batches.js";
 import type { Bytes } from "./bytes.js";
 import { type Clock, millisecond, second, Timer } from "./clock.js";
 import type { Connection } from "./connection.js";
@@ -6,7 +6,9 @@ import type { FrameDates } from "./dating.js";
 import type { IdentityList, Member, RosterDelta, RosterSnapshot } from "./generated/rollcall/v1/device_pb.js";
 import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import { computeMembershipId, exportPublicKey, type MembershipId, signMembership } from "./identity.js";
+import { startKeyWorkers } from "./key-workers.js";
 import { encryptBundle, KeyRing, type RosterUpdate } from "./keyring/key-ring.js";
+import { smallCallSize } from "./keyring/policy.js";
 import type { BundlePlan } from "./keyring/sender.js";
 import { type FindPin, Roster } from "./roster.js";
 
@@ -119,6 +121,8 @@ export class Membership {
     this.#attachment = { connection };
     this.hasHadSnapshot = true;
     this.requestIdentities();
+    // The poll that follows takes as long again.
+    if (members.length > smallCallSize) await yieldToEventLoop();
   }
 
   async applyDelta(delta: RosterDelta, dates: FrameDates): Promise<void> {
@@ -184,10 +188,13 @@ export class Membership {
   }
 
   #identifyMembers(members: Member[]): Promise<IdentifiedMember[]> {
-    return mapInBatches(members, async (member) => ({
-      ...member,
-      id: await computeMembershipId(this.options.roomId, member),
-    }));
+    // In a small call, all key agreements take less time than the start of a worker.
+    if (this.ring.memberCount + members.length > smallCallSize) startKeyWorkers();
+    return mapInBatches(members, async (member) => {
+      const id = await computeMembershipId(this.options.roomId, member);
+      if (member.isSender) this.ring.prepareSender(id, member.publicKey);
+      return Object.assign(member, { id });
+    });
   }
 
   /** Applies a delta to the roster, and returns it in the ring's form. */
@@ -207,7 +214,7 @@ export class Membership {
       })),
       members: members
         .filter(({ id }) => !this.roster.hasLeft(id))
-        .map((member) => ({ ...member, isBlocked: this.roster.setMember(member.id, member) })),
+        .map((member) => Object.assign(member, { isBlocked: this.roster.setMember(member.id, member) })),
       confirmations: confirmations.map(({ origin, confirmedAtUs, linkEpoch }) => ({
         origin,
         linkEpoch,

@@ -1,6 +1,14 @@
 // SFrame (RFC 9605) with its AES-GCM cipher suites, and the ratchet of its section 5.1.
 
-import { type Bytes, concatBytes, decodeInteger, emptyBytes, encodeInteger, encodeText } from "./bytes.js";
+import {
+  type Bytes,
+  concatBytes,
+  decodeInteger,
+  emptyBytes,
+  encodeInteger,
+  encodeText,
+  ScratchBuffer,
+} from "./bytes.js";
 import { FrameError } from "./errors.js";
 
 export interface CipherSuite {
@@ -18,6 +26,7 @@ export const tagSize = 16;
 const keyLabel = encodeText("SFrame 1.0 Secret key ");
 const saltLabel = encodeText("SFrame 1.0 Secret salt ");
 const ratchetLabel = encodeText("SFrame 1.0 Ratchet");
+const scratch = new ScratchBuffer();
 
 export interface Header {
   readonly keyId: bigint;
@@ -78,19 +87,22 @@ export class FrameCipher {
   private constructor(
     private readonly keyId: bigint,
     private readonly key: CryptoKey,
-    private readonly salt: bigint,
+    private readonly salt: DataView,
   ) {}
 
   static async derive(suite: CipherSuite, keyId: bigint, baseKey: Bytes): Promise<FrameCipher> {
     const material = await importKeyMaterial(baseKey);
-    const context = concatBytes(encodeInteger(keyId, 8), encodeInteger(suite.id, 2));
-    const createParameters = (label: Bytes) => createHkdfParameters(suite.hash, concatBytes(label, context));
+    const createParameters = (label: Bytes) =>
+      createHkdfParameters(
+        suite.hash,
+        scratch.appendBytes(label).appendUint64(keyId).appendUint16(suite.id).takeBytes(),
+      );
     const algorithm = { name: "AES-GCM", length: 8 * suite.keySize };
     const [key, salt] = await Promise.all([
       crypto.subtle.deriveKey(createParameters(keyLabel), material, algorithm, false, ["encrypt", "decrypt"]),
       crypto.subtle.deriveBits(createParameters(saltLabel), material, 8 * nonceSize),
     ]);
-    return new FrameCipher(keyId, key, decodeInteger(new Uint8Array(salt)));
+    return new FrameCipher(keyId, key, new DataView(salt));
   }
 
   async encrypt(counter: bigint, metadata: Bytes, plaintext: Bytes): Promise<Bytes> {
@@ -113,8 +125,13 @@ export class FrameCipher {
     }
   }
 
+  /** The result is valid until the next call. */
   private createParameters(counter: bigint, header: Bytes, metadata: Bytes): AesGcmParams {
-    const iv = encodeInteger(this.salt ^ counter, nonceSize);
-    return { name: "AES-GCM", iv, additionalData: concatBytes(header, metadata) };
+    scratch.appendUint16(this.salt.getUint16(0)).appendUint16(this.salt.getUint16(2));
+    const iv = scratch
+      .appendUint64(this.salt.getBigUint64(4) ^ counter)
+      .takeBytes()
+      .slice();
+    return { name: "AES-GCM", iv, additionalData: scratch.appendBytes(header).appendBytes(metadata).takeBytes() };
   }
 }

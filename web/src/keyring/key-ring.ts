@@ -4,13 +4,14 @@
 // carries a decision out is asynchronous, so the order in which WebCrypto finishes cannot affect which
 // key is valid or who holds it.
 
-import { mapInBatches } from "../batches.js";
+import { yieldToEventLoop } from "../batches.js";
 import { type Bytes, decodeHex } from "../bytes.js";
 import { second } from "../clock.js";
 import { FrameError } from "../errors.js";
 import type { MembershipId } from "../identity.js";
 import type { KeyIndex } from "./media-key.js";
-import { ciphertextSize, LocalKey } from "./pairwise.js";
+import { ciphertextSize, PairwiseChannel, PairwiseQueue } from "./pairwise.js";
+import { smallCallSize } from "./policy.js";
 import { Receiver } from "./receiver.js";
 import { type KeyRequest, Requester } from "./requester.js";
 import { type BundlePlan, type Departure, Sender, type SenderEffects } from "./sender.js";
@@ -54,7 +55,10 @@ export interface Effects extends SenderEffects {
 
 export class KeyRing {
   readonly #table = new PeerTable();
-  readonly #local: LocalKey;
+  readonly #idBytes: Bytes;
+  readonly #pairwiseQueue: PairwiseQueue;
+  /** For members of the next snapshot or delta. */
+  readonly #preparedChannels = new Map<MembershipId, PairwiseChannel>();
   readonly sender: Sender;
   readonly receiver: Receiver;
   readonly requester = new Requester(this.#table);
@@ -64,13 +68,26 @@ export class KeyRing {
   #renewedAt = 0;
 
   constructor(private readonly options: KeyRingOptions) {
-    this.#local = new LocalKey(options.roomId, decodeHex(options.id), options.privateKey);
+    this.#idBytes = decodeHex(options.id);
+    this.#pairwiseQueue = new PairwiseQueue({ roomId: options.roomId, id: options.id, privateKey: options.privateKey });
     this.sender = new Sender(this.#table, options.drawRandomBytes);
     this.receiver = new Receiver(this.#table, this.requester, options.getTime);
   }
 
+  get memberCount(): number {
+    return this.#table.peersById.size;
+  }
+
   get isSender(): boolean {
     return this.#table.self?.isSender ?? false;
+  }
+
+  /** Starts the key agreement with a sender while the rest of its snapshot or delta is still being read. */
+  prepareSender(id: MembershipId, publicKey: Uint8Array): void {
+    if (id === this.options.id || this.#table.peersById.has(id)) return;
+    const channel = new PairwiseChannel(this.#pairwiseQueue, id, publicKey);
+    this.#preparedChannels.set(id, channel);
+    channel.prepareKeys();
   }
 
   applySnapshot(snapshot: RosterUpdate): void {
@@ -218,7 +235,7 @@ export class KeyRing {
 
   async encrypt(plaintext: Bytes, track = 0): Promise<Bytes> {
     const { generation, firstCounter: counter } = this.sender.reserveCounters(this.options.getTime(), track, 1n);
-    const frame = await (await generation.key.getCipher()).encrypt(counter, this.#local.id, plaintext);
+    const frame = await (await generation.key.getCipher()).encrypt(counter, this.#idBytes, plaintext);
     // The page may have been frozen while WebCrypto worked.
     const now = this.options.getTime();
     if (generation === this.sender.current && now < generation.validUntil) return frame;
@@ -228,6 +245,7 @@ export class KeyRing {
 
   #applyEntries(now: number, { writtenAt, members, confirmations }: RosterUpdate): void {
     for (const entry of members) this.#applyMember(now, entry);
+    this.#preparedChannels.clear();
     for (const { origin: number, confirmedAt, linkEpoch } of confirmations) {
       const origin = this.#table.getOrigin(number);
       origin.confirmedAt = Math.max(origin.confirmedAt, confirmedAt);
@@ -254,8 +272,7 @@ export class KeyRing {
   #addPeer(now: number, entry: MemberEntry): Peer {
     const table = this.#table;
     const restoredPeer = this.receiver.restorePeer(now, entry.id);
-    const peer =
-      restoredPeer ?? new Peer(this.#local, entry.id, entry.publicKey.slice(), table.getOrigin(entry.origin));
+    const peer = restoredPeer ?? new Peer(entry.id, this.#takeChannel(entry), table.getOrigin(entry.origin));
     peer.isSender = entry.isSender;
     table.senderCount += Number(peer.isSender);
     table.peersById.set(peer.id, peer);
@@ -264,6 +281,10 @@ export class KeyRing {
     else this.#markOwed(peer);
     if (restoredPeer) this.requester.requestUnconfirmedKeys(now, peer);
     return peer;
+  }
+
+  #takeChannel({ id, publicKey }: MemberEntry): PairwiseChannel {
+    return this.#preparedChannels.get(id) ?? new PairwiseChannel(this.#pairwiseQueue, id, publicKey);
   }
 
   #indexPeer(peer: Peer, entry: MemberEntry): void {
@@ -299,7 +320,9 @@ export interface Bundle {
 
 /** Encrypts a planned bundle. It leaves out recipients whose public keys are unusable. */
 export async function encryptBundle({ key, recipients, reportId, canDeferReport }: BundlePlan): Promise<Bundle> {
-  const results = await mapInBatches(recipients, ({ peer }) => peer.channel.encryptKey(key));
+  if (recipients.length > smallCallSize) await yieldToEventLoop();
+  const operation = { method: "encrypt", index: key.index, input: await key.secret } as const;
+  const results = await Promise.all(recipients.map(({ peer }) => peer.channel.runOperation(operation)));
   const handles = recipients.filter((_, index) => results[index]).map(({ handle }) => handle);
   const ciphertexts = new Uint8Array(handles.length * ciphertextSize);
   results

@@ -1,74 +1,111 @@
-import { type Bytes, concatBytes, encodeField, encodeInteger, encodeText } from "../bytes.js";
-import { createHkdfParameters } from "../sframe.js";
-import type { KeyIndex, MediaKey } from "./media-key.js";
+// Schedules the cryptography between the own membership and each peer.
+
+import type { Bytes } from "../bytes.js";
+import type { MembershipId } from "../identity.js";
+import { getBatchConcurrency, runBatch } from "../key-workers.js";
+import type { KeyOperation, LocalKey, PairwiseJob, PairwiseResult } from "./pairwise-cipher.js";
 
 export const ciphertextSize = 48;
+/** About 5 ms if each needs a key agreement. */
+const channelsPerBatch = 24;
 
-const label = encodeText("rollcall.v1 pairwise key");
-
-/** The own membership's side of every pairwise channel. */
-export class LocalKey {
-  /** The start of every pairwise key's HKDF info. */
-  readonly infoPrefix: Bytes;
+/** Encrypts media keys for one peer, and decrypts the peer's, in the order of the calls. */
+export class PairwiseChannel {
+  /** Whether the application waits for a key of the peer. It is cleared when one has been decrypted. */
+  isUrgent = false;
+  /** Whether a job is in flight. One at a time keeps the order, and the key agreement runs once. */
+  isRunning = false;
+  readonly #publicKey: Bytes;
+  #keys: Bytes | undefined;
+  readonly #operations: KeyOperation[] = [];
+  /** For the job in flight, and then for `#operations`. */
+  readonly #resolvers: ((output: Bytes | undefined) => void)[] = [];
 
   constructor(
-    roomId: string,
-    readonly id: Bytes,
-    readonly privateKey: CryptoKey,
+    private readonly queue: PairwiseQueue,
+    private readonly peerId: MembershipId,
+    publicKey: Uint8Array,
   ) {
-    this.infoPrefix = concatBytes(label, encodeField(encodeText(roomId)));
+    this.#publicKey = new Uint8Array(publicKey);
+  }
+
+  /** Starts the key agreement ahead of its first use. */
+  prepareKeys(): void {
+    if (!this.#keys) this.queue.addChannel(this);
+  }
+
+  /** Moves the peer's work ahead of that of others, now and until its next key has been decrypted. */
+  markUrgent(): void {
+    this.isUrgent = true;
+    if (!this.#keys || this.#operations.length > 0) this.queue.addChannel(this);
+  }
+
+  /** Resolves to undefined if the peer's public key is unusable, or a ciphertext does not authenticate. */
+  runOperation(operation: KeyOperation): Promise<Bytes | undefined> {
+    this.#operations.push(operation);
+    this.queue.addChannel(this);
+    return new Promise((resolve) => this.#resolvers.push(resolve));
+  }
+
+  startJob(): PairwiseJob {
+    const operations = this.#operations.splice(0);
+    this.isRunning = true;
+    this.isUrgent &&= !operations.some(({ method }) => method === "decrypt");
+    return { peerId: this.peerId, publicKey: this.#publicKey, keys: this.#keys, operations };
+  }
+
+  finishJob({ keys, outputs }: PairwiseResult): void {
+    this.#keys = keys;
+    this.isRunning = false;
+    for (const output of outputs) this.#resolvers.shift()?.(output);
+    if (this.#operations.length > 0) this.queue.addChannel(this);
   }
 }
 
-/** Encrypts media keys for one peer, and decrypts the peer's. Each key is derived on its first use. */
-export class PairwiseChannel {
-  #sharedSecret: Promise<CryptoKey> | undefined;
-  #sendingKey: Promise<CryptoKey> | undefined;
-  #receivingKey: Promise<CryptoKey> | undefined;
+/** Hands the channels that have work to the key workers in batches, urgent ones first. */
+export class PairwiseQueue {
+  readonly #urgentChannels = new Set<PairwiseChannel>();
+  readonly #otherChannels = new Set<PairwiseChannel>();
+  #batchCount = 0;
+  #isScheduled = false;
 
-  constructor(
-    private readonly local: LocalKey,
-    private readonly peerId: Bytes,
-    private readonly peerPublicKey: Bytes,
-  ) {}
+  constructor(private readonly local: LocalKey) {}
 
-  /** Returns undefined if the peer's public key is unusable. WebCrypto refuses an all-zero shared secret. */
-  async encryptKey(key: MediaKey): Promise<Bytes | undefined> {
-    const pairwiseKey = await (this.#sendingKey ??= this.#deriveKey(this.local.id, this.peerId)).catch(() => undefined);
-    return (
-      pairwiseKey &&
-      new Uint8Array(await crypto.subtle.encrypt(createParameters(key.index), pairwiseKey, await key.secret))
-    );
+  addChannel(channel: PairwiseChannel): void {
+    if (channel.isRunning) return;
+    if (channel.isUrgent) this.#otherChannels.delete(channel);
+    (channel.isUrgent ? this.#urgentChannels : this.#otherChannels).add(channel);
+    if (this.#isScheduled) return;
+    this.#isScheduled = true;
+    queueMicrotask(() => {
+      this.#isScheduled = false;
+      this.#startBatches();
+    });
   }
 
-  /** Returns undefined if `ciphertext` does not authenticate. */
-  async decryptKey(index: KeyIndex, ciphertext: Bytes): Promise<Bytes | undefined> {
-    try {
-      const pairwiseKey = await (this.#receivingKey ??= this.#deriveKey(this.peerId, this.local.id));
-      return new Uint8Array(await crypto.subtle.decrypt(createParameters(index), pairwiseKey, ciphertext));
-    } catch {
-      return undefined;
+  #startBatches(): void {
+    while (this.#urgentChannels.size + this.#otherChannels.size > 0 && this.#batchCount < getBatchConcurrency()) {
+      const channels = takeItems(this.#urgentChannels, channelsPerBatch);
+      // An urgent batch stays small, so that it returns sooner.
+      void this.#runChannels(channels.length > 0 ? channels : takeItems(this.#otherChannels, channelsPerBatch));
     }
   }
 
-  async #deriveKey(senderId: Bytes, recipientId: Bytes): Promise<CryptoKey> {
-    const sharedSecret = await (this.#sharedSecret ??= this.#deriveSharedSecret());
-    const info = concatBytes(this.local.infoPrefix, senderId, recipientId);
-    const algorithm = { name: "AES-GCM", length: 128 };
-    return crypto.subtle.deriveKey(createHkdfParameters("SHA-256", info), sharedSecret, algorithm, false, [
-      "encrypt",
-      "decrypt",
-    ]);
-  }
-
-  async #deriveSharedSecret(): Promise<CryptoKey> {
-    const peerKey = await crypto.subtle.importKey("raw", this.peerPublicKey, "X25519", true, []);
-    return crypto.subtle.deriveKey({ name: "X25519", public: peerKey }, this.local.privateKey, "HKDF", false, [
-      "deriveKey",
-    ]);
+  async #runChannels(channels: PairwiseChannel[]): Promise<void> {
+    this.#batchCount++;
+    const results = await runBatch({ local: this.local, jobs: channels.map((channel) => channel.startJob()) });
+    this.#batchCount--;
+    results.forEach((result, index) => channels[index]?.finishJob(result));
+    this.#startBatches();
   }
 }
 
-function createParameters(index: KeyIndex): AesGcmParams {
-  return { name: "AES-GCM", iv: encodeInteger(index, 12) };
+/** Removes and returns the first `maxCount` items. */
+function takeItems<Item>(items: Set<Item>, maxCount: number): Item[] {
+  const taken: Item[] = [];
+  for (const item of items) {
+    items.delete(item);
+    if (taken.push(item) === maxCount) break;
+  }
+  return taken;
 }

@@ -1,5 +1,4 @@
-import { splitIntoBatches, yieldToEventLoop } from "../batches.js";
-import { type Bytes, decodeInteger } from "../bytes.js";
+import type { Bytes } from "../bytes.js";
 import { second } from "../clock.js";
 import { FrameError } from "../errors.js";
 import type { MembershipId } from "../identity.js";
@@ -12,12 +11,6 @@ import type { Peer, PeerTable } from "./state.js";
 export const keyRecordSize = 4 + 8 + ciphertextSize;
 /** How long the frames of a member that left still decrypt, since they may be in flight. */
 const departedRetention = 10 * second;
-
-interface KeyRecord {
-  readonly peer: Peer;
-  readonly index: KeyIndex;
-  readonly ciphertext: Bytes;
-}
 
 export interface ReceivedKey {
   readonly sender: MembershipId;
@@ -68,57 +61,55 @@ export class Receiver {
   }
 
   /**
-   * Installs key records after those of earlier calls, and passes each that authenticates to `onKey`.
+   * Installs key records, and passes each that authenticates to `onKey`. The result follows those of earlier calls.
    * It resolves their handles at once, so later roster changes need not wait for the cryptography.
    */
   receiveKeys(records: Uint8Array, onKey: (key: ReceivedKey) => void): Promise<void> {
-    const entries: KeyRecord[] = [];
+    const view = new DataView(records.buffer, records.byteOffset, records.length);
+    const installations = [this.#keysProcessed];
     for (let offset = 0; offset + keyRecordSize <= records.length; offset += keyRecordSize) {
-      const record = records.slice(offset, offset + keyRecordSize);
-      const [peer] = this.table.findPeers([Number(decodeInteger(record.subarray(0, 4)))]);
-      if (peer) entries.push({ peer, index: decodeInteger(record.subarray(4, 12)), ciphertext: record.subarray(12) });
+      const peer = this.table.peersByHandle.get(view.getUint32(offset));
+      if (!peer || peer === this.table.self) continue;
+      const index = view.getBigUint64(offset + 4);
+      const input = new Uint8Array(records.subarray(offset + 12, offset + keyRecordSize));
+      peer.keysProcessed = peer.channel.runOperation({ method: "decrypt", index, input }).then((secret) => {
+        if (!secret) return;
+        this.#installKey(peer, new MediaKey(index, Promise.resolve(secret)));
+        onKey({ sender: peer.id, index, secret });
+      });
+      installations.push(peer.keysProcessed);
     }
-    for (const batch of splitIntoBatches(entries)) {
-      this.#keysProcessed = this.#keysProcessed.then(yieldToEventLoop).then(() => this.#installKeys(batch, onKey));
-      for (const { peer } of batch) peer.keysProcessed = this.#keysProcessed;
-    }
-    return this.#keysProcessed;
+    return (this.#keysProcessed = Promise.all(installations).then(() => undefined));
   }
 
   async decrypt(sender: MembershipId, frame: Bytes): Promise<Bytes> {
     const header = decodeHeader(frame);
     const number = getGeneration(header.keyId);
-    let peer = this.#getSender(sender);
+    let now = this.getTime();
+    let peer = this.#getSender(now, sender);
     if (!peer.keys.findGeneration(number)) {
       // The key may have arrived already, and a request would make its sender repeat it.
+      peer.channel.markUrgent();
       await peer.keysProcessed;
-      peer = this.#getSender(sender);
+      now = this.getTime();
+      peer = this.#getSender(now, sender);
     }
-    const now = this.getTime();
     const generation = peer.keys.findGeneration(number);
     if (generation) return generation.decrypt(now, header, peer.idBytes, frame);
     if (peer.keptUntil === Infinity && number > peer.keys.droppedGeneration) this.requester.handleMissingKey(now, peer);
     throw new FrameError("missing-key");
   }
 
-  async #installKeys(records: KeyRecord[], onKey: (key: ReceivedKey) => void): Promise<void> {
-    const secrets = await Promise.all(
-      records.map(({ peer, index, ciphertext }) => peer.channel.decryptKey(index, ciphertext)),
-    );
+  #installKey(peer: Peer, key: MediaKey): void {
     const now = this.getTime();
-    records.forEach(({ peer, index }, recordIndex) => {
-      const secret = secrets[recordIndex];
-      if (!secret) return;
-      if (peer.keys.install(now, new MediaKey(index, Promise.resolve(secret)))) this.requester.observeNewKey(now, peer);
-      onKey({ sender: peer.id, index, secret });
-    });
+    if (peer.keys.install(now, key)) this.requester.observeNewKey(now, peer);
   }
 
-  #getSender(id: MembershipId): Peer {
+  #getSender(now: number, id: MembershipId): Peer {
     const peer = this.table.peersById.get(id) ?? this.#departedPeers.get(id);
-    if (!peer || this.getTime() >= peer.keptUntil) throw new FrameError("unknown-sender");
+    if (!peer || now >= peer.keptUntil) throw new FrameError("unknown-sender");
     if (peer.isBlocked) throw new FrameError("rejected-sender");
-    peer.keys.prune(this.getTime());
+    peer.keys.prune(now);
     return peer;
   }
 }

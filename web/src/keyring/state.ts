@@ -4,7 +4,7 @@ import { type Bytes, decodeHex } from "../bytes.js";
 import { second } from "../clock.js";
 import type { MembershipId } from "../identity.js";
 import type { MediaKey } from "./media-key.js";
-import { type LocalKey, PairwiseChannel } from "./pairwise.js";
+import type { PairwiseChannel } from "./pairwise.js";
 import { ReceivedKeys } from "./received-keys.js";
 
 export const keyValidity = 14 * second;
@@ -32,8 +32,6 @@ export class Origin {
 
 /** A roster member. It outlives its removal for as long as its keys are kept. */
 export class Peer {
-  readonly idBytes: Bytes;
-  readonly channel: PairwiseChannel;
   readonly keys = new ReceivedKeys();
   handle = 0;
   isSender = false;
@@ -45,15 +43,16 @@ export class Peer {
   keptUntil = Infinity;
   /** Resolves once every key record received so far from this member has been processed. */
   keysProcessed: Promise<void> | undefined;
+  #idBytes: Bytes | undefined;
 
   constructor(
-    local: LocalKey,
     readonly id: MembershipId,
-    publicKey: Bytes,
+    readonly channel: PairwiseChannel,
     public origin: Origin,
-  ) {
-    this.idBytes = decodeHex(id);
-    this.channel = new PairwiseChannel(local, this.idBytes, publicKey);
+  ) {}
+
+  get idBytes(): Bytes {
+    return (this.#idBytes ??= decodeHex(this.id));
   }
 }
 

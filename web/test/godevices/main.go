@@ -24,6 +24,7 @@ import (
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/media"
+	"github.com/rollcall/rollcall/internal/sframe"
 )
 
 const maxConcurrentJoins = 16
@@ -37,21 +38,21 @@ var (
 )
 
 type command struct {
-	// Action is "send", "leave" or "safety_code".
+	// Action is "send", "leave", "safety_code" or "next_frame".
 	Action string `json:"action"`
 	Device int    `json:"device"`
 	Text   string `json:"text"`
 }
 
 type observation struct {
-	// Type is "ready", "added", "removed", "frame", "unsent" or "safety_code".
+	// Type is "ready", "added", "removed", "frame", "unsent", "safety_code" or "next_frame".
 	Type       string `json:"type"`
 	Device     int    `json:"device"`
 	TimeMs     int64  `json:"timeMs"`
 	Member     string `json:"member"`
 	UserID     string `json:"userId"`
 	Generation uint64 `json:"generation"`
-	// Text is a frame's plaintext, a leave reason or a safety code.
+	// Text is a frame's plaintext, a leave reason, a safety code or a frame in hexadecimal.
 	Text  string `json:"text"`
 	Error string `json:"error"`
 }
@@ -153,6 +154,8 @@ func executeCommands(ctx context.Context, connection *media.Connection, calls []
 			_, err = call.Leave(ctx)
 		case "safety_code":
 			report(observation{Type: "safety_code", Device: next.Device, Text: call.GetSafetyCode()})
+		case "next_frame":
+			err = reportNextFrame(next.Device, call)
 		default:
 			err = errors.New("unknown action")
 		}
@@ -160,6 +163,19 @@ func executeCommands(ctx context.Context, connection *media.Connection, calls []
 			return fmt.Errorf("command %+v: %w", next, err)
 		}
 	}
+}
+
+// reportNextFrame reports a frame of the ratchet step that the next joiner will get, if it joins more than
+// a second from now. Its plaintext is the device's index.
+func reportNextFrame(index int, call *client.Call) error {
+	key, counter, err := call.ExportSenderKey()
+	if err != nil {
+		return err
+	}
+	sframe.AES128GCMSHA256.RatchetKey(key.Secret[:])
+	frame := sframe.AES128GCMSHA256.NewCipher(uint64(key.Index+1), key.Secret[:]).Seal(nil, counter, key.Sender[:], fmt.Append(nil, index))
+	report(observation{Type: "next_frame", Device: index, Member: fmt.Sprintf("%x", key.Sender[:]), Text: fmt.Sprintf("%x", frame)})
+	return nil
 }
 
 func sendFrame(ctx context.Context, connection *media.Connection, call *client.Call, text string) error {

@@ -33,7 +33,7 @@ interface ClusterDescription {
 
 /** The JSON form of `observation` in test/godevices. */
 export interface Observation {
-  type: "ready" | "added" | "removed" | "frame" | "unsent" | "safety_code";
+  type: "ready" | "added" | "removed" | "frame" | "unsent" | "safety_code" | "next_frame";
   device: number;
   timeMs: number;
   member: string;
@@ -45,7 +45,7 @@ export interface Observation {
 
 export interface GoDevices {
   readonly observations: Observation[];
-  sendCommand(action: "send" | "leave" | "safety_code", device: number, text?: string): void;
+  sendCommand(action: "send" | "leave" | "safety_code" | "next_frame", device: number, text?: string): void;
 }
 
 /** A `rollcall cluster` of three servers, and the processes that a test adds to it. */
