@@ -6,6 +6,7 @@ import { type ExportedKey, type ExportedSenderKey, exportKey, reservedCounterCou
 import type { Receipt } from "./generated/rollcall/v1/common_pb.js";
 import type { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import { computeSafetyCode, type MembershipId } from "./identity.js";
+import type { Lobby } from "./lobby.js";
 import type { Membership } from "./membership.js";
 import type { Member, RosterChange } from "./roster.js";
 import { type Device, type Entry, Session } from "./session.js";
@@ -60,8 +61,10 @@ export class Call {
     private readonly device: Device,
     roomId: string,
     options: EntryOptions,
+    lobby: Lobby | undefined,
   ) {
-    this.#session = new Session(device, roomId, createEntry(options), {
+    const entry = { isSender: false, applicationData: new Uint8Array(), ...copyEntryFields(options) };
+    this.#session = new Session(device, roomId, entry, lobby?.takeTransport(), {
       handleChange: () => this.#publishChanges(),
       handleKey: (sender) => this.#events.emit("receiverKey", sender),
       handleExpiry: (membership) => {
@@ -69,6 +72,7 @@ export class Call {
         this.#publishChanges(membership);
       },
     });
+    lobby?.followJoin(this.waitJoined());
   }
 
   /** Adds a listener for later events, and returns a function that removes it. */
@@ -133,9 +137,9 @@ export class Call {
     return this.#session.joined.wait(signal);
   }
 
-  /** Replaces the device's entry. If `signal` aborts first, the update may still take effect. */
+  /** Changes the given fields of the device's entry. If `signal` aborts first, the update may still take effect. */
   async update(options: EntryOptions, signal?: AbortSignal): Promise<Receipt> {
-    return this.#session.update(createEntry(options)).wait(signal);
+    return this.#session.update(copyEntryFields(options)).wait(signal);
   }
 
   /**
@@ -229,9 +233,13 @@ export class Call {
   }
 }
 
-function createEntry({ isSender = false, applicationData = new Uint8Array() }: EntryOptions): Entry {
-  if (applicationData.length > maxApplicationDataSize) {
+/** Returns the fields that are defined. */
+function copyEntryFields({ isSender, applicationData }: EntryOptions): Partial<Entry> {
+  if (applicationData && applicationData.length > maxApplicationDataSize) {
     throw new RangeError(`applicationData has ${applicationData.length} bytes, limit is ${maxApplicationDataSize}`);
   }
-  return { isSender, applicationData: Uint8Array.from(applicationData) };
+  return {
+    ...(isSender !== undefined && { isSender }),
+    ...(applicationData && { applicationData: Uint8Array.from(applicationData) }),
+  };
 }

@@ -3,7 +3,9 @@ import { Call, type EntryOptions } from "./call.js";
 import { type Clock, SystemClock } from "./clock.js";
 import type { SocketConstructor } from "./connection.js";
 import { exportPublicKey, generateIdentityKey } from "./identity.js";
-import { parseServerUrl, type ServerOptions } from "./services.js";
+import { Lobby } from "./lobby.js";
+import { ServerUrls } from "./server-urls.js";
+import type { ServerOptions } from "./services.js";
 import type { Device } from "./session.js";
 
 const maxDeviceIdSize = 64;
@@ -21,16 +23,17 @@ export interface ClientOptions extends ServerOptions {
   readonly clock?: Clock;
 }
 
-/** One device of one user. It holds no connection: each Call has its own. */
+/** One device of one user. Each Call has its own connection. */
 export class Client {
   readonly #device: Device;
   readonly #pins = new Map<string, Bytes>();
   /** The calls that have not ended. */
   readonly #calls = new Set<Call>();
+  #lobby: Lobby | undefined;
 
   /** Validates `options`. It does no I/O. */
   constructor(options: ClientOptions) {
-    const serverUrl = parseServerUrl(options.serverUrl);
+    const serverUrls = new ServerUrls(options.serverUrl, options.fallbackUrls);
     const deviceIdSize = encodeText(options.deviceId).length;
     if (deviceIdSize === 0 || deviceIdSize > maxDeviceIdSize) {
       throw new RangeError(`deviceId has ${deviceIdSize} bytes, expected 1 to ${maxDeviceIdSize}`);
@@ -40,7 +43,7 @@ export class Client {
     }
     let identityKey = options.identityKey && Promise.resolve(options.identityKey);
     this.#device = {
-      serverUrl,
+      serverUrls,
       token: options.token,
       deviceId: options.deviceId,
       userId: options.userId ?? "",
@@ -64,8 +67,17 @@ export class Client {
   }
 
   /**
+   * Dials and authenticates ahead of a join, and stays connected until `close`. The next `join` or `startJoin` takes
+   * the connection, and then has the roster after one round trip. Until then, this returns the same Lobby.
+   */
+  connect(): Lobby {
+    if (!this.#lobby?.isOpen) this.#lobby = new Lobby(this.#device);
+    return this.#lobby;
+  }
+
+  /**
    * Joins the call of a room, and the room itself if the user may. It retries until the join is
-   * acknowledged or refused, or `signal` aborts. After a rejection nothing is left running.
+   * acknowledged or refused, or `signal` aborts. After an abort the call hangs up in the background.
    */
   async join(roomId: string, options: EntryOptions = {}, signal?: AbortSignal): Promise<Call> {
     const call = this.startJoin(roomId, options);
@@ -73,14 +85,16 @@ export class Client {
       await call.waitJoined(signal);
       return call;
     } catch (error) {
-      call.close();
+      const close = () => call.close();
+      call.leave().then(close, close);
       throw error;
     }
   }
 
   /** Is `join` without the wait, so listeners added at once see every event. */
   startJoin(roomId: string, options: EntryOptions = {}): Call {
-    const call = new Call(this.#device, roomId, options);
+    const call = new Call(this.#device, roomId, options, this.#lobby);
+    this.#lobby = undefined;
     this.#calls.add(call);
     call.on("state", ({ phase }) => phase === "ended" && this.#calls.delete(call));
     return call;

@@ -1,5 +1,5 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
-import type { Clock } from "./clock.js";
+import { type Clock, millisecond } from "./clock.js";
 import { Dating, type FrameDates } from "./dating.js";
 import { convertToError, ServerError } from "./errors.js";
 import type { Receipt } from "./generated/rollcall/v1/common_pb.js";
@@ -13,6 +13,14 @@ import {
 
 const subprotocol = "rollcall.v1.proto";
 const maxServerFrameSize = 32 << 20;
+/** A frame takes further messages up to these bounds, which are below the server's. */
+const maxBatchSize = 256 << 10;
+const maxBatchMessageCount = 1_024;
+/** P5: with this pace, a missing key is still requested within 10 s. */
+const maxPaceMs = 1_000;
+
+/** Returns how long the server now delays its writes. */
+export const getPace = ({ paceMs }: ServerFrame): number => Math.min(paceMs, maxPaceMs) * millisecond;
 
 export type MessageBody = NonNullable<MessageInitShape<typeof ClientMessageSchema>["body"]>;
 
@@ -29,7 +37,7 @@ export type SocketConstructor = new (url: string, protocol: string) => Socket;
 
 export interface ConnectionListener {
   handleOpen(connection: Connection): void;
-  handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates): void;
+  handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates, size: number): void;
   /** Not called after `close`. */
   handleLoss(connection: Connection, error: Error): void;
 }
@@ -44,6 +52,10 @@ export class Connection {
   readonly #dating: Dating;
   readonly #replyHandlers = new Map<number, (reply: Reply) => void>();
   #lastRequestId = 0;
+  #queue: { requestId: number; body: MessageBody }[] = [];
+  #queuedSize = 0;
+  /** The count of installed key records, if the server has yet to be told. */
+  #unreportedKeyCount: number | undefined;
 
   constructor(
     socketConstructor: SocketConstructor,
@@ -61,11 +73,40 @@ export class Connection {
     this.#socket.addEventListener("close", () => this.fail(new Error(`the connection to ${url} closed`)));
   }
 
-  /** Writes one frame, or nothing if the connection is closed. */
+  /** Writes a message at once, together with those that are queued. */
   send(body: MessageBody, requestId = 0): void {
-    if (this.isClosed) return;
-    const frame = create(ClientFrameSchema, { stamp: this.#dating.createStamp(), messages: [{ requestId, body }] });
-    this.#socket.send(toBinary(ClientFrameSchema, frame));
+    this.#queue.push({ requestId, body });
+    this.flush();
+  }
+
+  /** Adds a message to the next frame. */
+  enqueue(body: MessageBody): void {
+    this.#queue.push({ requestId: 0, body });
+    if (body.case === "keyBundle") this.#queuedSize += body.value.ciphertexts?.length ?? 0;
+    if (this.#queuedSize >= maxBatchSize || this.#queue.length >= maxBatchMessageCount) this.flush();
+  }
+
+  /** Reports with the next frame that `keyCount` records are installed. `isDue` makes `flush` write one for that. */
+  acknowledgeKeys(keyCount: number, isDue: boolean): void {
+    this.#unreportedKeyCount = keyCount;
+    if (isDue) this.#enqueueAcknowledgement();
+  }
+
+  /** Writes the queued messages as one frame, unless there are none or the connection is closed. */
+  flush(): void {
+    if (this.#queue.length === 0) return;
+    this.#enqueueAcknowledgement();
+    const frame = create(ClientFrameSchema, { stamp: this.#dating.createStamp(), messages: this.#queue });
+    this.#queue = [];
+    this.#queuedSize = 0;
+    if (!this.isClosed) this.#socket.send(toBinary(ClientFrameSchema, frame));
+  }
+
+  #enqueueAcknowledgement(): void {
+    if (this.#unreportedKeyCount === undefined) return;
+    const value = { keyCount: BigInt(this.#unreportedKeyCount) };
+    this.#queue.push({ requestId: 0, body: { case: "keyAcknowledgement", value } });
+    this.#unreportedKeyCount = undefined;
   }
 
   /** Settles when the owner passes the answer to `handleReply`, and never if there is none. */
@@ -109,6 +150,6 @@ export class Connection {
       this.fail(new Error(`the server sent an invalid frame: ${convertToError(error).message}`));
       return;
     }
-    this.listener.handleFrame(this, frame, this.#dating.readStamp(frame.stamp));
+    this.listener.handleFrame(this, frame, this.#dating.readStamp(frame.stamp), data.byteLength);
   }
 }

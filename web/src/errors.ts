@@ -1,4 +1,5 @@
-import { ErrorCode, type Error as ErrorMessage } from "./generated/rollcall/v1/common_pb.js";
+import { type Denial, ErrorCode, type Error as ErrorMessage } from "./generated/rollcall/v1/common_pb.js";
+import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 
 const frameErrorMessages = {
   muted: "the device is muted: no key is confirmed to be held by current members only",
@@ -27,15 +28,40 @@ export class ServerError extends Error {
   override readonly name = "ServerError";
   readonly code: ErrorCode;
   readonly retryAfterMs: number;
+  /** Why the user or the device may not join, if the server has said so. */
+  readonly denial: Denial | undefined;
 
   constructor(error: ErrorMessage) {
     super(error.message);
     this.code = error.code;
     this.retryAfterMs = error.retryAfterMs;
+    this.denial = error.denial;
   }
 
   get isRetryable(): boolean {
     return [ErrorCode.RATE_LIMITED, ErrorCode.UNAVAILABLE, ErrorCode.STORAGE_FAILED].includes(this.code);
+  }
+}
+
+/** The cause of a call that the server ended. */
+export class RemovedError extends Error {
+  override readonly name = "RemovedError";
+
+  constructor(
+    readonly reason: LeaveReason,
+    /** The details of REMOVED_FROM_ROOM and ACCESS_REVOKED, if the server has given any. */
+    readonly denial: Denial | undefined,
+  ) {
+    super(`the server ended the membership: ${LeaveReason[reason]}`);
+  }
+}
+
+/** For a token function that will never have another token. The call that asked for one ends with this error. */
+export class SignedOutError extends Error {
+  override readonly name = "SignedOutError";
+
+  constructor(message = "the user is signed out") {
+    super(message);
   }
 }
 

@@ -6,7 +6,7 @@ export type { Call, CallEvents, CallState, EntryOptions, Frame } from "./call.js
 export { Client, type ClientOptions } from "./client.js";
 export { type Clock, SystemClock } from "./clock.js";
 export type { Socket, SocketConstructor } from "./connection.js";
-export { FrameError, type FrameErrorCode, ServerError } from "./errors.js";
+export { FrameError, type FrameErrorCode, RemovedError, ServerError, SignedOutError } from "./errors.js";
 export {
   type ExportedKey,
   type ExportedSenderKey,
@@ -21,10 +21,11 @@ export {
   PeerPath,
   type PeerStatus,
 } from "./generated/rollcall/v1/admin_service_pb.js";
-export { ErrorCode, type Receipt } from "./generated/rollcall/v1/common_pb.js";
+export { type Denial, DenialCause, ErrorCode, type Receipt } from "./generated/rollcall/v1/common_pb.js";
 export { JoinRule, LeaveReason, RoomMembership } from "./generated/rollcall/v1/event_pb.js";
 export { RoomView } from "./generated/rollcall/v1/room_service_pb.js";
 export { decodeMembershipId, encodeMembershipId, generateIdentityKey, type MembershipId } from "./identity.js";
 export { formatKeyIndex, getGeneration, type KeyIndex } from "./keyring/media-key.js";
+export type { Lobby } from "./lobby.js";
 export type { Member, RosterChange } from "./roster.js";
 export { createServices, type ServerOptions, type Services } from "./services.js";

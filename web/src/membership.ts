@@ -21,6 +21,8 @@ const unmoderatedReasons = [
   LeaveReason.ENTRY_EXPIRED,
 ];
 
+export const encodeAge = (age: number): number => Math.min(Math.floor(age / millisecond), maxUint32);
+
 export interface MembershipOptions {
   readonly roomId: string;
   readonly userId: string;
@@ -52,6 +54,8 @@ export class Membership {
   readonly roster: Roster;
   readonly ring: KeyRing;
   hasHadSnapshot = false;
+  /** The version of the roster. It is zero if a resume needs a snapshot. */
+  rosterVersion = { replicaId: 0n, counter: 0n };
   /** The connection on which the ring's handles are valid. Each snapshot makes a new object. */
   #attachment: { readonly connection: Connection } | undefined;
   /** Dates the last snapshot or delta with a confirmation, and at first the key pair. */
@@ -94,8 +98,7 @@ export class Membership {
 
   /** Returns the `unconfirmedMs` of a Join. */
   getUnconfirmedMs(): number {
-    const age = Math.floor((this.options.clock.getTime() - this.#confirmedAt) / millisecond);
-    return Math.min(age, maxUint32);
+    return encodeAge(this.options.clock.getTime() - this.#confirmedAt);
   }
 
   /** Invalidates the handles. It must precede each Join. */
@@ -120,15 +123,30 @@ export class Membership {
     this.ring.applySnapshot(this.#applyToRoster({ ...snapshot, removals: [] }, members, dates));
     this.#attachment = { connection };
     this.hasHadSnapshot = true;
+    this.rosterVersion = { replicaId: snapshot.version?.replicaId ?? 0n, counter: snapshot.version?.counter ?? 0n };
     this.requestIdentities();
     // The poll that follows takes as long again.
     if (members.length > smallCallSize) await yieldToEventLoop();
+  }
+
+  /** Applies the delta that answers a resume in place of a snapshot. */
+  async applyResume(connection: Connection, delta: RosterDelta, dates: FrameDates): Promise<void> {
+    this.ring.resume();
+    await this.applyDelta(delta, dates);
+    if (this.#isStopped) return;
+    this.#attachment = { connection };
+    this.requestIdentities();
+  }
+
+  forgetVersion(): void {
+    this.rosterVersion = { replicaId: 0n, counter: 0n };
   }
 
   async applyDelta(delta: RosterDelta, dates: FrameDates): Promise<void> {
     const members = await this.#identifyMembers(delta.members);
     if (this.#isStopped) return;
     this.ring.applyDelta(this.#applyToRoster(delta, members, dates));
+    this.rosterVersion.counter = delta.counter || this.rosterVersion.counter;
     if (!this.#identityTimer.isRunning) this.requestIdentities();
   }
 
@@ -165,25 +183,28 @@ export class Membership {
     this.#wakeTimer.start(delay);
   }
 
-  poll(): void {
+  /** Sends what the ring asks for in one frame, once that is encrypted and `acknowledgement` has been queued. */
+  poll(acknowledgement?: Promise<void>): void {
     if (this.#isStopped) return;
     const { bundles, requests, needsKeepAlive, wakeAt } = this.ring.poll();
-    for (const bundle of bundles) this.#sendBundle(bundle);
-    for (const value of requests) this.#attachment?.connection.send({ case: "keyRequest", value });
+    const connection = this.#attachment?.connection;
+    const sealings = bundles.map((bundle) => this.#enqueueBundle(bundle));
+    for (const value of requests) connection?.enqueue({ case: "keyRequest", value });
+    void Promise.all([acknowledgement, ...sealings]).then(() => connection?.flush());
     if (needsKeepAlive) this.options.sendKeepAlive();
     // An earlier timer is left to run: it costs one idle poll, and a new one costs a message to the worker.
     if (wakeAt < Infinity) this.schedulePoll(wakeAt - this.options.clock.getTime());
     this.options.onChange();
   }
 
-  /** Drops the bundle if its handles become invalid. The next snapshot makes the ring plan it again. */
-  #sendBundle(plan: BundlePlan): void {
+  /** Drops the bundle if its handles become invalid. The next resume makes the ring plan it again. */
+  async #enqueueBundle(plan: BundlePlan): Promise<void> {
     const attachment = this.#attachment;
     if (!attachment) return;
-    void this.#bundleQueue.add(async () => {
+    await this.#bundleQueue.add(async () => {
       if (this.#attachment !== attachment || attachment.connection.isClosed) return;
       const bundle = await encryptBundle(plan);
-      if (this.#attachment === attachment) attachment.connection.send({ case: "keyBundle", value: bundle });
+      if (this.#attachment === attachment) attachment.connection.enqueue({ case: "keyBundle", value: bundle });
     });
   }
 
@@ -207,7 +228,8 @@ export class Membership {
     if (confirmations.length > 0) this.#confirmedAt = Math.max(this.#confirmedAt, writtenAt);
     return {
       writtenAt,
-      removals: removals.map(({ handle, reason, confirmedAtUs }) => ({
+      removals: removals.map(({ handle, reason, confirmedAtUs, arrivedAtUs }) => ({
+        arrivedAt: arrivedAtUs ? convertTime(arrivedAtUs) : writtenAt,
         handle,
         isModerated: !unmoderatedReasons.includes(reason),
         confirmedAt: convertTime(confirmedAtUs),

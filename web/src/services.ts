@@ -1,12 +1,18 @@
-import { type Client, createClient, type Interceptor } from "@connectrpc/connect";
+import { type Client, Code, ConnectError, createClient, type Interceptor } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { AdminService } from "./generated/rollcall/v1/admin_service_pb.js";
 import { RoomService } from "./generated/rollcall/v1/room_service_pb.js";
+import { ServerUrls } from "./server-urls.js";
 
 export interface ServerOptions {
-  /** The home server, such as "https://rollcall.example.org". "http" is accepted for a loopback host only. */
+  /** The home server, such as "https://rollcall.example.org", with any path prefix. "http" is for loopback only. */
   readonly serverUrl: string;
-  /** The access token, or a function that is called for each connection attempt and each RPC. */
+  /** Other nodes of the same server. A server also sends its own list to each connection. */
+  readonly fallbackUrls?: readonly string[];
+  /**
+   * The access token, or a function that is called for each connection attempt and each RPC. A failure of the
+   * function is retried, unless it is a SignedOutError.
+   */
   readonly token: string | (() => string | Promise<string>);
 }
 
@@ -21,21 +27,22 @@ export function createServices(options: ServerOptions): Services {
     request.header.set("Authorization", `Bearer ${await getToken(options)}`);
     return next(request);
   };
-  const baseUrl = parseServerUrl(options.serverUrl);
-  const transport = createConnectTransport({ baseUrl, useBinaryFormat: true, interceptors: [addToken] });
+  const urls = new ServerUrls(options.serverUrl, options.fallbackUrls);
+  const baseUrl = urls.getFirst();
+  // `fetch` does not say whether a failed request was sent, so only the next one goes to another URL.
+  const selectUrl: Interceptor = (next) => async (request) => {
+    const serverUrl = urls.getFirst();
+    try {
+      return await next({ ...request, url: serverUrl + request.url.slice(baseUrl.length) });
+    } catch (error) {
+      if (!(error instanceof ConnectError) || error.code === Code.Unavailable) urls.avoid(serverUrl);
+      throw error;
+    }
+  };
+  const transport = createConnectTransport({ baseUrl, useBinaryFormat: true, interceptors: [addToken, selectUrl] });
   return { rooms: createClient(RoomService, transport), admin: createClient(AdminService, transport) };
 }
 
-export async function getToken({ token }: ServerOptions): Promise<string> {
+export async function getToken({ token }: Pick<ServerOptions, "token">): Promise<string> {
   return typeof token === "string" ? token : token();
-}
-
-/** Returns `serverUrl` without a final slash. It refuses a URL that would send the token in plain text. */
-export function parseServerUrl(serverUrl: string): string {
-  const url = URL.canParse(serverUrl) ? new URL(serverUrl) : undefined;
-  const isLoopback = /^(localhost|127(\.\d+){3}|\[::1\])$/.test(url?.hostname ?? "");
-  if (url?.protocol !== "https:" && !(url?.protocol === "http:" && isLoopback)) {
-    throw new TypeError(`serverUrl is ${JSON.stringify(serverUrl)}, expected https, or http with a loopback host`);
-  }
-  return url.origin + url.pathname.replace(/\/+$/, "");
 }

@@ -1,25 +1,25 @@
 import { TaskQueue } from "./batches.js";
 import { areBytesEqual, type Bytes } from "./bytes.js";
 import { millisecond, second, Timer } from "./clock.js";
-import type { Connection, MessageBody } from "./connection.js";
+import { type Connection, getPace, type MessageBody } from "./connection.js";
 import type { FrameDates } from "./dating.js";
-import { convertToError, ServerError } from "./errors.js";
+import { convertToError, RemovedError, ServerError } from "./errors.js";
 import { Deferred } from "./events.js";
 import { ErrorCode, type Receipt } from "./generated/rollcall/v1/common_pb.js";
-import type { MembershipEnded, ServerFrame, ServerMessage } from "./generated/rollcall/v1/device_pb.js";
+import type { MembershipEnded, ServerFrame, ServerMessage, Welcome } from "./generated/rollcall/v1/device_pb.js";
 import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import type { MembershipId } from "./identity.js";
 import { keyRecordSize } from "./keyring/receiver.js";
-import { Membership } from "./membership.js";
+import { encodeAge, Membership } from "./membership.js";
 import type { FindPin } from "./roster.js";
 import { Transport, type TransportListener, type TransportOptions } from "./transport.js";
 
 const minRetryDelay = 200 * millisecond;
 /** A restarted server waits 5 s for its devices, so a member never waits longer than this to try again. */
 const maxResumeDelay = 750 * millisecond;
-/** By then the lease has ended the membership anyway. */
-const leaveTimeout = 20 * second;
-/** A WebSocket has no flow control. Past these backlogs the device reconnects, and gets a snapshot instead. */
+/** Bounds the retries of a hang-up and of a refused token: by then the lease has ended the membership anyway. */
+const leaseDelay = 20 * second;
+/** A WebSocket has no flow control. Past these backlogs the device reconnects, and gets their net effect instead. */
 const maxQueuedFrameCount = 8_192;
 const maxQueuedKeyCount = 200_000;
 
@@ -37,6 +37,14 @@ export interface Device extends TransportOptions {
   readonly findPin: FindPin;
 }
 
+export function applyWelcome(device: Device, { userId, nodeUrls }: Welcome): void {
+  if (device.userId && device.userId !== userId) {
+    throw new Error(`the token belongs to ${userId}, expected ${device.userId}`);
+  }
+  device.userId = userId;
+  device.serverUrls.setNodeUrls(nodeUrls);
+}
+
 export interface SessionListener {
   /** Anything that the application can see may have changed. */
   handleChange(): void;
@@ -47,6 +55,7 @@ export interface SessionListener {
 
 /** The membership protocol of one call: join, resume, rejoin, update and leave. */
 export class Session implements TransportListener {
+  readonly needsRoster = true;
   stage: "active" | "leaving" | "ended" = "active";
   /** Undefined until the user ID is known, and briefly during a rejoin. */
   membership: Membership | undefined;
@@ -62,29 +71,42 @@ export class Session implements TransportListener {
   /** Orders the handling of frames and connections, parts of which are asynchronous. */
   readonly #queue = new TaskQueue((error) => this.#end(convertToError(error)));
   /** Oldest first. Only the first is in flight. */
-  readonly #updates: { readonly entry: Entry; readonly result: Deferred<Receipt> }[] = [];
+  readonly #updates: { readonly changes: Partial<Entry>; readonly result: Deferred<Receipt> }[] = [];
   #queuedKeyCount = 0;
   /** Whether any membership of this call has had a snapshot. */
   #hasJoined = false;
-  #isRejoin = false;
+  /** Whether the server may know the present membership. */
+  #isRequested = false;
+  /** Set if the present membership is an automatic rejoin. */
+  #previousPublicKey: Bytes | undefined;
+  readonly #startedAt: number;
+  /** The server's first refusal of a token since it last accepted one. */
+  #tokenRefusedAt: number | undefined;
+  /** Resolves once every key record received so far is installed. */
+  #keysInstalled: Promise<unknown> = Promise.resolve();
   readonly #leftIds = new Set<MembershipId>();
 
   constructor(
     private readonly device: Device,
     private readonly roomId: string,
     private entry: Entry,
+    lobbyTransport: Transport | undefined,
     private readonly listener: SessionListener,
   ) {
     this.#leaveTimer = new Timer(device.clock, () =>
       this.#end(new Error("the server did not acknowledge the hang-up")),
     );
-    this.transport = new Transport(device, this);
+    this.#startedAt = device.clock.getTime();
+    // The key pair is made while the transport dials.
+    if (device.userId) void this.#queue.add(() => this.#ensureMembership());
+    this.transport = lobbyTransport ?? new Transport(device, this);
+    lobbyTransport?.replaceListener(this);
   }
 
-  update(entry: Entry): Deferred<Receipt> {
+  update(changes: Partial<Entry>): Deferred<Receipt> {
     if (this.stage !== "active") throw new Error("the call has ended");
     const result = new Deferred<Receipt>();
-    if (this.#updates.push({ entry, result }) === 1) this.#sendUpdate();
+    if (this.#updates.push({ changes, result }) === 1) this.#sendUpdate();
     return result;
   }
 
@@ -94,9 +116,9 @@ export class Session implements TransportListener {
     this.stage = "leaving";
     this.endReason = LeaveReason.HANG_UP;
     this.membership?.stop();
-    this.#leaveTimer.start(leaveTimeout);
+    this.#leaveTimer.start(leaseDelay);
     this.transport.cancelRedialDelay();
-    if (!this.membership) this.#end();
+    if (!this.membership || !this.#isRequested) this.#end();
     else if (this.transport.active) this.#sendLeave(this.transport.active, this.membership);
     this.listener.handleChange();
     return this.#left;
@@ -109,6 +131,10 @@ export class Session implements TransportListener {
 
   handleStatus(): void {
     this.listener.handleChange();
+  }
+
+  handleSignOut(error: Error): void {
+    this.#end(error);
   }
 
   handleConnection(connection: Connection): void {
@@ -126,8 +152,11 @@ export class Session implements TransportListener {
       for (const message of frame.messages) {
         if (this.stage !== "ended") await this.#handleMessage(connection, message, dates);
       }
-      this.#handleKeys(connection, frame);
-      this.membership?.poll();
+      const acknowledgement = this.#handleKeys(connection, frame);
+      const { membership } = this;
+      if (membership) membership.ring.requester.pace = getPace(frame);
+      membership?.poll(acknowledgement);
+      if (!membership?.isAttached(connection)) void acknowledgement?.then(() => connection.flush());
     });
   }
 
@@ -135,7 +164,7 @@ export class Session implements TransportListener {
     const attached = this.membership?.isAttached(connection) ? this.membership : undefined;
     switch (body.case) {
       case "welcome":
-        await this.#handleWelcome(connection, body.value.userId);
+        await this.#handleWelcome(connection, body.value);
         break;
       case "resumeMark":
         this.transport.setResumeMark(body.value);
@@ -148,7 +177,12 @@ export class Session implements TransportListener {
         this.#handleAttachment(connection);
         break;
       case "delta":
-        await attached?.applyDelta(body.value, dates);
+        if (body.value.isResume) {
+          await this.membership?.applyResume(connection, body.value, dates);
+          this.#handleAttachment(connection);
+        } else {
+          await attached?.applyDelta(body.value, dates);
+        }
         break;
       case "membershipEnded":
         await this.#handleMembershipEnded(connection, body.value);
@@ -167,11 +201,9 @@ export class Session implements TransportListener {
     }
   }
 
-  async #handleWelcome(connection: Connection, userId: string): Promise<void> {
-    if (this.device.userId && this.device.userId !== userId) {
-      throw new Error(`the token belongs to ${userId}, expected ${this.device.userId}`);
-    }
-    this.device.userId = userId;
+  async #handleWelcome(connection: Connection, welcome: Welcome): Promise<void> {
+    applyWelcome(this.device, welcome);
+    this.#tokenRefusedAt = undefined;
     if (!this.membership) await this.#startConnection(connection);
   }
 
@@ -183,17 +215,18 @@ export class Session implements TransportListener {
     this.#sendUpdate();
   }
 
-  async #handleMembershipEnded(connection: Connection, { reason, publicKey }: MembershipEnded): Promise<void> {
+  async #handleMembershipEnded(connection: Connection, { reason, publicKey, denial }: MembershipEnded): Promise<void> {
     const { membership } = this;
     if (this.stage !== "active" || !membership || !areBytesEqual(publicKey, membership.credentials.publicKey)) return;
     this.endReason = reason;
     if (reason !== LeaveReason.LEASE_EXPIRED) {
-      this.#end(new Error(`the server ended the membership: ${LeaveReason[reason]}`));
+      this.#end(new RemovedError(reason, denial));
       return;
     }
     membership.stop();
     this.membership = undefined;
-    this.#isRejoin = true;
+    this.#isRequested = false;
+    this.#previousPublicKey = membership.credentials.publicKey;
     const previous = this.joined;
     this.joined = new Deferred();
     this.joined.promise.then(previous.resolve, previous.reject);
@@ -208,8 +241,17 @@ export class Session implements TransportListener {
     }
     // These are about a key or identity message, which is requested again.
     if (connection.hasSnapshot || error.code === ErrorCode.NOT_IN_CALL) return;
-    if (error.code === ErrorCode.FORBIDDEN || !(error.isRetryable || this.#hasJoined)) this.#end(error);
+    const isFinal = error.code === ErrorCode.FORBIDDEN || this.#recordTokenRefusal(error);
+    if (isFinal || !(error.isRetryable || this.#hasJoined)) this.#end(error);
     else this.#showRefusal(error);
+  }
+
+  /** Returns whether `error` refuses the token, and no better one can be expected. */
+  #recordTokenRefusal({ code }: ServerError): boolean {
+    if (code !== ErrorCode.UNAUTHENTICATED && code !== ErrorCode.TOKEN_EXPIRED) return false;
+    const now = this.device.clock.getTime();
+    this.#tokenRefusedAt ??= now;
+    return typeof this.device.token === "string" || now >= this.#tokenRefusedAt + leaseDelay;
   }
 
   #showRefusal(error: ServerError): void {
@@ -217,25 +259,36 @@ export class Session implements TransportListener {
     this.listener.handleChange();
   }
 
-  #handleKeys(connection: Connection, { keys, acknowledgeKeys }: ServerFrame): void {
+  /** Starts to install the frame's keys. If the frame asks for an acknowledgement, it resolves once that is queued. */
+  #handleKeys(connection: Connection, { keys, acknowledgeKeys }: ServerFrame): Promise<void> | undefined {
     const recordCount = Math.floor(keys.length / keyRecordSize);
-    if (recordCount === 0 && !acknowledgeKeys) return;
-    const keyCount = BigInt((connection.keyRecordCount += recordCount));
+    if (recordCount === 0 && !acknowledgeKeys) return undefined;
+    const keyCount = (connection.keyRecordCount += recordCount);
     const receiver = this.membership?.isAttached(connection) ? this.membership.ring.receiver : undefined;
+    // The server repeats no key that is acknowledged, but a snapshot makes the ring ask.
+    if (!receiver && recordCount > 0) this.membership?.forgetVersion();
     this.#queuedKeyCount += recordCount;
-    void Promise.resolve(receiver?.receiveKeys(keys, ({ sender }) => this.listener.handleKey(sender))).then(() => {
+    const installation = receiver?.receiveKeys(keys, ({ sender }) => this.listener.handleKey(sender));
+    const acknowledgement = Promise.all([this.#keysInstalled, installation]).then(() => {
       this.#queuedKeyCount -= recordCount;
-      if (acknowledgeKeys) connection.send({ case: "keyAcknowledgement", value: { keyCount } });
+      connection.acknowledgeKeys(keyCount, acknowledgeKeys);
     });
+    this.#keysInstalled = acknowledgement;
+    return acknowledgeKeys ? acknowledgement : undefined;
   }
 
   /** Sends the Join or Leave that a connection needs. It creates the membership if there is none. */
   async #startConnection(connection: Connection): Promise<void> {
-    const membership = this.membership ?? (await this.#createMembership());
+    const membership = await this.#ensureMembership();
     if (this.stage === "ended") return;
-    this.membership = membership;
     if (this.stage === "leaving") this.#sendLeave(connection, membership);
     else this.#sendJoin(connection, membership);
+  }
+
+  async #ensureMembership(): Promise<Membership> {
+    const membership = this.membership ?? (await this.#createMembership());
+    if (this.stage !== "ended") this.membership = membership;
+    return membership;
   }
 
   async #createMembership(): Promise<Membership> {
@@ -253,10 +306,14 @@ export class Session implements TransportListener {
   #sendJoin(connection: Connection, membership: Membership): void {
     const createJoin = (): MessageBody => {
       membership.detach();
+      this.#isRequested = true;
       const { departedPrefixes } = membership.roster;
       const history = {
         isResume: membership.hasHadSnapshot,
-        isRejoin: this.#isRejoin,
+        isRejoin: this.#previousPublicKey !== undefined,
+        previousPublicKey: this.#previousPublicKey ?? new Uint8Array(),
+        ageMs: Math.max(encodeAge(this.device.clock.getTime() - this.#startedAt), 1),
+        rosterVersion: membership.rosterVersion,
         departedPrefixes,
         unconfirmedMs: membership.getUnconfirmedMs(),
       };
@@ -277,15 +334,16 @@ export class Session implements TransportListener {
     const { membership } = this;
     const connection = this.transport.active;
     if (!update || !connection || !membership?.isAttached(connection)) return;
+    const entry = { ...this.entry, ...update.changes };
     const sendNext = () => {
       this.#updates.shift();
       this.#sendUpdate();
     };
     this.#sendRequest(connection, {
-      createBody: () => ({ case: "update", value: update.entry }),
+      createBody: () => ({ case: "update", value: entry }),
       isNeeded: () => this.#updates[0] === update && membership.isAttached(connection),
       onReceipt: (receipt) => {
-        this.entry = update.entry;
+        this.entry = entry;
         update.result.resolve(receipt);
         sendNext();
       },

@@ -1,15 +1,14 @@
 import { type Clock, millisecond, second, Timer } from "./clock.js";
-import { Connection, type ConnectionListener, type SocketConstructor } from "./connection.js";
+import { Connection, type ConnectionListener, getPace, type SocketConstructor } from "./connection.js";
 import type { FrameDates } from "./dating.js";
-import { convertToError } from "./errors.js";
+import { convertToError, SignedOutError } from "./errors.js";
 import type { ResumeMark, ServerFrame } from "./generated/rollcall/v1/device_pb.js";
+import type { ServerUrls } from "./server-urls.js";
 import { getToken, type ServerOptions } from "./services.js";
+import { SilencePolicy } from "./silence.js";
 
 /** The protocol's 4 s, less a margin for a late timer. */
 const keepAliveInterval = 3.9 * second;
-const silenceTimeout = 2.5 * second;
-/** A script sees no bytes until a whole message has arrived, and a snapshot can be large. */
-const snapshotSilenceTimeout = 10 * second;
 const maxRedialInterval = second;
 const redialTimeout = 6 * second;
 const firstDialTimeout = 15 * second;
@@ -18,11 +17,14 @@ const firstDialTimeout = 15 * second;
  * grace period. While a dial hangs, another therefore starts at this interval, which is below the first of those.
  */
 const overlapInterval = 0.9 * second;
-/** One in this many dials skips the probe, in case something blocks HTTP requests but not WebSockets. */
+/** Without a lease to lose, a dial that hangs gets this long before one to another URL starts. */
+const failoverInterval = 3 * second;
+/** Once in this many dials each URL skips the probe, in case something blocks HTTP requests but not WebSockets. */
 const unprobedDialPeriod = 32;
 const dnsLabelPattern = /^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$/;
 
-export interface TransportOptions extends ServerOptions {
+export interface TransportOptions extends Pick<ServerOptions, "token"> {
+  readonly serverUrls: ServerUrls;
   readonly deviceId: string;
   readonly clock: Clock;
   readonly socketConstructor: SocketConstructor;
@@ -34,17 +36,23 @@ export interface TransportOptions extends ServerOptions {
 }
 
 export interface TransportListener {
+  /** Whether each connection begins with a roster. */
+  readonly needsRoster: boolean;
   /** `connection` has sent its Hello, and replaces any earlier one. */
   handleConnection(connection: Connection): void;
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates): void;
   /** `failure` has changed. */
   handleStatus(): void;
+  /** The token function has thrown `error`, so no dial can succeed. */
+  handleSignOut(error: SignedOutError): void;
 }
 
 interface Dial {
   /** Counts the dials since the last frame. */
   readonly index: number;
-  /** The option `serverUrl`, or its subdomain with the resume mark. */
+  /** One of `serverUrls`. */
+  readonly nodeUrl: string;
+  /** `nodeUrl`, or its subdomain with the resume mark. */
   readonly serverUrl: string;
   readonly startedAt: number;
   readonly abortController: AbortController;
@@ -69,7 +77,10 @@ export class Transport implements ConnectionListener {
   /** True from the first connection on, unless its Join is shed. */
   #mayHaveLease = false;
   #markQuery = "";
-  #markServerUrl: string | undefined;
+  #markSubdomain = "";
+  /** The `nodeUrl` of the newest open connection. */
+  #activeUrl = "";
+  readonly #silence = new SilencePolicy();
   /** P6: until it is echoed, the server dates frames by the WebSocket upgrade, which a slow dial may have read late. */
   #needsEcho = false;
   readonly #keepAliveTimer: Timer;
@@ -78,15 +89,23 @@ export class Transport implements ConnectionListener {
 
   constructor(
     private readonly options: TransportOptions,
-    private readonly listener: TransportListener,
+    private listener: TransportListener,
   ) {
     const { clock } = options;
     this.#keepAliveTimer = new Timer(clock, () => this.sendKeepAlive());
-    this.#silenceTimer = new Timer(clock, () =>
-      this.#handleFailure(new Error("the server does not answer keep-alives")),
-    );
+    this.#silenceTimer = new Timer(clock, () => {
+      options.serverUrls.avoid(this.#activeUrl);
+      this.#handleFailure(new Error("the server does not answer keep-alives"));
+    });
     this.#redialTimer = new Timer(clock, () => this.#startNextDial());
     this.#startNextDial();
+  }
+
+  /** Hands the connection of a lobby to its call. It may have died since its last keep-alive. */
+  replaceListener(listener: TransportListener): void {
+    this.sendKeepAlive();
+    this.listener = listener;
+    if (this.active) listener.handleConnection(this.active);
   }
 
   sendKeepAlive(): void {
@@ -107,8 +126,7 @@ export class Transport implements ConnectionListener {
     // Any other text could name another host, which would get the token.
     const isLabel = dnsLabelPattern.test(text);
     this.#markQuery = isLabel ? `?${text}` : "";
-    this.#markServerUrl =
-      isLabel && isSubdomain ? this.options.serverUrl.replace("https://", `https://${text}.`) : undefined;
+    this.#markSubdomain = isLabel && isSubdomain ? `${text}.` : "";
   }
 
   /** Undoes `delayRedial`. */
@@ -134,6 +152,8 @@ export class Transport implements ConnectionListener {
     // P6: the dial may have preceded a hint, which must not delay a resume.
     this.cancelRedialDelay();
     this.#needsEcho = this.options.clock.getTime() - dial.startedAt >= keepAliveInterval;
+    if (this.active) this.#silence.observeReplacement(this.options.clock.getTime());
+    this.#activeUrl = dial.nodeUrl;
     if (this.#standby) this.active?.close();
     else this.#standby = this.active;
     this.active = connection;
@@ -144,8 +164,16 @@ export class Transport implements ConnectionListener {
     this.listener.handleConnection(connection);
   }
 
-  handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates): void {
+  handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates, size: number): void {
     if (connection !== this.active) return;
+    const observed = {
+      size,
+      writtenAt: dates.writtenAt,
+      pace: getPace(frame),
+      followsRoster: !this.#isRosterAwaited(),
+    };
+    this.#silence.observeFrame(this.options.clock.getTime(), observed);
+    this.options.serverUrls.prefer(this.#activeUrl);
     this.#silenceTimer.stop();
     this.#cancelDials();
     this.#standby?.close();
@@ -167,6 +195,7 @@ export class Transport implements ConnectionListener {
       this.#standby = undefined;
     } else if (connection === this.active) {
       this.active = undefined;
+      this.options.serverUrls.avoid(this.#activeUrl);
       this.#silenceTimer.stop();
       this.#handleFailure(error);
     }
@@ -175,7 +204,11 @@ export class Transport implements ConnectionListener {
   #expectAnswer(): void {
     this.#keepAliveTimer.start(keepAliveInterval);
     if (!this.active || this.#silenceTimer.isRunning) return;
-    this.#silenceTimer.start(this.active.hasSnapshot ? silenceTimeout : snapshotSilenceTimeout);
+    this.#silenceTimer.start(this.#silence.getTimeout(this.options.clock.getTime(), this.#isRosterAwaited()));
+  }
+
+  #isRosterAwaited(): boolean {
+    return this.listener.needsRoster && !this.active?.hasSnapshot;
   }
 
   #handleFailure(error: Error): void {
@@ -192,18 +225,23 @@ export class Transport implements ConnectionListener {
 
   #startNextDial(): void {
     this.#earliestDialTime = this.options.clock.getTime() + ((1 + Math.random()) * maxRedialInterval) / 2;
+    const { serverUrls } = this.options;
     if (this.#mayHaveLease) this.#redialTimer.start(overlapInterval);
-    void this.#runDial(this.#dialCount++, this.#getPreferredUrl());
+    else if (serverUrls.count > 1) this.#redialTimer.start(failoverInterval);
+    const nodeUrl = serverUrls.getFirst();
+    serverUrls.avoid(nodeUrl);
+    void this.#runDial(this.#dialCount++, nodeUrl, this.#addMark(nodeUrl));
   }
 
-  #getPreferredUrl(): string {
-    return this.#markServerUrl ?? this.options.serverUrl;
+  #addMark(nodeUrl: string): string {
+    return nodeUrl.replace("https://", `https://${this.#markSubdomain}`);
   }
 
-  async #runDial(index: number, serverUrl: string): Promise<void> {
-    const { clock, socketConstructor, probeServer } = this.options;
+  async #runDial(index: number, nodeUrl: string, serverUrl: string): Promise<void> {
+    const { clock, socketConstructor, probeServer, serverUrls } = this.options;
     const dial: Dial = {
       index,
+      nodeUrl,
       serverUrl,
       startedAt: clock.getTime(),
       abortController: new AbortController(),
@@ -213,7 +251,7 @@ export class Transport implements ConnectionListener {
     this.#dials.add(dial);
     this.#startDialTimeout(dial);
     try {
-      if (probeServer && index % unprobedDialPeriod !== 0) {
+      if (probeServer && index % unprobedDialPeriod >= serverUrls.count) {
         dial.probe = "pending";
         await probeServer(`${serverUrl}/healthz${this.#markQuery}`, dial.abortController.signal);
         if (this.#dials.has(dial)) this.#handleProbeAnswer(dial);
@@ -224,7 +262,9 @@ export class Transport implements ConnectionListener {
       const url = `${serverUrl.replace(/^http/, "ws")}/v1/device${this.#markQuery}`;
       dial.connection = new Connection(socketConstructor, url, clock, this);
     } catch (error) {
-      if (this.#dials.has(dial)) this.#failDial(dial, convertToError(error));
+      if (!this.#dials.has(dial)) return;
+      if (error instanceof SignedOutError) this.listener.handleSignOut(error);
+      else this.#failDial(dial, convertToError(error));
     }
   }
 
@@ -235,11 +275,11 @@ export class Transport implements ConnectionListener {
   #handleProbeAnswer(answered: Dial): void {
     const isReachable = ({ serverUrl, probe, index }: Dial) =>
       serverUrl === answered.serverUrl &&
-      (probe === "answered" || (probe === "skipped" && index === answered.index - 1));
+      (probe === "answered" || (probe === "skipped" && index === answered.index - this.options.serverUrls.count));
     const kept = [...this.#dials].find(isReachable) ?? answered;
     kept.probe = "answered";
     if (kept === answered) this.#startDialTimeout(kept);
-    if (kept.serverUrl === this.#getPreferredUrl()) this.#redialTimer.stop();
+    if (kept.serverUrl === this.#addMark(kept.nodeUrl)) this.#redialTimer.stop();
     for (const dial of this.#dials) if (dial !== kept) this.#cancelDial(dial);
   }
 
@@ -254,7 +294,7 @@ export class Transport implements ConnectionListener {
   #failDial(dial: Dial, error: Error): void {
     this.#cancelDial(dial);
     // P6: a resolver or a Content-Security-Policy may block the subdomain.
-    if (dial.serverUrl !== this.options.serverUrl) void this.#runDial(dial.index, this.options.serverUrl);
+    if (dial.serverUrl !== dial.nodeUrl) void this.#runDial(dial.index, dial.nodeUrl, dial.nodeUrl);
     else this.#handleFailure(error);
   }
 

@@ -2,107 +2,21 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { second } from "../../src/clock.js";
-import {
-  ClientFrameSchema,
-  type ClientMessage,
-  ServerFrameSchema,
-  type ServerMessageSchema,
-} from "../../src/generated/rollcall/v1/device_pb.js";
-import { Client, type Clock, ErrorCode, type Socket } from "../../src/index.js";
+import { Client, ErrorCode, type Socket } from "../../src/index.js";
+import { ServerUrls } from "../../src/server-urls.js";
 import { Transport } from "../../src/transport.js";
+import { createSocketClass, joinCall, options, ScriptedSocket, VirtualClock } from "../support/scripted-server.js";
 import { waitUntil } from "../support/wait.js";
 
-const options = { serverUrl: "https://a.example", token: "token", deviceId: "device", userId: "@user:a" };
-
-class VirtualClock implements Clock {
-  now = 3_600 * second;
-  readonly timers = new Set<{ dueAt: number; callback: () => void }>();
-  getTime = () => this.now;
-  getActiveTime = () => this.now;
-
-  startTimer(delay: number, callback: () => void): () => void {
-    const timer = { dueAt: this.now + Math.max(Math.ceil(delay), 0), callback };
-    this.timers.add(timer);
-    return () => this.timers.delete(timer);
-  }
-
-  async advance(duration: number): Promise<void> {
-    const end = this.now + duration;
-    for (;;) {
-      await sleep(0);
-      const [timer] = [...this.timers].sort((left, right) => left.dueAt - right.dueAt);
-      if (!timer || timer.dueAt > end) break;
-      this.timers.delete(timer);
-      this.now = timer.dueAt;
-      timer.callback();
-    }
-    this.now = end;
-  }
-}
-
-class ScriptedSocket extends EventTarget {
-  url = "";
-  binaryType = "";
-  isClosed = false;
-  readonly messages: ClientMessage[] = [];
-
-  send(data: Uint8Array): void {
-    this.messages.push(...fromBinary(ClientFrameSchema, data).messages);
-  }
-
-  close(): void {
-    this.isClosed = true;
-  }
-
-  listMessages(type: ClientMessage["body"]["case"]): ClientMessage[] {
-    return this.messages.filter(({ body }) => body.case === type);
-  }
-
-  deliverBytes(bytes: Uint8Array): void {
-    this.dispatchEvent(new MessageEvent("message", { data: bytes.slice().buffer }));
-  }
-
-  deliver(body: NonNullable<MessageInitShape<typeof ServerMessageSchema>["body"]>): void {
-    this.deliverBytes(toBinary(ServerFrameSchema, create(ServerFrameSchema, { messages: [{ body }] })));
-  }
-
-  /** Completes the handshake, and returns the Join. */
-  async open() {
-    this.dispatchEvent(new Event("open"));
-    const { requestId, body } = await waitUntil("a Join", 5_000, () => this.listMessages("join")[0]);
-    assert.equal(body.case, "join");
-    this.deliver({ case: "welcome", value: { userId: options.userId } });
-    return { ...body.value, requestId };
-  }
-}
-
-function createSocketClass() {
-  const sockets: ScriptedSocket[] = [];
-  const WebSocket = class extends ScriptedSocket {
-    constructor(url: string) {
-      super();
-      this.url = url;
-      sockets.push(this);
-    }
-  } as unknown as new () => Socket;
-  return { sockets, WebSocket };
-}
-
-async function joinCall() {
-  const clock = new VirtualClock();
-  const { sockets, WebSocket } = createSocketClass();
-  const call = new Client({ ...options, clock, WebSocket }).startJoin("!room:a");
-  const socket = await waitUntil("a dial", 5_000, () => sockets[0]);
-  const { requestId, publicKey } = await socket.open();
-  const member = { handle: 1, userId: options.userId, deviceId: options.deviceId, publicKey };
-  socket.deliver({ case: "snapshot", value: { members: [member] } });
-  socket.deliver({ case: "reply", value: { requestId, result: { case: "receipt", value: {} } } });
-  await call.waitJoined();
-  return { call, clock, sockets, socket, publicKey };
-}
+const ignore = () => undefined;
+const idleListener = {
+  needsRoster: true,
+  handleConnection: ignore,
+  handleFrame: ignore,
+  handleStatus: ignore,
+  handleSignOut: ignore,
+};
 
 test("a silent connection gets keep-alives until its replacement has answered", async () => {
   const { call, clock, sockets, socket, publicKey } = await joinCall();
@@ -166,10 +80,9 @@ async function startRedial(isSubdomain = false, text = "mark") {
   const probes: { url: string; signal: AbortSignal; startedAt: number; resolve: () => void; reject: () => void }[] = [];
   const probeServer = (url: string, signal: AbortSignal) =>
     new Promise<void>((resolve, reject) => probes.push({ url, signal, startedAt: clock.now, resolve, reject }));
-  const ignore = () => undefined;
   const transport = new Transport(
-    { ...options, clock, socketConstructor: WebSocket, probeServer },
-    { handleConnection: ignore, handleFrame: ignore, handleStatus: ignore },
+    { ...options, serverUrls: new ServerUrls(options.serverUrl), clock, socketConstructor: WebSocket, probeServer },
+    idleListener,
   );
   await clock.advance(second);
   sockets[0]?.dispatchEvent(new Event("open"));
@@ -360,10 +273,15 @@ for (const order of ["before", "after"]) {
 test("a hint that is handled during a dial does not delay the dial after that connection", async () => {
   const clock = new VirtualClock();
   const { sockets, WebSocket } = createSocketClass();
-  const ignoreEvent = () => undefined;
   const transport = new Transport(
-    { ...options, clock, socketConstructor: WebSocket, probeServer: undefined },
-    { handleConnection: ignoreEvent, handleFrame: ignoreEvent, handleStatus: ignoreEvent },
+    {
+      ...options,
+      serverUrls: new ServerUrls(options.serverUrl),
+      clock,
+      socketConstructor: WebSocket,
+      probeServer: undefined,
+    },
+    idleListener,
   );
   const socket = await waitUntil("a dial", 5_000, () => sockets[0]);
   transport.delayRedial(60 * second);
@@ -371,14 +289,6 @@ test("a hint that is handled during a dial does not delay the dial after that co
   socket.dispatchEvent(new Event("close"));
   await clock.advance(second);
   assert.equal(sockets.length, 2);
-});
-
-test("an expired token does not end a running call", async () => {
-  const { call, clock, sockets, socket } = await joinCall();
-  socket.deliver({ case: "error", value: { code: ErrorCode.TOKEN_EXPIRED } });
-  socket.dispatchEvent(new Event("close"));
-  await clock.advance(second);
-  assert.deepEqual([call.getState().phase, sockets.length], ["reconnecting", 2]);
 });
 
 test("a resume is repeated after an internal error, and a suspension ends the call", async () => {

@@ -1,0 +1,49 @@
+import { second } from "./clock.js";
+
+const baseTimeout = 2.5 * second;
+/** Bounds what the pace and the backoff add. P6: it leaves 1 s of a restarted server's 5 s. */
+const maxTimeout = 4 * second;
+/** Applies until the connection has the roster, which can be large. */
+const rosterTimeout = 10 * second;
+/** How long a connection that replaced a silent one has a longer timeout. Each handshake adds to a loss of packets. */
+const backoffDuration = 30 * second;
+/** A smaller frame arrives within `baseTimeout` on the slowest link. */
+const largeFrameSize = 4_096;
+const minBytesPerSecond = 2_000;
+const maxDoublingCount = 4;
+
+/**
+ * Decides how long a connection may be silent. A script sees no bytes until a whole frame has arrived, so on a slow
+ * link a large frame looks like silence. The timeout therefore includes twice the transfer time of the last large
+ * frame, and doubles for each connection in a row that was replaced before it had shown that it keeps up.
+ */
+export class SilencePolicy {
+  #pace = 0;
+  #transferTime = 0;
+  #replacementCount = 0;
+  #backoff = 0;
+  #replacedAt = -Infinity;
+
+  getTimeout(now: number, needsRoster: boolean): number {
+    const backoff = now < this.#replacedAt + backoffDuration ? this.#backoff : 0;
+    const timeout = needsRoster
+      ? rosterTimeout * 2 ** Math.min(this.#replacementCount, maxDoublingCount)
+      : Math.min(baseTimeout + 2 * this.#pace + backoff, maxTimeout) *
+        2 ** Math.min(Math.max(this.#replacementCount - 1, 0), maxDoublingCount);
+    return timeout + 2 * this.#transferTime;
+  }
+
+  /** A new connection has replaced a silent one. */
+  observeReplacement(now: number): void {
+    this.#replacementCount++;
+    this.#replacedAt = now;
+    this.#backoff = (maxTimeout - baseTimeout) * (1 - Math.random() / 2);
+  }
+
+  observeFrame(now: number, frame: { size: number; writtenAt: number; pace: number; followsRoster: boolean }): void {
+    const isLarge = frame.size >= largeFrameSize;
+    this.#pace = frame.pace;
+    if (isLarge) this.#transferTime = Math.min(now - frame.writtenAt, (frame.size / minBytesPerSecond) * second);
+    if (isLarge || (frame.followsRoster && now >= this.#replacedAt + baseTimeout)) this.#replacementCount = 0;
+  }
+}
