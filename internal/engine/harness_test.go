@@ -56,6 +56,8 @@ type testServer struct {
 	key        ed25519.PrivateKey
 	disk       *vfs.MemFS
 	limits     Limits
+	// getLastKeepAlive is the option of that name.
+	getLastKeepAlive func(event.MembershipID) (clock.Time, bool)
 	// clock replaces the federation's clock for the engine, if it is set.
 	clock clock.Clock
 	// tuning is that of the running engine. Tests change it in a turn.
@@ -122,9 +124,9 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 		GraphTuning: s.tuning,
 		ServerName:  s.name, Incarnation: incarnation, StartedAt: f.clock.Now(), Directory: f.holder, Store: opened,
 		GetSigningKey: func() ed25519.PrivateKey { return s.key },
-		Mirror:        absentMirror{},
-		RequireLink:   func(string) func() { return func() {} },
-		Limits:        s.limits, Clock: cmp.Or[clock.Clock](s.clock, f.clock), Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
+		Mirror:        absentMirror{}, GetLastKeepAlive: s.getLastKeepAlive,
+		RequireLink: func(string) func() { return func() {} },
+		Limits:      s.limits, Clock: cmp.Or[clock.Clock](s.clock, f.clock), Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
 	}))
 	packets := budget.New(budget.Options{Clock: f.clock})
 	s.edge = connectEdge(s.engine, packets, f.clock)

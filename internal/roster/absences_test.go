@@ -1,0 +1,77 @@
+package roster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// partialOrigin has two entries, and has had a full renewal at clock.Epoch.
+type partialOrigin struct {
+	*Origin
+	present, absent *Entry
+}
+
+func newPartialOrigin() partialOrigin {
+	_, origin := newOrigin()
+	origin.ApplyEntry(newEntryEvent(1, 0, 0), false)
+	origin.ApplyEntry(newEntryEvent(2, 0, 0), false)
+	origin.Source.ConfirmedAt, origin.Source.RenewedAt = clock.Epoch, clock.Epoch
+	origin.Follow(clock.Epoch)
+	return partialOrigin{origin, origin.Find(event.MembershipID{1}), origin.Find(event.MembershipID{2})}
+}
+
+func (o partialOrigin) renewPartially(elapsed time.Duration, absence Absence, isHeld bool) {
+	stated := &Absences{ByPrefix: map[uint64]Absence{o.absent.ID.GetPrefix(): absence}, IsHeld: isHeld}
+	o.SetAbsences(DecodeAbsences(stated.Encode()))
+	o.Source.ConfirmedAt = clock.Epoch.Add(elapsed)
+	o.Follow(o.Source.ConfirmedAt)
+	o.Expire(o.Source.ConfirmedAt)
+}
+
+func TestPartialRenewalConfirmsNoUnresumedEntry(t *testing.T) {
+	for name, test := range map[string]struct {
+		absence               Absence
+		isHeld, isUnconfirmed bool
+		expectedAdvance       time.Duration
+	}{
+		"overdue":   {Overdue, false, false, time.Second},
+		"unresumed": {Unresumed, false, true, time.Second},
+		"held":      {Unresumed, true, false, 0},
+	} {
+		o := newPartialOrigin()
+		o.renewPartially(time.Second, test.absence, test.isHeld)
+		if advance := o.GetConfirmedAt().Sub(clock.Epoch); advance != test.expectedAdvance || o.absent.IsUnconfirmed() != test.isUnconfirmed || o.present.IsUnconfirmed() {
+			t.Errorf("%s: the confirmation advanced by %v and IsUnconfirmed is %t, expected %v and %t", name, advance, o.absent.IsUnconfirmed(), test.expectedAdvance, test.isUnconfirmed)
+		}
+		o.SetAbsences(nil)
+		o.Follow(o.Source.ConfirmedAt)
+		if o.absent.IsUnconfirmed() || o.GetConfirmedAt() != o.Source.ConfirmedAt {
+			t.Errorf("%s: the entry is not confirmed after its return", name)
+		}
+	}
+}
+
+func TestPartialRenewalExtendsNoTTLAndCoversOthersOnlyWhileFresh(t *testing.T) {
+	o := newPartialOrigin()
+	expectShown := func(step string, isPresentShown, isAbsentShown bool) {
+		t.Helper()
+		if o.present.IsShown() != isPresentShown || o.absent.IsShown() != isAbsentShown {
+			t.Fatalf("%s: IsShown is %t and %t, expected %t and %t", step, o.present.IsShown(), o.absent.IsShown(), isPresentShown, isAbsentShown)
+		}
+	}
+	o.renewPartially(limits.EntryTTL-time.Millisecond, Overdue, false)
+	expectShown("just before the TTL ends", true, true)
+	o.renewPartially(limits.EntryTTL, Overdue, false)
+	expectShown("at the end of the TTL", true, false)
+	o.Expire(o.Source.ConfirmedAt.Add(limits.RosterFreshness))
+	expectShown("under a stale renewal", false, false)
+	o.renewPartially(time.Minute, Overdue, false)
+	expectShown("under the next renewal", true, false)
+	if o.GetRenewedAt() != clock.Epoch || !o.HasHiddenAbsentEntry() {
+		t.Errorf("the date to forward has advanced by %v, and HasHiddenAbsentEntry is %t", o.GetRenewedAt().Sub(clock.Epoch), o.HasHiddenAbsentEntry())
+	}
+}
