@@ -10,8 +10,9 @@ import (
 )
 
 var (
-	firstSeed = flag.Int64("first-seed", 1, "first seed of the random schedules")
-	seedCount = flag.Int64("seed-count", 16, "number of seeds of the random schedules")
+	firstSeed       = flag.Int64("first-seed", 1, "first seed of the random schedules")
+	seedCount       = flag.Int64("seed-count", 16, "number of seeds of the random schedules")
+	deviceRoundTrip = flag.Float64("device-round-trip-ms", 0, "round trip of the devices in the random schedules")
 )
 
 func TestRandomSchedules(t *testing.T) { simulateSeeds(t, SingleDisk, Options{}) }
