@@ -31,19 +31,20 @@ const (
 	classCount
 )
 
-// policy keeps a class from starving.
+// policy keeps a class from starving. Its tasks run without tokens, evenly spaced at a rate that one of the fields sets.
 type policy struct {
-	// maxDelay, unless it is zero, is the wait after which a task runs without tokens.
+	// maxDelay is the time in which the whole queue must drain.
 	maxDelay time.Duration
-	// minShare is the part of the rate at which tasks run without tokens.
+	// minShare is a part of the budget's rate.
 	minShare float64
 }
 
 var policies = [classCount]policy{
-	Confirmation: {maxDelay: 500 * time.Millisecond},
+	Confirmation: {maxDelay: MaxPace / 2},
 	Resume:       {minShare: 0.25},
 	Update:       {maxDelay: MaxPace},
 	Handshake:    {minShare: 0.2},
+	Join:         {minShare: 0.1},
 }
 
 const (
@@ -69,8 +70,10 @@ type queuedTask struct {
 
 type queue struct {
 	tasks []queuedTask
-	// shareAt is when policy.minShare next pays for a task.
-	shareAt clock.Time
+	// guaranteedAt is when the policy next lets a task run.
+	guaranteedAt clock.Time
+	// maxLength is the most tasks since the queue was last empty.
+	maxLength int
 }
 
 // Options configure a Budget.
@@ -132,7 +135,9 @@ func (b *Budget) Submit(class Class, cost int, task Task, now clock.Time) {
 	b.refill(now)
 	isTurn := len(b.queues[class].tasks) == 0 && b.takeTurn(class, queued, now)
 	if !isTurn {
-		b.queues[class].tasks = append(b.queues[class].tasks, queued)
+		waiting := &b.queues[class]
+		waiting.tasks = append(waiting.tasks, queued)
+		waiting.maxLength = max(waiting.maxLength, len(waiting.tasks))
 		if !b.isDispatching {
 			b.isDispatching = true
 			clock.AfterFunc(b.options.Clock, dispatchInterval, b.dispatchTasks)
@@ -175,19 +180,34 @@ func (b *Budget) refill(now clock.Time) {
 // takeTurn charges for the first task of class, if that may run now.
 func (b *Budget) takeTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
 	if class == Join {
-		return b.admitJoin(first.cost, now)
+		isTurn = now < b.busyAt && (b.hasRoomForJoin(first.cost, now) || b.takeGuaranteedTurn(class, first, now))
+		if isTurn {
+			b.admittedCost += first.cost
+		}
+		return isTurn
 	}
+	isTurn = (b.tokens > 0 && !b.isOutranked(class, now)) || b.takeGuaranteedTurn(class, first, now)
+	if isTurn {
+		b.spend(first.cost)
+	}
+	return isTurn
+}
+
+// takeGuaranteedTurn never allows a burst, which would be lost where the budget is short.
+func (b *Budget) takeGuaranteedTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
 	own, limits := &b.queues[class], policies[class]
-	switch {
-	case b.tokens > 0 && !b.isOutranked(class, now):
-	case limits.maxDelay > 0 && now.Sub(first.queuedAt) >= limits.maxDelay:
-	case limits.minShare > 0 && now >= own.shareAt:
-		spacing := time.Duration(first.cost / (limits.minShare * b.controller.rate) * float64(time.Second))
-		own.shareAt = max(own.shareAt, now.Add(-dispatchInterval)).Add(spacing)
-	default:
+	var spacing time.Duration
+	if limits.maxDelay > 0 {
+		spacing = limits.maxDelay / time.Duration(own.maxLength+1)
+	} else {
+		spacing = time.Duration(first.cost / (limits.minShare * b.controller.rate) * float64(time.Second))
+	}
+	// A task that has only just arrived waits for its spacing, so a short queue cannot bypass the budget.
+	turnAt := max(own.guaranteedAt, first.queuedAt).Add(spacing)
+	if now < turnAt {
 		return false
 	}
-	b.spend(first.cost)
+	own.guaranteedAt = max(turnAt, now.Add(-burstDuration))
 	return true
 }
 
@@ -200,14 +220,10 @@ func (b *Budget) isOutranked(class Class, now clock.Time) bool {
 	return class == Handshake && now >= b.busyAt
 }
 
-// admitJoin lets a join whose price exceeds the whole allowance pass once the earlier ones are paid.
-func (b *Budget) admitJoin(price float64, now clock.Time) bool {
+// hasRoomForJoin lets a join whose price exceeds the whole allowance pass once the earlier ones are paid.
+func (b *Budget) hasRoomForJoin(price float64, now clock.Time) bool {
 	allowance := b.controller.rate * (maxJoinPace - b.getPace(now)).Seconds()
-	if now >= b.busyAt || allowance <= 0 || (b.admittedCost > 0 && b.admittedCost+price > allowance) {
-		return false
-	}
-	b.admittedCost += price
-	return true
+	return allowance > 0 && (b.admittedCost == 0 || b.admittedCost+price <= allowance)
 }
 
 // getPace returns how long the oldest resume or update has waited.
@@ -260,7 +276,7 @@ func (q *queue) removeFirst() Task {
 	first := q.tasks[0].task
 	q.tasks[0].task, q.tasks = nil, q.tasks[1:]
 	if len(q.tasks) == 0 {
-		q.tasks = nil
+		q.tasks, q.maxLength = nil, 0
 	}
 	return first
 }

@@ -51,6 +51,7 @@ type outbox struct {
 	keysWrittenSize int
 	// lastSequence is the bundle of the latest key, and askedSequence the last one before a request for an acknowledgement.
 	lastSequence, askedSequence uint64
+	askedAt                     clock.Time
 	senderState
 }
 
@@ -197,7 +198,14 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	own.appendReports(frame)
 	own.appendRequests(frame)
 
-	frame.NeedsAcknowledgement = own.owesAcknowledgement() || (s.needsConfirmations && len(own.written) > 0)
+	frame.NeedsAcknowledgement = s.needsConfirmations && len(own.written) > 0
+	if own.owesAcknowledgement() {
+		askAt := own.askedAt.Add(r.getAskSpacing())
+		frame.NeedsAcknowledgement = frame.NeedsAcknowledgement || now >= askAt
+		if !frame.NeedsAcknowledgement {
+			own.writeBy(askAt, now)
+		}
+	}
 	if group := own.unwritten; group.records != nil {
 		s.keyCount += uint64(len(group.records) / limits.KeyRecordSize)
 		group.keyCount, frame.Keys, frame.kind = s.keyCount, group.records, max(frame.kind, writeKeys)
@@ -205,7 +213,7 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 		frame.NeedsAcknowledgement = frame.NeedsAcknowledgement || (own.keysSize > maxUnaskedSize && own.askedSequence < own.written[0].sequence)
 	}
 	if frame.NeedsAcknowledgement {
-		own.askedSequence = r.reports.sequence
+		own.askedSequence, own.askedAt = r.reports.sequence, now
 	}
 }
 

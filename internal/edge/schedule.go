@@ -32,6 +32,7 @@ const (
 	minBatchDelay       = 60 * time.Millisecond
 	maxBatchDelay       = 400 * time.Millisecond
 	idleDelay           = 950 * time.Millisecond
+	askSpacingPerPace   = 8
 	// maxSmallCallSize is the call in which every change is urgent, because its senders rotate at once.
 	maxSmallCallSize = 128
 
@@ -64,6 +65,16 @@ func (r *room) getRoundInterval() time.Duration {
 		return 0
 	}
 	return interval
+}
+
+// getAskSpacing returns the least time between two requests for a device's acknowledgement. One only lets a
+// sender switch keys before its deadline, and each keep-alive brings one anyway, so they are the first thing to save.
+func (r *room) getAskSpacing() time.Duration {
+	spacing := askSpacingPerPace * time.Duration(r.edge.overload.pace.Load())
+	if len(r.byHandle) > maxSmallCallSize {
+		spacing += idleDelay
+	}
+	return spacing
 }
 
 // reserveUrgentTime returns the first round from earliest on.
