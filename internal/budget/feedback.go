@@ -19,8 +19,10 @@ const (
 
 const (
 	measurementInterval = 100 * time.Millisecond
-	// maxBacklog is the wait for the CPU above which the process is busy.
-	maxBacklog = 100 * time.Millisecond
+	// The process is short of CPU time when it has waited more than maxBacklog for it in minBusyCount measurements
+	// in a row. A pause or a garbage collection causes fewer.
+	maxBacklog   = 100 * time.Millisecond
+	minBusyCount = 2
 
 	// Rates are in packets a second.
 	minRate     = 1000
@@ -37,6 +39,8 @@ const (
 	// decrease. It is back at the rate that failed after 3 s, and 16 times higher after 10 s.
 	baseGrowth        = 0.003
 	accelerationCount = 20
+	// maxGrowth is the limit of that. It also applies after a shortage of CPU time, which shows at once and loses no packet.
+	maxGrowth = 0.1
 )
 
 // measurement is what one interval showed.
@@ -54,33 +58,42 @@ type controller struct {
 	recentRates [settlingCount]float64
 	// calmCount is the measurements since the last decrease.
 	calmCount int
-	wasBusy   bool
-	shortage  Shortage
+	// busyCount is the busy measurements in a row.
+	busyCount      int
+	decreaseCounts map[Shortage]int
+	shortage       Shortage
 }
 
 func newController(ceiling float64) controller {
 	ceiling = cmp.Or(ceiling, maxRate)
-	return controller{rate: min(initialRate, ceiling), ceiling: ceiling, calmCount: 2 * accelerationCount}
+	return controller{rate: min(initialRate, ceiling), ceiling: ceiling, calmCount: 2 * accelerationCount, decreaseCounts: map[Shortage]int{}}
 }
 
-// observeMeasurement ignores a single busy interval, which a pause or a garbage collection causes.
 func (c *controller) observeMeasurement(measured measurement) {
 	c.calmCount++
 	c.recentRates[c.calmCount%settlingCount] = measured.spentRate
-	isOverloaded := measured.lossShare > 0 || (measured.isBusy && c.wasBusy)
-	c.wasBusy = measured.isBusy
+	c.busyCount++
+	if !measured.isBusy {
+		c.busyCount = 0
+	}
 	switch {
-	case c.calmCount <= settlingCount:
-	case isOverloaded:
-		deliveredRate := min(c.rate, slices.Max(c.recentRates[:])) * max(1-measured.lossShare, 0.5)
-		c.rate, c.calmCount, c.shortage = min(max(deliveredRate*decreaseFactor, minRate), c.ceiling), 0, CPUShortage
-		if measured.lossShare > 0 {
-			c.shortage = PacketShortage
-		}
+	case measured.lossShare > 0 && (c.calmCount > settlingCount || c.shortage != PacketShortage):
+		c.decreaseRate(PacketShortage, max(1-measured.lossShare, 0.5))
+	case c.busyCount >= minBusyCount:
+		c.decreaseRate(CPUShortage, 1)
+	case measured.isBusy || measured.lossShare > 0:
+	case c.shortage == CPUShortage:
+		c.rate = min(c.rate*(1+maxGrowth), c.ceiling)
 	default:
 		age := float64(c.calmCount) / accelerationCount
-		c.rate = min(c.rate*(1+min(baseGrowth*(1+age*age), 0.1)), c.ceiling)
+		c.rate = min(c.rate*(1+min(baseGrowth*(1+age*age), maxGrowth)), c.ceiling)
 	}
+}
+
+func (c *controller) decreaseRate(shortage Shortage, deliveredShare float64) {
+	deliveredRate := min(c.rate, slices.Max(c.recentRates[:])) * deliveredShare
+	c.rate, c.calmCount, c.shortage = min(max(deliveredRate*decreaseFactor, minRate), c.ceiling), 0, shortage
+	c.decreaseCounts[shortage]++
 }
 
 // ExpectDevices raises the rate of a server that has just started and awaits deviceCount resumes.
@@ -107,11 +120,16 @@ func (b *Budget) Run(ctx context.Context) {
 		b.refill(now)
 		measured.spentRate, b.spentCount = b.spentCount/elapsed.Seconds(), 0
 		b.controller.observeMeasurement(measured)
-		b.busyAt = now.Add(measurementInterval + maxBacklog)
-		if measured.isBusy {
-			b.busyAt = now
-		}
+		// A measurement that has not ended by then would complete a run of busy ones.
+		b.busyAt = now.Add(time.Duration(minBusyCount-b.controller.busyCount) * (measurementInterval + maxBacklog))
 		b.mutex.Unlock()
 		previousAt = now
 	}
+}
+
+// CountDecreases returns how often shortage has lowered the rate.
+func (b *Budget) CountDecreases(shortage Shortage) int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.controller.decreaseCounts[shortage]
 }

@@ -27,7 +27,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 	if os.Getenv("GOGC") == "" {
 		runtimeOptions.Garbage = newGarbagePolicy()
 	}
-	group.Go(func() error { return governor.Run(ctx, runtimeOptions) })
+	group.Go(func() error { governor.Run(ctx, runtimeOptions); return nil })
 	group.Go(func() error {
 		return server.Run(ctx, server.Options{Config: loaded, Secrets: secrets, Version: console.getVersion(), Logger: loaded.Log.NewLogger(console.Stderr)})
 	})

@@ -111,7 +111,7 @@ func (e *Edge) isOnlyEdgeOf(home *server) bool {
 func (r *room) sendToOrigin(destination *origin, author *member, message *pb.KeyRouteMessage, now clock.Time) {
 	switch home := destination.server; {
 	case r.edge.isOnlyEdgeOf(home):
-		r.deliverMessage(author, message, false, now)
+		r.deliverMessage(author, message, true, now)
 	case message.Kind == kindRequest && !message.IsConditional && now < clock.Time(home.backloggedUntil.Load()):
 		r.edge.metrics.countDrop(dropPeerBacklogged)
 	default:
@@ -239,7 +239,7 @@ func (r *room) findRecipient(prefix uint64, now clock.Time) *outbox {
 	return found
 }
 
-// missRecipient holds the key at index, since a server can answer a join before this edge has attached the joiner.
+// missRecipient holds the key at index, since a sender can answer a join before this edge has attached the joiner.
 func (r *room) missRecipient(sender *member, bundle *pb.KeyRouteMessage, index int, canHold bool, now clock.Time) {
 	if !canHold || len(bundle.Targets) >= maxHeldTargetCount {
 		r.edge.metrics.countDrop(dropRecipientAbsent)

@@ -3,6 +3,8 @@ package edge
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/rollcall/rollcall/internal/budget"
 )
 
 // dropReason is a value of the reason label of rollcall_key_drops_total.
@@ -81,6 +83,10 @@ func newMetrics(registerer prometheus.Registerer, e *Edge) *metrics {
 		dropRateLimited, dropRecipientAbsent, dropUnexpectedReport, dropUnknownCall, dropWrongOrigin,
 	} {
 		m.drops.WithLabelValues(string(reason))
+	}
+	for shortage, name := range map[budget.Shortage]string{budget.PacketShortage: "packets", budget.CPUShortage: "cpu"} {
+		options := prometheus.CounterOpts{Name: "rollcall_edge_budget_decreases_total", Help: "Decreases of the packet budget.", ConstLabels: prometheus.Labels{"shortage": name}}
+		factory.NewCounterFunc(options, func() float64 { return float64(e.options.Budget.CountDecreases(shortage)) })
 	}
 	addGauge("rollcall_edge_packet_budget", "Packets a second that devices may be sent.", func() float64 { return e.options.Budget.GetStatus().Rate })
 	addGauge("rollcall_edge_pace_seconds", "How long writes to devices wait for the budget.", func() float64 { return e.options.Budget.GetStatus().Pace.Seconds() })

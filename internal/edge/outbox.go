@@ -200,7 +200,7 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 
 	frame.NeedsAcknowledgement = s.needsConfirmations && len(own.written) > 0
 	if own.owesAcknowledgement() {
-		askAt := own.askedAt.Add(r.getAskSpacing())
+		askAt := own.askedAt.Add(r.getAskSpacing(now))
 		frame.NeedsAcknowledgement = frame.NeedsAcknowledgement || now >= askAt
 		if !frame.NeedsAcknowledgement {
 			own.writeBy(askAt, now)

@@ -11,9 +11,9 @@ import (
 // This file decides when a device needs a write. The budget may then delay it by up to budget.MaxPace.
 //
 //	what waits                                          when it is written
-//	a new member for a sender; the keys of a join       at once, or in the room's next round
+//	a new member; a join's keys; a completed report      at once, or in the room's next round
 //	a moderator's removal; an overdue confirmation      the same, ahead of other writes
-//	rotated keys, key requests, completed reports       after getBatchDelay
+//	rotated keys and key requests                       with the room's next batch
 //	anything else                                       within idleDelay
 const (
 	// roundIntervalPerMember bounds a call to 40,000 urgent writes a second. A join crosses one interval.
@@ -30,9 +30,12 @@ const (
 	// A batch collects the rotations of many senders. They begin at least 2.5 s before their deadline.
 	batchDelayPerMember = 2 * time.Millisecond
 	minBatchDelay       = 60 * time.Millisecond
-	maxBatchDelay       = 400 * time.Millisecond
-	idleDelay           = 950 * time.Millisecond
-	askSpacingPerPace   = 8
+	maxBatchDelay       = 800 * time.Millisecond
+	// For banDuration after a moderator's removal, its rotations and their acknowledgements wait less.
+	banDuration       = 3 * time.Second
+	maxBanBatchDelay  = 200 * time.Millisecond
+	idleDelay         = 950 * time.Millisecond
+	askSpacingPerPace = 8
 	// maxSmallCallSize is the call in which every change is urgent, because its senders rotate at once.
 	maxSmallCallSize = 128
 
@@ -47,6 +50,8 @@ type schedule struct {
 	// urgentAt is the next urgent round, and lastUrgentAt the previous one.
 	urgentAt, lastUrgentAt clock.Time
 	batchAt, idleAt        clock.Time
+	// moderatedAt is the last rosterNews with isCritical.
+	moderatedAt clock.Time
 }
 
 // rosterNews says who needs an update.
@@ -69,10 +74,10 @@ func (r *room) getRoundInterval() time.Duration {
 
 // getAskSpacing returns the least time between two requests for a device's acknowledgement. One only lets a
 // sender switch keys before its deadline, and each keep-alive brings one anyway, so they are the first thing to save.
-func (r *room) getAskSpacing() time.Duration {
+func (r *room) getAskSpacing(now clock.Time) time.Duration {
 	spacing := askSpacingPerPace * time.Duration(r.edge.overload.pace.Load())
-	if len(r.byHandle) > maxSmallCallSize {
-		spacing += idleDelay
+	if len(r.byHandle) > maxSmallCallSize && now.Sub(r.moderatedAt) >= banDuration {
+		spacing += 2 * idleDelay
 	}
 	return spacing
 }
@@ -83,10 +88,16 @@ func (r *room) reserveUrgentTime(earliest clock.Time) clock.Time {
 	return r.urgentAt
 }
 
+// reserveBatchTime counts the wait for the budget as part of the batch.
 func (r *room) reserveBatchTime(now clock.Time) clock.Time {
-	if r.batchAt <= now {
-		r.batchAt = now.Add(min(max(time.Duration(len(r.byHandle))*batchDelayPerMember, minBatchDelay), maxBatchDelay))
+	if r.batchAt > now {
+		return r.batchAt
 	}
+	maxDelay := maxBatchDelay - time.Duration(r.edge.overload.pace.Load())
+	if now.Sub(r.moderatedAt) < banDuration {
+		maxDelay = min(maxDelay, maxBanBatchDelay)
+	}
+	r.batchAt = now.Add(max(min(time.Duration(len(r.byHandle))*batchDelayPerMember, maxDelay), minBatchDelay))
 	return r.batchAt
 }
 
@@ -100,6 +111,9 @@ func (r *room) reserveIdleTime(now clock.Time) clock.Time {
 func (r *room) scheduleNews(news rosterNews, now clock.Time) {
 	if len(r.outboxes) == 0 || (!news.hasChange && !news.hasConfirmation && !news.isCritical) {
 		return
+	}
+	if news.isCritical {
+		r.moderatedAt, r.batchAt = now, 0
 	}
 	earliest := now
 	if news.hasSender {

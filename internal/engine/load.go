@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/internal/clock"
-	"github.com/rollcall/rollcall/internal/governor"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
@@ -136,7 +136,7 @@ func (e *Engine) loadActiveRooms() error {
 	ctx, cancel := context.WithTimeout(context.Background(), maxStartDelay)
 	defer cancel()
 	var group errgroup.Group
-	group.SetLimit(governor.GetMaxThreadCount())
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, roomID := range roomIDs {
 		group.Go(func() error { return e.loadActiveRoom(roomID) })
 	}

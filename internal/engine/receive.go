@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -13,7 +14,6 @@ import (
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
-	"github.com/rollcall/rollcall/internal/governor"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -339,7 +339,7 @@ func (in *inbound) verifyEvents(roomID string, signed []*pb.SignedEvent) ([]*eve
 		return nil, err
 	}
 	var group errgroup.Group
-	group.SetLimit(max(governor.GetMaxThreadCount()-1, 1))
+	group.SetLimit(max(runtime.GOMAXPROCS(0)-1, 1))
 	for start := 0; start < len(signed); start += eventChunkSize {
 		group.Go(func() error { return verifyChunk(start) })
 	}

@@ -1,18 +1,14 @@
 package governor
 
 import (
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
-	"sync/atomic"
 )
 
 const (
 	// minHeapSize is the least size by which the runtime scales its heap goal.
 	minHeapSize = 4 << 20
-	// heapSizePerThread sets the threads of a collection. On one thread, marking 150 MB delays input for 400 ms.
-	heapSizePerThread = 32 << 20
 	// goalPercent is the runtime's limit on garbage, as a share of the policy's. The runtime starts a
 	// collection by itself at 70% of its limit or later.
 	goalPercent = 150
@@ -36,7 +32,7 @@ func readHeap() heapSample {
 	return heapSample{collectionCount: getValue(0), liveSize: getValue(1) + getValue(2), allocatedSize: getValue(3)}
 }
 
-// collector starts each collection before the runtime would, which gives no notice of one.
+// collector decides when to collect.
 type collector struct {
 	policy  GarbagePolicy
 	hasGoal bool
@@ -45,12 +41,11 @@ type collector struct {
 	garbageSize int64
 	// isMarking is set from the start of a collection until a sample shows its result.
 	isMarking bool
-	// runningCount counts the calls of runtime.GC. One that is still sweeping must not delay the next.
-	runningCount atomic.Int32
-	goroutines   sync.WaitGroup
+	// goroutines has the calls of runtime.GC. One that is still sweeping must not delay the next.
+	goroutines sync.WaitGroup
 }
 
-// observeHeap reports whether to call startCollection.
+// observeHeap reports whether to start a collection.
 func (c *collector) observeHeap(sample heapSample) bool {
 	if sample.collectionCount != c.base.collectionCount || c.garbageSize == 0 {
 		c.base, c.garbageSize, c.isMarking = sample, c.policy(sample.liveSize), false
@@ -61,15 +56,4 @@ func (c *collector) observeHeap(sample heapSample) bool {
 	isDue := !c.isMarking && sample.allocatedSize-c.base.allocatedSize >= c.garbageSize
 	c.isMarking = c.isMarking || isDue
 	return isDue
-}
-
-// countThreads returns the threads that a collection needs.
-func (c *collector) countThreads() int { return 1 + int(c.base.liveSize/heapSizePerThread) }
-
-func (c *collector) startCollection() {
-	c.runningCount.Add(1)
-	c.goroutines.Go(func() {
-		defer c.runningCount.Add(-1)
-		runtime.GC()
-	})
 }

@@ -38,8 +38,8 @@ type assignment struct {
 	Start time.Time
 	// HeapSize is how many bytes a worker makes resident before time 0. Zero leaves its heap to GOGC.
 	HeapSize int64
-	// MinThreadCount is the number of threads that a worker has while no work waits.
-	MinThreadCount int
+	// BusyThreadCount is the number of threads that the worker's largest call keeps busy.
+	BusyThreadCount int
 	// ProfilePrefix begins the paths of the child's profiles. Empty means none.
 	ProfilePrefix         string
 	ProfileAt, ProfileFor time.Duration

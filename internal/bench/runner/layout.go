@@ -40,13 +40,13 @@ type shard struct {
 	calls       []*plan.Call
 	deviceCount int
 	cost        int
-	// A worker has minThreadCount threads, and up to threadCount while work waits.
-	minThreadCount, threadCount int
+	// A worker has threadCount threads, of which its largest call can keep busyThreadCount busy.
+	busyThreadCount, threadCount int
 }
 
 // getNiceness favours a large call, whose threads are busier than those of the many small workers.
 func (s *shard) getNiceness() int {
-	if s.minThreadCount > sharedWorkerThreadCount {
+	if s.busyThreadCount > sharedWorkerThreadCount {
 		return 8
 	}
 	return 16
@@ -113,9 +113,9 @@ func assignWorkers(calls []*plan.Call, cpuCount int) []*shard {
 	shards = append(shards, splitCalls(sharedCalls, workerCount, estimateConnectionCount)...)
 	for _, worker := range shards {
 		for _, call := range worker.calls {
-			worker.minThreadCount = max(worker.minThreadCount, divideRoundingUp(len(call.Slots), devicesPerThread))
+			worker.busyThreadCount = max(worker.busyThreadCount, divideRoundingUp(len(call.Slots), devicesPerThread))
 		}
-		worker.threadCount = min(cpuCount, max(worker.minThreadCount, sharedWorkerThreadCount))
+		worker.threadCount = min(cpuCount, max(worker.busyThreadCount, sharedWorkerThreadCount))
 	}
 	return shards
 }

@@ -255,7 +255,7 @@ func (r *run) startWorkers() error {
 	shares := assignWorkers(r.load.calls, runtime.NumCPU())
 	heapSizes := planHeapSizes(shares, readAvailableMemorySize())
 	for index, share := range shares {
-		name, task := fmt.Sprintf("worker%d", index), assignment{HeapSize: heapSizes[index], MinThreadCount: share.minThreadCount}
+		name, task := fmt.Sprintf("worker%d", index), assignment{HeapSize: heapSizes[index], BusyThreadCount: share.busyThreadCount}
 		if r.load.partCount > 0 {
 			name = r.assignSplit(&task, share)
 		}

@@ -57,15 +57,11 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	if err := callDriver.Prepare(ctx); err != nil {
 		return err
 	}
-	runtimeOptions := governor.Options{MinThreadCount: task.MinThreadCount, KeepsGCPercent: true}
+	runtimeOptions := governor.Options{KeepsGCPercent: true}
 	if task.HeapSize > 0 {
-		runtimeOptions.Garbage = reserveHeap(task.HeapSize, task.MinThreadCount)
+		runtimeOptions.Garbage = reserveHeap(task.HeapSize, task.BusyThreadCount)
 	}
-	go func() {
-		if err := governor.Run(ctx, runtimeOptions); err != nil {
-			parent.sendMessage(childMessage{Error: err.Error()})
-		}
-	}()
+	go governor.Run(ctx, runtimeOptions)
 	parent.sendMessage(childMessage{IsReady: true})
 	<-parent.started
 	go func() {
