@@ -29,7 +29,9 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 	}
 	group.Go(func() error { governor.Run(ctx, runtimeOptions); return nil })
 	group.Go(func() error {
-		return server.Run(ctx, server.Options{Config: loaded, Secrets: secrets, Version: console.getVersion(), Logger: loaded.Log.NewLogger(console.Stderr)})
+		return server.Run(context.WithoutCancel(ctx), server.Options{
+			Config: loaded, Secrets: secrets, Version: console.getVersion(), Terminate: ctx.Done(), Logger: loaded.Log.NewLogger(console.Stderr),
+		})
 	})
 	return group.Wait()
 }

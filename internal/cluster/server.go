@@ -96,6 +96,9 @@ func (f *Federation) newNode(index int, name string, nodeIndex int, options Node
 		}
 	}
 
+	if hasOtherNodes && config.CheckSecureURL(s.URL) == nil {
+		c.Nodes.DeviceURL = s.URL
+	}
 	s.Process = Process{
 		Name:       processName,
 		Command:    []string{f.options.Executable, "serve", "--config", s.ConfigFile},

@@ -70,6 +70,7 @@ type Federation struct {
 type Nodes struct {
 	Address          string            `toml:"address" comment:"The host:port at which the other nodes reach this one."`
 	Addresses        []string          `toml:"addresses" comment:"The address of every node, this one included."`
+	DeviceURL        string            `toml:"device_url" comment:"The URL at which devices reach this node. They learn those of all nodes, and turn to another when one fails.\nLeave it empty behind a load balancer."`
 	ListenAddress    string            `toml:"listen_address" comment:"host:port, if it differs from address."`
 	AddressOverrides map[string]string `toml:"address_overrides,inline" comment:"Addresses to dial instead of those of other nodes."`
 }

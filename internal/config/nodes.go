@@ -20,6 +20,9 @@ func (n Nodes) findProblems() []problem {
 	if n.ListenAddress != "" {
 		problems = append(problems, problem{"nodes.listen_address", checkAddress(n.ListenAddress)})
 	}
+	if n.DeviceURL != "" {
+		problems = append(problems, problem{"nodes.device_url", CheckSecureURL(n.DeviceURL)})
+	}
 	for _, override := range n.AddressOverrides {
 		problems = append(problems, problem{"nodes.address_overrides", checkNodeAddress(override)})
 	}

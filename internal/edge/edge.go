@@ -27,10 +27,12 @@ import (
 // Options are the dependencies of an Edge. Only Registerer may be nil.
 type Options struct {
 	ServerName string
-	Budget     *budget.Budget
-	Clock      clock.Clock
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// HasOtherEdges sends the keys for the server's own members through the core too.
+	HasOtherEdges bool
+	Budget        *budget.Budget
+	Clock         clock.Clock
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Edge lives as long as its process. It implements gateway.Backend, and is safe for concurrent use.

@@ -104,8 +104,7 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 
 // isOnlyEdgeOf reports whether all devices of home are on this edge.
 func (e *Edge) isOnlyEdgeOf(home *server) bool {
-	link := e.link.Load()
-	return home == e.self && (link == nil || !link.hasOtherEdges.Load())
+	return home == e.self && !e.options.HasOtherEdges
 }
 
 func (r *room) sendToOrigin(destination *origin, author *member, message *pb.KeyRouteMessage, now clock.Time) {

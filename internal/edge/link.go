@@ -32,7 +32,6 @@ type Link struct {
 	core Core
 	// isSynchronized is set by the first complete batch.
 	isSynchronized atomic.Bool
-	hasOtherEdges  atomic.Bool
 	// applyMutex serialises the core's batches.
 	applyMutex sync.Mutex
 
@@ -180,10 +179,6 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 		renewed := e.ensureServer(renewal.ServerName)
 		renewed.confirmedAt.Store(max(renewed.confirmedAt.Load(), int64(convertTime(clock.Time(renewal.ConfirmedAtUs)))))
 		renewed.isOverloaded.Store(renewal.IsOverloaded)
-	}
-	// The first batch of a run may carry sessions' answers before the core shows any roster.
-	if len(batch.Renewals) > 0 {
-		l.hasOtherEdges.Store(batch.HasOtherEdges)
 	}
 }
 

@@ -26,6 +26,11 @@ type roomAbsences struct {
 func (e *Engine) fireLeases() {
 	e.decideResumes()
 	for due, ok := e.leases.PopDue(e.now); ok; due, ok = e.leases.PopDue(e.now) {
+		// P8: a failover is no outage, so a lease that the previous leader handed on gets no grace.
+		if e.options.GetLastKeepAlive != nil && due.keepAliveAt != 0 && e.recovery.GetGraceStartTime() == e.options.StartedAt {
+			e.expireMembership(due)
+			continue
+		}
 		if e.absences[due.room] == nil {
 			e.absences[due.room] = &roomAbsences{members: make(map[*membership]struct{})}
 		}

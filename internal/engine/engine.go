@@ -16,6 +16,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -317,6 +318,9 @@ func receive[Value any](ctx context.Context, e *Engine, channel <-chan Value) (v
 
 // NewStorageError returns what callers are told while the store is failing.
 func NewStorageError(cause error) error {
+	if _, isReportable := errors.AsType[*apierror.Error](cause); isReportable {
+		return cause
+	}
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, time.Second, "the server's storage has failed: %v", cause)
 }
 

@@ -224,7 +224,9 @@ func (e *Engine) checkRoomCount(userID string) error {
 func (e *Engine) bindSession(m *membership, request *joinRequest) {
 	s := request.session
 	if previous := m.session; previous != nil && previous != s {
-		if previous.number > s.number {
+		// An edge reopens its sessions for a new leader, so the number of one that it resumes itself says nothing.
+		isReopened := request.requestID == 0
+		if isReopened && previous.keepAliveAt > s.keepAliveAt || !isReopened && previous.number > s.number {
 			e.failJoin(request, errMoved)
 			return
 		}

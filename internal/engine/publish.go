@@ -90,7 +90,7 @@ func (e *Engine) flushEdges(isServing bool) {
 		renewals = e.listRenewals(false)
 	}
 	for link := range e.edges {
-		batch := &pb.CoreBatch{Outputs: link.outputs, HasOtherEdges: len(e.edges) > 1}
+		batch := &pb.CoreBatch{Outputs: link.outputs}
 		switch {
 		case link.isSynchronized:
 			batch.Rooms, batch.Renewals = e.roomUpdates, renewals

@@ -159,6 +159,9 @@ func (n *Network) startTLS(socket net.Conn, newTLS func(net.Conn, *tls.Config) *
 		return nil, errors.New("the certificate of the other end has no Ed25519 key")
 	}
 	c.peerKey = key
+	if confirm := n.options.ConfirmLeadership; confirm != nil {
+		return c, confirm()
+	}
 	return c, nil
 }
 

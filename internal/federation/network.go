@@ -36,7 +36,9 @@ type Options struct {
 	GetSigningKeys func() []ed25519.PrivateKey
 	Directory      *directory.Holder
 	Handler        Handler
-	// AddressOverrides replaces the directory's address of a peer.
+	// ConfirmLeadership, if set, must succeed in each handshake. A deposed leader's would replace its successor's link.
+	ConfirmLeadership func() error
+	// AddressOverrides replaces the directory's addresses of a peer. Spaces separate several.
 	AddressOverrides map[string]string
 
 	// Clock and Dial default to those of the operating system.

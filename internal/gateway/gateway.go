@@ -37,6 +37,8 @@ type Options struct {
 	MarkSecret []byte
 	// Budget, if set, paces the handshakes of new connections.
 	Budget Budget
+	// Nodes is nil for a server of one node.
+	Nodes Nodes
 	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
 	CheckReady func() error
 	// Gatherer answers /metrics.
@@ -108,6 +110,9 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		MaxHeaderBytes:    maxHeaderSize,
 		// Anyone can cause these messages, for example with a failed TLS handshake.
 		ErrorLog: slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelDebug),
+	}
+	if g.options.Nodes != nil {
+		g.tasks.Go(func() { g.serveForwardedRequests(ctx, server.Handler) })
 	}
 	serve := server.Serve
 	if g.certificate != nil {

@@ -185,6 +185,9 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, isPipelined b
 	r.outputMutex.Unlock()
 
 	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName}
+	if options.Nodes != nil {
+		welcome.NodeUrls = options.Nodes.ListURLs()
+	}
 	var delay time.Duration
 	if isPipelined {
 		delay = welcomeDelay

@@ -48,13 +48,7 @@ func (n *Node) hasEnoughReports() bool {
 		reportCount, majority := n.countReports(n.options.Addresses)
 		return reportCount+1 >= majority
 	}
-	var voters []string
-	for _, member := range n.group.Members {
-		if member.IsVoter {
-			voters = append(voters, member.Address)
-		}
-	}
-	return !slices.ContainsFunc([][]string{voters, n.options.Addresses}, func(addresses []string) bool {
+	return !slices.ContainsFunc([][]string{n.listVoters(), n.options.Addresses}, func(addresses []string) bool {
 		reportCount, majority := n.countReports(addresses)
 		return reportCount < min(majority, len(addresses)-1)
 	})

@@ -3,19 +3,22 @@ package node
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // ErrDeposed is the result of Sync and Confirm on the Store of a Leadership that has ended.
-var ErrDeposed = errors.New("this node no longer leads its server")
+var ErrDeposed error = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 200*time.Millisecond,
+	"the server's leader has changed; a write may or may not have taken effect")
 
 // Leadership is one term in which this node leads. Its store has every entry of the earlier terms.
 type Leadership struct {
@@ -24,6 +27,8 @@ type Leadership struct {
 	// IsIntact is set if nodes with verified disks elected this one. Otherwise the store may lack acknowledged writes,
 	// as that of a single node may after any start, and its user must ask the mirrors.
 	IsIntact bool
+	// GroupID is random, and the same for every leader of these nodes.
+	GroupID uint64
 
 	node    *Node
 	term    uint64
@@ -47,7 +52,7 @@ type waiter struct {
 }
 
 func (n *Node) startLeadership() {
-	l := &Leadership{node: n, term: n.group.Applied.Term}
+	l := &Leadership{GroupID: n.log.state.GroupId, node: n, term: n.group.Applied.Term}
 	l.IsIntact = n.guard.isVerified && n.guard.unverifiedVoteTerm != l.term
 	l.isVerified.Store(l.IsIntact)
 	l.SetUnreadyReason("its leader is loading the store")
@@ -57,6 +62,7 @@ func (n *Node) startLeadership() {
 	n.options.Logger.Info("this node leads", "term", l.term, "is_intact", l.IsIntact)
 	// The other nodes connect their edges when they learn of it.
 	n.sendReports()
+	n.publishStatus()
 }
 
 // getLeadership returns the Leadership, after ending it if Raft has left its term. A read index or an entry
@@ -77,6 +83,9 @@ func (n *Node) endLeadership() {
 		n.leadership = nil
 	}
 }
+
+// HasEnded reports whether the term is over, or the node has stopped.
+func (l *Leadership) HasEnded() bool { return l.ctx.Err() != nil }
 
 // MarkVerified reports that the mirrors have been replayed. A node that catches up from now on needs no replay of its own.
 func (l *Leadership) MarkVerified() { l.isVerified.Store(true) }

@@ -59,9 +59,10 @@ type Options struct {
 	// Address is this node's, and one of Addresses.
 	Address   string
 	Addresses []string
-	Version   string
-	Store     *store.Store
-	Links     *link.Endpoint
+	// Version and DeviceURL are for the status of the nodes.
+	Version, DeviceURL string
+	Store              *store.Store
+	Links              *link.Endpoint
 	// Directory is kept as new as that of any other node.
 	Directory *directory.Holder
 	// RetainedEntryCount is how many applied entries stay in the log. A node that is further behind gets a copy

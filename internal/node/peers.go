@@ -156,6 +156,7 @@ func (n *Node) sendReports() {
 	report := &pb.NodeReport{
 		NodeId: n.log.state.NodeId, Term: n.log.state.Term, LastEntry: n.log.getLastEntry(), AppliedIndex: n.group.Applied.Index,
 		HasOwnDatabase: n.hasOwnDatabase, DirectoryVersion: current.GetVersion(), Version: n.options.Version, IsStopping: n.isStopping,
+		HasLeader: n.leader.Load().Address != "", DeviceUrl: n.options.DeviceURL,
 	}
 	if l := n.leadership; l != nil {
 		report.IsLeader, report.UnreadyReason, report.Nodes = true, *l.unreadyReason.Load(), n.listNodes()
@@ -176,10 +177,10 @@ func (n *Node) sendReports() {
 
 // readMessages runs on its own goroutine for each accepted stream.
 func (n *Node) readMessages(accepted net.Conn) {
-	reader := link.NewReader(accepted)
+	reader := link.NewReader(link.WithTimeout(accepted, streamTimeout))
 	for isFirst := true; ; isFirst = false {
 		message := &pb.NodeMessage{}
-		if accepted.SetReadDeadline(time.Now().Add(streamTimeout)) != nil || link.ReadMessage(reader, message) != nil {
+		if link.ReadMessage(reader, message) != nil {
 			return
 		}
 		if content := message.GetDirectory(); content != nil {
@@ -211,8 +212,8 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 	p.heardAt = n.now
 	if report := message.GetReport(); report != nil {
 		p.report, p.groupID, p.isVerified = report, message.GroupId, message.IsVerified
-		if report.IsLeader && n.raft != nil {
-			n.publishLeader()
+		if report.IsLeader {
+			n.publishStatus()
 		}
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,19 +16,6 @@ import (
 )
 
 // A snapshot has its own connection: a NodeMessage, the shared rows, and one byte back when they are staged.
-
-// timedConnection fails a read or a write that makes no progress.
-type timedConnection struct{ net.Conn }
-
-func (c timedConnection) Read(buffer []byte) (int, error) {
-	_ = c.SetReadDeadline(time.Now().Add(streamTimeout)) // A failure shows in the read.
-	return c.Conn.Read(buffer)
-}
-
-func (c timedConnection) Write(buffer []byte) (int, error) {
-	_ = c.SetWriteDeadline(time.Now().Add(streamTimeout))
-	return c.Conn.Write(buffer)
-}
 
 // sendSnapshot sends the store to p, which may be nil. handleReady calls it before it applies an entry, so the rows are those
 // that message describes.
@@ -62,7 +48,7 @@ func (n *Node) writeSnapshot(address string, header *pb.NodeMessage, export *sto
 		return err
 	}
 	defer link.CloseWhenDone(n.ctx, dialed)()
-	timed := timedConnection{dialed}
+	timed := link.WithTimeout(dialed, streamTimeout)
 	if _, err = protodelim.MarshalTo(timed, header); err == nil {
 		err = export.WriteRows(timed)
 	}
@@ -74,7 +60,7 @@ func (n *Node) writeSnapshot(address string, header *pb.NodeMessage, export *sto
 
 // receiveSnapshot runs on its own goroutine for each accepted connection.
 func (n *Node) receiveSnapshot(accepted net.Conn) {
-	reader, header, message := link.NewReader(timedConnection{accepted}), &pb.NodeMessage{}, &raftpb.Message{}
+	reader, header, message := link.NewReader(link.WithTimeout(accepted, streamTimeout)), &pb.NodeMessage{}, &raftpb.Message{}
 	if link.ReadMessage(reader, header) != nil || proto.Unmarshal(header.GetRaftMessage(), message) != nil {
 		return
 	}

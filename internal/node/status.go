@@ -25,14 +25,23 @@ type Leader struct {
 type Status struct {
 	IsLeader bool
 	Term     uint64
+	// IsCutOff is set if the node hears no majority, or if there is a leader and the two do not hear each other.
+	IsCutOff bool
+	// IsLeaderUnready is set while another node leads, and is not ready.
+	IsLeaderUnready bool
 	// UnreadyReason is empty if the node votes and has caught up, and its leader is ready.
 	UnreadyReason string
 	// Nodes is sorted by address, and read-only.
 	Nodes []*pb.NodeStatus
+	// DeviceURLs are those of the nodes that this one has heard of, members or not yet. It is sorted and read-only.
+	DeviceURLs []string
 }
 
 // GetStatus never blocks.
 func (n *Node) GetStatus() Status { return *n.status.Load() }
+
+// GetLeader returns the present leader, whose Address may be empty.
+func (n *Node) GetLeader() *Leader { return n.leader.Load() }
 
 // AwaitLeader returns the present leader, once there is one. It fails when ctx or Run ends.
 func (n *Node) AwaitLeader(ctx context.Context) (*Leader, error) {
@@ -73,9 +82,13 @@ func (n *Node) publishLeader() {
 }
 
 func (n *Node) publishStatus() {
-	n.publishLeader()
-	status := &Status{IsLeader: n.leadership != nil, Term: n.log.state.Term, Nodes: n.listNodes()}
-	switch leader, own := n.findLeaderPeer(), n.findMember(n.options.Address); {
+	defer n.publishLeader()
+	status := &Status{IsLeader: n.leadership != nil, Term: n.log.state.Term, Nodes: n.listNodes(), IsCutOff: n.isCutOff()}
+	leader, own := n.findLeaderPeer(), n.findMember(n.options.Address)
+	if leader != nil {
+		status.Nodes, status.IsLeaderUnready = leader.report.Nodes, leader.report.UnreadyReason != ""
+	}
+	switch {
 	case n.isStopping:
 		status.UnreadyReason = "this node is shutting down"
 	case n.raft == nil:
@@ -85,12 +98,43 @@ func (n *Node) publishStatus() {
 	case leader == nil:
 		status.UnreadyReason = "this node reaches no leader; a majority of the nodes must be up"
 	default:
-		status.UnreadyReason, status.Nodes = leader.report.UnreadyReason, leader.report.Nodes
+		status.UnreadyReason = leader.report.UnreadyReason
 		if !n.guard.isVerified || !own.GetIsVoter() || own.GetNodeId() != n.log.state.NodeId {
 			status.UnreadyReason = cmp.Or(status.UnreadyReason, "this node is catching up with the leader")
 		}
 	}
+	status.DeviceURLs = []string{n.options.DeviceURL}
+	for _, p := range n.peers {
+		status.DeviceURLs = append(status.DeviceURLs, p.report.GetDeviceUrl())
+	}
+	status.DeviceURLs = slices.DeleteFunc(status.DeviceURLs, func(url string) bool { return url == "" })
+	slices.Sort(status.DeviceURLs)
 	n.status.Store(status)
+}
+
+func (n *Node) isCutOff() bool {
+	if n.leadership != nil {
+		return false
+	}
+	if leader := n.findLeaderPeer(); leader != nil {
+		return slices.ContainsFunc(leader.report.Nodes, func(listed *pb.NodeStatus) bool { return listed.Address == n.options.Address && !listed.IsReachable })
+	}
+	for _, p := range n.peers {
+		if n.isInGroup(p) && p.report.HasLeader {
+			return true
+		}
+	}
+	reportCount, majority := n.countReports(n.listVoters())
+	return reportCount+1 < majority
+}
+
+func (n *Node) listVoters() (addresses []string) {
+	for _, member := range n.group.Members {
+		if member.IsVoter {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return addresses
 }
 
 func (n *Node) listNodes() (nodes []*pb.NodeStatus) {

@@ -44,6 +44,9 @@ func (s *server) getStatus() *pb.GetStatusResponse {
 			}
 		}
 	}
+	if s.nodes != nil {
+		response.Nodes, err = s.getNodeStatus().Nodes, s.checkNodeReady()
+	}
 	response.Checks = s.runHealthChecks(current)
 	if response.IsReady = err == nil; err != nil {
 		response.UnreadyReason = apierror.Encode(err).Message

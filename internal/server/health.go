@@ -37,6 +37,9 @@ func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 		newHealthCheck("directory", s.Directory.GetSaveError(), "saved"),
 		newHealthCheck("single_instance", s.checkSingleInstance(current), "no other copy of this server has been seen"),
 	}
+	if s.nodes != nil {
+		checks = append(checks, checkNodes(s.getNodeStatus()))
+	}
 	if s.Config.OIDC.Issuer != "" {
 		checks = append(checks, checkProvider(s.health.authenticator.GetProviderStatus()))
 	}

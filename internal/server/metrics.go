@@ -1,6 +1,8 @@
 package server
 
 import (
+	"errors"
+
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
@@ -18,6 +20,12 @@ var (
 	renewalAgeMetric = prometheus.NewDesc("rollcall_renewal_age_seconds", "Age of the last renewal of each peer that shares a room.", []string{"peer"}, nil)
 )
 
+var toGauge = map[bool]float64{true: 1}
+
+func emitGauge(metrics chan<- prometheus.Metric, description *prometheus.Desc, value float64, labels ...string) {
+	metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+}
+
 // statusCollector exports the server's status as gauges.
 type statusCollector struct{ server *server }
 
@@ -31,11 +39,10 @@ func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit := func(description *prometheus.Desc, value float64, labels ...string) {
-		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+		emitGauge(metrics, description, value, labels...)
 	}
-	toGauge := map[bool]float64{true: 1}
 	c.server.mu.Lock()
-	hasFailed := c.server.failure != nil && !c.server.health.isDuplicate.Load()
+	hasFailed := c.server.failure != nil && !errors.Is(c.server.failure, errNoLeader) && !c.server.health.isDuplicate.Load()
 	c.server.mu.Unlock()
 	status := c.server.getStatus()
 	emit(readyMetric, toGauge[status.IsReady])

@@ -2,15 +2,117 @@ package server
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/node"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-func (s adminService) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
-	return &pb.ListNodesResponse{IsLeader: true}, nil
+// maxLagEntryCount is 10 s of commits at their highest rate.
+const maxLagEntryCount = 2500
+
+// getNodeStatus is for a server of several nodes.
+func (s *server) getNodeStatus() node.Status {
+	if local := s.nodes.current.Load(); local != nil {
+		return local.GetStatus()
+	}
+	_, failure := s.peekRun()
+	return node.Status{UnreadyReason: describeError(failure)}
 }
 
-func (s adminService) RemoveNode(context.Context, *pb.RemoveNodeRequest) (*pb.RemoveNodeResponse, error) {
-	return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "server %s has one node", s.Config.ServerName)
+// checkNodeReady is checkReady for a server of several nodes.
+func (s *server) checkNodeReady() error {
+	if reason := s.getNodeStatus().UnreadyReason; reason != "" {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, reopenInterval, "node %s: %s", s.Config.Nodes.Address, reason)
+	}
+	return s.nodes.checkAccepting()
+}
+
+func (s adminService) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
+	if s.nodes == nil {
+		return &pb.ListNodesResponse{IsLeader: true}, nil
+	}
+	status := s.getNodeStatus()
+	return &pb.ListNodesResponse{IsLeader: status.IsLeader, Nodes: status.Nodes}, nil
+}
+
+func (s adminService) RemoveNode(ctx context.Context, request *pb.RemoveNodeRequest) (*pb.RemoveNodeResponse, error) {
+	if s.nodes == nil {
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "server %s has one node", s.Config.ServerName)
+	}
+	local := s.nodes.current.Load()
+	if local == nil {
+		return nil, errNoLeader
+	}
+	switch err := local.RemoveNode(ctx, strings.TrimSpace(request.Address)); {
+	case errors.Is(err, node.ErrNotRemovable):
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
+	case err != nil:
+		return nil, errNoLeader
+	}
+	return &pb.RemoveNodeResponse{}, nil
+}
+
+// checkNodes warns of each node that the server could not rely on.
+func checkNodes(status node.Status) *pb.HealthCheck {
+	var details []string
+	var healthyCount, voterCount int
+	var hasLeader bool
+	for _, listed := range status.Nodes {
+		switch {
+		case !listed.IsReachable:
+			details = append(details, listed.Address+" is unreachable")
+		case !listed.IsVoter || listed.LagEntryCount > maxLagEntryCount:
+			details = append(details, listed.Address+" is catching up")
+		default:
+			healthyCount++
+		}
+		if hasLeader = hasLeader || listed.IsLeader; listed.IsVoter {
+			voterCount++
+		}
+	}
+	if healthyCount-1 <= voterCount/2 {
+		details = append(details, "the server cannot afford to lose another node")
+	}
+	switch {
+	case !hasLeader:
+		return newHealthCheck("nodes", errors.New(status.UnreadyReason), "")
+	case len(details) > 0:
+		return &pb.HealthCheck{Name: "nodes", Level: pb.HealthLevel_HEALTH_LEVEL_WARNING, Detail: strings.Join(details, "; ")}
+	default:
+		return newHealthCheck("nodes", nil, fmt.Sprintf("%d nodes vote", voterCount))
+	}
+}
+
+var (
+	leaderMetric    = prometheus.NewDesc("rollcall_node_leader", "1 while this node leads its server.", nil, nil)
+	termMetric      = prometheus.NewDesc("rollcall_node_term", "The Raft term, which grows with each election.", nil, nil)
+	reachableMetric = prometheus.NewDesc("rollcall_node_reachable", "1 while the leader, or else this node, hears the node.", []string{"node"}, nil)
+	lagMetric       = prometheus.NewDesc("rollcall_node_lag_entries", "Committed log entries that the node has not acknowledged.", []string{"node"}, nil)
+)
+
+// nodeCollector exports the status of the nodes as gauges.
+type nodeCollector struct{ server *server }
+
+// Describe implements prometheus.Collector.
+func (nodeCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{leaderMetric, termMetric, reachableMetric, lagMetric} {
+		descriptions <- description
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
+	status := c.server.getNodeStatus()
+	emitGauge(metrics, leaderMetric, toGauge[status.IsLeader])
+	emitGauge(metrics, termMetric, float64(status.Term))
+	for _, listed := range status.Nodes {
+		emitGauge(metrics, reachableMetric, toGauge[listed.IsReachable], listed.Address)
+		emitGauge(metrics, lagMetric, float64(listed.LagEntryCount), listed.Address)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"syscall"
 
@@ -13,10 +14,12 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/config"
-	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/engine"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
+	"github.com/rollcall/rollcall/internal/node"
+	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/store"
 )
 
@@ -25,10 +28,12 @@ type run struct {
 	store  *store.Store
 	engine *engine.Engine
 	mirror *mirror.Mirror
-	// edge is the link of this node's edge to engine.
-	edge     *edge.Link
-	network  *federation.Network
-	registry *prometheus.Registry
+	// leadership is nil for a server of one node.
+	leadership *node.Leadership
+	// handleKeys passes a payload of a peer's key lane to the edges.
+	handleKeys func(serverName string, payload []byte, writtenAt clock.Time) error
+	network    *federation.Network
+	registry   *prometheus.Registry
 	// links maps a peer's name to its federation.Link, for key messages.
 	links sync.Map
 }
@@ -64,29 +69,47 @@ func (s *server) getSigningKey() ed25519.PrivateKey {
 	return *s.signingKey.Load()
 }
 
-// executeRun opens the store and serves from it until ctx ends or the store fails.
-func (s *server) executeRun(ctx context.Context) error {
+// serveStore opens the store and serves from it until ctx ends or the store fails.
+func (s *server) serveStore(ctx context.Context) error {
 	startedAt := s.Clock.Now()
 	opened, err := store.Open(store.Options{Directory: s.Config.DataDirectory, FS: s.FS, Logger: s.Logger})
 	if err != nil {
 		return startError{error: err, isPermanent: errors.Is(err, store.ErrUnsupportedFormat)}
 	}
 	defer opened.Close() // Its error repeats the failure that ended the run.
-	r, err := s.newRun(opened, startedAt)
+	if s.nodes != nil {
+		return s.executeNode(ctx, opened)
+	}
+	if err := node.CheckDetached(opened); err != nil {
+		return startError{error: err, isPermanent: errors.Is(err, node.ErrMisconfigured)}
+	}
+	return s.executeRun(ctx, &run{store: opened}, startedAt)
+}
+
+func (s *server) listenForPeers() (net.Listener, error) {
+	if s.nodes != nil {
+		return s.nodes.links.Listen(link.PurposePeer), nil
+	}
+	return s.Listen(s.Config.Federation.ListenAddress)
+}
+
+// executeRun serves from the store of r until ctx ends or that store fails.
+func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) error {
+	err := s.loadRun(r, startedAt)
 	if err != nil {
 		return startError{error: err}
 	}
 	defer r.engine.Close()
-	listener, err := s.Listen(s.Config.Federation.ListenAddress)
+	listener, err := s.listenForPeers()
 	if err != nil {
 		return startError{error: fmt.Errorf("listen for peers: %w", err)}
 	}
 	defer listener.Close()
-	r.edge = connectEdge(s.edge, r)
-	defer s.disconnectEdge(r)
+	serveEdges := s.connectEdges(r)
 	s.setRun(r, nil)
 
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { serveEdges(ctx); return nil })
 	group.Go(func() error { return r.engine.Run(ctx) })
 	group.Go(func() error { return r.network.Run(ctx, listener) })
 	group.Go(func() error {
@@ -99,10 +122,13 @@ func (s *server) executeRun(ctx context.Context) error {
 	group.Go(func() error {
 		if r.mirror.WaitRecovered(ctx) == nil {
 			r.engine.MarkRecovered()
+			if r.leadership != nil {
+				r.leadership.MarkVerified()
+			}
 		}
 		select {
-		case <-opened.Failed():
-			r.engine.Fail(opened.GetError())
+		case <-r.store.Failed():
+			r.engine.Fail(r.store.GetError())
 		case <-ctx.Done():
 		}
 		return nil
@@ -110,48 +136,63 @@ func (s *server) executeRun(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (s *server) newRun(opened *store.Store, startedAt clock.Time) (r *run, err error) {
-	r = &run{store: opened, registry: prometheus.NewRegistry()}
+func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
+	r.registry = prometheus.NewRegistry()
 	incarnation := engine.NewIncarnation()
+	var instanceID uint64
+	var isFailover bool
+	if r.leadership != nil {
+		instanceID, isFailover = r.leadership.GroupID, r.leadership.IsIntact
+	}
 	r.network = federation.New(federation.Options{
-		ServerName:       s.Config.ServerName,
-		Version:          s.Version,
-		GetSigningKeys:   s.listSigningKeys,
-		Directory:        s.Directory,
-		Clock:            s.Clock,
-		Dial:             s.Dial,
-		AddressOverrides: s.Config.Federation.AddressOverrides,
-		Handler:          r,
-		Logger:           s.Logger,
-		Registerer:       r.registry,
+		ServerName:        s.Config.ServerName,
+		Version:           s.Version,
+		GetSigningKeys:    s.listSigningKeys,
+		Directory:         s.Directory,
+		Clock:             s.Clock,
+		Dial:              s.Dial,
+		AddressOverrides:  s.Config.Federation.AddressOverrides,
+		Handler:           r,
+		InstanceID:        instanceID,
+		ConfirmLeadership: r.store.Confirm,
+		Logger:            s.Logger,
+		Registerer:        r.registry,
 	})
 	r.mirror, err = mirror.New(mirror.Options{
-		ServerName:  s.Config.ServerName,
-		Secret:      s.Secrets.StorageSecret,
-		Incarnation: incarnation,
-		Quota:       uint64(s.Config.Limits.MirrorQuotaMiB) << 20,
-		Store:       opened,
-		Directory:   s.Directory,
-		Require:     r.network.Require,
-		Replay:      func(payload []byte) error { return r.engine.Replay(payload) },
-		Clock:       s.Clock,
-		Logger:      s.Logger,
-		Registerer:  r.registry,
+		ServerName:    s.Config.ServerName,
+		Secret:        s.Secrets.StorageSecret,
+		Incarnation:   incarnation,
+		Quota:         uint64(s.Config.Limits.MirrorQuotaMiB) << 20,
+		Store:         r.store,
+		IsLogComplete: isFailover,
+		Directory:     s.Directory,
+		Require:       r.network.Require,
+		Replay:        func(payload []byte) error { return r.engine.Replay(payload) },
+		Clock:         s.Clock,
+		Logger:        s.Logger,
+		Registerer:    r.registry,
 	})
 	if err != nil {
-		return nil, err
+		return err
+	}
+	var getLastKeepAlive func(event.MembershipID) (clock.Time, bool)
+	if isFailover && s.nodes.keepAlives.IsCurrent(startedAt) {
+		getLastKeepAlive = s.nodes.keepAlives.GetLast
+	} else if s.nodes != nil {
+		s.nodes.keepAlives.Clear()
 	}
 	bounds := s.Config.Limits
 	r.engine, err = engine.New(engine.Options{
-		ServerName:    s.Config.ServerName,
-		Incarnation:   incarnation,
-		StartedAt:     startedAt,
-		GetSigningKey: s.getSigningKey,
-		Directory:     s.Directory,
-		Store:         opened,
-		Mirror:        r.mirror,
-		GraphTuning:   s.GraphTuning,
-		RequireLink:   r.network.Require,
+		ServerName:       s.Config.ServerName,
+		Incarnation:      incarnation,
+		StartedAt:        startedAt,
+		GetSigningKey:    s.getSigningKey,
+		Directory:        s.Directory,
+		Store:            r.store,
+		Mirror:           r.mirror,
+		GraphTuning:      s.GraphTuning,
+		GetLastKeepAlive: getLastKeepAlive,
+		RequireLink:      r.network.Require,
 		Limits: engine.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,
 			MaxDevicesPerUser: bounds.MaxDevicesPerUser, MaxRoomsPerUser: bounds.MaxRoomsPerUser,
@@ -160,7 +201,7 @@ func (s *server) newRun(opened *store.Store, startedAt clock.Time) (r *run, err 
 		Logger:  s.Logger,
 		Metrics: engine.NewMetrics(r.registry),
 	})
-	return r, err
+	return err
 }
 
 // HandleLinkUp implements federation.Handler.
@@ -182,7 +223,7 @@ func (r *run) HandleMessages(link federation.Link, lane federation.Lane, message
 	switch lane {
 	case federation.LaneKeys:
 		for _, message := range messages {
-			if err := r.edge.HandleKeys(link.GetPeerName(), message.Payload, message.Dating.WrittenAt); err != nil {
+			if err := r.handleKeys(link.GetPeerName(), message.Payload, message.Dating.WrittenAt); err != nil {
 				return err
 			}
 		}

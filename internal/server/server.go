@@ -3,6 +3,9 @@
 // The device listener and the edge live as long as the process. Everything behind it is a run: one incarnation,
 // with its own store handle, engine, mirror and links. A storage failure ends the run, callers get
 // STORAGE_FAILED, and a new run recovers exactly as after a crash once the disk works again.
+//
+// On a server of several nodes only the leader has a run, one for each term (node.go). The other nodes link their edges to
+// it, and pass on API requests and the connections of peers (forward.go).
 package server
 
 import (
@@ -45,7 +48,9 @@ type Options struct {
 	Config  config.Config
 	Secrets *config.Secrets
 	Version string
-	Logger  *slog.Logger
+	// Terminate, when closed, ends Run as the end of its context does, but one of several nodes first hands its work to the others.
+	Terminate <-chan struct{}
+	Logger    *slog.Logger
 
 	Clock clock.Clock
 	// FS holds the store.
@@ -65,6 +70,8 @@ type server struct {
 	signingKey atomic.Pointer[ed25519.PrivateKey]
 	edge       *edge.Edge
 	health     healthState
+	// nodes is nil for a server of one node.
+	nodes *nodeState
 
 	mu sync.Mutex
 	// current is nil between runs, when failure says why. Both are nil while the first run loads.
@@ -77,10 +84,9 @@ type server struct {
 
 // Run serves until ctx ends, and then returns nil. It returns an error if the server cannot start.
 func Run(ctx context.Context, options Options) error {
-	if options.Config.Nodes.IsEnabled() {
-		return errors.New("nodes.address is set, but this build runs only servers of one node")
-	}
-	group, groupContext := errgroup.WithContext(ctx)
+	servingContext, stop := context.WithCancel(ctx)
+	defer stop()
+	group, groupContext := errgroup.WithContext(servingContext)
 	s := &server{Options: options, loaded: make(chan struct{})}
 	s.secrets.Store(options.Secrets)
 	budgetOptions := budget.Options{MaxRate: s.Config.Limits.MaxPacketsPerSecond}
@@ -96,11 +102,20 @@ func Run(ctx context.Context, options Options) error {
 	if err := s.applyDefaults(); err != nil {
 		return err
 	}
+	var err error
+	if s.nodes, err = s.startNodeListeners(groupContext, group); err != nil {
+		return err
+	}
 	budgetOptions.Clock = s.Clock
 	packets := budget.New(budgetOptions)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s})
-	s.edge = edge.New(edge.Options{ServerName: s.Config.ServerName, Budget: packets, Clock: s.Clock, Logger: s.Logger, Registerer: registry})
+	var nodes gateway.Nodes
+	if s.nodes != nil {
+		nodes = gatewayNodes{s}
+		registry.MustRegister(nodeCollector{s})
+	}
+	s.edge = edge.New(edge.Options{ServerName: s.Config.ServerName, HasOtherEdges: s.nodes != nil, Budget: packets, Clock: s.Clock, Logger: s.Logger, Registerer: registry})
 	authenticator := auth.New(auth.Options{ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, Clock: s.Clock, Logger: s.Logger})
 	s.health.authenticator = authenticator
 	deviceGateway, err := gateway.New(gateway.Options{
@@ -111,6 +126,7 @@ func Run(ctx context.Context, options Options) error {
 		Authenticator: authenticator,
 		MarkSecret:    s.Secrets.StorageSecret,
 		Budget:        packets,
+		Nodes:         nodes,
 		CheckReady:    s.checkReady,
 		Gatherer:      prometheus.Gatherers{registry, prometheus.GathererFunc(s.gatherRunMetrics)},
 		Pages:         pages.NewHandler(s.Config.Devices.HasWildcardDomain),
@@ -129,6 +145,17 @@ func Run(ctx context.Context, options Options) error {
 	if sockets, isTCP := listener.(*tcp.Listener); isTCP {
 		limitConnections(sockets)
 	}
+	group.Go(func() error {
+		defer stop()
+		select {
+		case <-s.Terminate:
+			if s.nodes != nil {
+				s.drainNode(groupContext)
+			}
+		case <-groupContext.Done():
+		}
+		return nil
+	})
 	group.Go(func() error { packets.Run(groupContext); return nil })
 	group.Go(func() error { s.edge.Run(groupContext); return nil })
 	group.Go(func() error { return deviceGateway.Serve(groupContext, listener) })
@@ -177,7 +204,7 @@ func (s *server) applyDefaults() error {
 func (s *server) supervise(ctx context.Context) error {
 	defer s.setRun(nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", s.Config.ServerName))
 	for isFirst := true; ; isFirst = false {
-		err := s.executeRun(ctx)
+		err := s.serveStore(ctx)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -188,10 +215,7 @@ func (s *server) supervise(ctx context.Context) error {
 			return err
 		}
 		s.Logger.Error("the storage failed; nothing is acknowledged until it works again", "error", err)
-		if _, isReportable := errors.AsType[*apierror.Error](err); !isReportable {
-			err = engine.NewStorageError(err)
-		}
-		s.setRun(nil, err)
+		s.setRun(nil, engine.NewStorageError(err))
 		if s.Clock.Sleep(ctx, reopenInterval) != nil {
 			return nil //nolint:nilerr // The end of ctx is a normal shutdown.
 		}
@@ -222,6 +246,9 @@ func (s *server) getRun() (*run, error) {
 }
 
 func (s *server) checkReady() error {
+	if s.nodes != nil {
+		return s.checkNodeReady()
+	}
 	current, err := s.peekRun()
 	if err != nil {
 		return err
@@ -231,7 +258,11 @@ func (s *server) checkReady() error {
 
 // OpenSession implements gateway.Backend.
 func (s *server) OpenSession(userID, deviceID string, connection gateway.Connection) (gateway.Session, error) {
-	if _, err := s.getRun(); err != nil {
+	_, err := s.getRun()
+	if s.nodes != nil {
+		err = s.nodes.checkAccepting()
+	}
+	if err != nil {
 		return nil, err
 	}
 	return s.edge.OpenSession(userID, deviceID, connection)

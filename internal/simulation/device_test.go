@@ -30,7 +30,7 @@ const (
 
 // deviceOptions describes a scripted device. user and hostName default to id.
 type deviceOptions struct {
-	server             int
+	server, nodeIndex  int
 	id, user, hostName string
 	isListener         bool
 	// filterFrame, if set, may change each frame from the server. False ends the connection instead.
@@ -59,16 +59,18 @@ type observations struct {
 func (f *fixture) startDevice(options deviceOptions) *device {
 	options.user, options.hostName = cmp.Or(options.user, options.id), cmp.Or(options.hostName, options.id)
 	d := &device{deviceOptions: options, fixture: f, host: f.Network.GetHost(options.hostName)}
-	home := f.Servers[d.server]
-	f.Network.SetConditions(d.hostName, home.Name, memnet.Conditions{Latency: deviceLatency})
-	address := home.identity.DeviceAddress
+	home := f.Servers[d.server].Nodes[d.nodeIndex]
+	for _, node := range home.Nodes {
+		f.Network.SetConditions(d.hostName, node.Name, memnet.Conditions{Latency: deviceLatency})
+	}
+	var proxyAddress string
 	if d.filterFrame != nil {
-		address = d.startProxy()
+		proxyAddress = d.startProxy()
 	}
 	sdk, err := client.New(client.Options{
 		ServerURL: home.URL, Token: client.NewStaticToken(f.issueToken(d.server, d.user)), DeviceID: d.id, Clock: f.newClock(d.host, 0),
-		Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			return d.host.Dial(ctx, network, address)
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return d.host.Dial(ctx, network, cmp.Or(proxyAddress, home.findNode(address).identity.DeviceAddress))
 		},
 	})
 	f.requireNoError(err)

@@ -28,6 +28,7 @@ import (
 const (
 	devicePort     = 8008
 	federationPort = 8448
+	nodePort       = 8449
 	// deviceHostName is the one host, and so the one address, of all devices.
 	deviceHostName = "devices"
 	// apiHostName has no latency, so that the checker sees a server's roster change when it happens.
@@ -45,6 +46,8 @@ const (
 type Options struct {
 	Seed        int64
 	ServerCount int
+	// NodeCounts has the number of nodes of the first servers. The others have one.
+	NodeCounts []int
 	// RoundTrip is that of every link between servers, until a scenario's schedule replaces it.
 	RoundTrip time.Duration
 	// HasLowThresholds makes the small rooms of a scenario take the paths of large ones; see newGraphTuning.
@@ -82,7 +85,12 @@ func Start(options Options) (*Federation, error) {
 	servers := make([]cluster.ServerOptions, options.ServerCount)
 	for index := range servers {
 		name := fmt.Sprintf("server%d.test", index)
-		servers[index] = cluster.ServerOptions{Name: name, Host: name, ListenHost: "localhost", DevicePort: devicePort, FederationPort: federationPort}
+		servers[index] = cluster.ServerOptions{Name: name, Host: name, ListenHost: "localhost", DevicePort: devicePort, FederationPort: federationPort, NodePort: nodePort}
+		for nodeIndex := 1; index < len(options.NodeCounts) && nodeIndex < options.NodeCounts[index]; nodeIndex++ {
+			servers[index].OtherNodes = append(servers[index].OtherNodes, cluster.NodeOptions{
+				Host: fmt.Sprintf("node%d.%s", nodeIndex, name), ListenHost: "localhost", DevicePort: devicePort, FederationPort: federationPort, NodePort: nodePort,
+			})
+		}
 	}
 	var err error
 	f.cluster, err = cluster.New(cluster.Options{RootDirectory: "/", Secret: fmt.Sprint(options.Seed), UsePlainHTTP: true, Servers: servers})
@@ -97,20 +105,18 @@ func Start(options Options) (*Federation, error) {
 
 func (f *Federation) startServers() error {
 	for _, identity := range f.cluster.Servers {
-		s, err := newServer(f, identity)
+		nodes, err := f.newNodes(identity)
 		if err != nil {
 			return err
 		}
-		f.Servers = append(f.Servers, s)
-		f.Network.SetConditions(apiHostName, s.Name, memnet.Conditions{})
-		f.Network.SetConditions(deviceHostName, s.Name, memnet.Conditions{Latency: f.drawDuration(time.Millisecond, maxDeviceLatency)})
+		f.Servers = append(f.Servers, nodes[0])
 	}
-	for _, s := range f.Servers {
+	for _, s := range f.listNodes() {
 		if err := s.Start(); err != nil {
 			return err
 		}
 	}
-	for _, s := range f.Servers {
+	for _, s := range f.listNodes() {
 		if err := s.WaitUntilReady(startupTimeout); err != nil {
 			return err
 		}
@@ -121,7 +127,7 @@ func (f *Federation) startServers() error {
 // Close kills every server and waits for its goroutines. It returns the errors with which servers
 // exited by themselves.
 func (f *Federation) Close() error {
-	for _, s := range f.Servers {
+	for _, s := range f.listNodes() {
 		s.Crash()
 	}
 	f.processes.Wait()

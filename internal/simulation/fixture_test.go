@@ -73,7 +73,7 @@ func simulateScenario(t *testing.T, s *scenario.Scenario) { simulateScenarioWith
 
 // simulateScenarioWith takes the seed and the servers from s.
 func simulateScenarioWith(t *testing.T, s *scenario.Scenario, options Options) {
-	options.Seed, options.ServerCount = s.Seed, s.Servers.Count
+	options.Seed, options.ServerCount, options.NodeCounts = s.Seed, s.Servers.Count, s.Servers.NodeCounts
 	simulate(t, options, func(f *fixture) {
 		result, err := f.Play(f.Context(), s)
 		f.requireNoError(err)

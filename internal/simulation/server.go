@@ -28,7 +28,10 @@ const (
 // Server is one machine with its disk. It implements fault.Server, and one goroutine at a time may
 // call its methods.
 type Server struct {
+	// Name is that of its host, which for the first node of a server is the server's name.
 	Name, URL string
+	// Nodes has every node of the server. The first stands for the server in Federation.Servers.
+	Nodes []*Server
 
 	federation *Federation
 	identity   *cluster.Server
@@ -48,23 +51,35 @@ type Server struct {
 type process struct {
 	ctx    context.Context
 	cancel context.CancelFunc
-	clock  *processClock
+	// terminate is SIGTERM.
+	terminate context.CancelFunc
+	exited    chan struct{}
+	clock     *processClock
 }
 
 func newServer(f *Federation, identity *cluster.Server) (*Server, error) {
 	identity.Config.KeyFile = ""
+	hostName, _, _ := net.SplitHostPort(identity.DeviceAddress)
 	s := &Server{
-		Name:       identity.Name,
+		Name:       hostName,
 		URL:        "http://localhost",
 		federation: f,
 		identity:   identity,
-		host:       f.Network.GetHost(identity.Name),
+		host:       f.Network.GetHost(hostName),
 		logger:     f.log.newLogger(identity.Index),
 		files:      vfs.NewCrashableMem(),
 		copies:     map[int]*vfs.MemFS{},
 	}
 	s.httpClient = &http.Client{Transport: &http.Transport{DialContext: s.dialAPI, IdleConnTimeout: idleConnectionTimeout}}
 	s.SetSyncDelay(f.drawDuration(0, maxSyncDelay))
+	if len(identity.Nodes) > 1 {
+		s.logger = s.logger.With("node", identity.NodeIndex)
+		s.URL = fmt.Sprintf("%s:%d", s.URL, firstURLPort+identity.NodeIndex)
+		identity.Config.Nodes.DeviceURL = s.URL
+	}
+	if identity.NodeIndex > 0 {
+		return s, nil
+	}
 	return s, store.Create(store.Options{Directory: identity.Config.DataDirectory, FS: s.files})
 }
 
@@ -87,7 +102,8 @@ func (s *Server) Start() error {
 	f := s.federation
 	s.host.PowerOn()
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &process{ctx: ctx, cancel: cancel, clock: f.newClock(s.host, s.wallOffset)}
+	termination, terminate := context.WithCancel(context.Background())
+	started := &process{ctx: ctx, cancel: cancel, terminate: terminate, exited: make(chan struct{}), clock: f.newClock(s.host, s.wallOffset)}
 	options := server.Options{
 		Config:      s.identity.Config,
 		Secrets:     s.identity.Secrets,
@@ -96,7 +112,13 @@ func (s *Server) Start() error {
 		FS:          s.disk.wrapFileSystem(ctx, s.files, started.clock),
 		Directory:   directory.NewHolder(f.cluster.Directory, func([]byte) error { return nil }),
 		GraphTuning: f.newGraphTuning(started.clock),
-		Dial:        s.host.Dial,
+		Terminate:   termination.Done(),
+		Dial: func(dialContext context.Context, network, address string) (net.Conn, error) {
+			if err := ctx.Err(); err != nil {
+				return nil, err
+			}
+			return s.host.Dial(dialContext, network, address)
+		},
 		Listen: func(address string) (net.Listener, error) {
 			if err := ctx.Err(); err != nil {
 				return nil, err
@@ -106,7 +128,8 @@ func (s *Server) Start() error {
 	}
 	s.process.Store(started)
 	f.processes.Go(func() {
-		if err := server.Run(ctx, options); s.process.Load() == started {
+		defer close(started.exited)
+		if err := server.Run(ctx, options); ctx.Err() == nil && (err != nil || termination.Err() == nil) {
 			f.recordFailure(fmt.Errorf("server %s exited: %w", s.Name, err))
 		}
 	})

@@ -65,6 +65,8 @@ type Options struct {
 	// from one goroutine, in log order, and also after recovery when a mirror answers late. Empty
 	// payloads are skipped. An error ends Run.
 	Replay func(payload []byte) error
+	// IsLogComplete says that the store has lost nothing since an earlier run recovered, so this one waits for no mirror.
+	IsLogComplete bool
 	// Quota bounds the bytes that one peer can store here. It defaults to DefaultQuota.
 	Quota      uint64
 	Clock      clock.Clock
@@ -140,6 +142,9 @@ func New(options Options) (*Mirror, error) {
 	}
 	if err := m.load(); err != nil {
 		return nil, fmt.Errorf("load the mirrored logs: %w", err)
+	}
+	if m.hasSeenCompleteCopy = options.IsLogComplete; options.IsLogComplete {
+		close(m.recovered)
 	}
 	m.followDirectory()
 	m.metrics = newMetrics(options.Registerer, m)

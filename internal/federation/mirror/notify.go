@@ -23,7 +23,7 @@ func (m *Mirror) NotifyMirrored(index uint64, notify func(isMirrored bool)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.waiters = append(m.waiters, waiter{index: index, deadline: deadline, notify: notify})
-	if index < m.mirroredCount || !slices.ContainsFunc(m.chosen, m.isReachable) {
+	if index < m.mirroredCount || !m.canWait() {
 		m.notifySignal.raise()
 	} else {
 		m.requestPushes()
@@ -38,7 +38,7 @@ func (m *Mirror) runNotifications(ctx context.Context) error {
 		}
 		now := m.options.Clock.Now()
 		m.mutex.Lock()
-		mirroredCount, canWait := m.mirroredCount, slices.ContainsFunc(m.chosen, m.isReachable)
+		mirroredCount, canWait := m.mirroredCount, m.canWait()
 		m.waiters = slices.DeleteFunc(m.waiters, func(next waiter) bool {
 			isFinished := next.index < mirroredCount || !canWait || now >= next.deadline
 			if isFinished {
@@ -56,4 +56,9 @@ func (m *Mirror) runNotifications(ctx context.Context) error {
 		}
 		finished = slices.Delete(finished, 0, len(finished))
 	}
+}
+
+// canWait reports whether a mirror is reachable, or may become so because a new leader is still dialling. It needs m.mutex.
+func (m *Mirror) canWait() bool {
+	return slices.ContainsFunc(m.chosen, m.isReachable) || m.options.IsLogComplete && !m.isPastTimeout && len(m.chosen) > 0
 }

@@ -33,15 +33,13 @@ const (
 	PurposeSnapshot Purpose = "rollcall-node-snapshot/1"
 	// PurposeEdge joins a node's edge to the leader's core.
 	PurposeEdge Purpose = "rollcall-node-edge/1"
-	// PurposeKeepAlives carries the keep-alive times of the dialer's devices.
-	PurposeKeepAlives Purpose = "rollcall-node-keep-alives/1"
 	// PurposePeer passes another server's connection on to the leader.
 	PurposePeer Purpose = "rollcall-node-peer/1"
 	// PurposeAPI passes HTTP requests on to the leader.
 	PurposeAPI Purpose = "rollcall-node-api/1"
 )
 
-var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposeKeepAlives, PurposePeer, PurposeAPI}
+var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI}
 
 const (
 	// handshakeTimeout bounds a dial, and the wait of an accepted connection for its listener.
@@ -140,25 +138,37 @@ func (e *Endpoint) Dial(ctx context.Context, address string, purpose Purpose) (n
 
 // Serve authenticates the connections of listener and passes each to a listener of its purpose, until ctx ends. It closes listener.
 func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) {
-	var handshakes sync.WaitGroup
-	defer handshakes.Wait()
+	AcceptConnections(ctx, listener, maxHandshakeCount, func(socket net.Conn) {
+		if !e.deliverSocket(ctx, socket) {
+			socket.Close()
+		}
+	})
+}
+
+// AcceptConnections calls handle on a new goroutine for each connection of listener, and closes those that would exceed
+// maxCallCount running calls. When ctx ends it closes listener, and returns after the last call.
+func AcceptConnections(ctx context.Context, listener net.Listener, maxCallCount int, handle func(net.Conn)) {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	semaphore := make(chan struct{}, maxHandshakeCount)
+	semaphore := make(chan struct{}, maxCallCount)
 	for ctx.Err() == nil {
 		socket, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
+		switch {
+		case errors.Is(err, net.ErrClosed):
 			return
-		} else if err != nil { // For example, the process is out of file descriptors.
+		case err != nil: // For example, the process is out of file descriptors.
 			time.Sleep(acceptRetryDelay)
-			continue
+		case len(semaphore) == maxCallCount:
+			socket.Close()
+		default:
+			semaphore <- struct{}{}
+			handlers.Go(func() {
+				handle(socket)
+				<-semaphore
+			})
 		}
-		semaphore <- struct{}{}
-		handshakes.Go(func() {
-			if !e.deliverSocket(ctx, socket) {
-				socket.Close()
-			}
-			<-semaphore
-		})
 	}
 }
 

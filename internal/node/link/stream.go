@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"net"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
@@ -23,6 +25,26 @@ const (
 )
 
 var errQueueFull = errors.New("the other node does not read its messages")
+
+// WithTimeout returns a connection whose reads and writes fail when one of them takes timeout.
+func WithTimeout(opened net.Conn, timeout time.Duration) io.ReadWriter {
+	return timedConnection{opened, timeout}
+}
+
+type timedConnection struct {
+	opened  net.Conn
+	timeout time.Duration
+}
+
+func (c timedConnection) Read(buffer []byte) (int, error) {
+	_ = c.opened.SetReadDeadline(time.Now().Add(c.timeout)) // A failure shows in the read.
+	return c.opened.Read(buffer)
+}
+
+func (c timedConnection) Write(buffer []byte) (int, error) {
+	_ = c.opened.SetWriteDeadline(time.Now().Add(c.timeout))
+	return c.opened.Write(buffer)
+}
 
 // NewReader buffers a connection for ReadMessage.
 func NewReader(input io.Reader) *bufio.Reader { return bufio.NewReaderSize(input, readBufferSize) }

@@ -308,9 +308,7 @@ type CoreBatch struct {
 	// The servers whose last renewal has changed.
 	Renewals []*ServerRenewal `protobuf:"bytes,3,rep,name=renewals,proto3" json:"renewals,omitempty"`
 	// `rooms` has every member of every room. The edge removes all others.
-	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// The server has other edges, so keys for its own members go through the core too.
-	HasOtherEdges bool `protobuf:"varint,5,opt,name=has_other_edges,json=hasOtherEdges,proto3" json:"has_other_edges,omitempty"`
+	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,13 +367,6 @@ func (x *CoreBatch) GetRenewals() []*ServerRenewal {
 func (x *CoreBatch) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
-	}
-	return false
-}
-
-func (x *CoreBatch) GetHasOtherEdges() bool {
-	if x != nil {
-		return x.HasOtherEdges
 	}
 	return false
 }
@@ -971,14 +962,13 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\vSessionOpen\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\x0e\n" +
-	"\fSessionClose\"\xf1\x01\n" +
+	"\fSessionClose\"\xc9\x01\n" +
 	"\tCoreBatch\x12-\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x17.rollcall.v1.RoomUpdateR\x05rooms\x124\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1a.rollcall.v1.SessionOutputR\aoutputs\x126\n" +
 	"\brenewals\x18\x03 \x03(\v2\x1a.rollcall.v1.ServerRenewalR\brenewals\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\x12&\n" +
-	"\x0fhas_other_edges\x18\x05 \x01(\bR\rhasOtherEdges\"\xe1\x01\n" +
+	"isComplete\"\xe1\x01\n" +
 	"\n" +
 	"RoomUpdate\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x124\n" +

@@ -246,6 +246,9 @@ type NodeReport struct {
 	// Empty if the server is ready.
 	UnreadyReason string        `protobuf:"bytes,10,opt,name=unready_reason,json=unreadyReason,proto3" json:"unready_reason,omitempty"`
 	Nodes         []*NodeStatus `protobuf:"bytes,11,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The node leads, or hears a leader.
+	HasLeader     bool   `protobuf:"varint,12,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	DeviceUrl     string `protobuf:"bytes,13,opt,name=device_url,json=deviceUrl,proto3" json:"device_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +358,20 @@ func (x *NodeReport) GetNodes() []*NodeStatus {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *NodeReport) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
+func (x *NodeReport) GetDeviceUrl() string {
+	if x != nil {
+		return x.DeviceUrl
+	}
+	return ""
 }
 
 // NodeState is what a node stores of itself.
@@ -591,11 +608,252 @@ func (x *GroupMember) GetIsVoter() bool {
 	return false
 }
 
+// EdgeLinkMessage is one message between the leader and the edge of another node. Its times are on the writer's clock.
+type EdgeLinkMessage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stamp *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// A message without a body is a heartbeat.
+	//
+	// Types that are valid to be assigned to Body:
+	//
+	//	*EdgeLinkMessage_EdgeBatch
+	//	*EdgeLinkMessage_CoreBatch
+	//	*EdgeLinkMessage_Keys
+	//	*EdgeLinkMessage_KeepAlives
+	Body          isEdgeLinkMessage_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EdgeLinkMessage) Reset() {
+	*x = EdgeLinkMessage{}
+	mi := &file_rollcall_v1_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EdgeLinkMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EdgeLinkMessage) ProtoMessage() {}
+
+func (x *EdgeLinkMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EdgeLinkMessage.ProtoReflect.Descriptor instead.
+func (*EdgeLinkMessage) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EdgeLinkMessage) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *EdgeLinkMessage) GetBody() isEdgeLinkMessage_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *EdgeLinkMessage) GetEdgeBatch() *EdgeBatch {
+	if x != nil {
+		if x, ok := x.Body.(*EdgeLinkMessage_EdgeBatch); ok {
+			return x.EdgeBatch
+		}
+	}
+	return nil
+}
+
+func (x *EdgeLinkMessage) GetCoreBatch() *CoreBatch {
+	if x != nil {
+		if x, ok := x.Body.(*EdgeLinkMessage_CoreBatch); ok {
+			return x.CoreBatch
+		}
+	}
+	return nil
+}
+
+func (x *EdgeLinkMessage) GetKeys() *KeyPayload {
+	if x != nil {
+		if x, ok := x.Body.(*EdgeLinkMessage_Keys); ok {
+			return x.Keys
+		}
+	}
+	return nil
+}
+
+func (x *EdgeLinkMessage) GetKeepAlives() *KeepAliveTimes {
+	if x != nil {
+		if x, ok := x.Body.(*EdgeLinkMessage_KeepAlives); ok {
+			return x.KeepAlives
+		}
+	}
+	return nil
+}
+
+type isEdgeLinkMessage_Body interface {
+	isEdgeLinkMessage_Body()
+}
+
+type EdgeLinkMessage_EdgeBatch struct {
+	EdgeBatch *EdgeBatch `protobuf:"bytes,2,opt,name=edge_batch,json=edgeBatch,proto3,oneof"`
+}
+
+type EdgeLinkMessage_CoreBatch struct {
+	CoreBatch *CoreBatch `protobuf:"bytes,3,opt,name=core_batch,json=coreBatch,proto3,oneof"`
+}
+
+type EdgeLinkMessage_Keys struct {
+	Keys *KeyPayload `protobuf:"bytes,4,opt,name=keys,proto3,oneof"`
+}
+
+type EdgeLinkMessage_KeepAlives struct {
+	KeepAlives *KeepAliveTimes `protobuf:"bytes,5,opt,name=keep_alives,json=keepAlives,proto3,oneof"`
+}
+
+func (*EdgeLinkMessage_EdgeBatch) isEdgeLinkMessage_Body() {}
+
+func (*EdgeLinkMessage_CoreBatch) isEdgeLinkMessage_Body() {}
+
+func (*EdgeLinkMessage_Keys) isEdgeLinkMessage_Body() {}
+
+func (*EdgeLinkMessage_KeepAlives) isEdgeLinkMessage_Body() {}
+
+// KeyPayload is a payload of a key lane.
+type KeyPayload struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its writer on the way to an edge, and its reader on the way from one.
+	ServerName    string `protobuf:"bytes,1,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
+	Payload       []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	WrittenAtUs   int64  `protobuf:"varint,3,opt,name=written_at_us,json=writtenAtUs,proto3" json:"written_at_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyPayload) Reset() {
+	*x = KeyPayload{}
+	mi := &file_rollcall_v1_node_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyPayload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyPayload) ProtoMessage() {}
+
+func (x *KeyPayload) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_node_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyPayload.ProtoReflect.Descriptor instead.
+func (*KeyPayload) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeyPayload) GetServerName() string {
+	if x != nil {
+		return x.ServerName
+	}
+	return ""
+}
+
+func (x *KeyPayload) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *KeyPayload) GetWrittenAtUs() int64 {
+	if x != nil {
+		return x.WrittenAtUs
+	}
+	return 0
+}
+
+// KeepAliveTimes lets the next leader continue the leases. The first on each link has every membership.
+type KeepAliveTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The IDs, one after the other.
+	MembershipIds []byte  `protobuf:"bytes,1,opt,name=membership_ids,json=membershipIds,proto3" json:"membership_ids,omitempty"`
+	TimesUs       []int64 `protobuf:"varint,2,rep,packed,name=times_us,json=timesUs,proto3" json:"times_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepAliveTimes) Reset() {
+	*x = KeepAliveTimes{}
+	mi := &file_rollcall_v1_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepAliveTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepAliveTimes) ProtoMessage() {}
+
+func (x *KeepAliveTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepAliveTimes.ProtoReflect.Descriptor instead.
+func (*KeepAliveTimes) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KeepAliveTimes) GetMembershipIds() []byte {
+	if x != nil {
+		return x.MembershipIds
+	}
+	return nil
+}
+
+func (x *KeepAliveTimes) GetTimesUs() []int64 {
+	if x != nil {
+		return x.TimesUs
+	}
+	return nil
+}
+
 var File_rollcall_v1_node_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\"\xd1\x02\n" +
+	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\"\xd1\x02\n" +
 	"\vNodeMessage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x121\n" +
@@ -609,7 +867,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9c\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xda\x03\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -625,7 +883,11 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\tis_leader\x18\t \x01(\bR\bisLeader\x12%\n" +
 	"\x0eunready_reason\x18\n" +
 	" \x01(\tR\runreadyReason\x12-\n" +
-	"\x05nodes\x18\v \x03(\v2\x17.rollcall.v1.NodeStatusR\x05nodes\"\xbe\x02\n" +
+	"\x05nodes\x18\v \x03(\v2\x17.rollcall.v1.NodeStatusR\x05nodes\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\f \x01(\bR\thasLeader\x12\x1d\n" +
+	"\n" +
+	"device_url\x18\r \x01(\tR\tdeviceUrl\"\xbe\x02\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
@@ -649,7 +911,26 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vGroupMember\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
-	"\bis_voter\x18\x03 \x01(\bR\aisVoterB\xa4\x01\n" +
+	"\bis_voter\x18\x03 \x01(\bR\aisVoter\"\xa4\x02\n" +
+	"\x0fEdgeLinkMessage\x12(\n" +
+	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x127\n" +
+	"\n" +
+	"edge_batch\x18\x02 \x01(\v2\x16.rollcall.v1.EdgeBatchH\x00R\tedgeBatch\x127\n" +
+	"\n" +
+	"core_batch\x18\x03 \x01(\v2\x16.rollcall.v1.CoreBatchH\x00R\tcoreBatch\x12-\n" +
+	"\x04keys\x18\x04 \x01(\v2\x17.rollcall.v1.KeyPayloadH\x00R\x04keys\x12>\n" +
+	"\vkeep_alives\x18\x05 \x01(\v2\x1b.rollcall.v1.KeepAliveTimesH\x00R\n" +
+	"keepAlivesB\x06\n" +
+	"\x04body\"k\n" +
+	"\n" +
+	"KeyPayload\x12\x1f\n" +
+	"\vserver_name\x18\x01 \x01(\tR\n" +
+	"serverName\x12\x18\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x12\"\n" +
+	"\rwritten_at_us\x18\x03 \x01(\x03R\vwrittenAtUs\"R\n" +
+	"\x0eKeepAliveTimes\x12%\n" +
+	"\x0emembership_ids\x18\x01 \x01(\fR\rmembershipIds\x12\x19\n" +
+	"\btimes_us\x18\x02 \x03(\x03R\atimesUsB\xa4\x01\n" +
 	"\x0fcom.rollcall.v1B\tNodeProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -664,30 +945,41 @@ func file_rollcall_v1_node_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_node_proto_rawDescData
 }
 
-var file_rollcall_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_rollcall_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_rollcall_v1_node_proto_goTypes = []any{
-	(*NodeMessage)(nil), // 0: rollcall.v1.NodeMessage
-	(*LogPosition)(nil), // 1: rollcall.v1.LogPosition
-	(*NodeReport)(nil),  // 2: rollcall.v1.NodeReport
-	(*NodeState)(nil),   // 3: rollcall.v1.NodeState
-	(*GroupState)(nil),  // 4: rollcall.v1.GroupState
-	(*GroupMember)(nil), // 5: rollcall.v1.GroupMember
-	(*NodeStatus)(nil),  // 6: rollcall.v1.NodeStatus
+	(*NodeMessage)(nil),     // 0: rollcall.v1.NodeMessage
+	(*LogPosition)(nil),     // 1: rollcall.v1.LogPosition
+	(*NodeReport)(nil),      // 2: rollcall.v1.NodeReport
+	(*NodeState)(nil),       // 3: rollcall.v1.NodeState
+	(*GroupState)(nil),      // 4: rollcall.v1.GroupState
+	(*GroupMember)(nil),     // 5: rollcall.v1.GroupMember
+	(*EdgeLinkMessage)(nil), // 6: rollcall.v1.EdgeLinkMessage
+	(*KeyPayload)(nil),      // 7: rollcall.v1.KeyPayload
+	(*KeepAliveTimes)(nil),  // 8: rollcall.v1.KeepAliveTimes
+	(*NodeStatus)(nil),      // 9: rollcall.v1.NodeStatus
+	(*Stamp)(nil),           // 10: rollcall.v1.Stamp
+	(*EdgeBatch)(nil),       // 11: rollcall.v1.EdgeBatch
+	(*CoreBatch)(nil),       // 12: rollcall.v1.CoreBatch
 }
 var file_rollcall_v1_node_proto_depIdxs = []int32{
-	2, // 0: rollcall.v1.NodeMessage.report:type_name -> rollcall.v1.NodeReport
-	1, // 1: rollcall.v1.NodeMessage.lost:type_name -> rollcall.v1.LogPosition
-	1, // 2: rollcall.v1.NodeMessage.acknowledged:type_name -> rollcall.v1.LogPosition
-	1, // 3: rollcall.v1.NodeReport.last_entry:type_name -> rollcall.v1.LogPosition
-	6, // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
-	1, // 5: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
-	1, // 6: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
-	5, // 7: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: rollcall.v1.NodeMessage.report:type_name -> rollcall.v1.NodeReport
+	1,  // 1: rollcall.v1.NodeMessage.lost:type_name -> rollcall.v1.LogPosition
+	1,  // 2: rollcall.v1.NodeMessage.acknowledged:type_name -> rollcall.v1.LogPosition
+	1,  // 3: rollcall.v1.NodeReport.last_entry:type_name -> rollcall.v1.LogPosition
+	9,  // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
+	1,  // 5: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
+	1,  // 6: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
+	5,  // 7: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
+	10, // 8: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
+	11, // 9: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
+	12, // 10: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
+	7,  // 11: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
+	8,  // 12: rollcall.v1.EdgeLinkMessage.keep_alives:type_name -> rollcall.v1.KeepAliveTimes
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_node_proto_init() }
@@ -696,11 +988,19 @@ func file_rollcall_v1_node_proto_init() {
 		return
 	}
 	file_rollcall_v1_admin_service_proto_init()
+	file_rollcall_v1_common_proto_init()
+	file_rollcall_v1_edge_proto_init()
 	file_rollcall_v1_node_proto_msgTypes[0].OneofWrappers = []any{
 		(*NodeMessage_Report)(nil),
 		(*NodeMessage_RaftMessage)(nil),
 		(*NodeMessage_Lost)(nil),
 		(*NodeMessage_Directory)(nil),
+	}
+	file_rollcall_v1_node_proto_msgTypes[6].OneofWrappers = []any{
+		(*EdgeLinkMessage_EdgeBatch)(nil),
+		(*EdgeLinkMessage_CoreBatch)(nil),
+		(*EdgeLinkMessage_Keys)(nil),
+		(*EdgeLinkMessage_KeepAlives)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -708,7 +1008,7 @@ func file_rollcall_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_node_proto_rawDesc), len(file_rollcall_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,65 @@
+package edgelink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/edge"
+	"github.com/rollcall/rollcall/internal/node/link"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Options are what both ends need of their node.
+type Options struct {
+	ServerName string
+	Edge       *edge.Edge
+	KeepAlives *KeepAlives
+	Links      *link.Endpoint
+	Clock      clock.Clock
+}
+
+// Follow links the edge to the core of the leader at address, until that link fails or ctx ends. It calls onConnect
+// before the edge resumes its sessions there. The devices stay connected afterwards.
+func Follow(ctx context.Context, options Options, address string, onConnect func()) error {
+	openedAt := options.Clock.Now()
+	dialed, err := options.Links.Dial(ctx, address, link.PurposeEdge)
+	if err != nil {
+		return err
+	}
+	s, stop := startStream(ctx, dialed, options.Clock, openedAt, (*stream).sendHeartbeat)
+	defer stop()
+	s.sendHeartbeat()
+	// The leader answers when its core has loaded.
+	message, dating, err := s.readMessage()
+	if err != nil {
+		return err
+	}
+	if message.GetKeepAlives() == nil {
+		return errors.New("the leader's first message has no keep-alive times")
+	}
+	onConnect()
+	options.KeepAlives.Clear()
+	local := options.Edge.Connect(edge.Core{
+		SendBatch: func(batch *pb.EdgeBatch) {
+			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_EdgeBatch{EdgeBatch: batch}})
+		},
+		SendKeys: func(serverName string, payload []byte) bool { s.sendKeys(serverName, payload, 0); return true },
+	})
+	defer local.Close(nil)
+	for ; err == nil; message, dating, err = s.readMessage() {
+		switch body := message.Body.(type) {
+		case *pb.EdgeLinkMessage_CoreBatch:
+			local.ApplyBatch(body.CoreBatch, dating.ConvertTime)
+		case *pb.EdgeLinkMessage_Keys:
+			// The edge counts a message that a server had no right to send.
+			_ = local.HandleKeys(body.Keys.ServerName, body.Keys.Payload, dating.ConvertTime(clock.Time(body.Keys.WrittenAtUs)))
+		case *pb.EdgeLinkMessage_KeepAlives:
+			if err := options.KeepAlives.applyTimes(body.KeepAlives, dating); err != nil {
+				return fmt.Errorf("the leader broke the protocol: %w", err)
+			}
+		}
+	}
+	return err
+}

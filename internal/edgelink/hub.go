@@ -1,0 +1,211 @@
+package edgelink
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/edge"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/keyroute"
+	"github.com/rollcall/rollcall/internal/node/link"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const relaySweepInterval = 500 * time.Millisecond
+
+// CoreLink is the core's end of the streams to one edge.
+type CoreLink interface {
+	ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) error
+	Close()
+}
+
+// Core is what a Hub needs of the leader's run.
+type Core struct {
+	AttachEdge func(send func(*pb.CoreBatch)) CoreLink
+	// SendKeys queues payload on a peer's key lane without blocking.
+	SendKeys func(serverName string, payload []byte)
+}
+
+// Hub joins every edge to the core of one term. It reads the batches that pass, and so knows each membership's edge
+// and keep-alives without a turn at the core. It is safe for concurrent use.
+type Hub struct {
+	options Options
+	core    Core
+	relay   *keyroute.Relay
+	local   *edge.Link
+
+	// mutex guards the fields below, and the sessions of each hubEdge.
+	mutex sync.Mutex
+	// unsent has the keep-alives since the last heartbeat.
+	unsent    *pb.KeepAliveTimes
+	followers map[*stream]struct{}
+}
+
+type hubEdge struct {
+	hub      *Hub
+	core     CoreLink
+	keys     *keyroute.RelayEdge
+	sessions map[uint64]*hubSession
+}
+
+type hubSession struct {
+	// id is set while the session is attached.
+	id          event.MembershipID
+	keepAliveAt clock.Time
+}
+
+// KeepTime is the conversion between two users of one clock.
+func KeepTime(at clock.Time) clock.Time { return at }
+
+// NewHub links this node's edge to a core that has not started yet.
+func NewHub(options Options, core Core) *Hub {
+	h := &Hub{options: options, core: core, unsent: &pb.KeepAliveTimes{}, followers: map[*stream]struct{}{}}
+	h.relay = keyroute.NewRelay(options.ServerName, options.Clock, core.SendKeys)
+	attached := h.attachEdge(
+		func(batch *pb.CoreBatch) {
+			h.relay.ApplyRooms(batch)
+			h.local.ApplyBatch(batch, KeepTime)
+		},
+		// The edge counts a message that a server had no right to send.
+		func(serverName string, payload []byte, writtenAt clock.Time) {
+			_ = h.local.HandleKeys(serverName, payload, writtenAt)
+		})
+	h.local = options.Edge.Connect(edge.Core{
+		SendBatch: func(batch *pb.EdgeBatch) { _ = attached.applyBatch(batch, KeepTime) }, // The core reports that it has stopped.
+		SendKeys: func(serverName string, payload []byte) bool {
+			return attached.keys.HandlePayload(serverName, payload) == nil
+		},
+	})
+	return h
+}
+
+// Run serves the other nodes until ctx ends, and then unlinks all edges. Their devices stay connected.
+func (h *Hub) Run(ctx context.Context) {
+	defer h.local.Close(nil)
+	var timers sync.WaitGroup
+	defer timers.Wait()
+	timers.Go(func() {
+		for h.options.Clock.Sleep(ctx, heartbeatInterval) == nil {
+			h.sendKeepAlives()
+		}
+	})
+	timers.Go(func() {
+		for h.options.Clock.Sleep(ctx, relaySweepInterval) == nil {
+			h.relay.ExpireParts()
+		}
+	})
+	h.options.Links.HandleConnections(ctx, link.PurposeEdge, func(accepted net.Conn) { h.serveFollower(ctx, accepted) })
+}
+
+// HandleKeys routes a payload of a peer's key lane. An error means that the peer broke the protocol.
+func (h *Hub) HandleKeys(serverName string, payload []byte, writtenAt clock.Time) error {
+	return h.relay.HandlePeerPayload(serverName, payload, writtenAt)
+}
+
+func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
+	s, stop := startStream(ctx, accepted, h.options.Clock, 0, func(*stream) {})
+	defer stop()
+	// The first message is a heartbeat, whose time the answers echo. It may predate this call, so only echoes date the others.
+	if _, _, err := s.readMessage(); err != nil {
+		return
+	}
+	h.mutex.Lock()
+	s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_KeepAlives{KeepAlives: h.options.KeepAlives.listTimes()}})
+	h.followers[s] = struct{}{}
+	h.mutex.Unlock()
+	attached := h.attachEdge(func(batch *pb.CoreBatch) {
+		s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_CoreBatch{CoreBatch: batch}})
+	}, s.sendKeys)
+	defer func() {
+		attached.core.Close()
+		attached.keys.Close()
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		delete(h.followers, s)
+	}()
+	for {
+		message, dating, err := s.readMessage()
+		switch body := message.GetBody().(type) {
+		case *pb.EdgeLinkMessage_EdgeBatch:
+			err = attached.applyBatch(body.EdgeBatch, dating.ConvertTime)
+		case *pb.EdgeLinkMessage_Keys:
+			err = attached.keys.HandlePayload(body.Keys.ServerName, body.Keys.Payload)
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (h *Hub) attachEdge(sendBatch func(*pb.CoreBatch), sendKeys func(serverName string, payload []byte, writtenAt clock.Time)) *hubEdge {
+	attached := &hubEdge{hub: h, keys: h.relay.AddEdge(sendKeys), sessions: map[uint64]*hubSession{}}
+	attached.core = h.core.AttachEdge(func(batch *pb.CoreBatch) {
+		sendBatch(batch)
+		attached.recordOutputs(batch.Outputs)
+	})
+	return attached
+}
+
+func (e *hubEdge) applyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) error {
+	h := e.hub
+	h.mutex.Lock()
+	for _, input := range batch.Inputs {
+		if input.GetOpen() != nil {
+			e.sessions[input.Session] = &hubSession{}
+		} else if input.GetRequest().GetJoin() != nil {
+			e.recordKeepAlive(input.Session, convertTime(clock.Time(input.WrittenAtUs)))
+		}
+	}
+	for index := range min(len(batch.KeepAliveSessions), len(batch.KeepAliveTimesUs)) {
+		e.recordKeepAlive(batch.KeepAliveSessions[index], convertTime(clock.Time(batch.KeepAliveTimesUs[index])))
+	}
+	for _, input := range batch.Inputs {
+		if input.GetClose() != nil {
+			delete(e.sessions, input.Session)
+		}
+	}
+	h.mutex.Unlock()
+	return e.core.ApplyBatch(batch, convertTime)
+}
+
+// recordKeepAlive needs the hub's mutex.
+func (e *hubEdge) recordKeepAlive(number uint64, writtenAt clock.Time) {
+	if session := e.sessions[number]; session != nil {
+		session.keepAliveAt = max(session.keepAliveAt, writtenAt)
+		if session.id != (event.MembershipID{}) {
+			appendTime(e.hub.unsent, session.id, session.keepAliveAt)
+		}
+	}
+}
+
+func (e *hubEdge) recordOutputs(outputs []*pb.SessionOutput) {
+	e.hub.mutex.Lock()
+	defer e.hub.mutex.Unlock()
+	for _, output := range outputs {
+		session, attachment := e.sessions[output.Session], output.GetAttachment()
+		switch {
+		case session == nil:
+		case attachment != nil:
+			session.id = event.MembershipID(attachment.MembershipId)
+			e.keys.AttachMember(attachment.RoomId, session.id)
+			e.recordKeepAlive(output.Session, 0)
+		case output.GetDetachment() != nil:
+			session.id = event.MembershipID{}
+		}
+	}
+}
+
+// sendKeepAlives is the leader's heartbeat.
+func (h *Hub) sendKeepAlives() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	now := h.options.Clock.Now()
+	_ = h.options.KeepAlives.applyTimes(h.unsent, clock.Dating{WrittenAt: now, PeerSentAt: now}) // appendTime made the list.
+	for follower := range h.followers {
+		follower.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_KeepAlives{KeepAlives: h.unsent}})
+	}
+	h.unsent.MembershipIds, h.unsent.TimesUs = h.unsent.MembershipIds[:0], h.unsent.TimesUs[:0]
+}

@@ -1,0 +1,82 @@
+// Package edgelink joins the edges of all nodes to the core, which runs on the leader.
+//
+// The leader's Hub has its own edge, and a stream to each other node's, whose end is Follow. A stream carries the messages of
+// edge.proto and the key payloads in one order, dated by echo. It also gives every node the leases (KeepAlives), so the
+// next leader needs no grace period.
+package edgelink
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/node/link"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// heartbeatInterval is also how long a keep-alive waits on the leader before the other nodes are told of it.
+	heartbeatInterval = 100 * time.Millisecond
+	// streamTimeout ends a silent stream.
+	streamTimeout = 2 * time.Second
+)
+
+// stream is one end of the connection between an edge and the leader.
+type stream struct {
+	clock  clock.Clock
+	reader *bufio.Reader
+	writer *link.Writer
+
+	// mutex guards echo, and keeps the stamps in order.
+	mutex sync.Mutex
+	echo  clock.Echo
+}
+
+// startStream calls sendHeartbeat periodically. stop closes connection, as does the end of ctx.
+func startStream(ctx context.Context, connection net.Conn, timeSource clock.Clock, openedAt clock.Time, sendHeartbeat func(*stream)) (_ *stream, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	s := &stream{clock: timeSource, reader: link.NewReader(link.WithTimeout(connection, streamTimeout)), writer: link.NewWriter(cancel), echo: clock.NewEcho(openedAt)}
+	closeConnection := link.CloseWhenDone(ctx, connection)
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() {
+		defer cancel()
+		_ = s.writer.Run(ctx, connection) // The reader fails too.
+	})
+	goroutines.Go(func() {
+		for timeSource.Sleep(ctx, heartbeatInterval) == nil {
+			sendHeartbeat(s)
+		}
+	})
+	return s, func() {
+		cancel()
+		closeConnection()
+		goroutines.Wait()
+	}
+}
+
+// sendMessage stamps message and queues it without blocking.
+func (s *stream) sendMessage(message *pb.EdgeLinkMessage) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	message.Stamp = s.echo.CreateStamp(s.clock.Now())
+	s.writer.Send(message)
+}
+
+func (s *stream) sendHeartbeat() { s.sendMessage(&pb.EdgeLinkMessage{}) }
+
+func (s *stream) sendKeys(serverName string, payload []byte, writtenAt clock.Time) {
+	s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_Keys{Keys: &pb.KeyPayload{ServerName: serverName, Payload: payload, WrittenAtUs: int64(writtenAt)}}})
+}
+
+func (s *stream) readMessage() (*pb.EdgeLinkMessage, clock.Dating, error) {
+	message := &pb.EdgeLinkMessage{}
+	if err := link.ReadMessage(s.reader, message); err != nil {
+		return nil, clock.Dating{}, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return message, s.echo.ObserveStamp(message.Stamp, s.clock.Now()), nil
+}

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Nodes is what a Gateway needs on a server of several nodes.
+type Nodes interface {
+	// ListURLs returns the URLs at which devices reach the nodes.
+	ListURLs() []string
+	// RouteRequest returns the leader that must answer an API request, or nil if this node does. It may wait for an election.
+	RouteRequest(request *http.Request) *Leader
+	// Listen returns the connections on which other nodes forward requests.
+	Listen() net.Listener
+}
+
+// Leader is another node.
+type Leader struct {
+	// Context ends with its term.
+	Context   context.Context
+	Transport http.RoundTripper
+}
+
+type forwardedKey struct{}
+
+var errLeaderLost = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 200*time.Millisecond,
+	"the server's leader changed during the request, which may or may not have taken effect")
+
+// forwardToLeader passes on an authenticated request, which the leader authenticates again. No request is forwarded twice.
+func (g *Gateway) forwardToLeader(local http.Handler) http.Handler {
+	if g.options.Nodes == nil {
+		return local
+	}
+	errorLog := slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelDebug)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		leader := g.options.Nodes.RouteRequest(request)
+		if leader == nil || request.Context().Value(forwardedKey{}) != nil {
+			local.ServeHTTP(writer, request)
+			return
+		}
+		ctx, cancel := context.WithCancel(request.Context())
+		defer cancel()
+		defer context.AfterFunc(leader.Context, cancel)()
+		proxy := httputil.ReverseProxy{
+			Rewrite: func(proxied *httputil.ProxyRequest) {
+				proxied.Out.URL.Scheme, proxied.Out.URL.Host = "http", "leader"
+				proxied.Out.Header.Del("Origin") // This node has added the CORS headers.
+				proxied.SetXForwarded()
+			},
+			Transport: leader.Transport,
+			ErrorLog:  errorLog,
+			ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, _ error) {
+				g.writeError(writer, request, errLeaderLost)
+			},
+		}
+		proxy.ServeHTTP(writer, request.WithContext(ctx))
+	})
+}
+
+// serveForwardedRequests answers the other nodes with handler until ctx ends.
+func (g *Gateway) serveForwardedRequests(ctx context.Context, handler http.Handler) {
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			request.RemoteAddr = net.JoinHostPort(request.Header.Get("X-Forwarded-For"), "0")
+			handler.ServeHTTP(writer, request)
+		}),
+		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, forwardedKey{}, true) },
+		ReadHeaderTimeout: helloTimeout,
+		// The other node closes an idle connection first, so that no request crosses the close.
+		IdleTimeout: 2 * idleTimeout,
+		ErrorLog:    slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	_ = server.Serve(g.options.Nodes.Listen()) // That listener fails only when it is closed.
+}

@@ -1,0 +1,385 @@
+package keyroute
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// reconnectionTimeout is how long after the loss of its edge a device counts as slow, so that reports wait for it.
+	// An edge waits as long for a silent device.
+	reconnectionTimeout = 2*limits.KeepAliveInterval + time.Second
+	// holdTimeout is how long a message waits for its member to be attached.
+	holdTimeout = 10 * time.Second
+	// partTimeout forgets a bundle that an edge has dropped without a report.
+	partTimeout = holdTimeout + limits.KeyValidity
+	// maxRetainedSize bounds what a Relay keeps of one server's messages, and retainedOverheadSize is the memory of one beyond its fields.
+	maxRetainedSize      = 64 << 20
+	retainedOverheadSize = 384
+)
+
+// Relay makes the edges of a server look like one, to other servers and to each other. It runs on the leader. It passes each
+// key, request and report to the edge of its member, and answers a bundle with one report when all those edges have.
+// What is for a member without an edge waits until the device has reconnected. It is safe for concurrent use.
+type Relay struct {
+	serverName string
+	clock      clock.Clock
+	toPeers    *Batcher
+
+	// mutex guards the fields below, and those of each RelayEdge and source.
+	mutex   sync.Mutex
+	members map[memberKey]relayMember
+	sources map[string]*source
+	held    map[memberKey][]part
+	// awaited has the parts that owe a report, by the report ID that their edge was given.
+	awaited      map[uint32]part
+	lastReportID uint32
+	hasRosters   bool
+}
+
+type memberKey struct {
+	roomID string
+	prefix uint64
+}
+
+type relayMember struct {
+	// edge is the last that attached the member, or nil.
+	edge    *RelayEdge
+	addedAt clock.Time
+}
+
+// source is one server of the federation, this one included.
+type source struct {
+	name string
+	// toPeer is nil for this server.
+	toPeer *Queue
+	// delay is how long its last payload took to arrive.
+	delay        time.Duration
+	retainedSize int
+}
+
+// part is a message for members of one edge, or for one member without an edge.
+type part struct {
+	source  *source
+	message *pb.KeyRouteMessage
+	// report is nil unless it waits for this part.
+	report    *mergedReport
+	edge      *RelayEdge
+	expiresAt clock.Time
+}
+
+type mergedReport struct {
+	message      *pb.KeyRouteMessage
+	pendingCount int
+}
+
+// RelayEdge is one edge of a Relay.
+type RelayEdge struct {
+	relay   *Relay
+	batcher *Batcher
+	queues  map[*source]*Queue
+	// closedAt is zero while the edge is connected.
+	closedAt clock.Time
+}
+
+// NewRelay returns a Relay that calls sendToPeer, which must not block, with payloads for other servers.
+func NewRelay(serverName string, timeSource clock.Clock, sendToPeer func(serverName string, payload []byte)) *Relay {
+	return &Relay{
+		serverName: serverName, clock: timeSource, toPeers: NewBatcher(timeSource, sendToPeer),
+		members: map[memberKey]relayMember{}, sources: map[string]*source{}, held: map[memberKey][]part{}, awaited: map[uint32]part{},
+	}
+}
+
+// AddEdge returns an edge without members. send must not block. It gets a payload of serverName, written no earlier than writtenAt.
+func (r *Relay) AddEdge(send func(serverName string, payload []byte, writtenAt clock.Time)) *RelayEdge {
+	return &RelayEdge{relay: r, queues: map[*source]*Queue{}, batcher: NewBatcher(r.clock, func(serverName string, payload []byte) {
+		r.mutex.Lock()
+		delay := r.sources[serverName].delay
+		r.mutex.Unlock()
+		send(serverName, payload, r.clock.Now().Add(-delay))
+	})}
+}
+
+func (r *Relay) ensureSource(name string) *source {
+	if r.sources[name] == nil {
+		r.sources[name] = &source{name: name}
+		if name != r.serverName {
+			r.sources[name].toPeer = r.toPeers.NewQueue(name)
+		}
+	}
+	return r.sources[name]
+}
+
+// ApplyRooms follows the server's own members in the batches of one edge.
+func (r *Relay) ApplyRooms(batch *pb.CoreBatch) {
+	now := r.clock.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasRosters = r.hasRosters || batch.IsComplete
+	for _, update := range batch.Rooms {
+		for _, removal := range update.Removals {
+			key := memberKey{update.RoomId, event.MembershipID(removal.MembershipId).GetPrefix()}
+			delete(r.members, key)
+			r.expireHeld(key, func(part) bool { return true }, now)
+		}
+		for _, entry := range update.Entries {
+			if entry.ServerName != r.serverName {
+				continue
+			}
+			key := memberKey{update.RoomId, event.MembershipID(entry.MembershipId).GetPrefix()}
+			if _, isKnown := r.members[key]; !isKnown {
+				r.members[key] = relayMember{addedAt: now}
+			}
+		}
+	}
+}
+
+// AttachMember routes to e what is for a member, until another edge attaches it.
+func (e *RelayEdge) AttachMember(roomID string, id event.MembershipID) {
+	r, key := e.relay, memberKey{roomID, id.GetPrefix()}
+	now := r.clock.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.members[key] = relayMember{edge: e, addedAt: now}
+	released := r.held[key]
+	delete(r.held, key)
+	for _, held := range released {
+		r.reroutePart(held, now)
+	}
+}
+
+// Close routes again the keys that e has not reported.
+func (e *RelayEdge) Close() {
+	r := e.relay
+	now := r.clock.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	e.closedAt = now
+	var reportIDs []uint32
+	for reportID, awaited := range r.awaited {
+		if awaited.edge == e {
+			reportIDs = append(reportIDs, reportID)
+		}
+	}
+	slices.Sort(reportIDs)
+	for _, reportID := range reportIDs {
+		awaited := r.awaited[reportID]
+		delete(r.awaited, reportID)
+		r.reroutePart(awaited, now)
+	}
+}
+
+// HandlePeerPayload routes a payload of another server's key lane. An error means that the server broke the protocol.
+func (r *Relay) HandlePeerPayload(serverName string, payload []byte, writtenAt clock.Time) error {
+	now := r.clock.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	from := r.ensureSource(serverName)
+	from.delay = now.Sub(writtenAt)
+	return DecodePayload(payload, func(message *pb.KeyRouteMessage) error {
+		r.receiveMessage(from, message, now)
+		return nil
+	})
+}
+
+// HandlePayload routes what the edge has written for a server, which may be its own.
+func (e *RelayEdge) HandlePayload(serverName string, payload []byte) error {
+	r := e.relay
+	now := r.clock.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	destination := r.ensureSource(serverName)
+	return DecodePayload(payload, func(message *pb.KeyRouteMessage) error {
+		if message.Kind != pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT {
+			r.sendToServer(destination, message, now)
+		} else if awaited := r.awaited[message.ReportId]; awaited.edge == e && slices.Equal(awaited.message.MembershipId, message.MembershipId) {
+			delete(r.awaited, message.ReportId)
+			r.finishPart(awaited, message.Targets, now)
+		}
+		return nil
+	})
+}
+
+func (r *Relay) sendToServer(destination *source, message *pb.KeyRouteMessage, now clock.Time) {
+	if destination.toPeer != nil {
+		destination.toPeer.Send(message, false)
+	} else {
+		r.receiveMessage(destination, message, now)
+	}
+}
+
+// receiveMessage does not retain message.
+func (r *Relay) receiveMessage(from *source, message *pb.KeyRouteMessage, now clock.Time) {
+	if message.Kind != pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE || message.ReportId == 0 {
+		r.routeMessage(from, message, nil, now)
+		return
+	}
+	// The count includes this call, so that a part that ends at once does not send the report.
+	report := &mergedReport{pendingCount: 1, message: &pb.KeyRouteMessage{
+		Kind: pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT, RoomId: message.RoomId, MembershipId: slices.Clone(message.MembershipId), ReportId: message.ReportId,
+	}}
+	r.routeMessage(from, message, report, now)
+	r.advanceReport(from, report, nil, now)
+}
+
+func (r *Relay) findEdge(key memberKey) *RelayEdge {
+	if e := r.members[key].edge; e != nil && e.closedAt == 0 {
+		return e
+	}
+	return nil
+}
+
+// routeMessage splits message into parts. It does not retain it.
+func (r *Relay) routeMessage(from *source, message *pb.KeyRouteMessage, report *mergedReport, now clock.Time) {
+	if message.Kind == pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT {
+		key := memberKey{message.RoomId, event.MembershipID(message.MembershipId).GetPrefix()}
+		if e := r.findEdge(key); e != nil {
+			e.queueMessage(from, message)
+		} else {
+			r.holdPart(key, part{source: from, message: proto.CloneOf(message)}, now)
+		}
+		return
+	}
+	var parts []part
+	for index, prefix := range message.Targets {
+		key := memberKey{message.RoomId, prefix}
+		e := r.findEdge(key)
+		if e == nil {
+			r.holdPart(key, part{source: from, message: appendTarget(nil, message, index), report: report}, now)
+			continue
+		}
+		partIndex := slices.IndexFunc(parts, func(candidate part) bool { return candidate.edge == e })
+		if partIndex < 0 {
+			partIndex, parts = len(parts), append(parts, part{source: from, report: report, edge: e, expiresAt: now.Add(partTimeout)})
+		}
+		parts[partIndex].message = appendTarget(parts[partIndex].message, message, index)
+	}
+	for _, routed := range parts {
+		if report != nil && r.retainPart(routed) {
+			r.lastReportID = max(r.lastReportID+1, 1)
+			routed.message.ReportId, r.awaited[r.lastReportID] = r.lastReportID, routed
+		}
+		routed.edge.queueMessage(from, routed.message)
+	}
+}
+
+// appendTarget adds the target at index of whole to partial, which it creates if it is nil.
+func appendTarget(partial, whole *pb.KeyRouteMessage, index int) *pb.KeyRouteMessage {
+	if partial == nil {
+		partial = &pb.KeyRouteMessage{
+			Kind: whole.Kind, RoomId: whole.RoomId, MembershipId: slices.Clone(whole.MembershipId), KeyIndex: whole.KeyIndex,
+			CanDeferReport: whole.CanDeferReport, IsConditional: whole.IsConditional,
+		}
+	}
+	partial.Targets = append(partial.Targets, whole.Targets[index])
+	if whole.Kind == pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE {
+		partial.Ciphertexts = append(partial.Ciphertexts, GetCiphertext(whole.Ciphertexts, index)...)
+	}
+	return partial
+}
+
+func (e *RelayEdge) queueMessage(from *source, message *pb.KeyRouteMessage) {
+	if e.queues[from] == nil {
+		e.queues[from] = e.batcher.NewQueue(from.name)
+	}
+	e.queues[from].Send(message, false)
+}
+
+func (p part) getSize() int {
+	return retainedOverheadSize + len(p.message.RoomId) + 8*len(p.message.Targets) + len(p.message.Ciphertexts)
+}
+
+// retainPart counts p until finishPart. If its source has too much waiting, the report names its targets instead.
+func (r *Relay) retainPart(p part) bool {
+	hasCapacity := p.source.retainedSize+p.getSize() <= maxRetainedSize
+	if hasCapacity {
+		p.source.retainedSize += p.getSize()
+	}
+	if p.report != nil && hasCapacity {
+		p.report.pendingCount++
+	} else if p.report != nil {
+		p.report.message.Targets = append(p.report.message.Targets, p.message.Targets...)
+	}
+	return hasCapacity
+}
+
+// holdPart keeps p for a member without an edge. The report does not wait for one that has left or vanished.
+func (r *Relay) holdPart(key memberKey, p part, now clock.Time) {
+	p.expiresAt = now.Add(holdTimeout)
+	if p.report != nil && !r.isReconnecting(key, now) {
+		p.report.message.Targets, p.report = append(p.report.message.Targets, key.prefix), nil
+	}
+	if r.retainPart(p) {
+		r.held[key] = append(r.held[key], p)
+	}
+}
+
+func (r *Relay) isReconnecting(key memberKey, now clock.Time) bool {
+	member, isKnown := r.members[key]
+	lostAt := member.addedAt
+	if member.edge != nil {
+		lostAt = member.edge.closedAt
+	}
+	// A new leader knows no member until it shows its rosters.
+	return isKnown && now.Sub(lostAt) < reconnectionTimeout || !r.hasRosters
+}
+
+func (r *Relay) reroutePart(p part, now clock.Time) {
+	r.routeMessage(p.source, p.message, p.report, now)
+	r.finishPart(p, nil, now)
+}
+
+func (r *Relay) finishPart(p part, unconfirmedPrefixes []uint64, now clock.Time) {
+	p.source.retainedSize -= p.getSize()
+	if p.report != nil {
+		r.advanceReport(p.source, p.report, unconfirmedPrefixes, now)
+	}
+}
+
+func (r *Relay) advanceReport(destination *source, report *mergedReport, unconfirmedPrefixes []uint64, now clock.Time) {
+	report.message.Targets = append(report.message.Targets, unconfirmedPrefixes...)
+	if report.pendingCount--; report.pendingCount == 0 {
+		slices.Sort(report.message.Targets)
+		report.message.Targets = slices.Compact(report.message.Targets)
+		r.sendToServer(destination, report.message, now)
+	}
+}
+
+// expireHeld drops the parts for one member that isExpired selects. Their reports may add other parts meanwhile.
+func (r *Relay) expireHeld(key memberKey, isExpired func(part) bool, now clock.Time) {
+	parts := r.held[key]
+	delete(r.held, key)
+	for _, held := range parts {
+		if isExpired(held) {
+			r.finishPart(held, held.message.Targets, now)
+		} else {
+			r.held[key] = append(r.held[key], held)
+		}
+	}
+}
+
+// ExpireParts ends the waits that are over. Call it about twice a second.
+func (r *Relay) ExpireParts() {
+	now := r.clock.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, key := range slices.Collect(maps.Keys(r.held)) {
+		isReconnecting := r.isReconnecting(key, now)
+		r.expireHeld(key, func(held part) bool { return now >= held.expiresAt || held.report != nil && !isReconnecting }, now)
+	}
+	for reportID, awaited := range r.awaited {
+		if now >= awaited.expiresAt {
+			delete(r.awaited, reportID)
+			r.finishPart(awaited, awaited.message.Targets, now)
+		}
+	}
+}

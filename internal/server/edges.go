@@ -1,0 +1,41 @@
+package server
+
+import (
+	"context"
+
+	"github.com/rollcall/rollcall/internal/edge"
+	"github.com/rollcall/rollcall/internal/edgelink"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// connectEdges links this node's edge to a run that has not started. serve keeps the edges linked until ctx ends.
+func (s *server) connectEdges(r *run) (serve func(ctx context.Context)) {
+	if r.leadership == nil {
+		return s.connectOnlyEdge(r)
+	}
+	hub := edgelink.NewHub(s.getEdgeLinkOptions(), edgelink.Core{
+		AttachEdge: func(send func(*pb.CoreBatch)) edgelink.CoreLink { return r.engine.AttachEdge(send) },
+		SendKeys:   func(serverName string, payload []byte) { r.sendKeys(serverName, payload) },
+	})
+	r.handleKeys = hub.HandleKeys
+	s.nodes.hasLinked.Store(true)
+	return hub.Run
+}
+
+// connectOnlyEdge needs no relay for keys. No other core can take over, so every device is told why the run has ended.
+func (s *server) connectOnlyEdge(r *run) (serve func(ctx context.Context)) {
+	var local *edge.Link
+	core := r.engine.AttachEdge(func(batch *pb.CoreBatch) { local.ApplyBatch(batch, edgelink.KeepTime) })
+	local = s.edge.Connect(edge.Core{
+		SendBatch: func(batch *pb.EdgeBatch) { _ = core.ApplyBatch(batch, edgelink.KeepTime) }, // Run reports that the engine has stopped.
+		SendKeys:  r.sendKeys,
+	})
+	r.handleKeys = local.HandleKeys
+	return func(ctx context.Context) {
+		<-ctx.Done()
+		r.engine.Close()
+		cause := r.engine.CheckReady()
+		local.Close(cause)
+		s.edge.CloseConnections(cause)
+	}
+}

@@ -1,0 +1,181 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/edgelink"
+	"github.com/rollcall/rollcall/internal/node"
+	"github.com/rollcall/rollcall/internal/node/link"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// nodePollInterval is how often a node checks whether it is cut off, and a leader whether it is ready.
+	nodePollInterval = 100 * time.Millisecond
+	// cutOffTimeout follows the second of silence after which a node counts as cut off. An election alone ends within it.
+	cutOffTimeout = time.Second
+	relinkDelay   = 50 * time.Millisecond
+	// drainDuration, twice over, and the transfer of the leadership fit in the 10 s that service managers allow by default.
+	drainDuration = 3 * time.Second
+)
+
+var (
+	errCutOff   = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server is not ready: this node reaches no majority of its nodes")
+	errDraining = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "this node is shutting down")
+	errNoLeader = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 200*time.Millisecond, "the server is not ready: its leader is changing")
+)
+
+// nodeState is what a process keeps as one node of several.
+type nodeState struct {
+	links      *link.Endpoint
+	keepAlives edgelink.KeepAlives
+	// current is nil while the store is closed.
+	current atomic.Pointer[node.Node]
+	// hasLinked is set by the first link of the edge to a core. The node accepts devices from then on, unless it is cut off or draining.
+	hasLinked, isCutOff, isDraining atomic.Bool
+	// forwarding is where API requests go, for the latest leader that got one.
+	forwarding atomic.Pointer[forwardingRoute]
+}
+
+// startNodeListeners returns nil for a server of one node.
+func (s *server) startNodeListeners(ctx context.Context, group *errgroup.Group) (*nodeState, error) {
+	settings := s.Config.Nodes
+	if !settings.IsEnabled() {
+		return nil, nil
+	}
+	links, err := link.New(link.Options{ServerName: s.Config.ServerName, Secret: s.Secrets.StorageSecret, AddressOverrides: settings.AddressOverrides, Dial: s.Dial})
+	if err != nil {
+		return nil, err
+	}
+	nodeListener, err := s.Listen(cmp.Or(settings.ListenAddress, settings.Address))
+	if err != nil {
+		return nil, fmt.Errorf("listen for nodes: %w", err)
+	}
+	peerListener, err := s.Listen(s.Config.Federation.ListenAddress)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), nodeListener.Close())
+	}
+	state := &nodeState{links: links}
+	group.Go(func() error { links.Serve(ctx, nodeListener); return nil })
+	group.Go(func() error { state.forwardPeers(ctx, peerListener); return nil })
+	return state, nil
+}
+
+func (s *server) getEdgeLinkOptions() edgelink.Options {
+	return edgelink.Options{ServerName: s.Config.ServerName, Edge: s.edge, KeepAlives: &s.nodes.keepAlives, Links: s.nodes.links, Clock: s.Clock}
+}
+
+// executeNode takes part in the server's nodes until ctx ends or the store fails.
+func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
+	settings := s.Config.Nodes
+	local, err := node.New(node.Options{
+		ServerName: s.Config.ServerName, Address: settings.Address, Addresses: settings.Addresses, Version: s.Version, DeviceURL: settings.DeviceURL,
+		Store: opened, Links: s.nodes.links, Directory: s.Directory, Clock: s.Clock, Logger: s.Logger,
+	})
+	if err != nil {
+		return startError{error: err, isPermanent: errors.Is(err, node.ErrMisconfigured)}
+	}
+	s.nodes.current.Store(local)
+	defer s.nodes.current.Store(nil)
+	defer s.edge.CloseConnections(errCutOff)
+	defer s.nodes.hasLinked.Store(false)
+	s.setRun(nil, errNoLeader)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		err := local.Run(ctx)
+		if errors.Is(err, node.ErrMisconfigured) {
+			return startError{error: err, isPermanent: true}
+		}
+		return err
+	})
+	group.Go(func() error { return s.serveTerms(ctx, local) })
+	group.Go(func() error { s.watchMajority(ctx, local); return nil })
+	return group.Wait()
+}
+
+// serveTerms runs the core while this node leads, and links the edge to the leader's otherwise.
+func (s *server) serveTerms(ctx context.Context, local *node.Node) error {
+	for {
+		leader, err := local.AwaitLeader(ctx)
+		if err != nil {
+			return nil //nolint:nilerr // Node.Run has the cause.
+		}
+		if leader.Leadership == nil {
+			err := edgelink.Follow(leader.Context, s.getEdgeLinkOptions(), leader.Address, func() { s.nodes.hasLinked.Store(true) })
+			s.Logger.Debug("the link to the leader has ended", "leader", leader.Address, "error", err)
+			_ = s.Clock.Sleep(leader.Context, relinkDelay) // The next leader needs no delay.
+			continue
+		}
+		err = s.executeRun(leader.Context, &run{store: leader.Leadership.Store, leadership: leader.Leadership}, s.Clock.Now())
+		s.setRun(nil, errNoLeader)
+		if failure := leader.Leadership.Store.Close(); failure != nil {
+			return failure
+		}
+		if !leader.Leadership.HasEnded() {
+			return err
+		}
+		<-leader.Context.Done()
+	}
+}
+
+// watchMajority sends the devices to other nodes while this one is cut off.
+func (s *server) watchMajority(ctx context.Context, local *node.Node) {
+	for connectedAt := s.Clock.Now(); s.Clock.Sleep(ctx, nodePollInterval) == nil; {
+		now := s.Clock.Now()
+		if !local.GetStatus().IsCutOff {
+			connectedAt = now
+		}
+		isCutOff := now.Sub(connectedAt) >= cutOffTimeout
+		if s.nodes.isCutOff.Store(isCutOff); isCutOff {
+			s.edge.CloseConnections(errCutOff)
+		}
+		if current, err := s.peekRun(); err == nil {
+			current.leadership.SetUnreadyReason(describeError(current.engine.CheckReady()))
+		}
+	}
+}
+
+func describeError(err error) string {
+	if err == nil {
+		return ""
+	}
+	return apierror.Encode(err).Message
+}
+
+// checkAccepting returns why a device should turn to another node, or nil.
+func (n *nodeState) checkAccepting() error {
+	switch {
+	case n.isDraining.Load():
+		return errDraining
+	case !n.hasLinked.Load() || n.isCutOff.Load():
+		return errCutOff
+	default:
+		return nil
+	}
+}
+
+// drainNode hands over the leadership, and then the devices, while this node still relays their keys.
+func (s *server) drainNode(ctx context.Context) {
+	local := s.nodes.current.Load()
+	if local == nil {
+		return
+	}
+	s.Logger.Info("handing over to the other nodes")
+	s.nodes.isDraining.Store(true)
+	local.HandOver(ctx)
+	// A device that moves before the new leader has loaded would wait for it.
+	deadline := s.Clock.Now().Add(drainDuration)
+	for local.GetStatus().IsLeaderUnready && s.Clock.Now() < deadline && s.Clock.Sleep(ctx, relinkDelay) == nil {
+	}
+	s.edge.DrainConnections(ctx, drainDuration, errDraining)
+}

@@ -1,0 +1,234 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
+)
+
+const maxFailoverDuration = 4 * time.Second
+
+// nodeFixture is a call with one device on each of the three nodes of serverA, whose first leads, and one on serverB.
+type nodeFixture struct {
+	*fixture
+	nodes []*Server
+	// devices are in the order of nodes, and the last is on serverB.
+	devices []*device
+}
+
+func simulateNodes(t *testing.T, test func(*nodeFixture)) {
+	simulate(t, Options{ServerCount: 3, NodeCounts: []int{3}, RoundTrip: defaultRoundTrip}, func(base *fixture) {
+		f := &nodeFixture{fixture: base, nodes: base.Servers[serverA].Nodes}
+		f.createRoom()
+		for index := range f.nodes {
+			f.devices = append(f.devices, f.joinNode(index, fmt.Sprint("a", index)))
+		}
+		f.devices = append(f.devices, f.join(serverB, "b"))
+		f.waitUntil(2*time.Second, f.verifyCall(f.devices...))
+		time.Sleep(limits.ResumeGrace)
+		test(f)
+	})
+}
+
+func (f *nodeFixture) joinNode(nodeIndex int, id string) *device {
+	f.Helper()
+	return f.startDevice(deviceOptions{nodeIndex: nodeIndex, id: id}).waitJoined()
+}
+
+func (f *nodeFixture) cutFromNodes(node *Server) {
+	for _, other := range f.nodes {
+		f.Network.Cut(node.Name, other.Name)
+	}
+}
+
+func verifyDevices(members ...*device) func() error {
+	return func() error {
+		for _, member := range members {
+			if roster := member.listRoster(); len(roster) < len(members) {
+				return fmt.Errorf("the roster of device %s is %v", member.id, roster)
+			}
+		}
+		return verifyMedia(members, members)
+	}
+}
+
+// requireMediaDuringRotations has devices join and leave on serverC, so that every sender needs new keys delivered.
+func (f *nodeFixture) requireMediaDuringRotations(duration time.Duration, members ...*device) {
+	f.Helper()
+	for start := time.Now(); time.Since(start) < duration; {
+		visitor := f.join(serverC, fmt.Sprint("visitor", time.Now().UnixMilli()))
+		f.requireThroughout(time.Second, verifyDevices(members...))
+		visitor.hangUp()
+		f.requireThroughout(time.Second, verifyDevices(members...))
+	}
+}
+
+func TestLossOfOneNodeIsUnnoticed(t *testing.T) {
+	t.Parallel()
+	faults := map[string]func(*nodeFixture, *Server){
+		"power loss": func(_ *nodeFixture, node *Server) { node.CutPower() },
+		"crash":      func(_ *nodeFixture, node *Server) { node.Crash() },
+		"pause":      func(f *nodeFixture, node *Server) { f.requireNoError(node.Pause()) },
+		"cut":        (*nodeFixture).cutFromNodes,
+	}
+	for name, injectFault := range faults {
+		for nodeIndex, role := range []string{"leader", "follower"} {
+			t.Run(name+" of a "+role, func(t *testing.T) {
+				simulateNodes(t, func(f *nodeFixture) {
+					injectFault(f, f.nodes[nodeIndex])
+					startedAt := time.Now()
+					joiner := f.startDevice(deviceOptions{nodeIndex: 2, id: "joiner"})
+					others := slices.Delete(slices.Clone(f.devices), nodeIndex, nodeIndex+1)
+					f.waitUntil(maxFailoverDuration, func() error { return errors.Join(verifyDevices(others...)(), joiner.verifyResumed()) })
+					f.requireMediaDuringRotations(8*time.Second-time.Since(startedAt), others...)
+					all := append(f.devices, joiner)
+					f.waitUntil(time.Second, verifyDevices(all...))
+					f.requireMediaDuringRotations(limits.LeaseDelay, all...)
+
+					f.Network.HealAll()
+					if f.requireNoError(f.nodes[nodeIndex].Resume()); f.nodes[nodeIndex].process.Load() == nil {
+						f.requireNoError(f.nodes[nodeIndex].Start())
+					}
+					f.requireMediaDuringRotations(5*time.Second, all...)
+					f.requireNoError(errors.Join(f.nodes[nodeIndex].WaitUntilReady(time.Second), f.verifyRosters(all...)))
+					f.requireSameMembership(all...)
+				})
+			})
+		}
+	}
+}
+
+// The deposed leader still reaches its devices and the other servers, and does not know of the leave.
+func TestLeaderWithoutQuorumVouchesForNobody(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		renewalAge := func() time.Duration {
+			endpoint := f.GetEndpoint(serverB)
+			admin := rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: endpoint.AdminToken}, endpoint.URL)
+			status, err := admin.GetStatus(f.Context(), &pb.GetStatusRequest{})
+			f.requireNoError(err)
+			return time.Duration(status.Peers[0].GetRenewalAgeMs() * float64(time.Millisecond))
+		}
+		f.nodes[1].CutPower()
+		f.nodes[2].CutPower()
+		for startedAt := time.Now(); time.Since(startedAt) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
+			if age := renewalAge(); age < time.Since(startedAt)-10*time.Millisecond {
+				f.Fatalf("%v after the loss of the majority, the last renewal is %v old", time.Since(startedAt), age)
+			}
+		}
+	})
+}
+
+// P2: a grace period at each failover would keep the device for longer than its lease.
+func TestFailoverDoesNotExtendALease(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		vanished, b := f.devices[1], f.devices[3]
+		vanished.host.PowerOff()
+		time.Sleep(limits.LeaseDelay - 3*time.Second)
+		f.nodes[0].CutPower()
+		f.waitUntil(maxFailoverDuration, func() error {
+			if slices.Contains(b.listRoster(), vanished.id) {
+				return errors.New("the vanished device is listed")
+			}
+			return nil
+		})
+	})
+}
+
+// P6: the device is silent for longer than a new leader's grace period.
+func TestFailoverDoesNotShortenALease(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.devices[0].host.Pause()
+		f.nodes[0].Crash()
+		time.Sleep(14 * time.Second)
+		f.devices[0].host.Resume()
+		f.waitUntil(10*time.Second, verifyDevices(f.devices...))
+		f.requireSameMembership(f.devices...)
+	})
+}
+
+func TestRollingRestartLosesNoFrame(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		restarted := make(chan error, 1)
+		var restarts sync.WaitGroup
+		defer restarts.Wait()
+		restarts.Go(func() {
+			var err error
+			for _, node := range slices.Concat(f.nodes, f.nodes) {
+				node.Terminate()
+				err = errors.Join(err, node.Start(), node.WaitUntilReady(5*time.Second))
+				time.Sleep(700 * time.Millisecond)
+			}
+			restarted <- err
+		})
+		for len(restarted) == 0 {
+			f.requireMediaDuringRotations(time.Second, f.devices...)
+		}
+		f.requireNoError(<-restarted)
+		f.requireSameMembership(f.devices...)
+	})
+}
+
+func TestServerReturnsWithItsMajority(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.nodes[1].CutPower()
+		f.nodes[2].CutPower()
+		time.Sleep(limits.LeaseDelay + 5*time.Second)
+		f.requireNoError(errors.Join(f.nodes[1].Start(), f.nodes[2].Start()))
+		f.waitUntil(10*time.Second, f.verifyCall(f.devices...))
+		f.requireSameMembership(f.devices...)
+	})
+}
+
+func TestLossOfEveryDiskIsRecoveredFromTheMirrors(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		receipt := f.devices[0].hangUp()
+		for _, node := range f.nodes {
+			node.CutPower()
+		}
+		for _, node := range f.nodes {
+			f.requireNoError(errors.Join(node.WipeData(), node.Start()))
+		}
+		f.waitUntil(10*time.Second, f.verifyCall(f.devices[1:]...))
+		if !hasEvent(f.listEvents(serverA, creatorName), receipt.EventID) {
+			f.Error("the acknowledged leave is lost")
+		}
+	})
+}
+
+func TestRunningNodeGrowsToThree(t *testing.T) {
+	simulate(t, Options{ServerCount: 2, NodeCounts: []int{3}, RoundTrip: defaultRoundTrip}, func(f *fixture) {
+		nodes := f.Servers[serverA].Nodes
+		first := nodes[0]
+		for _, node := range nodes {
+			node.CutPower()
+			f.requireNoError(node.WipeData())
+		}
+		settings := first.identity.Config.Nodes
+		first.identity.Config.Nodes.Address = ""
+		f.requireNoError(errors.Join(first.Start(), first.WaitUntilReady(10*time.Second)))
+		f.createRoom()
+		members := []*device{f.join(serverA, "a"), f.join(serverB, "b")}
+		f.waitUntil(2*time.Second, f.verifyCall(members...))
+
+		f.requireNoError(errors.Join(nodes[1].Start(), nodes[2].Start()))
+		first.Terminate()
+		first.identity.Config.Nodes = settings
+		f.requireNoError(first.Start())
+		f.requireThroughout(10*time.Second, verifyDevices(members...))
+		first.CutPower()
+		f.requireThroughout(limits.LeaseDelay+5*time.Second, verifyDevices(members...))
+		f.requireSameMembership(members...)
+		if phase := members[0].GetState().Phase; phase != client.Joined {
+			f.Errorf("the device is in phase %v", phase)
+		}
+	})
+}
