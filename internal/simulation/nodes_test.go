@@ -90,7 +90,7 @@ func TestLossOfOneNodeIsUnnoticed(t *testing.T) {
 					others := slices.Delete(slices.Clone(f.devices), nodeIndex, nodeIndex+1)
 					f.waitUntil(maxFailoverDuration, func() error { return errors.Join(verifyDevices(others...)(), joiner.verifyResumed()) })
 					f.requireMediaDuringRotations(8*time.Second-time.Since(startedAt), others...)
-					all := append(f.devices, joiner)
+					all := append(slices.Clone(f.devices), joiner)
 					f.waitUntil(time.Second, verifyDevices(all...))
 					f.requireMediaDuringRotations(limits.LeaseDelay, all...)
 

@@ -129,7 +129,7 @@ func (s *Server) Start() error {
 	s.process.Store(started)
 	f.processes.Go(func() {
 		defer close(started.exited)
-		if err := server.Run(ctx, options); ctx.Err() == nil && (err != nil || termination.Err() == nil) {
+		if err := server.Run(ctx, options); s.process.Load() == started && (err != nil || termination.Err() == nil) {
 			f.recordFailure(fmt.Errorf("server %s exited: %w", s.Name, err))
 		}
 	})
