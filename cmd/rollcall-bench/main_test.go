@@ -94,6 +94,8 @@ func TestBadInputExitsWith2(t *testing.T) {
 		"run good.json --speed 2":                    "unknown flag --speed",
 		"run good.json --rollcall ./missing":         "find the server binary",
 		"run good.json --profile-for 1":              "output directory",
+		"run good.json --previous-devices 0.5":       "no previous SDK",
+		"run good.json --previous-servers 0":         "find the earlier server binary",
 		"run good.json --start 1":                    "need --hosts",
 		hostFlags + "--host-index 1 --start 1":       "host index 1",
 		hostFlags + "--host-index 0 --start 1":       "has passed",

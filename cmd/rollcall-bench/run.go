@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,13 +27,17 @@ type runCommand struct {
 	ProfileAt     float64 `placeholder:"SECONDS" help:"When the profiles begin."`
 	ProfileFor    float64 `placeholder:"SECONDS" help:"Take CPU profiles of this length, then heap profiles, of all processes. Needs --output."`
 
+	PreviousRollcall string  `group:"Mixed releases" placeholder:"PATH" help:"The earlier server binary. Default: rollcall-previous, beside this one."`
+	PreviousServers  []int   `group:"Mixed releases" placeholder:"N" help:"The servers that run the earlier binary."`
+	PreviousDevices  float64 `group:"Mixed releases" placeholder:"FRACTION" help:"The share of each call's devices that run the earlier SDK."`
+
 	Hosts          []string `group:"Several machines" placeholder:"HOST" help:"The names or addresses of all machines."`
 	HostIndex      *int     `group:"Several machines" placeholder:"N" help:"This machine's index in --hosts."`
 	Start          string   `group:"Several machines" placeholder:"TIME" help:"Time 0, in Unix seconds or RFC 3339. Servers and rooms must be ready by then."`
 	Secret         string   `group:"Several machines" env:"ROLLCALL_BENCH_SECRET" help:"Shared text from which all keys derive."`
 	ServerHosts    []int    `group:"Several machines" placeholder:"N" help:"Indexes of the hosts that run servers. Default: all."`
 	LoadHosts      []int    `group:"Several machines" placeholder:"N" help:"Indexes of the hosts that run devices. Default: all."`
-	BasePort       int      `group:"Several machines" default:"7000" help:"The first port. A run uses one for each host and two for each server."`
+	BasePort       int      `group:"Several machines" default:"7000" help:"The first port. A run uses one for each host and two for each server, or three for each node."`
 	CallParts      int      `group:"Several machines" placeholder:"N" help:"Split the devices of each large call, or else of the largest, over this many load hosts. Default: by cost."`
 	ExternalFaults string   `group:"Several machines" placeholder:"FILE" help:"Tell the checker of faults that something else injects."`
 }
@@ -80,6 +85,13 @@ func (c *runCommand) buildOptions() (runner.Options, error) {
 	}
 	if options.ServerExecutable, err = exec.LookPath(c.Rollcall); err != nil {
 		return options, fmt.Errorf("find the server binary (run `make build`, or pass --rollcall): %w", err)
+	}
+	options.Previous = runner.Previous{Servers: c.PreviousServers, DeviceFraction: c.PreviousDevices}
+	if len(c.PreviousServers) > 0 {
+		options.Previous.ServerExecutable, err = exec.LookPath(cmp.Or(c.PreviousRollcall, filepath.Join(filepath.Dir(self), "rollcall-previous")))
+		if err != nil {
+			return options, fmt.Errorf("find the earlier server binary (pass --previous-rollcall): %w", err)
+		}
 	}
 	options.Hosts, err = c.buildHosts()
 	return options, err

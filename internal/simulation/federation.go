@@ -20,6 +20,7 @@ import (
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/driver"
+	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/cluster"
 	"github.com/rollcall/rollcall/internal/memnet"
@@ -150,8 +151,8 @@ func (f *Federation) IssueToken(server int, localpart string) (string, error) {
 }
 
 // DialDevice implements driver.Environment.
-func (f *Federation) DialDevice(ctx context.Context, server int) (net.Conn, error) {
-	return f.Network.GetHost(deviceHostName).Dial(ctx, "tcp", f.Servers[server].identity.DeviceAddress)
+func (f *Federation) DialDevice(ctx context.Context, node fault.Node) (net.Conn, error) {
+	return f.Network.GetHost(deviceHostName).Dial(ctx, "tcp", f.Servers[node.Server].identity.Nodes[node.Index].DeviceAddress)
 }
 
 // GetDeviceClock implements driver.Environment. Each device has its own rate and wall clock error.

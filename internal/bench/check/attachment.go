@@ -24,7 +24,7 @@ func (d *Device) RecordDisconnect(now time.Duration) {
 			return
 		}
 		d.droppedAt = min(d.droppedAt, now)
-		if m != nil && m.joinAcknowledgedAt.load() <= now {
+		if m != nil && m.joinAcknowledgedAt.load() <= now && now > d.nodeLostAt+catchUpAllowance {
 			d.call.report.UnplannedReconnectionCount++
 		}
 	})

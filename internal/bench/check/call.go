@@ -17,6 +17,8 @@ type CallOptions struct {
 	Timeline *Timeline
 	// CreatorServer creates the room and issues the bans.
 	CreatorServer int
+	// Servers are those of the call's devices.
+	Servers []int
 	// MeasureFrom is where the figures start. Promises are checked from time 0.
 	MeasureFrom time.Duration
 	// FramesEnd, unless zero, is when frames stop. Only they show whether a sender is muted.
@@ -30,6 +32,7 @@ type Call struct {
 	options    CallOptions
 	timeline   *Timeline
 	violations violationLog
+	nodeLosses nodeLosses
 
 	// These are written under mutex and read without it. A published slice's elements never change.
 	membershipsByID membershipTable
@@ -86,6 +89,7 @@ type receipt struct {
 func NewCall(options CallOptions) *Call {
 	options.FramesEnd = cmp.Or(options.FramesEnd, never)
 	c := &Call{options: options, timeline: options.Timeline, users: map[string]*user{}, finalReadAt: never}
+	c.violations.call, c.nodeLosses = c, newNodeLosses(c.timeline, options.Servers)
 	c.report.Checks = map[Promise]int64{}
 	c.memberships.Store(new([]*membership))
 	c.members.Store(new([]*membership))

@@ -31,6 +31,8 @@ type Device struct {
 	connectedAt              time.Duration
 	// droppedAt is since when it has had no connection although nothing caused that, or never.
 	droppedAt time.Duration
+	// nodeLostAt is when it last lost the node to which it was connected.
+	nodeLostAt time.Duration
 	// wasShed is set once an overloaded server has deferred its join.
 	wasShed bool
 	// earlierInterruptions are those before the last.
@@ -50,7 +52,7 @@ type Device struct {
 // deviceCounters are the counts of the frequent events. Only the device's own goroutines add to them.
 type deviceCounters struct {
 	rosterChecks, lockoutChecks, decryptabilityChecks, secrecyChecks atomic.Int64
-	keyDeliveries, cappedMissingKeys                                 atomic.Int64
+	keyDeliveries, cappedMissingKeys, nodeLossChecks                 atomic.Int64
 	frames, settledFrames                                            frameCounters
 }
 
@@ -59,7 +61,7 @@ func (c *Call) AddDevice(userID, deviceID string, homeServer int) *Device {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	d := c.deviceSlab.allocate()
-	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never, startedAt: never, droppedAt: never}
+	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never, startedAt: never, droppedAt: never, nodeLostAt: always}
 	for _, unset := range []*atomicTime{&d.attachedAt, &d.detachedAt, &d.interruptedAt, &d.resumedAt} {
 		unset.store(always)
 	}

@@ -1,4 +1,4 @@
-// Package check enforces the promises P1 to P7 on what clients observe, and derives the figures
+// Package check enforces the promises P1 to P8 on what clients observe, and derives the figures
 // that depend on a call's history. docs/promises.md states every rule.
 //
 // It imports nothing of the server or the SDK but the generated wire types, and it reads no clock:
@@ -32,6 +32,8 @@ const (
 	keepAliveGapLimit     = 15 * time.Second // P6
 	resumeLimit           = 5 * time.Second  // P6
 	backwardSecrecyLimit  = 2 * time.Second  // P7
+	failoverLimit         = 4 * time.Second  // P8
+	largeCallSenderCount  = 128              // P8
 	catchUpAllowance      = 10 * time.Second
 	connectedRoundTripMax = time.Second // exclusive
 )

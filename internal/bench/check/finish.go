@@ -73,6 +73,7 @@ func (d *deviceCounters) export(report *Report) {
 	report.Checks[P4] += d.lockoutChecks.Load()
 	report.Checks[P5] += d.decryptabilityChecks.Load()
 	report.Checks[P7] += d.secrecyChecks.Load()
+	report.Checks[P8] += d.nodeLossChecks.Load()
 	report.KeyDeliveryCount += d.keyDeliveries.Load()
 	report.CappedMissingKeyCount += d.cappedMissingKeys.Load()
 	report.Frames.add(d.frames.load())

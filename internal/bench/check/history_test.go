@@ -56,11 +56,16 @@ type participant struct {
 }
 
 func newHistory(t testing.TB, faults ...Fault) *history {
-	timeline, err := NewTimeline(TimelineOptions{ServerCount: serverCount, RoundTrip: 40 * time.Millisecond, Faults: faults, KeyMbitPerSecond: 10})
+	return newHistoryWith(t, TimelineOptions{Faults: faults})
+}
+
+func newHistoryWith(t testing.TB, options TimelineOptions) *history {
+	options.ServerCount, options.RoundTrip, options.KeyMbitPerSecond = serverCount, 40*time.Millisecond, 10
+	timeline, err := NewTimeline(options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := &history{Call: NewCall(CallOptions{Name: "call", Timeline: timeline, MeasureFrom: time.Second})}
+	h := &history{Call: NewCall(CallOptions{Name: "call", Timeline: timeline, Servers: []int{0, 1, 2}, MeasureFrom: time.Second})}
 	for server := range h.rosters {
 		h.rosters[server] = map[MembershipID]bool{}
 	}

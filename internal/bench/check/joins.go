@@ -180,6 +180,7 @@ func (c *Call) measureJoin(joiner *membership, now time.Duration) {
 	switch {
 	case isComplete:
 		sample.completedAt = start + max(outbound, inbound)
+		c.checkJoinDuringNodeLoss(joiner, sample.completedAt)
 	case progress.isRefused.Load(): // RecordJoinRefusal has judged it.
 	case !hasRoster:
 		joiner.device.checkMissingRoster(joiner, start, end, joiner.endedAt.load() == never)

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Promise is "P1" to "P7".
+// Promise is "P1" to "P8".
 type Promise string
 
 // The promises.
@@ -18,10 +18,11 @@ const (
 	P5 Promise = "P5"
 	P6 Promise = "P6"
 	P7 Promise = "P7"
+	P8 Promise = "P8"
 )
 
 // Promises lists the promises in order.
-var Promises = []Promise{P1, P2, P3, P4, P5, P6, P7}
+var Promises = []Promise{P1, P2, P3, P4, P5, P6, P7, P8}
 
 // maxExamplesPerRule bounds the examples of a call and of a merged report.
 const maxExamplesPerRule = 3
@@ -66,6 +67,8 @@ type Report struct {
 	CappedMissingKeyCount int64 `json:"capped_missing_key_count"`
 	// ExcusedLostEventCount counts acknowledged events of which faults destroyed every copy.
 	ExcusedLostEventCount int64 `json:"excused_lost_event_count"`
+	// ExcusedFailoverFrameCount counts what would break P5 but for the failover of a large, draining call.
+	ExcusedFailoverFrameCount int64 `json:"excused_failover_frame_count"`
 	// ExcusedRejoinCount counts the memberships of live devices that ended after a disk loss.
 	ExcusedRejoinCount int64 `json:"excused_rejoin_count"`
 	// ExcusedUnreadyTimes has, for each server that had to wait for a mirror beyond its allowance, the longest
@@ -115,6 +118,7 @@ func (r *Report) Merge(other *Report) {
 	r.addExamples(other.Examples)
 	r.CappedMissingKeyCount += other.CappedMissingKeyCount
 	r.ExcusedLostEventCount += other.ExcusedLostEventCount
+	r.ExcusedFailoverFrameCount += other.ExcusedFailoverFrameCount
 	r.ExcusedRejoinCount += other.ExcusedRejoinCount
 	for server, unreadyTime := range other.ExcusedUnreadyTimes {
 		r.addUnreadyTime(server, unreadyTime)

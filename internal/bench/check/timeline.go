@@ -47,8 +47,9 @@ type TimelineOptions struct {
 	// ServerNames determine each server's mirrors. Nil means that the names sort like the numbers.
 	ServerNames []string
 	// RoundTrip is that of a link without a fault.
-	RoundTrip time.Duration
-	Faults    []Fault
+	RoundTrip  time.Duration
+	Faults     []Fault
+	NodeFaults []NodeFault
 	// HasApproximateFaults is set if a fault may be shorter than stated.
 	HasApproximateFaults bool
 	// KeyMbitPerSecond is the bandwidth that keys need on a link. A cap at or above it excuses
@@ -59,6 +60,7 @@ type TimelineOptions struct {
 // Timeline says when each server was up and each pair was connected. It is immutable.
 type Timeline struct {
 	faults               []Fault
+	nodeFaults           []NodeFault
 	hasApproximateFaults bool
 	servers              []serverTimeline
 	// paths has ServerCount² elements. A server's path to itself exists while it is up.
@@ -95,7 +97,7 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 		return nil, err
 	}
 	count := options.ServerCount
-	options.Faults = slices.Clone(options.Faults)
+	options.Faults = slices.Concat(options.Faults, listMajorityLosses(options.NodeFaults))
 	for index, fault := range options.Faults {
 		// A process that restarts at once has still lost its connections and its memory.
 		if fault.stopsServer() && fault.Kind != Pause {
@@ -105,6 +107,7 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 	slices.SortStableFunc(options.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	timeline := &Timeline{
 		faults:               options.Faults,
+		nodeFaults:           options.NodeFaults,
 		hasApproximateFaults: options.HasApproximateFaults,
 		servers:              make([]serverTimeline, count),
 		paths:                make([]pathTimeline, count*count),

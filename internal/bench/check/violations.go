@@ -47,6 +47,8 @@ const (
 	RuleRejoinMissing      Rule = "P6.rejoin_missing"
 	RuleEarlierKeyShared   Rule = "P7.earlier_key_shared"
 	RuleEarlierDecrypted   Rule = "P7.earlier_frame_decrypted"
+	// During the loss of a node, the rules of P5 and P6 count under P8 instead, with their own names.
+	RuleJoinLate Rule = "P8.join_late"
 )
 
 func (r Rule) getPromise() Promise {
@@ -64,15 +66,22 @@ type violation struct {
 
 // violationLog counts a call's violations, and keeps the first few of each rule.
 type violationLog struct {
-	mutex    sync.Mutex
-	counts   map[Rule]int64
-	seconds  Seconds
-	examples []violation
+	call         *Call
+	mutex        sync.Mutex
+	counts       map[Rule]int64
+	seconds      Seconds
+	excusedCount int64
+	examples     []violation
 }
 
 func (l *violationLog) add(rule Rule, at time.Duration, subject *membership, format string, arguments ...any) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	rule, isExcused := l.call.classifyViolation(rule, at)
+	if isExcused {
+		l.excusedCount++
+		return
+	}
 	if l.counts == nil {
 		l.counts = map[Rule]int64{}
 	}
@@ -92,6 +101,7 @@ func (c *Call) exportViolations(report *Report) {
 	c.violations.mutex.Lock()
 	defer c.violations.mutex.Unlock()
 	addCounts(&report.ViolationsByRule, c.violations.counts)
+	report.ExcusedFailoverFrameCount += c.violations.excusedCount
 	report.Seconds.merge(c.violations.seconds)
 	for rule, count := range c.violations.counts {
 		report.Violations[rule.getPromise()] += count
@@ -126,6 +136,11 @@ func (c *Call) renderTimeline(found violation) []string {
 		if fault.Start <= found.at && fault.End > found.at-2*expiryLimit {
 			text := fmt.Sprintf("fault %s of servers %v until %v", fault.Kind, fault.Servers, seconds(fault.End))
 			entries = append(entries, timelineEntry{fault.Start, text})
+		}
+	}
+	for _, fault := range c.timeline.nodeFaults {
+		if fault.Start <= found.at && fault.End > found.at-2*catchUpAllowance {
+			entries = append(entries, timelineEntry{fault.Start, fmt.Sprintf("fault %s of a node of server %d until %v", fault.Kind, fault.Server, seconds(fault.End))})
 		}
 	}
 	slices.SortStableFunc(entries, func(a, b timelineEntry) int { return cmp.Compare(a.at, b.at) })

@@ -218,13 +218,13 @@ func (c *call) needsKeyLog(index int) bool {
 // banUser acts as the room's creator, who is cut off with its server's other devices.
 func (c *call) banUser(stepIndex int) {
 	d := c.driver
-	rooms, err := d.newRoomClient(c.Servers[0], c.formatCreatorLocalpart())
-	if err != nil {
-		d.recordError("ban", err)
-		return
-	}
-	isolations := d.schedule.ListIsolations(c.Servers[0])
+	isolations := d.Schedule.ListIsolations(c.Servers[0])
 	for attempt := 0; d.Clock.WaitUntil(d.ctx, skipIntervals(isolations, d.Clock.GetElapsed())) == nil; attempt++ {
+		rooms, err := d.newRoomClient(c.Servers[0], c.formatCreatorLocalpart())
+		if err != nil {
+			d.recordError("ban", err)
+			return
+		}
 		if attempt == 0 {
 			c.recorder.addRecord(record{kind: recordBanRequest, subject: stepIndex, at: d.Clock.GetElapsed()})
 		}

@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,8 +34,9 @@ type device struct {
 	scheduledAt time.Duration
 	hasKeyLog   bool
 	link        *accessLink
-	// sdk is nil until StartJoin returns, which may be after the first hooks.
-	sdk atomic.Pointer[client.Call]
+	// sdk is valid once hasSDK is set.
+	sdk    SDKCall
+	hasSDK atomic.Bool
 	// isSilenced stops the hooks from recording, once the device has vanished or crashed.
 	isSilenced               atomic.Bool
 	hasConnected, hasReceipt atomic.Bool
@@ -70,18 +72,19 @@ func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
 
 	d.recordNow(record{kind: recordStart})
 	endpoint := environment.GetEndpoint(d.server)
-	sdkClient, err := client.New(client.Options{
-		ServerURL: endpoint.URL, TLSConfig: endpoint.TLSConfig, Dial: d.link.dial, Clock: environment.GetDeviceClock(),
+	// Devices take turns at the nodes, as round-robin DNS would make them, and know the other nodes' addresses.
+	urls := endpoint.listNodeURLs()
+	first := (c.Index + stepIndex) % len(urls)
+	sdk, err := c.selectSDK(d.Slot)(client.Options{
+		ServerURL: urls[first], FallbackURLs: slices.Concat(urls[:first], urls[first+1:]),
+		TLSConfig: endpoint.TLSConfig, Dial: d.link.dial, Clock: environment.GetDeviceClock(),
 		Token: client.NewStaticToken(c.tokens[d.User]), UserID: c.formatUserID(stepIndex), DeviceID: c.formatDeviceID(stepIndex),
-	})
+	}, c.roomID, client.JoinOptions{IsSender: c.Slots[d.Slot].IsSender, Observer: d.newObserver()})
 	if err != nil {
 		return nil, err
 	}
-	sdk, err := sdkClient.StartJoin(c.roomID, client.JoinOptions{IsSender: c.Slots[d.Slot].IsSender, Observer: d.newObserver()})
-	if err != nil {
-		return nil, err
-	}
-	d.sdk.Store(sdk)
+	d.sdk = sdk
+	d.hasSDK.Store(true)
 	c.driver.pendingJoinCount.Add(1)
 	c.driver.goroutines.Go(d.watchFirstJoin)
 	return d, nil
@@ -89,7 +92,7 @@ func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
 
 // watchFirstJoin reports the retry hints and a refusal of the first join, for which the SDK has no hook.
 func (d *device) watchFirstJoin() {
-	sdk, ctx := d.sdk.Load(), d.call.driver.ctx
+	sdk, ctx := d.sdk, d.call.driver.ctx
 	for state := range sdk.WatchState(ctx) {
 		if state.Phase != client.Joining {
 			break
@@ -130,7 +133,7 @@ func (d *device) newObserver() *client.Observer {
 	return &client.Observer{
 		KeepAliveSent:    func() { d.recordNow(record{kind: recordKeepAlive}) },
 		ConnectionUp:     d.observeConnection,
-		ConnectionDown:   func(error) { d.recordNow(record{kind: recordDisconnect}) },
+		ConnectionDown:   d.observeDisconnection,
 		JoinSent:         d.observeJoinRequest,
 		SnapshotApplied:  d.observeSnapshot,
 		JoinAcknowledged: d.observeJoinReceipt,
@@ -222,7 +225,7 @@ func (d *device) leave() {
 	d.recordNow(record{kind: recordLeaveRequest})
 	driver := d.call.driver
 	driver.goroutines.Go(func() {
-		_, err := d.sdk.Load().Leave(driver.ctx)
+		_, err := d.sdk.Leave(driver.ctx)
 		if _, isRemoved := errors.AsType[*client.RemovedError](err); err != nil && !isRemoved && !errors.Is(err, context.Canceled) {
 			driver.recordError("leave", err)
 		}
@@ -271,7 +274,7 @@ func (d *device) interrupt(end time.Duration, applyToLink func(end time.Duration
 // stop releases the SDK instance.
 func (d *device) stop() {
 	d.isSilenced.Store(true)
-	d.sdk.Load().Close()
+	d.sdk.Close()
 }
 
 func convertID(id client.MembershipID) check.MembershipID { return check.MembershipID(id) }

@@ -46,8 +46,8 @@ type Environment interface {
 	GetEndpoint(server int) Endpoint
 	// IssueToken returns a token for the user "@localpart:name" of server.
 	IssueToken(server int, localpart string) (string, error)
-	// DialDevice opens a device's connection to the device listener of server.
-	DialDevice(ctx context.Context, server int) (net.Conn, error)
+	// DialDevice opens a device's connection to the device listener of a node.
+	DialDevice(ctx context.Context, node fault.Node) (net.Conn, error)
 	// GetDeviceClock returns the clock of a new device.
 	GetDeviceClock() client.Clock
 }
@@ -55,6 +55,8 @@ type Environment interface {
 // Endpoint is the public address of one server.
 type Endpoint struct {
 	Name, URL, AdminToken string
+	// OtherURLs are those of the nodes after the first, each of the form "scheme://host:port".
+	OtherURLs []string
 	// TLSConfig is for devices. HTTPClient is for the API, and no network fault applies to it.
 	TLSConfig  *tls.Config
 	HTTPClient *http.Client
@@ -67,9 +69,12 @@ type Options struct {
 	Calls       []*plan.Call
 	Environment Environment
 	Clock       *runclock.Clock
-	// ExternalFaults are faults besides the scenario's that something else injects. The checker is
-	// told of them.
-	ExternalFaults []fault.Interval
+	// Schedule has the scenario's faults. The caller passes it if it has node faults, and selects their targets.
+	// ExternalSchedule, if set, has faults that something else injects. The checker is told of them.
+	Schedule, ExternalSchedule *fault.Schedule
+	// PreviousFraction of each call's devices run PreviousSDK.
+	PreviousSDK      SDK
+	PreviousFraction float64
 	// JoinGate, if set, keeps new devices from taking the CPU of running ones, which in a deployment have
 	// their own. A wait at it counts as schedule lag and as join latency.
 	JoinGate *admission.Gate
@@ -80,12 +85,13 @@ type Options struct {
 // Driver runs a set of calls.
 type Driver struct {
 	Options
-	schedule              *fault.Schedule
 	duration, measureFrom time.Duration
 	lastFaultEnd          time.Duration
 	// admissionDeadline ends every wait at JoinGate.
 	admissionDeadline time.Duration
 	calls             []*call
+	// watchers is set by Prepare, and keyed by server.
+	watchers map[int]*watcher
 	// With a Split, one of these is set.
 	part      *part
 	collector *collector
@@ -106,24 +112,10 @@ type Driver struct {
 // New builds the scripts of the calls. It performs no I/O.
 func New(options Options) (*Driver, error) {
 	s := options.Plan.Scenario
-	d := &Driver{Options: options, schedule: fault.NewSchedule(s, s.Faults), duration: s.Duration.ToDuration(), measureFrom: s.MeasureFrom.ToDuration()}
-	timelineOptions := check.TimelineOptions{ServerCount: s.Servers.Count, RoundTrip: s.Network.RoundTrip.ToDuration(), HasApproximateFaults: len(options.ExternalFaults) > 0}
-	for server := range s.Servers.Count {
-		timelineOptions.ServerNames = append(timelineOptions.ServerNames, options.Environment.GetEndpoint(server).Name)
-	}
-	var cappedServers []int
-	for _, f := range slices.Concat(d.schedule.Faults, options.ExternalFaults) {
-		d.lastFaultEnd = max(d.lastFaultEnd, f.End)
-		if f.MegabitsPerSecond > 0 {
-			cappedServers = append(cappedServers, f.Servers...)
-		}
-		timelineOptions.Faults = append(timelineOptions.Faults, check.Fault{
-			Kind: check.FaultKind(f.Kind), Start: f.Start, End: f.End, Servers: f.Servers, From: f.From,
-			IsOneWay: f.IsOneWay, Age: f.Age.ToDuration(), RoundTrip: f.RoundTrip.ToDuration(), MbitPerSecond: f.MegabitsPerSecond,
-		})
-	}
-	timelineOptions.KeyMbitPerSecond = options.Plan.EstimateKeyBandwidth(cappedServers)
-	timeline, err := check.NewTimeline(timelineOptions)
+	options.Schedule = cmp.Or(options.Schedule, fault.NewSchedule(s, s.Faults))
+	options.ExternalSchedule = cmp.Or(options.ExternalSchedule, fault.NewSchedule(s, nil))
+	d := &Driver{Options: options, duration: s.Duration.ToDuration(), measureFrom: s.MeasureFrom.ToDuration()}
+	timeline, err := d.buildTimeline()
 	if err != nil {
 		return nil, err
 	}
@@ -148,6 +140,37 @@ func New(options Options) (*Driver, error) {
 		d.calls = append(d.calls, c)
 	}
 	return d, nil
+}
+
+// buildTimeline also sets lastFaultEnd.
+func (d *Driver) buildTimeline() (*check.Timeline, error) {
+	s := d.Plan.Scenario
+	options := check.TimelineOptions{ServerCount: s.Servers.Count, RoundTrip: s.Network.RoundTrip.ToDuration(), HasApproximateFaults: len(d.ExternalSchedule.Faults) > 0}
+	for server := range s.Servers.Count {
+		options.ServerNames = append(options.ServerNames, d.Environment.GetEndpoint(server).Name)
+	}
+	faults := slices.Concat(d.Schedule.Faults, d.ExternalSchedule.Faults)
+	for _, f := range slices.Concat(d.Schedule.NodeFaults, d.ExternalSchedule.NodeFaults) {
+		d.lastFaultEnd = max(d.lastFaultEnd, f.End)
+		if f.RemovesNode() {
+			options.NodeFaults = append(options.NodeFaults, d.convertNodeLoss(f))
+		} else {
+			faults = append(faults, f.Interval) // Any node may carry the server's links.
+		}
+	}
+	var cappedServers []int
+	for _, f := range faults {
+		d.lastFaultEnd = max(d.lastFaultEnd, f.End)
+		if f.MegabitsPerSecond > 0 {
+			cappedServers = append(cappedServers, f.Servers...)
+		}
+		options.Faults = append(options.Faults, check.Fault{
+			Kind: check.FaultKind(f.Kind), Start: f.Start, End: f.End, Servers: f.Servers, From: f.From,
+			IsOneWay: f.IsOneWay, Age: f.Age.ToDuration(), RoundTrip: f.RoundTrip.ToDuration(), MbitPerSecond: f.MegabitsPerSecond,
+		})
+	}
+	options.KeyMbitPerSecond = d.Plan.EstimateKeyBandwidth(cappedServers)
+	return check.NewTimeline(options)
 }
 
 // Prepare issues the tokens, creates the rooms and opens the roster streams, before time 0.
@@ -204,6 +227,9 @@ func (d *Driver) playCalls() error {
 		c.start()
 	}
 	d.startFrames()
+	for _, f := range d.listNodeLosses() {
+		d.goroutines.Go(func() { d.followNodeLoss(f) })
+	}
 	if d.part != nil {
 		defer d.calls[0].addUsage()
 		return d.part.waitUntilJudged()
@@ -244,7 +270,7 @@ func (d *Driver) isMeasured(at time.Duration) bool { return d.measureFrom <= at 
 
 func (d *Driver) newRoomClient(server int, localpart string) (rollcallv1connect.RoomServiceClient, error) {
 	token, err := d.Environment.IssueToken(server, localpart)
-	endpoint := d.Environment.GetEndpoint(server)
+	endpoint := d.selectAPIEndpoint(server)
 	return rollcallv1connect.NewRoomServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: token}, endpoint.URL), err
 }
 

@@ -33,6 +33,7 @@ var fieldsByKind = [recordKindCount]fieldSet{
 	recordServerSnapshot: fieldMemberships | fieldDelay,
 	recordProbe:          fieldMembership | fieldFrame,
 	recordBanReceipt:     fieldReceipt,
+	recordNodeLoss:       fieldDelay,
 	recordJoinRequest:    fieldMembership,
 	recordJoinReceipt:    fieldReceipt,
 	recordLeaveReceipt:   fieldReceipt,

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
-	"github.com/rollcall/rollcall/internal/cluster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
-	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
 const (
@@ -145,10 +145,14 @@ func (c *call) readFinalState(ctx context.Context, server int) (state check.Fina
 	for _, entry := range roster.GetEntries() {
 		state.Members = append(state.Members, parseID(entry.GetMembershipId()))
 	}
-	endpoint := c.driver.Environment.GetEndpoint(server)
-	admin := rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: endpoint.AdminToken}, endpoint.URL)
+	listEvents := c.driver.selectAPIEndpoint(server).newAdminClient().ListRoomEvents
 	for request := (&pb.ListEventsRequest{RoomId: c.roomID}); ; {
-		page, err := admin.ListRoomEvents(ctx, request)
+		page, err := listEvents(ctx, request)
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			// The first release shows every event to any member instead.
+			listEvents = rooms.ListEvents
+			page, err = listEvents(ctx, request)
+		}
 		if err != nil {
 			return state, err
 		}

@@ -132,7 +132,7 @@ func (b *senderBlock) sendFrames(media *mediaPath) {
 	// A separate loop lets the processor overlap the cache misses of the devices.
 	senders := make([]*device, 0, blockSize)
 	for _, slot := range b.slots {
-		if sender := b.call.occupants[slot].Load(); sender != nil && sender.sdk.Load() != nil {
+		if sender := b.call.occupants[slot].Load(); sender != nil && sender.getSDK() != nil {
 			senders = append(senders, sender)
 		}
 	}
@@ -148,7 +148,7 @@ func (c *call) sendFrame(sender *device, media *mediaPath, random *rand.Rand) {
 	binary.BigEndian.PutUint64(plaintext[:], random.Uint64())
 
 	sentAt := c.driver.Clock.GetElapsed()
-	encrypted, err := sender.sdk.Load().Encrypt(plaintext[:])
+	encrypted, err := sender.sdk.Encrypt(plaintext[:])
 	encryptedAt := c.driver.Clock.GetElapsed()
 	if err != nil {
 		if sender.isMember() {
@@ -176,7 +176,7 @@ func (c *call) sendFrame(sender *device, media *mediaPath, random *rand.Rand) {
 // receiveFrame records only a wrong plaintext if the device rejoins meanwhile, because the outcome
 // could then be that of either membership.
 func (d *device) receiveFrame(frame *sentFrame, plaintext []byte) {
-	sdk := d.sdk.Load()
+	sdk := d.getSDK()
 	if sdk == nil {
 		return
 	}

@@ -33,13 +33,15 @@ type accessLink struct {
 	// Times of the run until which reads and dials block, until which dials block, and until which
 	// a close is held and writes are dropped.
 	stalledUntil, offlineUntil, frozenUntil atomic.Int64
+	// nodeIndex is that of the node from which it read last, and has read since the time nodeSince.
+	nodeIndex, nodeSince atomic.Int64
 
 	mutex       sync.Mutex // guards connections
 	connections map[*accessConnection]struct{}
 }
 
 func newAccessLink(c *call, server int) *accessLink {
-	return &accessLink{call: c, server: server, isolations: c.driver.schedule.ListIsolations(server), connections: map[*accessConnection]struct{}{}}
+	return &accessLink{call: c, server: server, isolations: c.driver.Schedule.ListIsolations(server), connections: map[*accessConnection]struct{}{}}
 }
 
 func (l *accessLink) stallUntil(end time.Duration) {
@@ -66,18 +68,27 @@ func (l *accessLink) getInterruptionEnd() time.Duration {
 	return time.Duration(max(l.stalledUntil.Load(), l.offlineUntil.Load()))
 }
 
-// getDelay returns how long it is until both blockedUntil and any isolation have passed.
-func (l *accessLink) getDelay(blockedUntil int64) time.Duration {
-	if blockedUntil == 0 && len(l.isolations) == 0 {
+func (l *accessLink) getNode() fault.Node {
+	return fault.Node{Server: l.server, Index: int(l.nodeIndex.Load())}
+}
+func (l *accessLink) getNodeSince() time.Duration { return time.Duration(l.nodeSince.Load()) }
+
+// getDelay returns how long it is at least until both blockedUntil and any isolation of node have passed.
+func (l *accessLink) getDelay(node fault.Node, blockedUntil int64) time.Duration {
+	d := l.call.driver
+	if blockedUntil == 0 && len(l.isolations) == 0 && len(d.Schedule.NodeFaults) == 0 {
 		return 0
 	}
-	now := l.call.driver.Clock.GetElapsed()
-	return skipIntervals(l.isolations, max(now, time.Duration(blockedUntil))) - now
+	now := d.Clock.GetElapsed()
+	return d.Schedule.FindNodeIsolationEnd(node, skipIntervals(l.isolations, max(now, time.Duration(blockedUntil)))) - now
 }
 
-func (l *accessLink) getDialDelay() time.Duration  { return l.getDelay(int64(l.getInterruptionEnd())) }
-func (l *accessLink) getReadDelay() time.Duration  { return l.getDelay(l.stalledUntil.Load()) }
-func (l *accessLink) getWriteDelay() time.Duration { return l.getDelay(l.frozenUntil.Load()) }
+func (c *accessConnection) getReadDelay() time.Duration {
+	return c.link.getDelay(c.node, c.link.stalledUntil.Load())
+}
+func (c *accessConnection) getWriteDelay() time.Duration {
+	return c.link.getDelay(c.node, c.link.frozenUntil.Load())
+}
 
 // skipIntervals returns the first time from at onwards that is in none of intervals.
 func skipIntervals(intervals []fault.Interval, at time.Duration) time.Duration {
@@ -102,15 +113,16 @@ func waitForDelay(cancelled <-chan struct{}, getDelay func() time.Duration) bool
 	return true
 }
 
-func (l *accessLink) dial(ctx context.Context, _, _ string) (net.Conn, error) {
-	if !waitForDelay(ctx.Done(), l.getDialDelay) {
+func (l *accessLink) dial(ctx context.Context, _, address string) (net.Conn, error) {
+	node := fault.Node{Server: l.server, Index: l.call.driver.Environment.GetEndpoint(l.server).findNode(address)}
+	if !waitForDelay(ctx.Done(), func() time.Duration { return l.getDelay(node, int64(l.getInterruptionEnd())) }) {
 		return nil, ctx.Err()
 	}
-	socket, err := l.dialSocket(ctx)
+	socket, err := l.dialSocket(ctx, node)
 	if err != nil {
 		return nil, err
 	}
-	connection := &accessConnection{Conn: socket, link: l, closed: make(chan struct{})}
+	connection := &accessConnection{Conn: socket, link: l, node: node, closed: make(chan struct{})}
 	l.mutex.Lock()
 	l.connections[connection] = struct{}{}
 	isOffline := time.Duration(l.offlineUntil.Load()) > l.call.driver.Clock.GetElapsed()
@@ -122,9 +134,9 @@ func (l *accessLink) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	return connection, nil
 }
 
-func (l *accessLink) dialSocket(ctx context.Context) (net.Conn, error) {
+func (l *accessLink) dialSocket(ctx context.Context, node fault.Node) (net.Conn, error) {
 	d := l.call.driver
-	dial := func(ctx context.Context) (net.Conn, error) { return d.Environment.DialDevice(ctx, l.server) }
+	dial := func(ctx context.Context) (net.Conn, error) { return d.Environment.DialDevice(ctx, node) }
 	roundTrip := d.Plan.Scenario.Network.DeviceRoundTrip.ToDuration()
 	if roundTrip == 0 {
 		return dial(ctx)
@@ -143,6 +155,7 @@ func (l *accessLink) countBytes(byteCount int) {
 type accessConnection struct {
 	net.Conn
 	link   *accessLink
+	node   fault.Node
 	closed chan struct{}
 
 	mutex    sync.Mutex // guards the fields below
@@ -155,16 +168,20 @@ type accessConnection struct {
 func (c *accessConnection) Read(buffer []byte) (int, error) {
 	// The device is nearly always inside this Read when an interruption begins, so the result waits.
 	size, err := c.Conn.Read(buffer)
-	if !waitForDelay(c.closed, c.link.getReadDelay) {
+	if !waitForDelay(c.closed, c.getReadDelay) {
 		return 0, net.ErrClosed
 	}
 	c.link.countBytes(size)
+	if size > 0 && c.link.getNode() != c.node {
+		c.link.nodeSince.Store(int64(c.link.call.driver.Clock.GetElapsed()))
+		c.link.nodeIndex.Store(int64(c.node.Index))
+	}
 	return size, err
 }
 
 // SyscallConn shows the SDK its socket, except while what has arrived there is held back.
 func (c *accessConnection) SyscallConn() (syscall.RawConn, error) {
-	if socket, isSocket := c.Conn.(syscall.Conn); isSocket && c.link.getReadDelay() == 0 {
+	if socket, isSocket := c.Conn.(syscall.Conn); isSocket && c.getReadDelay() == 0 {
 		return socket.SyscallConn()
 	}
 	return nil, errors.ErrUnsupported
@@ -187,7 +204,7 @@ func (c *accessConnection) Write(data []byte) (int, error) {
 	c.held = append(c.held, data...)
 	isFull := len(c.held) > maxHeldSize
 	c.mutex.Unlock()
-	if isFull && !waitForDelay(c.closed, c.link.getWriteDelay) {
+	if isFull && !waitForDelay(c.closed, c.getWriteDelay) {
 		return 0, net.ErrClosed
 	}
 	return len(data), nil
@@ -214,7 +231,7 @@ func (c *accessConnection) Close() error {
 
 // holdIfCut reports whether a write or the close must be left to releaseHeld. It needs c.mutex.
 func (c *accessConnection) holdIfCut() bool {
-	if driver := c.link.call.driver; !c.isHolding && c.link.getWriteDelay() > 0 && driver.ctx.Err() == nil {
+	if driver := c.link.call.driver; !c.isHolding && c.getWriteDelay() > 0 && driver.ctx.Err() == nil {
 		c.isHolding = true
 		driver.goroutines.Go(c.releaseHeld)
 	}
@@ -225,7 +242,7 @@ func (c *accessConnection) releaseHeld() {
 	ctx := c.link.call.driver.ctx
 	defer context.AfterFunc(ctx, func() { c.Conn.Close() })()
 	for {
-		isUncut := waitForDelay(ctx.Done(), c.link.getWriteDelay)
+		isUncut := waitForDelay(ctx.Done(), c.getWriteDelay)
 		c.mutex.Lock()
 		held := c.held
 		c.held = nil

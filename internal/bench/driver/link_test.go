@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
@@ -21,7 +22,7 @@ type pipeEnvironment struct {
 
 func (pipeEnvironment) GetEndpoint(int) Endpoint { return Endpoint{} }
 
-func (e pipeEnvironment) DialDevice(context.Context, int) (net.Conn, error) {
+func (e pipeEnvironment) DialDevice(context.Context, fault.Node) (net.Conn, error) {
 	near, far := net.Pipe()
 	e.accepted <- far
 	return near, nil

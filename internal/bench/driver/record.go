@@ -38,6 +38,7 @@ const (
 	recordStart
 	recordConnect
 	recordDisconnect
+	recordNodeLoss
 	recordInterruption
 	recordResumption
 	recordVanish
@@ -101,7 +102,7 @@ type userState struct {
 func newCallChecker(c *call, timeline *check.Timeline) *callChecker {
 	options := check.CallOptions{
 		Name: fmt.Sprintf("%s call %d", c.Group.Name, c.Index), Timeline: timeline, CreatorServer: c.Servers[0], MeasureFrom: c.driver.measureFrom,
-		FramesEnd: c.driver.duration, HasMediaDelay: c.driver.Plan.Scenario.Network.MediaDelay > 0,
+		Servers: c.Servers, FramesEnd: c.driver.duration, HasMediaDelay: c.driver.Plan.Scenario.Network.MediaDelay > 0,
 	}
 	return &callChecker{Call: check.NewCall(options), call: c, devices: make([]*check.Device, len(c.script.Steps)), users: map[int]userState{}}
 }
@@ -159,6 +160,8 @@ func (c *callChecker) addDeviceRecord(device *check.Device, r *record) {
 		device.RecordConnect(r.at)
 	case recordDisconnect:
 		device.RecordDisconnect(r.at)
+	case recordNodeLoss:
+		device.RecordNodeLoss(r.at, r.at-r.delay)
 	case recordInterruption:
 		device.RecordInterruption(r.at)
 	case recordResumption:

@@ -11,9 +11,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
-	"github.com/rollcall/rollcall/internal/cluster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
-	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
 // watcher follows the rosters of one server, and reopens its stream whenever it breaks.
@@ -27,11 +25,18 @@ type watcher struct {
 	hasOpened bool
 	delays    delayEstimator
 	lastError atomic.Pointer[error]
+	stream    atomic.Pointer[streamSource]
+}
+
+type streamSource struct {
+	url    string
+	cancel context.CancelFunc
 }
 
 // startWatchers returns when every server of the driver's calls has an open stream.
 func (d *Driver) startWatchers(ctx context.Context) error {
 	watchers := map[int]*watcher{}
+	d.watchers = watchers
 	for _, c := range d.calls {
 		for _, server := range c.Servers {
 			if watchers[server] == nil {
@@ -59,11 +64,9 @@ func (d *Driver) startWatchers(ctx context.Context) error {
 
 func (w *watcher) watchRosters() {
 	d := w.driver
-	endpoint := d.Environment.GetEndpoint(w.server)
-	admin := rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: endpoint.AdminToken}, endpoint.URL)
 	request := &pb.WatchRostersRequest{RoomIds: slices.Collect(maps.Keys(w.calls))}
 	for {
-		if err := w.readStream(admin, request); err != nil {
+		if err := w.readStream(request); err != nil {
 			w.lastError.Store(&err)
 		}
 		if runclock.Sleep(d.ctx, retryInterval) != nil {
@@ -72,9 +75,21 @@ func (w *watcher) watchRosters() {
 	}
 }
 
-func (w *watcher) readStream(admin rollcallv1connect.AdminServiceClient, request *pb.WatchRostersRequest) error {
+// leaveNode ends the stream if it is from the node with that index, which may go silent without closing it.
+func (w *watcher) leaveNode(nodeURLs []string, index int) {
+	current := w.stream.Load()
+	if current != nil && slices.Index(nodeURLs, current.url) == index {
+		current.cancel()
+	}
+}
+
+func (w *watcher) readStream(request *pb.WatchRostersRequest) error {
 	d := w.driver
-	stream, err := admin.WatchRosters(d.ctx, request)
+	ctx, cancel := context.WithCancel(d.ctx)
+	defer cancel()
+	endpoint := d.selectAPIEndpoint(w.server)
+	w.stream.Store(&streamSource{endpoint.URL, cancel})
+	stream, err := endpoint.newAdminClient().WatchRosters(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -135,7 +150,7 @@ func (w *watcher) recordSnapshot(response *pb.WatchRostersResponse) {
 // mayHaveAnotherClock reports whether a stream that opens now may come from another process than the fastest change did.
 func (w *watcher) mayHaveAnotherClock(now time.Duration) bool {
 	d := w.driver
-	return d.Plan.Scenario.Servers.GetNodeCount(w.server) > 1 || slices.ContainsFunc(slices.Concat(d.schedule.Faults, d.ExternalFaults), func(f fault.Interval) bool {
+	return d.Plan.Scenario.Servers.GetNodeCount(w.server) > 1 || slices.ContainsFunc(slices.Concat(d.Schedule.Faults, d.ExternalSchedule.Faults), func(f fault.Interval) bool {
 		return slices.Contains(f.Servers, w.server) && f.Start <= now && f.End >= w.delays.sampledAt
 	})
 }

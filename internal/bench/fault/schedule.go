@@ -17,8 +17,11 @@ import (
 // Schedule is the faults of one run. Its times count from the start of the run.
 type Schedule struct {
 	network scenario.Network
-	// Faults are those that begin before the end of the run.
-	Faults []Interval
+	servers scenario.Servers
+	// Faults hit whole servers, and NodeFaults, in the order of their starts, one node each. Both leave out those
+	// that begin after the end of the run.
+	Faults     []Interval
+	NodeFaults []*NodeFault
 }
 
 // Interval is a fault that is active from Start until End, which is at most the run's duration.
@@ -29,20 +32,45 @@ type Interval struct {
 
 // NewSchedule returns the schedule of faults in a run of s.
 func NewSchedule(s *scenario.Scenario, faults []scenario.Fault) *Schedule {
-	schedule := &Schedule{network: s.Network}
+	schedule := &Schedule{network: s.Network, servers: s.Servers}
 	for _, f := range faults {
 		if f.At < s.Duration {
-			schedule.Faults = append(schedule.Faults, Interval{f, f.At.ToDuration(), min(f.At+f.For, s.Duration).ToDuration()})
+			schedule.addFault(Interval{f, f.At.ToDuration(), min(f.At+f.For, s.Duration).ToDuration()})
 		}
 	}
+	slices.SortStableFunc(schedule.NodeFaults, func(a, b *NodeFault) int { return cmp.Compare(a.Start, b.Start) })
 	return schedule
 }
 
-// ListIsolations returns the intervals in which server's devices cannot reach it.
+// addFault treats the only node of a server as the whole server.
+func (s *Schedule) addFault(f Interval) {
+	f.Servers = slices.DeleteFunc(slices.Clone(f.Servers), func(server int) bool {
+		isNodeFault := f.Node != "" && s.servers.GetNodeCount(server) > 1
+		if isNodeFault {
+			s.NodeFaults = append(s.NodeFaults, newNodeFault(f, server))
+		}
+		return isNodeFault
+	})
+	if len(f.Servers) > 0 {
+		s.Faults = append(s.Faults, f)
+	}
+}
+
+// ListIsolations returns the intervals in which server's devices cannot reach any of its nodes.
 func (s *Schedule) ListIsolations(server int) []Interval {
 	return slices.DeleteFunc(slices.Clone(s.Faults), func(f Interval) bool {
 		return f.Kind != scenario.FaultIsolate || !slices.Contains(f.Servers, server)
 	})
+}
+
+// FindNodeIsolationEnd returns the first time from at onwards at which no fault of node alone cuts off its devices.
+func (s *Schedule) FindNodeIsolationEnd(node Node, at time.Duration) time.Duration {
+	for _, f := range s.NodeFaults {
+		if f.Kind == scenario.FaultIsolate && f.Start <= at && at < f.End && f.Hits(node) {
+			at = f.End
+		}
+	}
+	return at
 }
 
 // LinkState is the condition of one direction of a link, from Start until the next LinkState.
@@ -59,20 +87,33 @@ type LinkState struct {
 // not cut.
 type LinkTimeline []LinkState
 
-// BuildLinkTimeline returns the conditions of what sender sends to receiver.
+// BuildLinkTimeline is BuildNodeLinkTimeline for the first nodes of two servers.
 func (s *Schedule) BuildLinkTimeline(sender, receiver int) LinkTimeline {
-	starts := []time.Duration{-1}
+	return s.BuildNodeLinkTimeline(Node{Server: sender}, Node{Server: receiver})
+}
+
+// BuildNodeLinkTimeline returns the conditions of what sender sends to receiver, with the targets that are known
+// so far. The nodes of one server have no delay between them.
+func (s *Schedule) BuildNodeLinkTimeline(sender, receiver Node) LinkTimeline {
+	var network scenario.Network
 	var faults []Interval
-	for _, f := range s.Faults {
-		if f.affectsLink(sender, receiver) {
-			faults = append(faults, f)
-			starts = append(starts, f.Start, f.End)
+	if sender.Server != receiver.Server {
+		network = s.network
+		faults = slices.DeleteFunc(slices.Clone(s.Faults), func(f Interval) bool { return !f.affectsLink(sender.Server, receiver.Server) })
+	}
+	for _, f := range s.NodeFaults {
+		if f.affectsNodeLink(sender, receiver) {
+			faults = append(faults, f.Interval)
 		}
+	}
+	starts := []time.Duration{-1}
+	for _, f := range faults {
+		starts = append(starts, f.Start, f.End)
 	}
 	slices.Sort(starts)
 	var timeline LinkTimeline
 	for _, start := range slices.Compact(starts) {
-		state := LinkState{Start: start, Delay: s.network.RoundTrip.ToDuration() / 2, Jitter: s.network.Jitter.ToDuration() / 2}
+		state := LinkState{Start: start, Delay: network.RoundTrip.ToDuration() / 2, Jitter: network.Jitter.ToDuration() / 2}
 		for _, f := range faults {
 			if f.Start <= start && start < f.End {
 				state.applyFault(f.Fault)

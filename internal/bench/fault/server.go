@@ -43,25 +43,43 @@ type transition struct {
 	faultIndex int
 }
 
-// InjectFaults applies and undoes the process, disk and clock faults of one server in time order.
-// waitUntil blocks until a time of the run. Faults that ended before notBefore are skipped.
+// InjectFaults is InjectNodeFaults for the first node of a server.
 func (s *Schedule) InjectFaults(ctx context.Context, serverIndex int, server Server, notBefore time.Duration, waitUntil func(context.Context, time.Duration) error) error {
-	state := serverState{server: server}
-	for _, t := range s.listTransitions(serverIndex, notBefore) {
+	return s.InjectNodeFaults(ctx, Node{Server: serverIndex}, server, notBefore, waitUntil)
+}
+
+// InjectNodeFaults applies and undoes the process, disk and clock faults of one node in time order.
+// waitUntil blocks until a time of the run. Faults that ended before notBefore are skipped.
+func (s *Schedule) InjectNodeFaults(ctx context.Context, node Node, server Server, notBefore time.Duration, waitUntil func(context.Context, time.Duration) error) error {
+	state, faults := serverState{server: server}, slices.Clone(s.Faults)
+	for _, f := range s.NodeFaults {
+		faults = append(faults, f.Interval)
+	}
+	for _, t := range listTransitions(faults, node.Server, notBefore) {
 		if err := waitUntil(ctx, t.at); err != nil {
 			return err
 		}
-		f := s.Faults[t.faultIndex]
+		// Every node takes the copy for a rollback, whose target is not known yet.
+		if t.faultIndex >= len(s.Faults) && t.kind != transitionCopy {
+			target, err := s.NodeFaults[t.faultIndex-len(s.Faults)].WaitForTarget(ctx)
+			if err != nil {
+				return err
+			}
+			if target != node.Index {
+				continue
+			}
+		}
+		f := faults[t.faultIndex]
 		if err := state.applyTransition(t, f.Fault); err != nil {
-			return fmt.Errorf("%s fault of server %d at %v: %w", f.Kind, serverIndex, t.at, err)
+			return fmt.Errorf("%s fault of server %d at %v: %w", f.Kind, node.Server, t.at, err)
 		}
 	}
 	return nil
 }
 
-func (s *Schedule) listTransitions(serverIndex int, notBefore time.Duration) []transition {
+func listTransitions(faults []Interval, serverIndex int, notBefore time.Duration) []transition {
 	var transitions []transition
-	for index, f := range s.Faults {
+	for index, f := range faults {
 		if f.End < notBefore || !slices.Contains(f.Servers, serverIndex) {
 			continue
 		}

@@ -19,7 +19,7 @@ import (
 
 // Path is one direction between two servers. All their connections share its bandwidth cap.
 type Path struct {
-	timeline fault.LinkTimeline
+	timeline atomic.Pointer[fault.LinkTimeline]
 	clock    *runclock.Clock
 	// SentByteCount counts the bytes that the sending server has written.
 	SentByteCount atomic.Int64
@@ -32,17 +32,22 @@ type Path struct {
 
 // NewPath returns a path that follows timeline and draws its jitter from random.
 func NewPath(timeline fault.LinkTimeline, clock *runclock.Clock, random *rand.Rand) *Path {
-	return &Path{timeline: timeline, clock: clock, random: random, busyUntil: clock.GetElapsed()}
+	p := &Path{clock: clock, random: random, busyUntil: clock.GetElapsed()}
+	p.SetTimeline(timeline)
+	return p
 }
 
+// SetTimeline replaces the timeline by one with a further fault.
+func (p *Path) SetTimeline(timeline fault.LinkTimeline) { p.timeline.Store(&timeline) }
+
 // HasCap reports whether the path's bandwidth is capped at any time.
-func (p *Path) HasCap() bool { return p.timeline.HasCap() }
+func (p *Path) HasCap() bool { return p.timeline.Load().HasCap() }
 
 // transmitBytes accounts for byteCount bytes sent now. It returns how long they wait for the cap,
 // and how long they then travel.
 func (p *Path) transmitBytes(byteCount int) (queueing, delay time.Duration) {
 	now := p.clock.GetElapsed()
-	state := p.timeline.GetState(now)
+	state := p.timeline.Load().GetState(now)
 	p.SentByteCount.Add(int64(byteCount))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -58,7 +63,7 @@ func (p *Path) transmitBytes(byteCount int) (queueing, delay time.Duration) {
 // getReadSize returns how much to read at once, so that a capped path sends in small packets.
 func (p *Path) getReadSize() int {
 	const packetSize, packetsPerSecond = 1460, 200
-	rate := p.timeline.GetState(p.clock.GetElapsed()).BytesPerSecond
+	rate := p.timeline.Load().GetState(p.clock.GetElapsed()).BytesPerSecond
 	if rate == 0 {
 		return maxReadSize
 	}
@@ -70,11 +75,11 @@ func (p *Path) getReadSize() int {
 func (p *Path) waitUntilUncut(ctx context.Context) bool {
 	for {
 		now := p.clock.GetElapsed()
-		uncutTime := p.timeline.GetUncutTime(now)
+		uncutTime := p.timeline.Load().GetUncutTime(now)
 		if uncutTime == now {
 			return true
 		}
-		if !sleep(ctx, uncutTime-now+p.timeline.GetState(uncutTime).Delay) {
+		if !sleep(ctx, uncutTime-now+p.timeline.Load().GetState(uncutTime).Delay) {
 			return false
 		}
 	}

@@ -10,16 +10,17 @@ import (
 
 // Report is the JSON report. docs/benchmark.md defines its fields.
 type Report struct {
-	Scenario              string                  `json:"scenario"`
-	Seed                  int64                   `json:"seed"`
-	MeasuredS             float64                 `json:"measured_s"`
-	Violations            map[check.Promise]int64 `json:"violations"`
-	ViolationsByRule      map[check.Rule]int64    `json:"violations_by_rule"`
-	ViolationExamples     []check.Example         `json:"violation_examples"`
-	Checks                map[check.Promise]int64 `json:"checks"`
-	CappedMissingKeyCount int64                   `json:"capped_missing_key_count"`
-	ExcusedLostEventCount int64                   `json:"excused_lost_event_count"`
-	ExcusedRejoinCount    int64                   `json:"excused_rejoin_count"`
+	Scenario                  string                  `json:"scenario"`
+	Seed                      int64                   `json:"seed"`
+	MeasuredS                 float64                 `json:"measured_s"`
+	Violations                map[check.Promise]int64 `json:"violations"`
+	ViolationsByRule          map[check.Rule]int64    `json:"violations_by_rule"`
+	ViolationExamples         []check.Example         `json:"violation_examples"`
+	Checks                    map[check.Promise]int64 `json:"checks"`
+	CappedMissingKeyCount     int64                   `json:"capped_missing_key_count"`
+	ExcusedLostEventCount     int64                   `json:"excused_lost_event_count"`
+	ExcusedRejoinCount        int64                   `json:"excused_rejoin_count"`
+	ExcusedFailoverFrameCount int64                   `json:"excused_failover_frame_count"`
 	// ExcusedUnreadyS is keyed by server.
 	ExcusedUnreadyS   map[int]float64    `json:"excused_unready_s"`
 	HealToConvergence check.Distribution `json:"heal_to_convergence_ms"`
@@ -27,6 +28,7 @@ type Report struct {
 	Servers           []Server           `json:"servers"`
 	Generator         Generator          `json:"generator"`
 	Timeline          []Second           `json:"timeline"`
+	NodeFaults        []Target           `json:"node_faults"`
 }
 
 // Second is one second from time 0, of all groups. JoinP99 covers the joins that were offered in it.
@@ -96,7 +98,8 @@ func (r *Result) BuildReport() *Report {
 		ViolationsByRule: map[check.Rule]int64{},
 		Checks:           map[check.Promise]int64{},
 		Groups:           map[string]Group{},
-		Servers:          append([]Server{}, r.Servers...),
+		Servers:          sumNodes(r.Servers),
+		NodeFaults:       append([]Target{}, r.Targets...),
 		Generator: Generator{
 			ScheduleLag:           r.Load.ScheduleLag.Summarize(),
 			FrameLag:              r.Load.FrameLag.Summarize(),
@@ -125,6 +128,7 @@ func (r *Result) BuildReport() *Report {
 	for server, unreadyTime := range total.ExcusedUnreadyTimes {
 		report.ExcusedUnreadyS[server] = unreadyTime.Seconds()
 	}
+	report.ExcusedFailoverFrameCount = total.ExcusedFailoverFrameCount
 	report.Timeline = buildTimeline(total.Seconds)
 	report.HealToConvergence = total.HealToConvergence.Summarize()
 	for _, host := range r.Hosts {

@@ -3,6 +3,7 @@ package report
 import (
 	"encoding/json"
 	"encoding/xml"
+	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -41,7 +42,7 @@ func TestMergeAddsTheHostsShares(t *testing.T) {
 	}
 	report := merged.BuildReport()
 	group := report.Groups[groupName]
-	if report.CountViolations() != 3 || len(report.Violations) != 7 || group.JoinToDecrypt.Count != 2 || group.JoinToDecrypt.Max != 1000 ||
+	if report.CountViolations() != 3 || len(report.Violations) != 8 || group.JoinToDecrypt.Count != 2 || group.JoinToDecrypt.Max != 1000 ||
 		group.DeviceBytesPerS != 500 || report.Generator.CPUS != 4 || report.Servers[1].FederationBytesSent != 14 {
 		t.Errorf("unexpected report %+v", report)
 	}
@@ -88,4 +89,22 @@ func FuzzParseResult(f *testing.F) {
 			result.DrawLatencyPlot()
 		}
 	})
+}
+
+func TestMergeAddsUpNodesAndRefusesDifferentTargets(t *testing.T) {
+	newResult := func(host, target int) *Result {
+		return &Result{
+			Hosts: []Host{{Index: host}}, Servers: []Server{{Index: host / 2, Node: host % 2, CPUS: 2, DeviceCountMax: 9}},
+			Targets: []Target{{AtS: 5, Role: "leader", Node: target}},
+		}
+	}
+	merged := newResult(2, 1)
+	err := errors.Join(merged.Merge(newResult(1, 1)), merged.Merge(newResult(0, 1)))
+	report := merged.BuildReport()
+	if first := report.Servers[0]; err != nil || len(report.Servers) != 2 || first.CPUS != 4 || first.DeviceCountMax != 9 || len(first.Nodes) != 2 || len(report.NodeFaults) != 1 {
+		t.Errorf("got the servers %+v, the faults %v and the error %v; expected server 0 to have two nodes, and one fault", report.Servers, report.NodeFaults, err)
+	}
+	if err := merged.Merge(newResult(3, 0)); err == nil || !strings.Contains(err.Error(), "nodes 1 and 0") {
+		t.Errorf("got the error %v, expected one about the hosts' different targets", err)
+	}
 }

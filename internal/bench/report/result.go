@@ -3,6 +3,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,15 +30,18 @@ type Result struct {
 	Load      driver.Result
 	Servers   []Server
 	Hosts     []Host
+	Targets   []Target
 	// SentByteCounts is the federation traffic that the hosts' proxies saw from each server, which
 	// may run elsewhere.
 	SentByteCounts map[int]int64
 }
 
-// Server is the cost of one server process.
+// Server is the cost of one process or, in a Report, of all the Nodes of a server that has several.
 type Server struct {
-	Index          int `json:"index"`
-	DeviceCountMax int `json:"device_count_max"`
+	Index          int      `json:"index"`
+	Node           int      `json:"node,omitempty"`
+	Nodes          []Server `json:"nodes,omitempty"`
+	DeviceCountMax int      `json:"device_count_max"`
 	// RedrawCount is how often servers.max_devices refused a draw of this server.
 	RedrawCount         int     `json:"max_devices_redraw_count"`
 	CPUS                float64 `json:"cpu_s"`
@@ -91,9 +95,9 @@ func (r *Result) Merge(other *Result) error {
 	}
 	r.Servers = append(r.Servers, other.Servers...)
 	r.Hosts = append(r.Hosts, other.Hosts...)
-	slices.SortFunc(r.Servers, func(a, b Server) int { return a.Index - b.Index })
+	slices.SortFunc(r.Servers, func(a, b Server) int { return cmp.Or(a.Index-b.Index, a.Node-b.Node) })
 	slices.SortFunc(r.Hosts, func(a, b Host) int { return a.Index - b.Index })
-	return nil
+	return r.mergeTargets(other.Targets)
 }
 
 func (r *Result) hasHost(index int) bool {

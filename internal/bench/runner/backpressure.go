@@ -21,7 +21,7 @@ func (r *run) runBackpressure() {
 		if isStarved := slices.ContainsFunc(r.children, (*child).isStarved); isStarved != wasStarved {
 			wasStarved = isStarved
 			for _, c := range r.children {
-				_ = c.encoder.Encode(isStarved) // The exit of a child fails the run by itself.
+				c.sendMessage(parentMessage{IsSuspended: isStarved})
 			}
 		}
 	}

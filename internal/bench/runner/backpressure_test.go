@@ -10,6 +10,7 @@ import (
 
 func TestJoinsAreSuspendedOnlyWhileAWorkerIsStarved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const suspend, resume = `{"IsSuspended":true}` + "\n", `{"IsSuspended":false}` + "\n"
 		var inputs [3]strings.Builder
 		r := &run{ctx: t.Context()}
 		for index := range inputs {
@@ -20,7 +21,7 @@ func TestJoinsAreSuspendedOnlyWhileAWorkerIsStarved(t *testing.T) {
 		for _, step := range []struct {
 			reportingCount int
 			expected       string
-		}{{2, ""}, {1, "true\n"}, {2, "true\nfalse\n"}} {
+		}{{2, ""}, {1, suspend}, {2, suspend + resume}} {
 			for range 4 {
 				for _, worker := range r.children[:step.reportingCount] {
 					if err := worker.readMessages(strings.NewReader(`{"Progress": {}}`)); err != nil {

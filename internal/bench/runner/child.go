@@ -16,6 +16,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/bench/driver"
+	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 	"github.com/rollcall/rollcall/internal/cluster"
@@ -23,7 +24,7 @@ import (
 
 // A child speaks JSON on its standard input and output. It reads an assignment, prepares, writes a
 // message with IsReady, reads the start time, and writes messages until one has IsDone. Meanwhile it reads
-// booleans, which say whether to suspend its joins. It keeps its connections until its input ends.
+// parentMessages. It keeps its connections until its input ends.
 
 // assignment has either Links, for a proxy, or CallIndexes, for a worker.
 type assignment struct {
@@ -36,6 +37,8 @@ type assignment struct {
 	// inherits its host's listener as listenerDescriptor.
 	Split *driver.Split
 	Start time.Time
+	// PreviousFraction is the share of the devices that run PreviousSDK.
+	PreviousFraction float64
 	// HeapSize is how many bytes a worker makes resident before time 0. Zero leaves its heap to GOGC.
 	HeapSize int64
 	// BusyThreadCount is the number of threads that the worker's largest call keeps busy.
@@ -49,6 +52,12 @@ type assignment struct {
 const listenerDescriptor = 3
 
 func (a *assignment) isChecker() bool { return a.Split != nil && a.Split.CheckerAddress == "" }
+
+// parentMessage has a Target, or else says whether to suspend the joins.
+type parentMessage struct {
+	Target      *targetMessage `json:",omitempty"`
+	IsSuspended bool
+}
 
 type childMessage struct {
 	Error           string `json:",omitempty"`
@@ -64,6 +73,8 @@ type childMessage struct {
 // parentConnection is a child's end of the protocol.
 type parentConnection struct {
 	clock runclock.Clock
+	// The parent selects the targets of these schedules.
+	schedule, externalSchedule *fault.Schedule
 	// started is closed once clock has its start.
 	started chan struct{}
 	// joinGate is set before the message with IsReady, and is nil in a proxy.
@@ -81,6 +92,7 @@ func RunChild(input io.Reader, output io.Writer) error {
 		return fmt.Errorf("read the assignment: %w", err)
 	}
 	parent := &parentConnection{started: make(chan struct{}), encoder: json.NewEncoder(output)}
+	parent.schedule, parent.externalSchedule = fault.NewSchedule(task.Scenario, task.Scenario.Faults), fault.NewSchedule(task.Scenario, task.ExternalFaults)
 	if task.Split != nil {
 		parent.clock.SetStart(task.Start)
 	}
@@ -110,13 +122,24 @@ func RunChild(input io.Reader, output io.Writer) error {
 			}
 		}()
 	}
+	return parent.readMessages(decoder)
+}
+
+func (p *parentConnection) readMessages(decoder *json.Decoder) error {
 	for resumeJoins := func() {}; decoder.More(); {
-		var isSuspended bool
-		if err := decoder.Decode(&isSuspended); err != nil {
-			return fmt.Errorf("read whether to suspend joins: %w", err)
+		var message parentMessage
+		if err := decoder.Decode(&message); err != nil {
+			return fmt.Errorf("read a message of the parent: %w", err)
 		}
-		if resumeJoins(); isSuspended {
-			resumeJoins = parent.joinGate.Load().Suspend()
+		switch target := message.Target; {
+		case target != nil && target.IsExternal:
+			p.externalSchedule.NodeFaults[target.FaultIndex].SetTarget(target.NodeIndex)
+		case target != nil:
+			p.schedule.NodeFaults[target.FaultIndex].SetTarget(target.NodeIndex)
+		case message.IsSuspended:
+			resumeJoins = p.joinGate.Load().Suspend()
+		default:
+			resumeJoins()
 		}
 	}
 	return nil
@@ -135,8 +158,10 @@ type child struct {
 	environment []string
 	deviceCount int
 	command     *exec.Cmd
-	encoder     *json.Encoder
-	usage       usageMeter
+	// encoderMutex guards encoder once the run has started.
+	encoderMutex sync.Mutex
+	encoder      *json.Encoder
+	usage        usageMeter
 	// readyMessage and doneMessage are valid once ready and done are closed.
 	ready, done               chan struct{}
 	readyMessage, doneMessage childMessage
@@ -185,6 +210,12 @@ func (r *run) startChild(name string, environment []string, task assignment) (*c
 	c.encoder = json.NewEncoder(input)
 	r.children = append(r.children, c)
 	return c, c.encoder.Encode(task)
+}
+
+func (c *child) sendMessage(message parentMessage) {
+	c.encoderMutex.Lock()
+	defer c.encoderMutex.Unlock()
+	_ = c.encoder.Encode(message) // The exit of a child fails the run by itself.
 }
 
 // readMessages returns nil at the end of output.

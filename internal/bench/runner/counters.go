@@ -86,6 +86,11 @@ func (s *localServer) pollCounters() {
 			times = append(times, f.Start-scrapeLead)
 		}
 	}
+	for _, f := range r.schedule.NodeFaults {
+		if f.Server == s.Index {
+			times = append(times, f.Start-scrapeLead)
+		}
+	}
 	for _, at := range slices.Sorted(slices.Values(times)) {
 		if r.clock.WaitUntil(r.ctx, at) != nil {
 			return

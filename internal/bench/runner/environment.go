@@ -8,6 +8,7 @@ import (
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/driver"
+	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/cluster"
 	"github.com/rollcall/rollcall/internal/tcp"
@@ -17,7 +18,7 @@ import (
 type networkEnvironment struct {
 	federation *cluster.Federation
 	endpoints  []driver.Endpoint
-	addresses  []*net.TCPAddr
+	addresses  map[fault.Node]*net.TCPAddr
 	// clock is read without a system call. Unlike clock.System it stops during a suspend, as the run's does.
 	clock client.Clock
 }
@@ -33,15 +34,18 @@ func newNetworkEnvironment(options cluster.Options) (*networkEnvironment, error)
 		TLSClientConfig: federation.NewTLSConfig(), DialContext: apiDialer.DialContext, DisableCompression: true,
 		MaxIdleConnsPerHost: 32, IdleConnTimeout: 2 * time.Second,
 	}}
-	e := &networkEnvironment{federation: federation, clock: clock.NewRuntime()}
+	e := &networkEnvironment{federation: federation, addresses: map[fault.Node]*net.TCPAddr{}, clock: clock.NewRuntime()}
 	for _, server := range federation.Servers {
-		address, err := net.ResolveTCPAddr("tcp", server.DeviceAddress)
-		if err != nil {
-			return nil, err
+		var urls []string
+		for _, node := range server.Nodes {
+			address, err := net.ResolveTCPAddr("tcp", node.DeviceAddress)
+			if err != nil {
+				return nil, err
+			}
+			e.addresses[fault.Node{Server: server.Index, Index: node.NodeIndex}], urls = address, append(urls, node.URL)
 		}
-		e.addresses = append(e.addresses, address)
 		e.endpoints = append(e.endpoints, driver.Endpoint{
-			Name: server.Name, URL: server.URL, AdminToken: server.Secrets.AdminToken, TLSConfig: federation.NewTLSConfig(), HTTPClient: httpClient,
+			Name: server.Name, URL: urls[0], OtherURLs: urls[1:], AdminToken: server.Secrets.AdminToken, TLSConfig: federation.NewTLSConfig(), HTTPClient: httpClient,
 		})
 	}
 	return e, nil
@@ -53,9 +57,9 @@ func (e *networkEnvironment) IssueToken(server int, localpart string) (string, e
 	return e.federation.Servers[server].IssueToken(localpart)
 }
 
-func (e *networkEnvironment) DialDevice(ctx context.Context, server int) (net.Conn, error) {
+func (e *networkEnvironment) DialDevice(ctx context.Context, node fault.Node) (net.Conn, error) {
 	dialer := &net.Dialer{KeepAlive: -1}
-	address := e.addresses[server]
+	address := e.addresses[node]
 	if address.IP.IsLoopback() && address.IP.To4() != nil {
 		spreadSourceAddress(dialer)
 	}

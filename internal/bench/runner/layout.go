@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/bench/driver"
+	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 )
@@ -120,27 +121,30 @@ func assignWorkers(calls []*plan.Call, cpuCount int) []*shard {
 	return shards
 }
 
-// link is the connections that server From dials to server To.
+// link is the connections that node From dials to node To.
 type link struct {
-	From, To int
+	From, To fault.Node
 }
 
-// assignProxies splits the links that localServers dial over proxy processes. Both links of a pair
-// are in one process, where they share their bandwidth caps.
-func assignProxies(localServers []int, serverCount int) [][]link {
-	proxies := make([][]link, divideRoundingUp(len(localServers)*(serverCount-1), linksPerProxy))
-	pairProxies := map[link]int{}
-	for _, from := range localServers {
-		for to := range serverCount {
-			if to == from {
-				continue
+// assignProxies splits the links that localNodes dial over proxy processes. All links between two servers
+// are in one process, where both links of a pair of nodes share their bandwidth caps.
+func assignProxies(localNodes, allNodes []fault.Node, needsNodeLinks func(server int) bool) [][]link {
+	var links []link
+	for _, from := range localNodes {
+		for _, to := range allNodes {
+			if to.Server != from.Server || to != from && needsNodeLinks(from.Server) {
+				links = append(links, link{from, to})
 			}
-			pair := link{min(from, to), max(from, to)}
-			if _, isAssigned := pairProxies[pair]; !isAssigned {
-				pairProxies[pair] = len(pairProxies) % len(proxies)
-			}
-			proxies[pairProxies[pair]] = append(proxies[pairProxies[pair]], link{from, to})
 		}
+	}
+	proxies := make([][]link, divideRoundingUp(len(links), linksPerProxy))
+	pairProxies := map[[2]int]int{}
+	for _, l := range links {
+		pair := [2]int{min(l.From.Server, l.To.Server), max(l.From.Server, l.To.Server)}
+		if _, isAssigned := pairProxies[pair]; !isAssigned {
+			pairProxies[pair] = len(pairProxies) % len(proxies)
+		}
+		proxies[pairProxies[pair]] = append(proxies[pairProxies[pair]], l)
 	}
 	return proxies
 }

@@ -55,12 +55,9 @@ func TestPeakIsSplitOnceOverHostsAndWorkers(t *testing.T) {
 }
 
 func TestBothLinksOfAPairShareAProxy(t *testing.T) {
-	var servers []int
-	for server := range 40 {
-		servers = append(servers, server)
-	}
-	linkCount := 0
-	for _, links := range assignProxies(servers, len(servers)) {
+	nodes, linkCount := listNodes(scenario.Servers{Count: 40, NodeCounts: []int{3, 3}}), 0
+	needsNodeLinks := func(server int) bool { return server == 0 }
+	for _, links := range assignProxies(nodes, nodes, needsNodeLinks) {
 		linkCount += len(links)
 		for _, l := range links {
 			if !slices.Contains(links, link{l.To, l.From}) {
@@ -68,8 +65,22 @@ func TestBothLinksOfAPairShareAProxy(t *testing.T) {
 			}
 		}
 	}
-	if linkCount != 40*39 || len(assignProxies([]int{0}, 1)) != 0 {
-		t.Errorf("got %d links, expected %d, and no proxy for a single server", linkCount, 40*39)
+	// The nodes of server 1 dial each other directly.
+	if expected := 44*43 - 3*2; linkCount != expected || len(assignProxies(nodes[:1], nodes[:1], needsNodeLinks)) != 0 {
+		t.Errorf("got %d links, expected %d, and no proxy for a single server", linkCount, expected)
+	}
+}
+
+func TestNodesOfAServerGoToDifferentHosts(t *testing.T) {
+	nodes := listNodes(scenario.Servers{Count: 3, NodeCounts: []int{3}})
+	for _, test := range []struct{ serverHosts, expected []int }{
+		{[]int{4, 5, 6, 7, 8}, []int{4, 5, 6, 7, 8}},
+		{[]int{4, 5, 6}, []int{4, 5, 6, 5, 6}},
+		{[]int{4}, []int{4, 4, 4, 4, 4}},
+	} {
+		if actual := placeNodes(nodes, test.serverHosts); !slices.Equal(actual, test.expected) {
+			t.Errorf("the nodes %v are on the hosts %v, expected %v", nodes, actual, test.expected)
+		}
 	}
 }
 

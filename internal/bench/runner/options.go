@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/scenario"
 )
 
 // Options configures Run.
@@ -24,6 +26,7 @@ type Options struct {
 	// ServerExecutable is the rollcall binary, and ChildCommand a command that calls RunChild.
 	ServerExecutable string
 	ChildCommand     []string
+	Previous         Previous
 	// DataDirectory holds the servers' files and is kept. Empty means a temporary directory.
 	DataDirectory string
 	// OutputDirectory, if set, gets the servers' logs and the profiles.
@@ -48,7 +51,7 @@ type Hosts struct {
 	Start                  time.Time
 	// Secret determines every key of the federation.
 	Secret string
-	// BasePort is the first of len(Names) + 2 × servers.count ports.
+	// BasePort is the first of len(Names) ports, two for each node, and a third if any server has several.
 	BasePort int
 	// ExternalFaultsPath, if set, names the faults that something else injects.
 	ExternalFaultsPath string
@@ -57,7 +60,7 @@ type Hosts struct {
 }
 
 // normalize validates h, and returns it with its defaults filled in.
-func (h Hosts) normalize(serverCount int) (*Hosts, error) {
+func (h Hosts) normalize(servers scenario.Servers) (*Hosts, error) {
 	var allHosts []int
 	for index := range h.Names {
 		allHosts = append(allHosts, index)
@@ -73,7 +76,12 @@ func (h Hosts) normalize(serverCount int) (*Hosts, error) {
 			return nil, fmt.Errorf("host index %d is outside the range 0 to %d", index, len(h.Names)-1)
 		}
 	}
-	switch lastPort := h.getDevicePort(serverCount) - 1; {
+	processCount := len(listNodes(servers))
+	lastPort := h.getDevicePort(processCount) - 1
+	if processCount > servers.Count {
+		lastPort += processCount
+	}
+	switch {
 	case slices.Contains(h.Names, ""):
 		return nil, errors.New("the host list has an empty name")
 	case h.Secret == "":
@@ -89,12 +97,13 @@ func (h Hosts) normalize(serverCount int) (*Hosts, error) {
 }
 
 // Every port of a run is distinct, so that several hosts can share a machine.
-func (h *Hosts) getHostPort(host int) int         { return h.BasePort + host }
-func (h *Hosts) getDevicePort(server int) int     { return h.BasePort + len(h.Names) + 2*server }
-func (h *Hosts) getFederationPort(server int) int { return h.getDevicePort(server) + 1 }
+func (h *Hosts) getHostPort(host int) int          { return h.BasePort + host }
+func (h *Hosts) getDevicePort(process int) int     { return h.BasePort + len(h.Names) + 2*process }
+func (h *Hosts) getFederationPort(process int) int { return h.getDevicePort(process) + 1 }
+func (h *Hosts) getNodePort(process, processCount int) int {
+	return h.getDevicePort(processCount) + process
+}
 
 func (h *Hosts) getHostAddress(host int) string {
 	return net.JoinHostPort(h.Names[host], strconv.Itoa(h.getHostPort(host)))
 }
-
-func (h *Hosts) getServerHost(server int) int { return h.ServerHosts[server%len(h.ServerHosts)] }

@@ -35,7 +35,7 @@ func (r *run) profileServer(server *localServer) {
 	if r.clock.WaitUntil(r.ctx, r.ProfileAt) != nil {
 		return
 	}
-	baseURL, prefix := "http://"+server.Config.Debug.PprofAddress+"/debug/pprof/", r.getOutputPath(fmt.Sprintf("server%d", server.Index))
+	baseURL, prefix := "http://"+server.Config.Debug.PprofAddress+"/debug/pprof/", r.getOutputPath(server.getLabel())
 	err := errors.Join(
 		downloadFile(r.ctx, fmt.Sprintf("%sprofile?seconds=%d", baseURL, max(r.ProfileFor/time.Second, 1)), prefix+".cpu.pprof"),
 		downloadFile(r.ctx, baseURL+"heap", prefix+".heap.pprof"))

@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,11 +22,12 @@ func runProxy(ctx context.Context, task *assignment, parent *parentConnection) e
 		return err
 	}
 	s := task.Scenario
-	schedule, seeds := fault.NewSchedule(s, s.Faults), &plan.Plan{Scenario: s}
+	schedule, seeds, nodes := parent.schedule, &plan.Plan{Scenario: s}, listNodes(s.Servers)
 	paths := map[link]*netem.Path{}
-	getPath := func(from, to int) *netem.Path {
+	getPath := func(from, to fault.Node) *netem.Path {
 		if paths[link{from, to}] == nil {
-			paths[link{from, to}] = netem.NewPath(schedule.BuildLinkTimeline(from, to), &parent.clock, seeds.NewRandom("jitter", from*s.Servers.Count+to))
+			random := seeds.NewRandom("jitter", slices.Index(nodes, from)*len(nodes)+slices.Index(nodes, to))
+			paths[link{from, to}] = netem.NewPath(schedule.BuildNodeLinkTimeline(from, to), &parent.clock, random)
 		}
 		return paths[link{from, to}]
 	}
@@ -38,8 +40,13 @@ func runProxy(ctx context.Context, task *assignment, parent *parentConnection) e
 		if emulated.Outbound.HasCap() {
 			listenConfig.Control, dialer.Control = limitSocketBuffer, limitSocketBuffer
 		}
+		target := getProcess(federation, l.To)
+		address := target.FederationAddress
+		if l.From.Server == l.To.Server {
+			address = target.NodeAddress
+		}
 		emulated.DialTarget = func(ctx context.Context) (net.Conn, error) {
-			return tcp.DialWith(ctx, dialer, "tcp", federation.Servers[l.To].FederationAddress)
+			return tcp.DialWith(ctx, dialer, "tcp", address)
 		}
 		listener, err := listenConfig.Listen(ctx, "tcp", "127.0.0.1:0")
 		if err != nil {
@@ -49,6 +56,19 @@ func runProxy(ctx context.Context, task *assignment, parent *parentConnection) e
 		group.Go(func() error { return emulated.Serve(ctx, tcp.NewListener(listener)) })
 	}
 	parent.sendMessage(ready)
+
+	group.Go(func() error {
+		for _, f := range schedule.NodeFaults {
+			_, err := f.WaitForTarget(ctx)
+			if err != nil {
+				return err
+			}
+			for direction, path := range paths {
+				path.SetTimeline(schedule.BuildNodeLinkTimeline(direction.From, direction.To))
+			}
+		}
+		return nil
+	})
 
 	group.Go(func() error {
 		<-parent.started
@@ -61,7 +81,9 @@ func runProxy(ctx context.Context, task *assignment, parent *parentConnection) e
 				return err
 			}
 			for direction, path := range paths {
-				sentByteCounts[direction.From] += boundary.sign * path.SentByteCount.Load()
+				if direction.From.Server != direction.To.Server {
+					sentByteCounts[direction.From.Server] += boundary.sign * path.SentByteCount.Load()
+				}
 			}
 		}
 		parent.sendMessage(childMessage{IsDone: true, SentByteCounts: sentByteCounts})

@@ -36,12 +36,12 @@ type run struct {
 	clock      runclock.Clock
 	display    display
 
-	runID          string
-	isResumed      bool
-	plan           *plan.Plan
-	load           hostLoad
-	schedule       *fault.Schedule
-	externalFaults []scenario.Fault
+	runID                      string
+	isResumed                  bool
+	plan                       *plan.Plan
+	load                       hostLoad
+	schedule, externalSchedule *fault.Schedule
+	externalFaults             []scenario.Fault
 
 	// listener is on the host port, in a run on several machines.
 	listener          *net.TCPListener
@@ -110,6 +110,9 @@ func (r *run) runLocalShare() (*report.Result, error) {
 	var injections sync.WaitGroup
 	defer injections.Wait()
 	notBefore := r.clock.GetElapsed()
+	var targets, externalTargets []report.Target
+	injections.Go(func() { targets = r.selectTargets(r.schedule, notBefore) })
+	injections.Go(func() { externalTargets = r.selectTargets(r.externalSchedule, notBefore) })
 	for _, server := range r.servers {
 		r.goroutines.Go(server.pollDeviceCount)
 		injections.Go(server.pollCounters)
@@ -117,7 +120,7 @@ func (r *run) runLocalShare() (*report.Result, error) {
 			r.goroutines.Go(func() { r.profileServer(server) })
 		}
 		injections.Go(func() {
-			if err := r.schedule.InjectFaults(r.ctx, server.Index, server, notBefore, r.clock.WaitUntil); err != nil {
+			if err := r.schedule.InjectNodeFaults(r.ctx, server.getNode(), server, notBefore, r.clock.WaitUntil); err != nil {
 				r.fail(err)
 			}
 		})
@@ -131,7 +134,9 @@ func (r *run) runLocalShare() (*report.Result, error) {
 		}
 	}
 	injections.Wait()
-	return r.buildResult(), r.ctx.Err()
+	result := r.buildResult()
+	result.Targets = slices.Concat(targets, externalTargets)
+	return result, r.ctx.Err()
 }
 
 // startProcesses starts everything, and sets time 0.
@@ -229,7 +234,7 @@ func (r *run) buildResult() *report.Result {
 	result.Hosts = []report.Host{host}
 	for _, server := range r.servers {
 		result.Servers = append(result.Servers, report.Server{
-			Index: server.Index, DeviceCountMax: int(server.deviceCountMax.Load()), RedrawCount: r.plan.RedrawCounts[server.Index],
+			Index: server.Index, Node: server.NodeIndex, DeviceCountMax: int(server.deviceCountMax.Load()), RedrawCount: r.plan.RedrawCounts[server.Index],
 			CPUS: server.usage.cpuSeconds, RSSMaxMiB: server.usage.rssMaxMiB, RSSMiBByMinute: server.usage.rssMiBByMinute,
 			DiskBytes: measureDirectory(server.Config.DataDirectory), DeviceWriteCount: server.counters.countDeviceWrites(), Counters: server.counters.increases,
 		})

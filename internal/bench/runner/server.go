@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/atomicfile"
+	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/cluster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// localServer is a server of this machine. It implements fault.Server, whose methods one goroutine calls.
+// localServer is a server, or one of its nodes, on this machine. It implements fault.Server, whose methods one goroutine calls.
 type localServer struct {
 	*cluster.Server
 	run      *run
@@ -23,6 +24,16 @@ type localServer struct {
 	// stopWatching ends the watch for an unplanned exit.
 	stopWatching   context.CancelFunc
 	deviceCountMax atomic.Int64
+}
+
+func (s *localServer) getNode() fault.Node { return fault.Node{Server: s.Index, Index: s.NodeIndex} }
+
+// getLabel names the process in files and messages.
+func (s *localServer) getLabel() string {
+	if s.NodeIndex > 0 {
+		return fmt.Sprintf("server%d-node%d", s.Index, s.NodeIndex)
+	}
+	return fmt.Sprintf("server%d", s.Index)
 }
 
 // Start starts the process. Its exit fails the run, unless Kill causes it.
@@ -34,7 +45,7 @@ func (s *localServer) Start() error {
 	s.stopWatching = stopWatching
 	s.run.goroutines.Go(func() {
 		if _, err := s.Wait(ctx); ctx.Err() == nil {
-			s.run.fail(errors.Join(fmt.Errorf("server %d exited by itself", s.Index), err))
+			s.run.fail(errors.Join(fmt.Errorf("%s exited by itself", s.getLabel()), err))
 		}
 	})
 	return nil

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/rollcall/rollcall/internal/atomicfile"
 	"github.com/rollcall/rollcall/internal/bench/driver"
@@ -37,9 +38,6 @@ func (r *run) loadPlan() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", r.ScenarioPath, err)
 	}
-	if len(s.Servers.NodeCounts) > 0 && slices.Max(s.Servers.NodeCounts) > 1 {
-		return fmt.Errorf("%s: servers.node_counts: this version cannot run a server of several nodes", r.ScenarioPath)
-	}
 	if r.Seed != nil {
 		s.Seed = *r.Seed
 	}
@@ -56,13 +54,14 @@ func (r *run) loadPlan() error {
 			return err
 		}
 	}
+	r.externalSchedule = fault.NewSchedule(s, r.externalFaults)
 	r.load, err = selectHostLoad(r.plan.Calls, r.Hosts)
-	return err
+	return errors.Join(err, r.validatePrevious())
 }
 
 func (r *run) loadHosts() (err error) {
 	s := r.plan.Scenario
-	if r.Hosts, err = r.Hosts.normalize(s.Servers.Count); err != nil {
+	if r.Hosts, err = r.Hosts.normalize(s.Servers); err != nil {
 		return err
 	}
 	if path := r.Hosts.ExternalFaultsPath; path != "" {
@@ -86,34 +85,51 @@ func (r *run) loadHosts() (err error) {
 // deriveFederation selects every server's address, and derives its keys and configuration.
 func (r *run) deriveFederation() (err error) {
 	r.federationOptions.RootDirectory, r.federationOptions.Executable = r.DataDirectory, r.ServerExecutable
-	for index := range r.plan.Scenario.Servers.Count {
-		var server cluster.ServerOptions
-		if h := r.Hosts; h != nil {
-			host := h.getServerHost(index)
-			server = cluster.ServerOptions{
-				Host: h.Names[host], ListenHost: "0.0.0.0", IsRemote: host != h.Index,
-				DevicePort: h.getDevicePort(index), FederationPort: h.getFederationPort(index),
-			}
-			if net.ParseIP(server.Host).IsLoopback() {
-				server.ListenHost = server.Host
-			}
-		} else {
-			for _, port := range []*int{&server.DevicePort, &server.FederationPort} {
-				if *port, err = r.reservePort(); err != nil {
-					return err
-				}
-			}
+	nodes := listNodes(r.plan.Scenario.Servers)
+	for process, node := range nodes {
+		options, err := r.selectAddresses(nodes, process)
+		if err != nil {
+			return err
 		}
-		r.federationOptions.Servers = append(r.federationOptions.Servers, server)
+		if servers := &r.federationOptions.Servers; node.Index > 0 {
+			(*servers)[node.Server].OtherNodes = append((*servers)[node.Server].OtherNodes, options)
+		} else {
+			*servers = append(*servers, cluster.ServerOptions{
+				Host: options.Host, ListenHost: options.ListenHost, IsRemote: options.IsRemote,
+				DevicePort: options.DevicePort, FederationPort: options.FederationPort, NodePort: options.NodePort,
+			})
+		}
 	}
 	if r.federation, err = cluster.New(r.federationOptions); err != nil {
 		return err
 	}
 	r.cleanups = append(r.cleanups, r.federation.Close)
-	for _, server := range r.federation.ListLocalServers() {
+	for _, server := range r.federation.ListLocalNodes() {
 		r.servers = append(r.servers, &localServer{Server: server, run: r})
 	}
 	return nil
+}
+
+func (r *run) selectAddresses(nodes []fault.Node, process int) (options cluster.NodeOptions, err error) {
+	h := r.Hosts
+	if h == nil {
+		for _, port := range []*int{&options.DevicePort, &options.FederationPort, &options.NodePort} {
+			*port, err = r.reservePort()
+			if err != nil {
+				break
+			}
+		}
+		return options, err
+	}
+	host := placeNodes(nodes, h.ServerHosts)[process]
+	options = cluster.NodeOptions{
+		Host: h.Names[host], ListenHost: "0.0.0.0", IsRemote: host != h.Index,
+		DevicePort: h.getDevicePort(process), FederationPort: h.getFederationPort(process), NodePort: h.getNodePort(process, len(nodes)),
+	}
+	if net.ParseIP(options.Host).IsLoopback() {
+		options.ListenHost = options.Host
+	}
+	return options, nil
 }
 
 func (r *run) reservePort() (int, error) {
@@ -151,13 +167,14 @@ func (r *run) openDirectories() (err error) {
 	return nil
 }
 
-// startProxies routes every link that a local server dials through a proxy.
+// startProxies routes every link that a local node dials to another server through a proxy, and those
+// to its own server's nodes if a fault cuts them.
 func (r *run) startProxies() error {
-	var localIndexes []int
+	var localNodes []fault.Node
 	for _, server := range r.servers {
-		localIndexes = append(localIndexes, server.Index)
+		localNodes = append(localNodes, server.getNode())
 	}
-	for index, links := range assignProxies(localIndexes, len(r.federation.Servers)) {
+	for index, links := range assignProxies(localNodes, listNodes(r.plan.Scenario.Servers), r.schedule.MayCutNodes) {
 		proxy, err := r.startChild(fmt.Sprintf("proxy%d", index), []string{formatThreadCount(min(proxyThreadCount, runtime.NumCPU()))}, assignment{Links: links})
 		if err != nil {
 			return err
@@ -166,8 +183,13 @@ func (r *run) startProxies() error {
 			return err
 		}
 		for position, l := range links {
-			overrides := r.federation.Servers[l.From].Config.Federation.AddressOverrides
-			overrides[r.federation.Servers[l.To].Name] = proxy.readyMessage.LinkAddresses[position]
+			from, to := getProcess(r.federation, l.From), getProcess(r.federation, l.To)
+			address, overrides := proxy.readyMessage.LinkAddresses[position], from.Config.Federation.AddressOverrides
+			if l.From.Server == l.To.Server {
+				from.Config.Nodes.AddressOverrides[to.NodeAddress] = address
+			} else {
+				overrides[to.Name] = strings.TrimSpace(overrides[to.Name] + " " + address)
+			}
 		}
 	}
 	return nil
@@ -186,7 +208,7 @@ func (r *run) configureServer(server *localServer) error {
 	server.Environment = r.getServerEnvironment()
 	// Vanished devices count until their leases fire, hence the factor.
 	const headroomFactor = 2
-	c.Limits.MaxDeviceCount = max(c.Limits.MaxDeviceCount, headroomFactor*s.Servers.MaxDeviceCount)
+	c.Limits.MaxDeviceCount = max(c.Limits.MaxDeviceCount, headroomFactor*s.Servers.GetCapacity(server.Index))
 	for _, group := range s.CallGroups {
 		c.Limits.MaxCallSize = max(c.Limits.MaxCallSize, min(group.Devices.Max+group.Devices.Max/5, limits.MaxCallSize))
 		c.Limits.MaxDevicesPerUser = max(c.Limits.MaxDevicesPerUser, headroomFactor*group.DevicesPerUser)
@@ -199,7 +221,7 @@ func (r *run) configureServer(server *localServer) error {
 		}
 	}
 	if r.OutputDirectory != "" {
-		server.LogPath = r.getOutputPath(fmt.Sprintf("server%d.log", server.Index))
+		server.LogPath = r.getOutputPath(server.getLabel() + ".log")
 		if !r.isResumed {
 			if err := os.RemoveAll(server.LogPath); err != nil {
 				return err
@@ -236,6 +258,9 @@ func (r *run) startServers() error {
 		}
 	}
 	for _, server := range r.servers {
+		if err := r.applyPreviousRelease(server); err != nil {
+			return err
+		}
 		if err := server.Start(); err != nil {
 			return err
 		}
@@ -255,7 +280,7 @@ func (r *run) startWorkers() error {
 	shares := assignWorkers(r.load.calls, runtime.NumCPU())
 	heapSizes := planHeapSizes(shares, readAvailableMemorySize())
 	for index, share := range shares {
-		name, task := fmt.Sprintf("worker%d", index), assignment{HeapSize: heapSizes[index], BusyThreadCount: share.busyThreadCount}
+		name, task := fmt.Sprintf("worker%d", index), assignment{HeapSize: heapSizes[index], BusyThreadCount: share.busyThreadCount, PreviousFraction: r.Previous.DeviceFraction}
 		if r.load.partCount > 0 {
 			name = r.assignSplit(&task, share)
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/bench/driver"
-	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/governor"
@@ -35,7 +34,7 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	options := driver.Options{
 		JoinGate: admission.NewGate(joinPolicy, func() { <-probe.Start() }),
 		Plan:     wholePlan, Environment: environment, Clock: &parent.clock, Split: task.Split,
-		ExternalFaults: fault.NewSchedule(task.Scenario, task.ExternalFaults).Faults,
+		Schedule: parent.schedule, ExternalSchedule: parent.externalSchedule, PreviousSDK: PreviousSDK, PreviousFraction: task.PreviousFraction,
 	}
 	parent.joinGate.Store(options.JoinGate)
 	if task.isChecker() {

@@ -21,7 +21,7 @@ const (
 	maxDelay        Milliseconds = 600_000
 	maxClockOffset  Milliseconds = 100 * 365 * 24 * 3600 * 1000
 	defaultCapacity              = 18_000
-	maxNodeCount                 = 9
+	maxNodeCount                 = 7
 )
 
 // Parse decodes and validates a scenario.
@@ -207,13 +207,8 @@ func parseFault(o *object, servers Servers) Fault {
 		Kind: readChoice(o, "kind", "", FaultPartition, FaultIsolate, FaultKill, FaultPause,
 			FaultWipe, FaultRollback, FaultClockSkew, FaultSlowLink),
 		Servers: o.readServers("servers", servers.Count),
-		Node:    readChoice(o, "node", "", NodeLeader, NodeFollower),
 	}
-	for _, server := range fault.Servers {
-		if fault.Node == NodeFollower && server >= 0 && servers.GetNodeCount(server) == 1 {
-			o.addProblem("node", "server %d has one node, and so no follower", server)
-		}
-	}
+	parseNode(o, &fault, servers)
 	switch fault.Kind {
 	case FaultPartition:
 		fault.From = o.readServers("from", servers.Count)
@@ -233,4 +228,21 @@ func parseFault(o *object, servers Servers) Fault {
 	}
 	o.rejectUnknownFields(fmt.Sprintf(" for kind %.80q", fault.Kind))
 	return fault
+}
+
+// parseNode reads a role, or the index of a node.
+func parseNode(o *object, fault *Fault, servers Servers) {
+	if o.hasField("node") && !bytes.HasPrefix(o.fields["node"], []byte(`"`)) {
+		fault.Node, fault.NodeIndex = NodeByIndex, readNumber(o, "node", 0, 0, maxNodeCount-1)
+	} else {
+		fault.Node = readChoice(o, "node", "", NodeLeader, NodeFollower)
+	}
+	for _, server := range fault.Servers {
+		switch nodeCount := servers.GetNodeCount(max(server, 0)); {
+		case fault.Node == NodeFollower && nodeCount == 1:
+			o.addProblem("node", "server %d has one node, and so no follower", server)
+		case fault.NodeIndex >= nodeCount:
+			o.addProblem("node", "server %d has no node %d", server, fault.NodeIndex)
+		}
+	}
 }

@@ -155,6 +155,8 @@ type NodeRole string
 const (
 	NodeLeader   NodeRole = "leader"
 	NodeFollower NodeRole = "follower"
+	// NodeByIndex stands for a number in the file.
+	NodeByIndex NodeRole = "index"
 )
 
 // Fault affects Servers from At until At+For.
@@ -164,7 +166,8 @@ type Fault struct {
 	Kind    FaultKind
 	Servers []int
 	// Node, if set, restricts the fault to one node of each server, which has that role at At.
-	Node NodeRole `json:",omitempty"`
+	Node      NodeRole `json:",omitempty"`
+	NodeIndex int      `json:",omitempty"`
 	// From is the other side of a partition. Nil means every server that is not in Servers.
 	From []int
 	// IsOneWay restricts a partition to what Servers send.

@@ -1,0 +1,144 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// NodeFault is the loss of one node of a server that has several. Faults that overlap hit different nodes.
+type NodeFault struct {
+	Kind       FaultKind
+	Start, End time.Duration
+	Server     int
+	// NodeCount is that of the server.
+	NodeCount int
+	// IsFollower is set if the node is known not to lead.
+	IsFollower bool
+}
+
+// getRecoveryEnd returns when the node must vote again, if its server has a leader meanwhile.
+func (f NodeFault) getRecoveryEnd() time.Duration {
+	if f.Kind == Kill || f.Kind == Wipe || f.Kind == Rollback {
+		return f.End + catchUpAllowance
+	}
+	return f.End
+}
+
+// listMajorityLosses returns the times without a majority of voting nodes, as faults of whole servers. No other
+// loss of a node changes the timeline, since it begins no allowance.
+func listMajorityLosses(faults []NodeFault) (losses []Fault) {
+	for _, last := range faults {
+		var ends []time.Duration
+		latestEnd := last.End
+		for _, other := range faults {
+			if other.Server != last.Server || other.Start > last.Start || other.getRecoveryEnd() < last.Start || other.getRecoveryEnd() == last.Start && other != last {
+				continue
+			}
+			latestEnd = max(latestEnd, other.End)
+			if other.Kind == Wipe {
+				ends = append(ends, never) // Only a leader can give it a vote again.
+			} else {
+				ends = append(ends, max(other.End, last.Start))
+			}
+		}
+		excessCount := len(ends) - (last.NodeCount-1)/2
+		if excessCount <= 0 {
+			continue
+		}
+		slices.Sort(ends)
+		loss := Fault{Kind: Kill, Start: last.Start, End: ends[excessCount-1], Servers: []int{last.Server}}
+		if loss.End == never {
+			loss.Kind, loss.End = Wipe, latestEnd
+		}
+		losses = append(losses, loss)
+	}
+	return losses
+}
+
+// nodeLosses is what the loss of nodes means for one call. Only failovers changes after NewCall.
+type nodeLosses struct {
+	// periods has the times at which a server of the call lacks a node, and the 10 s after each.
+	periods intervalSet
+	// failovers is guarded by violationLog.mutex.
+	failovers []failover
+}
+
+type failover struct {
+	start                 time.Duration
+	isJudged, wasDraining bool
+}
+
+func newNodeLosses(timeline *Timeline, servers []int) (losses nodeLosses) {
+	for _, fault := range slices.SortedFunc(slices.Values(timeline.nodeFaults), func(a, b NodeFault) int { return cmp.Compare(a.Start, b.Start) }) {
+		if !slices.Contains(servers, fault.Server) {
+			continue
+		}
+		losses.periods.add(fault.Start, fault.End+catchUpAllowance)
+		if !fault.IsFollower {
+			losses.failovers = append(losses.failovers, failover{start: fault.Start})
+		}
+	}
+	return losses
+}
+
+// classifyViolation moves a violation of P5 or P6 during the loss of a node to P8, and excuses the frames that a
+// large, draining call misses in a failover. It needs violationLog.mutex.
+func (c *Call) classifyViolation(rule Rule, at time.Duration) (classified Rule, isExcused bool) {
+	promise, name, _ := strings.Cut(string(rule), ".")
+	if Promise(promise) != P5 && Promise(promise) != P6 || !c.nodeLosses.periods.contains(at) {
+		return rule, false
+	}
+	isMissedFrame := rule == RuleFrameWithheld || rule == RuleKeyMissing || rule == RuleFrameUndecryptable
+	for index := range c.nodeLosses.failovers {
+		current := &c.nodeLosses.failovers[index]
+		if !isMissedFrame || at < current.start || at > current.start+failoverLimit {
+			continue
+		}
+		if !current.isJudged {
+			current.isJudged, current.wasDraining = true, c.isLargeAndDraining(current.start)
+		}
+		if current.wasDraining {
+			return rule, true
+		}
+	}
+	return Rule(string(P8) + "." + name), false
+}
+
+// isLargeAndDraining reports whether the call had over largeCallSenderCount senders, and a leave that they
+// may still have had to lock out.
+func (c *Call) isLargeAndDraining(at time.Duration) bool {
+	senderCount, hasLeave := 0, false
+	for _, m := range c.listMemberships() {
+		leftAt := m.leftAt.load()
+		if m.isSender && m.requestedAt <= at && at < leftAt {
+			senderCount++
+		}
+		hasLeave = hasLeave || at-lockoutLimit <= leftAt && leftAt <= at+failoverLimit
+	}
+	return senderCount > largeCallSenderCount && hasLeave
+}
+
+// RecordNodeLoss records that the node to which the device was connected was lost at lostAt. The device has 10 s from
+// then to be settled again, however often it reconnects.
+func (d *Device) RecordNodeLoss(now, lostAt time.Duration) {
+	d.changeAttachment(now, func() {
+		d.nodeLostAt = max(d.nodeLostAt, lostAt)
+		d.attachedAt.storeMax(lostAt)
+	})
+}
+
+// checkJoinDuringNodeLoss applies P5's 10 s to a whole join, its connection included. It needs c.mutex.
+func (c *Call) checkJoinDuringNodeLoss(joiner *membership, completedAt time.Duration) {
+	d := joiner.device
+	deadline := d.startedAt + decryptabilityLimit
+	if !c.nodeLosses.periods.contains(d.startedAt) || d.wasShed || d.wasInterrupted(d.startedAt, deadline) ||
+		!c.canEnterRoom(d.home, d.startedAt) || !c.canEnterRoom(d.home, deadline) {
+		return
+	}
+	c.report.Checks[P8]++
+	if completedAt > deadline {
+		c.violations.add(RuleJoinLate, deadline, joiner, "%v began its join at %v, and completed it at %v", joiner, seconds(d.startedAt), seconds(completedAt))
+	}
+}

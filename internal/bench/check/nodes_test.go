@@ -1,0 +1,116 @@
+package check
+
+import (
+	"reflect"
+	"testing"
+	"time"
+)
+
+func newNodeFault(kind FaultKind, start, end float64) NodeFault {
+	return NodeFault{Kind: kind, Start: toDuration(start), End: toDuration(end), Server: 2, NodeCount: 3}
+}
+
+// newNodeHistory returns a history at 20 s, when server 2 loses its leader for 30 s.
+func newNodeHistory(t *testing.T) *history {
+	h := newHistoryWith(t, TimelineOptions{NodeFaults: []NodeFault{newNodeFault(Kill, 20, 50)}})
+	h.advanceTo(20)
+	return h
+}
+
+func TestServerIsDownOnlyWithoutAMajority(t *testing.T) {
+	newLoss := func(kind FaultKind, start, end float64) []Fault {
+		return []Fault{{Kind: kind, Start: toDuration(start), End: toDuration(end), Servers: []int{2}}}
+	}
+	for name, test := range map[string]struct {
+		faults   []NodeFault
+		expected []Fault
+	}{
+		"one node at a time":           {[]NodeFault{newNodeFault(Wipe, 10, 20), newNodeFault(Pause, 30, 40), newNodeFault(Kill, 40, 50)}, nil},
+		"two nodes":                    {[]NodeFault{newNodeFault(Kill, 10, 30), newNodeFault(Partition, 20, 40)}, newLoss(Kill, 20, 30)},
+		"a node that has just started": {[]NodeFault{newNodeFault(Kill, 10, 15), newNodeFault(Kill, 20, 40)}, newLoss(Kill, 20, 20)},
+		"a wiped node needs a leader":  {[]NodeFault{newNodeFault(Wipe, 10, 15), newNodeFault(Kill, 20, 40)}, newLoss(Kill, 20, 40)},
+		"two wiped nodes":              {[]NodeFault{newNodeFault(Wipe, 10, 25), newNodeFault(Wipe, 20, 22)}, newLoss(Wipe, 20, 25)},
+	} {
+		if actual := listMajorityLosses(test.faults); !reflect.DeepEqual(actual, test.expected) {
+			t.Errorf("%s: the losses are %+v, expected %+v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestLossOfANodeExemptsOnlyItsDevicesForTenSeconds(t *testing.T) {
+	for _, test := range []struct {
+		wasOnNode      bool
+		withheldAt     float64
+		expected       []Rule
+		unplannedCount int64
+	}{
+		{true, 30, nil, 0},
+		{true, 30.001, []Rule{"P8.frame_withheld"}, 0},
+		{false, 25, []Rule{"P8.frame_withheld"}, 1},
+		{false, 60, []Rule{RuleFrameWithheld}, 1},
+	} {
+		h := newNodeHistory(t)
+		if test.wasOnNode {
+			h.carol.RecordNodeLoss(h.now, h.now)
+		}
+		h.advanceTo(23)
+		h.carol.RecordDisconnect(h.now)
+		h.carol.RecordConnect(h.now)
+		h.alice.sendFrame(h.now, h.now, newKeyIndex(1, 0))
+		h.advanceTo(test.withheldAt)
+		h.carol.RecordFrameWithheld(h.now)
+		report := h.finish()
+		expectRules(t, report, test.expected...)
+		if report.UnplannedReconnectionCount != test.unplannedCount || report.Checks[P8] == 0 {
+			t.Errorf("%+v: got %d unplanned reconnections and %d checks of P8", test, report.UnplannedReconnectionCount, report.Checks[P8])
+		}
+	}
+}
+
+func TestLossOfANodeCostsNoMembership(t *testing.T) {
+	h := newNodeHistory(t)
+	h.carol.RecordNodeLoss(h.now, h.now)
+	h.advanceTo(25)
+	h.expireLease(h.carol)
+	expectRules(t, h.finish(), "P8.wrongful_leave")
+}
+
+func TestJoinDuringTheLossOfANodeIncludesItsConnection(t *testing.T) {
+	for completedAt, expected := range map[float64][]Rule{30: nil, 30.001: {RuleJoinLate}} {
+		h := newNodeHistory(t)
+		dave := h.connect("dave", 2)
+		h.advanceTo(completedAt)
+		h.requestJoin(dave)
+		h.changeRosters(dave, added)
+		h.exchangeKeys(dave)
+		expectRules(t, h.finish(), expected...)
+	}
+}
+
+func TestOnlyALargeDrainingCallMayMissFramesInAFailover(t *testing.T) {
+	for _, test := range []struct {
+		senderCount int
+		hasLeave    bool
+		delay       time.Duration
+		isExcused   bool
+	}{
+		{129, true, failoverLimit, true},
+		{129, true, failoverLimit + 1, false},
+		{128, true, 0, false},
+		{129, false, 0, false},
+	} {
+		h := newHistoryWith(t, TimelineOptions{NodeFaults: []NodeFault{newNodeFault(Kill, 20, 50)}})
+		h.advanceTo(19)
+		if test.hasLeave {
+			h.leave(h.join("leaver", 0))
+		}
+		for number := serverCount; number < test.senderCount; number++ {
+			h.join(string(rune('A'+number)), 0)
+		}
+		h.alice.RecordFrameWithheld(toDuration(20) + test.delay)
+		report := h.finish()
+		if isExcused := report.ExcusedFailoverFrameCount == 1; isExcused != test.isExcused || isExcused == (report.Violations[P8] == 1) {
+			t.Errorf("%+v: got %d excused frames and the violations %v", test, report.ExcusedFailoverFrameCount, report.ViolationsByRule)
+		}
+	}
+}

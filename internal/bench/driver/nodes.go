@@ -1,0 +1,91 @@
+package driver
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/fault"
+	"github.com/rollcall/rollcall/internal/bench/scenario"
+	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
+)
+
+// listNodeURLs returns the URL of each node, by index.
+func (e Endpoint) listNodeURLs() []string { return append([]string{e.URL}, e.OtherURLs...) }
+
+// findNode returns the index of the node at a "host:port". Any other address is the first node's.
+func (e Endpoint) findNode(address string) int {
+	return 1 + slices.IndexFunc(e.OtherURLs, func(url string) bool { return strings.HasSuffix(url, "://"+address) })
+}
+
+// selectAPIEndpoint returns the endpoint of server, with the URL of a node that is not lost now, if there is one.
+func (d *Driver) selectAPIEndpoint(server int) Endpoint {
+	endpoint, now := d.Environment.GetEndpoint(server), d.Clock.GetElapsed()
+	for index, url := range endpoint.listNodeURLs() {
+		if d.findNodeLoss(fault.Node{Server: server, Index: index}, now) == nil {
+			endpoint.URL = url
+			break
+		}
+	}
+	return endpoint
+}
+
+func (e Endpoint) newAdminClient() rollcallv1connect.AdminServiceClient {
+	return rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: e.HTTPClient, Token: e.AdminToken}, e.URL)
+}
+
+func (d *Driver) findNodeLoss(node fault.Node, at time.Duration) *fault.NodeFault {
+	lost := d.Schedule.FindNodeLoss(node, at)
+	if lost == nil {
+		return d.ExternalSchedule.FindNodeLoss(node, at)
+	}
+	return lost
+}
+
+// listNodeLosses returns the faults, injected or external, that take a node from its server.
+func (d *Driver) listNodeLosses() []*fault.NodeFault {
+	return slices.DeleteFunc(slices.Concat(d.Schedule.NodeFaults, d.ExternalSchedule.NodeFaults), func(f *fault.NodeFault) bool { return !f.RemovesNode() })
+}
+
+func (d *Driver) convertNodeLoss(f *fault.NodeFault) check.NodeFault {
+	return check.NodeFault{
+		Kind: check.FaultKind(f.Kind), Start: f.Start, End: f.End, Server: f.Server,
+		NodeCount: d.Plan.Scenario.Servers.GetNodeCount(f.Server), IsFollower: f.Node == scenario.NodeFollower,
+	}
+}
+
+// followNodeLoss tells the checker which devices were connected to the node, and moves the roster stream off it.
+func (d *Driver) followNodeLoss(f *fault.NodeFault) {
+	index, err := f.WaitForTarget(d.ctx)
+	if err != nil || d.Clock.WaitUntil(d.ctx, f.Start) != nil {
+		return
+	}
+	if w := d.watchers[f.Server]; w != nil {
+		w.leaveNode(d.Environment.GetEndpoint(f.Server).listNodeURLs(), index)
+	}
+	for _, c := range d.calls {
+		for slot := range c.occupants {
+			occupant := c.occupants[slot].Load()
+			if occupant != nil && f.Hits(occupant.link.getNode()) {
+				occupant.recordNodeLoss(f)
+			}
+		}
+	}
+}
+
+func (d *device) recordNodeLoss(f *fault.NodeFault) {
+	now := d.call.driver.Clock.GetElapsed()
+	d.recordAt(now, record{kind: recordNodeLoss, delay: now - f.Start})
+}
+
+// observeDisconnection can precede followNodeLoss, since a killed node closes its connections at once.
+func (d *device) observeDisconnection(error) {
+	driver := d.call.driver
+	lost := driver.findNodeLoss(d.link.getNode(), driver.Clock.GetElapsed())
+	if lost != nil && d.link.getNodeSince() <= lost.Start {
+		d.recordNodeLoss(lost)
+	}
+	d.recordNow(record{kind: recordDisconnect})
+}

@@ -1,0 +1,109 @@
+//go:build ignore
+
+// This file adapts the Go SDK of an earlier release to the driver. build.sh adds it to rollcall-bench.
+
+package main
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/driver"
+	"github.com/rollcall/rollcall/internal/bench/runner"
+	previous "github.com/rollcall/rollcall/previous/client"
+	previouspb "github.com/rollcall/rollcall/previous/proto/rollcall/v1"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func init() { runner.PreviousSDK = startPreviousSDK }
+
+func startPreviousSDK(options client.Options, roomID string, joinOptions client.JoinOptions) (driver.SDKCall, error) {
+	sdkClient, err := previous.New(previous.Options{
+		ServerURL: options.ServerURL, Token: previous.TokenSource(options.Token), DeviceID: options.DeviceID, UserID: options.UserID,
+		TLSConfig: options.TLSConfig, Dial: options.Dial,
+	})
+	if err != nil {
+		return nil, err
+	}
+	call, err := sdkClient.StartJoin(roomID, previous.JoinOptions{IsSender: joinOptions.IsSender, Observer: adaptObserver(joinOptions.Observer)})
+	return previousCall{call}, err
+}
+
+func adaptObserver(observer *client.Observer) *previous.Observer {
+	return &previous.Observer{
+		KeepAliveSent:     observer.KeepAliveSent,
+		ConnectionUp:      observer.ConnectionUp,
+		ConnectionDown:    observer.ConnectionDown,
+		JoinSent:          func(id previous.MembershipID, isResume bool) { observer.JoinSent(client.MembershipID(id), isResume) },
+		SnapshotApplied:   func(id previous.MembershipID, count int) { observer.SnapshotApplied(client.MembershipID(id), count) },
+		JoinAcknowledged:  func(receipt previous.Receipt) { observer.JoinAcknowledged(convertReceipt(receipt)) },
+		LeaveAcknowledged: func(receipt previous.Receipt) { observer.LeaveAcknowledged(convertReceipt(receipt)) },
+		MembershipEnded: func(id previous.MembershipID, reason previouspb.LeaveReason) {
+			observer.MembershipEnded(client.MembershipID(id), pb.LeaveReason(reason))
+		},
+		RosterChanged: func(change previous.RosterChange) {
+			member := client.Member{ID: client.MembershipID(change.Member.ID)}
+			observer.RosterChanged(client.RosterChange{Kind: client.ChangeKind(change.Kind), Member: member, Reason: pb.LeaveReason(change.Reason)})
+		},
+		KeyEncrypted: func(index previous.KeyIndex, recipients []previous.MembershipID) {
+			ids := make([]client.MembershipID, len(recipients))
+			for position, id := range recipients {
+				ids[position] = client.MembershipID(id)
+			}
+			observer.KeyEncrypted(client.KeyIndex(index), ids)
+		},
+		KeyReceived: func(key previous.Key) {
+			observer.KeyReceived(client.Key{Sender: client.MembershipID(key.Sender), Index: client.KeyIndex(key.Index), Secret: key.Secret})
+		},
+		SenderKeyChanged: func(index previous.KeyIndex) { observer.SenderKeyChanged(client.KeyIndex(index)) },
+	}
+}
+
+type previousCall struct{ *previous.Call }
+
+func (c previousCall) WatchState(ctx context.Context) iter.Seq[client.State] {
+	return func(yield func(client.State) bool) {
+		for state := range c.Call.WatchState(ctx) {
+			if !yield(client.State{Phase: client.Phase(state.Phase), Err: convertError(state.Err)}) {
+				return
+			}
+		}
+	}
+}
+
+func (c previousCall) WaitJoined(ctx context.Context) (client.Receipt, error) {
+	receipt, err := c.Call.WaitJoined(ctx)
+	return convertReceipt(receipt), convertError(err)
+}
+
+func (c previousCall) Leave(ctx context.Context) (client.Receipt, error) {
+	receipt, err := c.Call.Leave(ctx)
+	return convertReceipt(receipt), convertError(err)
+}
+
+func (c previousCall) Encrypt(plaintext []byte) (client.Frame, error) {
+	frame, err := c.Call.Encrypt(plaintext)
+	return client.Frame{Sender: client.MembershipID(frame.Sender), Data: frame.Data}, err
+}
+
+func (c previousCall) Decrypt(frame client.Frame) ([]byte, error) {
+	return c.Call.Decrypt(previous.Frame{Sender: previous.MembershipID(frame.Sender), Data: frame.Data})
+}
+
+func convertReceipt(receipt previous.Receipt) client.Receipt {
+	return client.Receipt{MembershipID: client.MembershipID(receipt.MembershipID), EventID: receipt.EventID, IsMirrored: receipt.IsMirrored}
+}
+
+func convertError(err error) error {
+	refusal, isRefusal := errors.AsType[*previous.ServerError](err)
+	removal, isRemoval := errors.AsType[*previous.RemovedError](err)
+	switch {
+	case isRefusal:
+		return &client.ServerError{Code: pb.ErrorCode(refusal.Code), Message: refusal.Message, RetryAfter: refusal.RetryAfter}
+	case isRemoval:
+		return &client.RemovedError{Reason: pb.LeaveReason(removal.Reason)}
+	}
+	return err
+}

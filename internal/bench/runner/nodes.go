@@ -1,0 +1,99 @@
+package runner
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/fault"
+	"github.com/rollcall/rollcall/internal/bench/report"
+	"github.com/rollcall/rollcall/internal/bench/runclock"
+	"github.com/rollcall/rollcall/internal/bench/scenario"
+	"github.com/rollcall/rollcall/internal/cluster"
+)
+
+const leaderPollInterval = 20 * time.Millisecond
+
+// listNodes numbers the processes of all servers: the first nodes by server, and then the others.
+func listNodes(servers scenario.Servers) (nodes []fault.Node) {
+	for server := range servers.Count {
+		nodes = append(nodes, fault.Node{Server: server})
+	}
+	for server, nodeCount := range servers.NodeCounts {
+		for index := 1; index < nodeCount; index++ {
+			nodes = append(nodes, fault.Node{Server: server, Index: index})
+		}
+	}
+	return nodes
+}
+
+// placeNodes returns the host of each node. The hosts take turns, but none gets a second node of a server
+// while another has none.
+func placeNodes(nodes []fault.Node, serverHosts []int) (hosts []int) {
+	hostsByServer := map[int][]int{}
+	for number, node := range nodes {
+		used := hostsByServer[node.Server]
+		if len(used) == len(serverHosts) {
+			used = nil
+		}
+		position := number
+		for slices.Contains(used, serverHosts[position%len(serverHosts)]) {
+			position++
+		}
+		host := serverHosts[position%len(serverHosts)]
+		hosts, hostsByServer[node.Server] = append(hosts, host), append(used, host)
+	}
+	return hosts
+}
+
+// targetMessage gives a child the target of one element of a schedule's NodeFaults.
+type targetMessage struct {
+	IsExternal            bool
+	FaultIndex, NodeIndex int
+}
+
+// selectTargets returns the targets of the faults that name a role. Each host selects them by itself, and the
+// merge of the results checks that they agreed.
+func (r *run) selectTargets(schedule *fault.Schedule, notBefore time.Duration) (targets []report.Target) {
+	// The only error is the end of the run.
+	_ = schedule.SelectTargets(r.ctx, r.findLeader, r.clock.WaitUntil, func(faultIndex, nodeIndex int) {
+		for _, c := range r.children {
+			c.sendMessage(parentMessage{Target: &targetMessage{schedule == r.externalSchedule, faultIndex, nodeIndex}})
+		}
+		if f := schedule.NodeFaults[faultIndex]; f.Start > notBefore {
+			targets = append(targets, report.Target{
+				AtS: float64(f.At), FaultIndex: faultIndex, Kind: string(f.Kind), Server: f.Server, Role: string(f.Node), Node: nodeIndex,
+			})
+		}
+	})
+	return targets
+}
+
+// findLeader is a fault.LeaderFinder. It asks all candidates at once, since one may not answer.
+func (r *run) findLeader(ctx context.Context, server int, candidates []int) int {
+	ctx, cancel := context.WithTimeout(ctx, fault.SelectionLead)
+	defer cancel()
+	leaders := make(chan int, len(candidates))
+	for _, index := range candidates {
+		r.goroutines.Go(func() {
+			for ctx.Err() == nil {
+				isLeader, _ := r.federation.Servers[server].Nodes[index].IsLeader(ctx) // A node that does not answer does not lead.
+				if isLeader {
+					leaders <- index
+					return
+				}
+				_ = runclock.Sleep(ctx, leaderPollInterval)
+			}
+		})
+	}
+	select {
+	case leader := <-leaders:
+		return leader
+	case <-ctx.Done():
+		return fault.NoNode
+	}
+}
+
+func getProcess(federation *cluster.Federation, node fault.Node) *cluster.Server {
+	return federation.Servers[node.Server].Nodes[node.Index]
+}
