@@ -11,7 +11,7 @@ trap 'rm -rf "$tree"' EXIT
 cp -R go.mod go.sum client cmd internal proto "$tree"
 mkdir "$tree/previous"
 git archive "$revision" | tar -x -C "$tree/previous"
-go build -C "$tree/previous" -o "$output_directory/rollcall-previous" ./cmd/rollcall
+go build -C "$tree/previous" -ldflags "-X main.version=$revision" -o "$output_directory/rollcall-previous" ./cmd/rollcall
 
 # The earlier code becomes a directory of this module. Its descriptors need other names, or the protobuf registry
 # refuses them. "previous" has the length of "rollcall", so the encoded descriptors stay valid.
