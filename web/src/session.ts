@@ -137,9 +137,9 @@ export class Session implements TransportListener {
     this.#end(error);
   }
 
-  handleConnection(connection: Connection): void {
+  handleConnection(connection: Connection): Promise<void> {
     // A Join needs the user ID. Without it, the Welcome starts the connection.
-    void this.#queue.add(() => this.device.userId && this.#startConnection(connection));
+    return this.#queue.add(() => this.device.userId && this.#startConnection(connection));
   }
 
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates): void {

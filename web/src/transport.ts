@@ -38,8 +38,8 @@ export interface TransportOptions extends Pick<ServerOptions, "token"> {
 export interface TransportListener {
   /** Whether each connection begins with a roster. */
   readonly needsRoster: boolean;
-  /** `connection` has sent its Hello, and replaces any earlier one. */
-  handleConnection(connection: Connection): void;
+  /** `connection` replaces any earlier one. Its Hello shares the frame of a message that is sent before the result settles. */
+  handleConnection(connection: Connection): Promise<void> | undefined;
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates): void;
   /** `failure` has changed. */
   handleStatus(): void;
@@ -105,7 +105,7 @@ export class Transport implements ConnectionListener {
   replaceListener(listener: TransportListener): void {
     this.sendKeepAlive();
     this.listener = listener;
-    if (this.active) listener.handleConnection(this.active);
+    if (this.active) void listener.handleConnection(this.active);
   }
 
   sendKeepAlive(): void {
@@ -158,10 +158,10 @@ export class Transport implements ConnectionListener {
     else this.#standby = this.active;
     this.active = connection;
     this.#mayHaveLease = true;
-    connection.send({ case: "hello", value: { token: dial.token, deviceId: this.options.deviceId } });
+    connection.enqueue({ case: "hello", value: { token: dial.token, deviceId: this.options.deviceId } });
     this.#silenceTimer.stop();
     this.#expectAnswer();
-    this.listener.handleConnection(connection);
+    void Promise.resolve(this.listener.handleConnection(connection)).then(() => connection.flush());
   }
 
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates, size: number): void {

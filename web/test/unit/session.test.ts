@@ -73,6 +73,7 @@ for (const [name, getToken, expectedError, expectedSeconds] of [
       for (const dialled of sockets.filter((candidate) => !answered.has(candidate))) {
         answered.add(dialled);
         dialled.dispatchEvent(new Event("open"));
+        await clock.advance(0);
         const hello = dialled.messages[0]?.body;
         const isFresh = hello?.case === "hello" && hello.value.token === "fresh";
         if (isFresh) dialled.deliver({ case: "welcome", value: { userId: options.userId } });
@@ -169,7 +170,7 @@ test("a resume by difference keeps the roster, repeats unconfirmed keys and requ
   const { body } = await waitUntil("a bundle", 5_000, () => resumed.listMessages("keyBundle")[0]);
   assert.deepEqual(body.case === "keyBundle" && body.value.recipients, [2, 3]);
   assert.deepEqual([call.getState().phase, call.getRoster().length], ["joined", 3]);
-  assert.deepEqual(listTypes(resumed), ["hello", "join", "keyBundle"]);
+  assert.deepEqual([listTypes(resumed), resumed.frameCount], [["hello", "join", "keyBundle"], 2]);
 });
 
 test("the server's pace stretches the silence timeout to at most 4 s", async () => {
