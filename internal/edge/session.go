@@ -2,6 +2,7 @@ package edge
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -48,8 +49,8 @@ type session struct {
 	// join is the last Join, and pendingRequestIDs the requests that the core has yet to answer.
 	join              *pb.ClientMessage
 	pendingRequestIDs []uint32
-	// keepAliveAt is a lower bound of when the device last wrote a keep-alive or a request.
-	keepAliveAt clock.Time
+	// keepAliveAt is a lower bound of when the device last wrote a keep-alive or a request, and joinedAt of its last Join.
+	keepAliveAt, joinedAt clock.Time
 	// hasAttached is set by the first Attachment. isReattaching is set while a new core resumes the membership.
 	hasAttached, isReattaching, isClosed bool
 	sessionOutput
@@ -67,6 +68,9 @@ func (s *session) ensureLink() *Link {
 	if s.isReattaching {
 		resume := proto.CloneOf(s.outbox.join)
 		resume.IsResume, resume.UnconfirmedMs = true, 0
+		if resume.AgeMs != 0 {
+			resume.AgeMs = uint32(min(int64(resume.AgeMs)+s.keepAliveAt.Sub(s.joinedAt).Milliseconds(), math.MaxUint32))
+		}
 		s.sendRequest(link, &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: resume}}, s.keepAliveAt)
 	}
 	return link
@@ -161,7 +165,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		return errNoCore
 	}
 	if request.GetJoin() != nil {
-		s.join, s.keepAliveAt = request, max(s.keepAliveAt, writtenAt)
+		s.join, s.joinedAt, s.keepAliveAt = request, writtenAt, max(s.keepAliveAt, writtenAt)
 	}
 	if len(s.pendingRequestIDs) == maxPendingRequestCount {
 		s.pendingRequestIDs = s.pendingRequestIDs[1:]

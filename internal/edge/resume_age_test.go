@@ -1,0 +1,36 @@
+package edge
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func TestResumeAtANewCoreKeepsTheTimeOfTheUsersDecision(t *testing.T) {
+	for joinAgeMs, expectedAgeMs := range map[uint32]uint32{500: 60_500, 0: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			source := clock.NewRuntime()
+			e := New(Options{ServerName: "a.test", Clock: source, Budget: budget.New(budget.Options{Clock: source})})
+			open := &session{edge: e, number: 1}
+			e.sessions[open.number] = open
+			e.Connect(Core{SendBatch: func(*pb.EdgeBatch) {}})
+			join := &pb.Join{AgeMs: joinAgeMs}
+			if err := open.HandleMessage(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: join}}, source.Now()); err != nil {
+				t.Fatal(err)
+			}
+			open.outbox = &outbox{join: join}
+			time.Sleep(time.Minute)
+			open.handleKeepAlive(source.Now())
+
+			batches := make(chan *pb.EdgeBatch, 1)
+			e.Connect(Core{SendBatch: func(batch *pb.EdgeBatch) { batches <- batch }})
+			if resume := (<-batches).Inputs[1].GetRequest().GetJoin(); resume.AgeMs != expectedAgeMs {
+				t.Errorf("the resume has age_ms %d, expected %d", resume.AgeMs, expectedAgeMs)
+			}
+		})
+	}
+}
