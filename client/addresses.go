@@ -120,19 +120,21 @@ func (b *addressBook) setRank(sign int, addresses []string) {
 type attempt struct {
 	socket  net.Conn
 	address string
-	err     error
+	// hasAlternative is true if the host has another address of the same family. One of each is one machine.
+	hasAlternative bool
+	err            error
 }
 
 // dialHost connects to the IP addresses of hostPort in their order, attemptDelay apart or as soon as one fails, and
 // returns the first connection. The standard dialer would always begin with the same address, and wait for it.
-func (b *addressBook) dialHost(ctx context.Context, hostPort string) (result attempt, addressCount int) {
+func (b *addressBook) dialHost(ctx context.Context, hostPort string) (result attempt) {
 	addresses, err := b.resolveHost(ctx, hostPort)
 	if err != nil {
-		return attempt{err: err}, 0
+		return attempt{err: err}
 	}
 	if len(addresses) == 1 {
 		result.socket, result.err = b.dial(ctx, "tcp", addresses[0])
-		return result, 1
+		return result
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -142,7 +144,7 @@ func (b *addressBook) dialHost(ctx context.Context, hostPort string) (result att
 		if startedCount < len(addresses) && ctx.Err() == nil {
 			go func(address string) {
 				socket, err := b.dial(ctx, "tcp", address)
-				results <- attempt{socket, address, err}
+				results <- attempt{socket, address, hasAlternative(addresses, address), err}
 			}(addresses[startedCount])
 			startedCount, nextStart = startedCount+1, time.After(attemptDelay)
 		}
@@ -162,7 +164,11 @@ func (b *addressBook) dialHost(ctx context.Context, hostPort string) (result att
 	if result.socket == nil {
 		result.err = cmp.Or(result.err, context.Cause(ctx))
 	}
-	return result, len(addresses)
+	return result
+}
+
+func hasAlternative(addresses []string, address string) bool {
+	return slices.ContainsFunc(addresses, func(other string) bool { return other != address && (other[0] == '[') == (address[0] == '[') })
 }
 
 // resolveHost returns the IP addresses of hostPort with its port, in their order.

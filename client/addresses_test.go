@@ -46,7 +46,7 @@ func TestDialHostSkipsDeadAddressesAndStartsElsewhereAfterALoss(t *testing.T) {
 		requireDial := func(expected string, expectedDuration time.Duration) {
 			t.Helper()
 			start := time.Now()
-			if result, _ := book.dialHost(t.Context(), "a.test:443"); result.err != nil || result.address != expected || time.Since(start) != expectedDuration {
+			if result := book.dialHost(t.Context(), "a.test:443"); result.err != nil || result.address != expected || time.Since(start) != expectedDuration {
 				t.Errorf("the dial gave %+v after %v, expected %s after %v", result, time.Since(start), expected, expectedDuration)
 			}
 		}
@@ -56,4 +56,12 @@ func TestDialHostSkipsDeadAddressesAndStartsElsewhereAfterALoss(t *testing.T) {
 		book.avoid("first:443")
 		requireDial("second:443", attemptDelay)
 	})
+}
+
+func TestDualStackHostHasNoAlternative(t *testing.T) {
+	for other, expected := range map[string]bool{"[2001:db8::1]:443": false, "192.0.2.2:443": true} {
+		if actual := hasAlternative([]string{"192.0.2.1:443", other}, "192.0.2.1:443"); actual != expected {
+			t.Errorf("hasAlternative with %s is %t, expected %t", other, actual, expected)
+		}
+	}
 }

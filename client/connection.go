@@ -105,17 +105,17 @@ func (c *connection) dial() error {
 
 // dialTCP returns a connection that is closed when c.ctx ends, which interrupts all I/O on it.
 func (c *connection) dialTCP(_ context.Context, network, address string) (net.Conn, error) {
-	result, addressCount := attempt{}, 1
+	var result attempt
 	if dial := c.owner.options.Dial; dial != nil {
 		result.socket, result.err = dial(c.ctx, network, address)
 	} else {
-		result, addressCount = c.owner.addresses.dialHost(c.ctx, address)
+		result = c.owner.addresses.dialHost(c.ctx, address)
 	}
 	if result.err != nil {
 		return nil, result.err
 	}
 	c.raw = result.socket
-	c.owner.recordTCPConnection(c, result.address, addressCount > 1)
+	c.owner.recordTCPConnection(c, result.address, result.hasAlternative)
 	context.AfterFunc(c.ctx, func() { _ = c.raw.Close() })
 	return progressConn{c.raw, c}, nil
 }

@@ -116,7 +116,7 @@ func (a *authorizedClient) dialTCP(ctx context.Context, network, address string)
 	if a.options.Dial != nil {
 		return a.options.Dial(ctx, network, address)
 	}
-	result, _ := a.addresses.dialHost(ctx, address)
+	result := a.addresses.dialHost(ctx, address)
 	// net/http does not tell whether the connection fails later, so the next one starts with another address.
 	a.addresses.avoid(result.address)
 	return result.socket, result.err
