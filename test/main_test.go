@@ -173,7 +173,7 @@ func launchWithOptions(t *testing.T, options cluster.Options) *cluster.Federatio
 	federation, err := cluster.Launch(newStepContext(t), options)
 	requireSuccess(t, err)
 	t.Cleanup(func() { federation.Close() })
-	for _, server := range federation.Servers {
+	for _, server := range federation.ListLocalNodes() {
 		superviseProcess(t, &server.Process)
 	}
 	return federation

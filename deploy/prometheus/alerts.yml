@@ -159,3 +159,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The certificate of the device listener expires within 14 days.
+
+      - alert: RollcallNodeDown
+        expr: rollcall_health_check{check="nodes"} == 1 and ignoring (check) rollcall_node_leader == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node of the server is unreachable or behind.
+
+      - alert: RollcallLeaderUnstable
+        expr: changes(rollcall_node_term[15m]) > 8 and rollcall_node_leader == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The nodes of the server keep electing new leaders.

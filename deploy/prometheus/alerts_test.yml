@@ -493,3 +493,36 @@ tests:
       - eval_time: 10m
         alertname: RollcallIdentityProviderDown
         exp_alerts: []
+
+  - name: RollcallNodeDown fires on the leader only
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="nodes"}', values: 1x40}
+      - {series: 'rollcall_health_check{instance="b",check="nodes"}', values: 1x40}
+      - {series: 'rollcall_node_leader{instance="a"}', values: 1x40}
+      - {series: 'rollcall_node_leader{instance="b"}', values: 0x40}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: RollcallNodeDown
+        exp_alerts: []
+      - eval_time: 10m
+        alertname: RollcallNodeDown
+        exp_alerts:
+          - exp_labels: {instance: a, check: nodes, severity: warning}
+            exp_annotations:
+              summary: A node of the server is unreachable or behind.
+
+  - name: RollcallLeaderUnstable fires, but not for a rolling upgrade
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_node_term{instance="a"}', values: 2+1x40}
+      - {series: 'rollcall_node_term{instance="b"}', values: 2x10 3x10 4x10 5x10}
+      - {series: 'rollcall_node_leader{instance="a"}', values: 1x40}
+      - {series: 'rollcall_node_leader{instance="b"}', values: 1x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallLeaderUnstable
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: The nodes of the server keep electing new leaders.

@@ -48,6 +48,7 @@ type commands struct {
 
 	Status  statusCommand  `cmd:"" group:"Operate a server" help:"Show peers, mirrors and calls."`
 	Doctor  doctorCommand  `cmd:"" group:"Operate a server" help:"Check this server, and explain why a peer is unreachable."`
+	Node    nodeCommand    `cmd:"" group:"Operate a server" help:"List or remove the nodes of a server that has several."`
 	User    userCommand    `cmd:"" group:"Operate a server" help:"Suspend or reinstate a user, or list the suspensions."`
 	Device  deviceCommand  `cmd:"" group:"Operate a server" help:"Revoke or reinstate a device."`
 	Backup  backupCommand  `cmd:"" unbounded:"" group:"Operate a server" help:"Save the database of a running server."`

@@ -30,7 +30,8 @@ func (demoCommand) Run(ctx context.Context, console *Console) error {
 const maxClusterServerCount = 200
 
 type clusterCommand struct {
-	Servers   int    `default:"3" help:"How many server processes to start."`
+	Servers   int    `default:"3" help:"How many servers to start."`
+	Nodes     int    `default:"1" help:"How many nodes each server has: 1, 3 or 5."`
 	Port      uint16 `help:"The first server's device port. The other servers and then the forwarder get the following ones (default: free ports)."`
 	PlainHTTP bool   `name:"plain-http" help:"Use plain HTTP on loopback, so that a browser needs no certificate."`
 	JSON      bool   `help:"Print one line of JSON instead of instructions."`
@@ -40,6 +41,9 @@ type clusterCommand struct {
 func (c *clusterCommand) Validate() error {
 	if c.Servers < 1 || c.Servers > maxClusterServerCount {
 		return fmt.Errorf("--servers must be 1 to %d, not %d", maxClusterServerCount, c.Servers)
+	}
+	if !slices.Contains([]int{1, 3, 5}, c.Nodes) {
+		return fmt.Errorf("--nodes must be 1, 3 or 5, not %d", c.Nodes)
 	}
 	if int(c.Port)+c.Servers > math.MaxUint16 {
 		return fmt.Errorf("--port must be at most %d with %d servers, not %d", math.MaxUint16-c.Servers, c.Servers, c.Port)
@@ -68,10 +72,22 @@ type serverDescription struct {
 	AdminToken        string `json:"admin_token"`
 	CallPageURL       string `json:"call_page_url"`
 	FederationViewURL string `json:"federation_view_url"`
+	// OtherNodes is absent for a server of one node. The fields above describe the first.
+	OtherNodes []nodeDescription `json:"other_nodes,omitempty"`
+}
+
+type nodeDescription struct {
+	URL        string `json:"url"`
+	PID        int    `json:"pid"`
+	ConfigFile string `json:"config_file"`
+	LogFile    string `json:"log_file"`
 }
 
 func (c *clusterCommand) Run(ctx context.Context, console *Console) (err error) {
 	servers, mediaPort := make([]cluster.ServerOptions, c.Servers), 0
+	for index := range servers {
+		servers[index].OtherNodes = make([]cluster.NodeOptions, c.Nodes-1)
+	}
 	if c.Port != 0 {
 		for index := range servers {
 			servers[index].DevicePort = int(c.Port) + index
@@ -95,10 +111,10 @@ func (c *clusterCommand) Run(ctx context.Context, console *Console) (err error) 
 
 	// The rest of the federation keeps running without a server, which is worth trying by hand.
 	var watchers sync.WaitGroup
-	for _, server := range deployment.Federation.Servers {
+	for _, server := range deployment.Federation.ListLocalNodes() {
 		watchers.Go(func() {
 			if state, _ := server.Wait(ctx); ctx.Err() == nil {
-				console.printNotice("%s has exited (%s). To start it again: %s", server.Name, state, terminal.FormatCommand(server.Command...))
+				console.printNotice("%s has exited (%s). To start it again: %s", server.Process.Name, state, terminal.FormatCommand(server.Command...))
 			}
 		})
 	}
@@ -126,8 +142,13 @@ func describeCluster(deployment *demo.Deployment) (clusterDescription, error) {
 		if err != nil {
 			return description, err
 		}
+		var otherNodes []nodeDescription
+		for _, node := range server.Nodes[1:] {
+			otherNodes = append(otherNodes, nodeDescription{URL: node.URL, PID: node.GetPID(), ConfigFile: node.ConfigFile, LogFile: node.LogPath})
+		}
 		description.Servers = append(description.Servers, serverDescription{
 			Name:       server.Name,
+			OtherNodes: otherNodes,
 			URL:        server.URL,
 			PID:        server.GetPID(),
 			ConfigFile: server.ConfigFile,
@@ -154,6 +175,9 @@ func (c *clusterCommand) printInstructions(console *Console, description cluster
 	}
 	for _, server := range description.Servers {
 		console.printLine("%s  %s  PID %d  log %s", server.Name, server.URL, server.PID, server.LogFile)
+		for _, node := range server.OtherNodes {
+			console.printLine("  Another node:  %s  PID %d  log %s", node.URL, node.PID, node.LogFile)
+		}
 		printCommand("Join the call as "+server.UserID+", in another terminal",
 			[]string{description.Executable, "join", description.RoomID, "--config", server.ConfigFile, "--as", server.UserID, "--media", description.MediaURL}, joinTrust)
 		printCommand("Then read the roster",

@@ -44,7 +44,7 @@ func (f configFlag) loadServerFiles() (config.Config, *config.Secrets, error) {
 // serverFlags selects a server by URL, or else the local one by its configuration.
 type serverFlags struct {
 	configFlag
-	Server string `env:"ROLLCALL_SERVER" placeholder:"URL" help:"The server's URL. Without it, the address comes from --config."`
+	Server string `env:"ROLLCALL_SERVER" placeholder:"URL" help:"The server's URL, or those of its nodes separated by commas. Without it, the address comes from --config."`
 	CAFile string `env:"ROLLCALL_CA_FILE" placeholder:"FILE" help:"PEM certificates to trust in addition to the system's."`
 }
 
@@ -52,10 +52,15 @@ type serverFlags struct {
 func (f serverFlags) resolveEndpoint(token string) (options client.Options, err error) {
 	options.Token = client.NewStaticToken(strings.TrimSpace(token))
 	if f.Server != "" {
-		if err := config.CheckSecureURL(f.Server); err != nil {
-			return options, fmt.Errorf("--server: %w", err)
+		var urls []string
+		for text := range strings.SplitSeq(f.Server, ",") {
+			text = strings.TrimRight(strings.TrimSpace(text), "/")
+			if err := config.CheckSecureURL(text); err != nil {
+				return options, fmt.Errorf("--server: %w", err)
+			}
+			urls = append(urls, text)
 		}
-		options.ServerURL = strings.TrimRight(f.Server, "/")
+		options.ServerURL, options.FallbackURLs = urls[0], urls[1:]
 		options.TLSConfig, err = f.loadTLSConfig()
 		return options, err
 	}

@@ -70,6 +70,10 @@ func (c *statusCommand) printStatus(ctx context.Context, console *Console, admin
 	table.AddRow("calls", status.CallCount)
 	table.AddRow()
 	addCheckRows(table, status.Checks)
+	if len(status.Nodes) > 0 {
+		table.AddRow()
+		addNodeRows(table, status.Nodes)
+	}
 	addPeerRows(table, status.Peers)
 	addMirrorRows(table, status.Mirrors)
 	if status.IsReady && c.Calls > 0 {

@@ -16,8 +16,10 @@ import (
 // maxLagEntryCount is 10 s of commits at their highest rate.
 const maxLagEntryCount = 2500
 
-// getNodeStatus is for a server of several nodes.
 func (s *server) getNodeStatus() node.Status {
+	if s.nodes == nil {
+		return node.Status{IsLeader: true}
+	}
 	if local := s.nodes.current.Load(); local != nil {
 		return local.GetStatus()
 	}
@@ -34,9 +36,6 @@ func (s *server) checkNodeReady() error {
 }
 
 func (s adminService) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
-	if s.nodes == nil {
-		return &pb.ListNodesResponse{IsLeader: true}, nil
-	}
 	status := s.getNodeStatus()
 	return &pb.ListNodesResponse{IsLeader: status.IsLeader, Nodes: status.Nodes}, nil
 }

@@ -109,11 +109,10 @@ func Run(ctx context.Context, options Options) error {
 	budgetOptions.Clock = s.Clock
 	packets := budget.New(budgetOptions)
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s})
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s}, nodeCollector{s})
 	var nodes gateway.Nodes
 	if s.nodes != nil {
 		nodes = gatewayNodes{s}
-		registry.MustRegister(nodeCollector{s})
 	}
 	s.edge = edge.New(edge.Options{ServerName: s.Config.ServerName, HasOtherEdges: s.nodes != nil, Budget: packets, Clock: s.Clock, Logger: s.Logger, Registerer: registry})
 	authenticator := auth.New(auth.Options{ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, Clock: s.Clock, Logger: s.Logger})

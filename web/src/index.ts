@@ -18,6 +18,7 @@ export {
 export {
   type CallStatus,
   type MirrorStatus,
+  type NodeStatus,
   PeerPath,
   type PeerStatus,
 } from "./generated/rollcall/v1/admin_service_pb.js";

@@ -3,7 +3,7 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { createServices, type Services } from "@rollcall/client";
 import { formatError, getElement, setBadge, setText, setVisible, takeLinkParameters } from "../dom.js";
-import { isConnected, renderCalls, renderMirrors, renderPeers } from "./tables.js";
+import { isConnected, renderCalls, renderMirrors, renderNodes, renderPeers } from "./tables.js";
 
 const pollIntervalMs = 2_000;
 const callOptions = { timeoutMs: 5_000 };
@@ -21,6 +21,7 @@ async function refreshDashboard({ admin }: Services): Promise<void> {
   setText("call-count", status.callCount.toLocaleString("en"));
   setText("peer-count", `${status.peers.filter(isConnected).length} of ${status.peers.length}`);
   setText("directory-version", status.directoryVersion.toString());
+  renderNodes(status.nodes);
   renderPeers(status.peers);
   renderMirrors(status.mirrors);
   showNotice(status.isReady ? "" : `The server is not ready: ${status.unreadyReason}`);

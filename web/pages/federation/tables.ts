@@ -1,4 +1,4 @@
-import { type CallStatus, type MirrorStatus, PeerPath, type PeerStatus } from "@rollcall/client";
+import { type CallStatus, type MirrorStatus, type NodeStatus, PeerPath, type PeerStatus } from "@rollcall/client";
 import { createElement, formatCount, getElement, setBadge, type Status } from "../dom.js";
 
 /** After this long without a renewal, a peer's members get no new keys. */
@@ -30,6 +30,21 @@ export function renderMirrors(mirrors: MirrorStatus[]): void {
     ],
     Lag: (mirror) => [formatCount(mirror.lagRecordCount, "record")],
   });
+}
+
+export function renderNodes(nodes: NodeStatus[]): void {
+  renderTable("nodes", nodes, "This server has one node.", {
+    Node: (node) => [node.address],
+    Role: (node) => [createBadge(describeRole(node))],
+    Lag: (node) => [formatCount(node.lagEntryCount, "commit")],
+    Version: (node) => [node.version],
+  });
+}
+
+function describeRole(node: NodeStatus): Status {
+  if (!node.isReachable) return { severity: "error", label: "Unreachable" };
+  if (!node.isVoter) return { severity: "warning", label: "Joining" };
+  return { severity: "success", label: node.isLeader ? "Leader" : "Follower" };
 }
 
 export function renderCalls(calls: CallStatus[]): void {

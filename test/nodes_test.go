@@ -1,0 +1,108 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/config"
+)
+
+// copyOperator follows step 1 of docs/nodes.md. The copy has its own ports, because it shares the machine.
+func copyOperator(o *operator) *operator {
+	copied := *o
+	copied.shell = shell{t: o.t, directory: o.t.TempDir()}
+	for _, name := range []string{"rollcall.toml", "rollcall.key", "directory.toml", "certificate.pem", "certificate.key"} {
+		requireSuccess(o.t, os.WriteFile(copied.resolvePath(name), []byte(readFile(o.t, o.resolvePath(name))), 0o600))
+	}
+	deviceAddress := "127.0.0.1:" + reservePort(o.t)
+	copied.url = "https://" + deviceAddress
+	copied.editConfig(func(c *config.Config) {
+		c.Devices.ListenAddress, c.Federation.ListenAddress = deviceAddress, "127.0.0.1:"+reservePort(o.t)
+	})
+	copied.process = &cluster.Process{
+		Name: copied.url, Command: []string{executable, "serve", "--config", copied.resolvePath("rollcall.toml")},
+		LogPath: copied.resolvePath("server.log"), ReadyURL: copied.url + "/readyz", HTTPClient: o.process.HTTPClient,
+	}
+	superviseProcess(o.t, copied.process)
+	return &copied
+}
+
+func (o *operator) editConfig(edit func(*config.Config)) {
+	loaded, err := config.Load(o.resolvePath("rollcall.toml"))
+	requireSuccess(o.t, err)
+	edit(&loaded)
+	requireSuccess(o.t, config.Write(o.resolvePath("rollcall.toml"), loaded))
+}
+
+func TestServerGrowsToThreeNodesAndBackDuringACall(t *testing.T) {
+	t.Parallel()
+	runNodeRecipes(t, executable)
+}
+
+func TestStoreOfPreviousReleaseBecomesFirstOfThreeNodes(t *testing.T) {
+	t.Parallel()
+	runNodeRecipes(t, buildPreviousRelease(t))
+}
+
+func runNodeRecipes(t *testing.T, firstExecutable string) {
+	first, south := startTwoOperators(t, firstExecutable)
+	roomID := first.runCommand("room", "create", "Council", "--public", "--as", "alice")
+	first.runCommand("room", "ban", roomID, "@mallory:north.test", "--as", "alice")
+	// No other server has this room, and a mirror is not asked for it.
+	privateRoomID := first.runCommand("room", "create", "Before the nodes", "--as", "alice")
+	call := startMonitoredCall(t, roomID)
+	first.addMember(call, "alice")
+	south.addMember(call, "bob")
+
+	t.Log("The server grows to three nodes.")
+	first.executable, first.process.Command[0] = executable, executable
+	nodes := []*operator{first, copyOperator(first), copyOperator(first)}
+	addresses := []string{"127.0.0.1:" + reservePort(t), "127.0.0.1:" + reservePort(t), "127.0.0.1:" + reservePort(t)}
+	for index, node := range nodes {
+		node.editConfig(func(c *config.Config) {
+			c.Nodes = config.Nodes{Address: addresses[index], Addresses: addresses, DeviceURL: node.url}
+		})
+	}
+	requireSuccess(t, nodes[1].process.Start())
+	requireSuccess(t, nodes[2].process.Start())
+	first.restartServer()
+	for index, node := range nodes {
+		node.waitUntilReady()
+		node.addMember(call, fmt.Sprint("guest", index))
+	}
+	nodes[2].waitForOutput(addresses[0]+" leader true", "status")
+
+	t.Log("The first node's disk is lost. The others have its data, and the commands fail over.")
+	first.process.Kill()
+	requireSuccess(t, os.RemoveAll(first.resolvePath("data")))
+	urls := strings.Join([]string{first.url, nodes[1].url, nodes[2].url}, ",")
+	first.waitForOutput("Before the nodes", "room", "show", privateRoomID, "--as", "alice", "--server", urls, "--ca-file", "certificate.pem")
+	nodes[1].expectFailure("banned", "room", "join", roomID, "--as", "mallory")
+	nodes[1].expectFailure("stop it first", "node", "remove", addresses[2])
+	nodes[1].waitForOutput(addresses[0]+" follower false", "node", "list")
+	nodes[1].runCommand("node", "remove", addresses[0])
+	requireSuccess(t, first.process.Start())
+	first.waitUntilReady()
+
+	t.Log("A rolling restart.")
+	for _, node := range nodes {
+		node.restartServer()
+		call.monitorFor(500 * time.Millisecond)
+	}
+	south.addMember(call, "carol")
+
+	t.Log("The server goes back to one node.")
+	for _, node := range nodes {
+		node.process.Kill()
+	}
+	first.editConfig(func(c *config.Config) { c.Nodes = config.Nodes{} })
+	first.expectFailure("rollcall node detach", "serve")
+	first.runCommand("node", "detach")
+	first.restartServer()
+	first.waitForOutput("Before the nodes", "room", "show", privateRoomID, "--as", "alice")
+	first.addMember(call, "dave")
+}
