@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs every check of the TypeScript SDK and the pages. It needs Node, Go and Chromium.
+# Runs every check of the TypeScript SDK and the pages. It needs Node, Go, Chromium and Firefox.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -21,3 +21,4 @@ npm run lint
 npm test
 npm run test:node
 npm run test:browser
+npm run test:pages

@@ -35,7 +35,7 @@ export function addClickListener(id: string, listener: () => unknown): void {
 }
 
 /** Makes `children` the children of `parent`. Elements that keep their order are not moved, so they keep the focus. */
-export function setChildren(parent: HTMLElement, children: HTMLElement[]): void {
+export function setChildren(parent: HTMLElement, children: Element[]): void {
   const retained = new Set<Element>(children);
   for (const child of [...parent.children]) if (!retained.has(child)) child.remove();
   children.forEach((child, index) => {
@@ -62,19 +62,4 @@ export function formatCount(count: number | bigint, noun: string): string {
 
 export function formatError(error: unknown): string {
   return ConnectError.from(error).rawMessage;
-}
-
-/**
- * Returns the parameters in the URL's fragment. It moves them to this tab's session storage, so that
- * a reload works while the address bar shows no token.
- */
-export function takeLinkParameters(): URLSearchParams {
-  const storageKey = `link ${location.pathname}`;
-  if (location.hash) {
-    sessionStorage.setItem(storageKey, location.hash.slice(1));
-    history.replaceState(null, "", location.pathname);
-  }
-  // Opening another link in this tab changes only the fragment, which loads nothing by itself.
-  addEventListener("hashchange", () => location.reload());
-  return new URLSearchParams(sessionStorage.getItem(storageKey) ?? "");
 }

@@ -1,26 +1,17 @@
-import { type Call, type Client, type Frame, type KeyIndex, type Member, parseFrameHeader } from "@rollcall/client";
-import { formatCount, formatError, getElement, setBadge, setText, setVisible } from "../dom.js";
-import type { Dialogs } from "./dialogs.js";
-import type { MediaConnection } from "./media.js";
-import type { MessageLog } from "./messages.js";
-import { FrameReceiver } from "./receiver.js";
+import { type Call, type Frame, type KeyIndex, LeaveReason, type Member, parseFrameHeader } from "@rollcall/client";
+import { formatCount, getElement, setBadge, setText, setVisible } from "../dom.js";
+import type { PageContext } from "./context.js";
+import { showMemberDialog } from "./member-dialog.js";
+import { showNotice } from "./notice.js";
+import { FrameReceiver, type Reception } from "./receiver.js";
 import { getDisplayName, type MemberStatus, RosterView } from "./roster-view.js";
 import { describeCall } from "./status.js";
 
 /** A sender with no frame for this long is shown as silent. */
 const silenceTimeoutMs = 5_000;
 
-/** The parts of the page that outlive a call. */
-export interface PageContext {
-  readonly client: Client;
-  readonly media: MediaConnection;
-  readonly dialogs: Dialogs;
-  readonly messages: MessageLog;
-}
-
 /** Shows one call, from its join until the user joins again. */
 export class CallView {
-  isMutedByUser = false;
   readonly #receiver: FrameReceiver;
   readonly #roster: RosterView;
   #hasRosterChanged = true;
@@ -31,7 +22,7 @@ export class CallView {
     private readonly name: string,
     private readonly context: PageContext,
   ) {
-    this.#roster = new RosterView((member) => context.dialogs.showMember(call, member));
+    this.#roster = new RosterView((member) => showMemberDialog(context, call, member));
     this.#receiver = new FrameReceiver(call, (sender, text) =>
       context.messages.add({
         name: getDisplayName(sender),
@@ -41,7 +32,11 @@ export class CallView {
       }),
     );
     call.on("roster", () => (this.#hasRosterChanged = true));
-    call.on("state", () => this.render());
+    call.on("state", ({ phase }) => {
+      // A dialog would cover the notice that says why.
+      if (phase === "ended") for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+      this.render();
+    });
   }
 
   handleFrame(frame: Frame): void {
@@ -50,41 +45,44 @@ export class CallView {
 
   /** Sends `text` as one frame, and returns whether it was sent. Empty text stands in for silence. */
   async sendFrame(text: string): Promise<boolean> {
-    if (this.isMutedByUser) return false;
-    const author = { name: this.name || "You", userId: this.context.client.getUserId() };
-    try {
-      const frame = await this.call.encrypt(new TextEncoder().encode(text));
-      this.context.media.send(frame);
-      this.#sentKeyIndex = parseFrameHeader(frame.data).keyIndex;
-      if (text) this.context.messages.add({ ...author, text, isError: false });
-      return true;
-    } catch (error) {
-      if (text) this.context.messages.add({ ...author, text: `Not sent: ${formatError(error)}.`, isError: true });
+    const { client, media, messages, isMutedByUser } = this.context;
+    if (isMutedByUser) return false;
+    const author = { name: this.name || "You", userId: client.getUserId() };
+    const frame = await this.call.encrypt(new TextEncoder().encode(text)).catch(() => undefined);
+    if (!frame || media.state !== "open") {
+      const cause = frame ? "the media server does not answer" : "your server has not confirmed who is in the call";
+      if (text) messages.add({ ...author, text: `Not sent: ${cause}.`, isError: true });
       return false;
     }
+    const delivery = media.send(frame);
+    this.#sentKeyIndex = parseFrameHeader(frame.data).keyIndex;
+    if (text) messages.add({ ...author, text, isError: false, delivery });
+    return true;
   }
 
   render(): void {
-    const { client, media, dialogs, messages } = this.context;
+    const { client, room, media, messages, isMutedByUser } = this.context;
     const state = this.call.getState();
     const hasEnded = state.phase === "ended";
+    // When the call ends for everyone, its last roster describes nobody.
+    const hasRoster = state.reason !== LeaveReason.CALL_ENDED && (!hasEnded || this.#receiver.members.size > 0);
     this.#receiver.expireFrames();
 
-    const status = describeCall(state, this.isMutedByUser);
-    const notice = status.notice + (hasEnded ? this.#describeLockout() : "");
+    const status = describeCall(state, media.state, isMutedByUser);
     setBadge(getElement("call-status", HTMLElement), status);
-    getElement("notice", HTMLElement).className = `notice ${status.severity}`;
-    setText("notice", notice);
-    setVisible("notice", notice !== "");
+    showNotice(status.severity, status.notice);
+    setText("lockout", hasEnded && hasRoster ? this.#describeLockout() : "");
     if (client.getUserId()) setText("room-summary", client.getUserId());
 
+    setVisible("call", hasRoster || !messages.isEmpty);
+    setVisible("members", hasRoster);
     setVisible("controls", !hasEnded);
-    setVisible("rejoin", hasEnded);
-    setVisible("show-moderation", dialogs.isModerator);
-    setText("mute", this.isMutedByUser ? "Unmute" : "Mute");
-    setText("media-status", media.isOpen ? "" : "Connecting to the media forwarder");
-    getElement("send", HTMLButtonElement).disabled = hasEnded || this.isMutedByUser;
-    getElement("message", HTMLInputElement).disabled = hasEnded;
+    setVisible("show-moderation", room.isModerator(client.getUserId()));
+    setText("mute", isMutedByUser ? "Unmute" : "Mute");
+    const input = getElement("message", HTMLInputElement);
+    input.disabled = hasEnded;
+    input.placeholder = isMutedByUser ? "Unmute to send messages" : "Type a message";
+    getElement("send", HTMLButtonElement).disabled = hasEnded || isMutedByUser;
     messages.render();
     this.#renderRoster(hasEnded);
   }
@@ -100,7 +98,10 @@ export class CallView {
       this.#roster.setMembers(members.values());
       if (getElement("safety-dialog", HTMLDialogElement).open) void this.renderSafetyCode();
     }
-    this.#roster.render((member) => this.#describeMember(member));
+    this.#roster.render((member) => ({
+      ...this.#describeMember(member),
+      isPinned: this.context.pins.isPinned(member),
+    }));
     let decryptedCount = 0;
     for (const reception of receptions.values()) if (reception.isDecrypted) decryptedCount++;
     const total = `${members.size.toLocaleString("en")} ${hasEnded ? "when you left" : "in the call"}`;
@@ -114,17 +115,22 @@ export class CallView {
     if (!member.isSender) return { severity: "neutral", label: "Listener" };
     const reception = this.#receiver.receptions.get(member.id);
     if (!reception) return { severity: "neutral", label: "No frames yet" };
-    const { keyIndex, isDecrypted, receivedAtMs } = reception;
+    const { keyIndex, isDecrypted } = reception;
+    if (!isRecent(reception)) return { severity: "neutral", label: "Silent", keyIndex };
     if (!isDecrypted) return { severity: "error", label: "Cannot decrypt", keyIndex };
-    if (performance.now() - receivedAtMs > silenceTimeoutMs) return { severity: "neutral", label: "Silent", keyIndex };
     return { severity: "success", label: "Decrypts", keyIndex };
   }
 
   #describeLockout(): string {
-    const { receptions } = this.#receiver;
-    if (receptions.size === 0) return "";
-    const failureCount = [...receptions.values()].filter((reception) => !reception.isDecrypted).length;
-    const result = `the latest frames of ${failureCount.toLocaleString("en")} of ${formatCount(receptions.size, "sender")}`;
-    return ` Frames still arrive, and this page tries every key that it had: ${result} no longer decrypt.`;
+    const receptions = [...this.#receiver.receptions.values()].filter(isRecent);
+    if (receptions.length === 0) return "";
+    const failureCount = receptions.filter((reception) => !reception.isDecrypted).length;
+    if (failureCount === 0) return "Frames still arrive. Within 15 s this page can no longer decrypt them.";
+    const result = `${failureCount.toLocaleString("en")} of ${formatCount(receptions.length, "sender")}`;
+    return `Frames still arrive, and this page tries its old keys: ${result} no longer decrypt.`;
   }
+}
+
+function isRecent({ receivedAtMs }: Reception): boolean {
+  return performance.now() - receivedAtMs <= silenceTimeoutMs;
 }

@@ -1,4 +1,4 @@
-// What this browser keeps between visits: its device ID, its identity key and its pins.
+// What this browser keeps between visits: its device ID and its identity key.
 
 import { generateIdentityKey } from "@rollcall/client";
 
@@ -6,12 +6,6 @@ export interface Device {
   readonly id: string;
   /** The private key is not extractable, which is why it lives in IndexedDB. */
   readonly identityKey: CryptoKeyPair;
-}
-
-export interface Pin {
-  readonly userId: string;
-  readonly deviceId: string;
-  readonly identityKey: number[];
 }
 
 export async function loadOrCreateDevice(): Promise<Device> {
@@ -28,14 +22,6 @@ export async function loadOrCreateDevice(): Promise<Device> {
   } finally {
     database.close();
   }
-}
-
-export function loadPins(): Pin[] {
-  return JSON.parse(localStorage.getItem("pins") ?? "[]") as Pin[];
-}
-
-export function savePins(pins: Pin[]): void {
-  localStorage.setItem("pins", JSON.stringify(pins));
 }
 
 function waitForResult<T>(request: IDBRequest<T>): Promise<T> {

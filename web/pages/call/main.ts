@@ -1,14 +1,25 @@
 // The call page. It reads its link, and connects the controls to the present call.
 
 import { Client, createServices, SystemClock } from "@rollcall/client";
-import { addClickListener, formatError, getElement, setText, setVisible, takeLinkParameters } from "../dom.js";
-import { CallView, type PageContext } from "./call-view.js";
-import { loadOrCreateDevice, loadPins } from "./device.js";
-import { Dialogs } from "./dialogs.js";
+import { addClickListener, getElement, setText, setVisible } from "../dom.js";
+import { getServerUrl } from "../link.js";
+import { type CallLink, takeCallLink } from "./call-link.js";
+import { CallView } from "./call-view.js";
+import type { PageContext } from "./context.js";
+import { loadOrCreateDevice } from "./device.js";
+import { describeDenial, describeLinkFailure, describeStartFailure } from "./failures.js";
 import { MediaConnection } from "./media.js";
 import { MessageLog } from "./messages.js";
+import { ModerationDialog } from "./moderation-dialog.js";
+import { NoticeError, showNotice } from "./notice.js";
+import { PinStore } from "./pins.js";
+import { saveInterruptedCall, takeInterruptedCall } from "./reload.js";
+import { ignoreRepeatedClicks } from "./repeated-clicks.js";
+import { Room } from "./room.js";
+import { trackVisualViewport } from "./viewport.js";
 
 const renderIntervalMs = 100;
+const roomPollIntervalMs = 10_000;
 const silenceFrameInterval = 1_000_000;
 
 const clock = new SystemClock();
@@ -17,69 +28,119 @@ const messageInput = getElement("message", HTMLInputElement);
 let view: CallView | undefined;
 
 async function startPage(): Promise<void> {
-  const link = takeLinkParameters();
-  const [roomId, token, mediaUrl] = ["room", "token", "media"].map((name) => link.get(name));
-  if (!roomId || !token || !mediaUrl) {
-    throw new Error("a call link is needed, in the form /#room=ROOM&token=TOKEN&media=MEDIA_URL");
+  const link = takeCallLink();
+  if (!isSecureContext) {
+    throw new NoticeError({ text: "This page can encrypt only over HTTPS. Ask the organiser for an https:// link." });
   }
-  if (!isSecureContext) throw new Error("browsers encrypt only on HTTPS or loopback pages");
-  const device = await loadOrCreateDevice();
-  const server = { serverUrl: location.origin, token };
-  const client = new Client({ ...server, deviceId: device.id, identityKey: device.identityKey, clock });
-  for (const pin of loadPins()) client.pinIdentity(pin.userId, pin.deviceId, Uint8Array.from(pin.identityKey));
-  const context: PageContext = {
-    client,
-    media: new MediaConnection(mediaUrl, roomId, (frame) => view?.handleFrame(frame)),
-    dialogs: new Dialogs(client, createServices(server).rooms, roomId),
-    messages: new MessageLog(),
-  };
-  bindControls(context, roomId);
+  const context = await createContext(link);
+  bindControls(context);
+  bindLifecycle(link, context);
   sendSilenceFrames();
   setInterval(() => view?.render(), renderIntervalMs);
-  nameInput.value = localStorage.getItem("name") ?? "";
-  setVisible("join-form", true);
-  nameInput.focus();
+  setInterval(() => pollRoom(context.room), roomPollIntervalMs);
+
+  nameInput.value = sessionStorage.getItem("name") ?? localStorage.getItem("name") ?? "";
+  const interrupted = takeInterruptedCall(link);
+  context.isMutedByUser = interrupted?.isMuted ?? false;
+  if (interrupted?.shouldRejoin) {
+    joinCall(context);
+    return;
+  }
+  if (interrupted) showNotice("warning", { text: "You left the call when this page was reloaded or closed." });
+  await showLobby(context);
 }
 
-function joinCall(context: PageContext, roomId: string): void {
+async function createContext({ roomId, token, mediaUrl }: CallLink): Promise<PageContext> {
+  const device = await loadOrCreateDevice();
+  const server = { serverUrl: getServerUrl(), token };
+  const client = new Client({ ...server, deviceId: device.id, identityKey: device.identityKey, clock });
+  return {
+    client,
+    room: new Room(createServices(server).rooms, roomId),
+    pins: new PinStore(client),
+    media: new MediaConnection(mediaUrl, roomId, (frame) => view?.handleFrame(frame)),
+    messages: new MessageLog(),
+    isMutedByUser: false,
+  };
+}
+
+/** Asks for a name. Meanwhile it connects, so that the join takes one round trip, and has the server check the link. */
+async function showLobby({ client, room }: PageContext): Promise<void> {
+  setVisible("join-form", true);
+  nameInput.focus();
+  const lobby = client.connect();
+  try {
+    setText("room-summary", await lobby.waitConnected());
+    await room.refreshSettings();
+  } catch (error) {
+    // Any other failure is left to the join. Only the room's members can read its settings.
+    const notice = describeDenial(error) ?? describeLinkFailure(error);
+    if (!notice || view) return;
+    lobby.close();
+    throw new NoticeError(notice);
+  }
+}
+
+function joinCall(context: PageContext): void {
+  const { client, room } = context;
   const name = nameInput.value.trim();
-  localStorage.setItem("name", name);
+  for (const storage of [sessionStorage, localStorage]) storage.setItem("name", name);
   view?.call.close();
-  const call = context.client.startJoin(roomId, { isSender: true, applicationData: new TextEncoder().encode(name) });
+  const call = client.startJoin(room.roomId, { isSender: true, applicationData: new TextEncoder().encode(name) });
   view = new CallView(call, name, context);
-  // The state shows a failed join, and the call works without the room's name.
+  // The state shows a failed join, and the call works without the room's settings.
   call
     .waitJoined()
-    .then(() => context.dialogs.refreshRoom())
+    .then(() => room.refreshSettings())
     .catch(console.warn);
   setVisible("join-form", false);
-  setVisible("call", true);
   view.render();
   // On a phone, focusing the input would open the keyboard over the roster.
   if (matchMedia("(pointer: fine)").matches) messageInput.focus({ preventScroll: true });
 }
 
-function bindControls(context: PageContext, roomId: string): void {
+function bindControls(context: PageContext): void {
+  const moderationDialog = new ModerationDialog(context.room);
   getElement("join-form", HTMLFormElement).addEventListener("submit", (event) => {
     event.preventDefault();
-    joinCall(context, roomId);
+    joinCall(context);
   });
   getElement("message-form", HTMLFormElement).addEventListener("submit", (event) => {
     event.preventDefault();
+    context.messages.scrollToEnd();
     void sendMessage();
   });
-  addClickListener("rejoin", () => joinCall(context, roomId));
-  addClickListener("mute", () => view && (view.isMutedByUser = !view.isMutedByUser));
+  addClickListener("rejoin", () => joinCall(context));
+  addClickListener("mute", () => (context.isMutedByUser = !context.isMutedByUser));
   addClickListener("hang-up", async () => {
     await hangUp();
-    getElement("rejoin", HTMLButtonElement).focus();
+    // Not the button "Join again", which a repeated Enter would press.
+    getElement("notice", HTMLElement).focus();
   });
-  addClickListener("show-moderation", () => context.dialogs.showModeration());
+  addClickListener("show-moderation", () => moderationDialog.open());
   addClickListener("show-safety-code", async () => {
     await view?.renderSafetyCode();
     getElement("safety-dialog", HTMLDialogElement).showModal();
   });
-  addEventListener("pagehide", () => void hangUp());
+}
+
+function bindLifecycle(link: CallLink, context: PageContext): void {
+  const handleUnload = () => {
+    const phase = view?.call.getState().phase ?? "ended";
+    if (phase === "leaving" || phase === "ended") return;
+    void hangUp();
+    saveInterruptedCall(link, phase === "joined", context.isMutedByUser);
+  };
+  // Firefox closes a page's WebSockets before "pagehide", and Safari on iOS has no "beforeunload".
+  addEventListener("beforeunload", handleUnload);
+  addEventListener("pagehide", handleUnload);
+  // A page from the back/forward cache has hung up, and would say that its user did.
+  addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+}
+
+/** The device protocol reports no change of the name, the lock or a power level. */
+function pollRoom(room: Room): void {
+  if (!document.hidden && view?.call.getState().phase === "joined") room.refreshSettings().catch(console.warn);
 }
 
 /** If the server does not answer, the membership ends with its lease. */
@@ -91,7 +152,8 @@ async function sendMessage(): Promise<void> {
   const text = messageInput.value.trim();
   if (!text) return;
   messageInput.value = "";
-  if (!(await view?.sendFrame(text))) messageInput.value ||= text;
+  const isSent = await view?.sendFrame(text);
+  if (!isSent) messageInput.value ||= text;
 }
 
 /** Sends an empty frame each second, as a microphone would, so that others see whether this page decrypts. */
@@ -100,8 +162,9 @@ function sendSilenceFrames(): void {
   clock.startTimer(silenceFrameInterval, sendSilenceFrames);
 }
 
+ignoreRepeatedClicks();
+trackVisualViewport();
 startPage().catch((error: unknown) => {
-  getElement("notice", HTMLElement).classList.add("error");
-  setText("notice", `This page cannot start: ${formatError(error)}.`);
-  setVisible("notice", true);
+  setVisible("join-form", false);
+  showNotice("error", describeStartFailure(error));
 });

@@ -2,6 +2,7 @@
 // spends more time on dispatching a WebSocket message than the page does on decrypting it.
 
 import { concatBytes } from "../../src/bytes.js";
+import { ForwarderSocket } from "./forwarder-socket.js";
 import type { PageMessage, WorkerMessage } from "./media-protocol.js";
 
 const redialDelayMs = 1_000;
@@ -10,33 +11,29 @@ const maxBatchLength = 256;
 // Like real media, frames are dropped instead of queued without a bound.
 const maxQueueLength = 8_192;
 const maxQueueSize = 4 << 20;
-const maxBufferedSize = 64 << 10;
-/** A frame that waited here through a freeze may be under a key that has expired since. */
-const maxFrameAgeMs = 500;
 
 const queue: Uint8Array[] = [];
 let queueSize = 0;
 let isBatchPending = false;
-let socket: WebSocket | undefined;
+let socket: ForwarderSocket | undefined;
 
 function postToPage(message: WorkerMessage): void {
   postMessage(message);
 }
 
 function dialForwarder(url: string): void {
-  socket = new WebSocket(url);
-  socket.binaryType = "arraybuffer";
-  socket.onopen = () => postToPage({ type: "status", isOpen: true });
-  socket.onclose = () => {
-    postToPage({ type: "status", isOpen: false });
-    setTimeout(() => dialForwarder(url), redialDelayMs);
-  };
-  socket.onmessage = ({ data }) => {
-    if (!(data instanceof ArrayBuffer) || queue.length >= maxQueueLength || queueSize > maxQueueSize) return;
-    queue.push(new Uint8Array(data));
-    queueSize += data.byteLength;
-    scheduleBatch();
-  };
+  socket = new ForwarderSocket(url, {
+    postToPage,
+    handleMessage: enqueueMessage,
+    handleClose: () => setTimeout(() => dialForwarder(url), redialDelayMs),
+  });
+}
+
+function enqueueMessage(message: Uint8Array): void {
+  if (queue.length >= maxQueueLength || queueSize > maxQueueSize) return;
+  queue.push(message);
+  queueSize += message.length;
+  scheduleBatch();
 }
 
 function scheduleBatch(): void {
@@ -58,7 +55,7 @@ addEventListener("message", ({ data }: MessageEvent<PageMessage>) => {
   } else if (data.type === "acknowledge") {
     isBatchPending = false;
     scheduleBatch();
-  } else if (socket?.readyState === WebSocket.OPEN && socket.bufferedAmount <= maxBufferedSize) {
-    if (Math.abs(Date.now() - data.createdAtMs) <= maxFrameAgeMs) socket.send(data.message);
+  } else {
+    socket?.sendFrame(data);
   }
 });

@@ -5,40 +5,52 @@ import type { PageMessage, WorkerMessage } from "./media-protocol.js";
 /** Each message of the forwarder is the sender's membership ID followed by an SFrame. */
 const senderSize = 32;
 
+/** "connecting" lasts until the first dial has a result. */
+export type MediaState = "connecting" | "open" | "failed";
+
 /** A connection to the frame forwarder, which redials for as long as the page lives. */
 export class MediaConnection {
-  isOpen = false;
+  state: MediaState = "connecting";
   readonly #worker = new Worker("media-worker.js", { type: "module" });
+  readonly #resultListeners = new Map<number, (isConfirmed: boolean) => void>();
+  #frameCount = 0;
 
-  constructor(mediaUrl: string, roomId: string, onFrame: (frame: Frame) => void) {
-    const url = URL.canParse(mediaUrl) ? new URL(mediaUrl) : undefined;
-    if (url?.protocol !== "ws:" && url?.protocol !== "wss:") {
-      throw new Error(`the link's media URL is ${JSON.stringify(mediaUrl)}, expected ws or wss`);
-    }
+  constructor(
+    mediaUrl: URL,
+    roomId: string,
+    private readonly onFrame: (frame: Frame) => void,
+  ) {
+    const url = new URL(mediaUrl);
     if (url.pathname === "/") url.pathname = "/v1/media";
     url.searchParams.set("room", roomId);
+    url.searchParams.set("ping", "");
     this.#postToWorker({ type: "connect", url: url.href });
-    this.#worker.onmessage = ({ data: message }: MessageEvent<WorkerMessage>) => {
-      if (message.type === "status") {
-        this.isOpen = message.isOpen;
-        return;
-      }
+    this.#worker.onmessage = ({ data }: MessageEvent<WorkerMessage>) => this.#handleMessage(data);
+    this.#worker.onerror = () => (this.state = "failed");
+  }
+
+  /** Resolves to whether the forwarder confirms the frame. */
+  send({ sender, data }: Frame): Promise<boolean> {
+    const frameNumber = ++this.#frameCount;
+    const message = concatBytes(encodeMembershipId(sender), data);
+    this.#postToWorker({ type: "send", frameNumber, message, createdAtMs: Date.now() });
+    return new Promise((resolve) => this.#resultListeners.set(frameNumber, resolve));
+  }
+
+  #handleMessage(message: WorkerMessage): void {
+    if (message.type === "status") {
+      this.state = message.isOpen ? "open" : "failed";
+    } else if (message.type === "result") {
+      this.#resultListeners.get(message.frameNumber)?.(message.isConfirmed);
+      this.#resultListeners.delete(message.frameNumber);
+    } else {
       let offset = 0;
       for (const size of message.sizes) {
         const bytes = message.data.subarray(offset, (offset += size));
-        onFrame({ sender: decodeMembershipId(bytes.subarray(0, senderSize)), data: bytes.subarray(senderSize) });
+        this.onFrame({ sender: decodeMembershipId(bytes.subarray(0, senderSize)), data: bytes.subarray(senderSize) });
       }
       this.#postToWorker({ type: "acknowledge" });
-    };
-  }
-
-  send({ sender, data }: Frame): void {
-    if (!this.isOpen) throw new Error("the media forwarder is not connected");
-    this.#postToWorker({
-      type: "send",
-      message: concatBytes(encodeMembershipId(sender), data),
-      createdAtMs: Date.now(),
-    });
+    }
   }
 
   #postToWorker(message: PageMessage): void {

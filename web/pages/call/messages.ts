@@ -9,30 +9,52 @@ export interface Message {
   readonly userId: string;
   readonly text: string;
   readonly isError: boolean;
+  /** For an own message: whether the forwarder confirms it. */
+  readonly delivery?: Promise<boolean>;
 }
 
-/** The latest messages. They are added to the DOM in batches, so that a burst costs one layout. */
+/**
+ * The latest messages. They are added to the DOM in batches, so that a burst costs one layout. The style sheet
+ * anchors the scroll position at the end, whatever resizes the log.
+ */
 export class MessageLog {
-  readonly #element = getElement("messages", HTMLElement);
+  readonly #list = getElement("message-list", HTMLElement);
   readonly #queue: Message[] = [];
+
+  get isEmpty(): boolean {
+    return this.#queue.length === 0 && this.#list.childElementCount === 0;
+  }
 
   add(message: Message): void {
     if (this.#queue.push(message) > maxMessageCount) this.#queue.shift();
   }
 
+  scrollToEnd(): void {
+    getElement("messages", HTMLElement).scrollTop = 0;
+  }
+
   render(): void {
     if (this.#queue.length === 0) return;
-    const log = this.#element;
-    const isAtEnd = log.scrollHeight - log.scrollTop - log.clientHeight < 40;
-    log.append(...this.#queue.splice(0).map(createMessageElement));
-    while (log.childElementCount > maxMessageCount) log.firstElementChild?.remove();
-    if (isAtEnd) log.scrollTop = log.scrollHeight;
+    this.#list.append(...this.#queue.splice(0).map(createMessageElement));
+    while (this.#list.childElementCount > maxMessageCount) this.#list.firstElementChild?.remove();
   }
 }
 
-function createMessageElement({ name, userId, text, isError }: Message): HTMLElement {
+function createMessageElement({ name, userId, text, isError, delivery }: Message): HTMLElement {
   const body = createElement("p", "", text.slice(0, maxDisplayedLength));
   body.dir = "auto";
   const details = createElement("span", "secondary", `${userId} · ${timeFormat.format()}`);
-  return createElement("div", isError ? "message error" : "message", createElement("bdi", "", name), details, body);
+  const element = createElement("div", "message", createElement("bdi", "", name), details, body);
+  element.classList.toggle("error", isError);
+  if (delivery) void showDelivery(element, delivery);
+  return element;
+}
+
+async function showDelivery(message: HTMLElement, delivery: Promise<boolean>): Promise<void> {
+  const progress = createElement("small", "detail", "Sending…");
+  message.append(progress);
+  const isConfirmed = await delivery;
+  if (isConfirmed) progress.remove();
+  else progress.textContent = "Not confirmed: the others may not have received this.";
+  message.classList.toggle("error", !isConfirmed);
 }

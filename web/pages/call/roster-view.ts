@@ -8,6 +8,7 @@ const collator = new Intl.Collator();
 
 export interface MemberStatus extends Status {
   readonly keyIndex?: KeyIndex | undefined;
+  readonly isPinned?: boolean;
 }
 
 /** A member with the strings that the page derives from it. */
@@ -103,6 +104,7 @@ class ServerGroup {
 class MemberRow {
   readonly #avatar = createElement("span", "avatar");
   readonly #name = createElement("bdi");
+  readonly #pin = createElement("small", "pin", "Pinned");
   readonly #badge = createElement("span");
   readonly #keyIndex = createElement("span", "key-index");
   readonly #element: HTMLElement;
@@ -113,7 +115,8 @@ class MemberRow {
     this.#avatar.ariaHidden = "true";
     this.#keyIndex.title = "Key index: generation and ratchet step";
     // Members choose their own names, so the user ID is always shown.
-    const label = createElement("span", "member-name", this.#name, createElement("small", "detail", member.userId));
+    const title = createElement("span", "member-title", this.#name, this.#pin);
+    const label = createElement("span", "member-name", title, createElement("small", "detail", member.userId));
     this.#element = createElement("button", "member", this.#avatar, label, this.#badge, this.#keyIndex);
     this.#element.onclick = () => onSelect(member);
   }
@@ -121,6 +124,7 @@ class MemberRow {
   render(name: string, status: MemberStatus): HTMLElement {
     setText(this.#avatar, /[\p{L}\p{N}]/u.exec(name)?.[0].toUpperCase() ?? "");
     setText(this.#name, name);
+    this.#pin.hidden = !status.isPinned;
     setBadge(this.#badge, status);
     setText(this.#keyIndex, status.keyIndex === undefined ? "" : `key ${formatKeyIndex(status.keyIndex)}`);
     return this.#element;

@@ -2,58 +2,67 @@
 
 import { type CallState, LeaveReason } from "@rollcall/client";
 import type { Status } from "../dom.js";
+import { describeDenial, describeJoinFailure } from "./failures.js";
+import type { MediaState } from "./media.js";
+import type { Notice } from "./notice.js";
 
 export interface CallStatus extends Status {
   /** The explanation under the header, if the condition needs one. */
-  readonly notice: string;
+  readonly notice?: Notice | undefined;
 }
 
-const removalNotices: Partial<Record<LeaveReason, string>> = {
-  [LeaveReason.REPLACED]: "This device joined the call from another tab.",
-  [LeaveReason.REMOVED_FROM_ROOM]:
-    "You were removed from the room: you were kicked or banned, or left it on another device.",
-  [LeaveReason.REMOVED_FROM_CALL]: "A moderator removed you from the call.",
-  [LeaveReason.CALL_ENDED]: "A moderator ended the call for everyone.",
-  [LeaveReason.ACCESS_REVOKED]: "Your server's operator suspended your account or revoked this device.",
+const removalNotices: Partial<Record<LeaveReason, Notice>> = {
+  [LeaveReason.REPLACED]: { text: "You joined this call in another tab, so this one has left it.", canRejoin: true },
+  [LeaveReason.REMOVED_FROM_ROOM]: { text: "You are no longer in this room.", canRejoin: true },
+  [LeaveReason.REMOVED_FROM_CALL]: { text: "A moderator removed you from the call.", canRejoin: true },
+  [LeaveReason.ACCESS_REVOKED]: {
+    text: "Your server's operator suspended your account or revoked this device. Contact them to get access again.",
+  },
 };
 
-export function describeCall(state: CallState, isMutedByUser: boolean): CallStatus {
-  const cause = state.error ? ` Last error: ${state.error.message}.` : "";
+export function describeCall(state: CallState, mediaState: MediaState, isMutedByUser: boolean): CallStatus {
   if (state.phase === "ended") return describeEnd(state);
-  if (state.phase === "leaving") return { severity: "neutral", label: "Hanging up", notice: "" };
-  if (state.phase === "joining" && state.reason === LeaveReason.LEASE_EXPIRED) {
-    const notice = "Your server heard nothing from this page for too long, and removed it. Joining again.";
-    return { severity: "warning", label: "Rejoining", notice: notice + cause };
-  }
-  if (state.phase === "joining") {
-    return {
-      severity: cause ? "warning" : "neutral",
-      label: "Joining",
-      notice: cause && `Still trying to join.${cause}`,
-    };
-  }
+  if (state.phase === "leaving") return { severity: "neutral", label: "Hanging up" };
+  if (state.phase === "joining") return describeJoin(state);
   if (state.isMuted) {
-    const notice = "Your server has not confirmed who is in the call, so this page sends nothing until it does.";
+    const text = "Your server has not confirmed who is in the call, so this page sends nothing until it does.";
     const progress = state.phase === "reconnecting" ? " Reconnecting." : "";
-    return { severity: "error", label: "Muted for safety", notice: notice + progress };
+    return { severity: "error", label: "Muted for safety", notice: { text: text + progress } };
   }
   if (state.phase === "reconnecting") {
-    const notice =
+    const text =
       "The connection to your server is lost. Messages continue for a few seconds while this page reconnects.";
-    return { severity: "warning", label: "Reconnecting", notice };
+    return { severity: "warning", label: "Reconnecting", notice: { text } };
   }
-  return isMutedByUser
-    ? { severity: "neutral", label: "Muted", notice: "" }
-    : { severity: "success", label: "Connected", notice: "" };
+  if (mediaState === "connecting") return { severity: "neutral", label: "Joining" };
+  if (mediaState === "failed") {
+    const text =
+      "The media server does not answer, so you cannot send or receive messages. This page keeps trying. If it lasts, tell the organiser.";
+    return { severity: "error", label: "No media", notice: { text } };
+  }
+  return isMutedByUser ? { severity: "neutral", label: "Muted" } : { severity: "success", label: "Connected" };
+}
+
+function describeJoin({ reason, error }: CallState): CallStatus {
+  const detail = error?.message;
+  if (reason === LeaveReason.LEASE_EXPIRED) {
+    const text = "Your server heard nothing from this page for too long, and removed it. Joining again.";
+    return { severity: "warning", label: "Rejoining", notice: { text, detail } };
+  }
+  if (!error) return { severity: "neutral", label: "Joining" };
+  const text = "Your server is busy or cannot be reached. Check your connection. This page keeps trying.";
+  return { severity: "warning", label: "Joining", notice: { text, detail } };
 }
 
 function describeEnd({ reason, error }: CallState): CallStatus {
-  if (reason === LeaveReason.HANG_UP) return { severity: "neutral", label: "Left", notice: "You hung up." };
+  if (reason === LeaveReason.HANG_UP) {
+    return { severity: "neutral", label: "Left", notice: { text: "You hung up.", canRejoin: true } };
+  }
+  if (reason === LeaveReason.CALL_ENDED) {
+    const notice = { text: "A moderator ended the call for everyone.", canRejoin: true };
+    return { severity: "neutral", label: "Call ended", notice };
+  }
   const notice = removalNotices[reason];
-  if (notice) return { severity: "error", label: "Removed", notice };
-  return {
-    severity: "error",
-    label: "Not in the call",
-    notice: `The call failed: ${error?.message ?? "no reason given"}.`,
-  };
+  if (notice) return { severity: "error", label: "Removed", notice: describeDenial(error) ?? notice };
+  return { severity: "error", label: "Not in the call", notice: describeJoinFailure(error) };
 }

@@ -2,15 +2,17 @@
 
 import { Code, ConnectError } from "@connectrpc/connect";
 import { createServices, type Services } from "@rollcall/client";
-import { formatError, getElement, setBadge, setText, setVisible, takeLinkParameters } from "../dom.js";
+import { getElement, setBadge, setText, setVisible } from "../dom.js";
+import { getServerUrl, isWellFormedToken, takeLinkParameters } from "../link.js";
+import { IdlePeerMonitor } from "./idle-peers.js";
+import { pollSection } from "./poller.js";
 import { isConnected, renderCalls, renderMirrors, renderNodes, renderPeers } from "./tables.js";
 
-const pollIntervalMs = 2_000;
 const callOptions = { timeoutMs: 5_000 };
 const listedCallCount = 50;
 const readiness = getElement("readiness", HTMLElement);
 
-async function refreshDashboard({ admin }: Services): Promise<void> {
+async function refreshStatus(admin: Services["admin"], idlePeers: IdlePeerMonitor): Promise<void> {
   const status = await admin.getStatus({}, callOptions);
   setText("server-summary", `${status.serverName} · version ${status.version}`);
   setBadge(
@@ -21,55 +23,52 @@ async function refreshDashboard({ admin }: Services): Promise<void> {
   setText("call-count", status.callCount.toLocaleString("en"));
   setText("peer-count", `${status.peers.filter(isConnected).length} of ${status.peers.length}`);
   setText("directory-version", status.directoryVersion.toString());
+  idlePeers.setPeers(status.peers);
+  renderPeers(status.peers, idlePeers);
   renderNodes(status.nodes);
-  renderPeers(status.peers);
   renderMirrors(status.mirrors);
-  showNotice(status.isReady ? "" : `The server is not ready: ${status.unreadyReason}`);
+  setText("notice", status.isReady ? "" : `The server is not ready: ${status.unreadyReason}`);
   setVisible("dashboard", true);
-  if (!status.isReady) return;
+}
+
+async function refreshCalls(admin: Services["admin"]): Promise<void> {
   const { calls } = await admin.listCalls({ limit: listedCallCount, compare: true }, callOptions);
-  setText("call-summary", status.callCount > listedCallCount ? `The largest ${listedCallCount}` : "");
+  setText("call-summary", calls.length === listedCallCount ? `The largest ${listedCallCount}` : "");
   renderCalls(calls);
 }
 
 /** Polls until the server refuses the token. */
-async function pollServer(token: string): Promise<void> {
-  setVisible("sign-in", false);
-  const services = createServices({ serverUrl: location.origin, token });
-  for (;;) {
-    try {
-      if (!document.hidden) await refreshDashboard(services);
-    } catch (error) {
-      if ([Code.Unauthenticated, Code.PermissionDenied].includes(ConnectError.from(error).code)) {
-        showSignIn(`The server refused the token: ${formatError(error)}`);
-        return;
-      }
-      setBadge(readiness, { severity: "error", label: "No answer" });
-      showNotice(`The figures are out of date, because the last request failed: ${formatError(error)}`);
-    }
-    await new Promise((resolve) => setTimeout(resolve, pollIntervalMs));
+function signIn(token: string): void {
+  if (!isWellFormedToken(token)) {
+    showSignIn("An admin token has only printable ASCII characters, and no spaces. Copy it again.");
+    return;
   }
+  setVisible("sign-in", false);
+  const { admin } = createServices({ serverUrl: getServerUrl(), token });
+  const idlePeers = new IdlePeerMonitor(admin);
+  const signOut = new AbortController();
+  void pollSection({
+    sectionId: "status",
+    signal: signOut.signal,
+    refresh: () => refreshStatus(admin, idlePeers),
+    onError: (error) => {
+      if ([Code.Unauthenticated, Code.PermissionDenied].includes(ConnectError.from(error).code)) {
+        signOut.abort();
+        showSignIn("The server refused the token. Enter the admin token of this server.");
+      } else {
+        setBadge(readiness, { severity: "error", label: "No answer" });
+      }
+    },
+  });
+  void pollSection({ sectionId: "active-calls", signal: signOut.signal, refresh: () => refreshCalls(admin) });
 }
 
 function showSignIn(notice: string): void {
-  showNotice(notice);
+  setText("notice", notice);
+  setText("status-staleness", "");
   setBadge(readiness, { severity: "neutral", label: "Signed out" });
   setVisible("dashboard", false);
   setVisible("sign-in", true);
-}
-
-function showNotice(text: string): void {
-  setText("notice", text);
-  setVisible("notice", text !== "");
-}
-
-function signIn(token: string): void {
-  // Other characters cannot be sent in an HTTP header.
-  if (!/^[!-~]+$/.test(token)) {
-    showSignIn("An admin token has only printable ASCII characters, and no spaces.");
-    return;
-  }
-  pollServer(token).catch((error: unknown) => showSignIn(formatError(error)));
 }
 
 getElement("sign-in", HTMLFormElement).addEventListener("submit", (event) => {
@@ -78,5 +77,6 @@ getElement("sign-in", HTMLFormElement).addEventListener("submit", (event) => {
 });
 
 const linkToken = takeLinkParameters().get("token");
-if (linkToken) signIn(linkToken);
+if (!isSecureContext) setText("notice", "This page sends the admin token only over HTTPS. Open it with https://.");
+else if (linkToken) signIn(linkToken);
 else showSignIn("");

@@ -1,15 +1,18 @@
 import { type CallStatus, type MirrorStatus, type NodeStatus, PeerPath, type PeerStatus } from "@rollcall/client";
-import { createElement, formatCount, getElement, setBadge, type Status } from "../dom.js";
+import { createElement, formatCount, getElement, setBadge, setChildren, type Status } from "../dom.js";
+import type { IdlePeerMonitor, Reachability } from "./idle-peers.js";
 
 /** After this long without a renewal, a peer's members get no new keys. */
 const staleRenewalAgeMs = 6_000;
 
 type Cell = (Node | string)[];
 
-export function renderPeers(peers: PeerStatus[]): void {
-  renderTable("peers", peers, "The directory lists no other server.", {
+const rowElementsByTable = new Map<string, Map<string, HTMLElement>>();
+
+export function renderPeers(peers: PeerStatus[], idlePeers: IdlePeerMonitor): void {
+  renderTable("peers", peers, (peer) => peer.serverName, "The directory lists no other server.", {
     Server: (peer) => [peer.serverName],
-    Path: (peer) => [createBadge(describePath(peer)), createDetail(peer.path === PeerPath.DOWN ? peer.lastError : "")],
+    Path: (peer) => describePath(peer, idlePeers.getReachability(peer.serverName)),
     "Round trip": (peer) => [isConnected(peer) ? formatDuration(peer.roundTripMs) : "–"],
     "Renewal age": ({ renewalAgeMs }) => {
       if (renewalAgeMs === undefined) return ["–"];
@@ -21,19 +24,25 @@ export function renderPeers(peers: PeerStatus[]): void {
 }
 
 export function renderMirrors(mirrors: MirrorStatus[]): void {
-  renderTable("mirrors", mirrors, "No mirror: this server's events may exist on one disk only.", {
-    Server: (mirror) => [mirror.serverName],
-    Link: (mirror) => [
-      createBadge(
-        mirror.isConnected ? { severity: "success", label: "Connected" } : { severity: "error", label: "Down" },
-      ),
-    ],
-    Lag: (mirror) => [formatCount(mirror.lagRecordCount, "record")],
-  });
+  renderTable(
+    "mirrors",
+    mirrors,
+    (mirror) => mirror.serverName,
+    "No mirror: this server's events may exist on one disk only.",
+    {
+      Server: (mirror) => [mirror.serverName],
+      Link: (mirror) => [
+        createBadge(
+          mirror.isConnected ? { severity: "success", label: "Connected" } : { severity: "error", label: "Down" },
+        ),
+      ],
+      Lag: (mirror) => [formatCount(mirror.lagRecordCount, "record")],
+    },
+  );
 }
 
 export function renderNodes(nodes: NodeStatus[]): void {
-  renderTable("nodes", nodes, "This server has one node.", {
+  renderTable("nodes", nodes, (node) => node.address, "This server has one node.", {
     Node: (node) => [node.address],
     Role: (node) => [createBadge(describeRole(node))],
     Lag: (node) => [formatCount(node.lagEntryCount, "commit")],
@@ -48,7 +57,7 @@ function describeRole(node: NodeStatus): Status {
 }
 
 export function renderCalls(calls: CallStatus[]): void {
-  renderTable("calls", calls, "No call has members.", {
+  renderTable("calls", calls, (call) => call.roomId, "No call has members.", {
     Room: (call) => [createElement("bdi", "", call.name || "Unnamed room"), createDetail(call.roomId)],
     Members: (call) => [call.memberCount.toLocaleString("en")],
     "On this server": (call) => [call.localMemberCount.toLocaleString("en")],
@@ -60,17 +69,29 @@ export function isConnected(peer: PeerStatus): boolean {
   return peer.path === PeerPath.DIRECT || peer.path === PeerPath.RELAYED;
 }
 
-function describePath(peer: PeerStatus): Status {
+function describePath(peer: PeerStatus, reachability: Reachability | undefined): Cell {
   switch (peer.path) {
     case PeerPath.DIRECT:
-      return { severity: "success", label: "Direct" };
+      return [createBadge({ severity: "success", label: "Direct" })];
     case PeerPath.RELAYED:
-      return { severity: "warning", label: `Relayed by ${peer.relayName}` };
+      return [createBadge({ severity: "warning", label: `Relayed by ${peer.relayName}` })];
     case PeerPath.DOWN:
-      return { severity: "error", label: "Down" };
+      return [createBadge({ severity: "error", label: "Down" }), createDetail(peer.lastError)];
     default:
-      return { severity: "neutral", label: "Idle" };
+      return describeIdlePath(reachability);
   }
+}
+
+function describeIdlePath(reachability: Reachability | undefined): Cell {
+  if (!reachability) return [createBadge({ severity: "neutral", label: "Idle, not checked" })];
+  const { failedStep } = reachability;
+  if (!failedStep) return [createBadge({ severity: "success", label: "Idle, reachable" })];
+  // The directory keeps a revoked server, and nobody dials it.
+  const status: Status =
+    failedStep.name === "directory entry"
+      ? { severity: "neutral", label: "Revoked" }
+      : { severity: "error", label: "Idle, unreachable" };
+  return [createBadge(status), createDetail(failedStep.detail)];
 }
 
 function describeAgreement({ digests }: CallStatus): Cell {
@@ -103,29 +124,35 @@ function createDetail(text: string): HTMLElement {
   return createElement("small", "detail", text);
 }
 
+/** Replaces only the cells that have changed, so the text that the operator is selecting stays selected. */
 function renderTable<Row>(
   id: string,
   rows: Row[],
+  getKey: (row: Row) => string,
   emptyText: string,
   columns: Record<string, (row: Row) => Cell>,
 ): void {
   const table = getElement(id, HTMLTableElement);
-  // Replacing the cells would discard the text that the operator is selecting.
-  const selection = getSelection();
-  if (selection?.isCollapsed === false && table.contains(selection.anchorNode)) return;
   if (rows.length === 0) {
     table.replaceChildren(createElement("caption", "empty", emptyText));
     return;
   }
-  const createRow = (row: Row) =>
-    Object.entries(columns).map(([heading, createCell]) => {
+  if (!table.tHead) {
+    const headings = Object.keys(columns).map((heading) => createElement("th", "", heading));
+    table.replaceChildren(createElement("thead", "", createElement("tr", "", ...headings)));
+  }
+  const rowElements = new Map<string, HTMLElement>();
+  for (const row of rows) {
+    const element = rowElementsByTable.get(id)?.get(getKey(row)) ?? createElement("tr");
+    const cells = Object.entries(columns).map(([heading, createCell], index) => {
       const cell = createElement("td", "", createElement("div", "", ...createCell(row)));
       cell.dataset.heading = heading; // The narrow layout shows it beside the value.
-      return cell;
+      const previous = element.children[index];
+      return previous?.isEqualNode(cell) ? previous : cell;
     });
-  const headings = Object.keys(columns).map((heading) => createElement("th", "", heading));
-  table.replaceChildren(
-    createElement("thead", "", createElement("tr", "", ...headings)),
-    createElement("tbody", "", ...rows.map((row) => createElement("tr", "", ...createRow(row)))),
-  );
+    setChildren(element, cells);
+    rowElements.set(getKey(row), element);
+  }
+  rowElementsByTable.set(id, rowElements);
+  setChildren(table.tBodies[0] ?? table.createTBody(), [...rowElements.values()]);
 }

@@ -11,6 +11,7 @@ import {
   launchBrowser,
   openPage,
   pageProblems,
+  pressButton,
   sendMessage,
   waitForStatus,
 } from "../support/browser.js";
@@ -192,14 +193,15 @@ describe("a call of Chromium and Go clients", () => {
     const erin = await addParticipant(2, "erin");
     await waitForBadges(erin.page, "Decrypts", decryptionLimitMs, Date.now());
     await findMember(alice.page, erin.userId).click();
+    await pressButton(alice.page, "Ban");
     const startMs = Date.now();
-    await alice.page.getByRole("button", { name: "Ban" }).click();
-    await erin.page.getByText("you were kicked or banned").waitFor();
+    await pressButton(alice.page, "Ban");
+    await erin.page.getByText("banned you from this room").waitFor();
     await checkLockout(context, erin, /REMOVED_FROM_ROOM/, startMs);
 
     const page = await openPage(browser, await cluster.createCallLink(2, "erin"));
     await page.getByRole("button", { name: "Join", exact: true }).click();
-    await page.getByText(/The call failed: .*ban/).waitFor();
+    await page.getByText("banned you from this room").waitFor();
     await page.close();
   });
 
@@ -250,7 +252,7 @@ describe("a call of Chromium and Go clients", () => {
     for (const { tab } of [grace, heidi]) {
       assert.match(
         String(await tab.evaluate('document.getElementById("messages").textContent')),
-        /Not sent: the device is muted/,
+        /Not sent: your server has not confirmed/,
       );
     }
     context.diagnostic(

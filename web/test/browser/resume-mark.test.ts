@@ -15,19 +15,8 @@ process.env.NODE_TLS_REJECT_UNAUTHORIZED = "0";
 let cluster: Cluster;
 let browser: Browser;
 
-function isRunning(pid: number): boolean {
-  try {
-    return process.kill(pid, 0);
-  } catch {
-    return false;
-  }
-}
-
-async function restartServer(): Promise<void> {
-  const { pid } = cluster.getServer(0);
-  cluster.killServer(0);
-  await waitUntil("the server has exited", 10_000, () => !isRunning(pid));
-  await cluster.startServer(0, { ROLLCALL_DEVICES_HAS_WILDCARD_DOMAIN: "true" });
+function restartServer(): Promise<void> {
+  return cluster.restartServer(0, { ROLLCALL_DEVICES_HAS_WILDCARD_DOMAIN: "true" });
 }
 
 async function fetchMarkedConnectionCount(): Promise<number> {

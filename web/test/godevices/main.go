@@ -127,8 +127,12 @@ func joinCall(ctx context.Context, configPath string, index int) (*client.Call, 
 	if err != nil {
 		return nil, err
 	}
+	scheme := "http://"
+	if settings.Devices.CertificateFile != "" {
+		scheme = "https://"
+	}
 	device, err := client.New(client.Options{
-		ServerURL: "http://" + settings.Devices.ListenAddress,
+		ServerURL: scheme + settings.Devices.ListenAddress,
 		Token:     client.NewStaticToken(token),
 		DeviceID:  "go",
 	})

@@ -1,14 +1,20 @@
+import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { type Browser, type BrowserContextOptions, chromium, type Locator, type Page } from "playwright-core";
 
-export function launchBrowser(extraArguments: string[] = []): Promise<Browser> {
+/** Returns the path in the environment variable `variableName`, or else the first of `names` on PATH. */
+export function findExecutable(variableName: string, ...names: string[]): string {
   const directories = process.env.PATH?.split(delimiter) ?? [];
-  const executablePath =
-    process.env.CHROMIUM ?? directories.map((directory) => join(directory, "chromium")).find(existsSync);
-  if (!executablePath) throw new Error("chromium is not on PATH: install it, or set CHROMIUM to its path");
+  const candidates = names.flatMap((name) => directories.map((directory) => join(directory, name)));
+  const path = process.env[variableName] ?? candidates.find(existsSync);
+  if (!path) throw new Error(`${names.join(" or ")} is not on PATH: install it, or set ${variableName} to its path`);
+  return path;
+}
+
+export function launchBrowser(extraArguments: string[] = []): Promise<Browser> {
   return chromium.launch({
-    executablePath,
+    executablePath: findExecutable("CHROMIUM", "chromium"),
     // Throttle hidden tabs as a user's browser does, and reach the strictest level after 2 s instead of minutes.
     ignoreDefaultArgs: [
       "--disable-background-timer-throttling",
@@ -58,4 +64,32 @@ export function findMember(page: Page, userId: string): Locator {
 
 export function countBadges(page: Page, label: string): Promise<number> {
   return page.locator(".member .badge").getByText(label, { exact: true }).count();
+}
+
+export function findButton(page: Page, name: string): Locator {
+  return page.getByRole("button", { name, exact: true });
+}
+
+/** Uses the keyboard, because the call page ignores a quick second click at the same position. */
+export function pressButton(page: Page, name: string): Promise<void> {
+  return findButton(page, name).press("Enter");
+}
+
+/** Does nothing unless SCREENSHOT_DIRECTORY is set. */
+export async function saveScreenshot(page: Page, name: string): Promise<void> {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true });
+}
+
+/** Checks that no content is wider than a phone or a desktop, and saves a screenshot of each. */
+export async function checkLayout(page: Page, name: string): Promise<void> {
+  const viewports = { phone: { width: 360, height: 760 }, desktop: { width: 1200, height: 720 } };
+  for (const [size, viewport] of Object.entries(viewports)) {
+    await page.setViewportSize(viewport);
+    const overflowing = await page
+      .locator("html, body, main, dialog[open]")
+      .evaluateAll((elements) => elements.filter((element) => element.scrollWidth > element.clientWidth).length);
+    assert.equal(overflowing, 0, `${name} is too wide at ${size} width`);
+    await saveScreenshot(page, `${name}-${size}`);
+  }
 }

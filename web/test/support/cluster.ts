@@ -26,6 +26,7 @@ export interface ServerDescription {
 }
 
 interface ClusterDescription {
+  ca_file: string;
   media_url: string;
   room_id: string;
   servers: ServerDescription[];
@@ -48,7 +49,7 @@ export interface GoDevices {
   sendCommand(action: "send" | "leave" | "safety_code" | "next_frame", device: number, text?: string): void;
 }
 
-/** A `rollcall cluster` of three servers, and the processes that a test adds to it. */
+/** A `rollcall cluster`, and the processes that a test adds to it. */
 export class Cluster {
   private constructor(
     private readonly binaryDirectory: string,
@@ -56,14 +57,15 @@ export class Cluster {
     readonly description: ClusterDescription,
   ) {}
 
-  static async start({ hasTls = false } = {}): Promise<Cluster> {
+  static async start({ hasTls = false, serverCount = 3 } = {}): Promise<Cluster> {
     const binaryDirectory = await mkdtemp(join(tmpdir(), "rollcall-web-"));
     await runCommand("go", ["build", "-o", `${binaryDirectory}/`, "./cmd/rollcall", "./web/test/godevices"], {
       cwd: repositoryRoot,
       // The Makefile's settings, so that its compiled packages are reused.
       env: { ...process.env, CGO_ENABLED: "0", GOFLAGS: `${process.env.GOFLAGS ?? ""} -trimpath` },
     });
-    const child = spawn(join(binaryDirectory, "rollcall"), ["cluster", ...(hasTls ? [] : ["--plain-http"]), "--json"], {
+    const flags = ["--json", `--servers=${serverCount}`, ...(hasTls ? [] : ["--plain-http"])];
+    const child = spawn(join(binaryDirectory, "rollcall"), ["cluster", ...flags], {
       stdio: ["ignore", "pipe", "inherit"],
     });
     for await (const line of createInterface(child.stdout)) {
@@ -78,10 +80,11 @@ export class Cluster {
     return server;
   }
 
-  async issueToken(serverIndex: number, user: string): Promise<string> {
+  async issueToken(serverIndex: number, user: string, lifetime = "24h"): Promise<string> {
     const { stdout } = await runCommand(join(this.binaryDirectory, "rollcall"), [
       "token",
       user,
+      `--lifetime=${lifetime}`,
       "--config",
       this.getServer(serverIndex).config_file,
     ]);
@@ -96,6 +99,13 @@ export class Cluster {
 
   killServer(index: number): void {
     process.kill(this.getServer(index).pid, "SIGKILL");
+  }
+
+  async restartServer(index: number, environment: NodeJS.ProcessEnv = {}): Promise<void> {
+    const { pid } = this.getServer(index);
+    this.killServer(index);
+    await waitUntil("the server has exited", 10_000, () => !isRunning(pid));
+    await this.startServer(index, environment);
   }
 
   /** Starts a killed server again, and returns when it is ready. */
@@ -118,7 +128,7 @@ export class Cluster {
 
   /** Device n is the user "@go<n>" of server n mod 3. */
   async startGoDevices(deviceCount: number, observerCount: number, intervalMs: number): Promise<GoDevices> {
-    const { room_id, media_url, servers } = this.description;
+    const { room_id, media_url, ca_file, servers } = this.description;
     const flags = {
       room: room_id,
       media: media_url,
@@ -132,7 +142,7 @@ export class Cluster {
         ...Object.entries(flags).map(([name, value]) => `-${name}=${value}`),
         ...servers.map((server) => server.config_file),
       ],
-      { stdio: ["pipe", "pipe", "inherit"] },
+      { stdio: ["pipe", "pipe", "inherit"], env: { ...process.env, SSL_CERT_FILE: ca_file } },
     );
     this.children.push(child);
     const observations: Observation[] = [];
@@ -152,5 +162,13 @@ export class Cluster {
       if (child.kill()) await once(child, "exit");
     }
     await rm(this.binaryDirectory, { recursive: true });
+  }
+}
+
+function isRunning(pid: number): boolean {
+  try {
+    return process.kill(pid, 0);
+  } catch {
+    return false;
   }
 }

@@ -1,16 +1,17 @@
-// The pages' own features. With SCREENSHOT_DIRECTORY set, it saves each view at both widths.
+// A call of several pages, from the link to the loss of a server.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { after, test } from "node:test";
 import type { Page } from "playwright-core";
 import {
+  checkLayout,
   countBadges,
   findMember,
   joinCall,
   launchBrowser,
   openPage,
   pageProblems,
+  pressButton,
   sendMessage,
   waitForStatus,
 } from "../support/browser.js";
@@ -18,7 +19,6 @@ import { Cluster } from "../support/cluster.js";
 import { waitUntil } from "../support/wait.js";
 
 const [cluster, browser] = await Promise.all([Cluster.start(), launchBrowser()]);
-const viewports = { phone: { width: 360, height: 760 }, desktop: { width: 1200, height: 720 } };
 const pages = new Map<string, Page>();
 
 after(async () => {
@@ -39,20 +39,6 @@ function getPage(user: string): Page {
   return page;
 }
 
-function pressButton(page: Page, name: string): Promise<void> {
-  return page.getByRole("button", { name, exact: true }).press("Enter");
-}
-
-async function checkLayout(page: Page, name: string): Promise<void> {
-  for (const [size, viewport] of Object.entries(viewports)) {
-    await page.setViewportSize(viewport);
-    const width = await page.evaluate(() => document.documentElement.scrollWidth);
-    assert.ok(width <= viewport.width, `${name} is ${width} px wide at ${size} width`);
-    const directory = process.env.SCREENSHOT_DIRECTORY;
-    if (directory) await page.screenshot({ path: join(directory, `${name}-${size}.png`), fullPage: true });
-  }
-}
-
 test("a link leads to the call, and leaves no token in the address bar", async () => {
   const page = await openPage(browser, cluster.getServer(0).call_page_url);
   await page.getByLabel("Your name").waitFor();
@@ -61,9 +47,6 @@ test("a link leads to the call, and leaves no token in the address bar", async (
   await page.reload();
   await joinCall(page, "Alice Moreau");
   pages.set("alice", page);
-
-  const pageWithoutLink = await openPage(browser, cluster.getServer(0).url);
-  await pageWithoutLink.getByText("a call link is needed").waitFor();
 });
 
 test("the roster is grouped by server, and can be searched", async () => {
@@ -83,6 +66,10 @@ test("the roster is grouped by server, and can be searched", async () => {
     await sendMessage(page, text);
     await alice.getByText(text).waitFor();
   }
+  await findMember(alice, "@bob:").press("Enter");
+  await pressButton(alice, "Pin identity");
+  await alice.getByRole("textbox", { name: "Message" }).focus();
+  await findMember(alice, "@bob:").getByText("Pinned").waitFor();
   await checkLayout(alice, "call");
   const group = alice.getByRole("group").filter({ hasText: "server1.test" });
   assert.deepEqual(await group.locator("bdi").allTextContents(), ["Bob Okafor", "Emi Tanaka"]);
@@ -117,61 +104,21 @@ test("a muted page sends nothing", async () => {
   await bob.keyboard.press("Escape");
 });
 
-test("a pin and an identity survive a reload", async () => {
-  const [bob, carol] = [getPage("bob"), getPage("carol")];
-  await findMember(bob, "@carol:").press("Enter");
-  await pressButton(bob, "Pin identity");
-  await Promise.all([bob.reload(), carol.reload()]);
-  await Promise.all([joinCall(bob, "Bob Okafor"), joinCall(carol, "Carol Lindqvist")]);
-  await findMember(bob, "@carol:").getByText("Decrypts").waitFor();
-  await findMember(bob, "@carol:").press("Enter");
-  await bob.getByRole("button", { name: "Unpin identity" }).waitFor();
-  assert.equal(await bob.getByRole("button", { name: "Ban" }).count(), 0);
-  await bob.keyboard.press("Escape");
-});
-
-test("a moderator removes a device, which may join again, and locks the room", async () => {
+test("a moderator removes a device, which may join again", async () => {
   const [alice, emi] = [getPage("alice"), getPage("emi")];
   await findMember(alice, "@emi:").press("Enter");
   await pressButton(alice, "Remove from call");
+  await pressButton(alice, "Remove");
   await emi.getByText("A moderator removed you from the call.").waitFor();
   await emi.getByText("6 of 6 senders no longer decrypt").waitFor();
   await checkLayout(emi, "removed");
   await pressButton(emi, "Join again");
   await findMember(alice, "@emi:").getByText("Decrypts").waitFor();
-
-  await pressButton(alice, "Moderate");
-  await pressButton(alice, "Lock room");
-  await alice.getByRole("dialog").waitFor({ state: "hidden" });
-  const outsider = await openPage(browser, await cluster.createCallLink(0, "outsider"));
-  await pressButton(outsider, "Join");
-  await waitForStatus(outsider, "Not in the call", 10_000);
 });
 
-test("the federation view needs the admin token, and shows a peer that fails", async () => {
-  const server = cluster.getServer(0);
-  const refused = await openPage(browser, `${server.url}/federation.html#token=${server.token}`);
-  await refused.getByText("The server refused the token").waitFor();
-  assert.equal(await refused.getByRole("table").count(), 0);
-  await checkLayout(refused, "sign-in");
-
-  const page = await openPage(browser, server.federation_view_url);
-  await page.getByText("Agrees on 3 servers").waitFor();
-  const peerRow = page.locator("#peers tr", { hasText: "server2.test" });
-  assert.match(await peerRow.innerText(), /Direct\s+[\d.]+ ms\s+[\d.]+ m?s\s+1$/);
-  await checkLayout(page, "federation");
+test("a page whose server is down mutes itself, and no page has had an error or loaded from another host", async () => {
   cluster.killServer(2);
-  await peerRow.getByText("Down").waitFor();
-  await peerRow.getByText("stale").waitFor();
-  await page.getByText("No answer from server2.test").waitFor();
-  await checkLayout(page, "federation-failure");
   await waitForStatus(getPage("carol"), "Muted for safety", 15_000);
   await checkLayout(getPage("carol"), "muted");
-});
-
-test("a moderator ends the call, and no page has had an error or loaded from another host", async () => {
-  await pressButton(getPage("alice"), "Moderate");
-  await pressButton(getPage("alice"), "End call for everyone");
-  await getPage("bob").getByText("A moderator ended the call for everyone.").waitFor();
   assert.deepEqual(pageProblems, []);
 });

@@ -1,0 +1,15 @@
+import type { Client } from "@rollcall/client";
+import type { MediaConnection } from "./media.js";
+import type { MessageLog } from "./messages.js";
+import type { PinStore } from "./pins.js";
+import type { Room } from "./room.js";
+
+/** The parts of the page that outlive a call. */
+export interface PageContext {
+  readonly client: Client;
+  readonly room: Room;
+  readonly pins: PinStore;
+  readonly media: MediaConnection;
+  readonly messages: MessageLog;
+  isMutedByUser: boolean;
+}

@@ -1,0 +1,80 @@
+// The dialog for one member: its identity, and what a moderator can do to it.
+
+import type { Call, Member } from "@rollcall/client";
+import { encodeHex } from "../../src/bytes.js";
+import { getElement, setText, setVisible } from "../dom.js";
+import type { PageContext } from "./context.js";
+import { confirmAction } from "./dialog.js";
+import { callOptions, type Room } from "./room.js";
+import { getDisplayName } from "./roster-view.js";
+
+const dialog = getElement("member-dialog", HTMLDialogElement);
+let selectedMember: Member | undefined;
+
+export function showMemberDialog(context: PageContext, call: Call, member: Member): void {
+  const { client, room } = context;
+  selectedMember = member;
+  setText("member-name", getDisplayName(member));
+  setText("member-user", member.userId);
+  setText("member-device", member.deviceId);
+  const isOtherMember = call.getState().phase !== "ended" && member.id !== call.getMembershipId();
+  const canRemove = isOtherMember && room.canModerate(client.getUserId(), member.userId);
+  setVisible("remove-device", canRemove);
+  setVisible("ban-user", canRemove && member.userId !== client.getUserId());
+  getElement("remove-device", HTMLButtonElement).onclick = () => confirmRemoval(room, member);
+  getElement("ban-user", HTMLButtonElement).onclick = () => confirmBan(room, member);
+  dialog.showModal();
+  void showIdentity(context, call, member);
+}
+
+function confirmRemoval({ service, roomId }: Room, member: Member): void {
+  const { userId, deviceId } = member;
+  dialog.close();
+  confirmAction({
+    question: `Remove ${getDisplayName(member)} from the call?`,
+    consequence: `This device of ${userId} leaves the call at once. It can join again.`,
+    buttonLabel: "Remove",
+    action: () => service.removeFromCall({ roomId, userId, deviceId }, callOptions),
+  });
+}
+
+function confirmBan({ service, roomId }: Room, member: Member): void {
+  const { userId } = member;
+  dialog.close();
+  confirmAction({
+    question: `Ban ${getDisplayName(member)}?`,
+    consequence: `Every device of ${userId} leaves the call, and cannot return until you lift the ban under Moderate.`,
+    buttonLabel: "Ban",
+    hasReason: true,
+    action: (reason) => service.banUser({ roomId, userId, reason }, callOptions),
+  });
+}
+
+async function showIdentity({ pins }: PageContext, call: Call, member: Member): Promise<void> {
+  const isPinned = pins.isPinned(member);
+  const bindPinButton = (identityKey: Uint8Array | undefined) => {
+    setVisible("pin", isPinned || (identityKey !== undefined && member.id !== call.getMembershipId()));
+    getElement("pin", HTMLButtonElement).onclick = () => {
+      pins.setPin(member, isPinned ? undefined : identityKey);
+      dialog.close();
+    };
+  };
+  setText("member-identity", "Loading…");
+  setText("pin", isPinned ? "Unpin identity" : "Pin identity");
+  setText("member-pin", describePin(member, isPinned));
+  bindPinButton(undefined);
+  const signal = AbortSignal.timeout(callOptions.timeoutMs);
+  const identityKey = await call.fetchIdentityKey(member.id, signal).catch(() => undefined);
+  if (selectedMember !== member) return;
+  setText("member-identity", identityKey ? encodeHex(identityKey).replace(/.{8}(?!$)/g, "$& ") : "Unavailable");
+  bindPinButton(identityKey);
+}
+
+function describePin(member: Member, isPinned: boolean): string {
+  if (member.isRejected) {
+    return "This is not the identity that you pinned, so the device gets none of your keys. Ask its user outside this call before you unpin it.";
+  }
+  return isPinned
+    ? "You pinned this identity. If the device joins with another one, it gets none of your keys."
+    : "Compare this key outside the call, then pin it. If it ever changes, the device gets none of your keys.";
+}
