@@ -16,12 +16,13 @@ import (
 	"strings"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 )
 
 // Limits of one directory.
 const (
 	MaxFileSize        = 1 << 20
-	MaxServerCount     = 2000
+	MaxServerCount     = limits.MaxServerCount
 	MaxRetiredKeyCount = 100
 	MaxAddressSize     = 260
 	MaxAddressCount    = 8

@@ -79,3 +79,19 @@ func (h *Holder) saveCurrent() {
 	}
 	h.saveError.Store(&err)
 }
+
+// IsActive reports whether the present directory lists serverName and has not revoked it.
+func (h *Holder) IsActive(serverName string) bool {
+	server, isListed := h.Get().GetServer(serverName)
+	return isListed && !server.IsRevoked
+}
+
+// ListActive returns the names for which IsActive holds.
+func (h *Holder) ListActive() (serverNames []string) {
+	for _, server := range h.Get().ListServers() {
+		if !server.IsRevoked {
+			serverNames = append(serverNames, server.Name)
+		}
+	}
+	return serverNames
+}

@@ -5,9 +5,9 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/roster"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // A local membership is absent while its lease is overdue and the grace period delays its leave. The server
@@ -51,10 +51,8 @@ func (e *Engine) fireLeases() {
 }
 
 func (e *Engine) getGraceEndTime() clock.Time {
-	for _, p := range e.peers {
-		if p.ignoresPartialRenewals && p.sharedRoomCount > 0 {
-			return e.recovery.GetGraceEndTime().Add(-limits.LegacyGraceReduction)
-		}
+	if e.replication.HasLegacyPeer() {
+		return e.recovery.GetGraceEndTime().Add(-limits.LegacyGraceReduction)
 	}
 	return e.recovery.GetGraceEndTime()
 }
@@ -122,7 +120,7 @@ func (m *membership) getAbsence() roster.Absence {
 // hasNewAbsences reports whether the stated absences of r must be replaced. A new absence cannot wait. A return
 // can, unless it is the last, so that a large call's returns cost its devices one change a second.
 func (e *Engine) hasNewAbsences(r *room, status recovery.LogStatus) bool {
-	absences, stated := e.absences[r], r.own.entries.GetAbsences()
+	absences, stated := e.absences[r], r.Own.Entries.GetAbsences()
 	isHeld, audience := e.getAbsencePolicy(r, status)
 	if stated == nil || len(absences.members) == 0 || stated.Audience != audience || stated.IsHeld != isHeld {
 		return true
@@ -139,7 +137,8 @@ func (e *Engine) hasNewAbsences(r *room, status recovery.LogStatus) bool {
 func (e *Engine) renewOwnEntries() {
 	if len(e.absences) > 0 {
 		status := e.getLogStatus()
-		for _, r := range e.dirtyRooms {
+		for _, listed := range e.replication.ListDirtyRooms() {
+			r := e.rooms[listed.ID]
 			if e.absences[r] == nil {
 				continue
 			}
@@ -150,8 +149,8 @@ func (e *Engine) renewOwnEntries() {
 		}
 	}
 	kind := e.getRenewalKind()
-	e.creditRenewal(e.self, kind, e.now)
-	e.stepRecovery(recovery.Renewed{IsFull: kind == fullRenewal})
+	e.replication.RenewOwnEntries(kind)
+	e.stepRecovery(recovery.Renewed{IsFull: kind == replication.FullRenewal})
 }
 
 func (e *Engine) stateAbsences(r *room, status recovery.LogStatus) {
@@ -167,33 +166,14 @@ func (e *Engine) stateAbsences(r *room, status recovery.LogStatus) {
 		delete(e.absences, r)
 		e.signalReadiness()
 	}
-	if !e.setAbsences(r.own, stated) {
-		return
-	}
-	frame := encodeFrame(&pb.ReplicationMessage{RoomId: r.id, Body: &pb.ReplicationMessage_Absences{Absences: cmp.Or(stated.Encode(), &pb.Absences{})}})
-	for _, remote := range r.listRemoteOrigins() {
-		if remote.isPushing {
-			e.sendEncodedToPeer(remote.peer, frame)
-		}
-	}
+	e.replication.PushAbsences(r.Room, stated)
 }
 
-// setAbsences has the origin's next renewal apply absences, and reports whether they are new.
-func (e *Engine) setAbsences(o *origin, absences *roster.Absences) bool {
-	isNew := o.entries.SetAbsences(absences)
-	if isNew {
-		e.detachOrigin(o)
-		e.awaitRenewal(o)
-		e.markDirty(o.room)
-	}
-	return isNew
-}
-
-func (e *Engine) getRenewalKind() renewalKind {
+func (e *Engine) getRenewalKind() replication.RenewalKind {
 	if len(e.absences) > 0 {
-		return partialRenewal
+		return replication.PartialRenewal
 	}
-	return fullRenewal
+	return replication.FullRenewal
 }
 
 func (e *Engine) countAbsentMemberships() (count int) {

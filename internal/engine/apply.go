@@ -3,9 +3,12 @@ package engine
 import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -22,13 +25,13 @@ const (
 
 // signEvent completes body as this server's next event in r, which is nil for a create event.
 func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
-	body.Origin, body.Incarnation, body.Sequence = e.self.Name, e.self.incarnation[:], 1
+	body.Origin, body.Incarnation, body.Sequence = e.options.ServerName, e.options.Incarnation[:], 1
 	body.CreatedAtMs = e.options.Clock.WallTime().UnixMilli()
 	if r != nil {
-		own := r.own.streams.SelectStream(event.Stream{Origin: e.self.Name, Incarnation: e.self.incarnation, Class: event.GetClass(body)})
-		body.RoomId, body.Incarnation = r.id, own.Incarnation[:]
-		body.Sequence = r.own.streams.GetMark(own).Complete + 1
-		body.PreviousEvent = r.own.streams.FindPredecessor(own)
+		own := r.Own.Streams.SelectStream(event.Stream{Origin: e.options.ServerName, Incarnation: e.options.Incarnation, Class: event.GetClass(body)})
+		body.RoomId, body.Incarnation = r.ID, own.Incarnation[:]
+		body.Sequence = r.Own.Streams.GetMark(own).Complete + 1
+		body.PreviousEvent = r.Own.Streams.FindPredecessor(own)
 		if err := e.setControlParents(r, body); err != nil {
 			return nil, err
 		}
@@ -64,7 +67,7 @@ func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 		return nil, err
 	}
 	e.applyEvent(r, signed, fromLocal)
-	r.outgoing = append(r.outgoing, signed)
+	e.replication.PushEvent(r.Room, signed)
 	return signed, nil
 }
 
@@ -73,77 +76,63 @@ func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 // quota, unless it is awaited, and reports whether the event was new.
 func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) bool {
 	writer := e.ensureOrigin(r, applied.Stream.Origin)
-	sequence, mark := applied.Body.Sequence, writer.streams.GetMark(applied.Stream)
-	if sequence > mark.Applied+1 {
-		return e.applyAwaited(writer, applied, source)
+	if writer.HasGapBefore(applied) {
+		return e.applyAwaited(r, writer, applied, source)
 	}
-	if writer != r.own && !e.isWithinQuota(writer, applied) {
-		if e.applyAwaited(writer, applied, source) {
+	if writer != r.Own && !r.isWithinQuota(writer, applied) {
+		if e.applyAwaited(r, writer, applied, source) {
 			return true
 		}
-		e.options.Metrics.refusedEvents.WithLabelValues(writer.peer.Name).Inc()
+		e.options.Metrics.refusedEvents.WithLabelValues(writer.Peer.Name).Inc()
 		return false
 	}
-	position := writer.streams.Ensure(applied.Stream)
-	isNextControl := applied.Stream.Class == event.ClassControl && sequence > position.Complete
-	isNew := sequence > position.Highest || isNextControl || !e.isStored(r, applied)
-	isHistory := source != fromCheckpoint && position.Complete < sequence && sequence <= position.Applied
-	if isNew && !isHistory {
-		// A renewal that preceded the event says nothing about it.
-		e.detachOrigin(writer)
-	}
-	if isNew {
-		if writer == r.own && source != fromLocal {
+	arrival := e.replication.BeginEvent(writer, applied, source == fromCheckpoint)
+	if arrival.IsNew {
+		if writer == r.Own && source != fromLocal {
 			e.stepRecovery(recovery.LostEvent{})
 		}
-		e.applyContent(writer, applied, source, isHistory)
+		e.applyContent(r, writer, applied, source, arrival.IsHistory)
 		e.storeEvent(r, applied, source)
 	}
-	if position.Record(applied, isNew); position.IsDigestStale() {
-		if position.Hashed == mark.Complete {
-			e.hashNextSequence(r, position)
-		} else {
-			e.markTimed(r)
-		}
-	}
-	if isNew || position.Complete != mark.Complete {
+	e.storePosition(r, e.replication.FinishEvent(arrival, source == fromLocal))
+	return arrival.IsNew
+}
+
+// storePosition ends the writes of one event. position may be nil.
+func (e *Engine) storePosition(r *room, position *stream.Position) {
+	if position != nil {
 		e.getWrites().PutPosition(r.hash, position)
-		e.awaitRenewal(writer)
-	}
-	if mark.Complete < mark.Applied && writer.streams.IsComplete() {
-		if writer.entries.EndCheckpoint(); !e.isCovered(writer) {
-			// The history has an event that the checkpoint's digest did not cover.
-			e.detachOrigin(writer)
-		}
-	}
-	if isNew && source != fromLocal {
-		e.scheduleComparison(writer)
 	}
 	if e.batch.recordSize >= maxLogRecordSize {
 		e.applyWrites()
 	}
-	return isNew
+}
+
+// applyPeerEvents applies verified events that sender pushed, answered with or served.
+func (e *Engine) applyPeerEvents(r *room, sender *replication.Origin, events []*event.Event, source eventSource, lane federation.Lane) {
+	e.replication.HandleEvents(sender, events, lane == federation.LaneHistory, func(received *event.Event, mayStore bool) bool {
+		isNew := mayStore && e.applyEvent(r, received, source)
+		if !isNew {
+			r.control.ObserveEvent(received)
+		}
+		return isNew
+	})
+	e.applyGraphUpdate(r)
 }
 
 // isWithinQuota bounds the memory and the graph that one origin can fill. A control event that another origin
 // waits for is taken up to the hard limit, here or by applyAwaited, so a quota never blocks an honest server's events.
-func (e *Engine) isWithinQuota(writer *origin, candidate *event.Event) bool {
-	control := writer.room.control
+func (r *room) isWithinQuota(writer *replication.Origin, candidate *event.Event) bool {
+	control := r.control
 	switch {
-	case !writer.streams.HasCapacityFor(candidate.Stream) || control.Usage.IsRefused(candidate.Stream):
+	case !writer.Streams.HasCapacityFor(candidate.Stream) || control.Usage.IsRefused(candidate.Stream):
 		return false
 	case candidate.Stream.Class == event.ClassControl:
 		return control.HasCapacityFor(candidate)
 	default:
 		// Twice the call size, because entries from history are live until their leaves are fetched.
-		return candidate.Body.GetCallLeave() != nil || writer.entries.CountEntries() < 2*limits.MaxCallSize
+		return candidate.Body.GetCallLeave() != nil || writer.Entries.CountEntries() < 2*limits.MaxCallSize
 	}
-}
-
-func (e *Engine) isStored(r *room, candidate *event.Event) bool {
-	isStored, err := e.getStore().HasEvent(r.hash, candidate)
-	e.checkStore(err)
-	return isStored
 }
 
 // storeEvent logs an event. Mirrors get what no origin could send again: this server's own events,
@@ -151,9 +140,9 @@ func (e *Engine) isStored(r *room, candidate *event.Event) bool {
 func (e *Engine) storeEvent(r *room, stored *event.Event, source eventSource) {
 	e.getWrites().PutEvent(r.hash, stored)
 	if stored.Body.GetCreate() != nil {
-		e.getWrites().SetRoomActive(r.id, true)
+		e.getWrites().SetRoomActive(r.ID, true)
 	}
-	if source != fromMirror && (stored.Stream.Origin == e.self.Name || stored.Stream.Class == event.ClassControl) {
+	if source != fromMirror && (stored.Stream.Origin == e.options.ServerName || stored.Stream.Class == event.ClassControl) {
 		record := e.getLogRecord(len(stored.Signed.Body))
 		record.Events = append(record.Events, stored.Signed)
 	}
@@ -162,16 +151,15 @@ func (e *Engine) storeEvent(r *room, stored *event.Event, source eventSource) {
 	e.markDirty(r)
 }
 
-func (e *Engine) applyContent(writer *origin, applied *event.Event, source eventSource, isHistory bool) {
-	r := writer.room
+func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *event.Event, source eventSource, isHistory bool) {
 	switch content := applied.Body.Content.(type) {
 	case *pb.Event_CallEntry:
 		// The tombstone makes a leave final in every order of arrival.
-		if (writer.entries.Find(applied.MembershipID) != nil || e.findLeave(r, applied.MembershipID) == nil) && e.applyEntry(writer, applied, isHistory) {
+		if (writer.Entries.Find(applied.MembershipID) != nil || e.findLeave(r, applied.MembershipID) == nil) && e.applyEntry(r, writer, applied, isHistory) {
 			e.getWrites().PutLiveEntry(r.hash, applied)
 		}
 	case *pb.Event_CallLeave:
-		writer.entries.ApplyLeave(applied.MembershipID, content.CallLeave.Reason)
+		writer.Entries.ApplyLeave(applied.MembershipID, content.CallLeave.Reason)
 		e.getWrites().PutLeave(r.hash, applied)
 		r.leaves.addLeave(applied.MembershipID)
 		if ended := e.memberships[applied.MembershipID]; ended != nil {
@@ -200,10 +188,10 @@ func (e *Engine) addControlEvent(r *room, added *event.Event, source eventSource
 }
 
 // applyEntry also gives each entry of this server a lease, however the entry got here.
-func (e *Engine) applyEntry(writer *origin, applied *event.Event, isHistory bool) bool {
-	isCurrent := writer.entries.ApplyEntry(applied, isHistory)
-	if writer == writer.room.own && e.memberships[applied.MembershipID] == nil {
-		e.addMembership(writer.room, writer.entries.Find(applied.MembershipID))
+func (e *Engine) applyEntry(r *room, writer *replication.Origin, applied *event.Event, isHistory bool) bool {
+	isCurrent := writer.Entries.ApplyEntry(applied, isHistory)
+	if writer == r.Own && e.memberships[applied.MembershipID] == nil {
+		e.addMembership(r, writer.Entries.Find(applied.MembershipID))
 	}
 	return isCurrent
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -101,7 +102,7 @@ func TestAbsentServerGetsEveryExclusionAfterAGap(t *testing.T) {
 		f.muteServer("m")
 		writer := f.servers["m"].newForger(roomID)
 		removal := &pb.CallRemoval{MembershipPrefixes: slices.Repeat([]uint64{1}, limits.MaxCallSize)}
-		for range 2 * maxAnswerSize / (8 * limits.MaxCallSize) {
+		for range 2 * replication.MaxAnswerSize / (8 * limits.MaxCallSize) {
 			writer.sequence++
 			must(0, f.injectEvents("m", "a", roomID, writer.signEvent(&pb.Event{Sender: "@u:m", Content: &pb.Event_CallRemoval{CallRemoval: removal}}, event.ID{})))
 		}

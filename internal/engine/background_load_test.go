@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -134,7 +135,7 @@ func TestBanDuringALoadPrecedesTheFirstSnapshotAndRead(t *testing.T) {
 
 // Server m states an event that it never sends.
 func TestCatchUpAfterALoadEndsAtItsTimeout(t *testing.T) {
-	for hasAnswered, timeout := range map[bool]time.Duration{false: limits.RecoveryTimeout, true: maxRoomCatchUpDuration} {
+	for hasAnswered, timeout := range map[bool]time.Duration{false: limits.RecoveryTimeout, true: replication.MaxCatchUpDuration} {
 		runFederation(t, []string{"a", "m"}, func(f *testFederation) {
 			a := f.servers["a"]
 			roomID, _ := f.startCall([]string{"a", "m"})
@@ -144,9 +145,8 @@ func TestCatchUpAfterALoadEndsAtItsTimeout(t *testing.T) {
 			release()
 			startedAt := time.Now()
 			inspectRoom(a, roomID, func(r *room) bool {
-				if remote := r.findOrigin("m"); hasAnswered {
-					remote.hasStated = true
-					a.engine.raiseStatedMark(remote, f.servers["m"].newForger(roomID).signJoins(1, event.ID{})[0])
+				if hasAnswered {
+					a.stateEvent(r, f.servers["m"].newForger(roomID).signJoins(1, event.ID{})[0])
 				}
 				return true
 			})

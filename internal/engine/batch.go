@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -72,7 +72,7 @@ func (e *Engine) applyWrites() {
 		return
 	}
 	if open.record != nil {
-		e.mirrorIndex = e.options.Mirror.Append(open.writes, encodeMessage(open.record))
+		e.mirrorIndex = e.options.Mirror.Append(open.writes, wire.Encode(open.record))
 	}
 	e.checkStore(e.options.Store.Apply(open.writes))
 	open.writes, open.record, open.recordSize, open.needsSync = nil, nil, 0, true
@@ -94,7 +94,7 @@ func (e *Engine) checkLoad() error {
 		return nil
 	}
 	e.options.Metrics.shedJoins.Inc()
-	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second, "server %s is overloaded: its disk is behind", e.self.Name)
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second, "server %s is overloaded: its disk is behind", e.options.ServerName)
 }
 
 func (e *Engine) wakeCommitter() {
@@ -181,33 +181,25 @@ func (e *Engine) seal() {
 		e.expireDepartures()
 		e.renewOwnEntries()
 	}
-	if e.now >= e.nextRenewalAt {
-		e.startComparisons()
-	}
-	for _, dirty := range e.dirtyRooms {
-		dirty.isDirty = false
+	e.executeEffects()
+	e.replication.StartComparisons()
+	for _, listed := range e.replication.ListDirtyRooms() {
+		dirty := e.rooms[listed.ID]
 		if e.recovery.IsServing() {
 			e.publishRoster(dirty)
 		}
 		if e.recovery.HasReplayed() {
-			e.replicateRoom(dirty)
+			e.replication.ReplicateRoom(listed, dirty.control.BuildPushedProofs(listed.Outgoing))
+			e.relayExclusions(dirty)
 		}
 	}
-	clear(e.dirtyRooms)
-	e.dirtyRooms = e.dirtyRooms[:0]
+	e.replication.ClearDirtyRooms()
 	e.flushEdges(e.recovery.IsServing())
 	e.applyWrites()
 	if isRenewing {
-		e.sendRenewals()
+		e.replication.SendRenewals(e.getRenewalKind(), e.mirrorIndex, e.isOverloaded())
 	}
-	e.flushPeers()
-}
-
-// encodeMessage encodes a message whose strings are valid UTF-8, which cannot fail.
-func encodeMessage(message proto.Message) []byte {
-	encoded, err := proto.Marshal(message)
-	if err != nil {
-		panic("engine: encode " + string(proto.MessageName(message)) + ": " + err.Error())
+	for _, outgoing := range e.replication.TakeFrames() {
+		e.sendFrames(e.ensurePeer(outgoing.Peer.Name), federation.LaneEvents, outgoing.Frames)
 	}
-	return encoded
 }

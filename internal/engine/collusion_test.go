@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -163,7 +164,7 @@ func (s *testServer) countControlUnits(roomID, serverName string) int {
 
 // The colluders also leave server b with 30 times as many missing parents as one request names.
 func TestRevocationEndsTheSplitOfARoom(t *testing.T) {
-	const quota = 32 * maxRequestedParentCount
+	const quota = 32 * replication.MaxRequestedParentCount
 	setControlQuota(t, quota)
 	runFederation(t, []string{"a", "b", "m", "n"}, func(f *testFederation) {
 		roomID, _ := f.startCall([]string{"a", "b", "m", "n"})
@@ -171,7 +172,7 @@ func TestRevocationEndsTheSplitOfARoom(t *testing.T) {
 		f.muteServer("n")
 		a, m := f.servers["a"], f.servers["m"]
 		first, second := m.newForger(roomID), f.servers["n"].newForger(roomID)
-		for index := range 30 * maxRequestedParentCount {
+		for index := range 30 * replication.MaxRequestedParentCount {
 			orphan := first.signJoins(1, event.ID{1, byte(index), byte(index >> 8)})[0]
 			must(0, f.injectEvents("n", "b", roomID, orphan, second.signJoins(1, orphan.ID)[0]))
 		}

@@ -246,7 +246,7 @@ func (e *Engine) RemoveFromCall(ctx context.Context, roomID, userID, typedID, de
 func (r *room) buildRemoval(targetID, deviceID string) (*pb.Event, error) {
 	removal := &pb.CallRemoval{UserId: targetID}
 	matchCount := 0
-	for entry := range r.roster.ListEntries() {
+	for entry := range r.Roster.ListEntries() {
 		isMatch := (targetID == "" || entry.UserID == targetID) && (deviceID == "" || entry.Content.DeviceId == deviceID)
 		if isMatch {
 			matchCount++

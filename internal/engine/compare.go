@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/replication"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -51,17 +52,17 @@ func (e *Engine) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb.
 		}
 		var rooms []*room
 		for _, r := range e.rooms {
-			if r.roster.Len() > 0 {
+			if r.Roster.Len() > 0 {
 				rooms = append(rooms, r)
 			}
 		}
 		slices.SortFunc(rooms, func(a, b *room) int {
-			return cmp.Or(cmp.Compare(b.roster.Len(), a.roster.Len()), cmp.Compare(a.id, b.id))
+			return cmp.Or(cmp.Compare(b.Roster.Len(), a.Roster.Len()), cmp.Compare(a.ID, b.ID))
 		})
 		for _, r := range rooms[:min(limit, len(rooms))] {
 			call := &pb.CallStatus{
-				RoomId: r.id, Name: r.getState().GetName(), Servers: r.getState().ListServers(),
-				MemberCount: uint32(r.roster.Len()), LocalMemberCount: uint32(r.own.entries.CountShown()),
+				RoomId: r.ID, Name: r.getState().GetName(), Servers: r.getState().ListServers(),
+				MemberCount: uint32(r.Roster.Len()), LocalMemberCount: uint32(r.Own.Entries.CountShown()),
 			}
 			if calls = append(calls, call); compare {
 				query := e.startRosterQuery(r)
@@ -84,10 +85,10 @@ func (e *Engine) startRosterQuery(r *room) *rosterQuery {
 		query.digests = append(query.digests, &pb.RosterDigest{ServerName: name})
 		if p := e.ensurePeer(name); p.link != nil {
 			query.remainingCount++
-			e.sendToPeer(p, &pb.ReplicationMessage{RoomId: r.id, Body: &pb.ReplicationMessage_RosterQuery{RosterQuery: query.id}})
+			e.replication.SendToPeer(p.Peer, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_RosterQuery{RosterQuery: query.id}})
 		}
 	}
-	e.handleRosterReport(e.self, r.newRosterReport(query.id))
+	e.handleRosterReport(e.options.ServerName, r.newRosterReport(query.id))
 	return query
 }
 
@@ -107,22 +108,22 @@ func (e *Engine) finishRosterQueries(ctx context.Context, queries ...*rosterQuer
 }
 
 func (r *room) newRosterReport(requestID uint64) *pb.RosterReport {
-	return &pb.RosterReport{RequestId: requestID, MemberCount: uint32(r.roster.Len()), Digest: r.roster.GetDigest()}
+	return &pb.RosterReport{RequestId: requestID, MemberCount: uint32(r.Roster.Len()), Digest: r.Roster.GetDigest()}
 }
 
-func (e *Engine) handleRosterQuery(sender *origin, requestID uint64) {
-	if sender.isParticipant && e.recovery.IsServing() {
-		e.sendToPeer(sender.peer, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_RosterReport{RosterReport: sender.room.newRosterReport(requestID)}})
+func (e *Engine) handleRosterQuery(r *room, sender *replication.Origin, requestID uint64) {
+	if sender.IsParticipant && e.recovery.IsServing() {
+		e.replication.SendToPeer(sender.Peer, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_RosterReport{RosterReport: r.newRosterReport(requestID)}})
 	}
 }
 
-func (e *Engine) handleRosterReport(p *peer, report *pb.RosterReport) {
+func (e *Engine) handleRosterReport(serverName string, report *pb.RosterReport) {
 	query := e.queries[report.RequestId]
 	if query == nil {
 		return
 	}
 	for _, digest := range query.digests {
-		if digest.ServerName == p.Name && !digest.HasAnswered {
+		if digest.ServerName == serverName && !digest.HasAnswered {
 			digest.HasAnswered, digest.MemberCount, digest.Digest = true, report.MemberCount, binary.BigEndian.AppendUint64(nil, report.Digest)
 			if query.remainingCount--; query.remainingCount == 0 {
 				close(query.answered)

@@ -67,7 +67,7 @@ func (e *Engine) findLocalTombstone(id event.MembershipID) pb.LeaveReason {
 
 func (e *Engine) commitExpiry(expired *membership) {
 	r, entry := expired.room, expired.entry
-	deviceKey := computeDeviceKey(r.id, entry.UserID, entry.Content.DeviceId)
+	deviceKey := computeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId)
 	expiry := &pb.Expiry{DeviceKey: deviceKey[:], MembershipId: bytes.Clone(entry.ID[:]), CallEndDigest: r.getState().GetCallEndDigest()}
 	if member := r.getState().GetMemberEvent(entry.UserID); member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		expiry.RoomJoinEventId = member.ID[:]

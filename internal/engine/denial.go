@@ -47,3 +47,7 @@ func (e *Engine) reportMembershipEnded(s *session, r *room, publicKey []byte, re
 	}
 	s.send(&pb.ServerMessage{Body: &pb.ServerMessage_MembershipEnded{MembershipEnded: ended}})
 }
+
+func (r *room) authorizeJoin(userID string) error {
+	return r.explainRefusedJoin(userID, r.getState().Authorize(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
+}

@@ -56,14 +56,14 @@ func (e *Engine) applyDepartureReports(r *room, load *roomLoad) {
 		e.reportedDepartures = make(map[departure]bool)
 	}
 	for report := range load.departureReports {
-		e.addDepartures(r.id, report.userID, report.prefix)
+		e.addDepartures(r.ID, report.userID, report.prefix)
 	}
 }
 
 func (e *Engine) addDepartures(roomID, userID string, prefixes ...uint64) {
 	// The disk may have lost the reporter's own join, so the right to join is all that can be demanded.
 	r := e.rooms[roomID]
-	if r != nil && r.isResident() && r.authorizeJoin(userID) != nil {
+	if r != nil && r.IsResident() && r.authorizeJoin(userID) != nil {
 		return
 	}
 	for _, prefix := range prefixes {

@@ -27,7 +27,7 @@ func TestStaleDigestOfOneOriginDelaysNoOtherWork(t *testing.T) {
 		slow.step.Store(int64(time.Millisecond))
 		must(0, f.injectEvents("m", "a", roomID, fork...))
 		honest := inspectRoom(a, roomID, func(r *room) *stream.Position {
-			position := r.findOrigin("b").streams[0]
+			position := r.FindOrigin("b").Streams[0]
 			position.Digest, position.Hashed = stream.Digest{}, 0
 			return position
 		})

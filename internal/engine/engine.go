@@ -25,6 +25,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
@@ -131,19 +132,13 @@ type Engine struct {
 	graphs            *graph.Pool
 	// waiting has the queue of each busy room.
 	waiting map[string][]func()
-	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
-	dirtyRooms []*room
+	// timedRooms may have work for a later tick.
 	timedRooms map[*room]struct{}
-	// comparisons has the rooms whose compareAt is set, in its order.
-	comparisons []*room
-	// searches are the rooms that are being announced, by the hash in the announcement.
-	searches map[store.RoomHash]*room
+	// joiningRooms have an entry that waits for replication.Machine.ConfirmEntry.
+	joiningRooms map[*room]struct{}
 
-	// peers includes self, whose renewals need no link.
-	peers map[string]*peer
-	self  *peer
-	// busyPeers have messages in the open batch.
-	busyPeers []*peer
+	replication *replication.Machine
+	peers       map[string]*peer
 
 	edges map[*EdgeLink]struct{}
 	// roomUpdates is what the open batch tells every edge.
@@ -168,7 +163,7 @@ type Engine struct {
 	queries    map[uint64]*rosterQuery
 	queryCount uint64
 
-	nextRenewalAt, nextForwardingAt, nextUnloadAt clock.Time
+	nextUnloadAt clock.Time
 }
 
 // gate is a semaphore that admits its waiters in order.
@@ -198,7 +193,7 @@ func New(options Options) (*Engine, error) {
 		absences:      make(map[*room]*roomAbsences),
 		rooms:         make(map[string]*room),
 		timedRooms:    make(map[*room]struct{}),
-		searches:      make(map[store.RoomHash]*room),
+		joiningRooms:  make(map[*room]struct{}),
 		peers:         make(map[string]*peer),
 		edges:         make(map[*EdgeLink]struct{}),
 		memberships:   make(map[event.MembershipID]*membership),
@@ -218,8 +213,10 @@ func New(options Options) (*Engine, error) {
 	}
 	e.peerQueue.engine = e
 	e.graphs = e.newGraphPool()
-	e.self = e.ensurePeer(options.ServerName)
-	e.self.incarnation = options.Incarnation
+	e.replication = replication.New(replication.Options{
+		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
+		GetSigningKey: options.GetSigningKey, Directory: options.Directory,
+	})
 	if err := e.loadAccessRules(); err != nil {
 		return nil, fmt.Errorf("load access rules: %w", err)
 	}
@@ -255,7 +252,7 @@ func (e *Engine) Close() {
 	defer e.graphs.Close()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.stop(apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", e.self.Name))
+	e.stop(apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", e.options.ServerName))
 }
 
 // runChange reads the clock and runs change, unless the engine has stopped. It needs mu.
@@ -267,8 +264,25 @@ func (e *Engine) runChange(change func() error) (err error) {
 	defer e.recoverPageError(&err)
 	previous := e.now
 	e.now = e.options.Clock.Now()
+	e.replication.SetTime(e.now)
 	e.detectStall(e.now.Sub(previous))
-	return change()
+	err = change()
+	e.executeEffects()
+	return err
+}
+
+// executeEffects runs until no state machine has an effect left.
+func (e *Engine) executeEffects() {
+	for {
+		ready := e.replication.Ready()
+		if ready == nil {
+			e.confirmEntries()
+			if ready = e.replication.Ready(); ready == nil {
+				return
+			}
+		}
+		e.executeReplication(ready)
+	}
 }
 
 // update runs change under mu, and has the batch committed.
@@ -346,15 +360,12 @@ func (e *Engine) stop(cause error) {
 
 // runTimers does the work that only the passing of time causes. Leases and renewals are in seal.
 func (e *Engine) runTimers() error {
-	e.expireOrigins()
+	e.replication.Tick()
+	e.executeEffects()
 	for timed := range e.timedRooms {
 		if !e.runRoomTimers(timed) {
 			delete(e.timedRooms, timed)
 		}
-	}
-	if e.now >= e.nextForwardingAt {
-		e.nextForwardingAt = e.now.Add(comparisonInterval)
-		e.scheduleForwarding()
 	}
 	if e.now >= e.nextUnloadAt {
 		e.nextUnloadAt = e.now.Add(idleTimeout / 4)
@@ -370,15 +381,10 @@ func (e *Engine) runTimers() error {
 
 // runRoomTimers reports whether the room still has a timer.
 func (e *Engine) runRoomTimers(r *room) bool {
-	if len(r.awaitingSnapshot) > 0 {
-		e.markDirty(r)
-	}
-	isAttaching, isHashing, isRefusing := r.control.HasWork(), e.advanceDigests(r), e.advanceRevocations(r)
-	if isAttaching || isRefusing {
+	isBehind := e.advanceRevocations(r) || r.control.HasWork()
+	if isBehind {
 		r.control.SearchProofs()
 		e.applyGraphUpdate(r)
 	}
-	isEntering, isProbing, isFetching := e.advanceEntry(r), e.advanceProbe(r), e.advanceFetch(r)
-	isCatchingUp, isRelaying := e.advanceRoomCatchUp(r), e.advanceRelay(r)
-	return e.advanceForwardedRenewals(r) || isCatchingUp || isRelaying || isHashing || isAttaching || isRefusing || isEntering || isProbing || isFetching
+	return e.advanceRoomCatchUp(r) || isBehind
 }

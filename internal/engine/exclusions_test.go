@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -88,13 +89,12 @@ func TestBanDuringALoadAppliesWithoutTheCatchUp(t *testing.T) {
 			f.dropMessages("b", "a")
 			release()
 			inspectRoom(b, roomID, func(r *room) bool {
-				if remote := r.findOrigin("a"); hasAnswered {
-					remote.hasStated = true
-					b.engine.raiseStatedMark(remote, ban)
+				if hasAnswered {
+					b.stateEvent(r, ban)
 				}
 				return true
 			})
-			time.Sleep(maxRoomCatchUpDuration + time.Second)
+			time.Sleep(replication.MaxCatchUpDuration + time.Second)
 			sender.expectValidKey(name)
 			f.expectRoster(roomID, abc[1:2], "@u:b")
 		})

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
@@ -28,7 +29,7 @@ func (r *room) checkIdle() error { return r.convertGraphError(r.control.CheckIdl
 
 func (r *room) convertGraphError(err error) error {
 	if errors.Is(err, graph.ErrBusy) {
-		return newBusyError(r.id)
+		return newBusyError(r.ID)
 	}
 	return err
 }
@@ -38,17 +39,17 @@ func (e *Engine) observeGraph(control *graph.Graph) {
 	r := e.rooms[control.GetRoomID()]
 	e.applyGraphUpdate(r)
 	e.markDirty(r)
-	e.checkEntry(r)
+	e.replication.CheckEntry(r.Room)
 	e.advanceRoomCatchUp(r)
-	e.resumeWaiting(r.id)
+	e.resumeWaiting(r.ID)
 }
 
 // applyGraphUpdate follows each call that changes the graph of r.
 func (e *Engine) applyGraphUpdate(r *room) {
 	if r.control.NeedsRebuild() {
-		for _, writer := range r.origins {
-			if r.control.Usage.IsSuspended(writer.peer.Name) {
-				e.options.Logger.Warn("server exceeded its quota of control events and is suspended in the room", "peer", writer.peer.Name, "room", r.id)
+		for _, writer := range r.Origins {
+			if r.control.Usage.IsSuspended(writer.Peer.Name) {
+				e.options.Logger.Warn("server exceeded its quota of control events and is suspended in the room", "peer", writer.Peer.Name, "room", r.ID)
 			}
 		}
 		r.control.StartRebuild()
@@ -58,13 +59,13 @@ func (e *Engine) applyGraphUpdate(r *room) {
 		write(e.getWrites())
 	}
 	for _, request := range update.Requests {
-		e.sendToPeer(e.ensurePeer(request.ServerName), &pb.ReplicationMessage{RoomId: r.id, Body: &pb.ReplicationMessage_ProofRequest{ProofRequest: request.Message}})
+		e.replication.SendToPeer(e.replication.EnsurePeer(request.ServerName), &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_ProofRequest{ProofRequest: request.Message}})
 	}
 	if update.IsRebuilt {
 		e.resetParticipants(r)
 	}
-	if len(update.Changes) > 0 {
-		e.applyStateChanges(r, update.Changes)
+	e.applyStateChanges(r, update.Changes)
+	if len(update.Changes) > 0 || update.IsRelayDue {
 		e.markDirty(r)
 	}
 	if r.control.HasWork() {
@@ -76,14 +77,14 @@ func (e *Engine) resetParticipants(r *room) {
 	for _, serverName := range r.getState().ListServers() {
 		e.ensureOrigin(r, serverName)
 	}
-	for _, o := range r.origins {
-		e.setParticipant(o, r.getState().HasServer(o.peer.Name))
+	for _, o := range r.Origins {
+		e.replication.SetParticipant(o, r.getState().HasServer(o.Peer.Name))
 	}
 }
 
 // applyStateChanges updates the participants and the roster from the resolved state.
 func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
-	wasParticipant, mayExclude, mayAdmitAny := r.own.isParticipant, false, false
+	wasParticipant, mayExclude, mayAdmitAny := r.Own.IsParticipant, false, false
 	for _, change := range changes {
 		if change.Type == roomgraph.TypeCallRemoval {
 			mayExclude, mayAdmitAny = true, true
@@ -93,8 +94,8 @@ func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
 			continue
 		}
 		home := e.ensureOrigin(r, event.GetServerName(change.UserID))
-		e.setParticipant(home, r.getState().HasServer(home.peer.Name))
-		if home == r.own {
+		e.replication.SetParticipant(home, r.getState().HasServer(home.Peer.Name))
+		if home == r.Own {
 			e.getWrites().SetRoomJoined(change.UserID, r.hash, isJoined)
 			if _, isKnown := e.roomCountBounds[change.UserID]; isKnown && isJoined {
 				e.roomCountBounds[change.UserID]++
@@ -104,19 +105,19 @@ func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
 		e.admitEligible(home)
 	}
 	if mayExclude {
-		r.roster.HideExcluded()
+		r.Roster.HideExcluded()
 		r.mayExcludeOwn = true
 	}
-	if mayAdmitAny || wasParticipant != r.own.isParticipant {
-		for _, o := range r.origins {
+	if mayAdmitAny || wasParticipant != r.Own.IsParticipant {
+		for _, o := range r.Origins {
 			e.admitEligible(o)
 		}
 	}
 }
 
 // admitEligible shows the entries that the present renewal covers and only the room's state hid.
-func (e *Engine) admitEligible(o *origin) {
-	if o.entries.IsCovered() {
-		o.entries.Follow(e.now)
+func (e *Engine) admitEligible(o *replication.Origin) {
+	if o.Entries.IsCovered() {
+		o.Entries.Follow(e.now)
 	}
 }

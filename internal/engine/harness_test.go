@@ -31,6 +31,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -156,7 +157,7 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 // connectEdge returns an edge of core that routes no keys, and whose budget delays nothing.
 func connectEdge(core *Engine, packets *budget.Budget, timeSource clock.Clock) *edge.Edge {
 	packets.ExpectDevices(1 << 20)
-	created := edge.New(edge.Options{ServerName: core.self.Name, Budget: packets, Clock: timeSource, Logger: slog.New(slog.DiscardHandler)})
+	created := edge.New(edge.Options{ServerName: core.options.ServerName, Budget: packets, Clock: timeSource, Logger: slog.New(slog.DiscardHandler)})
 	keepTime := func(at clock.Time) clock.Time { return at }
 	var link *edge.Link
 	coreLink := core.AttachEdge(func(batch *pb.CoreBatch) { link.ApplyBatch(batch, keepTime) })
@@ -199,7 +200,7 @@ func (s *testServer) createRoom() string {
 func (s *testServer) listUsers(roomID string) (userIDs []string) {
 	synctest.Wait()
 	_ = s.engine.stage(func() error {
-		for entry := range must(s.engine.ensureRoom(roomID)).roster.ListEntries() {
+		for entry := range must(s.engine.ensureRoom(roomID)).Roster.ListEntries() {
 			if entry.IsShown() {
 				userIDs = append(userIDs, entry.UserID)
 			}
@@ -278,7 +279,7 @@ func (l *testLink) Send(lane federation.Lane, payload []byte) bool {
 		frame := &pb.ReplicationFrame{}
 		must(0, proto.Unmarshal(payload, frame))
 		frame.Messages = slices.DeleteFunc(frame.Messages, l.isDropped)
-		payload = encodeMessage(frame)
+		payload = wire.Encode(frame)
 	}
 	if !l.isDropping {
 		l.sentSize += len(payload)

@@ -60,8 +60,8 @@ func (s *session) handleJoin(requestID uint32, message *pb.Join, writtenAt clock
 	e := s.engine
 	request.decidedAt = computeDecisionTime(message, writtenAt)
 	request.confirmedAt = writtenAt.Add(-time.Duration(message.UnconfirmedMs) * time.Millisecond)
-	if s.membership != nil && s.membership.room.id != message.RoomId {
-		return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.id)
+	if s.membership != nil && s.membership.room.ID != message.RoomId {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.ID)
 	}
 	e.cancelJoin(s)
 	e.unbindSession(s)
@@ -152,7 +152,7 @@ func (e *Engine) createMembership(r *room, request *joinRequest) error {
 	}
 	// An automatic rejoin must not undo a kick, but it repeats a join of the room that a disk lost.
 	if request.message.IsRejoin && r.getState().GetMembership(s.userID) == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
-		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", s.userID, r.id).WithDenial(r.findRoomDenial(s.userID))
+		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", s.userID, r.ID).WithDenial(r.findRoomDenial(s.userID))
 	}
 	_, joinErr := e.joinRoom(r, s.userID)
 	if err := cmp.Or(r.checkIdle(), joinErr); err != nil {
@@ -176,11 +176,11 @@ func (e *Engine) checkCapacity(r *room, userID string) error {
 	switch bounds := e.options.Limits; {
 	case len(e.membershipsOf[userID]) >= bounds.MaxDevicesPerUser:
 		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "user %s has %d devices in calls, which is max_devices_per_user", userID, bounds.MaxDevicesPerUser)
-	case r.roster.Len()-r.own.entries.CountShown()+r.own.entries.CountEntries() >= bounds.MaxCallSize:
+	case r.Roster.Len()-r.Own.Entries.CountShown()+r.Own.Entries.CountEntries() >= bounds.MaxCallSize:
 		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the call has %d members, which is max_call_size", bounds.MaxCallSize)
 	case len(e.memberships) >= bounds.MaxDeviceCount:
 		e.options.Metrics.shedJoins.Inc()
-		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 5*time.Second, "server %s has %d devices in calls, which is max_device_count", e.self.Name, bounds.MaxDeviceCount)
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 5*time.Second, "server %s has %d devices in calls, which is max_device_count", e.options.ServerName, bounds.MaxDeviceCount)
 	}
 	return nil
 }
@@ -191,10 +191,10 @@ func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
 		return nil, err
 	}
 	if r.catchUp != nil && r.control.HasPendingReplay() {
-		return nil, newBusyError(r.id)
+		return nil, newBusyError(r.ID)
 	}
 	if r.control.HasWaitingExclusion(userID) {
-		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, r.id)
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, r.ID)
 	}
 	if r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		return nil, nil

@@ -17,13 +17,8 @@ import (
 	"github.com/rollcall/rollcall/internal/store"
 )
 
-const (
-	// maxStartDelay is how long a start waits for background loads.
-	maxStartDelay = time.Second
-	// maxRoomCatchUpDuration replaces limits.RecoveryTimeout for a peer that has answered, and whose events are
-	// still being fetched. It is within the 10 s of P3.
-	maxRoomCatchUpDuration = 8 * time.Second
-)
+// maxStartDelay is how long a start waits for background loads.
+const maxStartDelay = time.Second
 
 // roomLoad is the background load of a room.
 type roomLoad struct {
@@ -84,14 +79,14 @@ func (e *Engine) startLoad(roomID string) *roomLoad {
 
 // finishLoad runs the room's whole queue in one turn, so that no renewal covers only a part of a peer's messages.
 func (e *Engine) finishLoad(load *roomLoad, r *room) {
-	delete(e.loads, r.id)
-	e.getWrites().SetRoomActive(r.id, true)
+	delete(e.loads, r.ID)
+	e.getWrites().SetRoomActive(r.ID, true)
 	if e.recovery.HasReplayed() {
-		e.askFormerServers(r)
+		e.replication.AskFormerServers(r.Room)
 		e.startRoomCatchUp(r).awaitsPeers = load.isPartOfStart
 	}
 	e.applyDepartureReports(r, load)
-	e.resumeWaiting(r.id)
+	e.resumeWaiting(r.ID)
 	e.advanceRoomCatchUp(r)
 	e.decideResumes()
 	e.clearLoss()
@@ -111,19 +106,13 @@ func (e *Engine) advanceRoomCatchUp(r *room) bool {
 		return false
 	}
 	elapsed := e.now.Sub(r.catchUp.startedAt)
-	isAwaited := func(remote *origin) bool {
-		if remote.hasStated {
-			return elapsed < maxRoomCatchUpDuration && !e.isCovered(remote) && !r.control.Usage.IsSuspended(remote.peer.Name)
-		}
-		return elapsed < limits.RecoveryTimeout && (remote.isParticipant || remote.isAwaitingMarks)
-	}
 	if r.control.HasPendingReplay() || (elapsed < limits.RecoveryTimeout && r.control.IsProving()) ||
-		(r.catchUp.awaitsPeers && slices.ContainsFunc(r.listRemoteOrigins(), isAwaited)) {
+		(r.catchUp.awaitsPeers && r.IsCatchingUp(elapsed)) {
 		return true
 	}
 	r.catchUp = nil
 	e.markDirty(r)
-	e.resumeWaiting(r.id)
+	e.resumeWaiting(r.ID)
 	return r.catchUp != nil
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/rollcall/rollcall/internal/paged"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -42,7 +43,7 @@ func (h *controlHistory) appendEvent(body *pb.Event, parents ...event.ID) event.
 	for _, parent := range parents {
 		body.ControlParents = append(body.ControlParents, parent[:])
 	}
-	appended := must(event.Decode(&pb.SignedEvent{Body: encodeMessage(body)}))
+	appended := must(event.Decode(&pb.SignedEvent{Body: wire.Encode(body)}))
 	h.roomID, h.events = appended.RoomID, append(h.events, appended)
 	return appended.ID
 }

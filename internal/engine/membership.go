@@ -135,12 +135,13 @@ func (e *Engine) expireMembership(expired *membership) {
 
 // endExcludedMemberships makes a removal final: state resolution can undo a ban, but not a leave.
 func (e *Engine) endExcludedMemberships() {
-	for _, dirty := range e.dirtyRooms {
+	for _, listed := range e.replication.ListDirtyRooms() {
+		dirty := e.rooms[listed.ID]
 		if !dirty.mayExcludeOwn {
 			continue
 		}
 		dirty.mayExcludeOwn = e.mayAttachLostJoin(dirty)
-		for entry := range dirty.own.entries.ListEntries() {
+		for entry := range dirty.Own.Entries.ListEntries() {
 			if m := e.memberships[entry.ID]; e.getOwnExclusion(m) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 				e.endMembership(m, e.getOwnExclusion(m))
 			}
@@ -163,7 +164,7 @@ func (e *Engine) getOwnExclusion(m *membership) pb.LeaveReason {
 	if !m.isNew && e.mayAttachLostJoin(m.room) {
 		reason = m.room.control.GetExclusion(m.entry.UserID, m.entry.ID)
 	}
-	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !m.isNew && e.reportedDepartures[departure{m.room.id, m.entry.ID.GetPrefix()}] {
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !m.isNew && e.reportedDepartures[departure{m.room.ID, m.entry.ID.GetPrefix()}] {
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
 	}
 	return reason

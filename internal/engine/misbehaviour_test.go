@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -14,10 +15,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -26,11 +30,11 @@ var abm = []string{"a", "b", "m"}
 // inject hands a message to the server "to" as if "from" had sent it.
 func (f *testFederation) inject(from, to string, message *pb.ReplicationMessage) error {
 	now := f.clock.Now()
-	return f.servers[to].engine.handleFrame(f.getLink(to, from), federation.LaneEvents, encodeFrame(message), clock.Dating{WrittenAt: now, PeerSentAt: now})
+	return f.servers[to].engine.handleFrame(f.getLink(to, from), federation.LaneEvents, replication.EncodeFrame(message), clock.Dating{WrittenAt: now, PeerSentAt: now})
 }
 
 func (f *testFederation) injectEvents(from, to, roomID string, events ...*event.Event) error {
-	return f.inject(from, to, newEventsMessage(&room{id: roomID}, &pb.EventBatch{Events: listSigned(events)}))
+	return f.inject(from, to, replication.NewEventsMessage(roomID, &pb.EventBatch{Events: listSigned(events)}))
 }
 
 // signNext returns the server's next event, which the server itself does not store.
@@ -70,18 +74,18 @@ func TestForgedEventsAreRefusedWithTheirCause(t *testing.T) {
 		for cause, forged := range map[string]*pb.SignedEvent{
 			"bad event signature":   {Body: genuine.Signed.Body, Signature: make([]byte, ed25519.SignatureSize)},
 			"has no key":            resign(genuine, m.key, func(body *pb.Event) { body.Origin, body.Sender = "b", "@u:b" }).Signed,
-			"is not a user of":      {Body: encodeMessage(foreignSender), Signature: genuine.Signed.Signature},
+			"is not a user of":      {Body: wire.Encode(foreignSender), Signature: genuine.Signed.Signature},
 			"belongs to room":       resign(genuine, m.key, func(body *pb.Event) { body.RoomId = m.createRoom() }).Signed,
 			"limit is":              {Body: make([]byte, limits.MaxEventSize+1)},
 			"malformed event: prot": {Body: []byte{0xff}},
 		} {
-			err := f.inject("m", "a", newEventsMessage(&room{id: roomID}, &pb.EventBatch{Events: []*pb.SignedEvent{forged}}))
+			err := f.inject("m", "a", replication.NewEventsMessage(roomID, &pb.EventBatch{Events: []*pb.SignedEvent{forged}}))
 			if err == nil || !strings.Contains(err.Error(), cause) {
 				t.Errorf("error is %v, expected one naming %q", err, cause)
 			}
 		}
 		checkpoint := &pb.EventBatch{Checkpoint: []*pb.StreamMark{{Origin: "b", Incarnation: make([]byte, 16), IsCallStream: true, Sequence: 9}}}
-		if err := f.inject("m", "a", newEventsMessage(&room{id: roomID}, checkpoint)); err == nil {
+		if err := f.inject("m", "a", replication.NewEventsMessage(roomID, checkpoint)); err == nil {
 			t.Error("a checkpoint for another server's entries was accepted")
 		}
 		time.Sleep(time.Second)
@@ -151,12 +155,23 @@ func TestBackdatedJoinOfABannedUserIsNeverShown(t *testing.T) {
 func TestForwarderCannotKeepADeadServersMembers(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, devices := f.startCall(abm)
+		m, forwarded, link := f.servers["m"].engine, &pb.ForwardedRenewal{}, f.getLink("b", "m")
+		link.configure(func() {
+			link.isDropped = func(message *pb.ReplicationMessage) bool {
+				forwarded.SignedRenewal = cmp.Or(message.GetRenewal().GetSignedRenewal(), forwarded.SignedRenewal)
+				return false
+			}
+		})
+		time.Sleep(2 * time.Second)
 		f.servers["b"].crash()
-		m, forwarded := f.servers["m"].engine, &pb.ForwardedRenewal{}
 		forwarded.MembershipPrefixes = []uint64{event.ComputeMembershipID(roomID, "@u:b", "phone", devices[1].publicKey).GetPrefix()}
 		summary := &pb.RoomSummary{ForwardedRenewals: []*pb.ForwardedRenewal{forwarded}}
 		_ = m.stage(func() error {
-			forwarded.SignedRenewal, summary.Marks = m.peers["b"].ledger.Latest, must(m.findRoom(roomID)).encodeMarks()
+			for _, writer := range must(m.findRoom(roomID)).Origins {
+				for _, position := range writer.Streams {
+					summary.Marks = append(summary.Marks, position.GetMark().Encode())
+				}
+			}
 			return nil
 		})
 		for range 39 {
@@ -198,7 +213,7 @@ func TestEndlessGraphIsBoundedAndHarmsOnlyItsOrigin(t *testing.T) {
 func TestFloodSlowsOnlyItsSender(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, _ := f.startCall(abm)
-		empty, startedAt := encodeFrame(&pb.ReplicationMessage{}), f.clock.Now()
+		empty, startedAt := replication.EncodeFrame(&pb.ReplicationMessage{}), f.clock.Now()
 		flood := []byte(strings.Repeat(string(empty), peerWorkBurst+peerWorkRate))
 		finished, link := make(chan error), f.getLink("a", "m")
 		go func() {
@@ -237,7 +252,7 @@ func TestAnyDeliveryOrderGivesTheSameStateAndRoster(t *testing.T) {
 					random.Shuffle(len(history), func(i, j int) { history[i], history[j] = history[j], history[i] })
 					_ = z.engine.update(func() error {
 						r := must(z.engine.findRoom(roomID))
-						z.engine.applyPeerEvents(r.findOrigin("b"), history, fromPeer, federation.LaneHistory)
+						z.engine.applyPeerEvents(r, r.FindOrigin("b"), history, fromPeer, federation.LaneHistory)
 						return nil
 					})
 				}
@@ -313,7 +328,7 @@ func FuzzHandleMessage(f *testing.F) {
 		{Body: &pb.ReplicationMessage_Offer{Offer: &pb.RoomOffer{RoomHash: make([]byte, 16)}}},
 		{Body: &pb.ReplicationMessage_RosterQuery{RosterQuery: 1}},
 	} {
-		f.Add(encodeFrame(seed))
+		f.Add(replication.EncodeFrame(seed))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		frame := &pb.ReplicationFrame{}
@@ -332,4 +347,23 @@ func FuzzHandleMessage(f *testing.F) {
 			}
 		})
 	})
+}
+
+func newSummaryMessage(roomID string, summary *pb.RoomSummary) *pb.ReplicationMessage {
+	return &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_Summary{Summary: summary}}
+}
+
+func listSigned(events []*event.Event) (signed []*pb.SignedEvent) {
+	for _, listed := range events {
+		signed = append(signed, listed.Signed)
+	}
+	return signed
+}
+
+// stateEvent has the origin of stated send a summary whose mark includes it.
+func (s *testServer) stateEvent(r *room, stated *event.Event) {
+	mark := stream.Mark{Stream: stated.Stream}
+	mark.Advance(stated)
+	sender, marks := s.engine.replication.EnsurePeer(stated.Stream.Origin), map[string][]stream.Mark{stated.Stream.Origin: {mark}}
+	s.engine.replication.HandleSummary(sender, r.Room, r.ID, &pb.RoomSummary{}, marks, clock.Dating{})
 }

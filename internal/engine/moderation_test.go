@@ -8,6 +8,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -87,13 +88,13 @@ func TestRestoredServerAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testin
 					b.start()
 					if test.isSplit {
 						const firstEventCount = 1800
-						must(0, b.engine.Replay(encodeMessage(&pb.LogRecord{Events: listSigned(events[:firstEventCount])})))
+						must(0, b.engine.Replay(wire.Encode(&pb.LogRecord{Events: listSigned(events[:firstEventCount])})))
 						slow.step.Store(int64(time.Millisecond))
 						must(0, b.engine.update(b.engine.runTimers))
 						slow.step.Store(0)
 						events = events[firstEventCount:]
 					}
-					must(0, b.engine.Replay(encodeMessage(&pb.LogRecord{Events: listSigned(events)})))
+					must(0, b.engine.Replay(wire.Encode(&pb.LogRecord{Events: listSigned(events)})))
 					b.expectSlowEventsToWait(roomID)
 					if time.Sleep(time.Second); test.isRestarted {
 						b.crash()

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/graph"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -122,7 +121,7 @@ func TestProofPageEndsAtItsTimeLimit(t *testing.T) {
 		relayedCount := inspectRoom(b, roomID, func(r *room) int {
 			slow.step.Store(int64(time.Second))
 			defer slow.step.Store(0)
-			return len(r.control.BuildRelayPage(&graph.RelayCursor{}).Links)
+			return len(r.control.BuildRelayPage("c", 1).Links)
 		})
 		if relayedCount != 1 {
 			t.Errorf("at 1 s for each link, the relayed page has %d links, expected 1", relayedCount)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
@@ -29,7 +30,7 @@ func (f *testFederation) injectProof(from, to, roomID string, isRelayed bool, li
 	if isRelayed {
 		lane = federation.LaneHistory
 	}
-	frame := encodeFrame(newProofMessage(roomID, &pb.ProofPage{Links: links, IsRelayed: isRelayed}))
+	frame := replication.EncodeFrame(newProofMessage(roomID, &pb.ProofPage{Links: links, IsRelayed: isRelayed}))
 	return f.servers[to].engine.handleFrame(f.getLink(to, from), lane, frame, clock.Dating{WrittenAt: now, PeerSentAt: now})
 }
 
@@ -124,7 +125,7 @@ func TestProofAnswersSkipAttachedEventsAndCoverEveryRequestedOne(t *testing.T) {
 				return isDropped(message)
 			}
 		})
-		const removalCount = 4 * maxPageSize / largeRemovalSize
+		const removalCount = 4 * replication.MaxPageSize / largeRemovalSize
 		inspectRoom(c, roomID, func(r *room) bool {
 			for index := range removalCount {
 				must(c.engine.commitEvent(r, newDistinctRemoval("@u:c", index)))

@@ -7,7 +7,9 @@ import (
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/graph"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
@@ -22,21 +24,21 @@ func (in *inbound) handleProofRequest(roomID string, request *pb.ProofRequest) e
 	if err != nil {
 		return err
 	}
-	return in.serveRequest(roomID, func(reader *origin) {
-		if e := in.engine; e.mayRead(reader) {
-			page := reader.room.control.AnswerProofRequest(request)
-			reader.peer.chargeWork(len(request.EventIds) + len(page.Links))
-			e.sendProofPage(reader, page)
+	return in.serveRequest(roomID, func(r *room, reader *replication.Origin) {
+		if e := in.engine; e.replication.MayRead(reader) {
+			page := r.control.AnswerProofRequest(request)
+			in.peer.chargeWork(len(request.EventIds) + len(page.Links))
+			e.sendProofPage(in.peer, roomID, page)
 		}
 	})
 }
 
 // sendProofPage keeps relayed events, whose amount other servers decide, off the events lane.
-func (e *Engine) sendProofPage(recipient *origin, page *pb.ProofPage) {
-	if message := newProofMessage(recipient.room.id, page); page.IsRelayed {
-		e.sendOnHistoryLane(recipient.peer, message)
+func (e *Engine) sendProofPage(p *peer, roomID string, page *pb.ProofPage) {
+	if message := newProofMessage(roomID, page); page.IsRelayed {
+		e.sendFrames(p, federation.LaneHistory, [][]byte{replication.EncodeFrame(message)})
 	} else {
-		e.sendToPeer(recipient.peer, message)
+		e.replication.SendToPeer(p.Peer, message)
 	}
 }
 
@@ -81,47 +83,25 @@ func (in *inbound) handleProofPage(roomID string, page *pb.ProofPage) error {
 			return err
 		}
 	}
-	return in.withOrigin(roomID, func(sender *origin) {
-		if page.RelayPageId != 0 && sender.room.isCreated() {
-			e.sendToPeer(in.peer, &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_RelayAcknowledgement{RelayAcknowledgement: page.RelayPageId}})
+	return in.withOrigin(roomID, func(r *room, _ *replication.Origin) {
+		if page.RelayPageId != 0 && r.isCreated() {
+			e.replication.SendToPeer(in.peer.Peer, &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_RelayAcknowledgement{RelayAcknowledgement: page.RelayPageId}})
 		}
-		sender.room.control.FinishProofPage(source, page)
-		e.applyGraphUpdate(sender.room)
+		r.control.FinishProofPage(source, page)
+		e.applyGraphUpdate(r)
 	})
 }
 
-// restartProofExchange follows a summary that is or needs an answer. A peer sends one after each cause of a lost
-// message: a new link, and its entry into the room.
-func (e *Engine) restartProofExchange(sender *origin) {
-	sender.room.control.RestartProofRequests(sender.peer.Name)
-	if sender.relay.IsInFlight() {
-		sender.relay.Rewind()
-		e.markDirty(sender.room)
+// relayExclusions sends each server that may read the room its next page, unless one is in flight.
+func (e *Engine) relayExclusions(r *room) {
+	if !r.control.IsRelaying() {
+		return
 	}
-}
-
-// relayExclusions sends recipient the next page, unless one is in flight.
-func (e *Engine) relayExclusions(recipient *origin) {
-	if page := recipient.room.control.BuildRelayPage(&recipient.relay); page != nil {
-		e.sendProofPage(recipient, page)
-		e.markTimed(recipient.room)
-	}
-}
-
-func (e *Engine) handleRelayAcknowledgement(sender *origin, pageID uint64) {
-	if sender.relay.Acknowledge(pageID) {
-		e.markDirty(sender.room)
-	}
-}
-
-// advanceRelay reports whether the room has a page in flight.
-func (e *Engine) advanceRelay(r *room) (isInFlight bool) {
-	for _, remote := range r.listRemoteOrigins() {
-		if remote.relay.HasTimedOut(e.now) {
-			remote.relay.Rewind()
-			e.markDirty(r)
+	for _, remote := range r.ListRemoteOrigins() {
+		if p := e.ensurePeer(remote.Peer.Name); p.link != nil && e.replication.MayRead(remote) {
+			if page := r.control.BuildRelayPage(p.Name, p.GetLinkEpoch()); page != nil {
+				e.sendProofPage(p, r.ID, page)
+			}
 		}
-		isInFlight = isInFlight || remote.relay.IsInFlight()
 	}
-	return isInFlight
 }

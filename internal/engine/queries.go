@@ -69,8 +69,8 @@ func (e *Engine) GetRoster(ctx context.Context, roomID, userID string) (*pb.GetR
 	var incomplete error
 	err := e.readRoom(ctx, roomID, userID, func(r *room) {
 		incomplete, response.Entries = e.requireRoster(r), e.listEntries(r, (*roster.Entry).IsListed)
-		for _, writer := range r.origins {
-			for _, position := range writer.streams {
+		for _, writer := range r.Origins {
+			for _, position := range writer.Streams {
 				if position.Complete > 0 {
 					response.Heads = append(response.Heads, bytes.Clone(position.Tip[:]))
 				}
@@ -87,12 +87,12 @@ func (e *Engine) GetRoster(ctx context.Context, roomID, userID string) (*pb.GetR
 
 func (e *Engine) listEntries(r *room, isListed func(*roster.Entry) bool) (entries []*pb.RosterEntry) {
 	wallTime := e.options.Clock.WallTime()
-	for _, o := range r.origins {
+	for _, o := range r.Origins {
 		var expiresAt *timestamppb.Timestamp
-		if expiry := o.entries.GetExpiryTime(); expiry != 0 {
+		if expiry := o.Entries.GetExpiryTime(); expiry != 0 {
 			expiresAt = timestamppb.New(wallTime.Add(expiry.Sub(e.now)).Truncate(time.Millisecond))
 		}
-		for entry := range o.entries.ListEntries() {
+		for entry := range o.Entries.ListEntries() {
 			if isListed(entry) {
 				content := entry.Content
 				entries = append(entries, &pb.RosterEntry{
@@ -130,13 +130,11 @@ func (e *Engine) GetStatus() Status {
 	status.Unready = e.stage(func() error {
 		status.DeviceCount, status.LoadedRoomCount = len(e.memberships), len(e.rooms)
 		for _, r := range e.rooms {
-			status.CallCount += min(r.roster.Len(), 1)
+			status.CallCount += min(r.Roster.Len(), 1)
 		}
-		for name, p := range e.peers {
-			if p != e.self {
-				age := e.now.Sub(cmp.Or(p.ConfirmedAt, e.options.StartedAt))
-				status.Peers[name] = PeerStatus{SharedRoomCount: p.sharedRoomCount, RenewalAge: age}
-			}
+		for p := range e.replication.ListPeers() {
+			age := e.now.Sub(cmp.Or(p.ConfirmedAt, e.options.StartedAt))
+			status.Peers[p.Name] = PeerStatus{SharedRoomCount: p.GetSharedRoomCount(), RenewalAge: age}
 		}
 		return e.requireReady()
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/graph"
 )
 
@@ -46,7 +47,7 @@ func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 }
 
 func newQueueEngine() *Engine {
-	e := &Engine{recovery: recovery.New(recovery.Options{}), options: Options{Clock: clock.NewRuntime()}, graphs: &graph.Pool{}}
+	e := &Engine{recovery: recovery.New(recovery.Options{}), options: Options{Clock: clock.NewRuntime()}, graphs: &graph.Pool{}, replication: replication.New(replication.Options{})}
 	e.peerQueue.engine = e
 	return e
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
@@ -39,7 +41,7 @@ func (e *Engine) Replay(payload []byte) error {
 				return err
 			}
 			if e.applyEvent(r, replayed, fromMirror) && e.recovery.HasReplayed() {
-				e.askFormerServers(r)
+				e.replication.AskFormerServers(r.Room)
 			}
 		}
 		for _, rule := range record.AccessRules {
@@ -56,16 +58,20 @@ func (e *Engine) Replay(payload []byte) error {
 func (e *Engine) MarkRecovered() {
 	_ = e.update(func() error { // A stopped engine has nothing to recover.
 		e.stepRecovery(recovery.Replayed{})
+		e.replication.MarkReplayed()
 		// An empty record places this run in the log, and gives every receipt an index to wait for.
 		e.getWrites()
 		e.getLogRecord(0)
 		e.markAllDirty()
 		for _, r := range e.rooms {
-			e.askFormerServers(r)
+			e.replication.AskFormerServers(r.Room)
 		}
-		for _, p := range e.peers {
-			e.requestDeferredRooms(p)
+		for _, p := range slices.Collect(e.replication.ListPeers()) {
+			for _, roomID := range p.TakeDeferredRooms() {
+				e.requestDeferredRoom(p, roomID)
+			}
 		}
+		e.executeEffects()
 		e.advanceRecovery()
 		return nil
 	})
@@ -101,7 +107,7 @@ func (e *Engine) detectStall(gap time.Duration) {
 	if gap >= limits.StallThreshold && e.recovery.GetPhase() != recovery.Loading {
 		e.options.Logger.Warn("the process was stalled", "duration", gap)
 		e.stepRecovery(recovery.Stalled{Duration: gap})
-		e.expireOrigins()
+		e.replication.ExpireOrigins()
 	}
 }
 
@@ -116,12 +122,9 @@ func (e *Engine) advanceRecovery() {
 
 // isAwaitingPeer reports whether a peer has yet to renew a shared room, or to return an own event.
 func (e *Engine) isAwaitingPeer() bool {
-	offersOwnEvents := func(offer historyOffer) bool { return offer.stream.Origin == e.self.Name }
 	for _, r := range e.rooms {
-		for _, remote := range r.listRemoteOrigins() {
-			if remote.isParticipant && r.own.isParticipant && (!remote.entries.IsCovered() || slices.ContainsFunc(remote.offers, offersOwnEvents)) {
-				return true
-			}
+		if e.replication.IsAwaitingPeer(r.Room) {
+			return true
 		}
 	}
 	return false
@@ -157,7 +160,7 @@ func (e *Engine) requireReady() error {
 }
 
 func (e *Engine) newUnreadyError(awaited string) error {
-	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "server %s is not ready: it is waiting for %s", e.self.Name, awaited)
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "server %s is not ready: it is waiting for %s", e.options.ServerName, awaited)
 }
 
 // requireRoster fails while the API would omit members of r that are expected back within seconds.
@@ -190,5 +193,11 @@ func (e *Engine) updateWithRosters(ctx context.Context, isSelected func(*room) b
 		if _, err := receive(ctx, e, changed); err != nil {
 			return err
 		}
+	}
+}
+
+func (e *Engine) handleReturnedRenewal(renewal *pb.Renewal, dating clock.Dating) {
+	if !bytes.Equal(renewal.Incarnation, e.options.Incarnation[:]) {
+		e.stepRecovery(recovery.ReturnedRenewal{RenewedAt: dating.ConvertTime(clock.Time(renewal.AsOfUs))})
 	}
 }

@@ -12,8 +12,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -25,8 +27,8 @@ import (
 // mutex, so that a large batch neither takes long nor delays keep-alives.
 const eventChunkSize = 64
 
-// maxFrameFieldCount fits a summary of maxMarkCount marks, and bounds a decoded frame to about 70 MB.
-const maxFrameFieldCount = 8 * maxMarkCount
+// maxFrameFieldCount fits a summary of replication.MaxMarkCount marks, and bounds a decoded frame to about 70 MB.
+const maxFrameFieldCount = 8 * replication.MaxMarkCount
 
 // HandleMessages implements federation.Handler for the events and history lanes. An error closes the
 // link, which affects only that peer.
@@ -83,17 +85,17 @@ func (in *inbound) handleMessage(message *pb.ReplicationMessage) error {
 	}
 	switch body := message.Body.(type) {
 	case *pb.ReplicationMessage_Renewal:
-		return in.stage(func() error { return e.handleRenewal(p, body.Renewal, fullRenewal, in.dating) })
+		return in.handleRenewal(body.Renewal, replication.FullRenewal)
 	case *pb.ReplicationMessage_PartialRenewal:
-		return in.stage(func() error { return e.handleRenewal(p, body.PartialRenewal, partialRenewal, in.dating) })
+		return in.handleRenewal(body.PartialRenewal, replication.PartialRenewal)
 	case *pb.ReplicationMessage_ReturnedRenewal:
 		return in.stage(func() error { e.handleReturnedRenewal(body.ReturnedRenewal, in.dating); return nil })
 	case *pb.ReplicationMessage_Announcement:
 		return in.handleRoomHash(body.Announcement, func(hash store.RoomHash) { e.handleAnnouncement(p, hash) })
 	case *pb.ReplicationMessage_Offer:
-		return in.handleRoomHash(body.Offer.RoomHash, func(hash store.RoomHash) { e.handleOffer(p, hash, body.Offer) })
+		return in.handleRoomHash(body.Offer.RoomHash, func(store.RoomHash) { e.replication.HandleOffer(p.Peer, body.Offer) })
 	case *pb.ReplicationMessage_RosterReport:
-		return in.stage(func() error { e.handleRosterReport(p, body.RosterReport); return nil })
+		return in.stage(func() error { e.handleRosterReport(p.Name, body.RosterReport); return nil })
 	case nil:
 		// A message of a later protocol revision.
 		return nil
@@ -102,6 +104,24 @@ func (in *inbound) handleMessage(message *pb.ReplicationMessage) error {
 		return err
 	}
 	return in.handleRoomMessage(message)
+}
+
+func (in *inbound) handleRenewal(renewal *pb.Renewal, kind replication.RenewalKind) error {
+	return in.stage(func() error {
+		e := in.engine
+		e.options.Metrics.replicationLag.WithLabelValues(in.peer.Name).Set(e.now.Sub(in.dating.ConvertTime(clock.Time(renewal.AsOfUs))).Seconds())
+		return e.replication.HandleRenewal(in.peer.Peer, renewal, kind, in.dating)
+	})
+}
+
+func (e *Engine) handleAnnouncement(p *peer, hash store.RoomHash) {
+	events, _, err := e.getStore().ListEvents(hash, nil, 1, limits.MaxEventSize)
+	e.checkStore(err)
+	var roomID string
+	if len(events) > 0 {
+		roomID = events[0].RoomID
+	}
+	e.replication.HandleAnnouncement(p.Peer, hash[:], roomID)
 }
 
 func (in *inbound) handleRoomMessage(message *pb.ReplicationMessage) error {
@@ -115,28 +135,33 @@ func (in *inbound) handleRoomMessage(message *pb.ReplicationMessage) error {
 		return in.handleSummary(roomID, body.Summary)
 	case *pb.ReplicationMessage_Absences:
 		absences := roster.DecodeAbsences(body.Absences)
-		return in.withOrigin(roomID, func(o *origin) { e.setAbsences(o, absences) })
+		return in.withOrigin(roomID, func(r *room, o *replication.Origin) { e.replication.SetAbsences(o, absences) })
 	case *pb.ReplicationMessage_Refusal:
-		return in.withOrigin(roomID, func(o *origin) { e.handleRefusal(o, body.Refusal, message.RefusedUserId) })
+		return in.withOrigin(roomID, func(r *room, o *replication.Origin) {
+			e.replication.HandleRefusal(o, body.Refusal, message.RefusedUserId)
+		})
 	case *pb.ReplicationMessage_HistoryRequest:
 		cursors, err := in.decodeMarks(body.HistoryRequest.Cursors)
 		if err != nil {
 			return err
 		}
-		return in.serveRequest(roomID, func(o *origin) { e.serveHistory(o, cursors) })
+		return in.serveRequest(roomID, func(r *room, o *replication.Origin) { e.replication.ServeHistory(o, cursors) })
 	case *pb.ReplicationMessage_ParentRequest:
-		if err := validateEventIDs("event_ids of a parent request", body.ParentRequest.EventIds, maxRequestedParentCount); err != nil {
+		if err := validateEventIDs("event_ids of a parent request", body.ParentRequest.EventIds, replication.MaxRequestedParentCount); err != nil {
 			return err
 		}
-		return in.serveRequest(roomID, func(o *origin) { e.serveParents(o, body.ParentRequest) })
+		return in.serveRequest(roomID, func(r *room, o *replication.Origin) { e.serveParents(r, o, body.ParentRequest) })
 	case *pb.ReplicationMessage_ProofRequest:
 		return in.handleProofRequest(roomID, body.ProofRequest)
 	case *pb.ReplicationMessage_ProofPage:
 		return in.handleProofPage(roomID, body.ProofPage)
 	case *pb.ReplicationMessage_RelayAcknowledgement:
-		return in.withOrigin(roomID, func(o *origin) { e.handleRelayAcknowledgement(o, body.RelayAcknowledgement) })
+		return in.withOrigin(roomID, func(r *room, o *replication.Origin) {
+			r.control.AcknowledgeRelayPage(o.Peer.Name, body.RelayAcknowledgement)
+			e.applyGraphUpdate(r)
+		})
 	case *pb.ReplicationMessage_RosterQuery:
-		return in.withOrigin(roomID, func(o *origin) { e.handleRosterQuery(o, body.RosterQuery) })
+		return in.withOrigin(roomID, func(r *room, o *replication.Origin) { e.handleRosterQuery(r, o, body.RosterQuery) })
 	}
 	return nil
 }
@@ -174,16 +199,16 @@ func (in *inbound) withLinkedRoom(roomID string, handle func(*room)) error {
 }
 
 // withOrigin is withLinkedRoom for the peer's part in a known room.
-func (in *inbound) withOrigin(roomID string, handle func(*origin)) error {
+func (in *inbound) withOrigin(roomID string, handle func(*room, *replication.Origin)) error {
 	return in.withLinkedRoom(roomID, func(r *room) {
 		if r != nil {
-			handle(in.engine.ensureOrigin(r, in.peer.Name))
+			handle(r, in.engine.ensureOrigin(r, in.peer.Name))
 		}
 	})
 }
 
 // serveRequest runs serve at once, so that the next message waits for the work that serve charges to the peer.
-func (in *inbound) serveRequest(roomID string, serve func(*origin)) error {
+func (in *inbound) serveRequest(roomID string, serve func(*room, *replication.Origin)) error {
 	return cmp.Or(in.withOrigin(roomID, serve), in.applyChanges())
 }
 
@@ -195,8 +220,8 @@ func (in *inbound) handleRoomHash(hash []byte, handle func(store.RoomHash)) erro
 }
 
 func (in *inbound) decodeMarks(encoded []*pb.StreamMark) (map[string][]stream.Mark, error) {
-	if len(encoded) > maxMarkCount {
-		return nil, fmt.Errorf("message has %d marks, limit is %d", len(encoded), maxMarkCount)
+	if len(encoded) > replication.MaxMarkCount {
+		return nil, fmt.Errorf("message has %d marks, limit is %d", len(encoded), replication.MaxMarkCount)
 	}
 	in.peer.chargeWork(len(encoded) / marksPerWorkUnit)
 	return stream.DecodeMarks(encoded)
@@ -210,7 +235,7 @@ func (in *inbound) handleSummary(roomID string, summary *pb.RoomSummary) error {
 	if errors.Is(err, stream.ErrTooManyStreams) {
 		// An honest server can exceed the limit with the leaves that it owes. Its members in this room
 		// then expire, and the link goes on serving the other rooms.
-		return in.withOrigin(roomID, func(o *origin) { in.engine.handleRefusal(o, nil, "") })
+		return in.withOrigin(roomID, func(r *room, o *replication.Origin) { in.engine.replication.HandleRefusal(o, nil, "") })
 	}
 	if err != nil {
 		return err
@@ -226,7 +251,7 @@ func (in *inbound) handleSummary(roomID string, summary *pb.RoomSummary) error {
 			return true
 		}
 		isRepeated[forwarded.SignedRenewal.GetOrigin()] = true
-		key := string(encodeMessage(forwarded.SignedRenewal))
+		key := string(wire.Encode(forwarded.SignedRenewal))
 		if _, isChecked := in.verifiedRenewals[key]; !isChecked && err == nil {
 			err = in.waitForQuota(1)
 			in.verifiedRenewals[key] = roster.VerifyRenewal(forwarded.SignedRenewal, in.engine.options.Directory.Get().LookupKey)
@@ -236,7 +261,14 @@ func (in *inbound) handleSummary(roomID string, summary *pb.RoomSummary) error {
 	if err != nil {
 		return err
 	}
-	return in.withLinkedRoom(roomID, func(r *room) { in.engine.handleSummary(in.peer, r, roomID, summary, marks, in.dating) })
+	return in.withLinkedRoom(roomID, func(r *room) {
+		if r != nil && (summary.IsAnswer || summary.NeedsAnswer) {
+			// A peer sends one after each cause of a lost message: a new link, and its entry into the room.
+			r.control.RestartProofExchange(in.peer.Name)
+			in.engine.applyGraphUpdate(r)
+		}
+		in.engine.replication.HandleSummary(in.peer.Peer, r.getReplication(), roomID, summary, marks, in.dating)
+	})
 }
 
 func (in *inbound) handleEvents(roomID string, batch *pb.EventBatch) error {
@@ -263,7 +295,7 @@ func (in *inbound) handleEvents(roomID string, batch *pb.EventBatch) error {
 		return err
 	}
 	if in.lane == federation.LaneHistory {
-		return in.withOrigin(roomID, func(o *origin) { e.finishFetch(o, events) })
+		return in.withOrigin(roomID, func(r *room, o *replication.Origin) { e.replication.FinishFetch(o, events) })
 	}
 	return nil
 }
@@ -287,7 +319,7 @@ func (in *inbound) handleCheckpoint(roomID string, events []*event.Event, encode
 		}
 		liveIDs[live.MembershipID] = true
 	}
-	if err := in.withOrigin(roomID, func(o *origin) { in.engine.applyCheckpoint(o, marks, liveIDs) }); err != nil {
+	if err := in.withOrigin(roomID, func(r *room, o *replication.Origin) { in.engine.replication.ApplyCheckpoint(o, marks, liveIDs) }); err != nil {
 		return err
 	}
 	return in.applyEvents(roomID, events, fromCheckpoint)
@@ -297,7 +329,7 @@ func (in *inbound) applyEvents(roomID string, events []*event.Event, source even
 	for chunk := range slices.Chunk(events, eventChunkSize) {
 		err := in.withRoom(roomID, func(r *room) {
 			if e := in.engine; r != nil {
-				e.applyPeerEvents(e.ensureOrigin(r, in.peer.Name), chunk, source, in.lane)
+				e.applyPeerEvents(r, e.ensureOrigin(r, in.peer.Name), chunk, source, in.lane)
 			}
 		})
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/federation"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -64,8 +65,8 @@ func TestSummaryOfAThrottledPeerHidesNoEarlierError(t *testing.T) {
 		must(0, e.stage(func() error { e.peers["m"].limiter = rate.NewLimiter(1000, 2); return nil }))
 		summary := &pb.RoomSummary{ForwardedRenewals: []*pb.ForwardedRenewal{{SignedRenewal: &pb.SignedRenewal{Origin: "b"}}}}
 		frame := slices.Concat(
-			encodeFrame(&pb.ReplicationMessage{Body: &pb.ReplicationMessage_Renewal{Renewal: &pb.Renewal{}}}),
-			encodeFrame(newSummaryMessage(roomID, summary)))
+			replication.EncodeFrame(&pb.ReplicationMessage{Body: &pb.ReplicationMessage_Renewal{Renewal: &pb.Renewal{}}}),
+			replication.EncodeFrame(newSummaryMessage(roomID, summary)))
 		if e.handleFrame(f.getLink("a", "m"), federation.LaneEvents, frame, clock.Dating{}) == nil {
 			t.Error("a renewal without an incarnation gave no error")
 		}

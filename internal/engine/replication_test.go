@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -127,7 +129,12 @@ func TestEachRenewalOfABacklogIsPushedUntilOneIsRecent(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		e := f.servers["b"].engine
 		for _, age := range []time.Duration{limits.SilentOriginAge + time.Second, 0} {
-			_ = e.update(func() error { e.creditRenewal(e.peers["a"], fullRenewal, e.now.Add(-age)); e.seal(); return nil })
+			_ = e.update(func() error {
+				renewal := &pb.Renewal{Incarnation: f.servers["a"].engine.options.Incarnation[:], AsOfUs: int64(e.now.Add(-age))}
+				must(0, e.replication.HandleRenewal(e.peers["a"].Peer, renewal, replication.FullRenewal, clock.Dating{WrittenAt: e.now, PeerSentAt: e.now}))
+				e.seal()
+				return nil
+			})
 		}
 		time.Sleep(tickInterval)
 		devices[1].mu.Lock()

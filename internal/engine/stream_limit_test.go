@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
@@ -18,10 +19,10 @@ import (
 // fillOwnStreams adds the streams of earlier runs until the server has streamCount in the room.
 func (s *testServer) fillOwnStreams(roomID string, streamCount int) {
 	must(0, s.engine.stage(func() error {
-		for own := must(s.engine.findRoom(roomID)).own; len(own.streams) < streamCount; {
+		for own := must(s.engine.findRoom(roomID)).Own; len(own.Streams) < streamCount; {
 			added := event.Stream{Origin: s.name, Class: event.ClassCall}
 			rand.Read(added.Incarnation[:])
-			own.streams.Ensure(added)
+			own.Streams.Ensure(added)
 		}
 		return nil
 	}))
@@ -56,8 +57,8 @@ func (s *testServer) writeAsRuns(roomID string, runCount int) {
 	e, userID := s.engine, s.getUserID("u")
 	for range runCount {
 		must(0, e.update(func() error {
-			defer func() { e.self.incarnation = e.options.Incarnation }()
-			e.self.incarnation = NewIncarnation()
+			defer func(previous event.Incarnation) { e.options.Incarnation = previous }(e.options.Incarnation)
+			e.options.Incarnation = NewIncarnation()
 			leave := &pb.CallLeave{DeviceId: rand.Text(), PublicKey: make([]byte, event.PublicKeySize), Reason: pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED}
 			_, callErr := e.commitEvent(must(e.findRoom(roomID)), &pb.Event{Sender: userID, Content: &pb.Event_CallLeave{CallLeave: leave}})
 			_, controlErr := e.commitEvent(must(e.findRoom(roomID)), newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
@@ -80,7 +81,7 @@ func TestRoomTakesWritesFromMoreRunsThanTheStreamLimit(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		f.expectRoster(roomID, abc, "@late:a", "@u:a", "@u:b", "@u:c")
 		f.expectSameView(devices...)
-		if count := inspectRoom(a, roomID, func(r *room) int { return len(r.own.streams) }); count != 2*stream.ReuseThreshold {
+		if count := inspectRoom(a, roomID, func(r *room) int { return len(r.Own.Streams) }); count != 2*stream.ReuseThreshold {
 			t.Errorf("the server has %d streams, expected %d", count, 2*stream.ReuseThreshold)
 		}
 	})
@@ -88,7 +89,7 @@ func TestRoomTakesWritesFromMoreRunsThanTheStreamLimit(t *testing.T) {
 
 // The lost run writes 2 events. The next run writes fewer, as many or more under the same numbers.
 func TestRollbackThatForksAContinuedStreamRevivesNobody(t *testing.T) {
-	for _, updateCount := range []int{0, 1, 2, 2 * checkpointThreshold} {
+	for _, updateCount := range []int{0, 1, 2, 2 * replication.CheckpointThreshold} {
 		runFederation(t, abc[:2], func(f *testFederation) {
 			roomID, devices := f.startCall(abc[:2])
 			a, b := f.servers["a"], f.servers["b"]
@@ -139,8 +140,8 @@ func TestStaleDigestsAreComputedAfterALoad(t *testing.T) {
 		roomID, devices := f.startCall(abc[:2])
 		listMarks := func(r *room) map[event.Stream]stream.Mark {
 			marks := make(map[event.Stream]stream.Mark)
-			for _, writer := range r.origins {
-				for _, position := range writer.streams {
+			for _, writer := range r.Origins {
+				for _, position := range writer.Streams {
 					marks[position.Stream] = position.GetMark()
 				}
 			}

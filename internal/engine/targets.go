@@ -68,7 +68,7 @@ func attachResult(receipt *pb.Receipt, result *pb.ModerationResult) *pb.Receipt 
 
 // listCallUsers is an iter.Seq of the user of each entry.
 func (r *room) listCallUsers(yield func(string) bool) {
-	for entry := range r.roster.ListEntries() {
+	for entry := range r.Roster.ListEntries() {
 		if !yield(entry.UserID) {
 			return
 		}
@@ -77,7 +77,7 @@ func (r *room) listCallUsers(yield func(string) bool) {
 
 // countAdmittedEntries counts the selected entries that no ban, kick or removal excludes.
 func (r *room) countAdmittedEntries(isSelected func(*roster.Entry) bool) (entryCount int) {
-	for entry := range r.roster.ListEntries() {
+	for entry := range r.Roster.ListEntries() {
 		if isSelected(entry) && r.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 			entryCount++
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -249,7 +250,7 @@ func TestReplayOfAMirrorLeavesSlowEventsWaitingAndAttachesOwnEventsBeforeAnyRead
 		a.crash()
 		release := a.blockJobs(roomID, graph.JobResolution)
 		a.start()
-		must(0, a.engine.Replay(encodeMessage(&pb.LogRecord{Events: listSigned(events)})))
+		must(0, a.engine.Replay(wire.Encode(&pb.LogRecord{Events: listSigned(events)})))
 		a.expectSlowEventsToWait(roomID)
 
 		time.Sleep(2 * limits.ResumeGrace)

@@ -24,7 +24,7 @@ type watcher struct {
 	hasOverflowed bool
 }
 
-func (w *watcher) isWatching(r *room) bool { return len(w.roomIDs) == 0 || w.roomIDs[r.id] }
+func (w *watcher) isWatching(r *room) bool { return len(w.roomIDs) == 0 || w.roomIDs[r.ID] }
 
 func (w *watcher) enqueue(changes []*pb.RosterChange) {
 	w.mu.Lock()
@@ -82,16 +82,16 @@ func (e *Engine) WatchRosters(ctx context.Context, roomIDs []string, send func(*
 }
 
 func (e *Engine) newRosterChange(r *room, entry *roster.Entry, reason pb.LeaveReason) *pb.RosterChange {
-	return &pb.RosterChange{RoomId: r.id, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), LeaveReason: reason, ChangedAtUs: int64(e.now)}
+	return &pb.RosterChange{RoomId: r.ID, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), LeaveReason: reason, ChangedAtUs: int64(e.now)}
 }
 
 func (e *Engine) appendRoster(response *pb.WatchRostersResponse, r *room) {
-	for entry := range r.own.entries.ListEntries() {
-		if !entry.WasListed() && r.own.entries.IsAbsent(entry) {
+	for entry := range r.Own.Entries.ListEntries() {
+		if !entry.WasListed() && r.Own.Entries.IsAbsent(entry) {
 			response.AbsentMembers = append(response.AbsentMembers, e.newRosterChange(r, entry, 0))
 		}
 	}
-	for entry := range r.roster.ListPublished() {
+	for entry := range r.Roster.ListPublished() {
 		if entry.WasListed() {
 			response.Changes = append(response.Changes, e.newRosterChange(r, entry, 0))
 		}

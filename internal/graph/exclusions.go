@@ -130,7 +130,7 @@ func (t *exclusionTable) setProofCount(exclusion *event.Event, count int32) {
 		return
 	}
 	if t.applied == nil {
-		t.applied = &appliedExclusions{targets: room.NewExclusionIndex(t.graph.pages), proofCounts: make(map[event.ID]int32), unitCounts: make(map[string]int), relay: &relayLog{}}
+		t.applied = &appliedExclusions{targets: room.NewExclusionIndex(t.graph.pages), proofCounts: make(map[event.ID]int32), unitCounts: make(map[string]int), relay: &relayLog{cursors: make(map[string]*relayCursor)}}
 		t.applied.relay.ids.Attach(t.graph.pages)
 	}
 	if t.applied.proofCounts[exclusion.ID] = count; delta == 0 {

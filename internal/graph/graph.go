@@ -58,7 +58,7 @@ type Update struct {
 	Changes []room.Change
 	// IsRebuilt is set if any server may have joined or left. Changes then covers only the local users.
 	IsRebuilt bool
-	// IsRelayDue is set if BuildRelayPage has new exclusions.
+	// IsRelayDue is set if BuildRelayPage may have a new page.
 	IsRelayDue bool
 	// Writes go into the owner's open batch, in order.
 	Writes []func(*store.Batch)

@@ -94,9 +94,11 @@ func (s *proofSet) disputeNode(index proofIndex) {
 	}
 }
 
-// RestartProofRequests follows the loss of messages to or from a server.
-func (g *Graph) RestartProofRequests(serverName string) {
-	g.acquire()
+// RestartProofExchange follows the loss of messages to or from a server.
+func (g *Graph) RestartProofExchange(serverName string) {
+	if cursor := g.findRelayCursor(serverName); cursor != nil {
+		cursor.pageID, g.update.IsRelayDue = 0, true
+	}
 	for _, set := range g.exclusions.sets {
 		if set.source.ServerName == serverName {
 			set.fetch.endRequest(0)

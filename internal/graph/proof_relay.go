@@ -25,66 +25,73 @@ type relayLog struct {
 	// dueCount is the number of ids to relay. The others follow at dueAt.
 	dueCount uint32
 	dueAt    clock.Time
+	// cursors is by server name.
+	cursors map[string]*relayCursor
 }
 
-// advance reports whether further ids have become due.
-func (l *relayLog) advance(now clock.Time) bool {
-	switch {
-	case l.dueCount == l.ids.Len():
-	case l.dueAt == 0:
-		l.dueAt = now.Add(relayDelay)
-	case now >= l.dueAt:
-		l.dueCount, l.dueAt = l.ids.Len(), 0
-		return true
-	}
-	return false
-}
-
-// RelayCursor is a peer's progress through the relayed exclusions on one link. Its zero value is the start.
-type RelayCursor struct {
-	log                          *relayLog
+// relayCursor is a peer's progress through a relayLog on one link.
+type relayCursor struct {
+	linkEpoch                    uint32
 	acknowledgedCount, sentCount uint32
 	// pageID is 0 while no page is in flight.
 	pageID    uint64
 	timeoutAt clock.Time
 }
 
-// IsInFlight reports whether a page is unacknowledged.
-func (c *RelayCursor) IsInFlight() bool { return c.pageID != 0 }
-
-// HasTimedOut reports whether the page in flight counts as lost.
-func (c *RelayCursor) HasTimedOut(now clock.Time) bool { return c.IsInFlight() && now >= c.timeoutAt }
-
-// Rewind has the page in flight built again.
-func (c *RelayCursor) Rewind() { c.pageID = 0 }
-
-// Acknowledge reports whether pageID was in flight.
-func (c *RelayCursor) Acknowledge(pageID uint64) bool {
-	if !c.IsInFlight() || pageID != c.pageID {
-		return false
+// advance reports whether further ids have become due, or a page has timed out.
+func (l *relayLog) advance(now clock.Time) (isDue bool) {
+	switch {
+	case l.dueCount == l.ids.Len():
+	case l.dueAt == 0:
+		l.dueAt = now.Add(relayDelay)
+	case now >= l.dueAt:
+		l.dueCount, l.dueAt, isDue = l.ids.Len(), 0, true
 	}
-	c.acknowledgedCount, c.pageID = c.sentCount, 0
-	return true
+	for _, cursor := range l.cursors {
+		if cursor.pageID != 0 && now >= cursor.timeoutAt {
+			cursor.pageID, isDue = 0, true
+		}
+	}
+	return isDue
 }
 
-// BuildRelayPage returns the next page, or nil if there is none or one is in flight.
-func (g *Graph) BuildRelayPage(cursor *RelayCursor) *pb.ProofPage {
-	g.acquire()
-	t := g.exclusions
-	if t.applied == nil {
+func (g *Graph) findRelayCursor(serverName string) *relayCursor {
+	if !g.IsRelaying() {
 		return nil
 	}
-	if cursor.log != t.applied.relay {
-		*cursor = RelayCursor{log: t.applied.relay}
+	return g.exclusions.applied.relay.cursors[serverName]
+}
+
+// IsRelaying reports whether BuildRelayPage may return a page.
+func (g *Graph) IsRelaying() bool {
+	g.acquire()
+	return g.exclusions.applied != nil
+}
+
+// AcknowledgeRelayPage ignores a page that is not in flight.
+func (g *Graph) AcknowledgeRelayPage(serverName string, pageID uint64) {
+	if cursor := g.findRelayCursor(serverName); cursor != nil && pageID != 0 && pageID == cursor.pageID {
+		cursor.acknowledgedCount, cursor.pageID, g.update.IsRelayDue = cursor.sentCount, 0, true
 	}
-	if cursor.IsInFlight() {
+}
+
+// BuildRelayPage needs IsRelaying. It returns a server's next page, or nil if there is none or one is in flight. It
+// starts again with each new linkEpoch.
+func (g *Graph) BuildRelayPage(serverName string, linkEpoch uint32) *pb.ProofPage {
+	t, cursor := g.exclusions, g.findRelayCursor(serverName)
+	log := t.applied.relay
+	if cursor == nil || cursor.linkEpoch != linkEpoch {
+		cursor = &relayCursor{linkEpoch: linkEpoch}
+		log.cursors[serverName] = cursor
+	}
+	if cursor.pageID != 0 {
 		return nil
 	}
 	page, size, hasTime := &pb.ProofPage{IsRelayed: true}, 0, g.limitDuration(maxProofPageDuration)
 	hasCapacity := func() bool { return size == 0 || (size < maxProofPageSize && hasTime()) }
-	for cursor.sentCount = cursor.acknowledgedCount; cursor.sentCount < cursor.log.dueCount && hasCapacity(); cursor.sentCount++ {
+	for cursor.sentCount = cursor.acknowledgedCount; cursor.sentCount < log.dueCount && hasCapacity(); cursor.sentCount++ {
 		g.pages.Trim()
-		if id := *cursor.log.ids.At(cursor.sentCount); t.getProofCount(id) > 0 {
+		if id := *log.ids.At(cursor.sentCount); t.getProofCount(id) > 0 {
 			if link := g.findProofLink(id); link != nil {
 				link.IsExclusion = true
 				page.Links, size = append(page.Links, link), size+len(link.Event.Body)

@@ -32,3 +32,6 @@ const (
 	// MaxDepartureCount bounds the departed memberships that one resume reports.
 	MaxDepartureCount = 256
 )
+
+// MaxServerCount bounds the servers of a federation.
+const MaxServerCount = 2000

@@ -51,3 +51,12 @@ func countFields(encoded []byte, descriptor protoreflect.MessageDescriptor) (fie
 	}
 	return fieldCount, nil
 }
+
+// Encode encodes a message whose strings are valid UTF-8, which cannot fail.
+func Encode(message proto.Message) []byte {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		panic("wire: encode " + string(proto.MessageName(message)) + ": " + err.Error())
+	}
+	return encoded
+}

@@ -1,4 +1,4 @@
-package engine
+package replication
 
 import (
 	"maps"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -19,8 +20,8 @@ const (
 	// refetchTimeout is when the same peer is asked again. Its page may only be slow, and a second
 	// copy would queue behind it.
 	refetchTimeout = time.Minute
-	// maxPageSize bounds a history page, and with it the time for which serving one holds the mutex.
-	maxPageSize = 512 << 10
+	// MaxPageSize bounds a history page, and with it the time of the turn that serves one.
+	MaxPageSize = 512 << 10
 	// maxOfferCount bounds exchange.offers. The next summary names the streams that did not fit.
 	maxOfferCount = 256
 )
@@ -39,7 +40,7 @@ type historyOffer struct {
 // historyFetch is a room's one request in flight.
 type historyFetch struct {
 	// source is nil when there is none.
-	source    *origin
+	source    *Origin
 	timeoutAt clock.Time
 	// progressBefore is the source's sumCursors at the time of the request.
 	progressBefore uint64
@@ -49,42 +50,42 @@ type historyFetch struct {
 
 // collectOffers notes what a summary has and this server lacks. It reports whether both have the
 // same events.
-func (e *Engine) collectOffers(sender *origin, marks map[string][]stream.Mark, isAnswer bool) (hasSameEvents bool) {
-	r := sender.room
+func (m *Machine) collectOffers(sender *Origin, marks map[string][]stream.Mark, isAnswer bool) (hasSameEvents bool) {
+	r := sender.Room
 	unmatchedCount := 0
-	for _, writer := range r.origins {
-		unmatchedCount += len(writer.streams)
+	for _, writer := range r.Origins {
+		unmatchedCount += len(writer.Streams)
 	}
 	hasSameEvents = true
 	sender.dropMetOffers()
 	offerCount := 0
 	for _, originMarks := range marks {
 		for _, theirs := range originMarks {
-			ours := r.getMark(theirs.Stream)
+			ours := r.GetMark(theirs.Stream)
 			if ours == theirs {
 				unmatchedCount--
 				continue
 			}
-			if hasSameEvents = false; r.control.Usage.IsRefused(theirs.Stream) {
+			if hasSameEvents = false; r.isRefused(theirs.Stream) {
 				continue
 			}
 			delay := fetchDelay
-			if theirs.Stream.Origin == e.self.Name || (isAnswer && ours.Applied < theirs.Complete && (theirs.Stream.Class == event.ClassControl || theirs.Stream.Origin == sender.peer.Name)) {
+			if theirs.Stream.Origin == m.self.Name || (isAnswer && ours.Applied < theirs.Complete && (theirs.Stream.Class == event.ClassControl || theirs.Stream.Origin == sender.Peer.Name)) {
 				// Nothing is in flight: these are our own lost events, or the rest of a cut answer.
 				delay = 0
 			}
 			if isAudit := ours.ConflictsWith(theirs); offerCount < maxOfferCount && (isAudit || ours.Complete < theirs.Complete) {
 				offerCount++
-				e.addOffer(sender, historyOffer{stream: theirs.Stream, target: theirs.Complete, isAudit: isAudit}, delay)
+				m.addOffer(sender, historyOffer{stream: theirs.Stream, target: theirs.Complete, isAudit: isAudit}, delay)
 			}
 		}
 	}
-	e.advanceFetch(r)
+	m.advanceFetch(r)
 	return hasSameEvents && unmatchedCount == 0
 }
 
-func (e *Engine) addOffer(sender *origin, offer historyOffer, delay time.Duration) {
-	if dueAt := e.now.Add(delay); len(sender.offers) == 0 || dueAt < sender.offersDueAt {
+func (m *Machine) addOffer(sender *Origin, offer historyOffer, delay time.Duration) {
+	if dueAt := m.now.Add(delay); len(sender.offers) == 0 || dueAt < sender.offersDueAt {
 		sender.offersDueAt = dueAt
 	}
 	if index := slices.IndexFunc(sender.offers, func(known historyOffer) bool { return known.stream == offer.stream }); index >= 0 {
@@ -93,25 +94,25 @@ func (e *Engine) addOffer(sender *origin, offer historyOffer, delay time.Duratio
 	} else if len(sender.offers) < maxOfferCount {
 		sender.offers = append(sender.offers, offer)
 	}
-	e.markTimed(sender.room)
+	m.markTimed(sender.Room)
 }
 
 // getCursor returns the sequence number after which to fetch, and whether anything is left.
-func (r *room) getCursor(offer historyOffer) (uint64, bool) {
-	if r.control.Usage.IsRefused(offer.stream) {
+func (r *Room) getCursor(offer historyOffer) (uint64, bool) {
+	if r.isRefused(offer.stream) {
 		return 0, false
 	}
 	if offer.isAudit {
 		return offer.cursor, offer.cursor < offer.target
 	}
 	// Pushes move a checkpointed stream on while its history loads, so the target moves too.
-	mark := r.getMark(offer.stream)
+	mark := r.GetMark(offer.stream)
 	return mark.Complete, mark.Complete < max(offer.target, mark.Applied)
 }
 
-func (o *origin) dropMetOffers() {
+func (o *Origin) dropMetOffers() {
 	o.offers = slices.DeleteFunc(o.offers, func(offer historyOffer) bool {
-		_, isUnmet := o.room.getCursor(offer)
+		_, isUnmet := o.Room.getCursor(offer)
 		return !isUnmet
 	})
 	if len(o.offers) == 0 {
@@ -120,17 +121,17 @@ func (o *origin) dropMetOffers() {
 }
 
 // advanceFetch starts a fetch if one is due, and reports whether the room has offers left.
-func (e *Engine) advanceFetch(r *room) (hasOffers bool) {
-	if r.fetch.source != nil && e.now < r.fetch.timeoutAt {
+func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
+	if r.fetch.source != nil && m.now < r.fetch.timeoutAt {
 		return true
 	}
 	r.fetch.source = nil
-	remotes := r.listRemoteOrigins()
+	remotes := r.ListRemoteOrigins()
 	for offset := range remotes {
 		index := (r.fetch.turn + offset) % len(remotes)
 		source := remotes[index]
 		// The mirrors are a cheaper source than the peers for a server that lost its disk.
-		if e.now < max(source.offersDueAt, source.refetchAt) || !e.recovery.HasReplayed() {
+		if m.now < max(source.offersDueAt, source.refetchAt) || !m.hasReplayed {
 			hasOffers = hasOffers || len(source.offers) > 0
 			continue
 		}
@@ -142,26 +143,26 @@ func (e *Engine) advanceFetch(r *room) (hasOffers bool) {
 			cursor, _ := r.getCursor(offer)
 			request.Cursors = append(request.Cursors, stream.Mark{Stream: offer.stream, Complete: cursor}.Encode())
 		}
-		e.sendToPeer(source.peer, &pb.ReplicationMessage{RoomId: r.id, Body: &pb.ReplicationMessage_HistoryRequest{HistoryRequest: request}})
-		source.refetchAt = e.now.Add(refetchTimeout)
-		r.fetch = historyFetch{source: source, timeoutAt: e.now.Add(fetchTimeout), progressBefore: source.sumCursors(), turn: index + 1}
+		m.SendToPeer(source.Peer, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_HistoryRequest{HistoryRequest: request}})
+		source.refetchAt = m.now.Add(refetchTimeout)
+		r.fetch = historyFetch{source: source, timeoutAt: m.now.Add(fetchTimeout), progressBefore: source.sumCursors(), turn: index + 1}
 		return true
 	}
 	return hasOffers
 }
 
 // sumCursors is a measure of progress through the offers.
-func (o *origin) sumCursors() (sum uint64) {
+func (o *Origin) sumCursors() (sum uint64) {
 	for _, offer := range o.offers {
-		cursor, _ := o.room.getCursor(offer)
+		cursor, _ := o.Room.getCursor(offer)
 		sum += cursor
 	}
 	return sum
 }
 
-// finishFetch follows a history page. A page that brought no progress ends the source's offers.
-func (e *Engine) finishFetch(source *origin, page []*event.Event) {
-	r := source.room
+// FinishFetch follows a history page. A page that brought no progress ends the source's offers.
+func (m *Machine) FinishFetch(source *Origin, page []*event.Event) {
+	r := source.Room
 	source.refetchAt = 0
 	for index := range source.offers {
 		offer := &source.offers[index]
@@ -176,17 +177,42 @@ func (e *Engine) finishFetch(source *origin, page []*event.Event) {
 			source.offers = nil
 		}
 		r.fetch.source = nil
-		e.advanceFetch(r)
+		m.advanceFetch(r)
 	}
 }
 
-// serveHistory answers a history request on the history lane, where it delays no event and no key.
-func (e *Engine) serveHistory(reader *origin, cursors map[string][]stream.Mark) {
+// ServeHistory answers a history request on the history lane, where it delays no event and no key.
+func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Mark) {
 	page := &pb.EventBatch{}
-	if e.mayRead(reader) {
+	if m.MayRead(reader) {
 		// Events beyond a mark advance no cursor, so they must not displace those of other streams.
-		isCurrent := func(cursor stream.Mark) bool { return reader.room.getMark(cursor.Stream).Complete <= cursor.Complete }
-		page.Events = e.readEvents(reader, slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isCurrent), maxPageSize)
+		isCurrent := func(cursor stream.Mark) bool { return reader.Room.GetMark(cursor.Stream).Complete <= cursor.Complete }
+		page.Events = m.readEvents(reader, slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isCurrent), MaxPageSize)
 	}
-	e.sendOnHistoryLane(reader.peer, &pb.ReplicationMessage{RoomId: reader.room.id, Body: &pb.ReplicationMessage_HistoryPage{HistoryPage: page}})
+	if reader.Peer.isLinked {
+		message, effects := &pb.ReplicationMessage{RoomId: reader.Room.ID, Body: &pb.ReplicationMessage_HistoryPage{HistoryPage: page}}, m.getEffects()
+		effects.HistoryPages = append(effects.HistoryPages, Outgoing{reader.Peer, [][]byte{EncodeFrame(message)}})
+	}
+}
+
+// IsAwaitingPeer reports whether a participant has yet to renew the room, or to return an event of this server.
+func (m *Machine) IsAwaitingPeer(r *Room) bool {
+	offersOwnEvents := func(offer historyOffer) bool { return offer.stream.Origin == m.self.Name }
+	return r.Own.IsParticipant && slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
+		return remote.IsParticipant && (!remote.Entries.IsCovered() || slices.ContainsFunc(remote.offers, offersOwnEvents))
+	})
+}
+
+// MaxCatchUpDuration replaces limits.RecoveryTimeout for a peer that has answered, and whose events are
+// still being fetched. It is within the 10 s of P3.
+const MaxCatchUpDuration = 8 * time.Second
+
+// IsCatchingUp reports whether a room that was loaded elapsed ago may still lack its peers' own events.
+func (r *Room) IsCatchingUp(elapsed time.Duration) bool {
+	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
+		if remote.hasStated {
+			return elapsed < MaxCatchUpDuration && !remote.isCovered() && !r.history.IsSuspended(remote.Peer.Name)
+		}
+		return elapsed < limits.RecoveryTimeout && (remote.IsParticipant || remote.isAwaitingMarks)
+	})
 }

@@ -1,0 +1,59 @@
+package replication
+
+import (
+	"github.com/rollcall/rollcall/internal/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// publishedOrigin is what the edges know of an origin.
+type publishedOrigin struct {
+	isFollowing bool
+	linkEpoch   uint32
+	// confirmedAt matters only without isFollowing.
+	confirmedAt clock.Time
+}
+
+// TakeOriginChanges returns the origins of a room that the edges must be told of.
+func (r *Room) TakeOriginChanges() (changed []*pb.RoomOrigin) {
+	for _, o := range r.Origins {
+		if o.needsConfirmation || o.getPublication() != o.published {
+			changed = append(changed, o.describeOrigin())
+		}
+		o.needsConfirmation, o.published = false, o.getPublication()
+	}
+	return changed
+}
+
+// DescribeOrigins returns every origin of a room, for a new edge.
+func (r *Room) DescribeOrigins() (described []*pb.RoomOrigin) {
+	for _, o := range r.Origins {
+		described = append(described, o.describeOrigin())
+	}
+	return described
+}
+
+func (o *Origin) getPublication() publishedOrigin {
+	publication := publishedOrigin{isFollowing: o.Entries.IsFollowing(), linkEpoch: o.publishedEpoch}
+	if !publication.isFollowing {
+		publication.confirmedAt = o.Entries.GetConfirmedAt()
+	}
+	return publication
+}
+
+func (o *Origin) describeOrigin() *pb.RoomOrigin {
+	return &pb.RoomOrigin{
+		ServerName: o.Peer.Name, ConfirmedAtUs: int64(o.Entries.GetConfirmedAt()), IsFollowing: o.Entries.IsFollowing(),
+		LinkEpoch: o.publishedEpoch, IsUrgent: o.needsConfirmation,
+	}
+}
+
+// ListRenewals returns the renewals that the edges lack, or all with isComplete.
+func (m *Machine) ListRenewals(isComplete bool) (renewals []*pb.ServerRenewal) {
+	for _, p := range m.peers {
+		if isComplete || p.ConfirmedAt != p.publishedConfirmedAt {
+			renewals = append(renewals, &pb.ServerRenewal{ServerName: p.Name, ConfirmedAtUs: int64(p.ConfirmedAt), IsOverloaded: p.isOverloaded})
+		}
+		p.publishedConfirmedAt = p.ConfirmedAt
+	}
+	return renewals
+}

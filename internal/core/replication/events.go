@@ -1,0 +1,179 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/stream"
+)
+
+// MaxOutsiderEventCount bounds what a server can store in a room to which it was never admitted.
+const MaxOutsiderEventCount = 256
+
+// Arrival is an event between BeginEvent and FinishEvent.
+type Arrival struct {
+	// IsNew is set if the owner must apply and store the event.
+	IsNew bool
+	// IsHistory is set for an event below a checkpoint.
+	IsHistory bool
+
+	writer   *Origin
+	event    *event.Event
+	position *stream.Position
+	previous stream.Mark
+}
+
+// HasGapBefore reports whether an event of the origin is ahead of its stream.
+func (o *Origin) HasGapBefore(checked *event.Event) bool {
+	return checked.Body.Sequence > o.Streams.GetMark(checked.Stream).Applied+1
+}
+
+// BeginEvent takes an event without a gap, from any source. isCheckpoint is set for a live entry that a peer sent
+// ahead of its history.
+func (m *Machine) BeginEvent(writer *Origin, arrived *event.Event, isCheckpoint bool) Arrival {
+	a := Arrival{writer: writer, event: arrived, previous: writer.Streams.GetMark(arrived.Stream), position: writer.Streams.Ensure(arrived.Stream)}
+	sequence := arrived.Body.Sequence
+	isNextControl := arrived.Stream.Class == event.ClassControl && sequence > a.position.Complete
+	a.IsNew = sequence > a.position.Highest || isNextControl || !writer.Room.history.HasEvent(arrived)
+	a.IsHistory = !isCheckpoint && a.position.Complete < sequence && sequence <= a.position.Applied
+	if a.IsNew && !a.IsHistory {
+		// A renewal that preceded the event says nothing about it.
+		m.detachOrigin(writer)
+	}
+	return a
+}
+
+// FinishEvent advances the stream. It returns nil, or the position to store together with the event.
+func (m *Machine) FinishEvent(a Arrival, isLocal bool) (changed *stream.Position) {
+	writer, position := a.writer, a.position
+	position.Record(a.event, a.IsNew)
+	switch {
+	case !position.IsDigestStale():
+	case position.Hashed == a.previous.Complete:
+		writer.Room.hashNextSequence(position)
+	default:
+		m.markTimed(writer.Room)
+	}
+	if a.IsNew || position.Complete != a.previous.Complete {
+		changed = position
+		m.awaitRenewal(writer)
+	}
+	if a.previous.Complete < a.previous.Applied && writer.Streams.IsComplete() {
+		writer.Entries.EndCheckpoint()
+		if !writer.isCovered() {
+			// The history has an event that the checkpoint's digest did not cover.
+			m.detachOrigin(writer)
+		}
+	}
+	if a.IsNew && !isLocal {
+		m.scheduleComparison(writer)
+	}
+	return changed
+}
+
+// RecordOutOfOrder notes a stored control event without advancing its stream. It returns nil, or the position to store.
+func (m *Machine) RecordOutOfOrder(writer *Origin, stored *event.Event) *stream.Position {
+	if !writer.Streams.HasCapacityFor(stored.Stream) {
+		return nil
+	}
+	position := writer.Streams.Ensure(stored.Stream)
+	position.RecordOutOfOrder(stored)
+	m.markTimed(writer.Room)
+	return position
+}
+
+// PushEvent has the next seal send an event to the room's servers.
+func (m *Machine) PushEvent(r *Room, pushed *event.Event) {
+	r.Outgoing = append(r.Outgoing, pushed)
+	m.MarkDirty(r)
+}
+
+// HandleEvents takes the events that sender pushed or answered with, or with isFetched those of a history page. It
+// passes each to apply, with whether the room may store it. apply reports whether it did, and the event was new.
+func (m *Machine) HandleEvents(sender *Origin, events []*event.Event, isFetched bool, apply func(received *event.Event, mayStore bool) bool) {
+	r, hasNewEvent := sender.Room, false
+	for _, received := range events {
+		if !r.history.IsCreated() && received.Body.GetCreate() == nil {
+			continue
+		}
+		isSendersOwn := received.Stream.Origin == sender.Peer.Name
+		isEntrant := isSendersOwn && !sender.IsParticipant && m.MayRead(sender)
+		isAllowed := !isSendersOwn || !sender.isOutsider() || sender.isWithinOutsiderQuota(received)
+		// Before the mirrors are replayed, a push only raises the mark, and is fetched afterwards.
+		isNew := apply(received, isAllowed && m.hasReplayed)
+		hasNewEvent = hasNewEvent || isNew
+		if isNew && isEntrant && received.Stream.Class == event.ClassControl {
+			// Passing an entrant's join on introduces it to those who are entering at the same time.
+			m.PushEvent(r, received)
+		}
+		if isSendersOwn && !isFetched && sender.hasStated {
+			m.raiseStatedMark(sender, received)
+		}
+	}
+	// Without a new event, another probe would only bring the same answer again.
+	if hasNewEvent && (r.history.HasMissingParents() || r.history.IsResolving()) {
+		m.ScheduleProbe(sender)
+	}
+	m.advanceForwardedRenewals(r)
+	m.CheckEntry(r)
+}
+
+// raiseStatedMark records that the sender's renewals now speak for a pushed event. If the event was
+// not applied, they stop counting until the gap is filled.
+func (m *Machine) raiseStatedMark(sender *Origin, pushed *event.Event) {
+	sequence := pushed.Body.Sequence
+	index := slices.IndexFunc(sender.stated, func(mark stream.Mark) bool { return mark.Stream == pushed.Stream })
+	if index < 0 {
+		if len(sender.stated) >= stream.MaxStreamsPerOrigin {
+			m.HandleRefusal(sender, nil, "")
+			return
+		}
+		index, sender.stated = len(sender.stated), append(sender.stated, stream.Mark{Stream: pushed.Stream})
+	}
+	sender.stated[index].Advance(pushed)
+	if sender.Streams.GetMark(pushed.Stream).Applied < sequence {
+		m.detachOrigin(sender)
+		sender.dropMetOffers()
+		m.addOffer(sender, historyOffer{stream: pushed.Stream, target: sequence}, fetchDelay)
+	}
+	m.awaitRenewal(sender)
+}
+
+// ApplyCheckpoint skips the sender's call streams to marks. The history below them is fetched later.
+func (m *Machine) ApplyCheckpoint(sender *Origin, marks []stream.Mark, liveIDs map[event.MembershipID]bool) {
+	streamCount := len(sender.Streams)
+	for _, mark := range marks {
+		if sender.Streams.Find(mark.Stream) == nil {
+			streamCount++
+		}
+	}
+	if !sender.Room.history.IsCreated() || sender.isOutsider() || streamCount > stream.MaxStreamsPerOrigin {
+		return
+	}
+	m.detachOrigin(sender)
+	for _, mark := range marks {
+		sender.Streams.Ensure(mark.Stream).ApplyCheckpoint(mark)
+	}
+	// Without a gap, the events have overtaken the checkpoint and are exact.
+	if !sender.Streams.IsComplete() {
+		sender.Entries.ApplyCheckpoint(liveIDs)
+	}
+	m.awaitRenewal(sender)
+	m.MarkDirty(sender.Room)
+}
+
+// isOutsider reports whether nothing shows that a server may write to the room. Its join may still be
+// waiting for a parent. While this server waits for a resident's graph, its own shows nothing either way.
+func (o *Origin) isOutsider() bool {
+	return !o.wasAdmitted() && (o.Room.entry == nil || o.Room.entry.phase != entryFetching)
+}
+
+// isWithinOutsiderQuota admits an outsider's first small events, one for each sequence number.
+func (o *Origin) isWithinOutsiderQuota(candidate *event.Event) bool {
+	var eventCount uint64
+	for _, position := range o.Streams {
+		eventCount += position.Complete
+	}
+	isNext := candidate.Body.Sequence == o.Streams.GetMark(candidate.Stream).Complete+1
+	return isNext && eventCount < MaxOutsiderEventCount && len(candidate.Signed.Body) <= event.MaxSmallEventSize
+}

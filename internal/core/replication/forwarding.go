@@ -1,0 +1,114 @@
+package replication
+
+import (
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// forwardingDelay is how long after its link came up a forwarder's renewals wait. The same heal
+// may bring up the origin's link one redial later, with a leave that the forwarder has not seen.
+const forwardingDelay = 2 * limits.RedialInterval
+
+// forwardedRenewal is a second-hand renewal, which holds from dueAt on, once the origin's events
+// reach marks.
+type forwardedRenewal struct {
+	dueAt     clock.Time
+	renewedAt clock.Time
+	prefixes  map[uint64]bool
+	marks     []stream.Mark
+}
+
+// scheduleForwarding sends a summary to each peer that lacks the renewals of a server whose entries
+// this server shows. That ends by itself when the entries of a dead server expire.
+func (m *Machine) scheduleForwarding() {
+	for _, recipient := range m.peers {
+		for name := range recipient.unreachableOrigins {
+			unreachable := m.peers[name]
+			if unreachable == nil || unreachable == m.self {
+				continue
+			}
+			smaller, other := recipient, unreachable
+			if len(other.origins) < len(smaller.origins) {
+				smaller, other = other, smaller
+			}
+			for candidate := range smaller.origins {
+				r := candidate.Room
+				if counterpart := r.FindOrigin(other.Name); counterpart != nil && m.canForward(r.FindOrigin(name)) {
+					r.FindOrigin(recipient.Name).needsSummary = true
+					m.MarkDirty(r)
+				}
+			}
+		}
+	}
+}
+
+func (m *Machine) canForward(o *Origin) bool {
+	return o.Peer.ledger.Latest != nil && o.Entries.CountShown() > 0 && m.now.Sub(o.Entries.GetRenewedAt()) < limits.EntryTTL
+}
+
+// listForwardedRenewals returns the renewals that the recipient lacks in a room.
+func (m *Machine) listForwardedRenewals(recipient *Origin) (renewals []*pb.ForwardedRenewal) {
+	if len(recipient.Peer.unreachableOrigins) == 0 {
+		return nil
+	}
+	for _, o := range recipient.Room.ListRemoteOrigins() {
+		if !recipient.Peer.unreachableOrigins[o.Peer.Name] || !m.canForward(o) {
+			continue
+		}
+		renewal := &pb.ForwardedRenewal{SignedRenewal: o.Peer.ledger.Latest, ConfirmedAtUs: int64(o.Entries.GetRenewedAt())}
+		for entry := range o.Entries.ListEntries() {
+			if entry.IsShown() {
+				renewal.MembershipPrefixes = append(renewal.MembershipPrefixes, entry.ID.GetPrefix())
+			}
+		}
+		renewals = append(renewals, renewal)
+	}
+	return renewals
+}
+
+// handleForwardedRenewal takes a renewal whose signature has been verified.
+func (m *Machine) handleForwardedRenewal(forwarder *Origin, renewal *pb.ForwardedRenewal, marks map[string][]stream.Mark, dating clock.Dating) {
+	r, name := forwarder.Room, renewal.SignedRenewal.Origin
+	if p := m.peers[name]; p == nil || !forwarder.IsParticipant || !m.lacksRenewals(p) || !m.options.Directory.IsActive(name) || len(renewal.MembershipPrefixes) > limits.MaxCallSize {
+		return
+	}
+	o := m.EnsureOrigin(r, name)
+	o.forwarded = &forwardedRenewal{
+		dueAt:     forwarder.Peer.linkedAt.Add(forwardingDelay),
+		renewedAt: o.Peer.ledger.CreditForwarded(renewal.SignedRenewal, dating.ConvertTime(clock.Time(renewal.ConfirmedAtUs))),
+		prefixes:  make(map[uint64]bool, len(renewal.MembershipPrefixes)),
+		marks:     marks[name],
+	}
+	for _, prefix := range renewal.MembershipPrefixes {
+		o.forwarded.prefixes[prefix] = true
+	}
+	m.applyForwardedRenewal(o)
+	if o.forwarded != nil {
+		m.markTimed(r)
+	}
+}
+
+// advanceForwardedRenewals applies the renewals that are due, and reports whether any is not yet.
+func (m *Machine) advanceForwardedRenewals(r *Room) (isWaiting bool) {
+	for _, o := range r.ListRemoteOrigins() {
+		m.applyForwardedRenewal(o)
+		isWaiting = isWaiting || (o.forwarded != nil && m.now < o.forwarded.dueAt)
+	}
+	return isWaiting
+}
+
+func (m *Machine) applyForwardedRenewal(o *Origin) {
+	forwarded := o.forwarded
+	if forwarded == nil || m.now < forwarded.dueAt || !o.Streams.HasApplied(forwarded.marks) {
+		return
+	}
+	o.forwarded = nil
+	if m.lacksRenewals(o.Peer) && (!o.Entries.IsCovered() || o.Entries.HasHiddenAbsentEntry()) {
+		m.detachOrigin(o)
+		m.awaitRenewal(o)
+		o.Entries.ApplyForwarded(forwarded.renewedAt, forwarded.prefixes, m.now)
+		m.MarkDirty(o.Room)
+	}
+}

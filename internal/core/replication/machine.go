@@ -1,0 +1,170 @@
+package replication
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Options are the dependencies of a Machine.
+type Options struct {
+	ServerName  string
+	Incarnation event.Incarnation
+	StartedAt   clock.Time
+	// TickInterval is the time between two calls of Tick.
+	TickInterval  time.Duration
+	GetSigningKey func() ed25519.PrivateKey
+	Directory     Directory
+}
+
+// Directory knows the servers of the federation. An active one is listed and not revoked.
+type Directory interface {
+	IsActive(serverName string) bool
+	ListActive() []string
+}
+
+// History reads the stored events of one room and its control graph. If the store fails, it returns zero values.
+type History interface {
+	HasEvent(*event.Event) bool
+	// ReadStream returns about sizeLimit bytes of the events after a sequence number, and their size.
+	ReadStream(read event.Stream, after uint64, sizeLimit int) ([]*pb.SignedEvent, int)
+	ReadLiveEntry(event.MembershipID) *pb.SignedEvent
+
+	IsCreated() bool
+	// WasAdmitted reports whether a user of the server has ever joined.
+	WasAdmitted(serverName string) bool
+	// IsSuspended reports whether the server has exceeded its quota of control events.
+	IsSuspended(serverName string) bool
+	AuthorizeJoin(userID string) error
+	HasMissingParents() bool
+	ListMissingParents(serverName string, countLimit int) [][]byte
+	// IsResolving reports whether stored events are still being attached.
+	IsResolving() bool
+	// GetEntryProgress is called once the store has the resident's control events.
+	GetEntryProgress(userID string, isOverdue bool) EntryProgress
+}
+
+// Ready is the effects of the inputs since the last call of Machine.Ready. Frames are taken separately, at a seal.
+type Ready struct {
+	// Positions are stored. Their digests have been computed again.
+	Positions []RoomPosition
+	// HistoryPages are sent on the history lane, once the open batch is durable.
+	HistoryPages []Outgoing
+	// LinkChanges has the peers whose NeedsLink may have changed.
+	LinkChanges []*Peer
+	// Charges delay each peer's next messages by the work that it has caused.
+	Charges []Charge
+	// Entries has the results of EnterRoom.
+	Entries []EntryResult
+	// HasLostRoom is set if a peer has events of this server in a room that the disk lacks.
+	HasLostRoom bool
+	// DisagreementCount counts the summaries with the same events and another roster.
+	DisagreementCount int
+}
+
+// RoomPosition is a position to store.
+type RoomPosition struct {
+	Room     *Room
+	Position *stream.Position
+}
+
+// Outgoing is encoded frames for one peer.
+type Outgoing struct {
+	Peer   *Peer
+	Frames [][]byte
+}
+
+// Charge counts the events that were read for a peer.
+type Charge struct {
+	Peer       *Peer
+	EventCount int
+}
+
+// Machine is the replication of one run of a server. It is not safe for concurrent use.
+type Machine struct {
+	options Options
+	now     clock.Time
+	// ready is nil while there is no effect.
+	ready *Ready
+	// hasReplayed is set once the mirrors have been replayed. No mark is stated and no event is fetched before that.
+	hasReplayed bool
+
+	// peers includes self, whose renewals need no link.
+	peers map[string]*Peer
+	self  *Peer
+	// busyPeers have frames for the next TakeFrames.
+	busyPeers []*Peer
+
+	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
+	dirtyRooms []*Room
+	timedRooms map[*Room]struct{}
+	// comparisons has the rooms whose compareAt is set, in its order.
+	comparisons []*Room
+	// searches are the rooms that are being announced, by the hash in the announcement.
+	searches map[string]*Room
+
+	nextRenewalAt, nextForwardingAt clock.Time
+}
+
+// New returns a Machine without rooms or links.
+func New(options Options) *Machine {
+	m := &Machine{options: options, peers: make(map[string]*Peer), timedRooms: make(map[*Room]struct{}), searches: make(map[string]*Room)}
+	m.self = m.EnsurePeer(options.ServerName)
+	m.self.incarnation = options.Incarnation
+	return m
+}
+
+// SetTime dates the following inputs.
+func (m *Machine) SetTime(now clock.Time) { m.now = now }
+
+// MarkReplayed reports that the mirrors have been replayed.
+func (m *Machine) MarkReplayed() { m.hasReplayed = true }
+
+// Ready returns the pending effects, or nil if there are none.
+func (m *Machine) Ready() *Ready {
+	ready := m.ready
+	m.ready = nil
+	return ready
+}
+
+func (m *Machine) getEffects() *Ready {
+	if m.ready == nil {
+		m.ready = &Ready{}
+	}
+	return m.ready
+}
+
+// Tick does the work that only the passing of time causes.
+func (m *Machine) Tick() {
+	m.ExpireOrigins()
+	hashBudget := maxHashCostPerTick
+	for r := range m.timedRooms {
+		isHashing, isEntering, isProbing := m.advanceDigests(r, &hashBudget), m.advanceEntry(r), m.advanceProbe(r)
+		isFetching, isForwarding := m.advanceFetch(r), m.advanceForwardedRenewals(r)
+		if !isHashing && !isEntering && !isProbing && !isFetching && !isForwarding {
+			delete(m.timedRooms, r)
+		}
+	}
+	if m.now >= m.nextForwardingAt {
+		m.nextForwardingAt = m.now.Add(comparisonInterval)
+		m.scheduleForwarding()
+	}
+}
+
+func (m *Machine) markTimed(r *Room) { m.timedRooms[r] = struct{}{} }
+
+// ListDirtyRooms returns the rooms whose rosters or exchanges have changed since ClearDirtyRooms.
+func (m *Machine) ListDirtyRooms() []*Room { return m.dirtyRooms }
+
+// ClearDirtyRooms follows the ReplicateRoom of each.
+func (m *Machine) ClearDirtyRooms() {
+	for _, r := range m.dirtyRooms {
+		r.isDirty = false
+	}
+	clear(m.dirtyRooms)
+	m.dirtyRooms = m.dirtyRooms[:0]
+}

@@ -1,0 +1,165 @@
+package replication
+
+import (
+	"iter"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/wire"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// frameSplitSize starts another frame. One message can be larger, up to the link's limit.
+const frameSplitSize = 512 << 10
+
+// Peer is what this server knows of one server across all rooms.
+type Peer struct {
+	roster.Source
+	// incarnation is from the last renewal, and renewedIncarnation and logIndex are from the last full one.
+	incarnation, renewedIncarnation event.Incarnation
+	logIndex                        uint64
+	ledger                          roster.Ledger
+	// detachedAsOf is the ConfirmedAt at which an outage last detached all of origins.
+	detachedAsOf clock.Time
+	// publishedConfirmedAt is the ConfirmedAt that the edges have.
+	publishedConfirmedAt clock.Time
+	// isOverloaded is from the last renewal.
+	isOverloaded bool
+
+	isLinked bool
+	linkedAt clock.Time
+	// signedRenewalSentAt is when the present link last carried a signed renewal, or zero.
+	signedRenewalSentAt clock.Time
+	// linkEpoch grows when keys for the peer may have been lost, as with each new link.
+	linkEpoch uint32
+	// hasHiddenAbsentEntry is set if roster.Origin.HasHiddenAbsentEntry held in any room at the last tick.
+	hasHiddenAbsentEntry bool
+	// ignoresPartialRenewals is set if the peer's last renewal came from a release without them.
+	ignoresPartialRenewals bool
+	// retainCount counts the reasons to have a link.
+	retainCount     int
+	sharedRoomCount int
+
+	// origins has the peer's part in each loaded room. awaitingRenewal is those that its next
+	// renewal may newly cover, and detached is those that may have entries to expire.
+	origins, awaitingRenewal, detached map[*Origin]struct{}
+	// unreachableOrigins is the servers whose renewals the peer lacks.
+	unreachableOrigins map[string]bool
+	// deferredRooms is the unknown rooms that the peer named before the mirrors were replayed.
+	deferredRooms []string
+
+	// frames is the encoded messages of the open batch for the events lane.
+	frames [][]byte
+}
+
+// EnsurePeer adds the peer if it is new.
+func (m *Machine) EnsurePeer(name string) *Peer {
+	found := m.peers[name]
+	if found == nil {
+		found = &Peer{
+			Source:          roster.Source{Name: name},
+			origins:         make(map[*Origin]struct{}),
+			awaitingRenewal: make(map[*Origin]struct{}),
+			detached:        make(map[*Origin]struct{}),
+		}
+		m.peers[name] = found
+	}
+	return found
+}
+
+// ListPeers returns every server but this one.
+func (m *Machine) ListPeers() iter.Seq[*Peer] {
+	return func(yield func(*Peer) bool) {
+		for _, p := range m.peers {
+			if p != m.self && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// NeedsLink reports whether the owner must keep a link to the peer up.
+func (p *Peer) NeedsLink() bool { return p.retainCount > 0 }
+
+// GetSharedRoomCount counts the loaded rooms in which the peer is a participant.
+func (p *Peer) GetSharedRoomCount() int { return p.sharedRoomCount }
+
+// GetLinkEpoch returns a number that grows with each link.
+func (p *Peer) GetLinkEpoch() uint32 { return p.linkEpoch }
+
+func (m *Machine) retainLink(p *Peer)  { m.addLinkReasons(p, 1) }
+func (m *Machine) releaseLink(p *Peer) { m.addLinkReasons(p, -1) }
+
+func (m *Machine) addLinkReasons(p *Peer, delta int) {
+	neededLink := p.NeedsLink()
+	p.retainCount += delta
+	if p.NeedsLink() != neededLink && p != m.self {
+		effects := m.getEffects()
+		effects.LinkChanges = append(effects.LinkChanges, p)
+	}
+}
+
+func (m *Machine) chargeWork(p *Peer, eventCount int) {
+	if eventCount > 0 {
+		effects := m.getEffects()
+		effects.Charges = append(effects.Charges, Charge{p, eventCount})
+	}
+}
+
+// HandleLinkUp has the next seal summarise every shared room.
+func (m *Machine) HandleLinkUp(p *Peer) {
+	p.isLinked, p.linkedAt, p.signedRenewalSentAt = true, m.now, 0
+	p.linkEpoch++
+	m.returnRenewal(p)
+	for shared := range p.origins {
+		m.MarkDirty(shared.Room)
+	}
+}
+
+// HandleLinkDown keeps later renewals from applying to a room until it has been summarised again, since
+// events may be lost with the link.
+func (m *Machine) HandleLinkDown(p *Peer) {
+	p.isLinked, p.frames, p.unreachableOrigins, p.deferredRooms = false, nil, nil, nil
+	clear(p.awaitingRenewal)
+	for shared := range p.origins {
+		m.detachOrigin(shared)
+		shared.exchange = exchange{}
+	}
+}
+
+// EncodeFrame returns a frame of one message. Concatenated frames are one frame.
+func EncodeFrame(message *pb.ReplicationMessage) []byte {
+	return wire.Encode(&pb.ReplicationFrame{Messages: []*pb.ReplicationMessage{message}})
+}
+
+// SendToPeer queues a message on the events lane, if the peer has a link.
+func (m *Machine) SendToPeer(p *Peer, message *pb.ReplicationMessage) {
+	m.sendEncodedToPeer(p, EncodeFrame(message))
+}
+
+func (m *Machine) sendEncodedToPeer(p *Peer, frame []byte) {
+	if !p.isLinked {
+		return
+	}
+	if len(p.frames) == 0 {
+		m.busyPeers = append(m.busyPeers, p)
+	}
+	if last := len(p.frames) - 1; last >= 0 && len(p.frames[last])+len(frame) <= frameSplitSize {
+		p.frames[last] = append(p.frames[last], frame...)
+	} else {
+		// The spare capacity takes the renewal, and the copy lets callers share frame.
+		p.frames = append(p.frames, append(make([]byte, 0, len(frame)+64), frame...))
+	}
+}
+
+// TakeFrames ends a seal. The result is for the events lane.
+func (m *Machine) TakeFrames() (outgoing []Outgoing) {
+	for _, p := range m.busyPeers {
+		if len(p.frames) > 0 {
+			outgoing, p.frames = append(outgoing, Outgoing{p, p.frames}), nil
+		}
+	}
+	m.busyPeers = m.busyPeers[:0]
+	return outgoing
+}

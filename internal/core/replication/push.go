@@ -1,0 +1,203 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// MaxAnswerSize bounds the events in an answer. The peer fetches the rest on the history lane.
+	MaxAnswerSize = 2 << 20
+	// CheckpointThreshold is how many call events a peer may lack, beyond twice the live entries,
+	// before it gets a checkpoint instead.
+	CheckpointThreshold = 64
+	// maxPushCount splits a push, so that each part fits in a link message.
+	maxPushCount = 64
+)
+
+// ReplicateRoom tells each linked peer what the batch changed in a room: new events first, then
+// answers and summaries, whose marks include those events. proofs is nil, or follows the room's Outgoing.
+func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
+	outgoing, pushes := r.Outgoing, encodePushes(r, r.Outgoing)
+	r.Outgoing = nil
+	if proofs != nil {
+		pushes = append(pushes, EncodeFrame(&pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_ProofPage{ProofPage: proofs}}))
+	}
+	var marks []*pb.StreamMark
+	for _, remote := range r.ListRemoteOrigins() {
+		if !remote.Peer.isLinked {
+			continue
+		}
+		mayRead, enteringUserID := m.MayRead(remote), r.entry.getUserFor(remote)
+		if !remote.isPushing && (mayRead || enteringUserID != "") {
+			remote.isPushing, remote.needsSummary = true, true
+			remote.needsAnswer = remote.needsAnswer || remote.request == nil || len(remote.offers) > 0
+		}
+		if remote.isPushing && len(outgoing) > 0 {
+			readable := pushes
+			if !mayRead {
+				// The summary or refusal below keeps renewals from covering the events that are left out.
+				readable, remote.needsSummary = encodePushes(r, remote.selectReadable(outgoing)), true
+			}
+			for _, push := range readable {
+				m.sendEncodedToPeer(remote.Peer, push)
+			}
+		}
+		isAnswer := mayRead && remote.request != nil
+		if isAnswer {
+			m.sendControlEvents(remote, remote.request.marks)
+			m.sendOwnEntries(remote, remote.request.marks[m.self.Name])
+			remote.request = nil
+		}
+		switch {
+		case remote.isPushing && !mayRead && enteringUserID == "":
+			remote.isPushing = false
+			m.sendRefusal(remote.Peer, r.ID, "", newNotResidentError(remote.Peer.Name))
+		case remote.isPushing && (isAnswer || remote.needsSummary || remote.needsAnswer):
+			if marks == nil {
+				marks = r.encodeMarks()
+			}
+			m.sendSummary(remote, &pb.RoomSummary{Marks: marks, IsAnswer: isAnswer, NeedsAnswer: remote.needsAnswer, EnteringUserId: enteringUserID})
+		case !remote.isPushing && remote.isAwaitingMarks && !remote.hasAskedForMarks:
+			// The refusal says that no pushes follow the summary, so no renewal applies to it.
+			remote.hasAskedForMarks = true
+			m.SendToPeer(remote.Peer, newSummaryMessage(r.ID, &pb.RoomSummary{Marks: r.encodeMarks(), NeedsAnswer: true}))
+			m.sendRefusal(remote.Peer, r.ID, "", newNotResidentError(remote.Peer.Name))
+		}
+		remote.needsSummary, remote.needsAnswer = false, false
+	}
+}
+
+func encodePushes(r *Room, events []*event.Event) (pushes [][]byte) {
+	for chunk := range slices.Chunk(events, maxPushCount) {
+		pushes = append(pushes, EncodeFrame(NewEventsMessage(r.ID, &pb.EventBatch{Events: listSigned(chunk)})))
+	}
+	return pushes
+}
+
+// selectReadable returns what a server outside the room is pushed: control events if it once had a
+// user there, such as the event that removed the last one.
+func (o *Origin) selectReadable(events []*event.Event) []*event.Event {
+	if !o.wasAdmitted() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(events), func(pushed *event.Event) bool { return pushed.Stream.Class != event.ClassControl })
+}
+
+func (o *Origin) wasAdmitted() bool {
+	return o.IsParticipant || o.Room.history.WasAdmitted(o.Peer.Name)
+}
+
+// MayRead reports whether a server is sent the room's events.
+func (m *Machine) MayRead(o *Origin) bool { return o.IsParticipant || m.now < o.guestUntil }
+
+func newNotResidentError(serverName string) error {
+	return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "server %s is not in the room", serverName)
+}
+
+// sendRefusal takes an empty enteringUserID unless the refusal concerns that user alone.
+func (m *Machine) sendRefusal(p *Peer, roomID, enteringUserID string, cause error) {
+	m.SendToPeer(p, &pb.ReplicationMessage{RoomId: roomID, RefusedUserId: enteringUserID, Body: &pb.ReplicationMessage_Refusal{Refusal: apierror.Encode(cause)}})
+}
+
+// NewEventsMessage returns a push or an answer.
+func NewEventsMessage(roomID string, batch *pb.EventBatch) *pb.ReplicationMessage {
+	return &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_Events{Events: batch}}
+}
+
+func listSigned(events []*event.Event) []*pb.SignedEvent {
+	signed := make([]*pb.SignedEvent, len(events))
+	for index, listed := range events {
+		signed[index] = listed.Signed
+	}
+	return signed
+}
+
+// sendControlEvents sends the control events, of any origin, that the peer's marks lack.
+func (m *Machine) sendControlEvents(recipient *Origin, marks map[string][]stream.Mark) {
+	r := recipient.Room
+	// If the answer is cut short, it still has the create event and the recipient's own events, which
+	// a server that lost its disk needs to accept the room.
+	getRank := func(o *Origin) int {
+		return slices.Index([]string{recipient.Peer.Name, event.GetServerName(r.ID)}, o.Peer.Name)
+	}
+	var cursors []stream.Mark
+	for _, writer := range slices.SortedFunc(slices.Values(r.Origins), func(a, b *Origin) int { return cmp.Compare(getRank(b), getRank(a)) }) {
+		if r.history.IsSuspended(writer.Peer.Name) && len(marks[writer.Peer.Name]) > 0 {
+			// The recipient would refuse them, or else fetches them after the summary.
+			continue
+		}
+		for _, position := range writer.Streams {
+			if mark := stream.FindMark(marks[writer.Peer.Name], position.Stream); position.Stream.Class == event.ClassControl && mark.Complete < position.Complete {
+				cursors = append(cursors, mark)
+			}
+		}
+	}
+	if events := m.readEvents(recipient, cursors, MaxAnswerSize); len(events) > 0 {
+		m.SendToPeer(recipient.Peer, NewEventsMessage(r.ID, &pb.EventBatch{Events: events}))
+	}
+}
+
+// sendOwnEntries brings the peer up to date with this server's call entries, at a cost set by the
+// live members and not by history. Only the origin may send a checkpoint: anyone else could use one
+// to hide a leave.
+func (m *Machine) sendOwnEntries(recipient *Origin, marks []stream.Mark) {
+	r := recipient.Room
+	var cursors []stream.Mark
+	var missingCount uint64
+	batch := &pb.EventBatch{}
+	for _, position := range r.Own.Streams {
+		if position.Stream.Class != event.ClassCall {
+			continue
+		}
+		batch.Checkpoint = append(batch.Checkpoint, position.GetMark().Encode())
+		if applied := stream.FindMark(marks, position.Stream).Applied; applied < position.Complete {
+			cursors = append(cursors, stream.Mark{Stream: position.Stream, Complete: applied})
+			missingCount += position.Complete - applied
+		}
+	}
+	switch {
+	case missingCount == 0:
+		return
+	case missingCount <= uint64(2*r.Own.Entries.CountEntries()+CheckpointThreshold):
+		batch.Events, batch.Checkpoint = m.readEvents(recipient, cursors, MaxAnswerSize), nil
+	default:
+		for entry := range r.Own.Entries.ListEntries() {
+			batch.Events = append(batch.Events, r.history.ReadLiveEntry(entry.ID))
+		}
+		m.chargeWork(recipient.Peer, len(batch.Events))
+	}
+	m.SendToPeer(recipient.Peer, NewEventsMessage(r.ID, batch))
+}
+
+// readEvents returns about sizeLimit bytes of the events after each cursor, charged to the reader.
+func (m *Machine) readEvents(reader *Origin, cursors []stream.Mark, sizeLimit int) (events []*pb.SignedEvent) {
+	for _, cursor := range cursors {
+		if sizeLimit <= 0 {
+			break
+		}
+		read, size := reader.Room.history.ReadStream(cursor.Stream, cursor.Complete, sizeLimit)
+		events, sizeLimit = append(events, read...), sizeLimit-size
+	}
+	m.chargeWork(reader.Peer, len(events))
+	return events
+}
+
+// PushAbsences tells the room's servers of this server's new absences, ahead of the seal's renewals.
+func (m *Machine) PushAbsences(r *Room, absences *roster.Absences) {
+	if !m.SetAbsences(r.Own, absences) {
+		return
+	}
+	frame := EncodeFrame(&pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_Absences{Absences: cmp.Or(absences.Encode(), &pb.Absences{})}})
+	for _, remote := range r.ListRemoteOrigins() {
+		if remote.isPushing {
+			m.sendEncodedToPeer(remote.Peer, frame)
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// outageThreshold is the age of a server's last renewal from which it counts as unreachable: the
+	// renewal interval, a round trip of up to 1 s, and some slack.
+	outageThreshold = 2500 * time.Millisecond
+	// confirmationPushGap is the jump of a confirmation that is pushed to devices. After a smaller
+	// one, the next keep-alive reply comes before the device's view is stale.
+	confirmationPushGap = limits.KeyFreshness - limits.KeepAliveInterval
+)
+
+// RenewalKind says whether a renewal excepts the absent memberships.
+type RenewalKind uint8
+
+// The kinds of renewals.
+const (
+	FullRenewal RenewalKind = iota
+	PartialRenewal
+)
+
+// SendRenewals puts a renewal behind each peer's messages of the batch, and once a second sends one
+// to every peer. A full one is then signed. So is a peer's first, since it shows entries that the
+// peer can pass on only with a signature.
+func (m *Machine) SendRenewals(kind RenewalKind, logIndex uint64, isOverloaded bool) {
+	recipients, isDue := m.busyPeers, m.now >= m.nextRenewalAt
+	if isDue {
+		m.nextRenewalAt, recipients = m.now.Add(limits.RenewalInterval-m.options.TickInterval), nil
+		for _, p := range m.peers {
+			if p.isLinked && len(p.origins) > 0 {
+				recipients = append(recipients, p)
+			}
+		}
+	}
+	if len(recipients) == 0 {
+		return
+	}
+	renewal := &pb.Renewal{AsOfUs: int64(m.now), Incarnation: m.self.incarnation[:], LogIndex: logIndex, AcceptsPartialRenewals: true, IsOverloaded: isOverloaded}
+	message := &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Renewal{Renewal: renewal}}
+	switch {
+	case kind == PartialRenewal:
+		message.Body, renewal.UnreachableOrigins = &pb.ReplicationMessage_PartialRenewal{PartialRenewal: renewal}, m.listUnreachableOrigins()
+	case isDue || slices.ContainsFunc(recipients, func(p *Peer) bool { return m.now.Sub(p.signedRenewalSentAt) > limits.RenewalInterval }):
+		renewal.SignedRenewal = roster.SignRenewal(m.self.Name, m.self.incarnation, m.now.Sub(m.options.StartedAt), m.options.GetSigningKey())
+		renewal.UnreachableOrigins = m.listUnreachableOrigins()
+		for _, p := range recipients {
+			p.signedRenewalSentAt = m.now
+		}
+	}
+	frame := EncodeFrame(message)
+	for _, p := range recipients {
+		m.sendEncodedToPeer(p, frame)
+	}
+}
+
+func (m *Machine) listUnreachableOrigins() (names []string) {
+	for _, p := range m.peers {
+		if p.sharedRoomCount > 0 && m.lacksRenewals(p) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
+// returnRenewal tells a peer of its own last full renewal.
+func (m *Machine) returnRenewal(p *Peer) {
+	if p.RenewedAt != 0 {
+		renewal := &pb.Renewal{AsOfUs: int64(p.RenewedAt), Incarnation: p.renewedIncarnation[:], LogIndex: p.logIndex}
+		m.SendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_ReturnedRenewal{ReturnedRenewal: renewal}})
+	}
+}
+
+// lacksRenewals reports whether this server wants the last full renewal of p from other servers. P3: they may
+// show absent entries of p, which p's own partial renewals never add.
+func (m *Machine) lacksRenewals(p *Peer) bool {
+	return p != m.self && (p.hasHiddenAbsentEntry || m.now.Sub(max(p.ConfirmedAt, m.options.StartedAt)) > outageThreshold)
+}
+
+// HandleRenewal fails for a malformed renewal.
+func (m *Machine) HandleRenewal(p *Peer, renewal *pb.Renewal, kind RenewalKind, dating clock.Dating) error {
+	if len(renewal.Incarnation) != len(p.incarnation) {
+		return fmt.Errorf("renewal: incarnation has %d bytes, expected %d", len(renewal.Incarnation), len(p.incarnation))
+	}
+	if count := len(renewal.UnreachableOrigins); count > limits.MaxServerCount {
+		return fmt.Errorf("renewal: %d unreachable origins, limit is %d", count, limits.MaxServerCount)
+	}
+	p.incarnation, p.isOverloaded, p.ignoresPartialRenewals = event.Incarnation(renewal.Incarnation), renewal.IsOverloaded, !renewal.AcceptsPartialRenewals
+	if kind == FullRenewal {
+		p.renewedIncarnation, p.logIndex = p.incarnation, renewal.LogIndex
+	}
+	confirmedAt := dating.ConvertTime(clock.Time(renewal.AsOfUs))
+	signed := renewal.SignedRenewal
+	isSigned := kind == FullRenewal && signed.GetOrigin() == p.Name && proto.Size(signed) <= maxSignedRenewalSize
+	if isSigned {
+		p.ledger.RecordFirstHand(signed, confirmedAt)
+	}
+	if isSigned || kind == PartialRenewal {
+		p.unreachableOrigins = nil
+		for _, name := range renewal.UnreachableOrigins {
+			if p.unreachableOrigins == nil {
+				p.unreachableOrigins = make(map[string]bool)
+			}
+			p.unreachableOrigins[name] = true
+		}
+	}
+	m.creditRenewal(p, kind, confirmedAt)
+	return nil
+}
+
+// maxSignedRenewalSize keeps a peer from padding what this server forwards for it.
+const maxSignedRenewalSize = 512
+
+// RenewOwnEntries credits this server's renewal to its own rosters.
+func (m *Machine) RenewOwnEntries(kind RenewalKind) { m.creditRenewal(m.self, kind, m.now) }
+
+// HasLegacyPeer reports whether a room is shared with a server that ignores partial renewals.
+func (m *Machine) HasLegacyPeer() bool {
+	for _, p := range m.peers {
+		if p.ignoresPartialRenewals && p.sharedRoomCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// creditRenewal renews, in constant time, every room that follows the peer. It visits only the rooms
+// that changed or lost their cover since the previous renewal.
+func (m *Machine) creditRenewal(p *Peer, kind RenewalKind, confirmedAt clock.Time) {
+	p.ConfirmedAt = max(p.ConfirmedAt, confirmedAt)
+	if kind == FullRenewal {
+		p.RenewedAt = p.ConfirmedAt
+	}
+	if len(p.awaitingRenewal) == 0 || m.now.Sub(confirmedAt) > limits.RosterFreshness {
+		return
+	}
+	// A new map, because ranging over one that was once large stays slow.
+	awaiting := p.awaitingRenewal
+	p.awaitingRenewal = make(map[*Origin]struct{})
+	for o := range awaiting {
+		previous := o.Entries.GetConfirmedAt()
+		if !o.isCovered() || !o.Entries.Follow(m.now) {
+			m.scheduleAudit(o)
+			continue
+		}
+		if o.Entries.GetAbsences() == nil {
+			delete(p.detached, o)
+		}
+		isPushed := p.ConfirmedAt.Sub(previous) > confirmationPushGap || m.now.Sub(previous) > limits.SilentOriginAge || o.publishedEpoch != p.linkEpoch
+		if isPushed && o.Entries.IsFollowing() {
+			o.needsConfirmation, o.publishedEpoch = true, p.linkEpoch
+		}
+		m.MarkDirty(o.Room)
+	}
+	// After an old renewal, as in a backlog, the next one must be pushed too.
+	m.detachSilentPeer(p)
+}
+
+// isCovered reports whether the renewals of an origin speak for exactly the events that we hold.
+func (o *Origin) isCovered() bool {
+	return o == o.Room.Own || (o.hasStated && o.Streams.IsCoveredBy(o.stated, o.Peer.incarnation))
+}
+
+// awaitRenewal has the peer's next renewal check whether it covers the origin.
+func (m *Machine) awaitRenewal(o *Origin) { o.Peer.awaitingRenewal[o] = struct{}{} }
+
+// detachOrigin stops the peer's renewals from applying, which starts the TTL of its entries.
+func (m *Machine) detachOrigin(o *Origin) {
+	o.Entries.Detach()
+	m.MarkDirty(o.Room)
+	if o != o.Room.Own {
+		o.Peer.detached[o] = struct{}{}
+	}
+}
+
+func (m *Machine) detachSilentPeer(p *Peer) {
+	if m.now.Sub(p.ConfirmedAt) > outageThreshold && p.detachedAsOf != p.ConfirmedAt {
+		p.detachedAsOf = p.ConfirmedAt
+		for o := range p.origins {
+			m.detachOrigin(o)
+			m.awaitRenewal(o)
+		}
+	}
+}
+
+// ExpireOrigins detaches the rooms of servers whose renewals have stopped, and hides the entries
+// whose TTL has ended. Local entries never expire: their leases end them.
+func (m *Machine) ExpireOrigins() {
+	for _, p := range m.peers {
+		m.detachSilentPeer(p)
+		p.hasHiddenAbsentEntry = false
+		for o := range p.detached {
+			shownCount := o.Entries.CountShown()
+			o.Entries.Expire(m.now)
+			p.hasHiddenAbsentEntry = p.hasHiddenAbsentEntry || o.Entries.HasHiddenAbsentEntry()
+			if o.Entries.CountShown() == 0 && (o.Entries.GetAbsences() == nil || !p.isLinked) {
+				delete(p.detached, o)
+			}
+			if o.Entries.CountShown() != shownCount {
+				m.MarkDirty(o.Room)
+			}
+		}
+	}
+}
+
+// SetAbsences has the origin's next renewal apply absences, and reports whether they are new.
+func (m *Machine) SetAbsences(o *Origin, absences *roster.Absences) bool {
+	isNew := o.Entries.SetAbsences(absences)
+	if isNew {
+		m.detachOrigin(o)
+		m.awaitRenewal(o)
+		m.MarkDirty(o.Room)
+	}
+	return isNew
+}

@@ -1,0 +1,200 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/stream"
+)
+
+// Room is the replication of one loaded room. Its exported fields, and those of Origin, are read-only outside this package.
+type Room struct {
+	ID     string
+	Roster *roster.Roster
+	// Origins has each server that wrote to the room or asked about it. Own is the first.
+	Origins []*Origin
+	Own     *Origin
+	// Outgoing is the events to push at the next seal.
+	Outgoing []*event.Event
+
+	// hash names the room in an announcement.
+	hash    []byte
+	history History
+	// entry is set while this server is entering the room.
+	entry *roomEntry
+	fetch historyFetch
+	// compareAt and probeAt are timers of summary.go, and zero when unset.
+	compareAt, probeAt clock.Time
+	// hashingIndex is the index in Origins at which advanceDigests stopped.
+	hashingIndex int
+	isDirty      bool
+}
+
+// Origin is one server's part in one room: what it wrote, and the state of the exchange with it.
+type Origin struct {
+	Room    *Room
+	Peer    *Peer
+	Streams stream.Set
+	Entries *roster.Origin
+	// IsParticipant is set while the server has a joined user in the resolved state.
+	IsParticipant bool
+	// needsConfirmation has the next delta carry the origin's confirmation.
+	needsConfirmation bool
+	// publishedEpoch is the link epoch of the last renewal that the origin followed.
+	publishedEpoch uint32
+	published      publishedOrigin
+	// forwarded is a second-hand renewal that waits for the events that it covers.
+	forwarded *forwardedRenewal
+	// isAwaitingMarks retains the link to a server that has left the room, until it sends a summary.
+	isAwaitingMarks bool
+	exchange
+}
+
+// exchange is what this server and a peer have told each other about a room on the present link.
+type exchange struct {
+	// isPushing is set from our first summary to our refusal: we push every new event of ours.
+	isPushing bool
+	// hasStated is the same for the peer, and stated is its marks in its own streams.
+	hasStated bool
+	stated    []stream.Mark
+	// request is the peer's summary that we have yet to answer.
+	request *summaryRequest
+	// guestUntil lets a server that is entering read the room before its join arrives.
+	guestUntil clock.Time
+	// needsSummary and needsAnswer have the next seal send a summary, which asks for an answer.
+	needsSummary, needsAnswer bool
+	// hasAskedForMarks is set once the request for isAwaitingMarks has gone out.
+	hasAskedForMarks bool
+	// isProbeDue is set when the peer sent an event with a missing parent.
+	isProbeDue bool
+	// offers is the events that the peer has and we lack, to be fetched from offersDueAt on.
+	offers      []historyOffer
+	offersDueAt clock.Time
+	// refetchAt is zero unless a history request to the peer is unanswered.
+	refetchAt clock.Time
+}
+
+// AddRoom takes a room with its stored positions. The owner then sets its participants and applies its live entries.
+func (m *Machine) AddRoom(roomID string, hash []byte, members *roster.Roster, history History, positions []*stream.Position) *Room {
+	r := &Room{ID: roomID, Roster: members, hash: hash, history: history}
+	r.Own = m.EnsureOrigin(r, m.self.Name)
+	for _, position := range positions {
+		writer := m.EnsureOrigin(r, position.Stream.Origin)
+		position.Stream.Origin = writer.Peer.Name // Shares the string.
+		writer.Streams = append(writer.Streams, position)
+		if position.IsDigestStale() {
+			m.markTimed(r)
+		}
+	}
+	m.awaitRenewal(r.Own)
+	m.MarkDirty(r)
+	return r
+}
+
+// IsIdle reports whether no exchange needs the room in memory. It stays until each participant has had a link for
+// minLinkAge, because only loaded rooms are compared when a link comes up.
+func (m *Machine) IsIdle(r *Room, minLinkAge time.Duration) bool {
+	if _, isTimed := m.timedRooms[r]; isTimed || r.isDirty || r.compareAt != 0 {
+		return false
+	}
+	return !slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
+		isAwaited, isAsked := remote.IsParticipant || remote.isAwaitingMarks, remote.isPushing || remote.hasAskedForMarks
+		return isAwaited && (!isAsked || m.now.Sub(remote.Peer.linkedAt) < minLinkAge) && m.options.Directory.IsActive(remote.Peer.Name)
+	})
+}
+
+// RemoveRoom drops the room's pending work, unless IsIdle holds.
+func (m *Machine) RemoveRoom(r *Room) {
+	if r.isDirty || r.compareAt != 0 {
+		isRemoved := func(listed *Room) bool { return listed == r }
+		m.dirtyRooms, m.comparisons = slices.DeleteFunc(m.dirtyRooms, isRemoved), slices.DeleteFunc(m.comparisons, isRemoved)
+	}
+	delete(m.timedRooms, r)
+	for _, o := range r.Origins {
+		m.SetParticipant(o, false)
+		m.setAwaitingMarks(o, false)
+		delete(o.Peer.origins, o)
+		delete(o.Peer.awaitingRenewal, o)
+		delete(o.Peer.detached, o)
+	}
+}
+
+// IsResident reports whether the server's copy of the control graph is current: peers keep it so,
+// or the room has no other server that could have changed it. A graph without the creator's join
+// is incomplete.
+func (r *Room) IsResident() bool {
+	return r.Own.IsParticipant || (r.countParticipants() == 0 && r.history.WasAdmitted(event.GetServerName(r.ID)))
+}
+
+func (r *Room) countParticipants() (count int) {
+	for _, o := range r.Origins {
+		if o.IsParticipant {
+			count++
+		}
+	}
+	return count
+}
+
+// isRefused reports whether a stream is no longer replicated.
+func (r *Room) isRefused(checked event.Stream) bool {
+	return checked.Class == event.ClassControl && r.history.IsSuspended(checked.Origin)
+}
+
+// FindOrigin returns nil for a server that has no part in the room.
+func (r *Room) FindOrigin(serverName string) *Origin {
+	for _, candidate := range r.Origins {
+		if candidate.Peer.Name == serverName {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// ListRemoteOrigins returns every origin but Own.
+func (r *Room) ListRemoteOrigins() []*Origin { return r.Origins[1:] }
+
+// GetMark returns this server's mark in any stream of the room.
+func (r *Room) GetMark(named event.Stream) stream.Mark {
+	if writer := r.FindOrigin(named.Origin); writer != nil {
+		return writer.Streams.GetMark(named)
+	}
+	return stream.Mark{Stream: named}
+}
+
+// EnsureOrigin adds the origin if the room lacks it.
+func (m *Machine) EnsureOrigin(r *Room, serverName string) *Origin {
+	found := r.FindOrigin(serverName)
+	if found == nil {
+		p := m.EnsurePeer(serverName)
+		found = &Origin{Room: r, Peer: p, Entries: r.Roster.AddOrigin(&p.Source)}
+		r.Origins = append(r.Origins, found)
+		p.origins[found] = struct{}{}
+	}
+	return found
+}
+
+// SetParticipant follows each change of the resolved state.
+func (m *Machine) SetParticipant(o *Origin, isParticipant bool) {
+	if o.IsParticipant == isParticipant {
+		return
+	}
+	if o.IsParticipant = isParticipant; isParticipant {
+		o.guestUntil = 0
+		o.Peer.sharedRoomCount++
+		m.retainLink(o.Peer)
+	} else {
+		o.Peer.sharedRoomCount--
+		m.releaseLink(o.Peer)
+	}
+}
+
+// MarkDirty gives the room a part in the next seal.
+func (m *Machine) MarkDirty(r *Room) {
+	if !r.isDirty {
+		r.isDirty = true
+		m.dirtyRooms = append(m.dirtyRooms, r)
+	}
+}
