@@ -36,3 +36,7 @@ packet loss was not measured alone.
 One rule orders URLs and IP addresses: the one that answered last is first, and one that is dialled or lost goes last. Go's dialer could
 not do this. It always starts with the resolver's first address, and waits for it, so one dead node would block every redial.
 A request moves to the next URL only if it had no connection. `fetch` does not say so, so in TypeScript only the next request moves.
+
+With three real nodes on a busy machine, a Go and a TypeScript sender knew only the first node's URL, and that node got a signal.
+Both were joined again, unmuted and with the same membership, 1.3 and 1.4 s after `SIGKILL`, 4.5 s after `SIGSTOP`, and 0.2 and 0.4 s
+after `SIGTERM` (one run each).
