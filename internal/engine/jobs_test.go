@@ -10,10 +10,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -284,5 +287,31 @@ func TestLoadThatFillsAPeersQueueStopsReadingItsLink(t *testing.T) {
 		if count := b.countControlUnits(roomID, "a") * graph.UnitSize / largeRemovalSize; count != eventCount {
 			t.Errorf("%d events were stored, expected %d", count, eventCount)
 		}
+	})
+}
+
+// The room's only server has lost its disk, and has yet to attach the join that makes it a resident.
+func TestRoomIsNotReportedAbsentWhileItsReplayIsAttached(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		record := &pb.LogRecord{Events: listSigned(a.listHistory(roomID))}
+		a.crash()
+		a.disk = vfs.NewCrashableMem()
+		a.start()
+		release := a.suspendGraph(roomID)
+		must(0, a.engine.Replay(wire.Encode(record)))
+		time.Sleep(time.Second)
+		var joins sync.WaitGroup
+		for _, server := range f.servers {
+			joins.Go(func() {
+				if _, err := server.engine.JoinRoom(context.Background(), roomID, server.getUserID("u")); err != nil {
+					t.Errorf("JoinRoom on server %s returned %v, expected it to wait", server.name, err)
+				}
+			})
+		}
+		time.Sleep(2 * time.Second)
+		release()
+		joins.Wait()
 	})
 }

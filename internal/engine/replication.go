@@ -50,6 +50,8 @@ func (e *Engine) withResidentRoom(roomID, userID string, resume residentRequest)
 	switch {
 	case err != nil || r.IsResident():
 		resume(r, err)
+	case r.catchUp != nil && r.control.HasPendingReplay():
+		resume(r, newBusyError(roomID))
 	case r.IsJoining() && r.control.IsBusy():
 		resume(r, r.checkIdle())
 	default:

@@ -138,6 +138,9 @@ func (m *Machine) askServer(r *Room, p *Peer) {
 // admitGuest lets a server read the room if the user that it names may join.
 func (m *Machine) admitGuest(guest *Origin, userID string) {
 	r := guest.Room
+	if !r.IsResident() && r.entry == nil && r.history.IsResolving() {
+		return // A replayed join may make this server a resident. The guest asks again after its next announcement.
+	}
 	err := newNotResidentError(m.self.Name)
 	if r.IsResident() {
 		if err = r.history.AuthorizeJoin(userID); err == nil {
