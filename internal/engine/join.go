@@ -190,7 +190,7 @@ func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
 	if err := r.checkIdle(); err != nil {
 		return nil, err
 	}
-	if r.catchUp != nil && r.control.HasPendingReplay() {
+	if r.hasPendingReplay() {
 		return nil, newBusyError(r.ID)
 	}
 	if r.control.HasWaitingExclusion(userID) {

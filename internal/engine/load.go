@@ -100,6 +100,8 @@ func (e *Engine) startRoomCatchUp(r *room) *roomCatchUp {
 	return r.catchUp
 }
 
+func (r *room) hasPendingReplay() bool { return r.catchUp != nil && r.control.HasPendingReplay() }
+
 // advanceRoomCatchUp reports whether the room still waits.
 func (e *Engine) advanceRoomCatchUp(r *room) bool {
 	if r.catchUp == nil {

@@ -50,7 +50,7 @@ func (e *Engine) withResidentRoom(roomID, userID string, resume residentRequest)
 	switch {
 	case err != nil || r.IsResident():
 		resume(r, err)
-	case r.catchUp != nil && r.control.HasPendingReplay():
+	case r.hasPendingReplay():
 		resume(r, newBusyError(roomID))
 	case r.IsJoining() && r.control.IsBusy():
 		resume(r, r.checkIdle())
@@ -118,6 +118,10 @@ func (h roomHistory) IsSuspended(serverName string) bool {
 func (h roomHistory) AuthorizeJoin(userID string) error { return h.room.authorizeJoin(userID) }
 func (h roomHistory) HasMissingParents() bool           { return h.room.control.HasMissingParents() }
 func (h roomHistory) IsResolving() bool                 { return h.room.control.HasWork() }
+
+func (h roomHistory) IsStateIncomplete() bool {
+	return h.room.checkIdle() != nil || h.room.hasPendingReplay()
+}
 
 func (h roomHistory) ListMissingParents(serverName string, countLimit int) [][]byte {
 	return h.room.control.ListMissingParents(serverName, countLimit)

@@ -138,8 +138,9 @@ func (m *Machine) askServer(r *Room, p *Peer) {
 // admitGuest lets a server read the room if the user that it names may join.
 func (m *Machine) admitGuest(guest *Origin, userID string) {
 	r := guest.Room
-	if !r.IsResident() && r.entry == nil && r.history.IsResolving() {
-		return // A replayed join may make this server a resident. The guest asks again after its next announcement.
+	if r.history.IsStateIncomplete() {
+		guest.waitingUserID, r.hasWaitingGuest = userID, true
+		return
 	}
 	err := newNotResidentError(m.self.Name)
 	if r.IsResident() {
@@ -150,6 +151,21 @@ func (m *Machine) admitGuest(guest *Origin, userID string) {
 	}
 	guest.request, guest.isPushing, guest.guestUntil = nil, false, 0
 	m.sendRefusal(guest.Peer, r.ID, userID, err)
+}
+
+// HandleGraphChange follows each job of the room's control graph.
+func (m *Machine) HandleGraphChange(r *Room) {
+	if r.hasWaitingGuest {
+		r.hasWaitingGuest = false
+		for _, guest := range r.ListRemoteOrigins() {
+			if userID := guest.waitingUserID; userID != "" {
+				guest.waitingUserID = ""
+				m.admitGuest(guest, userID)
+			}
+		}
+	}
+	m.checkEntry(r)
+	m.MarkDirty(r)
 }
 
 func (m *Machine) observeEntrySummary(sender *Origin, marks map[string][]stream.Mark, isAnswer bool) {
@@ -165,12 +181,12 @@ func (m *Machine) observeEntrySummary(sender *Origin, marks map[string][]stream.
 		}
 	case isAnswer && r.entry.getUserFor(sender) != "":
 		r.entry.target = marks
-		m.CheckEntry(r)
+		m.checkEntry(r)
 	}
 }
 
-// CheckEntry follows each change of the control graph. It answers the waiters once that has reached the resident's marks.
-func (m *Machine) CheckEntry(r *Room) EntryProgress {
+// checkEntry answers the waiters once the control graph has reached the resident's marks.
+func (m *Machine) checkEntry(r *Room) EntryProgress {
 	entry := r.entry
 	if entry == nil || entry.target == nil {
 		return GraphIncomplete
@@ -256,7 +272,7 @@ func (m *Machine) endEntry(r *Room) {
 
 // advanceEntry runs the entry's timers, and reports whether it goes on.
 func (m *Machine) advanceEntry(r *Room) bool {
-	progress := m.CheckEntry(r)
+	progress := m.checkEntry(r)
 	entry := r.entry
 	if entry == nil || entry.phase == entryJoining {
 		return entry != nil

@@ -115,7 +115,7 @@ func (m *Machine) HandleEvents(sender *Origin, events []*event.Event, isFetched 
 		m.ScheduleProbe(sender)
 	}
 	m.advanceForwardedRenewals(r)
-	m.CheckEntry(r)
+	m.checkEntry(r)
 }
 
 // raiseStatedMark records that the sender's renewals now speak for a pushed event. If the event was

@@ -44,6 +44,9 @@ type History interface {
 	ListMissingParents(serverName string, countLimit int) [][]byte
 	// IsResolving reports whether stored events are still being attached.
 	IsResolving() bool
+	// IsStateIncomplete reports whether the resolved state may lack an event that this server has acknowledged or
+	// replayed. HandleGraphChange follows.
+	IsStateIncomplete() bool
 	// GetEntryProgress is called once the store has the resident's control events.
 	GetEntryProgress(userID string, isOverdue bool) EntryProgress
 }

@@ -71,7 +71,7 @@ func TestEntryAnnouncesFetchesJoinsAndIsConfirmed(t *testing.T) {
 	s.advanceTime(2 * EntryTimeout)
 	s.expectLines()
 	s.progress = GraphComplete
-	s.CheckEntry(s.room)
+	s.HandleGraphChange(s.room)
 	s.expectLines("entry of [first]: <nil>")
 
 	s.commitEvent(1)
@@ -106,4 +106,15 @@ func TestOutsiderIsSentNoEventAndLeavesNoMarks(t *testing.T) {
 	if count := len(s.room.FindOrigin("c").request.marks); count != 0 {
 		t.Errorf("the marks of %d invented origins are kept, expected none", count)
 	}
+}
+
+func TestGuestIsJudgedByACompleteState(t *testing.T) {
+	s := newTranscript(t, "a")
+	s.commitEvent(1)
+	s.progress, s.joinError = GraphBusy, errors.New("the room is invite-only")
+	s.receiveSummary("b", &pb.RoomSummary{NeedsAnswer: true, EnteringUserId: "@u:b"})
+	s.expectLines()
+	s.progress, s.joinError = GraphComplete, nil
+	s.HandleGraphChange(s.room)
+	s.expectLines("to b: events a1, summary a=1 answer, renewal")
 }

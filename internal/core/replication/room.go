@@ -30,7 +30,8 @@ type Room struct {
 	compareAt, probeAt clock.Time
 	// hashingIndex is the index in Origins at which advanceDigests stopped.
 	hashingIndex int
-	isDirty      bool
+	// hasWaitingGuest is set if an origin may have a waitingUserID.
+	hasWaitingGuest, isDirty bool
 }
 
 // Origin is one server's part in one room: what it wrote, and the state of the exchange with it.
@@ -64,6 +65,8 @@ type exchange struct {
 	request *summaryRequest
 	// guestUntil lets a server that is entering read the room before its join arrives.
 	guestUntil clock.Time
+	// waitingUserID is the user of an entering server whose admission waits for the resolved state.
+	waitingUserID string
 	// needsSummary and needsAnswer have the next seal send a summary, which asks for an answer.
 	needsSummary, needsAnswer bool
 	// hasAskedForMarks is set once the request for isAwaitingMarks has gone out.

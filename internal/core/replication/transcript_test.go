@@ -68,6 +68,7 @@ func (*transcript) IsSuspended(string) bool                       { return false
 func (s *transcript) AuthorizeJoin(string) error                  { return s.joinError }
 func (*transcript) HasMissingParents() bool                       { return false }
 func (*transcript) ListMissingParents(string, int) [][]byte       { return nil }
+func (s *transcript) IsStateIncomplete() bool                     { return s.progress == GraphBusy }
 func (*transcript) IsResolving() bool                             { return false }
 func (s *transcript) GetEntryProgress(string, bool) EntryProgress { return s.progress }
 
