@@ -15,6 +15,12 @@ import { waitUntil } from "./wait.js";
 
 export const options = { serverUrl: "https://a.example", token: "token", deviceId: "device", userId: "@user:a" };
 
+/** A task queue of the SDK yields through a MessagePort, whose message can arrive after a timer. */
+async function waitUntilIdle(): Promise<void> {
+  do await sleep(0);
+  while (process.getActiveResourcesInfo().includes("MessagePort"));
+}
+
 export class VirtualClock implements Clock {
   now = 3_600 * second;
   readonly timers = new Set<{ dueAt: number; callback: () => void }>();
@@ -30,7 +36,7 @@ export class VirtualClock implements Clock {
   async advance(duration: number): Promise<void> {
     const end = this.now + duration;
     for (;;) {
-      await sleep(0);
+      await waitUntilIdle();
       const [timer] = [...this.timers].sort((left, right) => left.dueAt - right.dueAt);
       if (!timer || timer.dueAt > end) break;
       this.timers.delete(timer);
