@@ -142,7 +142,11 @@ func (f *Federation) FormatLog() string { return f.log.format() }
 // all servers have the same one and the dial function selects the server.
 func (f *Federation) GetEndpoint(server int) driver.Endpoint {
 	s := f.Servers[server]
-	return driver.Endpoint{Name: s.Name, URL: s.URL, AdminToken: s.identity.Secrets.AdminToken, HTTPClient: s.httpClient}
+	endpoint := driver.Endpoint{Name: s.Name, URL: s.URL, AdminToken: s.identity.Secrets.AdminToken, HTTPClient: s.httpClient}
+	for _, node := range s.Nodes[1:] {
+		endpoint.OtherURLs = append(endpoint.OtherURLs, node.URL)
+	}
+	return endpoint
 }
 
 // IssueToken implements driver.Environment.

@@ -28,6 +28,8 @@ const (
 	SingleDisk Profile = "single-disk"
 	// MultiDisk lets any servers lose their disks, except a server and both its mirrors. It caps links down to 64 kbit/s.
 	MultiDisk Profile = "multi-disk"
+	// SeveralNodes is SingleDisk with one or two servers of three or five nodes. Most faults hit one of their nodes.
+	SeveralNodes Profile = "several-nodes"
 )
 
 // GenerateScenario returns the random scenario of seed: a few calls on 3 to 6 servers, in which
@@ -40,6 +42,9 @@ func GenerateScenario(seed int64, profile Profile) *scenario.Scenario {
 	g.diskVictim = g.IntN(g.Servers.Count)
 	g.addCallGroup("wide", 1, g.Servers.Count+g.IntN(6), g.Servers.Count)
 	g.addCallGroup("small", 2, 3+g.IntN(2), 1)
+	if profile == SeveralNodes {
+		g.Servers.NodeCounts = selectOne(g, []int{3}, []int{3}, []int{3, 3}, []int{5})
+	}
 	for range 1 + g.IntN(8) {
 		g.addFault()
 	}
@@ -113,6 +118,10 @@ func (g *generator) addFault() {
 		earlier := selectOne(g, g.Faults...)
 		added.At = max(0, selectOne(g, earlier.At, earlier.At+earlier.For)+g.drawSeconds(-2, 6))
 	}
+	if g.profile == SeveralNodes && g.IntN(4) > 0 {
+		g.addNodeFault(added)
+		return
+	}
 	switch added.Kind {
 	case scenario.FaultPartition:
 		added.IsOneWay = g.IntN(3) == 0
@@ -125,13 +134,13 @@ func (g *generator) addFault() {
 			return
 		}
 	case scenario.FaultWipe, scenario.FaultRollback:
-		if g.profile == SingleDisk {
+		if g.profile != MultiDisk {
 			added.Servers = []int{g.diskVictim}
 		}
 		if added.Kind == scenario.FaultRollback {
 			added.Age = g.drawLength()
 		}
-		if g.mayDestroyLog(added) {
+		if g.mayDestroyLog(added) || g.hasLostNodeDisk(added.Servers[0]) {
 			added.Kind, added.Age = scenario.FaultKill, 0
 		}
 	case scenario.FaultClockSkew:
@@ -145,18 +154,43 @@ func (g *generator) addFault() {
 	g.Faults = append(g.Faults, added)
 }
 
+// addNodeFault takes the times of added. Its faults may overlap, and so cost a server its majority.
+func (g *generator) addNodeFault(added scenario.Fault) {
+	added.Servers, added.Node = []int{g.IntN(len(g.Servers.NodeCounts))}, selectOne(g, scenario.NodeLeader, scenario.NodeLeader, scenario.NodeFollower)
+	added.Kind = selectOne(g, scenario.FaultKill, scenario.FaultKill, scenario.FaultPause, scenario.FaultPartition, scenario.FaultIsolate, scenario.FaultWipe, scenario.FaultRollback)
+	switch {
+	case added.Kind == scenario.FaultPartition:
+		added.IsOneWay = g.IntN(3) == 0
+	case losesDisk(added) && g.hasLostNodeDisk(added.Servers[0]):
+		added.Kind = scenario.FaultKill
+	case added.Kind == scenario.FaultRollback:
+		added.Age = g.drawLength()
+	}
+	g.Faults = append(g.Faults, added)
+}
+
+func losesDisk(f scenario.Fault) bool {
+	return f.Kind == scenario.FaultWipe || f.Kind == scenario.FaultRollback
+}
+
+// hasLostNodeDisk reports whether a server of several nodes has a disk fault. A second one could leave a majority without
+// its data, which only an operator may resolve.
+func (g *generator) hasLostNodeDisk(server int) bool {
+	return server < len(g.Servers.NodeCounts) && slices.ContainsFunc(g.Faults, func(f scenario.Fault) bool { return losesDisk(f) && f.Servers[0] == server })
+}
+
 // mayDestroyLog reports whether, with added, a server and both its mirrors lose their disks. No promise
 // covers that server's rooms and users then.
 func (g *generator) mayDestroyLog(added scenario.Fault) bool {
 	count := g.Servers.Count
-	losesDisk := make([]bool, count)
+	hasLostDisk := make([]bool, count)
 	for _, fault := range append(slices.Clone(g.Faults), added) {
 		for _, server := range fault.Servers {
-			losesDisk[server] = losesDisk[server] || fault.Kind == scenario.FaultWipe || fault.Kind == scenario.FaultRollback
+			hasLostDisk[server] = hasLostDisk[server] || losesDisk(fault) && fault.Node == ""
 		}
 	}
 	for server := range count {
-		if losesDisk[server] && losesDisk[(server+1)%count] && losesDisk[(server+2)%count] {
+		if hasLostDisk[server] && hasLostDisk[(server+1)%count] && hasLostDisk[(server+2)%count] {
 			return true
 		}
 	}
@@ -174,9 +208,12 @@ func (g *generator) addCrashLoop(kill scenario.Fault) {
 // FormatScenario returns the faults and phases of s, one on each line.
 func FormatScenario(s *scenario.Scenario) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d servers, round trip %v ms, duration %v s\n", s.Servers.Count, s.Network.RoundTrip, s.Duration)
+	fmt.Fprintf(&text, "%d servers with the node counts %v, round trip %v ms, duration %v s\n", s.Servers.Count, s.Servers.NodeCounts, s.Network.RoundTrip, s.Duration)
 	for _, f := range s.Faults {
 		fmt.Fprintf(&text, "%8.3f s to %.3f s: %s of %v", f.At, f.At+f.For, f.Kind, f.Servers)
+		if f.Node != "" {
+			fmt.Fprintf(&text, " node=%s", f.Node)
+		}
 		switch f.Kind {
 		case scenario.FaultPartition:
 			fmt.Fprintf(&text, " from=%v one_way=%t", f.From, f.IsOneWay)

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/cluster"
 	"github.com/rollcall/rollcall/internal/memnet"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -54,9 +55,19 @@ func (s *Server) findNode(address string) *Server {
 	return s.Nodes[max(port-firstURLPort, 0)]
 }
 
-// IsLeader asks the node whether it leads its server. One that does not answer does not.
-func (s *Server) IsLeader() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), leaderQueryTimeout)
+// findLeader implements fault.LeaderFinder.
+func (f *Federation) findLeader(ctx context.Context, server int, candidates []int) int {
+	for _, index := range candidates {
+		if f.Servers[server].Nodes[index].isLeader(ctx) {
+			return index
+		}
+	}
+	return fault.NoNode
+}
+
+// isLeader asks the node. One that does not answer does not lead.
+func (s *Server) isLeader(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaderQueryTimeout)
 	defer cancel()
 	admin := rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: s.httpClient, Token: s.identity.Secrets.AdminToken}, s.URL)
 	response, err := admin.ListNodes(ctx, &pb.ListNodesRequest{})

@@ -19,6 +19,8 @@ func TestRandomSchedules(t *testing.T) { simulateSeeds(t, SingleDisk, Options{})
 
 func TestMultiDiskSchedules(t *testing.T) { simulateSeeds(t, MultiDisk, Options{}) }
 
+func TestNodeSchedules(t *testing.T) { simulateSeeds(t, SeveralNodes, Options{}) }
+
 func TestLowThresholdSchedules(t *testing.T) {
 	simulateSeeds(t, SingleDisk, Options{HasLowThresholds: true})
 }

@@ -85,7 +85,8 @@ func newServer(f *Federation, identity *cluster.Server) (*Server, error) {
 
 // dialAPI opens a connection that breaks when the process dies, even in a power loss: an observer
 // that missed it would take the dead server's silence for an unchanged roster.
-func (s *Server) dialAPI(ctx context.Context, network, _ string) (net.Conn, error) {
+func (s *Server) dialAPI(ctx context.Context, network, address string) (net.Conn, error) {
+	s = s.findNode(address)
 	running := s.process.Load()
 	if running == nil {
 		return nil, syscall.ECONNREFUSED
