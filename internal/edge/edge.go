@@ -63,6 +63,8 @@ type server struct {
 	keys  *keyroute.Queue
 	// confirmedAt is the clock.Time of its last renewal.
 	confirmedAt atomic.Int64
+	// renewedAt is that of its last full one.
+	renewedAt atomic.Int64
 	// heldSize is the memory of its messages that wait for a member.
 	heldSize atomic.Int64
 	// backloggedUntil is the clock.Time until which it is sent no key request.

@@ -178,6 +178,7 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 	for _, renewal := range batch.Renewals {
 		renewed := e.ensureServer(renewal.ServerName)
 		renewed.confirmedAt.Store(max(renewed.confirmedAt.Load(), int64(convertTime(clock.Time(renewal.ConfirmedAtUs)))))
+		renewed.renewedAt.Store(int64(convertTime(clock.Time(renewal.RenewedAtUs))))
 		renewed.isOverloaded.Store(renewal.IsOverloaded)
 	}
 }

@@ -55,6 +55,8 @@ type origin struct {
 	// While isFollowing, the server's renewals advance confirmedAt.
 	confirmedAt clock.Time
 	isFollowing bool
+	// renewedAt is the clock.Time of RoomOrigin.renewed_at_us.
+	renewedAt int64
 	// linkEpoch is what devices are told, and coreEpoch what the present core last said. relinkedAt is its last change.
 	linkEpoch, coreEpoch uint32
 	relinkedAt           clock.Time
@@ -139,6 +141,7 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 	for _, stated := range update.Origins {
 		o := r.ensureOrigin(stated.ServerName)
 		o.confirmedAt, o.isFollowing = max(o.getConfirmedAt(), convertTime(clock.Time(stated.ConfirmedAtUs))), stated.IsFollowing
+		o.renewedAt = int64(convertTime(clock.Time(stated.RenewedAtUs)))
 		isRelinked := isComplete || stated.LinkEpoch != o.coreEpoch
 		if isRelinked {
 			o.linkEpoch, o.coreEpoch, o.relinkedAt = o.linkEpoch+1, stated.LinkEpoch, now

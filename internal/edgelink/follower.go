@@ -2,7 +2,6 @@ package edgelink
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/rollcall/rollcall/internal/clock"
@@ -36,11 +35,7 @@ func Follow(ctx context.Context, options Options, address string, onConnect func
 	if err != nil {
 		return err
 	}
-	if message.GetKeepAlives() == nil {
-		return errors.New("the leader's first message has no keep-alive times")
-	}
 	onConnect()
-	options.KeepAlives.Clear()
 	local := options.Edge.Connect(edge.Core{
 		SendBatch: func(batch *pb.EdgeBatch) {
 			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_EdgeBatch{EdgeBatch: batch}})

@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/keyroute"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/node/link"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -37,18 +38,23 @@ type Hub struct {
 	relay   *keyroute.Relay
 	local   *edge.Link
 
-	// mutex guards the fields below, and the sessions of each hubEdge.
+	// mutex guards the fields below, and the sessions and hasRosters of each hubEdge.
 	mutex sync.Mutex
 	// unsent has the keep-alives since the last heartbeat.
-	unsent    *pb.KeepAliveTimes
-	followers map[*stream]struct{}
+	unsent *pb.KeepAliveTimes
+	sentAt clock.Time
+	// edges has the linked ones, this node's included.
+	edges map[*hubEdge]struct{}
 }
 
 type hubEdge struct {
-	hub      *Hub
-	core     CoreLink
-	keys     *keyroute.RelayEdge
-	sessions map[uint64]*hubSession
+	hub       *Hub
+	core      CoreLink
+	keys      *keyroute.RelayEdge
+	sessions  map[uint64]*hubSession
+	sendTimes func(*pb.KeepAliveTimes)
+	// hasRosters is set once the core has sent the edge every room.
+	hasRosters bool
 }
 
 type hubSession struct {
@@ -62,7 +68,7 @@ func KeepTime(at clock.Time) clock.Time { return at }
 
 // NewHub links this node's edge to a core that has not started yet.
 func NewHub(options Options, core Core) *Hub {
-	h := &Hub{options: options, core: core, unsent: &pb.KeepAliveTimes{}, followers: map[*stream]struct{}{}}
+	h := &Hub{options: options, core: core, unsent: &pb.KeepAliveTimes{}, sentAt: options.Clock.Now(), edges: map[*hubEdge]struct{}{}}
 	h.relay = keyroute.NewRelay(options.ServerName, options.Clock, core.SendKeys)
 	attached := h.attachEdge(
 		func(batch *pb.CoreBatch) {
@@ -72,6 +78,10 @@ func NewHub(options Options, core Core) *Hub {
 		// The edge counts a message that a server had no right to send.
 		func(serverName string, payload []byte, writtenAt clock.Time) {
 			_ = h.local.HandleKeys(serverName, payload, writtenAt)
+		},
+		func(list *pb.KeepAliveTimes) {
+			now := options.Clock.Now()
+			_ = options.KeepAlives.applyTimes(list, clock.Dating{WrittenAt: now, PeerSentAt: now}) // appendTime made the list.
 		})
 	h.local = options.Edge.Connect(edge.Core{
 		SendBatch: func(batch *pb.EdgeBatch) { _ = attached.applyBatch(batch, KeepTime) }, // The core reports that it has stopped.
@@ -112,19 +122,20 @@ func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
 	if _, _, err := s.readMessage(); err != nil {
 		return
 	}
-	h.mutex.Lock()
-	s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_KeepAlives{KeepAlives: h.options.KeepAlives.listTimes()}})
-	h.followers[s] = struct{}{}
-	h.mutex.Unlock()
-	attached := h.attachEdge(func(batch *pb.CoreBatch) {
-		s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_CoreBatch{CoreBatch: batch}})
-	}, s.sendKeys)
+	attached := h.attachEdge(
+		func(batch *pb.CoreBatch) {
+			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_CoreBatch{CoreBatch: batch}})
+		},
+		s.sendKeys,
+		func(list *pb.KeepAliveTimes) {
+			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_KeepAlives{KeepAlives: list}})
+		})
 	defer func() {
 		attached.core.Close()
 		attached.keys.Close()
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		delete(h.followers, s)
+		delete(h.edges, attached)
 	}()
 	for {
 		message, dating, err := s.readMessage()
@@ -140,11 +151,16 @@ func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
 	}
 }
 
-func (h *Hub) attachEdge(sendBatch func(*pb.CoreBatch), sendKeys func(serverName string, payload []byte, writtenAt clock.Time)) *hubEdge {
-	attached := &hubEdge{hub: h, keys: h.relay.AddEdge(sendKeys), sessions: map[uint64]*hubSession{}}
+// attachEdge takes three functions that must not block.
+func (h *Hub) attachEdge(sendBatch func(*pb.CoreBatch), sendKeys func(string, []byte, clock.Time), sendTimes func(*pb.KeepAliveTimes)) *hubEdge {
+	attached := &hubEdge{hub: h, keys: h.relay.AddEdge(sendKeys), sessions: map[uint64]*hubSession{}, sendTimes: sendTimes}
+	h.mutex.Lock()
+	sendTimes(h.options.KeepAlives.listTimes())
+	h.edges[attached] = struct{}{}
+	h.mutex.Unlock()
 	attached.core = h.core.AttachEdge(func(batch *pb.CoreBatch) {
 		sendBatch(batch)
-		attached.recordOutputs(batch.Outputs)
+		attached.recordBatch(batch)
 	})
 	return attached
 }
@@ -181,10 +197,11 @@ func (e *hubEdge) recordKeepAlive(number uint64, writtenAt clock.Time) {
 	}
 }
 
-func (e *hubEdge) recordOutputs(outputs []*pb.SessionOutput) {
+func (e *hubEdge) recordBatch(batch *pb.CoreBatch) {
 	e.hub.mutex.Lock()
 	defer e.hub.mutex.Unlock()
-	for _, output := range outputs {
+	e.hasRosters = e.hasRosters || batch.IsComplete
+	for _, output := range batch.Outputs {
 		session, attachment := e.sessions[output.Session], output.GetAttachment()
 		switch {
 		case session == nil:
@@ -203,9 +220,11 @@ func (h *Hub) sendKeepAlives() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	now := h.options.Clock.Now()
-	_ = h.options.KeepAlives.applyTimes(h.unsent, clock.Dating{WrittenAt: now, PeerSentAt: now}) // appendTime made the list.
-	for follower := range h.followers {
-		follower.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_KeepAlives{KeepAlives: h.unsent}})
+	// The core gives a grace period after a stall, so the earlier times no longer say when a lease ends.
+	h.unsent.IsComplete, h.sentAt = now.Sub(h.sentAt) >= limits.StallThreshold, now
+	for attached := range h.edges {
+		h.unsent.IsServing = attached.hasRosters
+		attached.sendTimes(h.unsent)
 	}
 	h.unsent.MembershipIds, h.unsent.TimesUs = h.unsent.MembershipIds[:0], h.unsent.TimesUs[:0]
 }

@@ -25,11 +25,11 @@ const (
 type KeepAlives struct {
 	mutex sync.Mutex // guards the fields below
 	times map[event.MembershipID]clock.Time
-	// completeAt is when times lacked nothing.
+	// completeAt is when times and the edge last followed a serving leader.
 	completeAt, sweptAt clock.Time
 }
 
-// IsCurrent reports whether a new leader may continue the leases from GetLast.
+// IsCurrent reports whether a new leader may continue from GetLast and from the rosters of the edge.
 func (k *KeepAlives) IsCurrent(now clock.Time) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -58,7 +58,7 @@ func appendTime(list *pb.KeepAliveTimes, id event.MembershipID, writtenAt clock.
 func (k *KeepAlives) listTimes() *pb.KeepAliveTimes {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	list := &pb.KeepAliveTimes{}
+	list := &pb.KeepAliveTimes{IsComplete: true}
 	for id, writtenAt := range k.times {
 		appendTime(list, id, writtenAt)
 	}
@@ -73,14 +73,16 @@ func (k *KeepAlives) applyTimes(list *pb.KeepAliveTimes, dating clock.Dating) er
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.times == nil {
-		k.times = map[event.MembershipID]clock.Time{}
+	if k.times == nil || list.IsComplete {
+		k.times, k.completeAt = map[event.MembershipID]clock.Time{}, 0
 	}
 	for index, writtenAt := range list.TimesUs {
 		id := event.MembershipID(list.MembershipIds[index*idSize:])
 		k.times[id] = max(k.times[id], dating.ConvertTime(clock.Time(writtenAt)))
 	}
-	k.completeAt = dating.WrittenAt
+	if list.IsServing {
+		k.completeAt = dating.WrittenAt
+	}
 	if k.completeAt.Sub(k.sweptAt) > limits.LeaseDelay {
 		k.sweptAt = k.completeAt
 		maps.DeleteFunc(k.times, func(_ event.MembershipID, writtenAt clock.Time) bool { return k.completeAt.Sub(writtenAt) > retention })

@@ -82,6 +82,8 @@ type Options struct {
 	// GetLastKeepAlive is set if the store is known to have every event of the earlier runs, as after a
 	// failover. It returns the last keep-alive of a membership, if that is known.
 	GetLastKeepAlive func(event.MembershipID) (clock.Time, bool)
+	// GetPublishedRoom, which needs GetLastKeepAlive, returns what the previous leader showed of other servers in a room, or nil.
+	GetPublishedRoom func(roomID string) *pb.RoomUpdate
 	// RequireLink keeps a link to peer up until release is called. It must not block.
 	RequireLink func(peer string) (release func())
 	// GraphTuning is nil outside tests and the simulation.

@@ -65,6 +65,9 @@ func (e *Engine) MarkRecovered() {
 		e.markAllDirty()
 		for _, r := range e.rooms {
 			e.replication.AskFormerServers(r.Room)
+			if getPublished := e.options.GetPublishedRoom; getPublished != nil {
+				e.replication.InheritRoom(r.Room, getPublished(r.ID))
+			}
 		}
 		for _, p := range slices.Collect(e.replication.ListPeers()) {
 			for _, roomID := range p.TakeDeferredRooms() {
@@ -122,6 +125,10 @@ func (e *Engine) advanceRecovery() {
 
 // isAwaitingPeer reports whether a peer has yet to renew a shared room, or to return an own event.
 func (e *Engine) isAwaitingPeer() bool {
+	// A new leader has inherited the rosters.
+	if e.options.GetPublishedRoom != nil && !e.recovery.HasCaughtUp() {
+		return false
+	}
 	for _, r := range e.rooms {
 		if e.replication.IsAwaitingPeer(r.Room) {
 			return true

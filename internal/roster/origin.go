@@ -166,6 +166,19 @@ func (o *Origin) ApplyForwarded(renewedAt clock.Time, prefixes map[uint64]bool, 
 	o.admit(func(entry *Entry) bool { return prefixes[entry.ID.GetPrefix()] })
 }
 
+// Inherit gives a detached origin the dates and the shown entries that it had under the server's previous leader.
+func (o *Origin) Inherit(confirmedAt, renewedAt clock.Time, isUnconfirmedByID map[event.MembershipID]bool, now clock.Time) {
+	if now.Sub(renewedAt) >= limits.EntryTTL {
+		return
+	}
+	o.confirmedAt, o.forwardedAt = max(o.confirmedAt, confirmedAt), max(o.forwardedAt, renewedAt)
+	o.admit(func(entry *Entry) bool {
+		isUnconfirmed, wasShown := isUnconfirmedByID[entry.ID]
+		entry.isUnconfirmed, o.hasMarkedEntries = isUnconfirmed, o.hasMarkedEntries || isUnconfirmed
+		return wasShown
+	})
+}
+
 // Expire hides the entries whose TTL has ended, except those that a fresh partial renewal covers.
 func (o *Origin) Expire(now clock.Time) {
 	if o.CountShown() == 0 || now.Sub(o.GetRenewedAt()) < limits.EntryTTL {

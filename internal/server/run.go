@@ -21,6 +21,7 @@ import (
 	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // run is one incarnation of the server. It implements federation.Handler by lane.
@@ -176,8 +177,9 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 		return err
 	}
 	var getLastKeepAlive func(event.MembershipID) (clock.Time, bool)
+	var getPublishedRoom func(roomID string) *pb.RoomUpdate
 	if isFailover && s.nodes.keepAlives.IsCurrent(startedAt) {
-		getLastKeepAlive = s.nodes.keepAlives.GetLast
+		getLastKeepAlive, getPublishedRoom = s.nodes.keepAlives.GetLast, s.edge.DescribeRoom
 	} else if s.nodes != nil {
 		s.nodes.keepAlives.Clear()
 	}
@@ -192,6 +194,7 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 		Mirror:           r.mirror,
 		GraphTuning:      s.GraphTuning,
 		GetLastKeepAlive: getLastKeepAlive,
+		GetPublishedRoom: getPublishedRoom,
 		RequireLink:      r.network.Require,
 		Limits: engine.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,

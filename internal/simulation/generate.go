@@ -29,7 +29,11 @@ const (
 	// MultiDisk lets any servers lose their disks, except a server and both its mirrors. It caps links down to 64 kbit/s.
 	MultiDisk Profile = "multi-disk"
 	// SeveralNodes is SingleDisk with one or two servers of three or five nodes. Most faults hit one of their nodes.
+	// A server has its majority, or gets all its nodes back at once.
 	SeveralNodes Profile = "several-nodes"
+	// OverlappingNodes lets the faults of nodes overlap in any way. A bare majority may then wait for the other nodes, so
+	// the checker cannot know when such a server is up.
+	OverlappingNodes Profile = "overlapping-nodes"
 )
 
 // GenerateScenario returns the random scenario of seed: a few calls on 3 to 6 servers, in which
@@ -42,11 +46,14 @@ func GenerateScenario(seed int64, profile Profile) *scenario.Scenario {
 	g.diskVictim = g.IntN(g.Servers.Count)
 	g.addCallGroup("wide", 1, g.Servers.Count+g.IntN(6), g.Servers.Count)
 	g.addCallGroup("small", 2, 3+g.IntN(2), 1)
-	if profile == SeveralNodes {
+	if profile == SeveralNodes || profile == OverlappingNodes {
 		g.Servers.NodeCounts = selectOne(g, []int{3}, []int{3}, []int{3, 3}, []int{5})
 	}
 	for range 1 + g.IntN(8) {
-		g.addFault()
+		earlierCount := len(g.Faults)
+		if g.addFault(); profile == SeveralNodes && g.mayLoseMajority(g.Faults[:earlierCount], g.Faults[earlierCount:]) {
+			g.Faults = g.Faults[:earlierCount]
+		}
 	}
 	slices.SortStableFunc(g.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 	return &g.Scenario
@@ -118,7 +125,7 @@ func (g *generator) addFault() {
 		earlier := selectOne(g, g.Faults...)
 		added.At = max(0, selectOne(g, earlier.At, earlier.At+earlier.For)+g.drawSeconds(-2, 6))
 	}
-	if g.profile == SeveralNodes && g.IntN(4) > 0 {
+	if len(g.Servers.NodeCounts) > 0 && g.IntN(4) > 0 {
 		g.addNodeFault(added)
 		return
 	}
@@ -152,31 +159,6 @@ func (g *generator) addFault() {
 		}
 	}
 	g.Faults = append(g.Faults, added)
-}
-
-// addNodeFault takes the times of added. Its faults may overlap, and so cost a server its majority.
-func (g *generator) addNodeFault(added scenario.Fault) {
-	added.Servers, added.Node = []int{g.IntN(len(g.Servers.NodeCounts))}, selectOne(g, scenario.NodeLeader, scenario.NodeLeader, scenario.NodeFollower)
-	added.Kind = selectOne(g, scenario.FaultKill, scenario.FaultKill, scenario.FaultPause, scenario.FaultPartition, scenario.FaultIsolate, scenario.FaultWipe, scenario.FaultRollback)
-	switch {
-	case added.Kind == scenario.FaultPartition:
-		added.IsOneWay = g.IntN(3) == 0
-	case losesDisk(added) && g.hasLostNodeDisk(added.Servers[0]):
-		added.Kind = scenario.FaultKill
-	case added.Kind == scenario.FaultRollback:
-		added.Age = g.drawLength()
-	}
-	g.Faults = append(g.Faults, added)
-}
-
-func losesDisk(f scenario.Fault) bool {
-	return f.Kind == scenario.FaultWipe || f.Kind == scenario.FaultRollback
-}
-
-// hasLostNodeDisk reports whether a server of several nodes has a disk fault. A second one could leave a majority without
-// its data, which only an operator may resolve.
-func (g *generator) hasLostNodeDisk(server int) bool {
-	return server < len(g.Servers.NodeCounts) && slices.ContainsFunc(g.Faults, func(f scenario.Fault) bool { return losesDisk(f) && f.Servers[0] == server })
 }
 
 // mayDestroyLog reports whether, with added, a server and both its mirrors lose their disks. No promise

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/cluster"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -155,6 +157,21 @@ func TestFailoverDoesNotShortenALease(t *testing.T) {
 	})
 }
 
+// P2, P3: the members of a server that is down expire by their TTL, and the others do not wait for it.
+func TestFailoverKeepsMembersOfAnUnreachableServer(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.Servers[serverB].CutPower()
+		f.nodes[0].CutPower()
+		isListed := func() bool { return slices.Contains(f.devices[1].listRoster(), "b") }
+		if time.Sleep(limits.EntryTTL - 2*time.Second); !isListed() || f.devices[1].countChanges(client.MemberAdded, "b") != 1 {
+			f.Error("the failover removed the member before its TTL")
+		}
+		if time.Sleep(3 * time.Second); isListed() {
+			f.Error("the failover extended the member's TTL")
+		}
+	})
+}
+
 func TestRollingRestartLosesNoFrame(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		restarted := make(chan error, 1)
@@ -231,4 +248,32 @@ func TestRunningNodeGrowsToThree(t *testing.T) {
 			f.Errorf("the device is in phase %v", phase)
 		}
 	})
+}
+
+// These rules hold whenever the servers were up.
+var timelessRules = []check.Rule{
+	check.RuleEventNotDurable, check.RuleMemberReturned, check.RuleUnknownMember, check.RuleEventMissing, check.RuleFinalRostersDiffer, check.RuleFinalHeadsDiffer,
+	check.RuleKeyUsedAfterLeave, check.RuleDepartedDecrypted, check.RuleUnknownRecipient, check.RuleWrongPlaintext, check.RuleEarlierKeyShared, check.RuleEarlierDecrypted,
+}
+
+func TestOverlappingNodeSchedules(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			s := GenerateScenario(seed, OverlappingNodes)
+			simulate(t, Options{Seed: seed, ServerCount: s.Servers.Count, NodeCounts: s.Servers.NodeCounts}, func(f *fixture) {
+				result, err := f.Play(f.Context(), s)
+				f.requireNoError(err)
+				report := result.MergeChecks()
+				if report.Checks[check.P4] == 0 && report.Checks[check.P3] == 0 {
+					f.Errorf("the run checked %v obligations, expected some of P3 or P4", report.Checks)
+				}
+				for _, example := range report.Examples {
+					if slices.Contains(timelessRules, example.Rule) {
+						f.Fatalf("%s: violations %v\n%s%s\n%s", s.Name, report.ViolationsByRule, FormatScenario(s), example.Message, strings.Join(example.Timeline, "\n"))
+					}
+				}
+			})
+		})
+	}
 }

@@ -9,8 +9,8 @@ import (
 type publishedOrigin struct {
 	isFollowing bool
 	linkEpoch   uint32
-	// confirmedAt matters only without isFollowing.
-	confirmedAt clock.Time
+	// confirmedAt and renewedAt matter only without isFollowing.
+	confirmedAt, renewedAt clock.Time
 }
 
 // TakeOriginChanges returns the origins of a room that the edges must be told of.
@@ -35,7 +35,7 @@ func (r *Room) DescribeOrigins() (described []*pb.RoomOrigin) {
 func (o *Origin) getPublication() publishedOrigin {
 	publication := publishedOrigin{isFollowing: o.Entries.IsFollowing(), linkEpoch: o.publishedEpoch}
 	if !publication.isFollowing {
-		publication.confirmedAt = o.Entries.GetConfirmedAt()
+		publication.confirmedAt, publication.renewedAt = o.Entries.GetConfirmedAt(), o.Entries.GetRenewedAt()
 	}
 	return publication
 }
@@ -43,7 +43,7 @@ func (o *Origin) getPublication() publishedOrigin {
 func (o *Origin) describeOrigin() *pb.RoomOrigin {
 	return &pb.RoomOrigin{
 		ServerName: o.Peer.Name, ConfirmedAtUs: int64(o.Entries.GetConfirmedAt()), IsFollowing: o.Entries.IsFollowing(),
-		LinkEpoch: o.publishedEpoch, IsUrgent: o.needsConfirmation,
+		LinkEpoch: o.publishedEpoch, IsUrgent: o.needsConfirmation, RenewedAtUs: int64(o.Entries.GetRenewedAt()),
 	}
 }
 
@@ -51,7 +51,7 @@ func (o *Origin) describeOrigin() *pb.RoomOrigin {
 func (m *Machine) ListRenewals(isComplete bool) (renewals []*pb.ServerRenewal) {
 	for _, p := range m.peers {
 		if isComplete || p.ConfirmedAt != p.publishedConfirmedAt {
-			renewals = append(renewals, &pb.ServerRenewal{ServerName: p.Name, ConfirmedAtUs: int64(p.ConfirmedAt), IsOverloaded: p.isOverloaded})
+			renewals = append(renewals, &pb.ServerRenewal{ServerName: p.Name, ConfirmedAtUs: int64(p.ConfirmedAt), RenewedAtUs: int64(p.RenewedAt), IsOverloaded: p.isOverloaded})
 		}
 		p.publishedConfirmedAt = p.ConfirmedAt
 	}

@@ -41,6 +41,8 @@ const (
 	// DefaultQuota is the default of Options.Quota.
 	DefaultQuota = 64 << 30
 
+	// failoverDialDuration is how long acknowledgements wait for a new leader's first link to a mirror, which may need a relay.
+	failoverDialDuration = 5 * time.Second
 	// tickInterval is the resolution of timeouts and of following the directory.
 	tickInterval  = 250 * time.Millisecond
 	minSecretSize = 32
@@ -80,6 +82,8 @@ type Mirror struct {
 	metrics *metrics
 	// needsRestore is the store's mark at the start.
 	needsRestore bool
+	// dialsEndAt is zero unless the run follows a failover.
+	dialsEndAt clock.Time
 	// recovered is closed when recovery has ended, and stopped when Run has, after setting runError.
 	recovered, stopped chan struct{}
 	runError           error
@@ -144,6 +148,7 @@ func New(options Options) (*Mirror, error) {
 		return nil, fmt.Errorf("load the mirrored logs: %w", err)
 	}
 	if m.hasSeenCompleteCopy = options.IsLogComplete; options.IsLogComplete {
+		m.dialsEndAt = options.Clock.Now().Add(failoverDialDuration)
 		close(m.recovered)
 	}
 	m.followDirectory()

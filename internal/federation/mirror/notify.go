@@ -19,7 +19,7 @@ type waiter struct {
 // AcknowledgementTimeout. It never blocks. notify runs on a goroutine of Run, with no lock held, and
 // must not block for long; once Run has ended it is no longer called.
 func (m *Mirror) NotifyMirrored(index uint64, notify func(isMirrored bool)) {
-	deadline := m.options.Clock.Now().Add(AcknowledgementTimeout)
+	deadline := max(m.options.Clock.Now().Add(AcknowledgementTimeout), m.dialsEndAt)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.waiters = append(m.waiters, waiter{index: index, deadline: deadline, notify: notify})
@@ -60,5 +60,5 @@ func (m *Mirror) runNotifications(ctx context.Context) error {
 
 // canWait reports whether a mirror is reachable, or may become so because a new leader is still dialling. It needs m.mutex.
 func (m *Mirror) canWait() bool {
-	return slices.ContainsFunc(m.chosen, m.isReachable) || m.options.IsLogComplete && !m.isPastTimeout && len(m.chosen) > 0
+	return slices.ContainsFunc(m.chosen, m.isReachable) || len(m.chosen) > 0 && m.options.Clock.Now() < m.dialsEndAt
 }

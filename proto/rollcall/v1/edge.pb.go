@@ -589,7 +589,9 @@ type RoomOrigin struct {
 	// Changes when keys for this server may have been lost.
 	LinkEpoch uint32 `protobuf:"varint,4,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
 	// Devices need the confirmation before their next keep-alive.
-	IsUrgent      bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	IsUrgent bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// The TTL of the members counts from this. Only the next leader needs it.
+	RenewedAtUs   int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,12 +661,21 @@ func (x *RoomOrigin) GetIsUrgent() bool {
 	return false
 }
 
+func (x *RoomOrigin) GetRenewedAtUs() int64 {
+	if x != nil {
+		return x.RenewedAtUs
+	}
+	return 0
+}
+
 type ServerRenewal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ServerName    string                 `protobuf:"bytes,1,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
 	ConfirmedAtUs int64                  `protobuf:"varint,2,opt,name=confirmed_at_us,json=confirmedAtUs,proto3" json:"confirmed_at_us,omitempty"`
 	// The server sheds joins.
-	IsOverloaded  bool `protobuf:"varint,3,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	IsOverloaded bool `protobuf:"varint,3,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// The last full renewal.
+	RenewedAtUs   int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +729,13 @@ func (x *ServerRenewal) GetIsOverloaded() bool {
 		return x.IsOverloaded
 	}
 	return false
+}
+
+func (x *ServerRenewal) GetRenewedAtUs() int64 {
+	if x != nil {
+		return x.RenewedAtUs
+	}
+	return 0
 }
 
 type SessionOutput struct {
@@ -986,7 +1004,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\v2\x16.rollcall.v1.CallEntryR\acontent\x12\x1f\n" +
 	"\vserver_name\x18\x04 \x01(\tR\n" +
 	"serverName\x12%\n" +
-	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\"\xb4\x01\n" +
+	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\"\xd8\x01\n" +
 	"\n" +
 	"RoomOrigin\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
@@ -995,12 +1013,16 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\fis_following\x18\x03 \x01(\bR\visFollowing\x12\x1d\n" +
 	"\n" +
 	"link_epoch\x18\x04 \x01(\rR\tlinkEpoch\x12\x1b\n" +
-	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\"}\n" +
+	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\x12\"\n" +
+	"\rrenewed_at_us\x18\n" +
+	" \x01(\x03R\vrenewedAtUs\"\xa1\x01\n" +
 	"\rServerRenewal\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12&\n" +
 	"\x0fconfirmed_at_us\x18\x02 \x01(\x03R\rconfirmedAtUs\x12#\n" +
-	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\"\x8b\x02\n" +
+	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12\"\n" +
+	"\rrenewed_at_us\x18\n" +
+	" \x01(\x03R\vrenewedAtUs\"\x8b\x02\n" +
 	"\rSessionOutput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x129\n" +
 	"\n" +

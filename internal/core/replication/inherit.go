@@ -1,0 +1,22 @@
+package replication
+
+import (
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// InheritRoom shows the other servers' entries that the previous leader showed, with their dates. They would otherwise be hidden until
+// their servers renew, which one that is down or far away does not do within a failover (P8).
+func (m *Machine) InheritRoom(r *Room, published *pb.RoomUpdate) {
+	isUnconfirmedByID := make(map[event.MembershipID]bool, len(published.GetEntries()))
+	for _, entry := range published.GetEntries() {
+		isUnconfirmedByID[event.MembershipID(entry.MembershipId)] = entry.IsUnconfirmed
+	}
+	for _, dated := range published.GetOrigins() {
+		if o := r.FindOrigin(dated.ServerName); o != nil && o != r.Own && !o.Entries.IsCovered() {
+			m.detachOrigin(o)
+			o.Entries.Inherit(clock.Time(dated.ConfirmedAtUs), clock.Time(dated.RenewedAtUs), isUnconfirmedByID, m.now)
+		}
+	}
+}
