@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/core/recovery"
@@ -78,10 +79,9 @@ func (e *Engine) scheduleAbsences() {
 	if len(e.absences) == 0 {
 		return
 	}
-	status := e.getLogStatus()
 	for r := range e.absences {
 		e.restoreLeases(r)
-		if e.hasNewAbsences(r, status) {
+		if e.hasNewAbsences(r) {
 			e.markDirty(r)
 		}
 	}
@@ -89,12 +89,21 @@ func (e *Engine) scheduleAbsences() {
 }
 
 // getAbsencePolicy returns the IsHeld and the Audience of the roster.Absences of r.
-func (e *Engine) getAbsencePolicy(r *room, status recovery.LogStatus) (isHeld bool, audience roster.Audience) {
+func (e *Engine) getAbsencePolicy(r *room) (isHeld bool, audience roster.Audience) {
 	if !e.absences[r].hasUnresumedMember() {
-		return false, e.recovery.GetAudience(e.now, roster.Overdue, status)
+		return false, e.recovery.GetAudience(e.now, roster.Overdue, false)
 	}
 	endsAt := e.recovery.GetHoldEndTime()
-	return e.now < min(endsAt, cmp.Or(r.holdEndsAt, endsAt)), e.recovery.GetAudience(e.now, roster.Unresumed, status)
+	return e.now < min(endsAt, cmp.Or(r.holdEndsAt, endsAt)), e.recovery.GetAudience(e.now, roster.Unresumed, e.isCorroborated(r))
+}
+
+// isCorroborated reports whether another server still shows the unresumed members of r: it has outlived the
+// outage, and has no own event of this server, such as a leave, that this server lacks.
+func (e *Engine) isCorroborated(r *room) bool {
+	isShowing := func(remote *replication.Origin) bool {
+		return remote.IsParticipant && remote.Entries.GetConfirmedAt() != 0 && e.now < remote.Peer.ReturnedAt.Add(limits.EntryTTL)
+	}
+	return slices.ContainsFunc(r.ListRemoteOrigins(), isShowing) && !slices.ContainsFunc(r.ListRemoteOrigins(), (*replication.Origin).IsOfferingOwnEvents)
 }
 
 // hasUnresumedMember accepts nil.
@@ -119,9 +128,9 @@ func (m *membership) getAbsence() roster.Absence {
 
 // hasNewAbsences reports whether the stated absences of r must be replaced. A new absence cannot wait. A return
 // can, unless it is the last, so that a large call's returns cost its devices one change a second.
-func (e *Engine) hasNewAbsences(r *room, status recovery.LogStatus) bool {
+func (e *Engine) hasNewAbsences(r *room) bool {
 	absences, stated := e.absences[r], r.Own.Entries.GetAbsences()
-	isHeld, audience := e.getAbsencePolicy(r, status)
+	isHeld, audience := e.getAbsencePolicy(r)
 	if stated == nil || len(absences.members) == 0 || stated.Audience != audience || stated.IsHeld != isHeld {
 		return true
 	}
@@ -136,15 +145,14 @@ func (e *Engine) hasNewAbsences(r *room, status recovery.LogStatus) bool {
 // renewOwnEntries states the new absences, to the own rosters and ahead of the seal's renewals to the peers.
 func (e *Engine) renewOwnEntries() {
 	if len(e.absences) > 0 {
-		status := e.getLogStatus()
 		for _, listed := range e.replication.ListDirtyRooms() {
 			r := e.rooms[listed.ID]
 			if e.absences[r] == nil {
 				continue
 			}
 			e.restoreLeases(r)
-			if e.hasNewAbsences(r, status) {
-				e.stateAbsences(r, status)
+			if e.hasNewAbsences(r) {
+				e.stateAbsences(r)
 			}
 		}
 	}
@@ -153,12 +161,12 @@ func (e *Engine) renewOwnEntries() {
 	e.stepRecovery(recovery.Renewed{IsFull: kind == replication.FullRenewal})
 }
 
-func (e *Engine) stateAbsences(r *room, status recovery.LogStatus) {
+func (e *Engine) stateAbsences(r *room) {
 	var stated *roster.Absences
 	if absences := e.absences[r]; len(absences.members) > 0 {
 		absences.statedAt = e.now
 		stated = &roster.Absences{ByPrefix: make(map[uint64]roster.Absence, len(absences.members))}
-		stated.IsHeld, stated.Audience = e.getAbsencePolicy(r, status)
+		stated.IsHeld, stated.Audience = e.getAbsencePolicy(r)
 		for m := range absences.members {
 			stated.ByPrefix[m.entry.ID.GetPrefix()] = m.getAbsence()
 		}

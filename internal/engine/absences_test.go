@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
-	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/roster"
@@ -37,7 +36,7 @@ func TestOnlyFullRenewalsAreSignedOrReturned(t *testing.T) {
 		a.start()
 		time.Sleep(time.Second)
 		_ = a.engine.stage(func() error {
-			if audience := a.engine.recovery.GetAudience(crashedAt.Add(limits.EntryTTL), roster.Unresumed, recovery.LogIntact); audience != roster.AudienceNone || partialCount == 0 {
+			if audience := a.engine.recovery.GetAudience(crashedAt.Add(limits.EntryTTL), roster.Unresumed, true); audience != roster.AudienceNone || partialCount == 0 {
 				f.t.Errorf("after %d partial renewals, the audience at the end of the TTL is %d", partialCount, audience)
 			}
 			return nil

@@ -172,7 +172,7 @@ func (e *Engine) newUnreadyError(awaited string) error {
 
 // requireRoster fails while the API would omit members of r that are expected back within seconds.
 func (e *Engine) requireRoster(r *room) error {
-	if e.absences[r].hasUnresumedMember() && e.recovery.IsListingIncomplete(e.now, e.getLogStatus()) {
+	if e.absences[r].hasUnresumedMember() && e.recovery.IsListingIncomplete(e.now, e.isCorroborated(r)) {
 		return e.newUnreadyError("the room's devices to resume")
 	}
 	return nil
@@ -203,8 +203,9 @@ func (e *Engine) updateWithRosters(ctx context.Context, isSelected func(*room) b
 	}
 }
 
-func (e *Engine) handleReturnedRenewal(renewal *pb.Renewal, dating clock.Dating) {
+func (e *Engine) handleReturnedRenewal(p *peer, renewal *pb.Renewal, dating clock.Dating) {
 	if !bytes.Equal(renewal.Incarnation, e.options.Incarnation[:]) {
-		e.stepRecovery(recovery.ReturnedRenewal{RenewedAt: dating.ConvertTime(clock.Time(renewal.AsOfUs))})
+		p.ReturnedAt = dating.ConvertTime(clock.Time(renewal.AsOfUs))
+		e.stepRecovery(recovery.ReturnedRenewal{RenewedAt: p.ReturnedAt})
 	}
 }

@@ -89,7 +89,7 @@ func (in *inbound) handleMessage(message *pb.ReplicationMessage) error {
 	case *pb.ReplicationMessage_PartialRenewal:
 		return in.handleRenewal(body.PartialRenewal, replication.PartialRenewal)
 	case *pb.ReplicationMessage_ReturnedRenewal:
-		return in.stage(func() error { e.handleReturnedRenewal(body.ReturnedRenewal, in.dating); return nil })
+		return in.stage(func() error { e.handleReturnedRenewal(p, body.ReturnedRenewal, in.dating); return nil })
 	case *pb.ReplicationMessage_Announcement:
 		return in.handleRoomHash(body.Announcement, func(hash store.RoomHash) { e.handleAnnouncement(p, hash) })
 	case *pb.ReplicationMessage_Offer:

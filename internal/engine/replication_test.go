@@ -227,10 +227,14 @@ func TestRolledBackServerRecoversFromPeersAndRevivesNobody(t *testing.T) {
 		devices[0].connect(true)
 		resumer.connect(true)
 		time.Sleep(limits.GracePeriod - time.Second)
-		listed := must(a.engine.GetRoster(f.t.Context(), roomID, "@u:a")).Entries
-		if slices.ContainsFunc(listed, func(entry *pb.RosterEntry) bool { return entry.UserId == "@silent:a" }) {
-			t.Error("the server lists a recovered entry that has no keep-alive")
-		}
+		_ = f.servers["b"].engine.stage(func() error {
+			for entry := range f.servers["b"].engine.rooms[roomID].roster.ListEntries() {
+				if entry.IsUnconfirmed() != (entry.UserID == "@silent:a") {
+					t.Errorf("IsUnconfirmed of %s is %t, expected it only for the entry without a keep-alive", entry.UserID, entry.IsUnconfirmed())
+				}
+			}
+			return nil
+		})
 		time.Sleep(2 * time.Second)
 		f.expectRoster(roomID, abc, "@resumer:a", "@u:a", "@u:b", "@u:c")
 		f.expectSameView(devices...)

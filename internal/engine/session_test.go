@@ -94,9 +94,9 @@ func TestCrashLoopDoesNotExtendASilentMember(t *testing.T) {
 	})
 }
 
-func TestUnverifiedLogDelaysOnlyTheRosterOfARoomWithAMissingDevice(t *testing.T) {
-	runFederation(t, abc[:2], func(f *testFederation) {
-		roomID, devices := f.startCall(abc[:2])
+func TestServerWithoutAPeerDelaysOnlyTheRosterOfARoomWithAMissingDevice(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		roomID, devices := f.startCall(abc[:1])
 		a := f.servers["a"]
 		a.crash()
 		a.start()
@@ -109,7 +109,7 @@ func TestUnverifiedLogDelaysOnlyTheRosterOfARoomWithAMissingDevice(t *testing.T)
 		devices[0].connect(true)
 		time.Sleep(2 * tickInterval)
 		f.expectSameView(devices...)
-		f.expectRoster(roomID, abc[:2], "@u:a", "@u:b")
+		f.expectRoster(roomID, abc[:1], "@u:a")
 	})
 }
 

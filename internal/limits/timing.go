@@ -59,6 +59,9 @@ const (
 	// the other devices. P5: it leaves the device 3 s to rotate.
 	MaxHeldConfirmationAge = KeyValidity - 3*time.Second
 
+	// MaxListingDelay is how long after a start the API waits for returning devices, instead of omitting them.
+	MaxListingDelay = 3 * time.Second
+
 	// MaxUnconfirmedDuration is how long after a device's last confirmation its lease is still running.
 	// The confirmation may follow the last keep-alive by one interval.
 	MaxUnconfirmedDuration = LeaseDelay - KeepAliveInterval

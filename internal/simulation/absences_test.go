@@ -138,3 +138,24 @@ func TestRestartedPeerLearnsOfAnAbsentMemberFromAThirdServer(t *testing.T) {
 		})
 	})
 }
+
+// P3: the rollback is undetectable, and only the lack of a resume keeps the leaver off the roster.
+func TestLostHangUpThatNoOtherServerShowsIsNotListedAgain(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		f.join(serverB, "b")
+		f.createRoom()
+		leaver := f.join(serverA, "leaver")
+		time.Sleep(time.Second)
+		f.requireNoError(f.Servers[serverA].CopyData(0))
+		f.cutServer(serverA)
+		leaver.hangUp()
+		f.restartServer(serverA, restoreFirstCopy)
+		f.Network.HealAll()
+		f.requireThroughout(limits.GracePeriod, func() error {
+			if roster, _ := f.readRoster(leaver); len(roster) > 0 {
+				return fmt.Errorf("the roster is %v, expected it to be empty or unavailable", roster)
+			}
+			return nil
+		})
+	})
+}

@@ -48,7 +48,11 @@ func TestSenderIsDecryptedAfterACrashLoopOfItsServer(t *testing.T) {
 func simulateSeeds(t *testing.T, profile Profile, options Options) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { simulateScenarioWith(t, GenerateScenario(seed, profile), options) })
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			s := GenerateScenario(seed, profile)
+			s.Network.DeviceRoundTrip = max(s.Network.DeviceRoundTrip, scenario.Milliseconds(*deviceRoundTrip))
+			simulateScenarioWith(t, s, options)
+		})
 	}
 }
 

@@ -30,16 +30,16 @@ func (m *Machine) GetGraceEndTime() clock.Time { return m.graceEndsAt }
 func (m *Machine) GetHoldEndTime() clock.Time { return m.options.StartedAt.Add(limits.ResumeGrace) }
 
 // GetAudience returns who is shown this server's own absent entries. The API lists them exactly as other
-// servers do, unless the disk may have lost their leaves. The devices, which were cut off with them, keep
-// them for one grace period in any case.
-func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, status LogStatus) roster.Audience {
+// servers do. An unresumed one may have left, so it needs isCorroborated too: another server of the room is known to
+// show it. The devices, which were cut off with them, keep them for one grace period in any case.
+func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, isCorroborated bool) roster.Audience {
 	renewedAt := m.returnedAt
 	if absence == roster.Overdue {
 		renewedAt = max(renewedAt, m.renewedAt)
 	}
 	isUnexpired := renewedAt != 0 && now < renewedAt.Add(limits.EntryTTL)
 	switch {
-	case isUnexpired && (absence == roster.Overdue || status == LogIntact):
+	case isUnexpired && (absence == roster.Overdue || isCorroborated):
 		return roster.AudienceAll
 	case isUnexpired || now < m.graceStartedAt.Add(limits.GracePeriod):
 		return roster.AudienceDevices
@@ -50,7 +50,7 @@ func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, status Log
 
 // IsListingIncomplete reports whether the API should wait for a room's unresumed devices: it cannot list them,
 // although their entries may well be unexpired.
-func (m *Machine) IsListingIncomplete(now clock.Time, status LogStatus) bool {
+func (m *Machine) IsListingIncomplete(now clock.Time, isCorroborated bool) bool {
 	hasExpired := m.returnedAt != 0 && now >= m.returnedAt.Add(limits.EntryTTL)
-	return now < m.GetHoldEndTime() && !hasExpired && m.GetAudience(now, roster.Unresumed, status) != roster.AudienceAll
+	return now.Sub(m.options.StartedAt) < limits.MaxListingDelay && !hasExpired && m.GetAudience(now, roster.Unresumed, isCorroborated) != roster.AudienceAll
 }

@@ -115,25 +115,25 @@ func TestLogStatus(t *testing.T) {
 func TestAudienceOfAbsentEntries(t *testing.T) {
 	short, long := ReturnedRenewal{RenewedAt: getTime(-3)}, ReturnedRenewal{RenewedAt: getTime(-45)}
 	for name, test := range map[string]struct {
-		inputs       []Input
-		seconds      float64
-		absence      roster.Absence
-		status       LogStatus
-		expected     roster.Audience
-		isIncomplete bool
+		inputs         []Input
+		seconds        float64
+		absence        roster.Absence
+		isCorroborated bool
+		expected       roster.Audience
+		isIncomplete   bool
 	}{
-		"short outage":                {[]Input{long, short}, 1, roster.Unresumed, LogIntact, roster.AudienceAll, false},
-		"short outage, end of TTL":    {[]Input{short}, 32, roster.Unresumed, LogIntact, roster.AudienceNone, false},
-		"short outage with a loss":    {[]Input{short}, 1, roster.Unresumed, LogTruncated, roster.AudienceDevices, true},
-		"long outage":                 {[]Input{long}, 1, roster.Unresumed, LogIntact, roster.AudienceDevices, false},
-		"long outage, long storm":     {[]Input{long}, 9, roster.Unresumed, LogIntact, roster.AudienceNone, false},
-		"unknown outage":              {nil, 1, roster.Unresumed, LogIntact, roster.AudienceDevices, true},
-		"unknown outage, end of hold": {nil, 5, roster.Unresumed, LogIntact, roster.AudienceDevices, false},
-		"entry from a late mirror":    {[]Input{long, Renewed{IsFull: true}}, 1, roster.Unresumed, LogIntact, roster.AudienceDevices, false},
-		"stall after an earlier loss": {[]Input{Renewed{IsFull: true}}, 30, roster.Overdue, LogTruncated, roster.AudienceAll, false},
+		"short outage":                  {[]Input{long, short}, 1, roster.Unresumed, true, roster.AudienceAll, false},
+		"short outage, end of TTL":      {[]Input{short}, 32, roster.Unresumed, true, roster.AudienceNone, false},
+		"short outage, no other server": {[]Input{short}, 1, roster.Unresumed, false, roster.AudienceDevices, true},
+		"long outage":                   {[]Input{long}, 1, roster.Unresumed, true, roster.AudienceDevices, false},
+		"long outage, long storm":       {[]Input{long}, 9, roster.Unresumed, true, roster.AudienceNone, false},
+		"unknown outage":                {nil, 1, roster.Unresumed, true, roster.AudienceDevices, true},
+		"unknown outage, end of wait":   {nil, 3, roster.Unresumed, true, roster.AudienceDevices, false},
+		"entry from a late mirror":      {[]Input{long, Renewed{IsFull: true}}, 1, roster.Unresumed, true, roster.AudienceDevices, false},
+		"stall, no other server":        {[]Input{Renewed{IsFull: true}}, 30, roster.Overdue, false, roster.AudienceAll, false},
 	} {
 		m, now := startMachine(test.inputs...), getTime(test.seconds)
-		if actual := m.GetAudience(now, test.absence, test.status); actual != test.expected || m.IsListingIncomplete(now, test.status) != test.isIncomplete {
+		if actual := m.GetAudience(now, test.absence, test.isCorroborated); actual != test.expected || m.IsListingIncomplete(now, test.isCorroborated) != test.isIncomplete {
 			t.Errorf("%s: the audience is %d, expected %d; IsListingIncomplete is expected to be %t", name, actual, test.expected, test.isIncomplete)
 		}
 	}

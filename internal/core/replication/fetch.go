@@ -197,10 +197,14 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Mark)
 
 // IsAwaitingPeer reports whether a participant has yet to renew the room, or to return an event of this server.
 func (m *Machine) IsAwaitingPeer(r *Room) bool {
-	offersOwnEvents := func(offer historyOffer) bool { return offer.stream.Origin == m.self.Name }
 	return r.Own.IsParticipant && slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
-		return remote.IsParticipant && (!remote.Entries.IsCovered() || slices.ContainsFunc(remote.offers, offersOwnEvents))
+		return remote.IsParticipant && (!remote.Entries.IsCovered() || remote.IsOfferingOwnEvents())
 	})
+}
+
+// IsOfferingOwnEvents reports whether the peer has events of this server that have yet to be fetched.
+func (o *Origin) IsOfferingOwnEvents() bool {
+	return slices.ContainsFunc(o.offers, func(offer historyOffer) bool { return offer.stream.Origin == o.Room.Own.Peer.Name })
 }
 
 // MaxCatchUpDuration replaces limits.RecoveryTimeout for a peer that has answered, and whose events are

@@ -16,6 +16,8 @@ const frameSplitSize = 512 << 10
 // Peer is what this server knows of one server across all rooms.
 type Peer struct {
 	roster.Source
+	// ReturnedAt is the peer's date of the last full renewal of this server's earlier runs, or zero.
+	ReturnedAt clock.Time
 	// incarnation is from the last renewal, and renewedIncarnation and logIndex are from the last full one.
 	incarnation, renewedIncarnation event.Incarnation
 	logIndex                        uint64
