@@ -13,6 +13,11 @@ func (d *Device) RecordConnect(now time.Duration) {
 	d.RecordKeepAlive(now)
 }
 
+// RecordSnapshot records that the home server answered a join or a resume with the roster.
+func (d *Device) RecordSnapshot() {
+	d.updateMembership(func(_ *Call, m *membership) { m.acceptedAt = max(m.acceptedAt, d.connectedAt) })
+}
+
 // RecordDisconnect records that the SDK lost its connection. Unless the scenario caused that, the device
 // counts as attached throughout, so its reconnection begins no allowance.
 func (d *Device) RecordDisconnect(now time.Duration) {

@@ -41,6 +41,7 @@ func TestMembershipThatSurvivesALongWipeIsProtectedAgain(t *testing.T) {
 	resumeAndExpire := func(h *history, seconds float64) {
 		h.advanceTo(41)
 		h.bob.RecordConnect(h.now)
+		h.bob.RecordSnapshot()
 		h.restoreStream(1)
 		h.advanceTo(seconds)
 		h.expireLease(h.bob)
@@ -49,6 +50,17 @@ func TestMembershipThatSurvivesALongWipeIsProtectedAgain(t *testing.T) {
 		name: "wipe", faults: []Fault{newFault(Wipe, 22, 40.5, 1)}, script: resumeAndExpire,
 		allowed: 50.999, forbidden: 51, expected: []Rule{RuleWrongfulLeave},
 	}})
+}
+
+func TestListingBeforeTheResumeDoesNotDecideALongWipe(t *testing.T) {
+	h := newHistory(t, newFault(Wipe, 22, 40.5, 1))
+	h.advanceTo(41)
+	h.restoreStream(1)
+	h.bob.RecordConnect(h.now)
+	h.expireLease(h.bob)
+	if report := h.finish(); report.Violations[P6] != 0 {
+		t.Errorf("got the violations %v, expected none of P6", report.ViolationsByRule)
+	}
 }
 
 func TestKeepAliveOfADeviceThatDoesNotReadIsNotAnswered(t *testing.T) {

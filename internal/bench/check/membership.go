@@ -62,6 +62,9 @@ type membership struct {
 	// listedAtHomeAt is when the home server last added it or had it in a snapshot, and at first
 	// requestedAt. The join has survived every disk loss that ended by then.
 	listedAtHomeAt time.Duration
+	// acceptedAt is the start of the last connection on which the device got its roster, and at first requestedAt.
+	// The home server lists a member before its resume, so only this shows that it has let the membership go on.
+	acceptedAt time.Duration
 	// views is indexed like Call.servers, and may be shorter.
 	views []serverView
 	// checkedUntil is the end of the interval over which views have been checked.
@@ -88,7 +91,7 @@ func newMembership(device *Device, index int, id MembershipID, isSender bool, no
 	*m = membership{
 		index: index, home: device.home, device: device, requestedAt: now, id: id, isSender: isSender,
 		lastRequestedAt: now, leaveAcknowledgedAt: never, dismissedAt: never, keepAliveDeliveredAt: now, lapseEndedAt: always,
-		keepAliveAnsweredAt: now, firstListedAtHomeAt: never, listedAtHomeAt: now, checkedUntil: now, divergedAt: never,
+		keepAliveAnsweredAt: now, firstListedAtHomeAt: never, listedAtHomeAt: now, acceptedAt: now, checkedUntil: now, divergedAt: never,
 	}
 	for _, unset := range []*atomicTime{&m.settlesAt, &m.endedAt, &m.leftAt, &m.joinAcknowledgedAt, &m.banRequestedAt, &m.banAcknowledgedAt} {
 		unset.store(never)
@@ -146,7 +149,7 @@ func (m *membership) findLapse(timeline *Timeline, now time.Duration) time.Durat
 // has lost a part of its log, in which the lease may have fired. P4 then takes priority over P6.
 func (m *membership) findUnprovenRestart(timeline *Timeline, now time.Duration) time.Duration {
 	for _, downtime := range timeline.servers[m.home].down {
-		isUndecided := downtime.start <= now && downtime.end > m.listedAtHomeAt
+		isUndecided := downtime.start <= now && downtime.end > m.acceptedAt
 		if isUndecided && downtime.end >= m.findAnsweredKeepAlive(timeline)+keepAliveGapLimit &&
 			timeline.wasKilledSince(m.home, downtime.start, downtime.end) && timeline.mayFindDiskLoss(m.home, downtime) {
 			return downtime.start
