@@ -228,7 +228,7 @@ func TestRolledBackServerRecoversFromPeersAndRevivesNobody(t *testing.T) {
 		resumer.connect(true)
 		time.Sleep(limits.GracePeriod - time.Second)
 		_ = f.servers["b"].engine.stage(func() error {
-			for entry := range f.servers["b"].engine.rooms[roomID].roster.ListEntries() {
+			for entry := range f.servers["b"].engine.rooms[roomID].Roster.ListEntries() {
 				if entry.IsUnconfirmed() != (entry.UserID == "@silent:a") {
 					t.Errorf("IsUnconfirmed of %s is %t, expected it only for the entry without a keep-alive", entry.UserID, entry.IsUnconfirmed())
 				}
