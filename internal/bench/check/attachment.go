@@ -46,7 +46,7 @@ func (d *Device) hasDisconnectionCause(start, end time.Duration) bool {
 		timeline.mayFindDiskLoss(d.home, interval{start, end})
 }
 
-// RecordJoinDeferral records that the home server answered the first join with a retry hint. P5's 10 s then
+// RecordJoinDeferral records that the home server answered the first join with a retry hint for overload. P5's 10 s then
 // run from the request that it admits.
 func (d *Device) RecordJoinDeferral(now time.Duration) {
 	c := d.call
@@ -54,10 +54,6 @@ func (d *Device) RecordJoinDeferral(now time.Duration) {
 	defer c.mutex.Unlock()
 	m := d.current.Load()
 	if m != nil && m.joinAcknowledgedAt.load() != never {
-		return
-	}
-	// While the server recovers or reaches no server of the room, the hint has another cause than overload.
-	if !c.canEnterRoom(d.home, now) {
 		return
 	}
 	if !d.wasShed {

@@ -87,8 +87,8 @@ type Report struct {
 	IncompleteJoinCount   int64              `json:"incomplete_join_count"`
 	// AbandonedJoinCount counts joiners that left within 10 s, before their join was complete.
 	AbandonedJoinCount int64 `json:"abandoned_join_count"`
-	// ShedJoinCount counts the joins that got a retry hint with no fault as its cause, and
-	// UnplannedReconnectionCount the connections that members lost without one. Both ignore MeasureFrom.
+	// ShedJoinCount counts the joins that an overloaded server deferred, and UnplannedReconnectionCount
+	// the connections that members lost with no fault or action as the cause. Both ignore MeasureFrom.
 	ShedJoinCount              int64 `json:"shed_join_count"`
 	UnplannedReconnectionCount int64 `json:"unplanned_reconnection_count"`
 	// ExcludedPairCount counts the sender-receiver pairs that JoinToDecrypt leaves out because the

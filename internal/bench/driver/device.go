@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,15 +91,14 @@ func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
 	return d, nil
 }
 
-// watchFirstJoin reports the retry hints and a refusal of the first join, for which the SDK has no hook.
+// watchFirstJoin reports the shedding and a refusal of the first join, for which the SDK has no hook.
 func (d *device) watchFirstJoin() {
 	sdk, ctx := d.sdk, d.call.driver.ctx
 	for state := range sdk.WatchState(ctx) {
 		if state.Phase != client.Joining {
 			break
 		}
-		refusal, isRefusal := errors.AsType[*client.ServerError](state.Err)
-		if isRefusal && refusal.RetryAfter > 0 {
+		if isShedding(state.Err) {
 			d.recordNow(record{kind: recordJoinDeferral})
 		}
 	}
@@ -111,6 +111,13 @@ func (d *device) watchFirstJoin() {
 	if !d.call.isBanned(d.User) {
 		d.call.driver.recordError("join", err)
 	}
+}
+
+// isShedding tells an overloaded server's retry hint from others, such as that of a server without a leader, which
+// has the same code and excuses nothing.
+func isShedding(err error) bool {
+	refusal, isRefusal := errors.AsType[*client.ServerError](err)
+	return isRefusal && refusal.RetryAfter > 0 && strings.Contains(refusal.Message, "overloaded")
 }
 
 // recordNow records r at the current time, unless the device is silenced.
