@@ -23,7 +23,8 @@ constant size, hence `view`. The page polls it every 10 s, because the device pr
   connected. Firefox has closed the WebSockets by then, so the hang-up was not sent either. The page now also
   acts on `beforeunload`.
 - **The first test of an idle peer found none.** It ran after another peer was killed, and a server that has lost a
-  peer links to the idle ones in search of a relay.
+  peer links to the idle ones in search of a relay. So does one that starts 1 s before its mirrors, which made the test
+  fail once on a busy machine. It now waits for the server to report the peer as idle.
 
 ## Not tested
 

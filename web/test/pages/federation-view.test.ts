@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { createServices, PeerPath } from "@rollcall/client";
 import type { Page } from "playwright-core";
 import { checkLayout, waitForStatus } from "../support/browser.js";
 import { startPageSuite } from "../support/page-suite.js";
@@ -39,6 +40,12 @@ test("the view needs the admin token", async (context) => {
 
 // This precedes the next test, because a server that has lost a peer dials the idle ones in search of a relay.
 test("an idle peer shows whether it is reachable", async (context) => {
+  // So does a server that starts 1 s before its mirrors, and it keeps those links for a minute.
+  const { admin } = createServices({ serverUrl: server.url, token: server.admin_token });
+  await waitUntil("server 3 is idle", 90_000, async () => {
+    const { peers } = await admin.getStatus({});
+    return peers.some((peer) => peer.serverName === cluster.getServer(3).name && peer.path === PeerPath.IDLE);
+  });
   const page = await (await createRoom(context)).openLink(server.federation_view_url);
   await findPeer(page, 3).getByText("Idle, reachable").waitFor();
   cluster.killServer(3);
