@@ -166,6 +166,11 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 	}
 	if request.GetJoin() != nil {
 		s.join, s.joinedAt, s.keepAliveAt = request, writtenAt, max(s.keepAliveAt, writtenAt)
+		// A core that has not attached the session yet sends no Detachment.
+		if s.isReattaching && s.outbox != nil {
+			s.outbox.room.detachSession(s, s.outbox)
+			s.outbox = nil
+		}
 	}
 	if len(s.pendingRequestIDs) == maxPendingRequestCount {
 		s.pendingRequestIDs = s.pendingRequestIDs[1:]

@@ -172,6 +172,25 @@ func TestFailoverKeepsMembersOfAnUnreachableServer(t *testing.T) {
 	})
 }
 
+// The device has its roster and no receipt, so it repeats its Join while its edge resumes the membership at the next leader.
+func TestJoinInProgressSurvivesLossOfTheMajority(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.devices[3].hangUp() // Its removal by the next leader would send every device a snapshot.
+		time.Sleep(time.Second)
+		f.Servers[serverB].CutPower()
+		f.Servers[serverC].CutPower()
+		joiner := f.startDevice(deviceOptions{nodeIndex: 1, id: "joiner"})
+		f.waitUntil(time.Second, verifyDevices(joiner))
+		// The next leader is not intact, and so waits for the mirrors.
+		f.nodes[0].Crash()
+		f.nodes[2].Crash()
+		f.requireNoError(errors.Join(f.nodes[0].Start(), f.nodes[2].Start()))
+		time.Sleep(10 * time.Second)
+		later := f.joinNode(2, "later")
+		f.waitUntil(5*time.Second, verifyDevices(joiner, later))
+	})
+}
+
 func TestRollingRestartLosesNoFrame(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		restarted := make(chan error, 1)
