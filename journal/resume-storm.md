@@ -2,6 +2,8 @@
 
 ## Problem
 
+The waits below were replaced by [partial renewals](partial-renewals.md).
+
 `peak-faults` kills the busiest server for 3 s, pauses one of 8,500 devices for 45 s, and cuts one of 15,000 off for 90 s.
 Each ends with all of a server's devices needing a snapshot or keys in the same few seconds. A sender is muted 14 s after its last
 confirmation, and a restarted server must be ready within 10 s. **`peak-faults` does not pass.**

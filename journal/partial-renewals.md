@@ -1,0 +1,55 @@
+# Recovery for each membership
+
+## Problem
+
+A renewal said that every entry of a server holds a running lease. One overdue lease therefore stopped all renewals until the grace period
+ended, and a restarted server was unready for as long. A pause of 4 s with one vanished device muted 51 of 73 senders, in other calls too.
+Convergence after a restart took 8.6 to 9.2 s of P3's 10. The [short-outage proof and the tracking of arriving connections](resume-storm.md) existed
+only to make that wait shorter or cheaper.
+
+## Design
+
+A membership without a running lease is *absent*. Its server names it to the servers of its room, and sends partial renewals meanwhile.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where do the names travel? | In one message for each room, when they change, and in summaries. A return waits up to 1 s, unless it is the room's last. | In each renewal: 144 KB for 18,000 devices, behind every batch. |
+| What does a partial renewal do to expiry? | Nothing. The other entries are only exempt while it is under 5 s old. | A second date for the whole server: after a pause of 45 s, nobody would return before the last device. A date for each entry: a server that gets only forwarded renewals would expire them up to an outage earlier (P3). |
+| When does an unresumed member move to the origin that is never confirmed? | Its room first holds the confirmation of all its local members, for up to 5 s. | At once: each of 18,000 members would change twice on every device of its call, and an older SDK needs a snapshot for that. |
+| When does an absent member get its leave? | After 9 s, plus 10 ms for each first resume, up to 5 s after the last. | After a whole lease: servers can disagree on an absent member until then, and P3 allows 10 s. After 7 s: without tracking connections, that evicts a device with a late path and a round trip of 1 s. |
+| What about a peer that ignores partial renewals? | A renewal says whether its sender accepts them. With such a peer the period ends 2 s earlier, as it used to. | Full renewals that leave out the affected rooms: the peer would return them, and so misdate the absent members. |
+
+The rule for the leave needs no knowledge of connections, because waiting no longer costs the other calls anything. A crash loop extends
+nobody's stay, since the TTL counts from the last full renewal.
+
+The [model](../model/README.md) has the new rules, a lost hang-up and P6. I wrote the code first and the model second; it found no further counterexample.
+
+## Results
+
+`missing-device` in the simulation, with its pause of 7 s and its crash of 3 s, before its wipe was added. One seed; about 51,000 frames.
+
+| Device round trip | Withheld frames before | After | Convergence before | After |
+| --- | --- | --- | --- | --- |
+| 0 | 419 | 0 | 7.0 s | under 3 s |
+| 60 ms | 457 | 0 | 7.0 s | under 3 s |
+| 300 ms | 620 | 0 | 7.0 s | under 3 s |
+
+In a call of four senders whose server crashes for 3 s while a device of another call is missing, the members received 6 keys before, and none now.
+The hold was not timed separately.
+
+## Wrong guesses
+
+The hard part was what the home server's own API shows of a member that has not resumed. It used to show nothing at all until then.
+
+| Guess | Counterexample |
+| --- | --- |
+| List it if the log is intact. | A hang-up in a room on one server was lost in an undetectable rollback, and the member returned (1 of 600 schedules). After a wipe, the home server omitted members that its peers showed, for 9 s. |
+| List it if another server of the room has been heard. | That server had the leave, but a slow link had yet to fetch it. It must also have no own event to return, and must have outlived the outage. |
+| The first response of a watch can simply omit it. | The checker took that for a leave, and so would an SFU. The response now names such members, and the stream reports their leaves. |
+| A server that gets partial renewals needs no forwarded ones. | A restarted peer lacked an absent member that a third server showed, for 13 s of the origin's crash loop. |
+| The checker can stay as it is. | It took a listing after a wipe as proof that the membership would go on. It now takes the device's next roster. |
+
+## Not solved
+
+- Once a crash loop has gone on for 35 s with a device missing, each start hides the other members on the peers until they resume.
+- While a server shares a room with one of the first release, a device with a late path needs a round trip of under about 400 ms. Tracking connections had allowed 1 s.
