@@ -62,7 +62,7 @@ linters:
           deny:
             - pkg: github.com/rollcall/rollcall/client
         cores:
-          files: ["!$test", "!${base-path}/{cmd,web,client}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages,federation,directory,graph,keyroute,store,keyring,room,roster,lease,stream}/**"]
+          files: ["!$test", "!${base-path}/{cmd,web,client}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages,federation,directory,graph,keyroute,store,core,keyring,room,roster,lease,stream}/**"]
           deny:
             - pkg: github.com/rollcall/rollcall/internal/keyring
             - pkg: github.com/rollcall/rollcall/internal/room
