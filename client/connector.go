@@ -38,6 +38,8 @@ const (
 	// dialSpacing is the time between two dials that get no answer from the server's host. P6: a server accepts a
 	// connection at most this and 1.5 round trips after the device has a path to it.
 	dialSpacing = limits.RedialInterval / 2
+	// promptRedialCount refusals are followed by a quick redial. Later ones spread the devices of a restarting server.
+	promptRedialCount = 2
 	// connectTimeout is the longest round trip of a connected device. No dial is replaced sooner.
 	connectTimeout = time.Second
 	// handshakeTimeout ends the oldest dial, which no later one replaces.
@@ -91,6 +93,8 @@ type connector struct {
 	dials []*connection
 	// hasConnected is false while there can be no lease to lose, so a slow handshake needs no second one to the same address.
 	hasConnected bool
+	// refusalCount is the dials that the server's host has refused since the last connection.
+	refusalCount int
 	// lastErr is why the last connection or dial failed.
 	lastErr                error
 	dialAt, keepAliveAt    clock.Time
@@ -343,7 +347,7 @@ func (c *connector) activateConnection(opened *connection) bool {
 	c.dials = removeElement(c.dials, opened)
 	c.cancelDials()
 	replaced := c.active
-	c.hasConnected = true
+	c.hasConnected, c.refusalCount = true, 0
 	if span := maxSilenceTimeout - silenceTimeout; replaced != nil {
 		opened.silenceBackoff = span - rand.N(span/2)
 	}
@@ -424,7 +428,12 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 		c.dials, c.lastErr, c.timerAt = remaining, cause, now
 		// The path works, so the next dial is in time for a server that starts.
 		if ended.isReached || errors.Is(cause, syscall.ECONNREFUSED) {
-			c.dialAt = max(c.dialAt, ended.startedAt.Add(limits.RedialInterval-rand.N(dialSpacing)))
+			interval := limits.RedialInterval
+			c.refusalCount++
+			if c.refusalCount > promptRedialCount && !ended.hasAlternative {
+				interval = limits.MaxRedialInterval
+			}
+			c.dialAt = max(c.dialAt, ended.startedAt.Add(interval-rand.N(interval/2)))
 		}
 	}
 	if ended == c.previous {

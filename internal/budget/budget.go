@@ -22,7 +22,9 @@ const (
 	Confirmation Class = iota
 	// Resume is the handshake or the first write of a device that holds a lease.
 	Resume
-	// Update is any other write to a device.
+	// Key is a write that a deadline waits for: rotated keys, and all that a joiner gets.
+	Key
+	// Update is any other write. At worst it goes with the answer to the device's next keep-alive.
 	Update
 	// Handshake is that of a connection whose purpose is not known yet.
 	Handshake
@@ -41,14 +43,15 @@ type policy struct {
 
 var policies = [classCount]policy{
 	Confirmation: {maxDelay: MaxPace / 2},
-	Resume:       {minShare: 0.25},
-	Update:       {maxDelay: MaxPace},
+	Resume:       {minShare: 0.6},
+	Key:          {maxDelay: MaxPace},
+	Update:       {minShare: 0.1},
 	Handshake:    {minShare: 0.2},
-	Join:         {minShare: 0.1},
+	Join:         {minShare: 0.05},
 }
 
 const (
-	// MaxPace is the longest wait of a write: each device gets one a second, whatever the budget.
+	// MaxPace is the longest wait of a Key, whatever the budget, and the longest that devices are told.
 	MaxPace = time.Second
 	// maxJoinPace admits a join only if writes would then wait less. The rest of MaxPace is left to rotations and resumes.
 	maxJoinPace = MaxPace / 2
@@ -180,7 +183,7 @@ func (b *Budget) refill(now clock.Time) {
 // takeTurn charges for the first task of class, if that may run now.
 func (b *Budget) takeTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
 	if class == Join {
-		isTurn = now < b.busyAt && (b.hasRoomForJoin(first.cost, now) || b.takeGuaranteedTurn(class, first, now))
+		isTurn = now < b.busyAt && len(b.queues[Resume].tasks) == 0 && (b.hasRoomForJoin(first.cost, now) || b.takeGuaranteedTurn(class, first, now))
 		if isTurn {
 			b.admittedCost += first.cost
 		}
@@ -226,9 +229,9 @@ func (b *Budget) hasRoomForJoin(price float64, now clock.Time) bool {
 	return allowance > 0 && (b.admittedCost == 0 || b.admittedCost+price <= allowance)
 }
 
-// getPace returns how long the oldest resume or update has waited.
+// getPace returns how long the oldest resume, key or update has waited.
 func (b *Budget) getPace(now clock.Time) (pace time.Duration) {
-	for _, class := range [...]Class{Resume, Update} {
+	for _, class := range [...]Class{Resume, Key, Update} {
 		if tasks := b.queues[class].tasks; len(tasks) > 0 {
 			pace = max(pace, now.Sub(tasks[0].queuedAt))
 		}

@@ -26,10 +26,10 @@ const (
 
 	// Rates are in packets a second.
 	minRate     = 1000
-	initialRate = 10_000
+	initialRate = 5000
 	maxRate     = 2_000_000
 	// initialRatePerDevice lets a restarted server take its devices back in about 3 s.
-	initialRatePerDevice = 2.5
+	initialRatePerDevice = 2
 
 	// decreaseFactor applies to the rate that got through.
 	decreaseFactor = 0.85
@@ -53,7 +53,7 @@ type measurement struct {
 
 // controller sets the rate. It is pure.
 type controller struct {
-	rate, ceiling float64
+	rate, floor, ceiling float64
 	// recentRates spans the writes whose losses show now.
 	recentRates [settlingCount]float64
 	// calmCount is the measurements since the last decrease.
@@ -66,7 +66,7 @@ type controller struct {
 
 func newController(ceiling float64) controller {
 	ceiling = cmp.Or(ceiling, maxRate)
-	return controller{rate: min(initialRate, ceiling), ceiling: ceiling, calmCount: 2 * accelerationCount, decreaseCounts: map[Shortage]int{}}
+	return controller{rate: min(initialRate, ceiling), floor: minRate, ceiling: ceiling, calmCount: 2 * accelerationCount, decreaseCounts: map[Shortage]int{}}
 }
 
 func (c *controller) observeMeasurement(measured measurement) {
@@ -92,15 +92,18 @@ func (c *controller) observeMeasurement(measured measurement) {
 
 func (c *controller) decreaseRate(shortage Shortage, deliveredShare float64) {
 	deliveredRate := min(c.rate, slices.Max(c.recentRates[:])) * deliveredShare
-	c.rate, c.calmCount, c.shortage = min(max(deliveredRate*decreaseFactor, minRate), c.ceiling), 0, shortage
+	c.rate, c.calmCount, c.shortage = min(max(deliveredRate*decreaseFactor, c.floor), c.ceiling), 0, shortage
 	c.decreaseCounts[shortage]++
 }
 
-// ExpectDevices raises the rate of a server that has just started and awaits deviceCount resumes.
-func (b *Budget) ExpectDevices(deviceCount int) {
+// SetDeviceCount states the devices that hold a lease. The rate stays at one packet a second for each, below which
+// no promise holds anyway, and until the first shortage it allows for their resumes.
+func (b *Budget) SetDeviceCount(deviceCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if c := &b.controller; c.shortage == NoShortage {
+	c := &b.controller
+	c.floor = max(float64(deviceCount), minRate)
+	if c.shortage == NoShortage {
 		c.rate = min(max(c.rate, initialRatePerDevice*float64(deviceCount)), c.ceiling)
 	}
 }

@@ -60,11 +60,6 @@ func (b *Budget) ObserveWrite(account string, socket Socket, now clock.Time) {
 	}
 }
 
-// ObserveHandshake counts the retransmissions of a new connection, which are the only sign of loss after a restart.
-func (b *Budget) ObserveHandshake(account string, socket Socket, now clock.Time) {
-	b.losses.addSample(&lossSample{account: account, socket: socket, dueAt: now})
-}
-
 func (s *lossSampler) addSample(sample *lossSample) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

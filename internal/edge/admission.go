@@ -118,6 +118,7 @@ func (e *Edge) getShortage() budget.Shortage {
 func (e *Edge) checkOverload() {
 	state, status, now := &e.overload, e.options.Budget.GetStatus(), e.options.Clock.Now()
 	state.pace.Store(int64(status.Pace))
+	e.keys.SetPace(status.Pace)
 	if status.Pace >= overloadPace {
 		state.overloadedAt.Store(int64(now))
 	}

@@ -97,7 +97,6 @@ func (e *Edge) OpenSession(userID, deviceID string, connection gateway.Connectio
 	e.sessionCount++
 	opened.number, e.sessions[e.sessionCount] = e.sessionCount, opened
 	e.mutex.Unlock()
-	e.options.Budget.ObserveHandshake(userID, connection, e.options.Clock.Now())
 	// The core numbers sessions as they open, and lets no older one take a membership back.
 	opened.mutex.Lock()
 	defer opened.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/keyroute"
@@ -199,8 +200,9 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, canHold
 	binary.BigEndian.PutUint32(header[:], sender.handle)
 	binary.BigEndian.PutUint64(header[4:], bundle.KeyIndex)
 	r.reports.sequence++
+	isJoinersKey := now.Sub(sender.addedAt) < joinDuration
 	// P5: a rotation that a link's failover has delayed has no time left.
-	isUrgent := now.Sub(sender.addedAt) < joinDuration || now.Sub(sender.origin.relinkedAt) < limits.KeyFreshness
+	isOverdue := now.Sub(sender.origin.relinkedAt) < limits.KeyFreshness
 	joinerInterval := min(r.getRoundInterval(), maxJoinerInterval)
 	var absentPrefixes []uint64
 	for index, prefix := range bundle.Targets {
@@ -213,11 +215,13 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, canHold
 		case recipient.lastSequence == r.reports.sequence:
 			continue
 		case now.Sub(recipient.createdAt) < joinDuration && recipient.createdAt >= sender.addedAt:
-			recipient.writeBy(max(now, recipient.keysWrittenAt.Add(joinerInterval)), now)
-		case isUrgent:
-			recipient.writeBy(r.reserveUrgentTime(now), now)
+			recipient.writeBy(max(now, recipient.keysWrittenAt.Add(joinerInterval)), budget.Key, now)
+		case isOverdue:
+			recipient.writeBy(r.reserveUrgentTime(now), budget.Key, now)
+		case isJoinersKey:
+			recipient.writeBy(r.reserveUrgentTime(now), budget.Update, now)
 		default:
-			recipient.writeBy(r.reserveBatchTime(now), now)
+			recipient.writeBy(r.reserveBatchTime(now), budget.Key, now)
 		}
 		recipient.lastSequence = r.reports.sequence
 		recipient.queueKey(&header, ciphertext, now)
@@ -262,7 +266,7 @@ func (r *room) deliverRequest(requester *member, request *pb.KeyRouteMessage, no
 		}
 		wasConditional, isMerged := sender.requesters[requester.handle]
 		sender.requesters[requester.handle] = request.IsConditional && (wasConditional || !isMerged)
-		sender.writeBy(r.reserveBatchTime(now), now)
+		sender.writeBy(r.reserveBatchTime(now), budget.Update, now)
 		r.edge.metrics.keyRequests.Inc()
 	}
 }

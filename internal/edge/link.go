@@ -2,7 +2,6 @@ package edge
 
 import (
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -160,6 +159,9 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 			open.detachOutbox()
 		}
 	}
+	if batch.DeviceCount > 0 {
+		e.options.Budget.SetDeviceCount(int(batch.DeviceCount))
+	}
 	if batch.IsComplete {
 		l.beginRun(batch)
 	}
@@ -189,19 +191,12 @@ func (l *Link) beginRun(batch *pb.CoreBatch) {
 	e.mutex.RLock()
 	omitted := maps.Clone(e.rooms)
 	e.mutex.RUnlock()
-	deviceCount := 0
 	for _, update := range batch.Rooms {
 		delete(omitted, update.RoomId)
-		for _, entry := range update.Entries {
-			if entry.ServerName == e.self.name {
-				deviceCount++
-			}
-		}
 	}
-	for _, roomID := range slices.Collect(maps.Keys(omitted)) {
+	for roomID := range omitted {
 		e.removeRoom(roomID)
 	}
-	e.options.Budget.ExpectDevices(deviceCount)
 	l.isSynchronized.Store(true)
 }
 

@@ -203,7 +203,7 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 		askAt := own.askedAt.Add(r.getAskSpacing(now))
 		frame.NeedsAcknowledgement = frame.NeedsAcknowledgement || now >= askAt
 		if !frame.NeedsAcknowledgement {
-			own.writeBy(askAt, now)
+			own.writeBy(askAt, budget.Update, now)
 		}
 	}
 	if group := own.unwritten; group.records != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -86,7 +87,7 @@ func (r *room) awaitAcknowledgements(sender *member, bundle *pb.KeyRouteMessage,
 		q.urgentSequence = q.sequence
 		for _, own := range r.outboxes {
 			if own.owesAcknowledgement() {
-				own.writeBy(r.reserveBatchTime(now), now)
+				own.writeBy(r.reserveBatchTime(now), budget.Update, now)
 			}
 		}
 	}
@@ -194,9 +195,9 @@ func (r *room) receiveReport(senderID event.MembershipID, reporter *origin, repo
 	isLast := !slices.ContainsFunc(sender.expectedReports, func(expected expectedReport) bool { return expected.reportID == reportID })
 	switch {
 	case isUrgent && isLast:
-		sender.writeBy(r.reserveUrgentTime(now), now)
+		sender.writeBy(r.reserveUrgentTime(now), budget.Update, now)
 	case isUrgent || (isLast && (len(r.byHandle) > maxSmallCallSize || r.edge.allowPromptReport(now))):
-		sender.writeBy(r.reserveIdleTime(now), now)
+		sender.writeBy(r.reserveIdleTime(now), budget.Update, now)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/rollcall/rollcall/internal/clock"
 )
 
-// This file decides when a device needs a write. The budget may then delay it by up to budget.MaxPace.
+// This file decides when a device needs a write. The budget may then delay it, by its class.
 //
 //	what waits                                          when it is written
 //	a new member; a join's keys; a completed report      at once, or in the room's next round
@@ -16,10 +16,10 @@ import (
 //	rotated keys and key requests                       with the room's next batch
 //	anything else                                       within idleDelay
 const (
-	// roundIntervalPerMember bounds a call to 40,000 urgent writes a second. A join crosses one interval.
-	roundIntervalPerMember = 25 * time.Microsecond
+	// roundIntervalPerMember bounds a call to 62,500 urgent writes a second. A join crosses one interval.
+	roundIntervalPerMember = 16 * time.Microsecond
 	minRoundInterval       = time.Millisecond
-	maxRoundInterval       = 50 * time.Millisecond
+	maxRoundInterval       = 32 * time.Millisecond
 	// maxJoinerInterval replaces it for the keys that converge on one joiner.
 	maxJoinerInterval = 4 * time.Millisecond
 	// joinDuration is how long the keys from and for a new member count as part of its join.
@@ -88,12 +88,11 @@ func (r *room) reserveUrgentTime(earliest clock.Time) clock.Time {
 	return r.urgentAt
 }
 
-// reserveBatchTime counts the wait for the budget as part of the batch.
 func (r *room) reserveBatchTime(now clock.Time) clock.Time {
 	if r.batchAt > now {
 		return r.batchAt
 	}
-	maxDelay := maxBatchDelay - time.Duration(r.edge.overload.pace.Load())
+	maxDelay := maxBatchDelay
 	if now.Sub(r.moderatedAt) < banDuration {
 		maxDelay = min(maxDelay, maxBanBatchDelay)
 	}
@@ -121,19 +120,21 @@ func (r *room) scheduleNews(news rosterNews, now clock.Time) {
 	}
 	isUrgentForAll := news.isCritical || len(r.byHandle) <= maxSmallCallSize
 	for _, own := range r.outboxes {
+		class := budget.Update
 		if own.isSender && (news.isCritical || news.hasConfirmation) {
-			own.class = budget.Confirmation
+			class = budget.Confirmation
 		}
 		if isUrgentForAll || (own.isSender && (news.hasRecipient || news.hasConfirmation)) {
-			own.writeBy(r.reserveUrgentTime(earliest), now)
+			own.writeBy(r.reserveUrgentTime(earliest), class, now)
 		} else {
-			own.writeBy(r.reserveIdleTime(now), now)
+			own.writeBy(r.reserveIdleTime(now), class, now)
 		}
 	}
 }
 
 // writeBy has the device written to at dueAt, or sooner.
-func (o *outbox) writeBy(dueAt, now clock.Time) {
+func (o *outbox) writeBy(dueAt clock.Time, class budget.Class, now clock.Time) {
+	o.class = min(o.class, class)
 	if dueAt < o.dueAt && o.session != nil {
 		o.dueAt = dueAt
 		o.room.wakeBy(dueAt, now)

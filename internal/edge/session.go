@@ -23,6 +23,8 @@ const (
 	receiptDelay = 8 * time.Millisecond
 	// minKeepAliveSpacing bounds the writes that one device can cause, also with a backlog after a pause.
 	minKeepAliveSpacing = 100 * time.Millisecond
+	// A device that still lacks a key has asked again within maxKeyRequestAge, so a pause's backlog is dropped.
+	maxKeyRequestAge = 10 * time.Second
 	// maxPendingRequestCount bounds the request IDs that a session remembers. An SDK has one at a time.
 	maxPendingRequestCount = 8
 )
@@ -93,6 +95,9 @@ func (s *session) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time)
 		return s.withOutbox(func(own *outbox, now clock.Time) error { return own.routeBundle(body.KeyBundle, now) })
 	case *pb.ClientMessage_KeyRequest:
 		counters.keyRequests.Inc()
+		if !body.KeyRequest.IsConditional && s.edge.options.Clock.Now().Sub(writtenAt) > maxKeyRequestAge {
+			return nil
+		}
 		return s.withOutbox(func(own *outbox, now clock.Time) error { return own.routeRequest(body.KeyRequest, now) })
 	case *pb.ClientMessage_KeyAcknowledgement:
 		counters.acknowledgements.Inc()
@@ -262,7 +267,7 @@ func (s *session) attachOutbox(attachment *pb.Attachment) {
 		// The Reply follows within microseconds if the join is mirrored already, and can share the write.
 		clock.AfterFunc(s.edge.options.Clock, time.Millisecond, func() { s.requestWrite(budget.Resume, s.edge.options.Clock.Now()) })
 	} else {
-		go s.requestWrite(budget.Update, now)
+		go s.requestWrite(budget.Key, now)
 	}
 }
 

@@ -90,7 +90,7 @@ func (s *session) writeWithin(maxDelay time.Duration, now clock.Time) {
 		isDue := s.timerAt == dueAt
 		s.mutex.Unlock()
 		if isDue {
-			s.requestWrite(budget.Update, dueAt)
+			s.requestWrite(budget.Key, dueAt)
 		}
 	})
 }
@@ -121,7 +121,7 @@ func (s *session) HandleWritable() {
 	s.isBlocked = false
 	s.mutex.Unlock()
 	if wasBlocked {
-		s.requestWrite(budget.Update, s.edge.options.Clock.Now())
+		s.requestWrite(budget.Key, s.edge.options.Clock.Now())
 	}
 }
 

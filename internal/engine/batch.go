@@ -16,6 +16,8 @@ const (
 	// minSyncInterval makes a busy server's inputs share an fsync and a write to each link, however
 	// fast its disk is. journal/server-speed.md has the gain.
 	minSyncInterval = 4 * time.Millisecond
+	// overloadSyncInterval replaces it while an edge is overloaded, which saves packets and CPU time.
+	overloadSyncInterval = 25 * time.Millisecond
 	// maxLogRecordSize starts another mirror record, so that each fits in one link message.
 	maxLogRecordSize = 1 << 20
 	// maxBatchEventCount makes peers wait, and sheds joins, when the disk cannot keep up.
@@ -130,6 +132,10 @@ func (e *Engine) commit(pacer *clock.Pacer) {
 		sealed, mirrorIndex, e.batch = e.batch, e.mirrorIndex, newBatch()
 		if sealed.needsSync {
 			e.commitStartedAt = e.now
+			pacer.Interval = minSyncInterval
+			if e.isOverloaded() {
+				pacer.Interval = overloadSyncInterval
+			}
 			pacer.RecordRound(e.now)
 		}
 		return e.err

@@ -13,9 +13,13 @@ func (e *Engine) mayRecoverLostJoins() bool { return e.recovery.MayRecoverLostEv
 // parkJoin holds a resume until recovery has brought its membership back, or cannot any more, and any
 // join until its room is loaded and its user has joined that.
 func (e *Engine) parkJoin(request *joinRequest) {
-	if parked := e.parkedJoins[request.id]; parked != nil && !parked.isVoid() && parked.session.number > request.session.number {
-		e.failJoin(request, errMoved)
-		return
+	if parked := e.parkedJoins[request.id]; parked != nil && !parked.isVoid() && parked.session != request.session {
+		if parked.session.number > request.session.number {
+			e.failJoin(request, errMoved)
+			return
+		}
+		// The device may have kept the older connection, on which it would wait for ever.
+		e.failJoin(parked, errMoved)
 	}
 	e.parkedJoins[request.id] = request
 }

@@ -61,7 +61,7 @@ func (e *Engine) flushEdges(isServing bool) {
 		renewals = e.replication.ListRenewals(false)
 	}
 	for link := range e.edges {
-		batch := &pb.CoreBatch{Outputs: link.outputs}
+		batch := &pb.CoreBatch{Outputs: link.outputs, DeviceCount: uint32(len(e.memberships)/len(e.edges) + 1)}
 		switch {
 		case link.isSynchronized:
 			batch.Rooms, batch.Renewals = e.roomUpdates, renewals
@@ -69,7 +69,7 @@ func (e *Engine) flushEdges(isServing bool) {
 			batch.Rooms, batch.Renewals, batch.IsComplete = e.listRooms(), e.replication.ListRenewals(true), true
 		}
 		link.outputs, link.isSynchronized = nil, link.isSynchronized || isServing
-		if len(batch.Rooms)+len(batch.Outputs)+len(batch.Renewals) > 0 {
+		if len(batch.Rooms)+len(batch.Outputs)+len(batch.Renewals) > 0 || !isServing {
 			e.addEffect(func() { link.send(batch) })
 		}
 	}

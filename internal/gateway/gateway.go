@@ -25,7 +25,7 @@ import (
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
-// Options configures a Gateway. Config, Backend, Rooms, Admin, Authenticator and MarkSecret are required.
+// Options configures a Gateway. Config, Backend, Budget, Rooms, Admin, Authenticator and MarkSecret are required.
 type Options struct {
 	// Config supplies the server name, the TLS files and the limits.
 	Config        config.Config
@@ -35,7 +35,7 @@ type Options struct {
 	Authenticator *auth.Authenticator
 	// MarkSecret is the secret from which the keys of resume marks are derived. It must survive a restart.
 	MarkSecret []byte
-	// Budget, if set, paces the handshakes of new connections.
+	// Budget paces the handshakes of new connections.
 	Budget Budget
 	// Nodes is nil for a server of one node.
 	Nodes Nodes
@@ -56,6 +56,7 @@ type Gateway struct {
 	metrics  *metrics
 	accounts *accountTable
 	marks    *markAuthority
+	cpu      cpuQueues
 	// certificate is nil for plain HTTP.
 	certificate *certificateReloader
 
@@ -79,6 +80,7 @@ func New(options Options) (*Gateway, error) {
 	}
 	g := &Gateway{
 		options:     options,
+		cpu:         newCPUQueues(),
 		metrics:     newMetrics(options.Registerer),
 		accounts:    newAccountTable(options.Config.Limits),
 		connections: map[*connection]struct{}{},

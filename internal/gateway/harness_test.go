@@ -19,6 +19,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -172,6 +173,7 @@ func newTestOptions(secrets *config.Secrets, clock clock.Clock) Options {
 	return Options{
 		Config:        settings,
 		Backend:       &fakeBackend{sessions: map[string]*fakeSession{}},
+		Budget:        holdClass(budget.Join, nil),
 		Rooms:         fakeServices{},
 		Admin:         fakeServices{},
 		Authenticator: auth.New(auth.Options{ServerName: settings.ServerName, Secrets: secrets, Clock: clock}),

@@ -7,15 +7,22 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/tcp"
 )
 
-// handshakePacketCount is what TCP, TLS and the upgrade cost the server, and the close.
-const handshakePacketCount = 6
+const (
+	// acceptPacketCount is what the kernel sends before the server can decide: SYN-ACK, and the ACK of the first bytes.
+	acceptPacketCount = 2
+	// handshakePacketCount is what TLS and the upgrade then cost the server.
+	handshakePacketCount = 3
+)
 
 // Budget is the part of budget.Budget that paces handshakes.
 type Budget interface {
 	Wait(ctx context.Context, class budget.Class, cost int) error
+	Spend(packetCount int)
+	ObserveWrite(account string, socket budget.Socket, now clock.Time)
 }
 
 // gatedListener accepts connections at once, and returns each when the budget has admitted it. Until then a
@@ -25,6 +32,7 @@ type gatedListener struct {
 	options  *Options
 	marks    *markAuthority
 	metrics  *metrics
+	cpu      cpuQueues
 	ctx      context.Context
 	admitted chan net.Conn
 	failures chan error
@@ -33,7 +41,7 @@ type gatedListener struct {
 // startGatedListener closes the waiting connections when ctx ends. The caller must then close listener.
 func (g *Gateway) startGatedListener(ctx context.Context, listener net.Listener) net.Listener {
 	l := &gatedListener{
-		Listener: listener, options: &g.options, marks: g.marks, metrics: g.metrics,
+		Listener: listener, options: &g.options, marks: g.marks, metrics: g.metrics, cpu: g.cpu,
 		ctx: ctx, admitted: make(chan net.Conn), failures: make(chan error),
 	}
 	g.tasks.Go(func() { l.acceptConnections(g.tasks.Go) })
@@ -50,6 +58,7 @@ func (l *gatedListener) acceptConnections(startTask func(func())) {
 			}
 			continue
 		}
+		l.options.Budget.Spend(acceptPacketCount)
 		startTask(func() { l.deliverConnection(socket) })
 	}
 }
@@ -75,26 +84,41 @@ func (l *gatedListener) waitForAdmission(socket net.Conn) error {
 	if err != nil {
 		return err
 	}
-	// After a pause the accept queue holds little but dials that their devices have given up. A plain
-	// HTTP client may close its side and still read the answer.
-	if l.options.Config.Devices.HasTLS() && tcp.IsClosedByPeer(socket) {
+	// After a pause the accept queue holds little but dials that their devices have given up.
+	if l.isAbandoned(socket) {
 		return errAbandoned
 	}
 	if hasMark && l.marks.admitConnection(account, l.options.Clock.Now()) {
 		l.metrics.markedConnections.Inc()
 		tcp.AllowEviction(socket, markedEvictionDelay, func() {})
-		return l.waitForBudget(ctx, budget.Resume)
+		err := l.waitForBudget(ctx, socket, budget.Resume, l.cpu.markedHandshakes)
+		// After a restart, handshakes are the only writes whose losses can be seen.
+		if counted, hasCounters := socket.(budget.Socket); hasCounters && err == nil {
+			l.options.Budget.ObserveWrite(string(account[:]), counted, l.options.Clock.Now())
+		}
+		return err
 	}
 	tcp.AllowEviction(socket, 0, cancel)
 	defer tcp.AllowEviction(socket, admittedEvictionDelay, func() {})
-	return l.waitForBudget(ctx, budget.Handshake)
+	return l.waitForBudget(ctx, socket, budget.Handshake, l.cpu.unmarkedHandshakes)
 }
 
-func (l *gatedListener) waitForBudget(ctx context.Context, class budget.Class) error {
-	if l.options.Budget == nil {
-		return nil
+// waitForBudget gives the turn of a dial that its device has given up to the next one.
+func (l *gatedListener) waitForBudget(ctx context.Context, socket net.Conn, class budget.Class, cpu semaphore) error {
+	err := l.options.Budget.Wait(ctx, class, handshakePacketCount)
+	if err == nil {
+		err = cpu.waitForIdleThread(ctx)
 	}
-	return l.options.Budget.Wait(ctx, class, handshakePacketCount)
+	if err == nil && l.isAbandoned(socket) {
+		l.options.Budget.Spend(-handshakePacketCount)
+		return errAbandoned
+	}
+	return err
+}
+
+// isAbandoned is false without TLS, because a plain HTTP client may close its side and still read the answer.
+func (l *gatedListener) isAbandoned(socket net.Conn) bool {
+	return l.options.Config.Devices.HasTLS() && tcp.IsClosedByPeer(socket)
 }
 
 // peekMark waits for the first bytes of socket, and returns the account of the valid mark in them.

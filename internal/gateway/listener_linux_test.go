@@ -33,7 +33,9 @@ func startTCPHarness(t *testing.T, connectionLimit int, packets Budget) tcpHarne
 	listener.(*tcp.Listener).SetLimit(connectionLimit)
 	h := tcpHarness{&harness{T: t, secrets: config.GenerateSecrets()}, listener.Addr().String()}
 	options := newTestOptions(h.secrets, clock.System{})
-	options.Budget = packets
+	if packets != nil {
+		options.Budget = packets
+	}
 	h.gateway, err = New(options)
 	checkNoError(t, err)
 	h.client = &http.Client{Transport: &http.Transport{

@@ -9,12 +9,16 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/clock"
 )
 
 // fakeBudget is a Budget whose Wait is the function.
 type fakeBudget func(ctx context.Context, class budget.Class) error
 
 func (b fakeBudget) Wait(ctx context.Context, class budget.Class, _ int) error { return b(ctx, class) }
+
+func (fakeBudget) Spend(int)                                      {}
+func (fakeBudget) ObserveWrite(string, budget.Socket, clock.Time) {}
 
 // holdClass returns a Budget that admits held only once released is closed.
 func holdClass(held budget.Class, released <-chan struct{}) Budget {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -146,6 +147,11 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 		}
 		messages = messages[1:]
 	}
+	// A request can wait for admission or for the core, and is rare.
+	if !slices.ContainsFunc(messages, isRequest) {
+		r.gateway.cpu.frames.acquire()
+		defer r.gateway.cpu.frames.release()
+	}
 	for _, message := range messages {
 		if r.closing.Load() != nil {
 			return errClosing
@@ -157,6 +163,10 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 	}
 	r.session.FinishFrame()
 	return nil
+}
+
+func isRequest(message *pb.ClientMessage) bool {
+	return message.GetJoin() != nil || message.GetUpdate() != nil || message.GetLeave() != nil
 }
 
 func (r *reader) openSession(ctx context.Context, hello *pb.Hello, isPipelined bool) error {

@@ -20,6 +20,8 @@ import (
 const (
 	// flushInterval is the least time between two flushes. An idle Batcher sends at once.
 	flushInterval = 2 * time.Millisecond
+	// A server that is short of packets adds one part in paceDivisor of its pace to that.
+	paceDivisor = 20
 	// maxDeferral is how long a message that nothing waits for may wait for one to the same server.
 	maxDeferral = time.Second
 	// targetPayloadSize is the size at which another payload starts. A link of 64 kbit/s carries one in 3 s.
@@ -42,6 +44,7 @@ type Batcher struct {
 	// isFlushing is set while a flush is scheduled or running.
 	isFlushing bool
 	flushedAt  clock.Time
+	pace       time.Duration
 }
 
 // Queue has the messages for one server.
@@ -58,6 +61,13 @@ type Queue struct {
 // NewBatcher returns a Batcher that calls send, which must not block, from one goroutine at a time.
 func NewBatcher(timeSource clock.Clock, send func(serverName string, payload []byte)) *Batcher {
 	return &Batcher{clock: timeSource, send: send}
+}
+
+// SetPace states how long the server's writes to devices wait.
+func (b *Batcher) SetPace(pace time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.pace = pace
 }
 
 // NewQueue returns the queue of serverName.
@@ -117,7 +127,7 @@ func (q *Queue) closePayload() {
 func (b *Batcher) scheduleFlush() {
 	if !b.isFlushing && len(b.due) > 0 {
 		b.isFlushing = true
-		clock.AfterFunc(b.clock, b.flushedAt.Add(flushInterval).Sub(b.clock.Now()), b.flushQueues)
+		clock.AfterFunc(b.clock, b.flushedAt.Add(flushInterval+b.pace/paceDivisor).Sub(b.clock.Now()), b.flushQueues)
 	}
 }
 

@@ -82,6 +82,9 @@ const (
 	// RedialInterval is the longest time between two dials of a device or a server.
 	RedialInterval = time.Second
 
+	// MaxRedialInterval replaces it for a device whose dials keep being refused. P6: its path works, and ResumeGrace is longer.
+	MaxRedialInterval = 2 * RedialInterval
+
 	// HandshakeSpacing replaces RedialInterval while a device's newest dial has a TCP connection: an
 	// overloaded server is not helped by more handshakes. P6: it leaves 2 s of ResumeGrace.
 	HandshakeSpacing = 3 * time.Second

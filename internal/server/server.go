@@ -90,6 +90,7 @@ func Run(ctx context.Context, options Options) error {
 	s := &server{Options: options, loaded: make(chan struct{})}
 	s.secrets.Store(options.Secrets)
 	budgetOptions := budget.Options{MaxRate: s.Config.Limits.MaxPacketsPerSecond}
+	var deviceGateway *gateway.Gateway
 	// The probe waits for the operating system's poller, which another network does not use.
 	if s.Listen == nil {
 		probe, err := admission.NewProbe()
@@ -97,7 +98,7 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 		defer probe.Close()
-		budgetOptions.WaitForBacklog = func() { s.waitForBacklog(probe) }
+		budgetOptions.WaitForBacklog = func() { s.waitForBacklog(probe, deviceGateway) }
 	}
 	if err := s.applyDefaults(); err != nil {
 		return err
@@ -117,7 +118,7 @@ func Run(ctx context.Context, options Options) error {
 	s.edge = edge.New(edge.Options{ServerName: s.Config.ServerName, HasOtherEdges: s.nodes != nil, Budget: packets, Clock: s.Clock, Logger: s.Logger, Registerer: registry})
 	authenticator := auth.New(auth.Options{ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, Clock: s.Clock, Logger: s.Logger})
 	s.health.authenticator = authenticator
-	deviceGateway, err := gateway.New(gateway.Options{
+	deviceGateway, err = gateway.New(gateway.Options{
 		Config:        s.Config,
 		Backend:       s,
 		Rooms:         roomService{s},
@@ -268,8 +269,9 @@ func (s *server) OpenSession(userID, deviceID string, connection gateway.Connect
 }
 
 // waitForBacklog returns when the sockets, the goroutines and the core have handled what preceded the call.
-func (s *server) waitForBacklog(probe *admission.Probe) {
+func (s *server) waitForBacklog(probe *admission.Probe, devices *gateway.Gateway) {
 	<-probe.Start()
+	devices.WaitForFrames()
 	if current, err := s.peekRun(); err == nil {
 		current.engine.WaitForQueues()
 	}

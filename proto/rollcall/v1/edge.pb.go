@@ -308,7 +308,9 @@ type CoreBatch struct {
 	// The servers whose last renewal has changed.
 	Renewals []*ServerRenewal `protobuf:"bytes,3,rep,name=renewals,proto3" json:"renewals,omitempty"`
 	// `rooms` has every member of every room. The edge removes all others.
-	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// This edge's share of the server's memberships, connected or not. Zero means no news.
+	DeviceCount   uint32 `protobuf:"varint,6,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +371,13 @@ func (x *CoreBatch) GetIsComplete() bool {
 		return x.IsComplete
 	}
 	return false
+}
+
+func (x *CoreBatch) GetDeviceCount() uint32 {
+	if x != nil {
+		return x.DeviceCount
+	}
+	return 0
 }
 
 type RoomUpdate struct {
@@ -980,13 +989,14 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\vSessionOpen\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\x0e\n" +
-	"\fSessionClose\"\xc9\x01\n" +
+	"\fSessionClose\"\xec\x01\n" +
 	"\tCoreBatch\x12-\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x17.rollcall.v1.RoomUpdateR\x05rooms\x124\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1a.rollcall.v1.SessionOutputR\aoutputs\x126\n" +
 	"\brenewals\x18\x03 \x03(\v2\x1a.rollcall.v1.ServerRenewalR\brenewals\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"\xe1\x01\n" +
+	"isComplete\x12!\n" +
+	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\"\xe1\x01\n" +
 	"\n" +
 	"RoomUpdate\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x124\n" +

@@ -1,0 +1,220 @@
+package budget
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/tcp"
+)
+
+type taskFunc func()
+
+func (f taskFunc) Run() { f() }
+
+// recorder has the times at which the tasks of each class ran.
+type recorder struct {
+	budget *Budget
+	start  time.Time
+	mutex  sync.Mutex
+	times  [classCount][]time.Duration
+}
+
+func newRecorder(rate int) *recorder {
+	return &recorder{budget: New(Options{MaxRate: rate, Clock: clock.NewRuntime()}), start: time.Now()}
+}
+
+func (r *recorder) submitTasks(class Class, count int) {
+	for range count {
+		r.budget.Submit(class, 1, taskFunc(func() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.times[class] = append(r.times[class], time.Since(r.start))
+		}), r.budget.options.Clock.Now())
+	}
+}
+
+func (r *recorder) listTimes(class Class) []time.Duration {
+	synctest.Wait()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.times[class])
+}
+
+func TestTasksRunAtOnceWithinTheBurstAndThenAtTheRateByClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecorder(5000)
+		r.submitTasks(Update, 1100)
+		r.submitTasks(Resume, 1000)
+		if count := len(r.listTimes(Update)); count != 100 {
+			t.Errorf("%d tasks ran at once, expected the burst of 100", count)
+		}
+		time.Sleep(time.Second)
+		resumes, updates := r.listTimes(Resume), r.listTimes(Update)
+		if resumedAt, updatedAt := resumes[999], updates[1099]; resumedAt > 260*time.Millisecond || (updatedAt-400*time.Millisecond).Abs() > 10*time.Millisecond {
+			t.Errorf("the resumes ended after %v and the updates after %v, expected about 250 ms and 400 ms", resumedAt, updatedAt)
+		}
+	})
+}
+
+// Writes that were forced out at their deadline went in bursts, which the host dropped.
+func TestOverdrawnBudgetSpreadsEachQueueOverItsMaxDelay(t *testing.T) {
+	for _, class := range []Class{Confirmation, Key} {
+		synctest.Test(t, func(t *testing.T) {
+			const taskCount = 5000
+			r := newRecorder(100)
+			r.submitTasks(class, taskCount)
+			time.Sleep(policies[class].maxDelay + dispatchInterval)
+			times := r.listTimes(class)
+			if len(times) != taskCount {
+				t.Fatalf("%d of %d tasks of class %d ran within %v", len(times), taskCount, class, policies[class].maxDelay)
+			}
+			for index := range taskCount - 100 {
+				if span := times[index+100] - times[index]; span < policies[class].maxDelay/100 {
+					t.Fatalf("100 tasks of class %d ran within %v", class, span)
+				}
+			}
+		})
+	}
+}
+
+func TestNoClassStarves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecorder(1000)
+		r.submitTasks(Confirmation, 10_000)
+		for _, class := range []Class{Resume, Update, Handshake} {
+			r.submitTasks(class, 1000)
+		}
+		time.Sleep(400 * time.Millisecond)
+		for _, class := range []Class{Resume, Update, Handshake} {
+			if count, expected := len(r.listTimes(class)), int(400*policies[class].minShare); count < expected-2 || count > expected {
+				t.Errorf("%d tasks of class %d ran, expected %d", count, class, expected)
+			}
+		}
+	})
+}
+
+func TestWaiterThatGaveUpCostsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecorder(1000)
+		r.budget.Spend(1000)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		if r.budget.Wait(ctx, Resume, 10_000) == nil {
+			t.Fatal("Wait succeeded without tokens")
+		}
+		time.Sleep(maxDebtDuration + burstDuration)
+		r.submitTasks(Update, 20)
+		if count := len(r.listTimes(Update)); count != 20 {
+			t.Errorf("%d tasks ran at once, expected 20", count)
+		}
+	})
+}
+
+// playHost runs the controller for duration against a host that drops what exceeds capacity, and reports losses late.
+func playHost(c *controller, demand, capacity float64, duration time.Duration) (deliveredShare, lostShare float64) {
+	var sentSum, lostSum float64
+	lossShares := make([]float64, lossDelay/measurementInterval)
+	count := int(duration / measurementInterval)
+	for range count {
+		sent := min(demand, c.rate)
+		lost := max(sent-capacity, 0)
+		sentSum, lostSum, lossShares = sentSum+sent, lostSum+lost, append(lossShares, lost/sent)
+		measured := measurement{spentRate: sent}
+		if lossShares[0] >= minLossShare {
+			measured.lossShare = lossShares[0]
+		}
+		lossShares = lossShares[1:]
+		c.observeMeasurement(measured)
+	}
+	return (sentSum - lostSum) / float64(count) / min(demand, capacity), lostSum / sentSum
+}
+
+func TestRateSettlesNearTheCapacityAndRecoversWithinTenSeconds(t *testing.T) {
+	for _, capacity := range []float64{3000, 10_000, 50_000, 400_000} {
+		c := newController(0)
+		playHost(&c, 3*capacity, capacity, 20*time.Second)
+		if delivered, lost := playHost(&c, 3*capacity, capacity, time.Minute); delivered < 0.85 || lost > 0.03 {
+			t.Errorf("capacity %v: %.2f of it is used and %.3f of the packets are lost, expected at least 0.85 and at most 0.03", capacity, delivered, lost)
+		}
+		playHost(&c, 3*capacity, 10*capacity, 10*time.Second)
+		if c.rate < 3*capacity {
+			t.Errorf("capacity %v: the rate is %v 10 s after the shortage, expected at least %v", capacity, c.rate, 3*capacity)
+		}
+	}
+}
+
+func TestCeilingAvoidsEveryLoss(t *testing.T) {
+	c := newController(9000)
+	playHost(&c, 30_000, 10_000, 10*time.Second)
+	if delivered, lost := playHost(&c, 30_000, 10_000, time.Minute); delivered != 0.9 || lost != 0 {
+		t.Errorf("%v of the capacity is used and %v is lost, expected 0.9 and 0", delivered, lost)
+	}
+}
+
+func TestOnlyALastingBacklogLowersTheRateAndStopsJoins(t *testing.T) {
+	for busyCount, isShort := range map[int32]bool{1: false, minBusyCount: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var remainingCount atomic.Int32
+			remainingCount.Store(busyCount)
+			const backlog = maxBacklog + 50*time.Millisecond
+			b := New(Options{Clock: clock.NewRuntime(), WaitForBacklog: func() {
+				if remainingCount.Add(-1) >= 0 {
+					time.Sleep(backlog)
+				}
+			}})
+			go b.Run(t.Context())
+			time.Sleep(time.Duration(busyCount)*(measurementInterval+backlog) + time.Millisecond)
+			start := time.Now()
+			_ = b.Wait(t.Context(), Join, 1)
+			if decreaseCount := b.CountDecreases(CPUShortage); (decreaseCount > 0) != isShort || (time.Since(start) > 0) != isShort {
+				t.Errorf("%d busy measurements gave %d decreases and held a join for %v", busyCount, decreaseCount, time.Since(start))
+			}
+		})
+	}
+}
+
+// fakeSocket retransmits every segment if isLossy.
+type fakeSocket struct {
+	isLossy   bool
+	readCount int
+}
+
+func (s *fakeSocket) ReadCounters() (counters tcp.Counters) {
+	s.readCount++
+	counters.SegmentCount = 2 * s.readCount
+	if s.isLossy {
+		counters.RetransmissionCount = s.readCount
+	}
+	return counters
+}
+
+func TestLossCountsOnlyOverManyAccounts(t *testing.T) {
+	for name, test := range map[string]struct {
+		lossyAccountCount, lossySocketCount int
+		isLoss                              bool
+	}{
+		"none":                {1, 0, false},
+		"one account":         {1, 50, false},
+		"a few phones":        {minLossyAccountCount - 1, 50, false},
+		"a fifth of accounts": {20, 20, true},
+	} {
+		b := New(Options{Clock: clock.NewRuntime()})
+		for index := range 100 {
+			account, isLossy := fmt.Sprint("healthy", index), index < test.lossySocketCount
+			if isLossy {
+				account = fmt.Sprint("lossy", index%test.lossyAccountCount)
+			}
+			b.ObserveWrite(account, &fakeSocket{isLossy: isLossy}, clock.Epoch)
+		}
+		if share := b.losses.measureLoss(clock.Epoch.Add(lossDelay)); (share > 0) != test.isLoss {
+			t.Errorf("%s: the loss share is %v, expected isLoss %t", name, share, test.isLoss)
+		}
+	}
+}
