@@ -43,10 +43,10 @@ type policy struct {
 
 var policies = [classCount]policy{
 	Confirmation: {maxDelay: MaxPace / 2},
-	Resume:       {minShare: 0.6},
+	Resume:       {minShare: 0.25},
 	Key:          {maxDelay: MaxPace},
-	Update:       {minShare: 0.1},
-	Handshake:    {minShare: 0.2},
+	Update:       {minShare: 0.05},
+	Handshake:    {minShare: 0.1},
 	Join:         {minShare: 0.05},
 }
 
@@ -57,7 +57,7 @@ const (
 	maxJoinPace = MaxPace / 2
 	// burstDuration is the size of the bucket, and maxDebtDuration how far it can be overdrawn.
 	burstDuration   = 20 * time.Millisecond
-	maxDebtDuration = 100 * time.Millisecond
+	maxDebtDuration = 200 * time.Millisecond
 	// dispatchInterval is how often queued tasks are reconsidered.
 	dispatchInterval = 2 * time.Millisecond
 )

@@ -30,6 +30,7 @@ const (
 	maxRate     = 2_000_000
 	// initialRatePerDevice lets a restarted server take its devices back in about 3 s.
 	initialRatePerDevice = 2
+	minRatePerDevice     = 0.5
 
 	// decreaseFactor applies to the rate that got through.
 	decreaseFactor = 0.85
@@ -54,6 +55,10 @@ type measurement struct {
 // controller sets the rate. It is pure.
 type controller struct {
 	rate, floor, ceiling float64
+	// knownRate is the result of the first of a run of decreases. The others may have answered a passing burst.
+	knownRate float64
+	// hasGrown is set if the rate has grown since the last decrease.
+	hasGrown bool
 	// recentRates spans the writes whose losses show now.
 	recentRates [settlingCount]float64
 	// calmCount is the measurements since the last decrease.
@@ -83,26 +88,35 @@ func (c *controller) observeMeasurement(measured measurement) {
 		c.decreaseRate(CPUShortage, 1)
 	case measured.isBusy || measured.lossShare > 0:
 	case c.shortage == CPUShortage:
-		c.rate = min(c.rate*(1+maxGrowth), c.ceiling)
+		c.increaseRate(maxGrowth)
+	case c.rate < c.knownRate && c.calmCount > settlingCount:
+		c.increaseRate(maxGrowth / 2)
 	default:
 		age := float64(c.calmCount) / accelerationCount
-		c.rate = min(c.rate*(1+min(baseGrowth*(1+age*age), maxGrowth)), c.ceiling)
+		c.increaseRate(min(baseGrowth*(1+age*age), maxGrowth))
 	}
+}
+
+func (c *controller) increaseRate(growth float64) {
+	c.rate, c.hasGrown = min(c.rate*(1+growth), c.ceiling), c.calmCount > settlingCount
 }
 
 func (c *controller) decreaseRate(shortage Shortage, deliveredShare float64) {
 	deliveredRate := min(c.rate, slices.Max(c.recentRates[:])) * deliveredShare
 	c.rate, c.calmCount, c.shortage = min(max(deliveredRate*decreaseFactor, c.floor), c.ceiling), 0, shortage
+	if c.hasGrown || c.knownRate == 0 {
+		c.knownRate, c.hasGrown = c.rate, false
+	}
 	c.decreaseCounts[shortage]++
 }
 
-// SetDeviceCount states the devices that hold a lease. The rate stays at one packet a second for each, below which
-// no promise holds anyway, and until the first shortage it allows for their resumes.
+// SetDeviceCount states the devices that hold a lease. The rate stays at what their keep-alives and
+// rotations need anyway, and until the first shortage it allows for their resumes.
 func (b *Budget) SetDeviceCount(deviceCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	c := &b.controller
-	c.floor = max(float64(deviceCount), minRate)
+	c.floor = max(minRatePerDevice*float64(deviceCount), minRate)
 	if c.shortage == NoShortage {
 		c.rate = min(max(c.rate, initialRatePerDevice*float64(deviceCount)), c.ceiling)
 	}

@@ -15,7 +15,7 @@ const (
 	// acceptPacketCount is what the kernel sends before the server can decide: SYN-ACK, and the ACK of the first bytes.
 	acceptPacketCount = 2
 	// handshakePacketCount is what TLS and the upgrade then cost the server.
-	handshakePacketCount = 3
+	handshakePacketCount = 4
 )
 
 // Budget is the part of budget.Budget that paces handshakes.

@@ -65,6 +65,14 @@ func (c *Conn) ReadCounters() (counters Counters) {
 	return counters
 }
 
+// delayAcknowledgements makes the connections of listener start as interactive ones. An answer then carries the
+// acknowledgement of its request, which saves a third of a handshake's packets.
+func delayAcknowledgements(listener net.Listener) {
+	controlSocket(listener, func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // A failure only costs those packets.
+	})
+}
+
 // controlSocket calls control with the descriptor of owner, if it has an open one.
 func controlSocket(owner any, control func(descriptor uintptr)) {
 	if socket, isSocket := owner.(syscall.Conn); isSocket {

@@ -18,6 +18,7 @@ func Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	delayAcknowledgements(listener)
 	return NewListener(listener), nil
 }
 
