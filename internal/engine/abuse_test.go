@@ -18,6 +18,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
@@ -404,7 +405,7 @@ func TestLeavesWithoutAJoinAreLimitedForEachUser(t *testing.T) {
 			return sender.request(&pb.ClientMessage{RequestId: 9, Body: &pb.ClientMessage_Leave{Leave: leave}})
 		}
 		other := a.join("other", roomID)
-		for range maxUnjoinedLeaveCount {
+		for range call.MaxUnjoinedLeaveCount {
 			must(0, sendLeave(device))
 		}
 		if err := sendLeave(device); err == nil || apierror.Encode(err).Code != pb.ErrorCode_ERROR_CODE_RATE_LIMITED {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -66,7 +65,7 @@ func (e *Engine) resolveAccessTarget(request *pb.SetAccessRequest) (*pb.Moderati
 			return nil, newInvalidArgumentError(err)
 		}
 	}
-	isKnown, likelyIDs := e.isInAnyRoom, maps.Keys(e.membershipsOf)
+	isKnown, likelyIDs := e.isInAnyRoom, e.calls.ListUsers()
 	if !request.IsDenied {
 		isKnown = func(userID string) bool { return e.accessRules[accessKey{userID, request.DeviceId}].GetIsDenied() }
 		var ruleUserIDs []string
@@ -88,8 +87,8 @@ func (e *Engine) checkAccessTarget(userID string, request *pb.SetAccessRequest) 
 		return newInvalidArgumentError(fmt.Errorf("user %s is not a user of server %s", userID, e.options.ServerName))
 	}
 	var err error
-	for _, live := range e.membershipsOf[userID] {
-		switch deviceID := live.entry.Content.DeviceId; {
+	for _, deviceID := range e.calls.ListDevices(userID) {
+		switch {
 		case deviceID == request.DeviceId:
 			return nil
 		case request.IsDenied && strings.EqualFold(deviceID, request.DeviceId):
@@ -106,8 +105,8 @@ func (e *Engine) isInAnyRoom(userID string) bool {
 }
 
 func (e *Engine) countPermittedMemberships(userID string) (membershipCount int) {
-	for _, live := range e.membershipsOf[userID] {
-		if e.checkAccess(userID, live.entry.Content.DeviceId) == nil {
+	for _, deviceID := range e.calls.ListDevices(userID) {
+		if e.checkAccess(userID, deviceID) == nil {
 			membershipCount++
 		}
 	}
@@ -138,8 +137,5 @@ func (e *Engine) applyAccessRule(rule *pb.AccessRule) {
 	}
 	e.accessRules[key] = rule
 	e.getWrites().PutAccessRule(rule)
-	for _, affected := range e.membershipsOf[rule.UserId] {
-		affected.room.mayExcludeOwn = true
-		e.markDirty(affected.room)
-	}
+	e.calls.RecheckUser(rule.UserId)
 }

@@ -162,9 +162,7 @@ func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *even
 		writer.Entries.ApplyLeave(applied.MembershipID, content.CallLeave.Reason)
 		e.getWrites().PutLeave(r.hash, applied)
 		r.leaves.addLeave(applied.MembershipID)
-		if ended := e.memberships[applied.MembershipID]; ended != nil {
-			e.removeMembership(ended, content.CallLeave.Reason)
-		}
+		e.calls.RemoveMembership(applied.MembershipID, content.CallLeave.Reason)
 	default:
 		e.addControlEvent(r, applied, source)
 	}
@@ -190,8 +188,8 @@ func (e *Engine) addControlEvent(r *room, added *event.Event, source eventSource
 // applyEntry also gives each entry of this server a lease, however the entry got here.
 func (e *Engine) applyEntry(r *room, writer *replication.Origin, applied *event.Event, isHistory bool) bool {
 	isCurrent := writer.Entries.ApplyEntry(applied, isHistory)
-	if writer == r.Own && e.memberships[applied.MembershipID] == nil {
-		e.addMembership(r, writer.Entries.Find(applied.MembershipID))
+	if writer == r.Own && !e.calls.HasMembership(applied.MembershipID) {
+		e.calls.AddMembership(r.call, writer.Entries.Find(applied.MembershipID))
 	}
 	return isCurrent
 }

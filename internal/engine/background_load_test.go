@@ -60,12 +60,10 @@ func TestLoadOfAnIdleRoomDelaysNoOtherRoomAndLosesNoMessage(t *testing.T) {
 // unloadAfterStart makes it as if the start had not waited for the room.
 func (s *testServer) unloadAfterStart(roomID string) {
 	inspectRoom(s, roomID, func(r *room) *roomLoad {
-		for _, m := range s.engine.memberships {
-			if m.room == r {
-				s.engine.removeMembership(m, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
-			}
+		for entry := range r.Own.Entries.ListEntries() {
+			s.engine.calls.RemoveMembership(entry.ID, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
 		}
-		r.mayExcludeOwn = false
+		s.engine.executeEffects()
 		s.engine.unloadRoom(r)
 		load := s.engine.startLoad(roomID)
 		load.isPartOfStart = true

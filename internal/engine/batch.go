@@ -6,7 +6,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/clock"
-	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -133,7 +132,7 @@ func (e *Engine) commit(pacer *clock.Pacer) {
 		if sealed.needsSync {
 			e.commitStartedAt = e.now
 			pacer.Interval = minSyncInterval
-			if e.isOverloaded() {
+			if e.calls.IsOverloaded() {
 				pacer.Interval = overloadSyncInterval
 			}
 			pacer.RecordRound(e.now)
@@ -174,38 +173,5 @@ func (e *Engine) commit(pacer *clock.Pacer) {
 				acknowledge(isMirrored)
 			}
 		})
-	}
-}
-
-// seal turns the state that the batch changed into messages. The order is the protocol: due leaves,
-// then this server's own renewal, then what devices and peers are told, and renewals to peers last.
-func (e *Engine) seal() {
-	isRenewing := e.recovery.IsRenewing()
-	if isRenewing {
-		e.fireLeases()
-		e.endExcludedMemberships()
-		e.expireDepartures()
-		e.renewOwnEntries()
-	}
-	e.executeEffects()
-	e.replication.StartComparisons()
-	for _, listed := range e.replication.ListDirtyRooms() {
-		dirty := e.rooms[listed.ID]
-		if e.recovery.IsServing() {
-			e.publishRoster(dirty)
-		}
-		if e.recovery.HasReplayed() {
-			e.replication.ReplicateRoom(listed, dirty.control.BuildPushedProofs(listed.Outgoing))
-			e.relayExclusions(dirty)
-		}
-	}
-	e.replication.ClearDirtyRooms()
-	e.flushEdges(e.recovery.IsServing())
-	e.applyWrites()
-	if isRenewing {
-		e.replication.SendRenewals(e.getRenewalKind(), e.mirrorIndex, e.isOverloaded())
-	}
-	for _, outgoing := range e.replication.TakeFrames() {
-		e.sendFrames(e.ensurePeer(outgoing.Peer.Name), federation.LaneEvents, outgoing.Frames)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/call"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -22,7 +23,7 @@ func newBusyError(roomID string) *busyError {
 	return &busyError{apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "the server is computing the state of room %s", roomID), roomID}
 }
 
-func (b *busyError) Unwrap() error { return b.error }
+func (b *busyError) Unwrap() []error { return []error{b.error, call.ErrBusy} }
 
 // enqueueIfBusy reports whether err is a *busyError, and then puts retry in its room's queue.
 func (e *Engine) enqueueIfBusy(err error, retry func()) bool {
@@ -40,7 +41,7 @@ func (e *Engine) resumeWaiting(roomID string) {
 	for _, retry := range queue {
 		retry()
 	}
-	e.resumeParkedJoins()
+	e.calls.ResumeJoins(roomID)
 }
 
 // runRequest calls start in a turn, and returns the error that start passes to finish, in that turn or a later one. After

@@ -36,18 +36,6 @@ func (r *room) explainRefusedJoin(userID string, err error) error {
 	return err
 }
 
-// reportMembershipEnded tells a device why its membership with publicKey is over. The room may be nil.
-func (e *Engine) reportMembershipEnded(s *session, r *room, publicKey []byte, reason pb.LeaveReason) {
-	ended := &pb.MembershipEnded{Reason: reason, PublicKey: publicKey}
-	if reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && r != nil {
-		ended.Denial = r.findRoomDenial(s.userID)
-	}
-	if err := e.checkAccess(s.userID, s.deviceID); err != nil && reason == pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED {
-		ended.Denial = apierror.Encode(err).Denial
-	}
-	s.send(&pb.ServerMessage{Body: &pb.ServerMessage_MembershipEnded{MembershipEnded: ended}})
-}
-
 func (r *room) authorizeJoin(userID string) error {
 	return r.explainRefusedJoin(userID, r.getState().Authorize(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/call"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -11,21 +12,15 @@ import (
 type EdgeLink struct {
 	engine *Engine
 	send   func(*pb.CoreBatch)
-
-	// The engine's mutex guards the fields below.
-	sessions map[uint64]*session
-	// outputs are those of the open batch.
-	outputs []*pb.SessionOutput
-	// isSynchronized is set once the edge has been sent every room.
-	isSynchronized bool
-	isOverloaded   bool
+	edge   *call.Edge
 }
 
 // AttachEdge starts the streams to an edge. send must not block or change the batch, and must be safe for concurrent use.
 func (e *Engine) AttachEdge(send func(*pb.CoreBatch)) *EdgeLink {
-	link := &EdgeLink{engine: e, send: send, sessions: map[uint64]*session{}}
+	link := &EdgeLink{engine: e, send: send}
 	_ = e.update(func() error { // A stopped engine sends nothing.
-		e.edges[link] = struct{}{}
+		link.edge = e.calls.AddEdge()
+		e.edges[link.edge] = link
 		return nil
 	})
 	return link
@@ -34,10 +29,8 @@ func (e *Engine) AttachEdge(send func(*pb.CoreBatch)) *EdgeLink {
 // Close ends the edge's sessions. Their leases go on.
 func (l *EdgeLink) Close() {
 	_ = l.engine.update(func() error {
-		for number := range l.sessions {
-			l.closeSession(number)
-		}
-		delete(l.engine.edges, l)
+		l.engine.calls.RemoveEdge(l.edge)
+		delete(l.engine.edges, l.edge)
 		return nil
 	})
 }
@@ -55,7 +48,7 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 			continue
 		}
 		err := e.update(func() error {
-			l.applyInput(input, convertTime(clock.Time(input.WrittenAtUs)))
+			e.calls.HandleInput(l.edge, input, convertTime(clock.Time(input.WrittenAtUs)))
 			return nil
 		})
 		if err != nil {
@@ -63,51 +56,13 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 		}
 	}
 	return e.stage(func() error {
-		l.isOverloaded = batch.IsOverloaded
-		for index, number := range batch.KeepAliveSessions {
-			if s := l.sessions[number]; s != nil {
-				s.recordKeepAlive(convertTime(clock.Time(batch.KeepAliveTimesUs[index])))
-			}
-		}
-		// P6: a connection's last keep-alive counts.
-		for _, input := range batch.Inputs {
-			if input.GetClose() != nil {
-				l.closeSession(input.Session)
-			}
-		}
+		e.calls.FinishBatch(l.edge, batch, convertTime)
 		return nil
 	})
 }
 
-func (l *EdgeLink) applyInput(input *pb.SessionInput, writtenAt clock.Time) {
-	e := l.engine
-	switch body := input.Body.(type) {
-	case *pb.SessionInput_Open:
-		e.sessionCount++
-		l.sessions[input.Session] = &session{
-			engine: e, edge: l, edgeNumber: input.Session, number: e.sessionCount, userID: body.Open.UserId, deviceID: body.Open.DeviceId,
-		}
-	case *pb.SessionInput_Request:
-		if s := l.sessions[input.Session]; s != nil {
-			s.handleRequest(body.Request, writtenAt)
-		}
-	}
-}
-
-func (l *EdgeLink) closeSession(number uint64) {
-	if closed := l.sessions[number]; closed != nil {
-		closed.join = nil
-		l.engine.unbindSession(closed)
-		delete(l.sessions, number)
-	}
-}
-
-// isOverloaded reports whether an edge sheds joins.
-func (e *Engine) isOverloaded() bool {
-	for link := range e.edges {
-		if link.isOverloaded {
-			return true
-		}
-	}
-	return false
+// sendReceipt needs no turn.
+func (l *EdgeLink) sendReceipt(request call.Acknowledge, receipt *pb.Receipt) {
+	reply := &pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: &pb.Reply{RequestId: request.RequestID, Result: &pb.Reply_Receipt{Receipt: receipt}}}}
+	l.send(&pb.CoreBatch{Outputs: []*pb.SessionOutput{{Session: request.Session, Body: &pb.SessionOutput_Message{Message: reply}}}})
 }

@@ -24,13 +24,13 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/graph"
-	"github.com/rollcall/rollcall/internal/lease"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -62,12 +62,7 @@ type Mirror interface {
 }
 
 // Limits are the operator's bounds on use.
-type Limits struct {
-	MaxCallSize       int
-	MaxDeviceCount    int
-	MaxDevicesPerUser int
-	MaxRoomsPerUser   int
-}
+type Limits = call.Limits
 
 // Options are the dependencies of an Engine.
 type Options struct {
@@ -121,10 +116,6 @@ type Engine struct {
 	recovery    *recovery.Machine
 	// readinessChanged is closed and replaced when requireReady or requireRosters may have stopped failing.
 	readinessChanged chan struct{}
-	// absences has the rooms with a local membership that holds no running lease.
-	absences map[*room]*roomAbsences
-	// awaitingLogStatus has the resumed memberships that wait for evidence of a disk loss.
-	awaitingLogStatus []*membership
 
 	rooms map[string]*room
 	// loads has the rooms that are not in rooms yet.
@@ -142,23 +133,10 @@ type Engine struct {
 	replication *replication.Machine
 	peers       map[string]*peer
 
-	edges map[*EdgeLink]struct{}
-	// roomUpdates is what the open batch tells every edge.
-	roomUpdates   []*pb.RoomUpdate
-	sessionCount  uint64
-	memberships   map[event.MembershipID]*membership
-	membershipsOf map[string][]*membership
-	leases        lease.Table[*membership]
-	// parkedJoins are resumes of memberships that recovery may still bring back. One whose
-	// connection has closed stays, void, because its keep-alives still count. So does a session's refusedJoin.
-	parkedJoins map[event.MembershipID]*joinRequest
-	// reportedDepartures is nil once recovery is over.
-	reportedDepartures   map[departure]bool
-	departureReportCount int
-	accessRules          map[accessKey]*pb.AccessRule
-	// unjoinedLeaveCounts counts by user the leaves without a join since the last unloading of rooms.
-	unjoinedLeaveCounts map[string]int
-	// roomCountBounds has, for the users who joined a room since then, an upper bound of their rooms.
+	calls       *call.Machine
+	edges       map[*call.Edge]*EdgeLink
+	accessRules map[accessKey]*pb.AccessRule
+	// roomCountBounds has an upper bound of the rooms of each user who has joined one since the last unloading.
 	roomCountBounds map[string]int
 
 	watchers   map[*watcher]struct{}
@@ -184,37 +162,35 @@ func NewIncarnation() (incarnation event.Incarnation) {
 // cannot be read. The Engine is not ready before MarkRecovered. Run or Close must return before the store is closed.
 func New(options Options) (*Engine, error) {
 	e := &Engine{
-		options:       options,
-		wakeup:        make(chan struct{}, 1),
-		stopped:       make(chan struct{}),
-		readGate:      make(gate, maxQueuedReadCount),
-		writeGate:     make(gate, maxQueuedWriteCount),
-		now:           options.Clock.Now(),
-		batch:         newBatch(),
-		recovery:      recovery.New(recovery.Options{StartedAt: options.StartedAt, IsLogComplete: options.GetLastKeepAlive != nil}),
-		absences:      make(map[*room]*roomAbsences),
-		rooms:         make(map[string]*room),
-		timedRooms:    make(map[*room]struct{}),
-		joiningRooms:  make(map[*room]struct{}),
-		peers:         make(map[string]*peer),
-		edges:         make(map[*EdgeLink]struct{}),
-		memberships:   make(map[event.MembershipID]*membership),
-		membershipsOf: make(map[string][]*membership),
-		parkedJoins:   make(map[event.MembershipID]*joinRequest),
-		accessRules:   make(map[accessKey]*pb.AccessRule),
-		watchers:      make(map[*watcher]struct{}),
-		queries:       make(map[uint64]*rosterQuery),
+		options:      options,
+		wakeup:       make(chan struct{}, 1),
+		stopped:      make(chan struct{}),
+		readGate:     make(gate, maxQueuedReadCount),
+		writeGate:    make(gate, maxQueuedWriteCount),
+		now:          options.Clock.Now(),
+		batch:        newBatch(),
+		recovery:     recovery.New(recovery.Options{StartedAt: options.StartedAt, IsLogComplete: options.GetLastKeepAlive != nil}),
+		rooms:        make(map[string]*room),
+		timedRooms:   make(map[*room]struct{}),
+		joiningRooms: make(map[*room]struct{}),
+		peers:        make(map[string]*peer),
+		edges:        make(map[*call.Edge]*EdgeLink),
+		accessRules:  make(map[accessKey]*pb.AccessRule),
+		watchers:     make(map[*watcher]struct{}),
+		queries:      make(map[uint64]*rosterQuery),
 
-		readinessChanged:    make(chan struct{}),
-		reportedDepartures:  make(map[departure]bool),
-		unjoinedLeaveCounts: make(map[string]int),
-		roomCountBounds:     make(map[string]int),
-		revokedUnitCounts:   make(map[store.RoomHash]int),
-		loads:               make(map[string]*roomLoad),
-		waiting:             make(map[string][]func()),
+		readinessChanged:  make(chan struct{}),
+		roomCountBounds:   make(map[string]int),
+		revokedUnitCounts: make(map[store.RoomHash]int),
+		loads:             make(map[string]*roomLoad),
+		waiting:           make(map[string][]func()),
 	}
 	e.peerQueue.engine = e
 	e.graphs = e.newGraphPool()
+	e.calls = call.New(call.Options{
+		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, GetLastKeepAlive: options.GetLastKeepAlive,
+		Host: callHost{e}, Recovery: e.recovery,
+	})
 	e.replication = replication.New(replication.Options{
 		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
 		GetSigningKey: options.GetSigningKey, Directory: options.Directory,
@@ -267,6 +243,7 @@ func (e *Engine) runChange(change func() error) (err error) {
 	previous := e.now
 	e.now = e.options.Clock.Now()
 	e.replication.SetTime(e.now)
+	e.calls.SetTime(e.now)
 	e.detectStall(e.now.Sub(previous))
 	err = change()
 	e.executeEffects()
@@ -275,15 +252,16 @@ func (e *Engine) runChange(change func() error) (err error) {
 
 // executeEffects runs until no state machine has an effect left.
 func (e *Engine) executeEffects() {
-	for {
-		ready := e.replication.Ready()
-		if ready == nil {
-			e.confirmEntries()
-			if ready = e.replication.Ready(); ready == nil {
-				return
+	for e.err == nil {
+		if effects := e.calls.Ready(); len(effects) > 0 {
+			for _, effect := range effects {
+				e.executeCallEffect(effect)
 			}
+		} else if ready := e.replication.Ready(); ready != nil {
+			e.executeReplication(ready)
+		} else if !e.confirmEntries() {
+			return
 		}
-		e.executeReplication(ready)
 	}
 }
 
@@ -370,13 +348,14 @@ func (e *Engine) runTimers() error {
 		}
 	}
 	if e.now >= e.nextUnloadAt {
+		e.executeEffects()
 		e.nextUnloadAt = e.now.Add(idleTimeout / 4)
 		e.unloadIdleRooms()
-		// New maps, because a cleared map keeps the capacity of its largest burst.
-		e.unjoinedLeaveCounts, e.roomCountBounds = make(map[string]int), make(map[string]int)
+		e.roomCountBounds = make(map[string]int) // A cleared map keeps the capacity of its largest burst.
 	}
 	e.graphs.RunTimers()
-	e.expireParkedJoins()
+	e.calls.Tick()
+	e.executeEffects()
 	e.advanceRecovery()
 	return nil
 }

@@ -105,7 +105,7 @@ func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
 	}
 	if mayExclude {
 		r.Roster.HideExcluded()
-		r.mayExcludeOwn = true
+		e.calls.RecheckRoom(r.call)
 	}
 	if mayAdmitAny || wasParticipant != r.Own.IsParticipant {
 		for _, o := range r.Origins {

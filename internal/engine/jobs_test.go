@@ -176,16 +176,18 @@ func TestRecoveredEntryWaitsForItsJoinToBeAttached(t *testing.T) {
 		roomID, _ := f.startCall(abc[:2])
 		a := f.servers["a"]
 		join := a.newForger(roomID).signJoins(1, a.listHeads(roomID)...)[0]
-		entry := a.newForger(roomID).signEvent(newEntryEvent(join.Body.Sender), join.ID)
+		body := newEntryEvent(join.Body.Sender)
+		body.GetCallEntry().DeviceId = "phone"
+		entry := a.newForger(roomID).signEvent(body, join.ID)
 		release := a.suspendGraph(roomID)
 		inspectRoom(a, roomID, func(r *room) bool {
 			a.engine.applyEvent(r, join, fromPeer)
 			a.engine.applyEvent(r, entry, fromPeer)
-			a.engine.memberships[entry.MembershipID].recordKeepAlive(a.engine.now)
-			a.engine.confirmMembership(a.engine.memberships[entry.MembershipID])
-			a.engine.endExcludedMemberships()
 			return true
 		})
+		device := &testDevice{server: a, userID: join.Body.Sender, roomID: roomID, publicKey: body.GetCallEntry().PublicKey, additions: make(map[string]int)}
+		device.connect(true)
+		time.Sleep(time.Second)
 		release()
 		time.Sleep(5 * time.Second)
 		f.expectRoster(roomID, abc[:2], join.Body.Sender, "@u:a", "@u:b")

@@ -24,8 +24,6 @@ const maxStartDelay = time.Second
 type roomLoad struct {
 	// isPartOfStart is set if the room was active when the previous run ended.
 	isPartOfStart bool
-	// departureReports is nil unless the load began while reports count.
-	departureReports map[departureReport]bool
 }
 
 // roomCatchUp is the time after a background load or a replay in which the resolved state may lack a ban. The room
@@ -70,9 +68,8 @@ func (e *Engine) ensureRoom(roomID string) (*room, error) {
 
 func (e *Engine) startLoad(roomID string) *roomLoad {
 	load := &roomLoad{}
-	if e.loads[roomID] = load; e.reportedDepartures != nil {
-		load.departureReports = make(map[departureReport]bool)
-	}
+	e.loads[roomID] = load
+	e.calls.BeginLoad(roomID)
 	e.graphs.StartLoad(roomID, func(control *graph.Graph, stored store.Room) { e.finishLoad(load, e.addRoom(roomID, stored, control)) })
 	return load
 }
@@ -85,10 +82,10 @@ func (e *Engine) finishLoad(load *roomLoad, r *room) {
 		e.replication.AskFormerServers(r.Room)
 		e.startRoomCatchUp(r).awaitsPeers = load.isPartOfStart
 	}
-	e.applyDepartureReports(r, load)
+	e.calls.FinishLoad(r.call)
 	e.resumeWaiting(r.ID)
 	e.advanceRoomCatchUp(r)
-	e.decideResumes()
+	e.calls.DecideResumes()
 	e.clearLoss()
 }
 

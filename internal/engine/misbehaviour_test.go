@@ -53,10 +53,12 @@ func resign(original *event.Event, key ed25519.PrivateKey, change func(*pb.Event
 }
 
 func newEntryEvent(userID string) *pb.Event {
-	device := &testDevice{publicKey: make([]byte, 32)}
-	rand.Read(device.publicKey)
-	request := &joinRequest{session: &session{deviceID: rand.Text()}, message: device.newJoin(false).GetJoin()}
-	return &pb.Event{Sender: userID, Content: &pb.Event_CallEntry{CallEntry: request.newEntry()}}
+	entry := &pb.CallEntry{
+		DeviceId: rand.Text(), PublicKey: make([]byte, 32), IdentityKey: make([]byte, 32), IdentitySignature: make([]byte, 64),
+		LeaseDelayMs: uint32(limits.LeaseDelay.Milliseconds()), TtlMs: uint32(limits.EntryTTL.Milliseconds()),
+	}
+	rand.Read(entry.PublicKey)
+	return &pb.Event{Sender: userID, Content: &pb.Event_CallEntry{CallEntry: entry}}
 }
 
 func (s *testServer) listHistory(roomID string) []*event.Event {

@@ -128,7 +128,7 @@ type PeerStatus struct {
 func (e *Engine) GetStatus() Status {
 	status := Status{Peers: make(map[string]PeerStatus)}
 	status.Unready = e.stage(func() error {
-		status.DeviceCount, status.LoadedRoomCount = len(e.memberships), len(e.rooms)
+		status.DeviceCount, status.LoadedRoomCount = e.calls.CountMemberships(), len(e.rooms)
 		for _, r := range e.rooms {
 			status.CallCount += min(r.Roster.Len(), 1)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/graph"
@@ -47,7 +48,7 @@ func TestQueuedChangesRunInOrderAndReturnAGroupAtATime(t *testing.T) {
 }
 
 func newQueueEngine() *Engine {
-	e := &Engine{recovery: recovery.New(recovery.Options{}), options: Options{Clock: clock.NewRuntime()}, graphs: &graph.Pool{}, replication: replication.New(replication.Options{})}
+	e := &Engine{recovery: recovery.New(recovery.Options{}), options: Options{Clock: clock.NewRuntime()}, graphs: &graph.Pool{}, calls: call.New(call.Options{}), replication: replication.New(replication.Options{})}
 	e.peerQueue.engine = e
 	return e
 }

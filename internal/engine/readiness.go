@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -94,9 +95,9 @@ func (e *Engine) stepRecovery(input recovery.Input) {
 		e.markAllDirty()
 	}
 	if ready.IsServing {
-		e.options.Logger.Info("ready", "devices", len(e.memberships), "absent_devices", e.countAbsentMemberships(), "rooms", len(e.rooms))
+		e.options.Logger.Info("ready", "devices", e.calls.CountMemberships(), "absent_devices", e.calls.CountAbsentMemberships(), "rooms", len(e.rooms))
 		e.signalReadiness()
-		e.resumeParkedJoins()
+		e.calls.ResumeJoins("")
 	}
 }
 
@@ -119,8 +120,9 @@ func (e *Engine) advanceRecovery() {
 	if e.recovery.GetPhase() == recovery.CatchingUp {
 		e.stepRecovery(recovery.PeerStatus{IsAnyAwaited: e.isAwaitingPeer()})
 	}
-	e.decideResumes()
-	e.scheduleAbsences()
+	e.calls.DecideResumes()
+	e.executeEffects()
+	e.calls.ScheduleAbsences()
 }
 
 // isAwaitingPeer reports whether a peer has yet to renew a shared room, or to return an own event.
@@ -172,7 +174,7 @@ func (e *Engine) newUnreadyError(awaited string) error {
 
 // requireRoster fails while the API would omit members of r that are expected back within seconds.
 func (e *Engine) requireRoster(r *room) error {
-	if e.absences[r].hasUnresumedMember() && e.recovery.IsListingIncomplete(e.now, e.isCorroborated(r)) {
+	if e.calls.HasUnresumedMember(r.call) && e.recovery.IsListingIncomplete(e.now, e.isCorroborated(r)) {
 		return e.newUnreadyError("the room's devices to resume")
 	}
 	return nil
@@ -184,7 +186,8 @@ func (e *Engine) updateWithRosters(ctx context.Context, isSelected func(*room) b
 		var changed chan struct{}
 		err := e.update(func() error {
 			isComplete := e.recovery.IsServing()
-			for r := range e.absences {
+			for roomID := range e.calls.ListAbsentRooms {
+				r := e.rooms[roomID]
 				isComplete = isComplete && (!isSelected(r) || e.requireRoster(r) == nil)
 			}
 			if isComplete {
@@ -208,4 +211,13 @@ func (e *Engine) handleReturnedRenewal(p *peer, renewal *pb.Renewal, dating cloc
 		p.ReturnedAt = dating.ConvertTime(clock.Time(renewal.AsOfUs))
 		e.stepRecovery(recovery.ReturnedRenewal{RenewedAt: p.ReturnedAt})
 	}
+}
+
+// isCorroborated reports whether another server still shows the unresumed members of r: it has outlived the
+// outage, and has no own event of this server, such as a leave, that this server lacks.
+func (e *Engine) isCorroborated(r *room) bool {
+	isShowing := func(remote *replication.Origin) bool {
+		return remote.IsParticipant && remote.Entries.GetConfirmedAt() != 0 && e.now < remote.Peer.ReturnedAt.Add(limits.EntryTTL)
+	}
+	return slices.ContainsFunc(r.ListRemoteOrigins(), isShowing) && !slices.ContainsFunc(r.ListRemoteOrigins(), (*replication.Origin).IsOfferingOwnEvents)
 }

@@ -59,14 +59,16 @@ func (e *Engine) withResidentRoom(roomID, userID string, resume residentRequest)
 	}
 }
 
-// confirmEntries ends each turn.
-func (e *Engine) confirmEntries() {
+// confirmEntries follows the joins that entries have admitted. It reports whether it confirmed any.
+func (e *Engine) confirmEntries() (hasConfirmed bool) {
 	for r := range e.joiningRooms {
 		if !r.control.IsBusy() {
 			delete(e.joiningRooms, r)
 			e.replication.ConfirmEntry(r.Room)
+			hasConfirmed = true
 		}
 	}
+	return hasConfirmed
 }
 
 func (e *Engine) requestDeferredRoom(p *replication.Peer, roomID string) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/paged"
@@ -18,28 +19,24 @@ const idleTimeout = time.Minute
 // room is a loaded room. It holds live state only; history stays in the store.
 type room struct {
 	*replication.Room
+	call    *call.Room
 	engine  *Engine
 	hash    store.RoomHash
 	control *graph.Graph
 	leaves  leaveFilter
 
-	// awaitingSnapshot is answered at a seal.
-	awaitingSnapshot []*joinRequest
 	// catchUp is nil unless a load or a replay may have left a ban unapplied.
 	catchUp *roomCatchUp
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
 	awaitingRevocation []string
-	// holdEndsAt, unless it is zero, is when a resumed device can no longer wait for its confirmation.
-	holdEndsAt clock.Time
-	// mayExcludeOwn is set when the resolved state may exclude a local membership.
-	mayExcludeOwn bool
-	usedAt        clock.Time
+	usedAt             clock.Time
 }
 
 func (e *Engine) addRoom(roomID string, stored store.Room, control *graph.Graph) *room {
-	r := &room{engine: e, hash: store.HashRoomID(roomID), control: control, usedAt: e.now, mayExcludeOwn: true}
+	r := &room{engine: e, hash: store.HashRoomID(roomID), control: control, usedAt: e.now}
 	r.leaves.isComplete = len(stored.Positions) == 0
 	r.Room = e.replication.AddRoom(roomID, r.hash[:], roster.New(r.getExclusion), roomHistory{r}, stored.Positions)
+	r.call = e.calls.AddRoom(roomID, r.Roster, r.Own.Entries, roomState{r})
 	e.rooms[roomID] = r
 	control.Open()
 	e.resetParticipants(r)
@@ -93,6 +90,7 @@ func (e *Engine) isIdle(r *room) bool {
 
 func (e *Engine) unloadRoom(r *room) {
 	e.replication.RemoveRoom(r.Room)
+	e.calls.RemoveRoom(r.call)
 	isCreated := r.isCreated()
 	hasCharges := r.control.Close()
 	delete(e.rooms, r.ID)
@@ -101,7 +99,6 @@ func (e *Engine) unloadRoom(r *room) {
 	if isCreated && !hasCharges {
 		e.getWrites().SetRoomActive(r.ID, false)
 	}
-	e.roomUpdates = append(e.roomUpdates, &pb.RoomUpdate{RoomId: r.ID, IsUnloaded: true})
 }
 
 // recoverPageError is deferred under mu. It turns a failure of the page file into a failure of the

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -160,10 +159,10 @@ func TestLimitsAdmitTheLastUseAndRefuseTheNext(t *testing.T) {
 		isOneUser, isOneRoom bool
 		code                 pb.ErrorCode
 	}{
-		{"max_call_size", Limits{bound, 9, 9, 9}, false, true, pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED},
-		{"max_device_count", Limits{9, bound, 9, 9}, false, false, pb.ErrorCode_ERROR_CODE_UNAVAILABLE},
-		{"max_devices_per_user", Limits{9, 9, bound, 9}, true, false, pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED},
-		{"max_rooms_per_user", Limits{9, 9, 9, bound}, true, false, pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED},
+		{"max_call_size", Limits{MaxCallSize: bound, MaxDeviceCount: 9, MaxDevicesPerUser: 9, MaxRoomsPerUser: 9}, false, true, pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED},
+		{"max_device_count", Limits{MaxCallSize: 9, MaxDeviceCount: bound, MaxDevicesPerUser: 9, MaxRoomsPerUser: 9}, false, false, pb.ErrorCode_ERROR_CODE_UNAVAILABLE},
+		{"max_devices_per_user", Limits{MaxCallSize: 9, MaxDeviceCount: 9, MaxDevicesPerUser: bound, MaxRoomsPerUser: 9}, true, false, pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED},
+		{"max_rooms_per_user", Limits{MaxCallSize: 9, MaxDeviceCount: 9, MaxDevicesPerUser: 9, MaxRoomsPerUser: bound}, true, false, pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED},
 	} {
 		t.Run(test.setting, func(t *testing.T) {
 			runFederation(t, abc[:2], func(f *testFederation) {
@@ -296,24 +295,4 @@ func TestJoinThatPrecedesTheRecoveryOfItsMembershipCountsAsAKeepAlive(t *testing
 			f.expectRoster(roomID, abc, "@u:a", "@u:b", "@u:c")
 		})
 	}
-}
-
-func TestUnreadyServerKeepsOneRefusedJoinForEachSession(t *testing.T) {
-	runFederation(t, abc, func(f *testFederation) {
-		roomID, _ := f.startCall(abc)
-		a := f.servers["a"]
-		a.crash()
-		a.start()
-		device := a.join("joiner", roomID)
-		for index := range 5 {
-			device.publicKey = append([]byte{byte(index)}, device.publicKey[1:]...)
-			device.send(device.newJoin(false))
-		}
-		synctest.Wait()
-		a.engine.mu.Lock()
-		defer a.engine.mu.Unlock()
-		if count := len(a.engine.parkedJoins); count != 1 {
-			t.Errorf("parkedJoins has %d requests, expected 1", count)
-		}
-	})
 }

@@ -1,0 +1,181 @@
+package call
+
+import (
+	"cmp"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/roster"
+)
+
+// A local membership is absent while its lease is overdue and the grace period delays its leave. The server
+// names it to the room's servers, and its renewals are partial for as long as any is absent. So no renewal
+// ever covers a membership without a running lease (P2), and a missing device delays no other call.
+// See journal/partial-renewals.md.
+
+// roomAbsences has the absent memberships of one room.
+type roomAbsences struct {
+	members map[*membership]struct{}
+	// statedAt is when the room's own origin last got new roster.Absences.
+	statedAt clock.Time
+}
+
+// FireLeases begins a seal. It commits the leave of every silent device, or makes it absent. No limit applies to it.
+func (m *Machine) FireLeases() {
+	m.DecideResumes()
+	for due, ok := m.leases.PopDue(m.now); ok; due, ok = m.leases.PopDue(m.now) {
+		// P8: a failover is no outage, so a lease that the previous leader handed on gets no grace.
+		if m.options.GetLastKeepAlive != nil && due.keepAliveAt != 0 && m.recovery.GetGraceStartTime() == m.options.StartedAt {
+			m.expireMembership(due)
+			continue
+		}
+		if m.absences[due.room] == nil {
+			m.absences[due.room] = &roomAbsences{members: make(map[*membership]struct{})}
+		}
+		m.absences[due.room].members[due] = struct{}{}
+		m.markDirty(due.room)
+	}
+	if len(m.absences) == 0 || m.now < m.getGraceEndTime() {
+		return
+	}
+	for r, absences := range m.absences {
+		m.restoreLeases(r)
+		for member := range absences.members {
+			if !member.isAwaitingLogStatus {
+				m.expireMembership(member)
+			}
+		}
+	}
+}
+
+func (m *Machine) getGraceEndTime() clock.Time {
+	if m.host.HasLegacyPeer() {
+		return m.recovery.GetGraceEndTime().Add(-limits.LegacyGraceReduction)
+	}
+	return m.recovery.GetGraceEndTime()
+}
+
+// restoreLeases ends the absence of each membership of r that has had a keep-alive.
+func (m *Machine) restoreLeases(r *Room) {
+	for member := range m.absences[r].members {
+		if m.leases.Restore(member.lease, m.now) {
+			m.removeAbsence(member)
+		}
+	}
+}
+
+func (m *Machine) removeAbsence(member *membership) {
+	if absences := m.absences[member.room]; absences != nil {
+		delete(absences.members, member)
+		m.markDirty(member.room)
+	}
+}
+
+// ScheduleAbsences runs at each tick. It has the next seal state the absences that keep-alives or the time have changed.
+func (m *Machine) ScheduleAbsences() {
+	if len(m.absences) == 0 {
+		return
+	}
+	for r := range m.absences {
+		m.restoreLeases(r)
+		if m.hasNewAbsences(r) {
+			m.markDirty(r)
+		}
+	}
+	m.addEffect(AbsencesChanged)
+}
+
+// getAbsencePolicy returns the IsHeld and the Audience of the roster.Absences of r.
+func (m *Machine) getAbsencePolicy(r *Room) (isHeld bool, audience roster.Audience) {
+	if !m.absences[r].hasUnresumedMember() {
+		return false, r.state.GetAudience(roster.Overdue)
+	}
+	endsAt := m.recovery.GetHoldEndTime()
+	return m.now < min(endsAt, cmp.Or(r.holdEndsAt, endsAt)), r.state.GetAudience(roster.Unresumed)
+}
+
+// hasUnresumedMember accepts nil.
+func (a *roomAbsences) hasUnresumedMember() bool {
+	if a == nil {
+		return false
+	}
+	for member := range a.members {
+		if member.isUnresumed {
+			return true
+		}
+	}
+	return false
+}
+
+func (member *membership) getAbsence() roster.Absence {
+	if member.isUnresumed {
+		return roster.Unresumed
+	}
+	return roster.Overdue
+}
+
+// hasNewAbsences reports whether the stated absences of r must be replaced. A new absence cannot wait. A return
+// can, unless it is the last, so that a large call's returns cost its devices one change a second.
+func (m *Machine) hasNewAbsences(r *Room) bool {
+	absences, stated := m.absences[r], r.own.GetAbsences()
+	isHeld, audience := m.getAbsencePolicy(r)
+	if stated == nil || len(absences.members) == 0 || stated.Audience != audience || stated.IsHeld != isHeld {
+		return true
+	}
+	for member := range absences.members {
+		if stated.ByPrefix[member.entry.ID.GetPrefix()] != member.getAbsence() {
+			return true
+		}
+	}
+	return len(absences.members) < len(stated.ByPrefix) && m.now.Sub(absences.statedAt) >= limits.RenewalInterval
+}
+
+// StateAbsences is part of the seal of a dirty room, after its leaves and before the renewal.
+func (m *Machine) StateAbsences(r *Room) {
+	if m.absences[r] == nil {
+		return
+	}
+	m.restoreLeases(r)
+	if m.hasNewAbsences(r) {
+		m.replaceAbsences(r)
+	}
+}
+
+func (m *Machine) replaceAbsences(r *Room) {
+	var stated *roster.Absences
+	if absences := m.absences[r]; len(absences.members) > 0 {
+		absences.statedAt = m.now
+		stated = &roster.Absences{ByPrefix: make(map[uint64]roster.Absence, len(absences.members))}
+		stated.IsHeld, stated.Audience = m.getAbsencePolicy(r)
+		for member := range absences.members {
+			stated.ByPrefix[member.entry.ID.GetPrefix()] = member.getAbsence()
+		}
+	} else {
+		delete(m.absences, r)
+		m.addEffect(AbsencesChanged)
+	}
+	m.addEffect(PushAbsences{r, stated})
+}
+
+// HasAbsences reports whether the server's renewals must be partial.
+func (m *Machine) HasAbsences() bool { return len(m.absences) > 0 }
+
+// HasUnresumedMember reports whether a membership of an earlier run is absent from the room.
+func (m *Machine) HasUnresumedMember(r *Room) bool { return m.absences[r].hasUnresumedMember() }
+
+// ListAbsentRooms returns the IDs of the rooms that have absences.
+func (m *Machine) ListAbsentRooms(yield func(roomID string) bool) {
+	for r := range m.absences {
+		if !yield(r.ID) {
+			return
+		}
+	}
+}
+
+// CountAbsentMemberships returns how many leases are overdue.
+func (m *Machine) CountAbsentMemberships() (count int) {
+	for _, absences := range m.absences {
+		count += len(absences.members)
+	}
+	return count
+}

@@ -1,0 +1,105 @@
+package call
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Invariant: a delayed or automatic request never overrides a later decision of the user or of a moderator.
+//
+//   - Each Join states when its user decided to join. Of two by one device, the later decision stays.
+//   - A fired lease leaves an Expiry, which is the device's permission to rejoin. A decision that would have ended
+//     the membership, had it been live, ends that permission.
+//   - A decision about a membership that can have no further event is a LocalTombstone.
+//
+// Both records are in the mirrored log. See journal/stale-requests.md.
+
+// unknownDecisionTime precedes every other time.
+const unknownDecisionTime = clock.Time(math.MinInt64)
+
+// computeDecisionTime returns a lower bound of when the user asked for the Join that was written at writtenAt.
+func computeDecisionTime(join *pb.Join, writtenAt clock.Time) clock.Time {
+	if join.AgeMs == 0 && (join.IsResume || join.IsRejoin) {
+		return unknownDecisionTime
+	}
+	return writtenAt.Add(-time.Duration(cmp.Or(join.AgeMs, join.UnconfirmedMs)) * time.Millisecond)
+}
+
+// computeDeviceKey names one device in one room. No membership has this ID, because its public key is empty.
+func computeDeviceKey(roomID, userID, deviceID string) event.MembershipID {
+	return event.ComputeMembershipID(roomID, userID, deviceID, nil)
+}
+
+func (m *Machine) recordTombstone(id []byte, reason pb.LeaveReason) {
+	m.addEffect(Record{&pb.LogRecord{Tombstones: []*pb.LocalTombstone{{MembershipId: id, Reason: reason}}}})
+}
+
+func (m *Machine) recordExpiry(expired *membership) {
+	r, entry := expired.room, expired.entry
+	deviceKey := computeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId)
+	expiry := &pb.Expiry{DeviceKey: deviceKey[:], MembershipId: bytes.Clone(entry.ID[:]), CallEndDigest: r.state.GetCallEndDigest()}
+	if relation, eventID := r.state.GetMember(entry.UserID); relation == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		expiry.RoomJoinEventId = eventID[:]
+	}
+	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{expiry}}})
+}
+
+// findExpiry returns the last Expiry of the join's device in its room, or nil.
+func (m *Machine) findExpiry(j *Join) *pb.Expiry {
+	deviceKey := computeDeviceKey(j.message.RoomId, j.session.userID, j.session.deviceID)
+	return m.host.FindExpiry(deviceKey[:])
+}
+
+// replaceExpiredMembership ends the permission to rejoin that the device of a new membership may still have.
+func (m *Machine) replaceExpiredMembership(j *Join) {
+	expiry := m.findExpiry(j)
+	if expiry == nil || bytes.Equal(expiry.MembershipId, j.previousID[:]) {
+		return
+	}
+	m.recordTombstone(expiry.MembershipId, pb.LeaveReason_LEAVE_REASON_REPLACED)
+	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{{DeviceKey: expiry.DeviceKey}}}})
+}
+
+// findEndReason returns why the membership of j is over or must not start, or UNSPECIFIED. The room may be nil.
+func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
+	switch reason, _ := r.findLeave(j.id); {
+	case reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED:
+		return reason
+	case reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED || j.message.IsResume:
+		// A resume of an unknown membership means that its join was lost with a disk.
+		return cmp.Or(m.findLaterDecision(r, j, j.id), pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED)
+	}
+	reason := m.host.FindLocalTombstone(j.id).GetReason()
+	if len(j.message.PreviousPublicKey) > 0 {
+		reason = cmp.Or(reason, m.findLaterDecision(r, j, j.previousID))
+	}
+	if live := m.findDeviceMembership(r, j.session.userID, j.session.deviceID); live != nil && j.decidedAt < live.decidedAt {
+		reason = cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_REPLACED)
+	}
+	return reason
+}
+
+// findLaterDecision returns what would have ended the expired membership id of the join's device, or UNSPECIFIED.
+func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.LeaveReason {
+	reason := m.host.FindLocalTombstone(id).GetReason()
+	if reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || r == nil {
+		return reason
+	}
+	userID, expiry := j.session.userID, m.findExpiry(j)
+	relation, eventID := r.state.GetMember(userID)
+	switch {
+	case !bytes.Equal(expiry.GetMembershipId(), id[:]):
+	case r.state.CheckIdle() != nil: // The state is incomplete. A rejoin waits for it, and is checked again.
+	case len(expiry.RoomJoinEventId) > 0 && relation != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED && !bytes.Equal(expiry.RoomJoinEventId, eventID[:]):
+		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
+	case expiry.CallEndDigest != r.state.GetCallEndDigest():
+		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
+	}
+	return r.state.GetModeration(userID, id)
+}

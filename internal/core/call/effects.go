@@ -1,0 +1,93 @@
+package call
+
+import (
+	"fmt"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Effect is work for the owner.
+type Effect interface{ isEffect() }
+
+// EnterRoom asks for a current copy of a room. The owner answers with HandleEntry, in this turn or a later one.
+type EnterRoom struct {
+	Join           *Join
+	RoomID, UserID string
+}
+
+// JoinRoom makes a user a member of a room, unless the user is one. The owner answers with HandleRoomJoin.
+type JoinRoom struct {
+	Join   *Join
+	Room   *Room
+	UserID string
+}
+
+// Commit signs, applies and pushes a call event. The owner answers with HandleCommit.
+type Commit struct {
+	Room *Room
+	Body *pb.Event
+	// join is set for the entry of a new membership, and session for any other event that a device has requested.
+	// The server owes an event that has neither.
+	join      *Join
+	session   *session
+	requestID uint32
+}
+
+// Record stores tombstones and expiries, and adds them to the mirrored log.
+type Record struct{ Decisions *pb.LogRecord }
+
+// Acknowledge sends a session the Reply to a request, with a receipt, once the open batch is mirrored.
+type Acknowledge struct {
+	Edge      *Edge
+	Session   uint64
+	RequestID uint32
+	EventID   []byte
+}
+
+// MarkDirty gives a room a part in the next seal.
+type MarkDirty struct{ Room *Room }
+
+// PushAbsences makes Absences those of the room's own origin, and tells its servers.
+type PushAbsences struct {
+	Room     *Room
+	Absences *roster.Absences
+}
+
+// Notice is an Effect without data.
+type Notice uint8
+
+// The notices.
+const (
+	// Resumed is the first resume of a membership in a grace period.
+	Resumed Notice = iota
+	// AbsencesChanged may complete a roster that the API waits for.
+	AbsencesChanged
+	LeaseFired
+	JoinShed
+)
+
+func (EnterRoom) isEffect()    {}
+func (JoinRoom) isEffect()     {}
+func (*Commit) isEffect()      {}
+func (Record) isEffect()       {}
+func (Acknowledge) isEffect()  {}
+func (MarkDirty) isEffect()    {}
+func (PushAbsences) isEffect() {}
+func (Notice) isEffect()       {}
+
+// HandleCommit takes the result of a Commit. It fails if the server owes the event, and must then not renew again.
+func (m *Machine) HandleCommit(commit *Commit, eventID event.ID, err error) error {
+	switch {
+	case commit.join != nil:
+		m.finishJoin(commit.join, err)
+	case commit.session != nil && err != nil:
+		commit.session.refuseRequest(commit.requestID, err)
+	case commit.session != nil:
+		m.acknowledge(commit.session, commit.requestID, eventID[:])
+	case err != nil:
+		return fmt.Errorf("commit a leave of user %s in room %s: %w", commit.Body.Sender, commit.Room.ID, err)
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+package call
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+var errMoved = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the membership has moved to a newer connection")
+
+// Join is one Join request of a session.
+type Join struct {
+	state     joinState
+	session   *session
+	requestID uint32
+	// message is nil from joinAttached on.
+	message *pb.Join
+	// room is set from joinEntered on.
+	room *Room
+	// previousID is the membership that a rejoin continues.
+	id, previousID event.MembershipID
+	// decidedAt is a lower bound of when the user asked to join, or unknownDecisionTime.
+	decidedAt clock.Time
+	// confirmedAt is a lower bound of when the device got its last confirmation.
+	confirmedAt clock.Time
+}
+
+func (j *Join) newEntry() *pb.CallEntry {
+	return &pb.CallEntry{
+		DeviceId:          j.session.deviceID,
+		PublicKey:         j.message.PublicKey,
+		IdentityKey:       j.message.IdentityKey,
+		IdentitySignature: j.message.IdentitySignature,
+		IsSender:          j.message.IsSender,
+		ApplicationData:   j.message.ApplicationData,
+		LeaseDelayMs:      uint32(limits.LeaseDelay.Milliseconds()),
+		TtlMs:             uint32(limits.EntryTTL.Milliseconds()),
+	}
+}
+
+func (m *Machine) handleJoin(s *session, requestID uint32, message *pb.Join, writtenAt clock.Time) error {
+	j := &Join{session: s, requestID: requestID, message: message}
+	if err := cmp.Or(event.ValidateRoomID(message.RoomId), event.ValidateCallEntry(j.newEntry())); err != nil {
+		return newInvalidArgumentError(err)
+	}
+	if err := validateDepartures(message); err != nil {
+		return err
+	}
+	j.id = event.ComputeMembershipID(message.RoomId, s.userID, s.deviceID, message.PublicKey)
+	if size := len(message.PreviousPublicKey); size == event.PublicKeySize {
+		j.previousID = event.ComputeMembershipID(message.RoomId, s.userID, s.deviceID, message.PreviousPublicKey)
+	} else if size > 0 {
+		return newInvalidArgumentError(fmt.Errorf("previous_public_key has %d bytes, expected %d", size, event.PublicKeySize))
+	}
+	j.decidedAt = computeDecisionTime(message, writtenAt)
+	j.confirmedAt = writtenAt.Add(-time.Duration(message.UnconfirmedMs) * time.Millisecond)
+	if s.membership != nil && s.membership.room.ID != message.RoomId {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.ID)
+	}
+	m.endJoin(s)
+	s.join = j
+	s.recordKeepAlive(writtenAt)
+	m.recordDepartures(s.userID, message)
+	m.setState(j, joinQueued)
+	return nil
+}
+
+// advanceJoin takes the first of the queue, which may have ended since.
+func (m *Machine) advanceJoin(j *Join) {
+	switch existing := m.memberships[j.id]; {
+	case j.state != joinQueued && j.state != joinEntered:
+	case existing != nil:
+		// It is a resume, or a retry on another connection has created the membership.
+		m.bindSession(existing, j)
+	case j.state == joinQueued:
+		m.startJoin(j)
+	case !m.reportEnded(j.room, j):
+		m.admitJoin(j)
+	}
+}
+
+// startJoin parks or refuses a join, or asks for its room.
+func (m *Machine) startJoin(j *Join) {
+	s, message := j.session, j.message
+	if err := m.host.CheckReady(); err != nil {
+		if message.IsResume {
+			m.parkJoin(j)
+		} else {
+			m.retainJoin(j, err)
+		}
+		return
+	}
+	known, err := m.host.FindRoom(message.RoomId)
+	if err != nil || (message.IsResume && m.recovery.MayRecoverLostEvents(m.now) && !known.hasLeave(j.id)) {
+		m.parkJoin(j)
+		return
+	}
+	if m.reportEnded(known, j) {
+		return
+	}
+	if err := cmp.Or(m.host.CheckAccess(s.userID, s.deviceID), m.host.CheckLoad()); err != nil {
+		m.failJoin(j, err)
+		return
+	}
+	m.setState(j, joinEntering)
+	m.addEffect(EnterRoom{Join: j, RoomID: message.RoomId, UserID: s.userID})
+}
+
+// HandleEntry takes the result of EnterRoom. r is ignored with an error.
+func (m *Machine) HandleEntry(j *Join, r *Room, err error) {
+	switch {
+	case j.state != joinEntering:
+	case err != nil:
+		m.failJoin(j, err)
+	default:
+		j.room = r
+		m.setState(j, joinEntered)
+	}
+}
+
+// reportEnded answers a join whose membership is over, and reports whether it is. The room may be nil.
+func (m *Machine) reportEnded(r *Room, j *Join) bool {
+	reason := m.findEndReason(r, j)
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+		return false
+	}
+	m.reportMembershipEnded(j.session, r, j.message.PublicKey, reason)
+	m.setState(j, joinEnded)
+	return true
+}
+
+// admitJoin starts the commit of the user's join of the room, the leave of the device's previous membership and the
+// new entry. They are in one batch unless the room is busy in between.
+func (m *Machine) admitJoin(j *Join) {
+	if err := m.checkAdmission(j); err != nil {
+		m.failJoin(j, err)
+		return
+	}
+	m.setState(j, joinCommitting)
+	m.addEffect(JoinRoom{Join: j, Room: j.room, UserID: j.session.userID})
+}
+
+func (m *Machine) checkAdmission(j *Join) error {
+	r, s := j.room, j.session
+	if m.now.Sub(s.keepAliveAt) > limits.RosterFreshness {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the join and the device's keep-alives are more than %v old", limits.RosterFreshness)
+	}
+	if err := m.host.CheckAccess(s.userID, s.deviceID); err != nil {
+		return err
+	}
+	if m.findDeviceMembership(r, s.userID, s.deviceID) == nil {
+		if err := m.checkCapacity(r, s.userID); err != nil {
+			return err
+		}
+	}
+	// An automatic rejoin must not undo a kick, but it repeats a join of the room that a disk lost.
+	if j.message.IsRejoin {
+		if relation, _ := r.state.GetMember(s.userID); relation == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
+			return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", s.userID, r.ID).WithDenial(r.state.FindDenial(s.userID))
+		}
+	}
+	return nil
+}
+
+func (m *Machine) checkCapacity(r *Room, userID string) error {
+	switch bounds := m.options.Limits; {
+	case len(m.membershipsOf[userID]) >= bounds.MaxDevicesPerUser:
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "user %s has %d devices in calls, which is max_devices_per_user", userID, bounds.MaxDevicesPerUser)
+	case r.roster.Len()-r.own.CountShown()+r.own.CountEntries() >= bounds.MaxCallSize:
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the call has %d members, which is max_call_size", bounds.MaxCallSize)
+	case len(m.memberships) >= bounds.MaxDeviceCount:
+		m.addEffect(JoinShed)
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 5*time.Second, "server %s has %d devices in calls, which is max_device_count", m.options.ServerName, bounds.MaxDeviceCount)
+	}
+	return nil
+}
+
+// HandleRoomJoin takes the result of JoinRoom.
+func (m *Machine) HandleRoomJoin(j *Join, err error) {
+	r, s := j.room, j.session
+	if err := cmp.Or(r.state.CheckIdle(), err); err != nil {
+		m.failJoin(j, err)
+		return
+	}
+	if previous := m.findDeviceMembership(r, s.userID, s.deviceID); previous != nil {
+		m.endMembership(previous, pb.LeaveReason_LEAVE_REASON_REPLACED)
+	}
+	m.addEffect(&Commit{Room: r, Body: &pb.Event{Sender: s.userID, Content: &pb.Event_CallEntry{CallEntry: j.newEntry()}}, join: j})
+}
+
+func (m *Machine) finishJoin(j *Join, err error) {
+	if err != nil {
+		m.failJoin(j, err)
+		return
+	}
+	m.replaceExpiredMembership(j)
+	created := m.memberships[j.id]
+	created.isNew = true
+	m.bindSession(created, j)
+}
+
+// bindSession moves a membership to the join's connection.
+func (m *Machine) bindSession(bound *membership, j *Join) {
+	s := j.session
+	if previous := bound.session; previous != nil {
+		// An edge reopens its sessions for a new leader, so the number of one that it resumes itself says nothing.
+		isReopened := j.requestID == 0
+		if isReopened && previous.keepAliveAt > s.keepAliveAt || !isReopened && previous.number > s.number {
+			m.failJoin(j, errMoved)
+			return
+		}
+		m.endJoin(previous)
+		previous.closeConnection(errMoved)
+	}
+	bound.session, s.membership, bound.decidedAt = s, bound, max(bound.decidedAt, j.decidedAt)
+	m.recordResume(bound, j)
+	m.setState(j, joinBound)
+}

@@ -1,0 +1,91 @@
+package call
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// A user can send MaxUnjoinedLeaveCount leaves without a join in each unjoinedLeavePeriod.
+const (
+	MaxUnjoinedLeaveCount = 64
+	unjoinedLeavePeriod   = 15 * time.Second
+)
+
+func (m *Machine) handleLeave(s *session, requestID uint32, leave *pb.Leave) error {
+	if err := event.ValidateRoomID(leave.RoomId); err != nil {
+		return newInvalidArgumentError(err)
+	}
+	if len(leave.PublicKey) != event.PublicKeySize {
+		return newInvalidArgumentError(fmt.Errorf("public_key has %d bytes, expected %d", len(leave.PublicKey), event.PublicKeySize))
+	}
+	id := event.ComputeMembershipID(leave.RoomId, s.userID, s.deviceID, leave.PublicKey)
+	if s.join != nil && s.join.id == id && s.membership == nil {
+		m.endJoin(s)
+	}
+	isLive := m.memberships[id] != nil
+	if err := m.host.CheckReady(); err != nil && (!isLive || !m.recovery.HasReplayed()) {
+		return err
+	}
+	r, err := m.host.FindRoom(leave.RoomId)
+	if err != nil {
+		return err
+	}
+	if reason, eventID := r.findLeave(id); reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+		m.acknowledge(s, requestID, eventID[:])
+		return nil
+	}
+	// A leave is recorded even without its join, which may be delayed on an older connection.
+	if !isLive {
+		if err := m.admitUnjoinedLeave(s); err != nil {
+			return err
+		}
+	}
+	if !isLive && !r.isJoined(s.userID) {
+		// A user who is not in the room can send no event to it.
+		m.recordTombstone(id[:], pb.LeaveReason_LEAVE_REASON_HANG_UP)
+		m.acknowledge(s, requestID, nil)
+		return nil
+	}
+	m.addEffect(&Commit{Room: r, Body: newLeaveEvent(s.userID, s.deviceID, leave.PublicKey, pb.LeaveReason_LEAVE_REASON_HANG_UP), session: s, requestID: requestID})
+	return nil
+}
+
+// admitUnjoinedLeave bounds the only write that a device can cause outside its account's request rate.
+func (m *Machine) admitUnjoinedLeave(s *session) error {
+	if m.unjoinedLeaveCounts[s.userID] >= MaxUnjoinedLeaveCount {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, m.unjoinedLeavesResetAt.Sub(m.now),
+			"user %s has sent %d leaves of memberships that never joined", s.userID, MaxUnjoinedLeaveCount)
+	}
+	m.unjoinedLeaveCounts[s.userID]++
+	return nil
+}
+
+func newLeaveEvent(userID, deviceID string, publicKey []byte, reason pb.LeaveReason) *pb.Event {
+	return &pb.Event{Sender: userID, Content: &pb.Event_CallLeave{CallLeave: &pb.CallLeave{DeviceId: deviceID, PublicKey: publicKey, Reason: reason}}}
+}
+
+// findLeave, hasLeave and isJoined accept a nil room.
+
+func (r *Room) findLeave(id event.MembershipID) (reason pb.LeaveReason, eventID event.ID) {
+	if r != nil {
+		reason, eventID = r.state.FindLeave(id)
+	}
+	return reason, eventID
+}
+
+func (r *Room) hasLeave(id event.MembershipID) bool {
+	reason, _ := r.findLeave(id)
+	return reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+}
+
+func (r *Room) isJoined(userID string) bool {
+	if r == nil {
+		return false
+	}
+	relation, _ := r.state.GetMember(userID)
+	return relation == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+}

@@ -1,0 +1,144 @@
+package call
+
+import (
+	"errors"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/lease"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// ErrBusy matches an error of the owner after which it calls ResumeJoins for the room.
+var ErrBusy = errors.New("the room is busy")
+
+// Limits are the operator's bounds on use.
+type Limits struct {
+	MaxCallSize       int
+	MaxDeviceCount    int
+	MaxDevicesPerUser int
+	MaxRoomsPerUser   int
+}
+
+// Options are the dependencies of a Machine.
+type Options struct {
+	ServerName string
+	StartedAt  clock.Time
+	Limits     Limits
+	Host       Host
+	Recovery   Recovery
+	// GetLastKeepAlive is set if the store is known to have every event of the earlier runs, as after a
+	// failover. It returns the last keep-alive of a membership, if that is known.
+	GetLastKeepAlive func(event.MembershipID) (clock.Time, bool)
+}
+
+// Host answers for the server as a whole. If the store fails, it returns zero values.
+type Host interface {
+	// CheckReady fails unless the server accepts joins.
+	CheckReady() error
+	// CheckLoad fails while the disk is behind.
+	CheckLoad() error
+	// CheckAccess fails for a suspended user and a revoked device.
+	CheckAccess(userID, deviceID string) error
+	// FindRoom returns nil if the store has no event of the room. It fails only with ErrBusy.
+	FindRoom(roomID string) (*Room, error)
+	FindLocalTombstone(event.MembershipID) *pb.LocalTombstone
+	FindExpiry(deviceKey []byte) *pb.Expiry
+	// GetLogStatus reports whether it is known if the disk has lost events, and if so whether it has not.
+	GetLogStatus() (isKnown, isIntact bool)
+	// HasLegacyPeer reports whether a room is shared with a server that ignores partial renewals.
+	HasLegacyPeer() bool
+}
+
+// Recovery is the queries of package recovery that decide about the memberships of earlier runs.
+type Recovery interface {
+	HasReplayed() bool
+	IsRenewing() bool
+	IsServing() bool
+	HasLostEvents() bool
+	HasDecidedMemberships() bool
+	MayRecoverLostEvents(now clock.Time) bool
+	IsLeaseProven(confirmedAt clock.Time) bool
+	GetGraceStartTime() clock.Time
+	GetGraceEndTime() clock.Time
+	GetHoldEndTime() clock.Time
+}
+
+// Machine is the calls of one run of a server. It is not safe for concurrent use.
+type Machine struct {
+	options  Options
+	host     Host
+	recovery Recovery
+	now      clock.Time
+	effects  []Effect
+
+	rooms map[string]*Room
+	edges map[*Edge]struct{}
+	// roomUpdates is what the open batch tells every edge.
+	roomUpdates  []*pb.RoomUpdate
+	sessionCount uint64
+
+	// queue has the joins in the states joinQueued and joinEntered, in order.
+	queue []*Join
+	// parked has the joins in the states joinParked and joinRetained, at most one for each membership.
+	parked map[event.MembershipID]*Join
+
+	memberships   map[event.MembershipID]*membership
+	membershipsOf map[string][]*membership
+	leases        lease.Table[*membership]
+	// absences has the rooms with a membership that holds no running lease.
+	absences map[*Room]*roomAbsences
+	// awaitingLogStatus has the resumed memberships that wait for evidence of a disk loss.
+	awaitingLogStatus []*membership
+
+	// reportedDepartures is nil once recovery is over. loadReports has each load that began before that.
+	reportedDepartures map[departure]bool
+	loadReports        map[string]map[departureReport]bool
+	loadReportCount    int
+
+	// unjoinedLeaveCounts counts by user the leaves without a join, until unjoinedLeavesResetAt.
+	unjoinedLeaveCounts   map[string]int
+	unjoinedLeavesResetAt clock.Time
+}
+
+// New returns a Machine without rooms or edges.
+func New(options Options) *Machine {
+	return &Machine{
+		options: options, host: options.Host, recovery: options.Recovery,
+		rooms:               make(map[string]*Room),
+		edges:               make(map[*Edge]struct{}),
+		parked:              make(map[event.MembershipID]*Join),
+		memberships:         make(map[event.MembershipID]*membership),
+		membershipsOf:       make(map[string][]*membership),
+		absences:            make(map[*Room]*roomAbsences),
+		reportedDepartures:  make(map[departure]bool),
+		loadReports:         make(map[string]map[departureReport]bool),
+		unjoinedLeaveCounts: make(map[string]int),
+	}
+}
+
+// SetTime dates the following inputs.
+func (m *Machine) SetTime(now clock.Time) { m.now = now }
+
+// Ready returns the next effects, or nothing if the machine waits for an input. A queued join advances only once
+// the earlier effects have been executed, so its checks see every earlier join.
+func (m *Machine) Ready() (effects []Effect) {
+	for len(m.effects) == 0 && len(m.queue) > 0 {
+		next := m.queue[0]
+		m.queue[0], m.queue = nil, m.queue[1:]
+		m.advanceJoin(next)
+	}
+	effects, m.effects = m.effects, nil
+	return effects
+}
+
+func (m *Machine) addEffect(effect Effect) { m.effects = append(m.effects, effect) }
+
+// Tick does the work that only the passing of time causes. Leases fire at a seal.
+func (m *Machine) Tick() {
+	if m.now >= m.unjoinedLeavesResetAt {
+		// A new map, because a cleared map keeps the capacity of its largest burst.
+		m.unjoinedLeaveCounts, m.unjoinedLeavesResetAt = make(map[string]int), m.now.Add(unjoinedLeavePeriod)
+	}
+	m.expireParkedJoins()
+}

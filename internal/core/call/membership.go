@@ -1,0 +1,168 @@
+package call
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/lease"
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// membership is a live entry of this server's own. It exists exactly as long as the entry does, so
+// no entry is ever without a lease.
+type membership struct {
+	room  *Room
+	entry *roster.Entry
+	lease *lease.Lease[*membership]
+	// session is nil while the device is disconnected.
+	session *session
+	// isNew is set if this run created the membership, so that no disk can have lost its leave.
+	isNew bool
+	// isEnding is set once a Commit has its leave.
+	isEnding bool
+	// isUnresumed is set while the disk may have lost the membership's leave (resume.go).
+	isUnresumed bool
+	// isAwaitingLogStatus is set while the membership is in Machine.awaitingLogStatus.
+	isAwaitingLogStatus bool
+	// keepAliveAt is the latest keep-alive on any connection.
+	keepAliveAt clock.Time
+	// decidedAt is the latest Join.decidedAt of the membership in this run.
+	decidedAt clock.Time
+	// countedGraceStart names the last grace period that a resume of the membership extended.
+	countedGraceStart clock.Time
+}
+
+// recordKeepAlive extends the lease, unless the membership is unresumed (resume.go).
+func (member *membership) recordKeepAlive(writtenAt clock.Time) {
+	if member.keepAliveAt = max(member.keepAliveAt, writtenAt); !member.isUnresumed {
+		member.lease.Extend(member.keepAliveAt)
+	}
+}
+
+// HasMembership reports whether an entry of this server is live.
+func (m *Machine) HasMembership(id event.MembershipID) bool { return m.memberships[id] != nil }
+
+// AddMembership follows a new entry of this server, from any source.
+// It starts with an overdue lease. A join extends it at once; an entry from the disk, a
+// mirror or a peer keeps it until the device resumes, or else gets its leave.
+func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
+	added := &membership{room: r, entry: entry, decidedAt: unknownDecisionTime, isUnresumed: m.options.GetLastKeepAlive == nil}
+	if !added.isUnresumed {
+		added.keepAliveAt, _ = m.options.GetLastKeepAlive(entry.ID)
+	}
+	added.lease = m.leases.Add(added, added.keepAliveAt)
+	m.memberships[entry.ID] = added
+	m.membershipsOf[entry.UserID] = append(m.membershipsOf[entry.UserID], added)
+	r.mayExcludeOwn = r.mayExcludeOwn || m.getOwnExclusion(added) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+	if parked := m.parked[entry.ID]; parked != nil {
+		m.recordResume(added, parked)
+		if parked.state == joinParked {
+			m.bindSession(added, parked)
+		} else {
+			m.setState(parked, joinEnded)
+		}
+	}
+}
+
+// RemoveMembership follows any leave, and ignores one of another server.
+func (m *Machine) RemoveMembership(id event.MembershipID, reason pb.LeaveReason) {
+	removed := m.memberships[id]
+	if removed == nil {
+		return
+	}
+	userID := removed.entry.UserID
+	m.leases.Remove(removed.lease)
+	m.removeAbsence(removed)
+	delete(m.memberships, removed.entry.ID)
+	if m.membershipsOf[userID] = slices.DeleteFunc(m.membershipsOf[userID], func(member *membership) bool { return member == removed }); len(m.membershipsOf[userID]) == 0 {
+		delete(m.membershipsOf, userID)
+	}
+	if s := removed.session; s != nil {
+		m.endJoin(s)
+		m.reportMembershipEnded(s, removed.room, removed.entry.Content.PublicKey, reason)
+	}
+}
+
+func (m *Machine) findDeviceMembership(r *Room, userID, deviceID string) *membership {
+	for _, candidate := range m.membershipsOf[userID] {
+		if candidate.room == r && candidate.entry.Content.DeviceId == deviceID {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// endMembership commits a leave that the server owes.
+func (m *Machine) endMembership(ended *membership, reason pb.LeaveReason) {
+	if ended.isEnding {
+		return
+	}
+	ended.isEnding = true
+	if reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+		m.recordExpiry(ended)
+	}
+	content := ended.entry.Content
+	m.addEffect(&Commit{Room: ended.room, Body: newLeaveEvent(ended.entry.UserID, content.DeviceId, content.PublicKey, reason)})
+}
+
+func (m *Machine) expireMembership(expired *membership) {
+	if !expired.isEnding {
+		m.addEffect(LeaseFired)
+	}
+	m.endMembership(expired, cmp.Or(m.getOwnExclusion(expired), pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED))
+}
+
+// EndExcludedMemberships is part of the seal of a dirty room. It makes a removal final: state resolution can undo a
+// ban, but not a leave.
+func (m *Machine) EndExcludedMemberships(r *Room) {
+	if !r.mayExcludeOwn {
+		return
+	}
+	r.mayExcludeOwn = m.mayAttachLostJoin(r)
+	for entry := range r.own.ListEntries() {
+		checked := m.memberships[entry.ID]
+		if reason := m.getOwnExclusion(checked); reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+			m.endMembership(checked, reason)
+		}
+	}
+}
+
+// mayAttachLostJoin reports whether a recovered entry may be ahead of its user's join of the room. The roster
+// hides such an entry, but it must not get a leave (P6).
+func (m *Machine) mayAttachLostJoin(r *Room) bool {
+	return m.recovery.HasLostEvents() && r.state.IsResolving()
+}
+
+// getOwnExclusion returns why a local membership must end, or UNSPECIFIED.
+func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
+	if m.host.CheckAccess(member.entry.UserID, member.entry.Content.DeviceId) != nil {
+		return pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED
+	}
+	reason := member.room.state.GetExclusion(member.entry)
+	if !member.isNew && m.mayAttachLostJoin(member.room) {
+		reason = member.room.state.GetModeration(member.entry.UserID, member.entry.ID)
+	}
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !member.isNew && m.reportedDepartures[departure{member.room.ID, member.entry.ID.GetPrefix()}] {
+		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
+	}
+	return reason
+}
+
+// CountMemberships returns the number of this server's live entries.
+func (m *Machine) CountMemberships() int { return len(m.memberships) }
+
+// ListUsers returns the users who have a membership.
+func (m *Machine) ListUsers() iter.Seq[string] { return maps.Keys(m.membershipsOf) }
+
+// ListDevices returns the device ID of each membership of a user.
+func (m *Machine) ListDevices(userID string) (deviceIDs []string) {
+	for _, live := range m.membershipsOf[userID] {
+		deviceIDs = append(deviceIDs, live.entry.Content.DeviceId)
+	}
+	return deviceIDs
+}

@@ -1,0 +1,99 @@
+package call
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// PublishRoom is part of the seal of a dirty room. It queues the changes of its roster and of its origins for the
+// edges, and answers the joins that wait for them.
+func (m *Machine) PublishRoom(r *Room, changes []roster.Change, origins []*pb.RoomOrigin) {
+	update := &pb.RoomUpdate{RoomId: r.ID, Origins: origins}
+	for _, change := range changes {
+		if change.IsRemoval() {
+			removal := &pb.Removal{Reason: change.LeaveReason, ConfirmedAtUs: int64(change.ConfirmedAt)}
+			update.Removals = append(update.Removals, &pb.RoomRemoval{MembershipId: change.Entry.ID[:], Removal: removal})
+		} else {
+			update.Entries = append(update.Entries, newRoomEntry(change.Entry))
+		}
+	}
+	if len(changes) > 0 || len(update.Origins) > 0 {
+		m.roomUpdates = append(m.roomUpdates, update)
+	}
+	m.attachJoiners(r)
+}
+
+func newRoomEntry(entry *roster.Entry) *pb.RoomEntry {
+	return &pb.RoomEntry{
+		MembershipId: entry.ID[:], UserId: entry.UserID, Content: entry.Content, ServerName: entry.Origin.Source.Name, IsUnconfirmed: entry.IsUnconfirmed(),
+	}
+}
+
+// attachJoiners answers the joins whose entries are shown. The others wait for the next renewal.
+func (m *Machine) attachJoiners(r *Room) {
+	r.bound = slices.DeleteFunc(r.bound, func(j *Join) bool {
+		s := j.session
+		if j.state != joinBound {
+			return true
+		}
+		if r.state.IsCatchingUp() || !s.membership.isAdmitted() {
+			return false
+		}
+		entry := s.membership.entry
+		m.setState(j, joinAttached)
+		s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Attachment{Attachment: &pb.Attachment{RoomId: r.ID, MembershipId: entry.ID[:], RequestId: j.requestID}}})
+		m.acknowledge(s, j.requestID, bytes.Clone(entry.EventID[:]))
+		return true
+	})
+	if len(r.bound) == 0 {
+		r.bound = nil
+	}
+}
+
+// EdgeBatch is what one seal tells one edge.
+type EdgeBatch struct {
+	Edge  *Edge
+	Batch *pb.CoreBatch
+}
+
+// TakeBatches ends a seal. listRenewals returns the renewals that the edges lack, or all with isComplete. They go out only
+// while the server serves, when every dirty room has been published: an origin that an edge holds for following must be
+// covered by them.
+func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRenewal) (batches []EdgeBatch) {
+	var renewals []*pb.ServerRenewal
+	isServing := m.recovery.IsServing()
+	if isServing {
+		renewals = listRenewals(false)
+	}
+	for edge := range m.edges {
+		batch := &pb.CoreBatch{Outputs: edge.outputs, DeviceCount: uint32(len(m.memberships)/len(m.edges) + 1)}
+		switch {
+		case edge.isSynchronized:
+			batch.Rooms, batch.Renewals = m.roomUpdates, renewals
+		case isServing:
+			batch.Rooms, batch.Renewals, batch.IsComplete = m.listRooms(), listRenewals(true), true
+		}
+		edge.outputs, edge.isSynchronized = nil, edge.isSynchronized || isServing
+		if len(batch.Rooms)+len(batch.Outputs)+len(batch.Renewals) > 0 || !isServing {
+			batches = append(batches, EdgeBatch{edge, batch})
+		}
+	}
+	m.roomUpdates = nil
+	return batches
+}
+
+// listRooms returns all that has been published.
+func (m *Machine) listRooms() (updates []*pb.RoomUpdate) {
+	for _, r := range m.rooms {
+		update := &pb.RoomUpdate{RoomId: r.ID}
+		for entry := range r.roster.ListPublished() {
+			update.Entries = append(update.Entries, newRoomEntry(entry))
+		}
+		update.Origins = r.state.DescribeOrigins()
+		updates = append(updates, update)
+	}
+	return updates
+}

@@ -1,0 +1,79 @@
+package call
+
+import (
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// RoomState reads one room's control graph and tombstones. If the store fails, it returns zero values.
+type RoomState interface {
+	// FindLeave returns UNSPECIFIED unless the membership has a leave.
+	FindLeave(event.MembershipID) (pb.LeaveReason, event.ID)
+	// GetMember returns the user's membership of the room, and the event that gave it.
+	GetMember(userID string) (pb.RoomMembership, event.ID)
+	GetCallEndDigest() uint64
+	// GetExclusion returns why the roster hides an entry, and GetModeration why a moderator's event ends a
+	// membership of a joined user. Both return UNSPECIFIED otherwise.
+	GetExclusion(*roster.Entry) pb.LeaveReason
+	GetModeration(userID string, id event.MembershipID) pb.LeaveReason
+	// FindDenial returns why a user is outside the room, or nil.
+	FindDenial(userID string) *pb.Denial
+	// MayJoin is false only if a current copy of the room refuses the user.
+	MayJoin(userID string) bool
+	// CheckIdle returns ErrBusy while the resolved state may lack an acknowledged event.
+	CheckIdle() error
+	// IsResolving reports whether stored events are still being attached.
+	IsResolving() bool
+	// IsCatchingUp reports whether the resolved state may lack a ban, so that no device may get a snapshot.
+	IsCatchingUp() bool
+	// GetAudience returns who may be shown the room's absent members.
+	GetAudience(roster.Absence) roster.Audience
+	// DescribeOrigins returns what a new edge is told of the room's servers.
+	DescribeOrigins() []*pb.RoomOrigin
+}
+
+// Room is the call of one loaded room.
+type Room struct {
+	ID     string
+	roster *roster.Roster
+	// own has this server's entries.
+	own   *roster.Origin
+	state RoomState
+	// bound has the joins in the state joinBound, and some that have left it.
+	bound []*Join
+	// holdEndsAt, unless it is zero, is when a resumed device can no longer wait for its confirmation.
+	holdEndsAt clock.Time
+	// mayExcludeOwn is set when a membership may have to end.
+	mayExcludeOwn bool
+}
+
+// AddRoom takes a loaded room. The owner then calls AddMembership for each entry of own.
+func (m *Machine) AddRoom(roomID string, members *roster.Roster, own *roster.Origin, state RoomState) *Room {
+	r := &Room{ID: roomID, roster: members, own: own, state: state, mayExcludeOwn: true}
+	m.rooms[roomID] = r
+	return r
+}
+
+// RemoveRoom takes a room without memberships.
+func (m *Machine) RemoveRoom(r *Room) {
+	delete(m.rooms, r.ID)
+	delete(m.absences, r)
+	m.roomUpdates = append(m.roomUpdates, &pb.RoomUpdate{RoomId: r.ID, IsUnloaded: true})
+}
+
+// RecheckRoom has the next seal end the memberships that the room's state excludes.
+func (m *Machine) RecheckRoom(r *Room) {
+	r.mayExcludeOwn = true
+	m.markDirty(r)
+}
+
+// RecheckUser has the next seal end the memberships of a user that Host.CheckAccess refuses.
+func (m *Machine) RecheckUser(userID string) {
+	for _, affected := range m.membershipsOf[userID] {
+		m.RecheckRoom(affected.room)
+	}
+}
+
+func (m *Machine) markDirty(r *Room) { m.addEffect(MarkDirty{r}) }

@@ -1,0 +1,190 @@
+package call
+
+import (
+	"bytes"
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+var errNotInCall = apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "the connection has no membership; send Join and wait for the snapshot")
+
+// Edge is the state of the streams to one edge.
+type Edge struct {
+	sessions map[uint64]*session
+	// outputs are those of the open batch.
+	outputs []*pb.SessionOutput
+	// isSynchronized is set once the edge has been sent every room.
+	isSynchronized bool
+	isOverloaded   bool
+}
+
+// session is one connection of a device.
+type session struct {
+	// edge knows the session as edgeNumber.
+	edge             *Edge
+	edgeNumber       uint64
+	userID, deviceID string
+	// number orders sessions by age, so that an old connection cannot take a membership back.
+	number uint64
+
+	// join is the last Join, or nil. The session has a membership exactly while that is in joinBound or joinAttached.
+	join       *Join
+	membership *membership
+	// keepAliveAt is a lower bound of when the device last wrote a keep-alive or a join.
+	keepAliveAt clock.Time
+}
+
+// AddEdge starts the streams to an edge.
+func (m *Machine) AddEdge() *Edge {
+	added := &Edge{sessions: make(map[uint64]*session)}
+	m.edges[added] = struct{}{}
+	return added
+}
+
+// RemoveEdge ends the edge's sessions. Their leases go on.
+func (m *Machine) RemoveEdge(removed *Edge) {
+	for number := range removed.sessions {
+		m.closeSession(removed, number)
+	}
+	delete(m.edges, removed)
+}
+
+// IsOverloaded reports whether an edge sheds joins.
+func (m *Machine) IsOverloaded() bool {
+	for edge := range m.edges {
+		if edge.isOverloaded {
+			return true
+		}
+	}
+	return false
+}
+
+// HandleInput takes an input of an edge's batch. FinishBatch takes its Close inputs.
+func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt clock.Time) {
+	switch body := input.Body.(type) {
+	case *pb.SessionInput_Open:
+		m.sessionCount++
+		edge.sessions[input.Session] = &session{edge: edge, edgeNumber: input.Session, number: m.sessionCount, userID: body.Open.UserId, deviceID: body.Open.DeviceId}
+	case *pb.SessionInput_Request:
+		if s := edge.sessions[input.Session]; s != nil {
+			m.handleRequest(s, body.Request, writtenAt)
+		}
+	}
+}
+
+// FinishBatch follows the inputs of a batch, whose lists of keep-alives must have equal lengths. convertTime
+// returns a lower bound, on the machine's clock, of a time on the edge's.
+func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) {
+	edge.isOverloaded = batch.IsOverloaded
+	for index, number := range batch.KeepAliveSessions {
+		if s := edge.sessions[number]; s != nil {
+			s.recordKeepAlive(convertTime(clock.Time(batch.KeepAliveTimesUs[index])))
+		}
+	}
+	// P6: a connection's last keep-alive counts.
+	for _, input := range batch.Inputs {
+		if input.GetClose() != nil {
+			m.closeSession(edge, input.Session)
+		}
+	}
+}
+
+func (m *Machine) closeSession(edge *Edge, number uint64) {
+	closed := edge.sessions[number]
+	if closed == nil {
+		return
+	}
+	delete(edge.sessions, number)
+	if j := closed.join; j != nil && (j.state == joinParked || j.state == joinRetained) {
+		m.setState(j, joinRetained)
+	} else {
+		m.endJoin(closed)
+	}
+}
+
+func (m *Machine) handleRequest(s *session, request *pb.ClientMessage, writtenAt clock.Time) {
+	var err error
+	switch body := request.Body.(type) {
+	case *pb.ClientMessage_Join:
+		err = m.handleJoin(s, request.RequestId, body.Join, writtenAt)
+	case *pb.ClientMessage_Update:
+		err = m.handleUpdate(s, request.RequestId, body.Update)
+	case *pb.ClientMessage_Leave:
+		err = m.handleLeave(s, request.RequestId, body.Leave)
+	default:
+		err = apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "message has no body, or one that is not allowed here")
+	}
+	if err != nil {
+		s.refuseRequest(request.RequestId, err)
+	}
+}
+
+func (s *session) recordKeepAlive(writtenAt clock.Time) {
+	s.keepAliveAt = max(s.keepAliveAt, writtenAt)
+	if s.membership != nil {
+		s.membership.recordKeepAlive(s.keepAliveAt)
+	}
+}
+
+// handleUpdate commits new content for a membership, unless it has that content already.
+func (m *Machine) handleUpdate(s *session, requestID uint32, update *pb.Update) error {
+	if s.membership == nil {
+		return errNotInCall
+	}
+	if err := cmp.Or(m.host.CheckReady(), m.host.CheckLoad()); err != nil {
+		return err
+	}
+	entry := s.membership.entry
+	if entry.Content.IsSender == update.IsSender && bytes.Equal(entry.Content.ApplicationData, update.ApplicationData) {
+		m.acknowledge(s, requestID, bytes.Clone(entry.EventID[:]))
+		return nil
+	}
+	content := proto.CloneOf(entry.Content)
+	content.IsSender, content.ApplicationData = update.IsSender, update.ApplicationData
+	content.Revision++
+	m.addEffect(&Commit{Room: s.membership.room, Body: &pb.Event{Sender: s.userID, Content: &pb.Event_CallEntry{CallEntry: content}}, session: s, requestID: requestID})
+	return nil
+}
+
+// addOutput queues output behind everything that the server has done so far.
+func (s *session) addOutput(output *pb.SessionOutput) {
+	output.Session = s.edgeNumber
+	s.edge.outputs = append(s.edge.outputs, output)
+}
+
+func (s *session) send(message *pb.ServerMessage) {
+	s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Message{Message: message}})
+}
+
+func (s *session) refuseRequest(requestID uint32, cause error) {
+	s.send(&pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: &pb.Reply{RequestId: requestID, Result: &pb.Reply_Error{Error: apierror.Encode(cause)}}}})
+}
+
+func (s *session) closeConnection(cause error) {
+	s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Close{Close: apierror.Encode(cause)}})
+}
+
+func (m *Machine) acknowledge(s *session, requestID uint32, eventID []byte) {
+	m.addEffect(Acknowledge{Edge: s.edge, Session: s.edgeNumber, RequestID: requestID, EventID: eventID})
+}
+
+// reportMembershipEnded tells a device why its membership with publicKey is over. The room may be nil.
+func (m *Machine) reportMembershipEnded(s *session, r *Room, publicKey []byte, reason pb.LeaveReason) {
+	ended := &pb.MembershipEnded{Reason: reason, PublicKey: publicKey}
+	if reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && r != nil {
+		ended.Denial = r.state.FindDenial(s.userID)
+	}
+	if err := m.host.CheckAccess(s.userID, s.deviceID); err != nil && reason == pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED {
+		ended.Denial = apierror.Encode(err).Denial
+	}
+	s.send(&pb.ServerMessage{Body: &pb.ServerMessage_MembershipEnded{MembershipEnded: ended}})
+}
+
+func newInvalidArgumentError(cause error) error {
+	return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", cause)
+}
