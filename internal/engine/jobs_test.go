@@ -317,3 +317,23 @@ func TestRoomIsNotReportedAbsentWhileItsReplayIsAttached(t *testing.T) {
 		joins.Wait()
 	})
 }
+
+// P3: the replay may pass through a state in which this server has no member, and which hides the whole roster.
+func TestRosterIsFirstPublishedWhenItsReplayIsAttached(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, _ := f.startCall(abc[:2])
+		record := &pb.LogRecord{Events: listSigned(a.newForger(roomID).signJoins(1, a.listHeads(roomID)...))}
+		countPublished := func(r *room) int { return len(slices.Collect(r.Roster.ListPublished())) }
+		a.crash()
+		a.start()
+		release := a.suspendGraph(roomID)
+		must(0, a.engine.Replay(wire.Encode(record)))
+		time.Sleep(15 * time.Second)
+		countBefore := inspectRoom(a, roomID, countPublished)
+		release()
+		if count := inspectRoom(a, roomID, countPublished); countBefore != 0 || count != 1 {
+			t.Errorf("%d members were published during the replay and %d after it, expected 0 and 1", countBefore, count)
+		}
+	})
+}

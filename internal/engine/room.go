@@ -29,7 +29,9 @@ type room struct {
 	catchUp *roomCatchUp
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
 	awaitingRevocation []string
-	usedAt             clock.Time
+	// isPublished is set once a seal has told the edges of the roster.
+	isPublished bool
+	usedAt      clock.Time
 }
 
 func (e *Engine) addRoom(roomID string, stored store.Room, control *graph.Graph) *room {

@@ -63,7 +63,10 @@ func (e *Engine) getRenewalKind() replication.RenewalKind {
 }
 
 func (e *Engine) sealRoom(r *room) {
-	if e.recovery.IsServing() {
+	// The states that a replay passes through would hide members and show them again (P3). No device waits for a
+	// removal from a room that was never published.
+	if e.recovery.IsServing() && (r.isPublished || !r.hasPendingReplay()) {
+		r.isPublished = true
 		changes := r.Roster.TakeChanges()
 		e.notifyWatchers(r, changes)
 		e.calls.PublishRoom(r.call, changes, r.TakeOriginChanges())
