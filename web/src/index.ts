@@ -30,3 +30,11 @@ export { formatKeyIndex, getGeneration, type KeyIndex } from "./keyring/media-ke
 export type { Lobby } from "./lobby.js";
 export type { Member, RosterChange } from "./roster.js";
 export { createServices, type ServerOptions, type Services } from "./services.js";
+export {
+  type AttachOptions,
+  attachReceiver,
+  attachSender,
+  type ReceiverAttachment,
+  type SenderAttachment,
+} from "./webrtc.js";
+export { isCodecSupported } from "./webrtc/codecs.js";

@@ -65,19 +65,24 @@ function createWorkerThrottle(factor: number): string {
   }`;
 }
 
-/** Returns the page thread's longest task by elapsed time and by CPU time, and its whole CPU time. */
+/** Returns the page thread's longest task by elapsed time and by CPU time, and the CPU time of it and of all threads. */
 function summarizeTasks(trace: Buffer) {
   const { traceEvents } = JSON.parse(trace.toString()) as { traceEvents: TraceEvent[] };
   const [start, end] = ["join-start", "join-end"].map((mark) => traceEvents.find(({ name }) => name === mark));
   assert.ok(start && end, "the trace lacks the page's marks");
-  const tasks = traceEvents
-    .filter(({ name, pid, tid }) => name === "ThreadControllerImpl::RunTask" && pid === start.pid && tid === start.tid)
+  const rendererTasks = traceEvents
+    .filter(
+      ({ name, pid }) => ["ThreadControllerImpl::RunTask", "ThreadPool_RunTask"].includes(name) && pid === start.pid,
+    )
     .filter(({ ts, dur = 0 }) => ts + dur >= start.ts && ts <= end.ts);
+  const tasks = rendererTasks.filter(({ tid }) => tid === start.tid);
+  const sumCpuMs = (events: TraceEvent[]) => events.reduce((sum, { tdur = 0 }) => sum + tdur, 0) / 1_000;
   assert.ok(tasks.length > 0, "the trace has no task of the page");
   return {
     longestTaskMs: Math.max(...tasks.map(({ dur = 0 }) => dur)) / 1_000,
     longestTaskCpuMs: Math.max(...tasks.map(({ tdur = 0 }) => tdur)) / 1_000,
-    pageThreadCpuMs: tasks.reduce((sum, { tdur = 0 }) => sum + tdur, 0) / 1_000,
+    pageThreadCpuMs: sumCpuMs(tasks),
+    rendererCpuMs: sumCpuMs(rendererTasks),
   };
 }
 

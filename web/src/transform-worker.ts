@@ -1,0 +1,37 @@
+// Encrypts and decrypts the encoded frames of a page's RTP senders and receivers. A frame that fails is dropped.
+
+import { FrameTransform } from "./webrtc/frame-transform.js";
+import type { TransformOptions } from "./webrtc/messages.js";
+
+type EncodedFrame = RTCEncodedAudioFrame | RTCEncodedVideoFrame;
+
+/** An RTCRtpScriptTransformer, which the DOM's types lack. */
+interface Transformer {
+  readonly options: TransformOptions;
+  readonly readable: ReadableStream<EncodedFrame>;
+  readonly writable: WritableStream<EncodedFrame>;
+  generateKeyFrame?(): Promise<unknown>;
+  sendKeyFrameRequest?(): Promise<unknown>;
+}
+
+addEventListener("rtctransform", (event) => {
+  const { transformer } = event as Event & { transformer: Transformer };
+  const transform = new FrameTransform(transformer.options);
+  const isSender = transformer.options.direction === "encrypt";
+  let hasDroppedFrame = false;
+  const stream = new TransformStream<EncodedFrame, EncodedFrame>({
+    async transform(frame, controller) {
+      const data = await transform.transformFrame(new Uint8Array(frame.data), frame.getMetadata().payloadType);
+      // The decoder lacks a reference frame, and would ask for a key frame only after a timeout.
+      if (data && hasDroppedFrame && "type" in frame && frame.type !== "key") {
+        (isSender ? transformer.generateKeyFrame?.() : transformer.sendKeyFrameRequest?.())?.catch(() => undefined);
+      }
+      hasDroppedFrame = !data;
+      if (!data) return;
+      frame.data = data.buffer;
+      controller.enqueue(frame);
+    },
+  });
+  // The streams also end with an error when their peer connection closes.
+  transformer.readable.pipeThrough(stream).pipeTo(transformer.writable).catch(console.debug);
+});

@@ -1,0 +1,138 @@
+// Attaches the transform worker to the RTP senders and receivers of a call, and supplies it with keys.
+
+import { TaskQueue } from "./batches.js";
+import type { Call } from "./call.js";
+import { convertToError, FrameError } from "./errors.js";
+import type { MembershipId } from "./identity.js";
+import { trackCount } from "./keyring/media-key.js";
+import { findLayout } from "./webrtc/codecs.js";
+import type { PageMessage, TransformOptions, WorkerMessage } from "./webrtc/messages.js";
+
+export interface AttachOptions {
+  /** Receives the error of an unsupported codec, or of a worker that failed. The default is `reportError`. */
+  readonly onError?: (error: Error) => void;
+}
+
+export interface SenderAttachment {
+  /** Withdraws the keys. The transform stays, and drops every later frame. */
+  close(): void;
+}
+
+export interface ReceiverAttachment extends SenderAttachment {
+  /** Names the membership whose frames arrive from now on, for an SFU that reuses receivers. */
+  setSender(sender: MembershipId): void;
+}
+
+let worker: Worker | undefined;
+const usedTracks = new WeakMap<Call, Set<number>>();
+
+/** The page's end of one transform. */
+class Attachment {
+  /** What `close` runs. */
+  readonly cleanups: (() => void)[] = [];
+  readonly #port: MessagePort;
+  /** Exports take different times, and a later one must not be overtaken. */
+  readonly #queue: TaskQueue;
+  readonly #onError: (error: Error) => void;
+
+  constructor(
+    private readonly target: RTCRtpSender | RTCRtpReceiver,
+    direction: TransformOptions["direction"],
+    { onError = (error) => reportError(error) }: AttachOptions,
+    onMissingKey?: (data: Uint8Array<ArrayBuffer>) => void,
+  ) {
+    if (typeof RTCRtpScriptTransform === "undefined") {
+      throw new TypeError("this browser has no RTCRtpScriptTransform, so it cannot encrypt WebRTC media");
+    }
+    // Bundlers recognise this exact form.
+    const used = (worker ??= new Worker(new URL("./transform-worker.js", import.meta.url), { type: "module" }));
+    const handleFailure = () => {
+      if (worker === used) worker = undefined;
+      onError(new Error("transform-worker.js failed, so no frame passes"));
+    };
+    used.addEventListener("error", handleFailure);
+    this.cleanups.push(() => used.removeEventListener("error", handleFailure));
+
+    const { port1, port2 } = new MessageChannel();
+    target.transform = new RTCRtpScriptTransform(used, { direction, port: port2 } satisfies TransformOptions, [port2]);
+    port1.onmessage = ({ data: message }: MessageEvent<WorkerMessage>) => {
+      if (message.type === "codecRequest") this.#answerCodecRequest(message.payloadType);
+      else onMissingKey?.(message.data);
+    };
+    this.#port = port1;
+    this.#queue = new TaskQueue((error) => onError(convertToError(error)));
+    this.#onError = onError;
+  }
+
+  sendKeys(createMessage: () => Promise<PageMessage>): void {
+    void this.#queue.add(async () => this.#port.postMessage(await createMessage()));
+  }
+
+  close(lastMessage: PageMessage): void {
+    for (const cleanup of this.cleanups.splice(0)) cleanup();
+    this.#port.postMessage(lastMessage);
+    this.#port.close();
+  }
+
+  #answerCodecRequest(payloadType: number | undefined): void {
+    const codec = this.target.getParameters().codecs.find((codec) => codec.payloadType === payloadType);
+    this.#port.postMessage({ type: "codec", codec } satisfies PageMessage);
+    const layout = findLayout(codec ?? { mimeType: `the unnegotiated payload type ${String(payloadType)}` });
+    if (layout instanceof Error) this.#onError(layout);
+  }
+}
+
+/** Encrypts the frames of `rtpSender`, on a track of its own. Call it at once after `addTrack` or `addTransceiver`. */
+export function attachSender(call: Call, rtpSender: RTCRtpSender, options: AttachOptions = {}): SenderAttachment {
+  const tracks = usedTracks.get(call) ?? new Set<number>();
+  // From the top, to leave the low numbers to the application's own frames.
+  let track = trackCount - 1;
+  while (tracks.has(track)) track--;
+  if (track === 0) throw new RangeError(`the call has ${tracks.size} attached senders, which is the limit`);
+  const attachment = new Attachment(rtpSender, "encrypt", options);
+  usedTracks.set(call, tracks.add(track));
+  const exportKey = () =>
+    call.exportSenderKey(track).catch((error: unknown) => {
+      if (!(error instanceof FrameError)) throw error;
+      return undefined;
+    });
+  // The event also occurs for a key that exists already.
+  const removeListener = call.on("senderKey", () =>
+    attachment.sendKeys(async () => ({ type: "senderKey", key: await exportKey() })),
+  );
+  attachment.cleanups.push(removeListener, () => tracks.delete(track));
+  return { close: () => attachment.close({ type: "senderKey", key: undefined }) };
+}
+
+/**
+ * Decrypts the frames of `rtpReceiver`, which come from the membership `sender`, or from a later one of the same
+ * device. Call it at once in the "track" event.
+ */
+export function attachReceiver(
+  call: Call,
+  rtpReceiver: RTCRtpReceiver,
+  sender: MembershipId,
+  options: AttachOptions = {},
+): ReceiverAttachment {
+  // That fails, and so makes the call ask for the key.
+  const requestKey = (data: Uint8Array<ArrayBuffer>) => void call.decrypt({ sender, data }).catch(() => undefined);
+  const attachment = new Attachment(rtpReceiver, "decrypt", options, requestKey);
+  let device = call.getMember(sender);
+  const setSender = (id: MembershipId) => {
+    device = call.getMember(id) ?? (id === sender ? device : undefined);
+    sender = id;
+    attachment.sendKeys(async () => ({ type: "receiverKeys", keys: await call.exportReceiverKeys(sender) }));
+  };
+  attachment.cleanups.push(
+    call.on("receiverKey", (id) => id === sender && setSender(id)),
+    call.on("state", () => setSender(sender)),
+    call.on("roster", (changes) => {
+      for (const { kind, member } of changes) {
+        const isSameDevice = member.userId === device?.userId && member.deviceId === device.deviceId;
+        if (member.id === sender || (kind === "added" && isSameDevice)) setSender(member.id);
+      }
+    }),
+  );
+  setSender(sender);
+  return { setSender, close: () => attachment.close({ type: "receiverKeys", keys: [] }) };
+}

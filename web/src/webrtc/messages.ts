@@ -1,0 +1,23 @@
+// What the page and the transform worker say to each other, on one port for each RTP sender or receiver.
+
+import type { Bytes } from "../bytes.js";
+import type { ExportedKey, ExportedSenderKey } from "../exported-key.js";
+import type { Codec } from "./codecs.js";
+
+export interface TransformOptions {
+  readonly direction: "encrypt" | "decrypt";
+  readonly port: MessagePort;
+}
+
+export type PageMessage =
+  /** Without a key, the device must not send. */
+  | { readonly type: "senderKey"; readonly key: ExportedSenderKey | undefined }
+  /** All the keys that may decrypt, which are of one sender. */
+  | { readonly type: "receiverKeys"; readonly keys: readonly ExportedKey[] }
+  /** Answers "codecRequest". It has no codec if the payload type has none that is supported. */
+  | { readonly type: "codec"; readonly codec: Codec | undefined };
+
+export type WorkerMessage =
+  | { readonly type: "codecRequest"; readonly payloadType: number | undefined }
+  /** `data` is the start of an SFrame. */
+  | { readonly type: "missingKey"; readonly data: Bytes };

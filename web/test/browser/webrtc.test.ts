@@ -1,0 +1,174 @@
+// WebRTC media between Chromium pages through the transform worker, over a relay that loses 2% of the packets.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import { launchBrowser, openPage, pageProblems } from "../support/browser.js";
+import { Cluster } from "../support/cluster.js";
+import { LossyRelay } from "../support/lossy-relay.js";
+import { serveScript } from "../support/site.js";
+import { waitUntil } from "../support/wait.js";
+import type { TrackCounts } from "./webrtc-page.js";
+
+const mimeTypes = ["audio/opus", "video/VP8", "video/VP9", "video/H264"];
+const [cluster, site, browser] = await Promise.all([
+  Cluster.start(),
+  serveScript(new URL("webrtc-page.ts", import.meta.url)),
+  launchBrowser([
+    "--allow-loopback-in-peer-connection",
+    "--force-webrtc-ip-handling-policy=default",
+    "--disable-features=WebRtcHideLocalIpsWithMdns",
+    "--autoplay-policy=no-user-gesture-required",
+    "--use-fake-device-for-media-stream",
+  ]),
+]);
+const relays: LossyRelay[] = [];
+after(async () => {
+  await browser.close();
+  for (const closable of [site, ...relays]) closable.close();
+  await cluster.stop();
+});
+
+type Peer = Window["peer"];
+
+interface Device {
+  readonly page: Page;
+  readonly id: string;
+}
+
+function callPeer<Name extends keyof Peer>(page: Page, name: Name, ...input: Parameters<Peer[Name]>) {
+  return page.evaluate<Awaited<ReturnType<Peer[Name]>>>(`peer.${name}(...${JSON.stringify(input)})`);
+}
+
+let deviceCount = 0;
+
+async function joinDevice(): Promise<Device> {
+  const serverIndex = deviceCount++ % 3;
+  // With this permission, Chromium gathers candidates on every interface, loopback included.
+  const page = await openPage(browser, site.url, { permissions: ["microphone"] });
+  const token = await cluster.issueToken(serverIndex, `user${deviceCount}`);
+  const id = await callPeer(page, "joinCall", cluster.getServer(serverIndex).url, token, cluster.description.room_id);
+  return { page, id };
+}
+
+/** Sends one track for each of `types` from `source` to `target`. */
+async function connectDevices(
+  source: Device,
+  target: Device,
+  { types = mimeTypes, encrypts = true, decrypts = true } = {},
+) {
+  const relay = await LossyRelay.start();
+  const name = String(relays.push(relay));
+  const offer = relay.rewriteDescription(0, await callPeer(source.page, "createOffer", name, types, encrypts));
+  const answer = await callPeer(target.page, "createAnswer", name, offer, decrypts ? source.id : "");
+  await callPeer(source.page, "acceptAnswer", name, relay.rewriteDescription(1, answer));
+  const readCounts = ({ page }: Device) => callPeer(page, "readCounts", name);
+  return { relay, readSent: () => readCounts(source), readReceived: () => readCounts(target) };
+}
+
+type Link = Awaited<ReturnType<typeof connectDevices>>;
+
+const readFrameCounts = async (link: Link) => (await link.readReceived()).map(({ frameCount }) => frameCount);
+const readErrors = ({ page }: Device) => callPeer(page, "getErrors");
+const closeDevices = (...devices: Device[]) =>
+  Promise.all(devices.map(({ page }) => callPeer(page, "leaveCall").then(() => page.close())));
+
+async function waitForFrames(link: Link, trackCount = mimeTypes.length): Promise<void> {
+  const start = await readFrameCounts(link);
+  await waitUntil("10 more frames on each track", 10_000, async () => {
+    const counts = await readFrameCounts(link);
+    return counts.filter((count, index) => count >= (start[index] ?? 0) + 10).length === trackCount;
+  });
+}
+
+/** Returns each track's counts, and the share of its frames that were decoded. */
+async function measureDecoding(link: Link): Promise<(TrackCounts & { share: number })[]> {
+  const [sent, received] = await Promise.all([link.readSent(), link.readReceived()]);
+  return received.map((counts, index) => ({
+    ...counts,
+    share: counts.frameCount / (counts.dueCount || (sent[index]?.frameCount ?? NaN)),
+  }));
+}
+
+test("every codec decodes through a join and a leave, and the leaver is locked out", async (context) => {
+  const [source, stayer, leaver] = [await joinDevice(), await joinDevice(), await joinDevice()];
+  const [encrypted, plain, leaving] = await Promise.all([
+    connectDevices(source, stayer),
+    connectDevices(source, stayer, { encrypts: false, decrypts: false }),
+    connectDevices(source, leaver),
+  ]);
+  await waitForFrames(leaving);
+  await sleep(3_000);
+  const joiner = await joinDevice();
+  await waitForFrames(await connectDevices(source, joiner));
+
+  // The leaver keeps its keys and its connection.
+  await callPeer(leaver.page, "leaveCall");
+  await sleep(15_000);
+  const [lockedOutCounts, packetCount] = [await readFrameCounts(leaving), leaving.relay.mediaPacketCount];
+  await sleep(5_000);
+  assert.deepEqual(await readFrameCounts(leaving), lockedOutCounts);
+  assert.ok(leaving.relay.mediaPacketCount > packetCount + 200, "the leaver no longer receives packets");
+
+  const [actual, expected] = await Promise.all([measureDecoding(encrypted), measureDecoding(plain)]);
+  context.diagnostic(`lost ${encrypted.relay.droppedCount} of ${encrypted.relay.mediaPacketCount} packets`);
+  assert.ok(encrypted.relay.droppedCount > 0.018 * encrypted.relay.mediaPacketCount);
+  for (const [index, mimeType] of mimeTypes.entries()) {
+    const [withKeys, without] = [actual[index], expected[index]];
+    const description = `${mimeType}: encrypted ${JSON.stringify(withKeys)}, plain ${JSON.stringify(without)}`;
+    context.diagnostic(description);
+    assert.ok(withKeys && without && without.frameCount > 200, description);
+    assert.ok(withKeys.share >= 0.98 * without.share, description);
+    assert.ok(withKeys.keyFrameCount <= without.keyFrameCount + 3, description);
+    assert.ok(Math.abs(withKeys.level - without.level) <= 0.1 * without.level, description);
+  }
+  assert.deepEqual([await readErrors(source), await readErrors(stayer)], [[], []]);
+  await closeDevices(source, stayer, joiner, leaver);
+});
+
+test("the worker stops at the end of its key's validity while the page is stalled", async () => {
+  const [source, target] = [await joinDevice(), await joinDevice()];
+  // An oscillator runs without the page's thread, and a canvas does not.
+  const link = await connectDevices(source, target, { types: ["audio/opus"] });
+  await waitForFrames(link, 1);
+  const stall = callPeer(source.page, "blockThread", 17_000);
+  await sleep(2_000);
+  await waitForFrames(link, 1);
+  await sleep(12_500);
+  const packetCount = link.relay.mediaPacketCount;
+  await sleep(1_000);
+  assert.equal(link.relay.mediaPacketCount, packetCount);
+  await stall;
+  await closeDevices(source, target);
+});
+
+test("an unsupported codec is refused by name, and none of its frames is sent", async () => {
+  const [source, target] = [await joinDevice(), await joinDevice()];
+  const link = await connectDevices(source, target, { types: ["video/AV1", "audio/PCMU"], decrypts: false });
+  await waitUntil("30 encoded frames", 10_000, async () => ((await link.readSent())[0]?.frameCount ?? 0) > 30);
+  assert.deepEqual((await readErrors(source)).toSorted(), [
+    "cannot encrypt or decrypt audio/PCMU: expected Opus, VP8, VP9 or H.264",
+    "cannot encrypt or decrypt video/AV1: expected Opus, VP8, VP9 or H.264",
+  ]);
+  assert.deepEqual((await readFrameCounts(link)).filter(Boolean), []);
+  await closeDevices(source, target);
+});
+
+test("a receiver drops frames that are not encrypted", async () => {
+  const [source, target] = [await joinDevice(), await joinDevice()];
+  const link = await connectDevices(source, target, { encrypts: false });
+  await waitUntil("300 packets", 10_000, () => link.relay.mediaPacketCount > 300);
+  assert.deepEqual((await readFrameCounts(link)).filter(Boolean), []);
+  await closeDevices(source, target);
+  assert.deepEqual(pageProblems, []);
+});
+
+test("without its worker, a sender reports that and sends nothing in the clear", async () => {
+  site.files.delete("transform-worker.js");
+  const [source, target] = [await joinDevice(), await joinDevice()];
+  const link = await connectDevices(source, target, { types: ["audio/opus", "video/VP8"], decrypts: false });
+  await waitUntil("30 encoded frames", 10_000, async () => ((await link.readSent())[1]?.frameCount ?? 0) > 30);
+  assert.deepEqual(new Set(await readErrors(source)), new Set(["transform-worker.js failed, so no frame passes"]));
+  assert.deepEqual((await readFrameCounts(link)).filter(Boolean), []);
+});
