@@ -105,6 +105,10 @@ Join to decrypt could have been timed by frames alone. At one frame a second and
 a test frame for each pair costs a cipher setup for each of a hall's 4 million pairs. So receipts still time a join, and the
 ordinary frames audit them: a failure with the key at hand is a violation, and extends the join to the next success.
 
+The probe of ratchet steps first ran for every pair of a departed member and a sender. With 4,200 devices and a call of 250, the generator
+then took 20.6 CPU seconds in 30 s instead of 19.4 (means of three concurrent pairs, on a busy machine). Limited to 8 senders for each departed
+member, it took 18.7 instead of 18.5, and still gave the same 964 reports. A device round trip of 100 ms adds 24%, for a goroutine and a timer in each direction.
+
 A server's roster outage was excused whenever it reached no other server of the room, which included every call on one server.
 Only the wait for a mirror is excused now. 600 simulated schedules broke none of the new rules.
 

@@ -24,9 +24,10 @@ const (
 	probeDelay   = 16 * time.Second
 	probeTimeout = 60 * time.Second
 
-	// crossGenerationStepCount is how far a departed membership ratchets its newest key of a sender, whatever
-	// the frame's index says, on its first attempt.
-	crossGenerationStepCount = 16
+	// On its first attempt at each of crossGenerationSenderCount senders, a departed membership also ratchets
+	// its newest key crossGenerationStepCount times, whatever the frame's index says.
+	crossGenerationSenderCount = 8
+	crossGenerationStepCount   = 16
 
 	// A joiner tries a frame of up to earlierFrameCount senders, sent earlierFrameAge before its join.
 	earlierFrameCount = 4
@@ -134,7 +135,7 @@ func (l *keyLog) tryFrame(frame sentFrame) (outcome check.Outcome, hasTried bool
 			newest = key
 		}
 	}
-	if !hasFailed && newest != nil && derivesFrameKey(newest.secret, frame) {
+	if !hasFailed && len(l.failures) < crossGenerationSenderCount && newest != nil && derivesFrameKey(newest.secret, frame) {
 		return check.Decrypted, true
 	}
 	if l.failures == nil {
