@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
@@ -31,7 +32,7 @@ func newNetworkEnvironment(options cluster.Options) (*networkEnvironment, error)
 	// TCP keep-alives end a roster stream whose server lost power without closing it.
 	apiDialer := &net.Dialer{Timeout: time.Second, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3}}
 	httpClient := &http.Client{Transport: &http.Transport{
-		TLSClientConfig: federation.NewTLSConfig(), DialContext: apiDialer.DialContext, DisableCompression: true,
+		TLSClientConfig: federation.NewTLSConfig(), DialContext: retryDialTimeouts(apiDialer.DialContext), DisableCompression: true,
 		MaxIdleConnsPerHost: 32, IdleConnTimeout: 2 * time.Second,
 	}}
 	e := &networkEnvironment{federation: federation, addresses: map[fault.Node]*net.TCPAddr{}, clock: clock.NewRuntime()}
@@ -49,6 +50,24 @@ func newNetworkEnvironment(options cluster.Options) (*networkEnvironment, error)
 		})
 	}
 	return e, nil
+}
+
+// apiDialCount bounds the dials of one API request.
+const apiDialCount = 3
+
+type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// retryDialTimeouts keeps a starved worker from taking its own delay for a server that does not answer.
+func retryDialTimeouts(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (connection net.Conn, err error) {
+		for range apiDialCount {
+			connection, err = dial(ctx, network, address)
+			if !os.IsTimeout(err) || ctx.Err() != nil {
+				break
+			}
+		}
+		return connection, err
+	}
 }
 
 func (e *networkEnvironment) GetEndpoint(server int) driver.Endpoint { return e.endpoints[server] }
