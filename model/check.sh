@@ -1,16 +1,17 @@
 #!/usr/bin/env bash
-# Verifies each property of protocol.pml exhaustively, and that it fails without each of its rules.
+# Verifies each property of protocol.pml and failover.pml exhaustively, and that it fails without each of its rules.
 # Needs spin and a C compiler.
 set -euo pipefail
 
-model=$(cd "$(dirname "$0")" && pwd)/protocol.pml
+model_directory=$(cd "$(dirname "$0")" && pwd)
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 
 # check_property PROPERTY [RULE ASSERTION]: with RULE switched off, expects a violation of the
 # assertion whose text contains ASSERTION. Without RULE, expects a complete search and no violation.
 check_property() {
-  local property=$1 rule=${2:-} assertion=${3:-} output
+  local property=$1 rule=${2:-} assertion=${3:-} model=$model_directory/protocol.pml output
+  [[ $property != DEPOSED ]] || model=$model_directory/failover.pml
   cd "$(mktemp -d "$build_directory/XXXXXX")"
   spin "-D$property" ${rule:+"-DWITHOUT_$rule"} -a "$model"
   cc -O1 -w -DSAFETY -DBFS -DNOREDUCE -DMEMLIM=4096 -o pan pan.c
@@ -52,6 +53,11 @@ NO_GHOST  NAMED_ADMISSION departure_age<=2
 NO_GHOST  FRESHNESS       departure_age<=2
 NO_GHOST  ECHO_DATING     departure_age<=2
 NO_GHOST  RENEWAL_ORDER   departure_age<=2
+DEPOSED
+DEPOSED   QUORUM          departure_age<6
+DEPOSED   TERM_CHECK      departure_age<6
+DEPOSED   SEAL_DATING     departure_age<6
+DEPOSED   VOTE_GUARD      departure_age<6
 CASES
 
 status=0

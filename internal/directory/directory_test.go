@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -227,4 +228,21 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("accepted content that the authority did not sign:\n%s", parsed.Encode())
 		}
 	})
+}
+
+func TestOtherAddressesAreSignedAndOptional(t *testing.T) {
+	example := createExample()
+	if bytes.Contains(example.Encode(), []byte("other_addresses")) {
+		t.Error("the first release would refuse a directory without servers of several nodes")
+	}
+	name := slices.DeleteFunc(example.ListServers(), func(server Server) bool { return server.IsRevoked })[0].Name
+	edited := mustEdit(example.ChangeAddress(authority, name, "n1:1", "n2:1", "n3:1"))
+	parsed, err := Parse(edited.Encode(), edited.GetAuthority())
+	if server, _ := mustEdit(parsed, err).GetServer(name); !slices.Equal(server.ListAddresses(), []string{"n1:1", "n2:1", "n3:1"}) {
+		t.Errorf("the server has the addresses %q", server.ListAddresses())
+	}
+	_, err = Parse(bytes.Replace(edited.Encode(), []byte("n3:1"), []byte("n4:1"), 1), edited.GetAuthority())
+	expectError(t, err, ErrBadSignature, "changed after signing")
+	_, err = example.ChangeAddress(authority, name, "n1:1", "n2")
+	expectError(t, err, ErrMalformed, "must be host:port")
 }

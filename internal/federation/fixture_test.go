@@ -147,9 +147,9 @@ func (f *testFederation) startServer(name string, initial *directory.Directory) 
 	return f.startInstance(name, name, initial, 0)
 }
 
-func (f *testFederation) startInstance(name, hostName string, initial *directory.Directory, instanceID uint64) *testServer {
+func (f *testFederation) startInstance(name, hostName string, initial *directory.Directory, instanceID uint64, edits ...func(*Options)) *testServer {
 	s := &testServer{t: f.t, name: name, host: f.GetHost(hostName), registry: prometheus.NewPedanticRegistry(), links: map[string]Link{}, upCounts: map[string]int{}}
-	s.Network = New(Options{
+	options := Options{
 		ServerName:     name,
 		InstanceID:     instanceID,
 		GetSigningKeys: func() []ed25519.PrivateKey { return []ed25519.PrivateKey{deriveKey(name), deriveKey(name + "-next")} },
@@ -161,7 +161,11 @@ func (f *testFederation) startInstance(name, hostName string, initial *directory
 			s.dialCount.Add(1)
 			return s.host.Dial(ctx, network, address)
 		},
-	})
+	}
+	for _, edit := range edits {
+		edit(&options)
+	}
+	s.Network = New(options)
 	listener, err := s.host.Listen("tcp", ":1")
 	if err != nil {
 		f.t.Fatal(err)

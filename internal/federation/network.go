@@ -36,7 +36,7 @@ type Options struct {
 	GetSigningKeys func() []ed25519.PrivateKey
 	Directory      *directory.Holder
 	Handler        Handler
-	// ConfirmLeadership, if set, must succeed in each handshake. A deposed leader's would replace its successor's link.
+	// ConfirmLeadership is set on a server of several nodes, and must succeed in each handshake. A deposed leader's would replace its successor's link.
 	ConfirmLeadership func() error
 	// AddressOverrides replaces the directory's addresses of a peer. Spaces separate several.
 	AddressOverrides map[string]string
@@ -165,6 +165,13 @@ func (n *Network) Require(name string) (release func()) {
 			delete(n.peers, name) // Names come from users, so unlisted ones must not accumulate.
 		}
 	})
+}
+
+// HasOtherNodes reports whether the latest link with the server name was to one of several nodes.
+func (n *Network) HasOtherNodes(name string) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.peers[name] != nil && n.peers[name].hasOtherNodes
 }
 
 func (n *Network) acceptSockets(ctx context.Context, listener net.Listener) error {

@@ -42,6 +42,8 @@ type peer struct {
 	retiredKeySince clock.Time
 	lastError       string
 
+	// hasOtherNodes is from the hello of the latest link.
+	hasOtherNodes bool
 	// socketCount selects the address of the next dial.
 	socketCount int
 
@@ -113,6 +115,7 @@ func (p *peer) isNeeded(now clock.Time) bool { return p.requireCount > 0 || now 
 
 // recordConnection notes that c now carries the link.
 func (p *peer) recordConnection(c *connection) {
+	p.hasOtherNodes = c.peerHello.HasOtherNodes
 	p.checkedDirectory, p.lastQueryAt, p.version = nil, 0, c.peerHello.Version
 	p.relayed.cancelDials()
 	if c.relayName == "" {

@@ -142,8 +142,9 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 	incarnation := engine.NewIncarnation()
 	var instanceID uint64
 	var isFailover bool
+	var confirmLeadership func() error
 	if r.leadership != nil {
-		instanceID, isFailover = r.leadership.GroupID, r.leadership.IsIntact
+		instanceID, isFailover, confirmLeadership = r.leadership.GroupID, r.leadership.IsIntact, r.leadership.Confirm
 	}
 	r.network = federation.New(federation.Options{
 		ServerName:        s.Config.ServerName,
@@ -155,7 +156,7 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 		AddressOverrides:  s.Config.Federation.AddressOverrides,
 		Handler:           r,
 		InstanceID:        instanceID,
-		ConfirmLeadership: r.store.Confirm,
+		ConfirmLeadership: confirmLeadership,
 		Logger:            s.Logger,
 		Registerer:        r.registry,
 	})
@@ -166,6 +167,7 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 		Quota:         uint64(s.Config.Limits.MirrorQuotaMiB) << 20,
 		Store:         r.store,
 		IsLogComplete: isFailover,
+		HasOtherNodes: r.network.HasOtherNodes,
 		Directory:     s.Directory,
 		Require:       r.network.Require,
 		Replay:        func(payload []byte) error { return r.engine.Replay(payload) },

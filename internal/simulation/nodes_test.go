@@ -109,20 +109,27 @@ func TestLossOfOneNodeIsUnnoticed(t *testing.T) {
 	}
 }
 
-// The deposed leader still reaches its devices and the other servers, and does not know of the leave.
+// The leader still reaches the other servers, and needs up to 2 s to notice that it has no majority.
 func TestLeaderWithoutQuorumVouchesForNobody(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
-		renewalAge := func() time.Duration {
+		getRenewalAge := func() time.Duration {
 			endpoint := f.GetEndpoint(serverB)
 			admin := rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: endpoint.AdminToken}, endpoint.URL)
 			status, err := admin.GetStatus(f.Context(), &pb.GetStatusRequest{})
 			f.requireNoError(err)
 			return time.Duration(status.Peers[0].GetRenewalAgeMs() * float64(time.Millisecond))
 		}
+		// The link must not pass through a follower.
+		f.Network.Cut(f.Servers[serverB].Name, f.nodes[1].Name)
+		f.Network.Cut(f.Servers[serverB].Name, f.nodes[2].Name)
+		time.Sleep(2 * limits.LinkTimeout)
+		if age := getRenewalAge(); age > 2*limits.RenewalInterval {
+			f.Fatalf("the last renewal is %v old before the fault", age)
+		}
 		f.nodes[1].CutPower()
 		f.nodes[2].CutPower()
 		for startedAt := time.Now(); time.Since(startedAt) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
-			if age := renewalAge(); age < time.Since(startedAt)-10*time.Millisecond {
+			if age := getRenewalAge(); age < time.Since(startedAt)-10*time.Millisecond {
 				f.Fatalf("%v after the loss of the majority, the last renewal is %v old", time.Since(startedAt), age)
 			}
 		}
@@ -188,6 +195,17 @@ func TestJoinInProgressSurvivesLossOfTheMajority(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		later := f.joinNode(2, "later")
 		f.waitUntil(5*time.Second, verifyDevices(joiner, later))
+	})
+}
+
+func TestAcknowledgementWaitsForAMirrorThatFailsOver(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.Servers[serverC].CutPower()
+		time.Sleep(limits.LinkTimeout)
+		f.nodes[0].Crash()
+		if !f.devices[3].hangUp().IsMirrored {
+			f.Error("the leave is not mirrored, although one mirror has kept its majority")
+		}
 	})
 }
 

@@ -72,10 +72,11 @@ func (s *session) send(lane federation.Lane, message *pb.MirrorMessage) {
 
 // HandleLinkUp implements federation.Handler.
 func (m *Mirror) HandleLinkUp(link federation.Link) {
+	name := link.GetPeerName()
+	hasOtherNodes := m.options.HasOtherNodes != nil && m.options.HasOtherNodes(name)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	name := link.GetPeerName()
-	m.sessions[name] = &session{link: link, name: name}
+	m.sessions[name] = &session{link: link, name: name, hasOtherNodes: hasOtherNodes}
 	m.syncSignal.raise()
 }
 
@@ -86,6 +87,9 @@ func (m *Mirror) HandleLinkDown(link federation.Link) {
 	ended := m.sessions[link.GetPeerName()]
 	if ended == nil || ended.link != link {
 		return
+	}
+	if m.mayFailOver(ended.name) {
+		m.failoverEndsAt = m.options.Clock.Now().Add(failoverTimeout)
 	}
 	delete(m.sessions, ended.name)
 	if ended.source.fetchedAt != 0 {

@@ -41,8 +41,9 @@ const (
 	// DefaultQuota is the default of Options.Quota.
 	DefaultQuota = 64 << 30
 
-	// failoverDialDuration is how long acknowledgements wait for a new leader's first link to a mirror, which may need a relay.
-	failoverDialDuration = 5 * time.Second
+	// failoverTimeout replaces AcknowledgementTimeout when either end may fail over (P8). It covers an election and a new link,
+	// which may need a relay.
+	failoverTimeout = 6 * time.Second
 	// tickInterval is the resolution of timeouts and of following the directory.
 	tickInterval  = 250 * time.Millisecond
 	minSecretSize = 32
@@ -69,6 +70,8 @@ type Options struct {
 	Replay func(payload []byte) error
 	// IsLogComplete says that the store has lost nothing since an earlier run recovered, so this one waits for no mirror.
 	IsLogComplete bool
+	// HasOtherNodes, if set, reports whether a peer whose link has come up may fail over to another node.
+	HasOtherNodes func(peer string) bool
 	// Quota bounds the bytes that one peer can store here. It defaults to DefaultQuota.
 	Quota      uint64
 	Clock      clock.Clock
@@ -82,8 +85,6 @@ type Mirror struct {
 	metrics *metrics
 	// needsRestore is the store's mark at the start.
 	needsRestore bool
-	// dialsEndAt is zero unless the run follows a failover.
-	dialsEndAt clock.Time
 	// recovered is closed when recovery has ended, and stopped when Run has, after setting runError.
 	recovered, stopped chan struct{}
 	runError           error
@@ -108,6 +109,8 @@ type Mirror struct {
 	// mirroredCount is how many records of the current segment a mirror has acknowledged.
 	mirroredCount uint64
 	waiters       []waiter
+	// failoverEndsAt is until when waiters outlast the lack of a link, after a failover at either end.
+	failoverEndsAt clock.Time
 	// isPastTimeout is set limits.RecoveryTimeout after Run begins.
 	isPastTimeout bool
 	// hasLostRecords is set if the stored mark or an inventory shows that the disk lost records, and
@@ -119,11 +122,12 @@ type Mirror struct {
 
 // session is the state of one link, in each of the three roles.
 type session struct {
-	link   federation.Link
-	name   string
-	push   pushState
-	holder holderState
-	source sourceState
+	link          federation.Link
+	name          string
+	hasOtherNodes bool
+	push          pushState
+	holder        holderState
+	source        sourceState
 }
 
 // New loads the logs from options.Store.
@@ -148,7 +152,7 @@ func New(options Options) (*Mirror, error) {
 		return nil, fmt.Errorf("load the mirrored logs: %w", err)
 	}
 	if m.hasSeenCompleteCopy = options.IsLogComplete; options.IsLogComplete {
-		m.dialsEndAt = options.Clock.Now().Add(failoverDialDuration)
+		m.failoverEndsAt = options.Clock.Now().Add(failoverTimeout)
 		close(m.recovered)
 	}
 	m.followDirectory()

@@ -19,9 +19,13 @@ type waiter struct {
 // AcknowledgementTimeout. It never blocks. notify runs on a goroutine of Run, with no lock held, and
 // must not block for long; once Run has ended it is no longer called.
 func (m *Mirror) NotifyMirrored(index uint64, notify func(isMirrored bool)) {
-	deadline := max(m.options.Clock.Now().Add(AcknowledgementTimeout), m.dialsEndAt)
+	now := m.options.Clock.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	deadline := max(now.Add(AcknowledgementTimeout), m.failoverEndsAt)
+	if slices.ContainsFunc(m.chosen, m.mayFailOver) {
+		deadline = now.Add(failoverTimeout)
+	}
 	m.waiters = append(m.waiters, waiter{index: index, deadline: deadline, notify: notify})
 	if index < m.mirroredCount || !m.canWait() {
 		m.notifySignal.raise()
@@ -58,7 +62,12 @@ func (m *Mirror) runNotifications(ctx context.Context) error {
 	}
 }
 
-// canWait reports whether a mirror is reachable, or may become so because a new leader is still dialling. It needs m.mutex.
+// canWait reports whether a mirror is reachable, or may become so through a failover. It needs m.mutex.
 func (m *Mirror) canWait() bool {
-	return slices.ContainsFunc(m.chosen, m.isReachable) || len(m.chosen) > 0 && m.options.Clock.Now() < m.dialsEndAt
+	return slices.ContainsFunc(m.chosen, m.isReachable) || len(m.chosen) > 0 && m.options.Clock.Now() < m.failoverEndsAt
+}
+
+// mayFailOver reports whether name is a reachable mirror of this server that has several nodes. It needs m.mutex.
+func (m *Mirror) mayFailOver(name string) bool {
+	return m.isReachable(name) && m.sessions[name].hasOtherNodes && slices.Contains(m.chosen, name)
 }

@@ -106,8 +106,10 @@ type LinkHello struct {
 	// An Ed25519 signature by the key of `peer_name`, or in the answer to a probe by that of `server_name`. It covers
 	// "rollcall.v1 duplicate instance" and, as 8 big-endian bytes each, the IDs in `instance_change`.
 	DuplicateProof []byte `protobuf:"bytes,16,opt,name=duplicate_proof,json=duplicateProof,proto3" json:"duplicate_proof,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The writer is the leader of several nodes, so another may take over within seconds when it falls silent.
+	HasOtherNodes bool `protobuf:"varint,17,opt,name=has_other_nodes,json=hasOtherNodes,proto3" json:"has_other_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkHello) Reset() {
@@ -250,6 +252,13 @@ func (x *LinkHello) GetDuplicateProof() []byte {
 		return x.DuplicateProof
 	}
 	return nil
+}
+
+func (x *LinkHello) GetHasOtherNodes() bool {
+	if x != nil {
+		return x.HasOtherNodes
+	}
+	return false
 }
 
 // LinkInstanceChange says that one instance of a server replaced the open link of another.
@@ -560,7 +569,7 @@ var File_rollcall_v1_link_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xe1\x04\n" +
+	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\x89\x05\n" +
 	"\tLinkHello\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x1b\n" +
@@ -583,7 +592,8 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\vinstance_id\x18\x0e \x01(\x06R\n" +
 	"instanceId\x12H\n" +
 	"\x0finstance_change\x18\x0f \x01(\v2\x1f.rollcall.v1.LinkInstanceChangeR\x0einstanceChange\x12'\n" +
-	"\x0fduplicate_proof\x18\x10 \x01(\fR\x0eduplicateProof\"X\n" +
+	"\x0fduplicate_proof\x18\x10 \x01(\fR\x0eduplicateProof\x12&\n" +
+	"\x0fhas_other_nodes\x18\x11 \x01(\bR\rhasOtherNodes\"X\n" +
 	"\x12LinkInstanceChange\x12\x1f\n" +
 	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
 	"replacedId\x12!\n" +
