@@ -33,10 +33,12 @@ type Call struct {
 
 	// mutex guards the fields below. It is held during cryptography, and never during I/O.
 	mutex sync.Mutex
-	// roomID is empty while the call belongs to a Lobby. It, observer and startedAt are set once, by StartJoin.
+	// roomID is empty while the call belongs to a Lobby. It and the next three fields are set once, by StartJoin.
 	roomID    string
 	observer  Observer
 	startedAt clock.Time
+	// decidedAtUs is startedAt in Unix time.
+	decidedAtUs int64
 	// wasWelcomed is true once the server has accepted a token. tokenRefusedAt is its first refusal since the last time, or zero.
 	wasWelcomed    bool
 	tokenRefusedAt clock.Time
@@ -114,7 +116,7 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	call := c.takeCall()
 	defer call.mutex.Unlock()
 	now := call.readClock()
-	call.roomID, call.entry, call.startedAt = roomID, entry, now
+	call.roomID, call.entry, call.startedAt, call.decidedAtUs = roomID, entry, now, call.clock.WallTime().UnixMicro()
 	if options.Observer != nil {
 		call.observer = *options.Observer
 		call.connector.observer.Store(&call.observer)

@@ -360,7 +360,8 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{
 			RoomId: c.roomID, PublicKey: own.publicKey, IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
 			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot,
-			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey, AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1),
+			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey,
+			AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1), DecidedAtUs: c.decidedAtUs,
 			RosterVersion:    &pb.RosterVersion{ReplicaId: own.replicaID, Counter: own.rosterCounter},
 			DepartedPrefixes: own.departedPrefixes, UnconfirmedMs: encodeAge(now.Sub(own.confirmedAt)),
 		}}

@@ -14,6 +14,8 @@ Four faults had one cause: the server took the order of arrival for the order of
 | Question | Record | Why |
 | --- | --- | --- |
 | Which of two joins is the later decision? | `Join.age_ms`, dated like any frame; in memory | Each resume restates it, so it needs no disk. |
+| Which, if they are closer than their network delays? | `Join.decided_at_us`, the device's wall clock | Both tabs read one clock. It counts only where the server's bounds overlap, so a step of it does no harm elsewhere. |
+| Was the whole user removed since the expiry? | A numbered marker among the removal's prefixes, and their count in the `Expiry` | The moderator's server cannot name a membership that has left its roster. Released servers pass a marker on like any prefix. |
 | May an expired membership rejoin? | An `Expiry` for each device and room: a digest of the events that ended the call, and the user's join event | It is compared at the resume and again at the rejoin. The first check covers released SDKs too. |
 | Was a membership ended without an event? | A `LocalTombstone` | A user outside the room can sign no event in it. |
 
@@ -28,10 +30,12 @@ released join and leave code. A join pays three more point reads of absent keys;
   the resolved state later needs none.
 - **Take the digest at the join, not at the expiry.** A join that is concurrent with the end of the call stays in it, and its
   rejoin an hour later would then be refused.
+- **A digest of all removals of the user.** Removing the phone would then stop the sleeping laptop's rejoin, against P6.
 - **Refuse a join only if its upper bound precedes the other's lower bound.** A stalled join has a late upper bound, so it would win.
 
 ## Limits
 
-- Both times are lower bounds. A join that follows another within its own dating error, about a round trip, can lose.
-- The removal of a user from the call names live memberships, so it does not cover another device whose lease had fired.
+- With lower bounds alone, a second tab 5 ms behind the first lost when its latency was 10 ms higher.
+- The removal of a user first named only live memberships, and another device whose lease had fired rejoined.
+- After a restart, a delayed `Join` that precedes the newer membership's resume replaces it, since decision times are in memory.
 - An edge that resumed a membership at a new leader first repeated the old `age_ms`, which made an old decision look new.

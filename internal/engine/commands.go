@@ -258,5 +258,8 @@ func (r *room) buildRemoval(targetID, deviceID string) (*pb.Event, error) {
 	if matchCount == 0 && targetID != "" {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the call has no such device of user %.80q", targetID)
 	}
+	if targetID != "" {
+		removal.MembershipPrefixes = append(removal.MembershipPrefixes, r.call.ListRemovalMarkers(targetID, deviceID == "")...)
+	}
 	return &pb.Event{Content: &pb.Event_CallRemoval{CallRemoval: removal}}, nil
 }

@@ -41,6 +41,16 @@ func (f *fixture) startSecondTab() *device {
 	return f.startDevice(deviceOptions{server: serverB, id: "a", hostName: "second-tab"}).waitJoined()
 }
 
+// removeFromCall removes the device deviceID, or every device if that is empty, of the user a of serverB, while its phone is in the call.
+func (f *fixture) removeFromCall(deviceID string) {
+	phone := f.startDevice(deviceOptions{server: serverB, id: "phone", user: "a"}).waitJoined()
+	time.Sleep(200 * time.Millisecond)
+	request := &pb.RemoveFromCallRequest{RoomId: f.roomID, UserId: f.formatUserID(serverB, "a"), DeviceId: deviceID}
+	_, err := f.newRoomClient(serverA, creatorName).RemoveFromCall(f.Context(), request)
+	f.requireNoError(err)
+	f.waitUntil(time.Second, phone.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL, client.Denial{}))
+}
+
 // laterDecisions concern the device a of serverB.
 var laterDecisions = map[string]struct {
 	decide   func(*fixture)
@@ -49,6 +59,10 @@ var laterDecisions = map[string]struct {
 	"end of the call":          {(*fixture).endCall, pb.LeaveReason_LEAVE_REASON_CALL_ENDED},
 	"second tab":               {func(f *fixture) { f.startSecondTab() }, pb.LeaveReason_LEAVE_REASON_REPLACED},
 	"second tab that hangs up": {func(f *fixture) { f.startSecondTab().hangUp() }, pb.LeaveReason_LEAVE_REASON_REPLACED},
+	"removal of the user":      {func(f *fixture) { f.removeFromCall("") }, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL},
+	"removal of the user, then of another device": {
+		func(f *fixture) { f.removeFromCall(""); f.removeFromCall("phone") }, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL,
+	},
 	"kick and return on another device": {func(f *fixture) {
 		_, err := f.newRoomClient(serverA, creatorName).KickUser(f.Context(), &pb.KickUserRequest{RoomId: f.roomID, UserId: f.formatUserID(serverB, "a")})
 		f.requireNoError(err)
@@ -120,6 +134,48 @@ func TestEarlierDecisionsPreventNoRejoin(t *testing.T) {
 			f.Network.Heal(a.hostName, f.Servers[serverB].Name)
 			f.waitUntil(15*time.Second, f.verifyCall(a, b))
 		}
+	})
+}
+
+func TestRejoinIsPreventedOnlyByALaterRemovalOfTheWholeUser(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		f.removeFromCall("")
+		a := f.join(serverB, "a")
+		a.disconnect()
+		time.Sleep(limits.LeaseDelay + time.Second)
+		f.removeFromCall("phone")
+		f.Network.HealAll()
+		f.waitUntil(15*time.Second, f.verifyCall(a))
+
+		a.disconnect()
+		time.Sleep(limits.LeaseDelay + time.Second)
+		f.removeFromCall("")
+		f.Network.HealAll()
+		f.waitUntil(15*time.Second, a.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL, client.Denial{}))
+	})
+}
+
+func TestLaterOfTwoJoinsStaysWhateverTheirLatencies(t *testing.T) {
+	for _, latencies := range [][2]time.Duration{{time.Millisecond, 150 * time.Millisecond}, {150 * time.Millisecond, time.Millisecond}, {150 * time.Millisecond, 160 * time.Millisecond}} {
+		t.Run(fmt.Sprint(latencies), func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				first := f.startDevice(deviceOptions{server: serverB, id: "a", latency: latencies[0]})
+				time.Sleep(5 * time.Millisecond)
+				second := f.startDevice(deviceOptions{server: serverB, id: "a", hostName: "second-tab", latency: latencies[1]})
+				f.waitUntil(5*time.Second, first.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REPLACED, client.Denial{}))
+				f.waitUntil(5*time.Second, f.verifyCall(second))
+			})
+		})
+	}
+}
+
+func TestWallClockThatStepsBackDoesNotReorderJoins(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		first := f.join(serverB, "a")
+		time.Sleep(time.Second)
+		second := f.startDevice(deviceOptions{server: serverB, id: "a", hostName: "second-tab", wallOffset: -5 * time.Minute})
+		f.waitUntil(5*time.Second, first.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REPLACED, client.Denial{}))
+		f.waitUntil(5*time.Second, f.verifyCall(second))
 	})
 }
 

@@ -33,6 +33,9 @@ type deviceOptions struct {
 	server, nodeIndex  int
 	id, user, hostName string
 	isListener         bool
+	// latency replaces deviceLatency, unless it is zero.
+	latency    time.Duration
+	wallOffset time.Duration
 	// filterFrame, if set, may change each frame from the server. False ends the connection instead.
 	filterFrame func(*pb.ServerFrame) bool
 }
@@ -61,14 +64,14 @@ func (f *fixture) startDevice(options deviceOptions) *device {
 	d := &device{deviceOptions: options, fixture: f, host: f.Network.GetHost(options.hostName)}
 	home := f.Servers[d.server].Nodes[d.nodeIndex]
 	for _, node := range home.Nodes {
-		f.Network.SetConditions(d.hostName, node.Name, memnet.Conditions{Latency: deviceLatency})
+		f.Network.SetConditions(d.hostName, node.Name, memnet.Conditions{Latency: cmp.Or(options.latency, deviceLatency)})
 	}
 	var proxyAddress string
 	if d.filterFrame != nil {
 		proxyAddress = d.startProxy()
 	}
 	sdk, err := client.New(client.Options{
-		ServerURL: home.URL, Token: client.NewStaticToken(f.issueToken(d.server, d.user)), DeviceID: d.id, Clock: f.newClock(d.host, 0),
+		ServerURL: home.URL, Token: client.NewStaticToken(f.issueToken(d.server, d.user)), DeviceID: d.id, Clock: f.newClock(d.host, d.wallOffset),
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 			return d.host.Dial(ctx, network, cmp.Or(proxyAddress, home.findNode(address).identity.DeviceAddress))
 		},

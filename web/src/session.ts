@@ -80,6 +80,7 @@ export class Session implements TransportListener {
   /** Set if the present membership is an automatic rejoin. */
   #previousPublicKey: Bytes | undefined;
   readonly #startedAt: number;
+  readonly #decidedAtUs = BigInt(Math.floor(Date.now() * millisecond));
   /** The server's first refusal of a token since it last accepted one. */
   #tokenRefusedAt: number | undefined;
   /** Resolves once every key record received so far is installed. */
@@ -313,6 +314,7 @@ export class Session implements TransportListener {
         isRejoin: this.#previousPublicKey !== undefined,
         previousPublicKey: this.#previousPublicKey ?? new Uint8Array(),
         ageMs: Math.max(encodeAge(this.device.clock.getTime() - this.#startedAt), 1),
+        decidedAtUs: this.#decidedAtUs,
         rosterVersion: membership.rosterVersion,
         departedPrefixes,
         unconfirmedMs: membership.getUnconfirmedMs(),

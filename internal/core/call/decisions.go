@@ -3,6 +3,7 @@ package call
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
 	"time"
 
@@ -20,15 +21,59 @@ import (
 //
 // Both records are in the mirrored log. See journal/stale-requests.md.
 
-// unknownDecisionTime precedes every other time.
-const unknownDecisionTime = clock.Time(math.MinInt64)
+// decisionTime is when a user asked to join.
+type decisionTime struct {
+	// earliest and latest bound it on the server's clock. They differ by a round trip, or by a stall.
+	earliest, latest clock.Time
+	// wallTimeUs is pb.Join.DecidedAtUs.
+	wallTimeUs int64
+}
 
-// computeDecisionTime returns a lower bound of when the user asked for the Join that was written at writtenAt.
-func computeDecisionTime(join *pb.Join, writtenAt clock.Time) clock.Time {
+// unknownDecisionTime precedes every other time.
+var unknownDecisionTime = decisionTime{earliest: math.MinInt64}
+
+// computeDecisionTime dates a Join that was written between writtenAt and now.
+func computeDecisionTime(join *pb.Join, writtenAt, now clock.Time) decisionTime {
 	if join.AgeMs == 0 && (join.IsResume || join.IsRejoin) {
 		return unknownDecisionTime
 	}
-	return writtenAt.Add(-time.Duration(cmp.Or(join.AgeMs, join.UnconfirmedMs)) * time.Millisecond)
+	age := time.Duration(cmp.Or(join.AgeMs, join.UnconfirmedMs)) * time.Millisecond
+	return decisionTime{earliest: writtenAt.Add(-age), latest: now.Add(-age), wallTimeUs: join.DecidedAtUs}
+}
+
+// isBefore orders two decisions of one device. The device's wall clock can step, so it counts only where the bounds overlap.
+func (t decisionTime) isBefore(other decisionTime) bool {
+	if t.wallTimeUs != 0 && other.wallTimeUs != 0 && t.earliest <= other.latest && other.earliest <= t.latest {
+		return t.wallTimeUs < other.wallTimeUs
+	}
+	return t.earliest < other.earliest
+}
+
+// computeRemovalMarker names the removal of all devices of userID that has the given index. No membership has
+// this ID, because its device ID is empty.
+func computeRemovalMarker(roomID, userID string, index uint32) event.MembershipID {
+	return event.ComputeMembershipID(roomID, userID, "", binary.BigEndian.AppendUint32(nil, index))
+}
+
+// countUserRemovals returns how often all devices of userID were removed from the call.
+func (r *Room) countUserRemovals(userID string) (removalCount uint32) {
+	for r.state.GetModeration(userID, computeRemovalMarker(r.ID, userID, removalCount)) == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL {
+		removalCount++
+	}
+	return removalCount
+}
+
+// ListRemovalMarkers returns the prefixes by which a new CallRemoval for userID covers the devices whose leases have
+// fired, which are in no roster: the present markers, and one more if isForAllDevices.
+func (r *Room) ListRemovalMarkers(userID string, isForAllDevices bool) (prefixes []uint64) {
+	markerCount := r.countUserRemovals(userID)
+	if isForAllDevices {
+		markerCount++
+	}
+	for index := range markerCount {
+		prefixes = append(prefixes, computeRemovalMarker(r.ID, userID, index).GetPrefix())
+	}
+	return prefixes
 }
 
 // computeDeviceKey names one device in one room. No membership has this ID, because its public key is empty.
@@ -43,7 +88,10 @@ func (m *Machine) recordTombstone(id []byte, reason pb.LeaveReason) {
 func (m *Machine) recordExpiry(expired *membership) {
 	r, entry := expired.room, expired.entry
 	deviceKey := computeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId)
-	expiry := &pb.Expiry{DeviceKey: deviceKey[:], MembershipId: bytes.Clone(entry.ID[:]), CallEndDigest: r.state.GetCallEndDigest()}
+	expiry := &pb.Expiry{
+		DeviceKey: deviceKey[:], MembershipId: bytes.Clone(entry.ID[:]),
+		CallEndDigest: r.state.GetCallEndDigest(), UserRemovalCount: r.countUserRemovals(entry.UserID),
+	}
 	if relation, eventID := r.state.GetMember(entry.UserID); relation == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		expiry.RoomJoinEventId = eventID[:]
 	}
@@ -79,7 +127,7 @@ func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
 	if len(j.message.PreviousPublicKey) > 0 {
 		reason = cmp.Or(reason, m.findLaterDecision(r, j, j.previousID))
 	}
-	if live := m.findDeviceMembership(r, j.session.userID, j.session.deviceID); live != nil && j.decidedAt < live.decidedAt {
+	if live := m.findDeviceMembership(r, j.session.userID, j.session.deviceID); live != nil && j.decidedAt.isBefore(live.decidedAt) {
 		reason = cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_REPLACED)
 	}
 	return reason
@@ -100,6 +148,8 @@ func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	case expiry.CallEndDigest != r.state.GetCallEndDigest():
 		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
+	case expiry.UserRemovalCount < r.countUserRemovals(userID):
+		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
 	}
 	return r.state.GetModeration(userID, id)
 }

@@ -25,8 +25,7 @@ type Join struct {
 	room *Room
 	// previousID is the membership that a rejoin continues.
 	id, previousID event.MembershipID
-	// decidedAt is a lower bound of when the user asked to join, or unknownDecisionTime.
-	decidedAt clock.Time
+	decidedAt      decisionTime
 	// confirmedAt is a lower bound of when the device got its last confirmation.
 	confirmedAt clock.Time
 }
@@ -58,7 +57,7 @@ func (m *Machine) handleJoin(s *session, requestID uint32, message *pb.Join, wri
 	} else if size > 0 {
 		return newInvalidArgumentError(fmt.Errorf("previous_public_key has %d bytes, expected %d", size, event.PublicKeySize))
 	}
-	j.decidedAt = computeDecisionTime(message, writtenAt)
+	j.decidedAt = computeDecisionTime(message, writtenAt, m.now)
 	j.confirmedAt = writtenAt.Add(-time.Duration(message.UnconfirmedMs) * time.Millisecond)
 	if s.membership != nil && s.membership.room.ID != message.RoomId {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.ID)
@@ -218,7 +217,10 @@ func (m *Machine) bindSession(bound *membership, j *Join) {
 		m.endJoin(previous)
 		previous.closeConnection(errMoved)
 	}
-	bound.session, s.membership, bound.decidedAt = s, bound, max(bound.decidedAt, j.decidedAt)
+	bound.session, s.membership = s, bound
+	if j.decidedAt.earliest > bound.decidedAt.earliest {
+		bound.decidedAt = j.decidedAt
+	}
 	m.recordResume(bound, j)
 	m.setState(j, joinBound)
 }

@@ -32,7 +32,7 @@ type membership struct {
 	// keepAliveAt is the latest keep-alive on any connection.
 	keepAliveAt clock.Time
 	// decidedAt is the latest Join.decidedAt of the membership in this run.
-	decidedAt clock.Time
+	decidedAt decisionTime
 	// countedGraceStart names the last grace period that a resume of the membership extended.
 	countedGraceStart clock.Time
 }

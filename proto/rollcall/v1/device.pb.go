@@ -360,6 +360,9 @@ type Join struct {
 	// With `is_rejoin`: the public key of the membership whose lease fired. If the call was ended since then,
 	// or the device joined again, the server sends MembershipEnded with that reason.
 	PreviousPublicKey []byte `protobuf:"bytes,12,opt,name=previous_public_key,json=previousPublicKey,proto3" json:"previous_public_key,omitempty"`
+	// When the application asked to join, in Unix time on the device's wall clock. It orders only two
+	// joins of one device that `age_ms` cannot, because they are closer than their network delays.
+	DecidedAtUs int64 `protobuf:"varint,13,opt,name=decided_at_us,json=decidedAtUs,proto3" json:"decided_at_us,omitempty"`
 	// The version of the device's roster, or an empty one if it has none. Setting it also says that the
 	// device applies a change of a member's origin from a delta. Without it, no message has a version.
 	RosterVersion *RosterVersion `protobuf:"bytes,15,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
@@ -479,6 +482,13 @@ func (x *Join) GetPreviousPublicKey() []byte {
 		return x.PreviousPublicKey
 	}
 	return nil
+}
+
+func (x *Join) GetDecidedAtUs() int64 {
+	if x != nil {
+		return x.DecidedAtUs
+	}
+	return 0
 }
 
 func (x *Join) GetRosterVersion() *RosterVersion {
@@ -2042,7 +2052,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x04body\":\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
-	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\xf0\x03\n" +
+	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\x94\x04\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -2057,7 +2067,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x0eunconfirmed_ms\x18\n" +
 	" \x01(\rR\runconfirmedMs\x12\x15\n" +
 	"\x06age_ms\x18\v \x01(\rR\x05ageMs\x12.\n" +
-	"\x13previous_public_key\x18\f \x01(\fR\x11previousPublicKey\x12A\n" +
+	"\x13previous_public_key\x18\f \x01(\fR\x11previousPublicKey\x12\"\n" +
+	"\rdecided_at_us\x18\r \x01(\x03R\vdecidedAtUs\x12A\n" +
 	"\x0eroster_version\x18\x0f \x01(\v2\x1a.rollcall.v1.RosterVersionR\rrosterVersion\"P\n" +
 	"\x06Update\x12\x1b\n" +
 	"\tis_sender\x18\x01 \x01(\bR\bisSender\x12)\n" +

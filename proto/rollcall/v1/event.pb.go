@@ -906,7 +906,9 @@ type CallRemoval struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The owner of the memberships. Empty when the call is ended for everyone.
 	UserId string `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
-	// The first 8 bytes, big-endian, of each membership ID.
+	// The first 8 bytes, big-endian, of each membership ID. A removal of all devices of a user adds the ID for
+	// an empty device ID and, as the public key, the number of earlier such removals in 4 bytes, big-endian. It forbids
+	// the rejoin of that user's devices whose leases had fired. Later removals for the user repeat it.
 	MembershipPrefixes []uint64 `protobuf:"fixed64,2,rep,packed,name=membership_prefixes,json=membershipPrefixes,proto3" json:"membership_prefixes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -1534,8 +1534,10 @@ type Expiry struct {
 	CallEndDigest uint64 `protobuf:"fixed64,3,opt,name=call_end_digest,json=callEndDigest,proto3" json:"call_end_digest,omitempty"`
 	// The event by which the user was in the room, if there was one.
 	RoomJoinEventId []byte `protobuf:"bytes,4,opt,name=room_join_event_id,json=roomJoinEventId,proto3" json:"room_join_event_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How often all devices of the user had been removed from the call.
+	UserRemovalCount uint32 `protobuf:"varint,5,opt,name=user_removal_count,json=userRemovalCount,proto3" json:"user_removal_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Expiry) Reset() {
@@ -1594,6 +1596,13 @@ func (x *Expiry) GetRoomJoinEventId() []byte {
 		return x.RoomJoinEventId
 	}
 	return nil
+}
+
+func (x *Expiry) GetUserRemovalCount() uint32 {
+	if x != nil {
+		return x.UserRemovalCount
+	}
+	return 0
 }
 
 // AccessRule suspends a user or revokes a device. The highest revision wins.
@@ -1781,13 +1790,14 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\bexpiries\x18\x04 \x03(\v2\x13.rollcall.v1.ExpiryR\bexpiries\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xa1\x01\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xcf\x01\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12#\n" +
 	"\rmembership_id\x18\x02 \x01(\fR\fmembershipId\x12&\n" +
 	"\x0fcall_end_digest\x18\x03 \x01(\x06R\rcallEndDigest\x12+\n" +
-	"\x12room_join_event_id\x18\x04 \x01(\fR\x0froomJoinEventId\"{\n" +
+	"\x12room_join_event_id\x18\x04 \x01(\fR\x0froomJoinEventId\x12,\n" +
+	"\x12user_removal_count\x18\x05 \x01(\rR\x10userRemovalCount\"{\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +

@@ -195,6 +195,10 @@ test("a rejoin names the expired membership, and has the age of the first join",
   const { body } = await waitUntil("a rejoin", 5_000, () => socket.listMessages("join")[1]);
   assert.equal(body.case, "join");
   assert.deepEqual([body.value.isRejoin, body.value.previousPublicKey, body.value.ageMs], [true, publicKey, 2_000]);
+  const firstJoin = socket.listMessages("join")[0]?.body;
+  assert.equal(firstJoin?.case, "join");
+  assert.ok(firstJoin.value.decidedAtUs > 0n);
+  assert.equal(body.value.decidedAtUs, firstJoin.value.decidedAtUs);
 });
 
 test("a listener with a downlink of 24 kbit/s gets a roster of 40 KB, and then stays connected through as many keys", async () => {

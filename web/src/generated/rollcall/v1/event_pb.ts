@@ -351,7 +351,9 @@ export type CallRemoval = Message<"rollcall.v1.CallRemoval"> & {
   userId: string;
 
   /**
-   * The first 8 bytes, big-endian, of each membership ID.
+   * The first 8 bytes, big-endian, of each membership ID. A removal of all devices of a user adds the ID for
+   * an empty device ID and, as the public key, the number of earlier such removals in 4 bytes, big-endian. It forbids
+   * the rejoin of that user's devices whose leases had fired. Later removals for the user repeat it.
    *
    * @generated from field: repeated fixed64 membership_prefixes = 2;
    */
