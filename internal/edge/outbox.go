@@ -191,6 +191,10 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	}
 	if own.version < r.oldestVersion {
 		r.appendSnapshot(frame, own.hasVersions)
+	} else if s.needsConfirmations && r.edge.link.Load() == nil {
+		// A device takes a confirmation as proof of its lease, and no core applies this keep-alive.
+		r.appendDifference(frame, own, false)
+		frame.appendBody(deltaField, nil)
 	} else {
 		r.appendDifference(frame, own, s.needsConfirmations)
 	}

@@ -69,7 +69,8 @@ func (s *session) ensureLink() *Link {
 	s.isReattaching = s.outbox != nil
 	if s.isReattaching {
 		resume := proto.CloneOf(s.outbox.join)
-		resume.IsResume, resume.UnconfirmedMs = true, 0
+		unconfirmedDuration := s.keepAliveAt.Sub(clock.Time(s.edge.self.confirmedAt.Load()))
+		resume.IsResume, resume.UnconfirmedMs = true, uint32(min(max(unconfirmedDuration.Milliseconds(), 0), math.MaxUint32))
 		if resume.AgeMs != 0 {
 			resume.AgeMs = uint32(min(int64(resume.AgeMs)+s.keepAliveAt.Sub(s.joinedAt).Milliseconds(), math.MaxUint32))
 		}

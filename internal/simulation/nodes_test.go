@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -205,6 +206,34 @@ func TestAcknowledgementWaitsForAMirrorThatFailsOver(t *testing.T) {
 		f.nodes[0].Crash()
 		if !f.devices[3].hangUp().IsMirrored {
 			f.Error("the leave is not mirrored, although one mirror has kept its majority")
+		}
+	})
+}
+
+// The wiped node makes a majority reachable, so the edge keeps its device, but no leader can be elected.
+func TestEdgeWithoutLeaderConfirmsNoLease(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		var deltaCount, confirmationCount atomic.Int64
+		f.nodes[0].Terminate()
+		f.requireNoError(errors.Join(f.nodes[0].Start(), f.nodes[0].WaitUntilReady(5*time.Second)))
+		f.startDevice(deviceOptions{id: "observer", filterFrame: func(frame *pb.ServerFrame) bool {
+			for _, message := range frame.Messages {
+				if delta := message.GetDelta(); delta != nil {
+					deltaCount.Add(1)
+					confirmationCount.Add(int64(len(delta.Confirmations)))
+				}
+			}
+			return true
+		}}).waitJoined()
+		f.nodes[1].Crash()
+		f.nodes[2].Crash()
+		f.requireNoError(errors.Join(f.nodes[2].WipeData(), f.nodes[2].Start()))
+		time.Sleep(2 * time.Second)
+		deltaCount.Store(0)
+		confirmationCount.Store(0)
+		time.Sleep(3 * limits.KeepAliveInterval)
+		if deltaCount.Load() == 0 || confirmationCount.Load() > 0 {
+			f.Errorf("the device got %d replies with %d confirmations, expected some without any", deltaCount.Load(), confirmationCount.Load())
 		}
 	})
 }
