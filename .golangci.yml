@@ -52,17 +52,18 @@ linters:
             - pkg: github.com/rollcall/rollcall/internal/federation
             - pkg: github.com/rollcall/rollcall/internal/directory
         storage:
-          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages,federation,directory,graph,keyroute,store}/**"]
+          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages,federation,directory,retention,graph,keyroute,store}/**"]
           deny:
             - pkg: github.com/rollcall/rollcall/internal/keyroute
             - pkg: github.com/rollcall/rollcall/internal/store
             - pkg: github.com/rollcall/rollcall/internal/graph
+            - pkg: github.com/rollcall/rollcall/internal/retention
         client:
-          files: ["!$test", "!${base-path}/{cmd,web,client}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages,federation,directory,graph,keyroute,store}/**"]
+          files: ["!$test", "!${base-path}/{cmd,web,client}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages,federation,directory,retention,graph,keyroute,store}/**"]
           deny:
             - pkg: github.com/rollcall/rollcall/client
         cores:
-          files: ["!$test", "!${base-path}/{cmd,web,client}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages,federation,directory,graph,keyroute,store,core,keyring,room,roster,lease,stream}/**"]
+          files: ["!$test", "!${base-path}/{cmd,web,client}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages,federation,directory,retention,graph,keyroute,store,core,keyring,room,roster,lease,stream}/**"]
           deny:
             - pkg: github.com/rollcall/rollcall/internal/keyring
             - pkg: github.com/rollcall/rollcall/internal/room
@@ -71,7 +72,7 @@ linters:
             - pkg: github.com/rollcall/rollcall/internal/stream
         # A server never holds a media key.
         no-media-keys:
-          files: ["!$test", "${base-path}/internal/{server,engine,gateway,auth,config,pages,federation,directory,graph,keyroute,store}/**"]
+          files: ["!$test", "${base-path}/internal/{server,engine,gateway,auth,config,pages,federation,directory,retention,graph,keyroute,store}/**"]
           deny:
             - pkg: github.com/rollcall/rollcall/client
             - pkg: github.com/rollcall/rollcall/internal/keyring

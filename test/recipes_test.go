@@ -124,3 +124,20 @@ func TestRollingUpgradeAndRollbackDuringACall(t *testing.T) {
 	}
 	north.expectFailure("suspended", "room", "create", "--as", "mallory")
 }
+
+func TestPreviousReleaseSharesACallWithAServerThatHasErased(t *testing.T) {
+	t.Parallel()
+	north, south := startTwoOperators(t, buildPreviousRelease(t))
+	north.executable, north.process.Command[0] = executable, executable
+	north.restartServer()
+	call := startMonitoredCall(t, north.runCommand("room", "create", "--public", "--as", "alice"))
+	north.addMember(call, "alice")
+	north.addMember(call, "zoe")
+	call.expectLockout(func() { north.runCommand("user", "suspend", "@zoe:north.test") }, call.settled[1])
+	north.runCommand("user", "reinstate", "@zoe:north.test")
+	north.expectFailure("south.test  MAY HOLD", "user", "erase", "@zoe:north.test", "--wait", "4s")
+	north.addMember(call, "carol")
+	south.addMember(call, "bob")
+	south.restartServer()
+	south.addMember(call, "dave")
+}

@@ -64,6 +64,8 @@ func (c *tokenCommand) Run(console *Console) error {
 type userCommand struct {
 	Suspend     userSuspendCommand     `cmd:"" help:"End a user's memberships and refuse the user's tokens."`
 	Reinstate   userReinstateCommand   `cmd:"" help:"Lift a suspension."`
+	Export      userExportCommand      `cmd:"" unbounded:"" help:"Export a user's stays in every room."`
+	Erase       userEraseCommand       `cmd:"" unbounded:"" help:"Delete a user's stays and display names, here and on the other servers."`
 	Suspensions userSuspensionsCommand `cmd:"" help:"List the suspended users and the revoked devices."`
 }
 

@@ -112,17 +112,24 @@ func writeJSON(output io.Writer, value any) error {
 	return encoder.Encode(value)
 }
 
+var attendanceColumns = []string{"user_id", "device_id", "server", "joined_at", "left_at", "duration_s", "leave_reason", "membership_id"}
+
+// formatCells returns the values of attendanceColumns.
+func (r attendanceRow) formatCells() []string {
+	var duration string
+	if r.DurationSeconds != nil {
+		duration = strconv.FormatFloat(*r.DurationSeconds, 'f', 3, 64)
+	}
+	return []string{
+		escapeFormula(r.UserID), escapeFormula(r.DeviceID), escapeFormula(r.Server),
+		formatTime(r.JoinedAt), formatTime(r.LeftAt), duration, r.LeaveReason, r.MembershipID,
+	}
+}
+
 func writeAttendanceCSV(output io.Writer, rows []attendanceRow) error {
-	records := [][]string{{"user_id", "device_id", "server", "joined_at", "left_at", "duration_s", "leave_reason", "membership_id"}}
+	records := [][]string{attendanceColumns}
 	for _, row := range rows {
-		var duration string
-		if row.DurationSeconds != nil {
-			duration = strconv.FormatFloat(*row.DurationSeconds, 'f', 3, 64)
-		}
-		records = append(records, []string{
-			escapeFormula(row.UserID), escapeFormula(row.DeviceID), escapeFormula(row.Server),
-			formatTime(row.JoinedAt), formatTime(row.LeftAt), duration, row.LeaveReason, row.MembershipID,
-		})
+		records = append(records, row.formatCells())
 	}
 	return csv.NewWriter(output).WriteAll(records)
 }

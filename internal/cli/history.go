@@ -28,13 +28,13 @@ func (c *historyCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	record := newAttendanceRecord(c.Room, trusted.LookupKey)
-	isRestricted := false
+	isRestricted, hasDeletedEvents := false, false
 	for request := (&pb.ListEventsRequest{RoomId: c.Room}); ; {
 		page, err := rooms.ListEvents(ctx, request)
 		if err != nil {
 			return err
 		}
-		isRestricted = isRestricted || page.IsRestricted
+		isRestricted, hasDeletedEvents = isRestricted || page.IsRestricted, hasDeletedEvents || page.HasDeletedEvents
 		for _, listed := range page.Events {
 			if err := record.addEvent(listed.SignedEvent); err != nil {
 				return fmt.Errorf("verify against directory version %d: %w", trusted.GetVersion(), err)
@@ -48,6 +48,8 @@ func (c *historyCommand) Run(ctx context.Context, console *Console) error {
 	console.printNotice("Verified the signatures of %d events against directory version %d.", record.getEventCount(), trusted.GetVersion())
 	if isRestricted {
 		console.printNotice("These are your own stays. Only a moderator of the room reads those of other users.")
+	} else if hasDeletedEvents {
+		console.printNotice("Expired or erased stays are absent, so the history was not checked for gaps.")
 	} else if count := record.countMissingPredecessors(); count > 0 {
 		console.printNotice("Warning: the history is incomplete: %d events name a predecessor that the server did not list. "+
 			"A server that has just entered the room is still loading older events.", count)

@@ -193,6 +193,7 @@ func (c *initCommand) printNextSteps(console *Console, created config.Config, en
 	}
 
 	console.printLine("")
+	console.printLine("Attendance is kept for ever, unless you set call_event_days under [retention] in %s.", c.resolvePath(configFileName))
 	if c.isNewFederation() {
 		console.printLine("Other operators join this federation with:")
 		console.printLine("  rollcall init NAME --authority %s", directory.FormatPublicKey([]byte(created.Federation.DirectoryAuthority)))

@@ -29,6 +29,7 @@ type Config struct {
 	Federation Federation `toml:"federation" comment:"Links to other servers. They use the signing keys in key_file and need no certificate."`
 	Nodes      Nodes      `toml:"nodes,omitempty" comment:"Makes this process one node of a server that has several. All nodes need the same key_file."`
 	OIDC       OIDC       `toml:"oidc" comment:"Optional OpenID Connect provider. Tokens from 'rollcall token' work with or without it."`
+	Retention  Retention  `toml:"retention,omitempty"`
 	Limits     Limits     `toml:"limits" comment:"No limit delays a keep-alive or ends a running membership."`
 	Log        Log        `toml:"log"`
 	Debug      Debug      `toml:"debug" comment:"For profiling and fault injection. Leave these unset in production."`
@@ -81,6 +82,14 @@ type OIDC struct {
 	Audience  string `toml:"audience" comment:"The value that the 'aud' claim must contain, usually the client ID."`
 	UserClaim string `toml:"user_claim" comment:"The claim that becomes the user ID. It must be unique, and users must not be able to edit it."`
 }
+
+// Retention says when the server deletes attendance. Its zero value deletes nothing.
+type Retention struct {
+	CallEventDays int `toml:"call_event_days" comment:"A stay is deleted this many days after it has ended. 0 keeps it for ever."`
+}
+
+// GetPeriod returns zero if call events never expire.
+func (r Retention) GetPeriod() time.Duration { return time.Duration(r.CallEventDays) * 24 * time.Hour }
 
 // Limits bounds what one account, all of them or one peer can make the server do.
 type Limits struct {

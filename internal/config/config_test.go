@@ -64,6 +64,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{"[limits]\nrequest_burst = 0", "f:7: limits.request_burst: expected 1 to"},
 		{"[limits]\nmax_call_size = 'many'", "f:7: limits.max_call_size: expected a whole number"},
 		{"[limits]\nmax_call_size = '100'", "f:7: limits.max_call_size: expected a whole number without quotes"},
+		{"is_behind_proxy =\u00a0true", "no-break space"},
 		{"is_behind_proxy = 'true'", "f:6: devices.is_behind_proxy: expected true or false"},
 		{"issuer = 'https://id.example'", "unknown key; [oidc] has a key of that name"},
 		{"[log]\nformat = 'json'\n[log]\nformat = 'text'", "f:9: log.format: line 7 sets another value"},

@@ -97,6 +97,9 @@ func decodePart(path string, text []byte, target any, settings []setting) error 
 			}
 		}
 	}
+	if lineNumber, _ := malformed.Position(); bytes.ContainsRune(bytes.Split(text, []byte("\n"))[lineNumber-1], '\u00a0') {
+		return describe(malformed, "the line has a no-break space (U+00A0); replace it with a plain space")
+	}
 	return describe(malformed, strings.TrimPrefix(malformed.Error(), "toml: "))
 }
 

@@ -43,6 +43,7 @@ func (c Config) findProblems() []problem {
 		{"federation.directory_file", checkPresent(c.Federation.DirectoryFile)},
 		{"federation.directory_authority", checkPresent(string(c.Federation.DirectoryAuthority))},
 		{"federation.address_overrides", checkOverrides(c.Federation.AddressOverrides)},
+		{"retention.call_event_days", checkRange(c.Retention.CallEventDays, 0, 36_500)},
 		{"limits.max_call_size", checkRange(c.Limits.MaxCallSize, 1, limits.MaxCallSize)},
 		{"limits.max_device_count", checkRange(c.Limits.MaxDeviceCount, 1, math.MaxInt32)},
 		{"limits.max_devices_per_user", checkRange(c.Limits.MaxDevicesPerUser, 1, math.MaxInt32)},

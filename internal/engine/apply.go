@@ -76,6 +76,10 @@ func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 // quota, unless it is awaited, and reports whether the event was new.
 func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) bool {
 	writer := e.ensureOrigin(r, applied.Stream.Origin)
+	if writer.Streams.FindDeletion(applied.Stream).Contains(applied.Body.Sequence) {
+		e.ignoreDeletedEvent(r, writer, applied, source)
+		return false
+	}
 	if writer.HasGapBefore(applied) {
 		return e.applyAwaited(r, writer, applied, source)
 	}
@@ -146,6 +150,7 @@ func (e *Engine) storeEvent(r *room, stored *event.Event, source eventSource) {
 		record := e.getLogRecord(len(stored.Signed.Body))
 		record.Events = append(record.Events, stored.Signed)
 	}
+	e.restartErasure(stored)
 	e.batch.eventCount++
 	e.options.Metrics.storedEvents.Inc()
 	e.markDirty(r)

@@ -136,6 +136,9 @@ type Engine struct {
 	calls       *call.Machine
 	edges       map[*call.Edge]*EdgeLink
 	accessRules map[accessKey]*pb.AccessRule
+	erasures    erasureTable
+	// deferredErasures arrived before the mirrors were replayed.
+	deferredErasures []*pb.Erasure
 	// roomCountBounds has an upper bound of the rooms of each user who has joined one since the last unloading.
 	roomCountBounds map[string]int
 
@@ -197,6 +200,9 @@ func New(options Options) (*Engine, error) {
 	})
 	if err := e.loadAccessRules(); err != nil {
 		return nil, fmt.Errorf("load access rules: %w", err)
+	}
+	if err := e.loadErasures(); err != nil {
+		return nil, fmt.Errorf("load erasures: %w", err)
 	}
 	if err := e.loadActiveRooms(); err != nil {
 		return nil, fmt.Errorf("load rooms: %w", err)

@@ -29,6 +29,7 @@ import (
 	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/retention"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/tcp"
 	"github.com/rollcall/rollcall/internal/wire"
@@ -57,6 +58,8 @@ type testServer struct {
 	key        ed25519.PrivateKey
 	disk       *vfs.MemFS
 	limits     Limits
+	// retentionPeriod is nil unless the server runs a retention.Worker.
+	retentionPeriod *time.Duration
 	// getLastKeepAlive is the option of that name.
 	getLastKeepAlive func(event.MembershipID) (clock.Time, bool)
 	// clock replaces the federation's clock for the engine, if it is set.
@@ -140,6 +143,14 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 			f.t.Errorf("server %s: Run: %v", s.name, err)
 		}
 	})
+	if s.retentionPeriod != nil {
+		worker := &retention.Worker{
+			ServerName: s.name, Period: *s.retentionPeriod, Store: opened, Engine: started, Clock: f.clock, Logger: slog.New(slog.DiscardHandler),
+			CompactLog: func(context.Context, [][]byte, func([]byte) ([]byte, error)) error { return nil },
+		}
+		running.Go(func() { _ = worker.Run(ctx) })
+		running.Go(func() { _ = opened.RunPurges(ctx, f.clock, nil) })
+	}
 	s.stop = func() {
 		cancel()
 		running.Wait()

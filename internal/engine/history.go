@@ -7,6 +7,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -64,6 +65,11 @@ func (e *Engine) readEventPage(request *pb.ListEventsRequest) *pb.ListEventsResp
 	response := &pb.ListEventsResponse{NextPageToken: nextToken}
 	if err != nil {
 		return response
+	}
+	if len(request.PageToken) == 0 {
+		positions, err := e.options.Store.ListPositions(store.HashRoomID(request.RoomId))
+		e.checkStore(err)
+		response.HasDeletedEvents = slices.ContainsFunc(positions, func(position *stream.Position) bool { return position.Deletion.HasRangeAfter(0) })
 	}
 	for _, listed := range events {
 		item := &pb.HistoryEvent{EventId: listed.ID[:], SignedEvent: listed.Signed, Event: listed.Body}

@@ -75,6 +75,7 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 		p := e.ensurePeer(link.GetPeerName())
 		p.link = link
 		e.replication.HandleLinkUp(p.Peer)
+		e.repeatErasureRequests(p)
 		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.
 		return nil
 	})

@@ -48,6 +48,14 @@ func (e *Engine) Replay(payload []byte) error {
 		for _, rule := range record.AccessRules {
 			e.applyAccessRule(rule)
 		}
+		for _, deletion := range record.Deletions {
+			if err := e.replayDeletion(deletion); err != nil {
+				return err
+			}
+		}
+		for _, erasure := range record.Erasures {
+			e.applyErasure(erasure)
+		}
 		e.applyDecisions(record)
 		e.applyWrites()
 		return e.err
@@ -63,6 +71,7 @@ func (e *Engine) MarkRecovered() {
 		// An empty record places this run in the log, and gives every receipt an index to wait for.
 		e.getWrites()
 		e.getLogRecord(0)
+		e.commitDeferredErasures()
 		e.markAllDirty()
 		for _, r := range e.rooms {
 			e.replication.AskFormerServers(r.Room)

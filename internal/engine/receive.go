@@ -96,6 +96,10 @@ func (in *inbound) handleMessage(message *pb.ReplicationMessage) error {
 		return in.handleRoomHash(body.Offer.RoomHash, func(store.RoomHash) { e.replication.HandleOffer(p.Peer, body.Offer) })
 	case *pb.ReplicationMessage_RosterReport:
 		return in.stage(func() error { e.handleRosterReport(p.Name, body.RosterReport); return nil })
+	case *pb.ReplicationMessage_ErasureRequest:
+		return in.handleErasureMessage(body.ErasureRequest, e.handleErasureRequest)
+	case *pb.ReplicationMessage_ErasureConfirmation:
+		return in.handleErasureMessage(body.ErasureConfirmation, e.handleErasureConfirmation)
 	case nil:
 		// A message of a later protocol revision.
 		return nil
@@ -145,7 +149,8 @@ func (in *inbound) handleRoomMessage(message *pb.ReplicationMessage) error {
 		if err != nil {
 			return err
 		}
-		return in.serveRequest(roomID, func(r *room, o *replication.Origin) { e.replication.ServeHistory(o, cursors) })
+		acceptsDeletions := body.HistoryRequest.AcceptsDeletions
+		return in.serveRequest(roomID, func(r *room, o *replication.Origin) { e.replication.ServeHistory(o, cursors, acceptsDeletions) })
 	case *pb.ReplicationMessage_ParentRequest:
 		if err := validateEventIDs("event_ids of a parent request", body.ParentRequest.EventIds, replication.MaxRequestedParentCount); err != nil {
 			return err
@@ -267,6 +272,9 @@ func (in *inbound) handleSummary(roomID string, summary *pb.RoomSummary) error {
 			r.control.RestartProofExchange(in.peer.Name)
 			in.engine.applyGraphUpdate(r)
 		}
+		if r != nil && r.isCreated() {
+			in.engine.dropProvisionalRanges(r, in.engine.ensureOrigin(r, in.peer.Name), marks[in.peer.Name])
+		}
 		in.engine.replication.HandleSummary(in.peer.Peer, r.getReplication(), roomID, summary, marks, in.dating)
 	})
 }
@@ -290,6 +298,9 @@ func (in *inbound) handleEvents(roomID string, batch *pb.EventBatch) error {
 				return err
 			}
 		}
+	}
+	if err := in.handleDeletions(roomID, batch.Deletions); err != nil {
+		return err
 	}
 	if err := in.applyEvents(roomID, events, fromPeer); err != nil {
 		return err

@@ -13,6 +13,9 @@ import (
 func (e *Engine) executeReplication(ready *replication.Ready) {
 	for _, stored := range ready.Positions {
 		e.getWrites().PutPosition(e.rooms[stored.Room.ID].hash, stored.Position)
+		if stored.Position.Deletion != nil {
+			e.getWrites().PutDeletion(stored.Room.ID, stored.Position)
+		}
 	}
 	for _, page := range ready.HistoryPages {
 		e.sendFrames(e.ensurePeer(page.Peer.Name), federation.LaneHistory, page.Frames)

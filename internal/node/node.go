@@ -141,6 +141,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 			_ = n.call(n.ctx, n.tick) // Run returns the error.
 		}
 	})
+	n.goroutines.Go(n.runPurges)
 	for _, address := range n.options.Addresses {
 		n.ensurePeer(address)
 	}

@@ -112,6 +112,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { serveEdges(ctx); return nil })
 	group.Go(func() error { return r.engine.Run(ctx) })
+	group.Go(func() error { return s.runRetention(ctx, r) })
 	group.Go(func() error { return r.network.Run(ctx, listener) })
 	group.Go(func() error {
 		err := r.mirror.Run(ctx)

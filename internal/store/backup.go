@@ -60,6 +60,8 @@ func (s *Store) createCheckpoint(directory string) error {
 		return err
 	}
 	defer s.operations.Done()
+	s.recycling.checkpoints.RLock()
+	defer s.recycling.checkpoints.RUnlock()
 	err := s.db.Checkpoint(directory, pebble.WithFlushedWAL())
 	return errors.Join(s.GetError(), err)
 }

@@ -18,6 +18,8 @@ const (
 	prefixEvent    = 'e' // room hash, stream, sequence, half of the event ID: SignedEvent
 	prefixControl  = 'c' // room hash, ID of a control event: the event's key
 	prefixPosition = 's' // room hash, stream: storedPosition
+	prefixDeletion = 'd' // room hash, stream: StreamDeletion
+	prefixErasure  = 'z' // origin, zero byte, user hash: Erasure
 	prefixLive     = 'l' // room hash, membership ID: SignedEvent of the live entry
 	prefixLeave    = 't' // room hash, membership ID: reason, event ID
 	prefixSnapshot = 'g' // room hash, generation, chunk index: part of a snapshot of the control graph
@@ -50,8 +52,7 @@ func encodeStreamKey(prefix byte, room RoomHash, stream event.Stream) []byte {
 }
 
 func encodeEventKey(room RoomHash, stored *event.Event) []byte {
-	key := binary.BigEndian.AppendUint64(encodeStreamKey(prefixEvent, room, stored.Stream), stored.Body.Sequence)
-	return append(key, stored.ID[:len(stored.ID)/2]...)
+	return GetEventKey(stored).encode(room)
 }
 
 // PutEvent adds an event to the log.

@@ -62,6 +62,7 @@ type failStopFS struct {
 	vfs.FS
 	failure        *failure
 	checkpointRoot string
+	recycling      *logRecycling
 }
 
 func (fs failStopFS) runMutation(path string, mutate func() error) error {
@@ -98,7 +99,7 @@ func (fs failStopFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, 
 }
 
 func (fs failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.openForWrite(newName, func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
+	return fs.openForWrite(newName, func() (vfs.File, error) { return fs.recycling.reuseFile(fs.FS, oldName, newName, category) })
 }
 
 // OpenDir counts as a write because Pebble opens a directory only to sync it. It panics if that fails

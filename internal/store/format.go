@@ -9,8 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// FormatVersion is the only layout of keys and values that this build reads.
-const FormatVersion = 3
+const (
+	// FormatVersion is the layout of keys and values in a new store.
+	FormatVersion = 3
+	// deletionsFormatVersion marks a store from its first deleted event on. A build without deletions would misread its streams.
+	deletionsFormatVersion = 4
+)
 
 // ErrUnsupportedFormat means that the store has another format version. Its rows are unchanged.
 var ErrUnsupportedFormat = errors.New("the store has an unsupported format")
@@ -36,8 +40,8 @@ func (s *Store) checkFormat() error {
 		return fmt.Errorf("format version %.40q is not a number", value)
 	}
 	switch {
-	case version > FormatVersion:
-		return fmt.Errorf("%w: a newer version of rollcall wrote format version %d, and this build reads %d", ErrUnsupportedFormat, version, FormatVersion)
+	case version > deletionsFormatVersion:
+		return fmt.Errorf("%w: a newer version of rollcall wrote format version %d, and this build reads up to %d", ErrUnsupportedFormat, version, deletionsFormatVersion)
 	case version < FormatVersion:
 		return fmt.Errorf("%w: a development build wrote format version %d, and this build reads %d; start the first release on it once to migrate it", ErrUnsupportedFormat, version, FormatVersion)
 	}

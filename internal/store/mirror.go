@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 
 	"github.com/rollcall/rollcall/internal/event"
 )
@@ -66,12 +67,20 @@ func (b *Batch) SetLogComplete(owner string, isComplete bool) {
 	}
 }
 
-// DeleteLog deletes everything that the store holds of owner's log.
+// DeleteLog deletes everything that the store holds of owner's log, and has it purged.
 func (b *Batch) DeleteLog(owner string) {
+	b.RequestPurge()
 	afterEverySuffix := bytes.Repeat([]byte{0xff}, len(event.Incarnation{})+8+1)
 	for _, prefix := range []byte{logSummaryPrefix, logRecordPrefix} {
 		_ = b.batch.DeleteRange(encodeLogKey(prefix, owner, nil), encodeLogKey(prefix, owner, afterEverySuffix), nil)
 	}
+}
+
+// DeleteLogSegment deletes one segment of owner's log, and has it purged.
+func (b *Batch) DeleteLogSegment(owner string, incarnation event.Incarnation) {
+	b.deleteRow(encodeLogKey(logSummaryPrefix, owner, incarnation[:]))
+	_ = b.batch.DeleteRange(encodeLogRecordKey(owner, incarnation, 0), encodeLogRecordKey(owner, incarnation, math.MaxUint64), nil)
+	b.RequestPurge()
 }
 
 // ListLogs returns the summary of every log, by owner.

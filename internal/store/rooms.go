@@ -102,18 +102,31 @@ func (s *Store) ReadRoomWithoutGraph(room RoomHash) (Room, error) {
 }
 
 func (s *Store) readPositionsAndEntries(room RoomHash, remainingSize *int) (Room, error) {
-	var stored Room
-	prefix := encodeRoomKey(prefixPosition, room)
-	err := s.scanRows(prefix, prefix, func(key, value []byte) (bool, error) {
-		position, err := decodePosition(key[len(prefix):], value)
-		stored.Positions = append(stored.Positions, position)
-		return true, err
-	})
+	positions, err := s.ListPositions(room)
+	stored := Room{Positions: positions}
 	if err != nil || len(stored.Positions) == 0 {
 		return Room{}, err
 	}
 	stored.LiveEntries, err = s.readEvents(encodeRoomKey(prefixLive, room), remainingSize)
 	return stored, err
+}
+
+// ListPositions returns a room's progress in each of its streams.
+func (s *Store) ListPositions(room RoomHash) (positions []*stream.Position, err error) {
+	prefix := encodeRoomKey(prefixPosition, room)
+	err = s.scanRows(prefix, prefix, func(key, value []byte) (bool, error) {
+		position, err := decodePosition(key[len(prefix):], value)
+		positions = append(positions, position)
+		return true, err
+	})
+	if err != nil || len(positions) == 0 {
+		return nil, err
+	}
+	return positions, s.scanDeletions(encodeRoomKey(prefixDeletion, room), func(_ string, deletion *stream.Deletion) {
+		if index := slices.IndexFunc(positions, func(position *stream.Position) bool { return position.Stream == deletion.Stream }); index >= 0 {
+			positions[index].Deletion = deletion
+		}
+	})
 }
 
 func encodeMembershipKey(prefix byte, room RoomHash, id event.MembershipID) []byte {

@@ -59,10 +59,11 @@ func (o Options) withDefaults() Options {
 // Store is an open database. Its methods are safe for concurrent use, but reads must end before
 // Close begins.
 type Store struct {
-	db      *pebble.DB
-	options Options
-	failure *failure
-	pages   pageFile
+	db        *pebble.DB
+	options   Options
+	failure   *failure
+	pages     pageFile
+	recycling *logRecycling
 	// overlay is nil unless the store is the result of NewOverlay.
 	overlay *Overlay
 
@@ -105,13 +106,13 @@ func openStore(options Options) (*Store, error) {
 }
 
 func openDatabase(options Options, mustBeNew bool) (*Store, error) {
-	s := &Store{options: options, failure: newFailure(options.Logger)}
+	s := &Store{options: options, failure: newFailure(options.Logger), recycling: &logRecycling{}}
 	s.pages.store, s.pages.writerProgress.L = s, &s.pages.mutex
 	if err := makeDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create the store directory: %w", err)
 	}
 	pebbleOptions := &pebble.Options{
-		FS:                          failStopFS{FS: options.FS, failure: s.failure, checkpointRoot: options.FS.PathJoin(options.Directory, checkpointDirectory)},
+		FS:                          failStopFS{FS: options.FS, failure: s.failure, recycling: s.recycling, checkpointRoot: options.FS.PathJoin(options.Directory, checkpointDirectory)},
 		Logger:                      pebbleLogger{options.Logger},
 		ErrorIfExists:               mustBeNew,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,

@@ -37,9 +37,11 @@ type Position struct {
 	Tip event.ID
 	// TipCreatedAtMs orders an origin's incarnations when a new one names its predecessor.
 	TipCreatedAtMs int64
-	// Digest covers the events up to Hashed, which is at most Complete.
+	// Digest covers the events up to Hashed, which exceeds Complete only by an Anchor.
 	Digest Digest
 	Hashed uint64
+	// Deletion is nil unless the stream has deleted events or an anchor.
+	Deletion *Deletion
 	// checkpointDigest is the origin's digest at Applied, while that is beyond Complete, or nil.
 	checkpointDigest *Digest
 }
@@ -49,7 +51,7 @@ type Position struct {
 func (p *Position) Record(recorded *event.Event, isNew bool) {
 	sequence := recorded.Body.Sequence
 	switch {
-	case sequence > p.Highest && sequence == p.Hashed+1:
+	case sequence > p.Highest && sequence == p.Hashed+1 && p.Hashed <= p.Complete:
 		p.ExtendDigest(recorded.ID)
 	case isNew && sequence <= p.Complete:
 		p.RecordOutOfOrder(recorded)
@@ -60,16 +62,16 @@ func (p *Position) Record(recorded *event.Event, isNew bool) {
 	if sequence == p.Complete+1 || (sequence == p.Complete && recorded.ID.Compare(p.Tip) > 0) {
 		p.Complete, p.Tip, p.TipCreatedAtMs = sequence, recorded.ID, recorded.Body.CreatedAtMs
 	}
-	if p.Applied, p.Highest = max(p.Applied, sequence), max(p.Highest, sequence); p.Applied == p.Complete {
-		p.checkpointDigest = nil
-	}
+	p.Applied, p.Highest = max(p.Applied, sequence), max(p.Highest, sequence)
+	p.skipDeleted()
 }
 
 // RecordOutOfOrder accounts for a new event that is stored without advancing the stream.
 func (p *Position) RecordOutOfOrder(recorded *event.Event) {
 	sequence := recorded.Body.Sequence
-	if p.Highest = max(p.Highest, sequence); sequence <= p.Hashed {
-		p.Digest, p.Hashed = Digest{}, 0
+	p.Highest = max(p.Highest, sequence)
+	if anchor := p.Deletion.getAnchor(); anchor.Sequence < sequence && sequence <= p.Hashed {
+		p.Digest, p.Hashed = anchor.Digest, anchor.Sequence
 	}
 }
 
@@ -89,7 +91,7 @@ func (p *Position) ExtendDigest(ids ...event.ID) {
 	for _, id := range ids {
 		p.Digest.appendID(id)
 	}
-	p.Hashed++
+	p.Hashed = p.Deletion.Skip(p.Hashed + 1)
 }
 
 // getAppliedDigest returns the digest at Applied, or zero if it is unknown.
@@ -106,7 +108,7 @@ func (p *Position) getAppliedDigest() Digest {
 // GetMark returns what a peer is told of p.
 func (p *Position) GetMark() Mark {
 	mark := Mark{Stream: p.Stream, Complete: p.Complete, Applied: p.Applied}
-	if !p.IsDigestStale() {
+	if p.Hashed == p.Complete {
 		mark.Digest = p.Digest
 	}
 	return mark

@@ -76,8 +76,8 @@ func (r *Room) ListRemovalMarkers(userID string, isForAllDevices bool) (prefixes
 	return prefixes
 }
 
-// computeDeviceKey names one device in one room. No membership has this ID, because its public key is empty.
-func computeDeviceKey(roomID, userID, deviceID string) event.MembershipID {
+// ComputeDeviceKey names one device in one room. No membership has this ID, because its public key is empty.
+func ComputeDeviceKey(roomID, userID, deviceID string) event.MembershipID {
 	return event.ComputeMembershipID(roomID, userID, deviceID, nil)
 }
 
@@ -87,7 +87,7 @@ func (m *Machine) recordTombstone(id []byte, reason pb.LeaveReason) {
 
 func (m *Machine) recordExpiry(expired *membership) {
 	r, entry := expired.room, expired.entry
-	deviceKey := computeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId)
+	deviceKey := ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId)
 	expiry := &pb.Expiry{
 		DeviceKey: deviceKey[:], MembershipId: bytes.Clone(entry.ID[:]),
 		CallEndDigest: r.state.GetCallEndDigest(), UserRemovalCount: r.countUserRemovals(entry.UserID),
@@ -100,7 +100,7 @@ func (m *Machine) recordExpiry(expired *membership) {
 
 // findExpiry returns the last Expiry of the join's device in its room, or nil.
 func (m *Machine) findExpiry(j *Join) *pb.Expiry {
-	deviceKey := computeDeviceKey(j.message.RoomId, j.session.userID, j.session.deviceID)
+	deviceKey := ComputeDeviceKey(j.message.RoomId, j.session.userID, j.session.deviceID)
 	return m.host.FindExpiry(deviceKey[:])
 }
 

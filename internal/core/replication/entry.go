@@ -123,7 +123,7 @@ func (m *Machine) EnterRoom(r *Room, userID string, request any) {
 func (m *Machine) ensureEntryServer(r *Room, p *Peer) *entryServer {
 	if r.entry.servers[p] == nil {
 		r.entry.servers[p] = &entryServer{}
-		m.retainLink(p)
+		m.RetainLink(p)
 	}
 	return r.entry.servers[p]
 }
@@ -264,7 +264,7 @@ func (m *Machine) observeEntryRefusal(sender *Origin, refusal *pb.Error, refused
 
 func (m *Machine) endEntry(r *Room) {
 	for p := range r.entry.servers {
-		m.releaseLink(p)
+		m.ReleaseLink(p)
 	}
 	r.entry = nil
 	delete(m.searches, string(r.hash))

@@ -35,6 +35,9 @@ type historyOffer struct {
 	// then fetched, from cursor on, so that both servers end up with the union.
 	isAudit bool
 	cursor  uint64
+	// conflict is the peer's mark that began the audit, and deletion what the peer has deleted in the stream.
+	conflict stream.Mark
+	deletion *stream.Deletion
 }
 
 // historyFetch is a room's one request in flight.
@@ -76,7 +79,7 @@ func (m *Machine) collectOffers(sender *Origin, marks map[string][]stream.Mark, 
 			}
 			if isAudit := ours.ConflictsWith(theirs); offerCount < maxOfferCount && (isAudit || ours.Complete < theirs.Complete) {
 				offerCount++
-				m.addOffer(sender, historyOffer{stream: theirs.Stream, target: theirs.Complete, isAudit: isAudit}, delay)
+				m.addOffer(sender, historyOffer{stream: theirs.Stream, target: theirs.Complete, isAudit: isAudit, conflict: theirs}, delay)
 			}
 		}
 	}
@@ -90,6 +93,9 @@ func (m *Machine) addOffer(sender *Origin, offer historyOffer, delay time.Durati
 	}
 	if index := slices.IndexFunc(sender.offers, func(known historyOffer) bool { return known.stream == offer.stream }); index >= 0 {
 		known := &sender.offers[index]
+		if offer.isAudit {
+			known.conflict = offer.conflict
+		}
 		known.target, known.isAudit = max(known.target, offer.target), known.isAudit || offer.isAudit
 	} else if len(sender.offers) < maxOfferCount {
 		sender.offers = append(sender.offers, offer)
@@ -138,9 +144,12 @@ func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
 		if source.dropMetOffers(); len(source.offers) == 0 {
 			continue
 		}
-		request := &pb.HistoryRequest{}
+		request := &pb.HistoryRequest{AcceptsDeletions: true}
 		for _, offer := range source.offers {
 			cursor, _ := r.getCursor(offer)
+			if offer.isAudit && cursor == 0 && offer.stream.Origin == source.Peer.Name {
+				m.pushLiveEntries(source, offer.stream)
+			}
 			request.Cursors = append(request.Cursors, stream.Mark{Stream: offer.stream, Complete: cursor}.Encode())
 		}
 		m.SendToPeer(source.Peer, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_HistoryRequest{HistoryRequest: request}})
@@ -168,8 +177,11 @@ func (m *Machine) FinishFetch(source *Origin, page []*event.Event) {
 		offer := &source.offers[index]
 		for _, fetched := range page {
 			if offer.isAudit && fetched.Stream == offer.stream {
-				offer.cursor = max(offer.cursor, fetched.Body.Sequence)
+				offer.cursor = offer.deletion.Skip(max(offer.cursor, fetched.Body.Sequence))
 			}
+		}
+		if offer.isAudit && offer.cursor >= offer.target {
+			m.finishAudit(source, *offer)
 		}
 	}
 	if r.fetch.source == source {
@@ -182,12 +194,17 @@ func (m *Machine) FinishFetch(source *Origin, page []*event.Event) {
 }
 
 // ServeHistory answers a history request on the history lane, where it delays no event and no key.
-func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Mark) {
-	page := &pb.EventBatch{}
+func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Mark, acceptsDeletions bool) {
+	r, page := reader.Room, &pb.EventBatch{}
 	if m.MayRead(reader) {
-		// Events beyond a mark advance no cursor, so they must not displace those of other streams.
-		isCurrent := func(cursor stream.Mark) bool { return reader.Room.GetMark(cursor.Stream).Complete <= cursor.Complete }
-		page.Events = m.readEvents(reader, slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isCurrent), MaxPageSize)
+		// Events beyond a mark or an unknown gap advance no cursor, so they must not displace those of other streams.
+		isUseless := func(cursor stream.Mark) bool {
+			return r.GetMark(cursor.Stream).Complete <= cursor.Complete || !acceptsDeletions && r.hasDeletionAfter(cursor)
+		}
+		page.Events = m.readEvents(reader, slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isUseless), MaxPageSize)
+		if acceptsDeletions {
+			page.Deletions = r.encodeDeletions(cursors)
+		}
 	}
 	if reader.Peer.isLinked {
 		message, effects := &pb.ReplicationMessage{RoomId: reader.Room.ID, Body: &pb.ReplicationMessage_HistoryPage{HistoryPage: page}}, m.getEffects()

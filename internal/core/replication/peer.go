@@ -90,8 +90,11 @@ func (p *Peer) GetSharedRoomCount() int { return p.sharedRoomCount }
 // GetLinkEpoch returns a number that grows with each link.
 func (p *Peer) GetLinkEpoch() uint32 { return p.linkEpoch }
 
-func (m *Machine) retainLink(p *Peer)  { m.addLinkReasons(p, 1) }
-func (m *Machine) releaseLink(p *Peer) { m.addLinkReasons(p, -1) }
+// RetainLink keeps a link to p up until ReleaseLink.
+func (m *Machine) RetainLink(p *Peer) { m.addLinkReasons(p, 1) }
+
+// ReleaseLink ends one RetainLink.
+func (m *Machine) ReleaseLink(p *Peer) { m.addLinkReasons(p, -1) }
 
 func (m *Machine) addLinkReasons(p *Peer, delta int) {
 	neededLink := p.NeedsLink()

@@ -165,7 +165,7 @@ func (m *Machine) sendOwnEntries(recipient *Origin, marks []stream.Mark) {
 	switch {
 	case missingCount == 0:
 		return
-	case missingCount <= uint64(2*r.Own.Entries.CountEntries()+CheckpointThreshold):
+	case missingCount <= uint64(2*r.Own.Entries.CountEntries()+CheckpointThreshold) && !slices.ContainsFunc(cursors, r.hasDeletionAfter):
 		batch.Events, batch.Checkpoint = m.readEvents(recipient, cursors, MaxAnswerSize), nil
 	default:
 		for entry := range r.Own.Entries.ListEntries() {

@@ -187,10 +187,10 @@ func (m *Machine) SetParticipant(o *Origin, isParticipant bool) {
 	if o.IsParticipant = isParticipant; isParticipant {
 		o.guestUntil = 0
 		o.Peer.sharedRoomCount++
-		m.retainLink(o.Peer)
+		m.RetainLink(o.Peer)
 	} else {
 		o.Peer.sharedRoomCount--
-		m.releaseLink(o.Peer)
+		m.ReleaseLink(o.Peer)
 	}
 }
 

@@ -161,9 +161,9 @@ func (m *Machine) setAwaitingMarks(o *Origin, isAwaiting bool) {
 		return
 	}
 	if o.isAwaitingMarks = isAwaiting; isAwaiting {
-		m.retainLink(o.Peer)
+		m.RetainLink(o.Peer)
 	} else {
-		m.releaseLink(o.Peer)
+		m.ReleaseLink(o.Peer)
 	}
 }
 

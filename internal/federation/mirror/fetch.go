@@ -59,7 +59,7 @@ func (r *recovery) listFetchable(s *session, pending recordCounts) (ranges []mis
 	}
 	for _, segment := range s.source.segments {
 		firstIndex := max(r.log.getEarlier(segment.header).RecordCount, pending[segment.header.incarnation])
-		if firstIndex < segment.recordCount && len(ranges) < maxChunkRunCount {
+		if firstIndex < segment.recordCount && !r.log.hasSegment(segment) && len(ranges) < maxChunkRunCount {
 			ranges = append(ranges, missingRange{segment.header, firstIndex, segment.recordCount})
 		}
 	}

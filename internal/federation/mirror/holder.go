@@ -59,7 +59,11 @@ func (m *Mirror) handlePush(s *session, push *pb.MirrorPush) error {
 		held = newHeldLog(store.LogSummary{})
 	}
 	extended, err := extendSegments(batch, s.name, held, push.GetRuns())
-	size, segmentCount := held.size, len(held.segments)
+	superseded := deleteSegments(batch, s.name, held, extended, push.GetSupersededIncarnations())
+	size, segmentCount := held.size, len(held.segments)-len(superseded)
+	for _, segment := range superseded {
+		size -= segment.Size
+	}
 	for incarnation, segment := range extended {
 		previous, isPresent := held.segments[incarnation]
 		size += segment.Size - previous.Size
@@ -94,6 +98,9 @@ func (m *Mirror) handlePush(s *session, push *pb.MirrorPush) error {
 	for incarnation, segment := range extended {
 		held.segments[incarnation] = segment
 	}
+	for incarnation := range superseded {
+		delete(held.segments, incarnation)
+	}
 	if push.GetIsComplete() {
 		held.isComplete, held.isConfirmed = true, true
 	}
@@ -126,17 +133,32 @@ func extendSegments(batch *store.Batch, owner string, held *heldLog, runs []*pb.
 	return extended, nil
 }
 
+// deleteSegments writes the deletion of the named segments of held to batch, unless they are being extended, and returns them.
+func deleteSegments(batch *store.Batch, owner string, held *heldLog, extended map[event.Incarnation]store.LogSegment, incarnations [][]byte) map[event.Incarnation]store.LogSegment {
+	deleted := map[event.Incarnation]store.LogSegment{}
+	for _, encoded := range incarnations {
+		incarnation, err := decodeIncarnation(encoded)
+		segment, isHeld := held.segments[incarnation]
+		if _, isExtended := extended[incarnation]; err == nil && isHeld && !isExtended {
+			batch.DeleteLogSegment(owner, incarnation)
+			deleted[incarnation] = segment
+		}
+	}
+	return deleted
+}
+
 func (m *Mirror) handleRelease(s *session) error {
 	s.holder.writeMutex.Lock()
 	defer s.holder.writeMutex.Unlock()
 	m.mutex.Lock()
 	_, isHeld := m.held[s.name]
 	delete(m.held, s.name)
+	s.holder.refusal, s.holder.isRefusalSent = "", false
 	m.mutex.Unlock()
 	if !isHeld {
 		return nil
 	}
-	m.options.Logger.Info("deleting the mirrored log of a peer that has other mirrors", "peer", s.name)
+	m.options.Logger.Info("deleting the mirrored log of a peer at its request", "peer", s.name)
 	batch := m.options.Store.NewBatch()
 	batch.DeleteLog(s.name)
 	return m.options.Store.Apply(batch)

@@ -18,12 +18,13 @@ type recordCounts map[event.Incarnation]uint64
 type ownSegment struct {
 	header segmentHeader
 	stored store.LogSegment
+	// hasEnd is set for a complete snapshot.
+	hasEnd bool
 }
 
 // ownLog describes this server's log in the store.
 type ownLog struct {
-	// earlier has the segments of earlier incarnations, in replay order. Only recovery changes it,
-	// and then increments earlierVersion.
+	// earlier has every segment but current, in replay order. Each change increments earlierVersion.
 	earlier        []*ownSegment
 	earlierVersion int
 	// current is empty until the first Append.
@@ -31,11 +32,19 @@ type ownLog struct {
 	sealer  sealer
 	tail    logTail
 	// durableCount is how many records of current are synced, and so may be sent.
-	durableCount uint64
+	durableCount  uint64
+	currentHeader segmentHeader
+	// baseIndex counts the records of this run's closed segments. The indexes of Append continue from it.
+	baseIndex uint64
+	// needsRotation closes current as soon as all its records are durable.
+	needsRotation bool
+	// superseded is what the complete snapshots replace.
+	superseded recordCounts
 }
 
 func (m *Mirror) loadOwnLog(summary store.LogSummary) error {
 	m.log.current.Incarnation, m.log.sealer = m.options.Incarnation, m.newSealer(m.options.Incarnation)
+	m.log.superseded = recordCounts{}
 	for _, stored := range summary.Segments {
 		if stored.Incarnation == m.options.Incarnation {
 			return fmt.Errorf("incarnation %x has been used before", stored.Incarnation)
@@ -48,7 +57,11 @@ func (m *Mirror) loadOwnLog(summary store.LogSummary) error {
 		if err != nil {
 			return fmt.Errorf("the database does not belong to this server name and key file: %w", err)
 		}
-		m.log.insertEarlier(&ownSegment{header: header, stored: stored})
+		segment := &ownSegment{header: header, stored: stored}
+		if err := m.loadSnapshotEnd(segment); err != nil {
+			return err
+		}
+		m.log.insertEarlier(segment)
 	}
 	return nil
 }
@@ -120,8 +133,9 @@ func (m *Mirror) Append(batch *store.Batch, payload []byte) (index uint64) {
 		}
 		encoded, _ := proto.Marshal(header) // only an invalid string can fail, and header has none
 		log.appendRecord(batch, encoded)
+		log.currentHeader = newSegmentHeader(log.current.Incarnation, header)
 	}
-	return log.appendRecord(batch, payload)
+	return log.baseIndex + log.appendRecord(batch, payload)
 }
 
 func (l *ownLog) appendRecord(batch *store.Batch, payload []byte) (index uint64) {
@@ -136,5 +150,8 @@ func (l *ownLog) appendRecord(batch *store.Batch, payload []byte) (index uint64)
 func (m *Mirror) MarkDurable(index uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.log.durableCount = max(m.log.durableCount, min(index+1, m.log.current.RecordCount))
+	if index >= m.log.baseIndex {
+		m.log.durableCount = max(m.log.durableCount, min(index+1-m.log.baseIndex, m.log.current.RecordCount))
+	}
+	m.rotateIfDurable()
 }

@@ -7,7 +7,7 @@
 // fsync and acknowledged only after the mirror's. docs/storage.md states the recovery rules.
 //
 // The package has three roles: push.go sends the log, holder.go stores other servers' logs, and
-// recovery.go fetches the log back. Run owns every goroutine. Mirror.mutex is taken after the
+// recovery.go fetches the log back. compact.go replaces it with a snapshot. Run owns every goroutine. Mirror.mutex is taken after the
 // caller's locks and is never held during a callback or a disk operation.
 package mirror
 
@@ -91,6 +91,9 @@ type Mirror struct {
 	// Each signal wakes the goroutine of one role.
 	pushSignal, notifySignal, syncSignal, recoverySignal signal
 
+	// earlierLock is a semaphore that keeps a replay and a compaction from changing the stored segments at once.
+	earlierLock chan struct{}
+
 	// mutex guards the fields below, and the mutable fields of what they point to.
 	mutex sync.Mutex
 	log   ownLog
@@ -106,7 +109,7 @@ type Mirror struct {
 	// dueCount is how many records of the current segment are pushed at once. Those that no
 	// acknowledgement waits for go with the next tick, since a push costs more than its records do.
 	dueCount uint64
-	// mirroredCount is how many records of the current segment a mirror has acknowledged.
+	// mirroredCount is how many records of this run a mirror has acknowledged.
 	mirroredCount uint64
 	waiters       []waiter
 	// failoverEndsAt is until when waiters outlast the lack of a link, after a failover at either end.
@@ -145,6 +148,7 @@ func New(options Options) (*Mirror, error) {
 		options:   options,
 		recovered: make(chan struct{}), stopped: make(chan struct{}),
 		pushSignal: newSignal(), notifySignal: newSignal(), syncSignal: newSignal(), recoverySignal: newSignal(),
+		earlierLock:  make(chan struct{}, 1),
 		acknowledged: map[string]recordCounts{},
 		sessions:     map[string]*session{}, held: map[string]*heldLog{}, fetchFailureCounts: map[string]int{},
 	}
@@ -174,7 +178,10 @@ func (m *Mirror) load() (err error) {
 		}
 	}
 	m.hasLostRecords = !summaries[store.OwnLog].IsComplete
-	return m.loadOwnLog(summaries[store.OwnLog])
+	if err := m.loadOwnLog(summaries[store.OwnLog]); err != nil || len(m.log.superseded) == 0 {
+		return err
+	}
+	return m.deleteSuperseded() // A crash may have followed the end of a snapshot.
 }
 
 // Run mirrors and recovers until ctx ends, and then returns nil. It returns an error if the store or
@@ -205,6 +212,7 @@ func (m *Mirror) runTicks(ctx context.Context) error {
 		m.mutex.Lock()
 		m.followDirectory()
 		m.requestPushes()
+		m.emptyFullCopy()
 		needed := m.listNeededPeers()
 		if len(m.waiters) > 0 {
 			m.notifySignal.raise()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -53,6 +54,9 @@ type sentPush struct {
 	ranges     []recordRange
 	size       int
 	isComplete bool
+	// With isComplete, endIndex follows the last record of this run that the mirror then has, and it deletes superseded.
+	endIndex   uint64
+	superseded []event.Incarnation
 }
 
 // runPushes sends new records to each mirror whose next push is due. Records that become durable
@@ -123,7 +127,7 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 		m.mutex.Unlock()
 		return nil
 	}
-	version := m.log.earlierVersion
+	version, endIndex := m.log.earlierVersion, m.log.baseIndex+m.log.durableCount
 	missing := m.log.listMissing(state.sent, state.sentVersion != version)
 	missingCount := countRecords(missing)
 	lane := federation.LaneMirrorBacklog
@@ -132,7 +136,7 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	}
 	// Lanes can overtake each other, so a change of lane waits for the acknowledgements.
 	mustWait := len(state.inFlight) > 0 && lane != state.inFlightLane
-	isUpToDate := state.sentVersion == version && (missingCount == 0 || state.isCurrent && state.sent[m.options.Incarnation] >= m.dueCount)
+	isUpToDate := state.sentVersion == version && (missingCount == 0 || state.isCurrent && state.sent[m.log.current.Incarnation] >= m.dueCount)
 	m.mutex.Unlock()
 	if mustWait || isUpToDate {
 		return nil
@@ -142,13 +146,19 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	if err != nil {
 		return err
 	}
-	pushed := sentPush{size: size}
+	pushed := sentPush{size: size, endIndex: endIndex}
 	for index, run := range runs {
 		pushed.ranges = append(pushed.ranges, recordRange{missing[index].incarnation, run.GetFirstIndex(), run.GetFirstIndex() + uint64(len(run.GetRecords()))})
 	}
 	pushed.isComplete = countRecords(pushed.ranges) == missingCount
 
 	m.mutex.Lock()
+	if m.log.earlierVersion != version && (len(runs) == 0 || m.log.isSuperseded(pushed.ranges[0].incarnation, pushed.ranges[0].endIndex)) {
+		// A compaction has deleted the segment meanwhile.
+		m.pushSignal.raise()
+		m.mutex.Unlock()
+		return nil
+	}
 	if len(runs) == 0 && missingCount > 0 {
 		m.stopPushes(s, fmt.Sprintf("record %d of segment %x is missing or larger than %d bytes", missing[0].firstIndex, missing[0].incarnation, maxRecordSize))
 		m.mutex.Unlock()
@@ -156,6 +166,14 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	}
 	for _, next := range pushed.ranges {
 		state.sent[next.incarnation] = next.endIndex
+	}
+	push := &pb.MirrorPush{Runs: runs, IsComplete: pushed.isComplete}
+	if pushed.isComplete && state.sentVersion != version && m.log.earlierVersion == version {
+		pushed.superseded = m.log.listSuperseded(state.sent)
+	}
+	for _, incarnation := range pushed.superseded {
+		delete(state.sent, incarnation)
+		push.SupersededIncarnations = append(push.SupersededIncarnations, incarnation[:])
 	}
 	state.inFlight, state.inFlightSize, state.inFlightLane = append(state.inFlight, pushed), state.inFlightSize+size, lane
 	if pushed.isComplete {
@@ -167,7 +185,7 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 		m.pushSignal.raise()
 	}
 	m.mutex.Unlock()
-	s.send(lane, &pb.MirrorMessage{Body: &pb.MirrorMessage_Push{Push: &pb.MirrorPush{Runs: runs, IsComplete: pushed.isComplete}}})
+	s.send(lane, &pb.MirrorMessage{Body: &pb.MirrorMessage_Push{Push: push}})
 	return nil
 }
 
@@ -201,11 +219,22 @@ func (m *Mirror) handleAcknowledgement(s *session, acknowledgement *pb.MirrorAck
 		for _, next := range pushed.ranges {
 			m.acknowledged[s.name][next.incarnation] = next.endIndex
 		}
+		if pushed.isComplete {
+			m.mirroredCount = max(m.mirroredCount, pushed.endIndex)
+		}
+		for _, incarnation := range pushed.superseded {
+			// A release that reports no quota deletes nothing.
+			if acknowledgement.GetQuota() > 0 {
+				delete(m.acknowledged[s.name], incarnation)
+			}
+		}
 	}
 	state.inFlight, state.acknowledgedCount = slices.Delete(state.inFlight, 0, int(newCount)), acknowledgement.GetPushCount()
 	state.heldSize, state.quota = acknowledgement.GetHeldSize(), acknowledgement.GetQuota()
 	if state.isCurrent {
-		m.mirroredCount = max(m.mirroredCount, min(m.acknowledged[s.name][m.options.Incarnation], m.log.durableCount))
+		if recordCount := min(m.acknowledged[s.name][m.log.current.Incarnation], m.log.durableCount); recordCount > 0 {
+			m.mirroredCount = max(m.mirroredCount, m.log.baseIndex+recordCount)
+		}
 		m.notifySignal.raise()
 	}
 	if refusal := acknowledgement.GetRefusal(); refusal != "" {
@@ -228,16 +257,21 @@ func (m *Mirror) releaseFormerMirrors() {
 	}
 	for _, s := range m.sessions {
 		if len(s.push.sent) > 0 && len(s.push.inFlight) == 0 && !slices.Contains(m.chosen, s.name) && m.isDrained(s) {
-			s.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_Release{Release: &pb.MirrorRelease{}}})
-			s.push = pushState{acknowledgedCount: s.push.acknowledgedCount}
-			m.startPushes(s, recordCounts{})
-			s.source.segments = nil
+			m.releaseCopy(s)
 		}
 	}
 }
 
+// releaseCopy needs m.mutex.
+func (m *Mirror) releaseCopy(s *session) {
+	s.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_Release{Release: &pb.MirrorRelease{}}})
+	s.push = pushState{acknowledgedCount: s.push.acknowledgedCount}
+	m.startPushes(s, recordCounts{})
+	s.source.segments = nil
+}
+
 func (m *Mirror) isEarlierInFlight(s *session) bool {
 	return slices.ContainsFunc(s.push.inFlight, func(pushed sentPush) bool {
-		return len(pushed.ranges) > 0 && pushed.ranges[0].incarnation != m.options.Incarnation
+		return len(pushed.ranges) > 0 && pushed.ranges[0].incarnation != m.log.current.Incarnation
 	})
 }

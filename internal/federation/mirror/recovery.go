@@ -58,12 +58,12 @@ func (m *Mirror) handleInventory(s *session, inventory *pb.MirrorInventory) erro
 		m.options.Logger.Error("a mirror holds segments that this server cannot read; was the key file replaced?", "peer", s.name, "error", headerError)
 	}
 	isReadable := headerError == nil || len(segments) > 0
-	segments = slices.DeleteFunc(segments, func(segment listedSegment) bool { return segment.header.incarnation == m.options.Incarnation })
 	slices.SortFunc(segments, func(a, b listedSegment) int { return a.header.compare(b.header) })
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if claimed := counts[m.options.Incarnation]; claimed > m.log.durableCount {
+	segments = slices.DeleteFunc(segments, func(segment listedSegment) bool { return segment.header.incarnation == m.log.current.Incarnation })
+	if claimed := counts[m.log.current.Incarnation]; claimed > m.log.durableCount {
 		return fmt.Errorf("it lists %d records of the current segment, which has %d", claimed, m.log.durableCount)
 	}
 	if s.push.sent == nil {
@@ -92,7 +92,7 @@ func (m *Mirror) handleFetchResult(s *session, result *pb.MirrorFetchResult) err
 // isDrained reports whether the store has every record that s listed. It needs m.mutex.
 func (m *Mirror) isDrained(s *session) bool {
 	source := &s.source
-	for len(source.segments) > 0 && m.log.getEarlier(source.segments[0].header).RecordCount >= source.segments[0].recordCount {
+	for len(source.segments) > 0 && m.log.hasSegment(source.segments[0]) {
 		source.segments = source.segments[1:]
 	}
 	return source.hasAnswered && len(source.segments) == 0

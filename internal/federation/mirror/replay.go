@@ -17,6 +17,8 @@ type verifiedRun struct {
 
 // replayResult replays the new records of result, while the next chunk is being fetched.
 func (r *recovery) replayResult(s *session, result *pb.MirrorFetchResult) error {
+	r.earlierLock <- struct{}{}
+	defer func() { <-r.earlierLock }()
 	runs, err := r.verifyResult(s, result)
 	pending := recordCounts{}
 	for _, run := range runs {
@@ -36,6 +38,9 @@ func (r *recovery) replayResult(s *session, result *pb.MirrorFetchResult) error 
 			return err
 		}
 	}
+	if err := r.deleteSuperseded(); err != nil {
+		return err
+	}
 	if len(runs) > 0 && r.isRecovered() {
 		r.options.Logger.Warn("replayed records from a mirror that answered late", "peer", s.name)
 		r.pushSignal.raise()
@@ -46,7 +51,7 @@ func (r *recovery) replayResult(s *session, result *pb.MirrorFetchResult) error 
 
 // verifyResult returns the records of result that the store lacks. An error blames the peer.
 func (r *recovery) verifyResult(s *session, result *pb.MirrorFetchResult) ([]verifiedRun, error) {
-	// Only this goroutine changes requested, and the earlier segments.
+	// Only this goroutine changes requested.
 	runs, requested := result.GetRuns(), s.source.requested
 	if len(runs) == 0 || len(runs) > len(requested) {
 		return nil, fmt.Errorf("it served %d runs, expected 1 to %d", len(runs), len(requested))
@@ -61,9 +66,11 @@ func (r *recovery) verifyResult(s *session, result *pb.MirrorFetchResult) ([]ver
 			return nil, fmt.Errorf("run %d is not records %d to %d of segment %x", index, expected.firstIndex, expected.endIndex-1, incarnation)
 		}
 		// Another peer may have served some of them while this one was slow.
-		stored := r.log.getEarlier(header)
+		r.mutex.Lock()
+		stored, isSuperseded := r.log.getEarlier(header), r.log.isSuperseded(incarnation, expected.endIndex)
+		r.mutex.Unlock()
 		knownCount := stored.RecordCount - run.GetFirstIndex()
-		if knownCount >= recordCount {
+		if isSuperseded || stored.RecordCount < run.GetFirstIndex() || knownCount >= recordCount {
 			continue
 		}
 		next := verifiedRun{segment: ownSegment{header: header, stored: stored}, records: run.GetRecords()[knownCount:]}
@@ -86,7 +93,7 @@ func (r *recovery) replayRun(run verifiedRun) error {
 	segment := run.segment
 	for offset, payload := range run.payloads {
 		index := segment.stored.RecordCount + uint64(offset)
-		if isHeader := index == 0; isHeader || len(payload) == 0 {
+		if isHeader := index == 0; isHeader || len(payload) == 0 || decodeSnapshotEnd(segment.header, payload) != nil {
 			continue
 		}
 		if err := r.options.Replay(payload); err != nil {
@@ -107,6 +114,7 @@ func (r *recovery) replayRun(run verifiedRun) error {
 	r.progressedAt = r.options.Clock.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.log.recordSnapshotEnd(&segment, run.payloads[len(run.payloads)-1])
 	r.log.insertEarlier(&segment)
 	return nil
 }

@@ -48,6 +48,8 @@ type segmentHeader struct {
 	incarnation event.Incarnation
 	depth       uint64
 	startedAt   int64
+	isSnapshot  bool
+	predecessor event.Incarnation
 }
 
 func (m *Mirror) openHeader(incarnation event.Incarnation, record []byte) (segmentHeader, error) {
@@ -59,7 +61,13 @@ func (m *Mirror) openHeader(incarnation event.Incarnation, record []byte) (segme
 	if err != nil {
 		return segmentHeader{}, fmt.Errorf("segment %x: %w", incarnation, err)
 	}
-	return segmentHeader{incarnation: incarnation, depth: decoded.GetDepth(), startedAt: decoded.GetStartedAtUnixUs()}, nil
+	return newSegmentHeader(incarnation, &decoded), nil
+}
+
+func newSegmentHeader(incarnation event.Incarnation, decoded *pb.MirrorSegmentHeader) segmentHeader {
+	header := segmentHeader{incarnation: incarnation, depth: decoded.GetDepth(), startedAt: decoded.GetStartedAtUnixUs(), isSnapshot: decoded.GetIsSnapshot()}
+	copy(header.predecessor[:], decoded.GetPredecessor())
+	return header
 }
 
 // compare puts every segment after those that its incarnation knew at its start. The wall clock only

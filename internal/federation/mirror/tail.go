@@ -39,7 +39,7 @@ func (t *logTail) readRecords(firstIndex, endIndex uint64, maxSize int) (records
 // readRecords is Store.ReadLogRecords, from the tail where possible.
 func (m *Mirror) readRecords(owner string, incarnation event.Incarnation, firstIndex, endIndex uint64, maxSize int) (records [][]byte, size int, err error) {
 	m.mutex.Lock()
-	if owner != store.OwnLog || incarnation != m.options.Incarnation || firstIndex < m.log.tail.firstIndex {
+	if owner != store.OwnLog || incarnation != m.log.current.Incarnation || firstIndex < m.log.tail.firstIndex {
 		m.mutex.Unlock()
 		return m.options.Store.ReadLogRecords(owner, incarnation, firstIndex, endIndex, maxSize)
 	}

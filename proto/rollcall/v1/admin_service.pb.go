@@ -1141,6 +1141,516 @@ func (x *AccessDenial) GetDeniedAtMs() int64 {
 	return 0
 }
 
+type ListRoomsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PageToken     []byte                 `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRoomsRequest) Reset() {
+	*x = ListRoomsRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRoomsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRoomsRequest) ProtoMessage() {}
+
+func (x *ListRoomsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRoomsRequest.ProtoReflect.Descriptor instead.
+func (*ListRoomsRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListRoomsRequest) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
+type ListRoomsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rooms []*StoredRoom          `protobuf:"bytes,1,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	// Empty on the last page.
+	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRoomsResponse) Reset() {
+	*x = ListRoomsResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRoomsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRoomsResponse) ProtoMessage() {}
+
+func (x *ListRoomsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRoomsResponse.ProtoReflect.Descriptor instead.
+func (*ListRoomsResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListRoomsResponse) GetRooms() []*StoredRoom {
+	if x != nil {
+		return x.Rooms
+	}
+	return nil
+}
+
+func (x *ListRoomsResponse) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
+type StoredRoom struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RoomId  string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	Creator string                 `protobuf:"bytes,2,opt,name=creator,proto3" json:"creator,omitempty"`
+	// The name with which the room was created.
+	InitialName   string `protobuf:"bytes,3,opt,name=initial_name,json=initialName,proto3" json:"initial_name,omitempty"`
+	CreatedAtMs   int64  `protobuf:"varint,4,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	LastEventAtMs int64  `protobuf:"varint,5,opt,name=last_event_at_ms,json=lastEventAtMs,proto3" json:"last_event_at_ms,omitempty"`
+	// The servers that have written to the room, sorted.
+	Servers []string `protobuf:"bytes,6,rep,name=servers,proto3" json:"servers,omitempty"`
+	// The joins, updates and leaves that have not been deleted.
+	CallEventCount uint64 `protobuf:"varint,7,opt,name=call_event_count,json=callEventCount,proto3" json:"call_event_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StoredRoom) Reset() {
+	*x = StoredRoom{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRoom) ProtoMessage() {}
+
+func (x *StoredRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRoom.ProtoReflect.Descriptor instead.
+func (*StoredRoom) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StoredRoom) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *StoredRoom) GetCreator() string {
+	if x != nil {
+		return x.Creator
+	}
+	return ""
+}
+
+func (x *StoredRoom) GetInitialName() string {
+	if x != nil {
+		return x.InitialName
+	}
+	return ""
+}
+
+func (x *StoredRoom) GetCreatedAtMs() int64 {
+	if x != nil {
+		return x.CreatedAtMs
+	}
+	return 0
+}
+
+func (x *StoredRoom) GetLastEventAtMs() int64 {
+	if x != nil {
+		return x.LastEventAtMs
+	}
+	return 0
+}
+
+func (x *StoredRoom) GetServers() []string {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+func (x *StoredRoom) GetCallEventCount() uint64 {
+	if x != nil {
+		return x.CallEventCount
+	}
+	return 0
+}
+
+type ListUserEventsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UserId        string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	PageToken     []byte                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUserEventsRequest) Reset() {
+	*x = ListUserEventsRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUserEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUserEventsRequest) ProtoMessage() {}
+
+func (x *ListUserEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUserEventsRequest.ProtoReflect.Descriptor instead.
+func (*ListUserEventsRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListUserEventsRequest) GetUserId() string {
+	if x != nil {
+		return x.UserId
+	}
+	return ""
+}
+
+func (x *ListUserEventsRequest) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
+type ListUserEventsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Events []*SignedEvent         `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// Empty on the last page. An earlier page may have no events.
+	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Another user with stays, whose ID differs only in case or encoding.
+	SimilarUserId string `protobuf:"bytes,3,opt,name=similar_user_id,json=similarUserId,proto3" json:"similar_user_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUserEventsResponse) Reset() {
+	*x = ListUserEventsResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUserEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUserEventsResponse) ProtoMessage() {}
+
+func (x *ListUserEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUserEventsResponse.ProtoReflect.Descriptor instead.
+func (*ListUserEventsResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListUserEventsResponse) GetEvents() []*SignedEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *ListUserEventsResponse) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
+func (x *ListUserEventsResponse) GetSimilarUserId() string {
+	if x != nil {
+		return x.SimilarUserId
+	}
+	return ""
+}
+
+type EraseUserRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UserId        string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraseUserRequest) Reset() {
+	*x = EraseUserRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraseUserRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraseUserRequest) ProtoMessage() {}
+
+func (x *EraseUserRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraseUserRequest.ProtoReflect.Descriptor instead.
+func (*EraseUserRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *EraseUserRequest) GetUserId() string {
+	if x != nil {
+		return x.UserId
+	}
+	return ""
+}
+
+type EraseUserResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The stays that this server had. Others may have more.
+	StayCount     uint32 `protobuf:"varint,2,opt,name=stay_count,json=stayCount,proto3" json:"stay_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraseUserResponse) Reset() {
+	*x = EraseUserResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraseUserResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraseUserResponse) ProtoMessage() {}
+
+func (x *EraseUserResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraseUserResponse.ProtoReflect.Descriptor instead.
+func (*EraseUserResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *EraseUserResponse) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *EraseUserResponse) GetStayCount() uint32 {
+	if x != nil {
+		return x.StayCount
+	}
+	return 0
+}
+
+type GetErasureRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UserId        string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetErasureRequest) Reset() {
+	*x = GetErasureRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetErasureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetErasureRequest) ProtoMessage() {}
+
+func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
+func (*GetErasureRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GetErasureRequest) GetUserId() string {
+	if x != nil {
+		return x.UserId
+	}
+	return ""
+}
+
+// GetErasureResponse is the state of the user's latest erasure.
+type GetErasureResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The servers whose files no longer have the stays, and the others. One of them has the answering server.
+	ConfirmedServers   []string `protobuf:"bytes,1,rep,name=confirmed_servers,json=confirmedServers,proto3" json:"confirmed_servers,omitempty"`
+	UnconfirmedServers []string `protobuf:"bytes,2,rep,name=unconfirmed_servers,json=unconfirmedServers,proto3" json:"unconfirmed_servers,omitempty"`
+	// The mirrors that may still hold this server's encrypted log from before the erasure.
+	StaleMirrors  []string `protobuf:"bytes,3,rep,name=stale_mirrors,json=staleMirrors,proto3" json:"stale_mirrors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetErasureResponse) Reset() {
+	*x = GetErasureResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetErasureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetErasureResponse) ProtoMessage() {}
+
+func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetErasureResponse.ProtoReflect.Descriptor instead.
+func (*GetErasureResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *GetErasureResponse) GetConfirmedServers() []string {
+	if x != nil {
+		return x.ConfirmedServers
+	}
+	return nil
+}
+
+func (x *GetErasureResponse) GetUnconfirmedServers() []string {
+	if x != nil {
+		return x.UnconfirmedServers
+	}
+	return nil
+}
+
+func (x *GetErasureResponse) GetStaleMirrors() []string {
+	if x != nil {
+		return x.StaleMirrors
+	}
+	return nil
+}
+
 type GetDirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1149,7 +1659,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1671,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1684,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{25}
 }
 
 type GetDirectoryResponse struct {
@@ -1187,7 +1697,7 @@ type GetDirectoryResponse struct {
 
 func (x *GetDirectoryResponse) Reset() {
 	*x = GetDirectoryResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1709,7 @@ func (x *GetDirectoryResponse) String() string {
 func (*GetDirectoryResponse) ProtoMessage() {}
 
 func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1722,7 @@ func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*GetDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetDirectoryResponse) GetDirectory() []byte {
@@ -1232,7 +1742,7 @@ type PublishDirectoryRequest struct {
 
 func (x *PublishDirectoryRequest) Reset() {
 	*x = PublishDirectoryRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1754,7 @@ func (x *PublishDirectoryRequest) String() string {
 func (*PublishDirectoryRequest) ProtoMessage() {}
 
 func (x *PublishDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1767,7 @@ func (x *PublishDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*PublishDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PublishDirectoryRequest) GetDirectory() []byte {
@@ -1276,7 +1786,7 @@ type PublishDirectoryResponse struct {
 
 func (x *PublishDirectoryResponse) Reset() {
 	*x = PublishDirectoryResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1798,7 @@ func (x *PublishDirectoryResponse) String() string {
 func (*PublishDirectoryResponse) ProtoMessage() {}
 
 func (x *PublishDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1811,7 @@ func (x *PublishDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*PublishDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PublishDirectoryResponse) GetVersion() uint64 {
@@ -1320,7 +1830,7 @@ type DiagnosePeerRequest struct {
 
 func (x *DiagnosePeerRequest) Reset() {
 	*x = DiagnosePeerRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1842,7 @@ func (x *DiagnosePeerRequest) String() string {
 func (*DiagnosePeerRequest) ProtoMessage() {}
 
 func (x *DiagnosePeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1855,7 @@ func (x *DiagnosePeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosePeerRequest.ProtoReflect.Descriptor instead.
 func (*DiagnosePeerRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DiagnosePeerRequest) GetServerName() string {
@@ -1364,7 +1874,7 @@ type DiagnosePeerResponse struct {
 
 func (x *DiagnosePeerResponse) Reset() {
 	*x = DiagnosePeerResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1886,7 @@ func (x *DiagnosePeerResponse) String() string {
 func (*DiagnosePeerResponse) ProtoMessage() {}
 
 func (x *DiagnosePeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1899,7 @@ func (x *DiagnosePeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosePeerResponse.ProtoReflect.Descriptor instead.
 func (*DiagnosePeerResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DiagnosePeerResponse) GetSteps() []*DiagnosisStep {
@@ -1410,7 +1920,7 @@ type DiagnosisStep struct {
 
 func (x *DiagnosisStep) Reset() {
 	*x = DiagnosisStep{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1932,7 @@ func (x *DiagnosisStep) String() string {
 func (*DiagnosisStep) ProtoMessage() {}
 
 func (x *DiagnosisStep) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1945,7 @@ func (x *DiagnosisStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosisStep.ProtoReflect.Descriptor instead.
 func (*DiagnosisStep) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DiagnosisStep) GetName() string {
@@ -1467,7 +1977,7 @@ type CreateBackupRequest struct {
 
 func (x *CreateBackupRequest) Reset() {
 	*x = CreateBackupRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1989,7 @@ func (x *CreateBackupRequest) String() string {
 func (*CreateBackupRequest) ProtoMessage() {}
 
 func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +2002,7 @@ func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
 func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{32}
 }
 
 type CreateBackupResponse struct {
@@ -1504,7 +2014,7 @@ type CreateBackupResponse struct {
 
 func (x *CreateBackupResponse) Reset() {
 	*x = CreateBackupResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +2026,7 @@ func (x *CreateBackupResponse) String() string {
 func (*CreateBackupResponse) ProtoMessage() {}
 
 func (x *CreateBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +2039,7 @@ func (x *CreateBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupResponse.ProtoReflect.Descriptor instead.
 func (*CreateBackupResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateBackupResponse) GetChunk() []byte {
@@ -1557,7 +2067,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +2079,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +2092,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -1635,7 +2145,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +2157,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +2170,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{35}
 }
 
 type ListNodesResponse struct {
@@ -1675,7 +2185,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[27]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +2197,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[27]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +2210,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListNodesResponse) GetIsLeader() bool {
@@ -1726,7 +2236,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[28]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +2248,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[28]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +2261,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RemoveNodeRequest) GetAddress() string {
@@ -1769,7 +2279,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[29]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +2291,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[29]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2304,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{38}
 }
 
 var File_rollcall_v1_admin_service_proto protoreflect.FileDescriptor
@@ -1880,7 +2390,42 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12 \n" +
 	"\fdenied_at_ms\x18\x03 \x01(\x03R\n" +
-	"deniedAtMs\"\x15\n" +
+	"deniedAtMs\"1\n" +
+	"\x10ListRoomsRequest\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x01 \x01(\fR\tpageToken\"j\n" +
+	"\x11ListRoomsResponse\x12-\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x17.rollcall.v1.StoredRoomR\x05rooms\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xf3\x01\n" +
+	"\n" +
+	"StoredRoom\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x18\n" +
+	"\acreator\x18\x02 \x01(\tR\acreator\x12!\n" +
+	"\finitial_name\x18\x03 \x01(\tR\vinitialName\x12\"\n" +
+	"\rcreated_at_ms\x18\x04 \x01(\x03R\vcreatedAtMs\x12'\n" +
+	"\x10last_event_at_ms\x18\x05 \x01(\x03R\rlastEventAtMs\x12\x18\n" +
+	"\aservers\x18\x06 \x03(\tR\aservers\x12(\n" +
+	"\x10call_event_count\x18\a \x01(\x04R\x0ecallEventCount\"O\n" +
+	"\x15ListUserEventsRequest\x12\x17\n" +
+	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\"\x9a\x01\n" +
+	"\x16ListUserEventsResponse\x120\n" +
+	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12&\n" +
+	"\x0fsimilar_user_id\x18\x03 \x01(\tR\rsimilarUserId\"+\n" +
+	"\x10EraseUserRequest\x12\x17\n" +
+	"\auser_id\x18\x01 \x01(\tR\x06userId\"b\n" +
+	"\x11EraseUserResponse\x12.\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\x12\x1d\n" +
+	"\n" +
+	"stay_count\x18\x02 \x01(\rR\tstayCount\",\n" +
+	"\x11GetErasureRequest\x12\x17\n" +
+	"\auser_id\x18\x01 \x01(\tR\x06userId\"\x97\x01\n" +
+	"\x12GetErasureResponse\x12+\n" +
+	"\x11confirmed_servers\x18\x01 \x03(\tR\x10confirmedServers\x12/\n" +
+	"\x13unconfirmed_servers\x18\x02 \x03(\tR\x12unconfirmedServers\x12#\n" +
+	"\rstale_mirrors\x18\x03 \x03(\tR\fstaleMirrors\"\x15\n" +
 	"\x13GetDirectoryRequest\"4\n" +
 	"\x14GetDirectoryResponse\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"7\n" +
@@ -1926,14 +2471,20 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x0ePEER_PATH_IDLE\x10\x01\x12\x12\n" +
 	"\x0ePEER_PATH_DOWN\x10\x02\x12\x14\n" +
 	"\x10PEER_PATH_DIRECT\x10\x03\x12\x15\n" +
-	"\x11PEER_PATH_RELAYED\x10\x042\xeb\a\n" +
+	"\x11PEER_PATH_RELAYED\x10\x042\xad\n" +
+	"\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.rollcall.v1.GetStatusRequest\x1a\x1e.rollcall.v1.GetStatusResponse\x12J\n" +
 	"\tListCalls\x12\x1d.rollcall.v1.ListCallsRequest\x1a\x1e.rollcall.v1.ListCallsResponse\x12U\n" +
 	"\fWatchRosters\x12 .rollcall.v1.WatchRostersRequest\x1a!.rollcall.v1.WatchRostersResponse0\x01\x12Q\n" +
 	"\x0eListRoomEvents\x12\x1e.rollcall.v1.ListEventsRequest\x1a\x1f.rollcall.v1.ListEventsResponse\x12J\n" +
 	"\tSetAccess\x12\x1d.rollcall.v1.SetAccessRequest\x1a\x1e.rollcall.v1.SetAccessResponse\x12P\n" +
-	"\vListDenials\x12\x1f.rollcall.v1.ListDenialsRequest\x1a .rollcall.v1.ListDenialsResponse\x12S\n" +
+	"\vListDenials\x12\x1f.rollcall.v1.ListDenialsRequest\x1a .rollcall.v1.ListDenialsResponse\x12J\n" +
+	"\tListRooms\x12\x1d.rollcall.v1.ListRoomsRequest\x1a\x1e.rollcall.v1.ListRoomsResponse\x12Y\n" +
+	"\x0eListUserEvents\x12\".rollcall.v1.ListUserEventsRequest\x1a#.rollcall.v1.ListUserEventsResponse\x12J\n" +
+	"\tEraseUser\x12\x1d.rollcall.v1.EraseUserRequest\x1a\x1e.rollcall.v1.EraseUserResponse\x12M\n" +
+	"\n" +
+	"GetErasure\x12\x1e.rollcall.v1.GetErasureRequest\x1a\x1f.rollcall.v1.GetErasureResponse\x12S\n" +
 	"\fGetDirectory\x12 .rollcall.v1.GetDirectoryRequest\x1a!.rollcall.v1.GetDirectoryResponse\x12_\n" +
 	"\x10PublishDirectory\x12$.rollcall.v1.PublishDirectoryRequest\x1a%.rollcall.v1.PublishDirectoryResponse\x12S\n" +
 	"\fDiagnosePeer\x12 .rollcall.v1.DiagnosePeerRequest\x1a!.rollcall.v1.DiagnosePeerResponse\x12U\n" +
@@ -1956,7 +2507,7 @@ func file_rollcall_v1_admin_service_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_admin_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(HealthLevel)(0),                 // 0: rollcall.v1.HealthLevel
 	(PeerPath)(0),                    // 1: rollcall.v1.PeerPath
@@ -1976,71 +2527,92 @@ var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(*ListDenialsRequest)(nil),       // 15: rollcall.v1.ListDenialsRequest
 	(*ListDenialsResponse)(nil),      // 16: rollcall.v1.ListDenialsResponse
 	(*AccessDenial)(nil),             // 17: rollcall.v1.AccessDenial
-	(*GetDirectoryRequest)(nil),      // 18: rollcall.v1.GetDirectoryRequest
-	(*GetDirectoryResponse)(nil),     // 19: rollcall.v1.GetDirectoryResponse
-	(*PublishDirectoryRequest)(nil),  // 20: rollcall.v1.PublishDirectoryRequest
-	(*PublishDirectoryResponse)(nil), // 21: rollcall.v1.PublishDirectoryResponse
-	(*DiagnosePeerRequest)(nil),      // 22: rollcall.v1.DiagnosePeerRequest
-	(*DiagnosePeerResponse)(nil),     // 23: rollcall.v1.DiagnosePeerResponse
-	(*DiagnosisStep)(nil),            // 24: rollcall.v1.DiagnosisStep
-	(*CreateBackupRequest)(nil),      // 25: rollcall.v1.CreateBackupRequest
-	(*CreateBackupResponse)(nil),     // 26: rollcall.v1.CreateBackupResponse
-	(*NodeStatus)(nil),               // 27: rollcall.v1.NodeStatus
-	(*ListNodesRequest)(nil),         // 28: rollcall.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 29: rollcall.v1.ListNodesResponse
-	(*RemoveNodeRequest)(nil),        // 30: rollcall.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),       // 31: rollcall.v1.RemoveNodeResponse
-	(*RosterDigest)(nil),             // 32: rollcall.v1.RosterDigest
-	(LeaveReason)(0),                 // 33: rollcall.v1.LeaveReason
-	(*Receipt)(nil),                  // 34: rollcall.v1.Receipt
-	(*ListEventsRequest)(nil),        // 35: rollcall.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),       // 36: rollcall.v1.ListEventsResponse
+	(*ListRoomsRequest)(nil),         // 18: rollcall.v1.ListRoomsRequest
+	(*ListRoomsResponse)(nil),        // 19: rollcall.v1.ListRoomsResponse
+	(*StoredRoom)(nil),               // 20: rollcall.v1.StoredRoom
+	(*ListUserEventsRequest)(nil),    // 21: rollcall.v1.ListUserEventsRequest
+	(*ListUserEventsResponse)(nil),   // 22: rollcall.v1.ListUserEventsResponse
+	(*EraseUserRequest)(nil),         // 23: rollcall.v1.EraseUserRequest
+	(*EraseUserResponse)(nil),        // 24: rollcall.v1.EraseUserResponse
+	(*GetErasureRequest)(nil),        // 25: rollcall.v1.GetErasureRequest
+	(*GetErasureResponse)(nil),       // 26: rollcall.v1.GetErasureResponse
+	(*GetDirectoryRequest)(nil),      // 27: rollcall.v1.GetDirectoryRequest
+	(*GetDirectoryResponse)(nil),     // 28: rollcall.v1.GetDirectoryResponse
+	(*PublishDirectoryRequest)(nil),  // 29: rollcall.v1.PublishDirectoryRequest
+	(*PublishDirectoryResponse)(nil), // 30: rollcall.v1.PublishDirectoryResponse
+	(*DiagnosePeerRequest)(nil),      // 31: rollcall.v1.DiagnosePeerRequest
+	(*DiagnosePeerResponse)(nil),     // 32: rollcall.v1.DiagnosePeerResponse
+	(*DiagnosisStep)(nil),            // 33: rollcall.v1.DiagnosisStep
+	(*CreateBackupRequest)(nil),      // 34: rollcall.v1.CreateBackupRequest
+	(*CreateBackupResponse)(nil),     // 35: rollcall.v1.CreateBackupResponse
+	(*NodeStatus)(nil),               // 36: rollcall.v1.NodeStatus
+	(*ListNodesRequest)(nil),         // 37: rollcall.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 38: rollcall.v1.ListNodesResponse
+	(*RemoveNodeRequest)(nil),        // 39: rollcall.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),       // 40: rollcall.v1.RemoveNodeResponse
+	(*RosterDigest)(nil),             // 41: rollcall.v1.RosterDigest
+	(LeaveReason)(0),                 // 42: rollcall.v1.LeaveReason
+	(*Receipt)(nil),                  // 43: rollcall.v1.Receipt
+	(*SignedEvent)(nil),              // 44: rollcall.v1.SignedEvent
+	(*ListEventsRequest)(nil),        // 45: rollcall.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),       // 46: rollcall.v1.ListEventsResponse
 }
 var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	5,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
 	6,  // 1: rollcall.v1.GetStatusResponse.mirrors:type_name -> rollcall.v1.MirrorStatus
 	4,  // 2: rollcall.v1.GetStatusResponse.checks:type_name -> rollcall.v1.HealthCheck
-	27, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	36, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
 	0,  // 4: rollcall.v1.HealthCheck.level:type_name -> rollcall.v1.HealthLevel
 	1,  // 5: rollcall.v1.PeerStatus.path:type_name -> rollcall.v1.PeerPath
 	9,  // 6: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
-	32, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
+	41, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
 	12, // 8: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
 	12, // 9: rollcall.v1.WatchRostersResponse.absent_members:type_name -> rollcall.v1.RosterChange
-	33, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
-	34, // 11: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
+	43, // 11: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
 	17, // 12: rollcall.v1.ListDenialsResponse.denials:type_name -> rollcall.v1.AccessDenial
-	24, // 13: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
-	27, // 14: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
-	2,  // 15: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
-	7,  // 16: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
-	10, // 17: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	35, // 18: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
-	13, // 19: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	15, // 20: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
-	18, // 21: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	20, // 22: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	22, // 23: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	25, // 24: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	28, // 25: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	30, // 26: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	3,  // 27: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	8,  // 28: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	11, // 29: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	36, // 30: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
-	14, // 31: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	16, // 32: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
-	19, // 33: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	21, // 34: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	23, // 35: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	26, // 36: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	29, // 37: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	31, // 38: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	27, // [27:39] is the sub-list for method output_type
-	15, // [15:27] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 13: rollcall.v1.ListRoomsResponse.rooms:type_name -> rollcall.v1.StoredRoom
+	44, // 14: rollcall.v1.ListUserEventsResponse.events:type_name -> rollcall.v1.SignedEvent
+	43, // 15: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	33, // 16: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
+	36, // 17: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	2,  // 18: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
+	7,  // 19: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
+	10, // 20: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
+	45, // 21: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
+	13, // 22: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	15, // 23: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
+	18, // 24: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
+	21, // 25: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
+	23, // 26: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
+	25, // 27: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
+	27, // 28: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	29, // 29: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	31, // 30: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	34, // 31: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	37, // 32: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	39, // 33: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	3,  // 34: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	8,  // 35: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	11, // 36: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	46, // 37: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	14, // 38: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	16, // 39: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
+	19, // 40: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
+	22, // 41: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
+	24, // 42: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
+	26, // 43: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
+	28, // 44: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	30, // 45: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	32, // 46: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	35, // 47: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	38, // 48: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	40, // 49: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	34, // [34:50] is the sub-list for method output_type
+	18, // [18:34] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_admin_service_proto_init() }
@@ -2058,7 +2630,7 @@ func file_rollcall_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_admin_service_proto_rawDesc), len(file_rollcall_v1_admin_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -176,8 +176,10 @@ type MirrorSegmentHeader struct {
 	// The predecessor's depth plus one.
 	Depth           uint64 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
 	StartedAtUnixUs int64  `protobuf:"varint,3,opt,name=started_at_unix_us,json=startedAtUnixUs,proto3" json:"started_at_unix_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The segment repeats what is still needed of those up to its predecessor, whose depth it shares.
+	IsSnapshot    bool `protobuf:"varint,4,opt,name=is_snapshot,json=isSnapshot,proto3" json:"is_snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MirrorSegmentHeader) Reset() {
@@ -231,6 +233,59 @@ func (x *MirrorSegmentHeader) GetStartedAtUnixUs() int64 {
 	return 0
 }
 
+func (x *MirrorSegmentHeader) GetIsSnapshot() bool {
+	if x != nil {
+		return x.IsSnapshot
+	}
+	return false
+}
+
+// MirrorSnapshotEnd is the last record of a complete snapshot.
+type MirrorSnapshotEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The segments that this snapshot and earlier ones replace, unless a copy has more of their records.
+	Superseded    []*MirrorSegment `protobuf:"bytes,1000,rep,name=superseded,proto3" json:"superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorSnapshotEnd) Reset() {
+	*x = MirrorSnapshotEnd{}
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorSnapshotEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorSnapshotEnd) ProtoMessage() {}
+
+func (x *MirrorSnapshotEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorSnapshotEnd.ProtoReflect.Descriptor instead.
+func (*MirrorSnapshotEnd) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MirrorSnapshotEnd) GetSuperseded() []*MirrorSegment {
+	if x != nil {
+		return x.Superseded
+	}
+	return nil
+}
+
 // MirrorInventory says what its writer durably holds of the reader's log. Both ends send one when a
 // link comes up, and again when is_complete changes.
 type MirrorInventory struct {
@@ -245,7 +300,7 @@ type MirrorInventory struct {
 
 func (x *MirrorInventory) Reset() {
 	*x = MirrorInventory{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[2]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +312,7 @@ func (x *MirrorInventory) String() string {
 func (*MirrorInventory) ProtoMessage() {}
 
 func (x *MirrorInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[2]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +325,7 @@ func (x *MirrorInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorInventory.ProtoReflect.Descriptor instead.
 func (*MirrorInventory) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{2}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MirrorInventory) GetSegments() []*MirrorSegment {
@@ -299,7 +354,7 @@ type MirrorSegment struct {
 
 func (x *MirrorSegment) Reset() {
 	*x = MirrorSegment{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[3]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +366,7 @@ func (x *MirrorSegment) String() string {
 func (*MirrorSegment) ProtoMessage() {}
 
 func (x *MirrorSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[3]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +379,7 @@ func (x *MirrorSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorSegment.ProtoReflect.Descriptor instead.
 func (*MirrorSegment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{3}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MirrorSegment) GetIncarnation() []byte {
@@ -360,7 +415,7 @@ type MirrorRun struct {
 
 func (x *MirrorRun) Reset() {
 	*x = MirrorRun{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[4]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +427,7 @@ func (x *MirrorRun) String() string {
 func (*MirrorRun) ProtoMessage() {}
 
 func (x *MirrorRun) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[4]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +440,7 @@ func (x *MirrorRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRun.ProtoReflect.Descriptor instead.
 func (*MirrorRun) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MirrorRun) GetIncarnation() []byte {
@@ -414,14 +469,16 @@ type MirrorPush struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*MirrorRun           `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	// With these runs the mirror has the whole log.
-	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// With `is_complete`: the segments that the mirror deletes.
+	SupersededIncarnations [][]byte `protobuf:"bytes,3,rep,name=superseded_incarnations,json=supersededIncarnations,proto3" json:"superseded_incarnations,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *MirrorPush) Reset() {
 	*x = MirrorPush{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[5]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +490,7 @@ func (x *MirrorPush) String() string {
 func (*MirrorPush) ProtoMessage() {}
 
 func (x *MirrorPush) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[5]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +503,7 @@ func (x *MirrorPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorPush.ProtoReflect.Descriptor instead.
 func (*MirrorPush) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MirrorPush) GetRuns() []*MirrorRun {
@@ -461,6 +518,13 @@ func (x *MirrorPush) GetIsComplete() bool {
 		return x.IsComplete
 	}
 	return false
+}
+
+func (x *MirrorPush) GetSupersededIncarnations() [][]byte {
+	if x != nil {
+		return x.SupersededIncarnations
+	}
+	return nil
 }
 
 type MirrorAcknowledgement struct {
@@ -478,7 +542,7 @@ type MirrorAcknowledgement struct {
 
 func (x *MirrorAcknowledgement) Reset() {
 	*x = MirrorAcknowledgement{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[6]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +554,7 @@ func (x *MirrorAcknowledgement) String() string {
 func (*MirrorAcknowledgement) ProtoMessage() {}
 
 func (x *MirrorAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[6]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +567,7 @@ func (x *MirrorAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorAcknowledgement.ProtoReflect.Descriptor instead.
 func (*MirrorAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MirrorAcknowledgement) GetPushCount() uint64 {
@@ -544,7 +608,7 @@ type MirrorFetch struct {
 
 func (x *MirrorFetch) Reset() {
 	*x = MirrorFetch{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[7]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +620,7 @@ func (x *MirrorFetch) String() string {
 func (*MirrorFetch) ProtoMessage() {}
 
 func (x *MirrorFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[7]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +633,7 @@ func (x *MirrorFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorFetch.ProtoReflect.Descriptor instead.
 func (*MirrorFetch) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MirrorFetch) GetRanges() []*MirrorRange {
@@ -591,7 +655,7 @@ type MirrorRange struct {
 
 func (x *MirrorRange) Reset() {
 	*x = MirrorRange{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[8]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +667,7 @@ func (x *MirrorRange) String() string {
 func (*MirrorRange) ProtoMessage() {}
 
 func (x *MirrorRange) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[8]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +680,7 @@ func (x *MirrorRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRange.ProtoReflect.Descriptor instead.
 func (*MirrorRange) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MirrorRange) GetIncarnation() []byte {
@@ -649,7 +713,7 @@ type MirrorFetchResult struct {
 
 func (x *MirrorFetchResult) Reset() {
 	*x = MirrorFetchResult{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[9]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +725,7 @@ func (x *MirrorFetchResult) String() string {
 func (*MirrorFetchResult) ProtoMessage() {}
 
 func (x *MirrorFetchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[9]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +738,7 @@ func (x *MirrorFetchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorFetchResult.ProtoReflect.Descriptor instead.
 func (*MirrorFetchResult) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MirrorFetchResult) GetRuns() []*MirrorRun {
@@ -685,6 +749,7 @@ func (x *MirrorFetchResult) GetRuns() []*MirrorRun {
 }
 
 // MirrorRelease tells a former mirror to delete its copy, which the current mirrors now hold.
+// It also empties a full copy, to make space for a compacted log.
 type MirrorRelease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -693,7 +758,7 @@ type MirrorRelease struct {
 
 func (x *MirrorRelease) Reset() {
 	*x = MirrorRelease{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[10]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +770,7 @@ func (x *MirrorRelease) String() string {
 func (*MirrorRelease) ProtoMessage() {}
 
 func (x *MirrorRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[10]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +783,7 @@ func (x *MirrorRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRelease.ProtoReflect.Descriptor instead.
 func (*MirrorRelease) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{11}
 }
 
 var File_rollcall_v1_mirror_proto protoreflect.FileDescriptor
@@ -733,11 +798,17 @@ const file_rollcall_v1_mirror_proto_rawDesc = "" +
 	"\x05fetch\x18\x04 \x01(\v2\x18.rollcall.v1.MirrorFetchH\x00R\x05fetch\x12C\n" +
 	"\ffetch_result\x18\x05 \x01(\v2\x1e.rollcall.v1.MirrorFetchResultH\x00R\vfetchResult\x126\n" +
 	"\arelease\x18\x06 \x01(\v2\x1a.rollcall.v1.MirrorReleaseH\x00R\areleaseB\x06\n" +
-	"\x04body\"z\n" +
+	"\x04body\"\x9b\x01\n" +
 	"\x13MirrorSegmentHeader\x12 \n" +
 	"\vpredecessor\x18\x01 \x01(\fR\vpredecessor\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\x04R\x05depth\x12+\n" +
-	"\x12started_at_unix_us\x18\x03 \x01(\x03R\x0fstartedAtUnixUs\"j\n" +
+	"\x12started_at_unix_us\x18\x03 \x01(\x03R\x0fstartedAtUnixUs\x12\x1f\n" +
+	"\vis_snapshot\x18\x04 \x01(\bR\n" +
+	"isSnapshot\"P\n" +
+	"\x11MirrorSnapshotEnd\x12;\n" +
+	"\n" +
+	"superseded\x18\xe8\a \x03(\v2\x1a.rollcall.v1.MirrorSegmentR\n" +
+	"superseded\"j\n" +
 	"\x0fMirrorInventory\x126\n" +
 	"\bsegments\x18\x01 \x03(\v2\x1a.rollcall.v1.MirrorSegmentR\bsegments\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -750,12 +821,13 @@ const file_rollcall_v1_mirror_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\fR\vincarnation\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
-	"\arecords\x18\x03 \x03(\fR\arecords\"Y\n" +
+	"\arecords\x18\x03 \x03(\fR\arecords\"\x92\x01\n" +
 	"\n" +
 	"MirrorPush\x12*\n" +
 	"\x04runs\x18\x01 \x03(\v2\x16.rollcall.v1.MirrorRunR\x04runs\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete\"\x83\x01\n" +
+	"isComplete\x127\n" +
+	"\x17superseded_incarnations\x18\x03 \x03(\fR\x16supersededIncarnations\"\x83\x01\n" +
 	"\x15MirrorAcknowledgement\x12\x1d\n" +
 	"\n" +
 	"push_count\x18\x01 \x01(\x04R\tpushCount\x12\x18\n" +
@@ -786,36 +858,38 @@ func file_rollcall_v1_mirror_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_mirror_proto_rawDescData
 }
 
-var file_rollcall_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_rollcall_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_rollcall_v1_mirror_proto_goTypes = []any{
 	(*MirrorMessage)(nil),         // 0: rollcall.v1.MirrorMessage
 	(*MirrorSegmentHeader)(nil),   // 1: rollcall.v1.MirrorSegmentHeader
-	(*MirrorInventory)(nil),       // 2: rollcall.v1.MirrorInventory
-	(*MirrorSegment)(nil),         // 3: rollcall.v1.MirrorSegment
-	(*MirrorRun)(nil),             // 4: rollcall.v1.MirrorRun
-	(*MirrorPush)(nil),            // 5: rollcall.v1.MirrorPush
-	(*MirrorAcknowledgement)(nil), // 6: rollcall.v1.MirrorAcknowledgement
-	(*MirrorFetch)(nil),           // 7: rollcall.v1.MirrorFetch
-	(*MirrorRange)(nil),           // 8: rollcall.v1.MirrorRange
-	(*MirrorFetchResult)(nil),     // 9: rollcall.v1.MirrorFetchResult
-	(*MirrorRelease)(nil),         // 10: rollcall.v1.MirrorRelease
+	(*MirrorSnapshotEnd)(nil),     // 2: rollcall.v1.MirrorSnapshotEnd
+	(*MirrorInventory)(nil),       // 3: rollcall.v1.MirrorInventory
+	(*MirrorSegment)(nil),         // 4: rollcall.v1.MirrorSegment
+	(*MirrorRun)(nil),             // 5: rollcall.v1.MirrorRun
+	(*MirrorPush)(nil),            // 6: rollcall.v1.MirrorPush
+	(*MirrorAcknowledgement)(nil), // 7: rollcall.v1.MirrorAcknowledgement
+	(*MirrorFetch)(nil),           // 8: rollcall.v1.MirrorFetch
+	(*MirrorRange)(nil),           // 9: rollcall.v1.MirrorRange
+	(*MirrorFetchResult)(nil),     // 10: rollcall.v1.MirrorFetchResult
+	(*MirrorRelease)(nil),         // 11: rollcall.v1.MirrorRelease
 }
 var file_rollcall_v1_mirror_proto_depIdxs = []int32{
-	2,  // 0: rollcall.v1.MirrorMessage.inventory:type_name -> rollcall.v1.MirrorInventory
-	5,  // 1: rollcall.v1.MirrorMessage.push:type_name -> rollcall.v1.MirrorPush
-	6,  // 2: rollcall.v1.MirrorMessage.acknowledgement:type_name -> rollcall.v1.MirrorAcknowledgement
-	7,  // 3: rollcall.v1.MirrorMessage.fetch:type_name -> rollcall.v1.MirrorFetch
-	9,  // 4: rollcall.v1.MirrorMessage.fetch_result:type_name -> rollcall.v1.MirrorFetchResult
-	10, // 5: rollcall.v1.MirrorMessage.release:type_name -> rollcall.v1.MirrorRelease
-	3,  // 6: rollcall.v1.MirrorInventory.segments:type_name -> rollcall.v1.MirrorSegment
-	4,  // 7: rollcall.v1.MirrorPush.runs:type_name -> rollcall.v1.MirrorRun
-	8,  // 8: rollcall.v1.MirrorFetch.ranges:type_name -> rollcall.v1.MirrorRange
-	4,  // 9: rollcall.v1.MirrorFetchResult.runs:type_name -> rollcall.v1.MirrorRun
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 0: rollcall.v1.MirrorMessage.inventory:type_name -> rollcall.v1.MirrorInventory
+	6,  // 1: rollcall.v1.MirrorMessage.push:type_name -> rollcall.v1.MirrorPush
+	7,  // 2: rollcall.v1.MirrorMessage.acknowledgement:type_name -> rollcall.v1.MirrorAcknowledgement
+	8,  // 3: rollcall.v1.MirrorMessage.fetch:type_name -> rollcall.v1.MirrorFetch
+	10, // 4: rollcall.v1.MirrorMessage.fetch_result:type_name -> rollcall.v1.MirrorFetchResult
+	11, // 5: rollcall.v1.MirrorMessage.release:type_name -> rollcall.v1.MirrorRelease
+	4,  // 6: rollcall.v1.MirrorSnapshotEnd.superseded:type_name -> rollcall.v1.MirrorSegment
+	4,  // 7: rollcall.v1.MirrorInventory.segments:type_name -> rollcall.v1.MirrorSegment
+	5,  // 8: rollcall.v1.MirrorPush.runs:type_name -> rollcall.v1.MirrorRun
+	9,  // 9: rollcall.v1.MirrorFetch.ranges:type_name -> rollcall.v1.MirrorRange
+	5,  // 10: rollcall.v1.MirrorFetchResult.runs:type_name -> rollcall.v1.MirrorRun
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_mirror_proto_init() }
@@ -837,7 +911,7 @@ func file_rollcall_v1_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_mirror_proto_rawDesc), len(file_rollcall_v1_mirror_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

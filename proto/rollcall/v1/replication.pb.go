@@ -89,6 +89,8 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_RelayAcknowledgement
 	//	*ReplicationMessage_PartialRenewal
 	//	*ReplicationMessage_Absences
+	//	*ReplicationMessage_ErasureRequest
+	//	*ReplicationMessage_ErasureConfirmation
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
 	// With `refusal`: the `entering_user_id` of the summary that is refused, if any.
 	RefusedUserId string `protobuf:"bytes,13,opt,name=refused_user_id,json=refusedUserId,proto3" json:"refused_user_id,omitempty"`
@@ -293,6 +295,24 @@ func (x *ReplicationMessage) GetAbsences() *Absences {
 	return nil
 }
 
+func (x *ReplicationMessage) GetErasureRequest() *Erasure {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_ErasureRequest); ok {
+			return x.ErasureRequest
+		}
+	}
+	return nil
+}
+
+func (x *ReplicationMessage) GetErasureConfirmation() *Erasure {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_ErasureConfirmation); ok {
+			return x.ErasureConfirmation
+		}
+	}
+	return nil
+}
+
 func (x *ReplicationMessage) GetRefusedUserId() string {
 	if x != nil {
 		return x.RefusedUserId
@@ -382,6 +402,16 @@ type ReplicationMessage_Absences struct {
 	Absences *Absences `protobuf:"bytes,19,opt,name=absences,proto3,oneof"`
 }
 
+type ReplicationMessage_ErasureRequest struct {
+	// Asks for an erasure of one of the sender's users. It is repeated on each link until it is confirmed.
+	ErasureRequest *Erasure `protobuf:"bytes,30,opt,name=erasure_request,json=erasureRequest,proto3,oneof"`
+}
+
+type ReplicationMessage_ErasureConfirmation struct {
+	// Says that the sender's files no longer have what the request named.
+	ErasureConfirmation *Erasure `protobuf:"bytes,31,opt,name=erasure_confirmation,json=erasureConfirmation,proto3,oneof"`
+}
+
 func (*ReplicationMessage_Events) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Summary) isReplicationMessage_Body() {}
@@ -416,12 +446,18 @@ func (*ReplicationMessage_PartialRenewal) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Absences) isReplicationMessage_Body() {}
 
+func (*ReplicationMessage_ErasureRequest) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_ErasureConfirmation) isReplicationMessage_Body() {}
+
 type EventBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*SignedEvent         `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// When set, `events` is every live call entry of the sender as of these marks, and replaces the
 	// call events up to them. The receiver fetches those later.
-	Checkpoint    []*StreamMark `protobuf:"bytes,2,rep,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint []*StreamMark `protobuf:"bytes,2,rep,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// In a history page: every deletion in the room of each origin that the page serves. They apply before `events`.
+	Deletions     []*StreamDeletion `protobuf:"bytes,3,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +506,192 @@ func (x *EventBatch) GetCheckpoint() []*StreamMark {
 	return nil
 }
 
+func (x *EventBatch) GetDeletions() []*StreamDeletion {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
+// StreamDeletion names the events of a call stream that a server has deleted. An origin deletes only
+// memberships that have ended, and never a leave without the membership's entries.
+type StreamDeletion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stream, and a digest from which hashing continues, since the deleted IDs are gone.
+	Anchor *StreamMark `protobuf:"bytes,1,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	// The event at the anchor's sequence number.
+	Tip            []byte `protobuf:"bytes,2,opt,name=tip,proto3" json:"tip,omitempty"`
+	TipCreatedAtMs int64  `protobuf:"varint,3,opt,name=tip_created_at_ms,json=tipCreatedAtMs,proto3" json:"tip_created_at_ms,omitempty"`
+	// The first and the last sequence number of each range, ascending.
+	Bounds []uint64 `protobuf:"varint,4,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	// Only in the store: the ranges that the origin has not vouched for.
+	ProvisionalBounds []uint64 `protobuf:"varint,5,rep,packed,name=provisional_bounds,json=provisionalBounds,proto3" json:"provisional_bounds,omitempty"`
+	// Only in the store and the log.
+	RoomId        string `protobuf:"bytes,6,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamDeletion) Reset() {
+	*x = StreamDeletion{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamDeletion) ProtoMessage() {}
+
+func (x *StreamDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamDeletion.ProtoReflect.Descriptor instead.
+func (*StreamDeletion) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StreamDeletion) GetAnchor() *StreamMark {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
+}
+
+func (x *StreamDeletion) GetTip() []byte {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
+func (x *StreamDeletion) GetTipCreatedAtMs() int64 {
+	if x != nil {
+		return x.TipCreatedAtMs
+	}
+	return 0
+}
+
+func (x *StreamDeletion) GetBounds() []uint64 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *StreamDeletion) GetProvisionalBounds() []uint64 {
+	if x != nil {
+		return x.ProvisionalBounds
+	}
+	return nil
+}
+
+func (x *StreamDeletion) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+// Erasure covers the stays of one user that have an event from before `before_ms`, on the clock of the user's server.
+type Erasure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of "rollcall.v1 erasure" and the user ID.
+	UserHash []byte `protobuf:"bytes,1,opt,name=user_hash,json=userHash,proto3" json:"user_hash,omitempty"`
+	BeforeMs int64  `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	// The user's server. Only in the store and the log.
+	Origin string `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The fields below are only in the store, and the lists only on the user's server.
+	IsDone             bool     `protobuf:"varint,4,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
+	ConfirmedServers   []string `protobuf:"bytes,5,rep,name=confirmed_servers,json=confirmedServers,proto3" json:"confirmed_servers,omitempty"`
+	UnconfirmedServers []string `protobuf:"bytes,6,rep,name=unconfirmed_servers,json=unconfirmedServers,proto3" json:"unconfirmed_servers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Erasure) Reset() {
+	*x = Erasure{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasure) ProtoMessage() {}
+
+func (x *Erasure) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
+func (*Erasure) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Erasure) GetUserHash() []byte {
+	if x != nil {
+		return x.UserHash
+	}
+	return nil
+}
+
+func (x *Erasure) GetBeforeMs() int64 {
+	if x != nil {
+		return x.BeforeMs
+	}
+	return 0
+}
+
+func (x *Erasure) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Erasure) GetIsDone() bool {
+	if x != nil {
+		return x.IsDone
+	}
+	return false
+}
+
+func (x *Erasure) GetConfirmedServers() []string {
+	if x != nil {
+		return x.ConfirmedServers
+	}
+	return nil
+}
+
+func (x *Erasure) GetUnconfirmedServers() []string {
+	if x != nil {
+		return x.UnconfirmedServers
+	}
+	return nil
+}
+
 // StreamMark is a position in one stream of a room.
 type StreamMark struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -490,7 +712,7 @@ type StreamMark struct {
 
 func (x *StreamMark) Reset() {
 	*x = StreamMark{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[3]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +724,7 @@ func (x *StreamMark) String() string {
 func (*StreamMark) ProtoMessage() {}
 
 func (x *StreamMark) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[3]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +737,7 @@ func (x *StreamMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMark.ProtoReflect.Descriptor instead.
 func (*StreamMark) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{3}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StreamMark) GetOrigin() string {
@@ -582,7 +804,7 @@ type RoomSummary struct {
 
 func (x *RoomSummary) Reset() {
 	*x = RoomSummary{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +816,7 @@ func (x *RoomSummary) String() string {
 func (*RoomSummary) ProtoMessage() {}
 
 func (x *RoomSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +829,7 @@ func (x *RoomSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomSummary.ProtoReflect.Descriptor instead.
 func (*RoomSummary) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RoomSummary) GetMarks() []*StreamMark {
@@ -683,7 +905,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +917,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +930,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Renewal) GetAsOfUs() int64 {
@@ -777,7 +999,7 @@ type Absences struct {
 
 func (x *Absences) Reset() {
 	*x = Absences{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +1011,7 @@ func (x *Absences) String() string {
 func (*Absences) ProtoMessage() {}
 
 func (x *Absences) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +1024,7 @@ func (x *Absences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absences.ProtoReflect.Descriptor instead.
 func (*Absences) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Absences) GetOverduePrefixes() []uint64 {
@@ -842,7 +1064,7 @@ type SignedRenewal struct {
 
 func (x *SignedRenewal) Reset() {
 	*x = SignedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1076,7 @@ func (x *SignedRenewal) String() string {
 func (*SignedRenewal) ProtoMessage() {}
 
 func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1089,7 @@ func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRenewal.ProtoReflect.Descriptor instead.
 func (*SignedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SignedRenewal) GetOrigin() string {
@@ -920,7 +1142,7 @@ type ForwardedRenewal struct {
 
 func (x *ForwardedRenewal) Reset() {
 	*x = ForwardedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1154,7 @@ func (x *ForwardedRenewal) String() string {
 func (*ForwardedRenewal) ProtoMessage() {}
 
 func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1167,7 @@ func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRenewal.ProtoReflect.Descriptor instead.
 func (*ForwardedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ForwardedRenewal) GetSignedRenewal() *SignedRenewal {
@@ -982,7 +1204,7 @@ type RoomOffer struct {
 
 func (x *RoomOffer) Reset() {
 	*x = RoomOffer{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1216,7 @@ func (x *RoomOffer) String() string {
 func (*RoomOffer) ProtoMessage() {}
 
 func (x *RoomOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1229,7 @@ func (x *RoomOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomOffer.ProtoReflect.Descriptor instead.
 func (*RoomOffer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RoomOffer) GetRoomHash() []byte {
@@ -1033,15 +1255,17 @@ func (x *RoomOffer) GetProof() []byte {
 
 // HistoryRequest asks for the events after each mark's `sequence`.
 type HistoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursors       []*StreamMark          `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cursors []*StreamMark          `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// Without it, the receiver does not serve a stream that has a deleted event after the cursor.
+	AcceptsDeletions bool `protobuf:"varint,2,opt,name=accepts_deletions,json=acceptsDeletions,proto3" json:"accepts_deletions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1277,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1290,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryRequest) GetCursors() []*StreamMark {
@@ -1074,6 +1298,13 @@ func (x *HistoryRequest) GetCursors() []*StreamMark {
 		return x.Cursors
 	}
 	return nil
+}
+
+func (x *HistoryRequest) GetAcceptsDeletions() bool {
+	if x != nil {
+		return x.AcceptsDeletions
+	}
+	return false
 }
 
 // ParentRequest asks for control events that an answer left missing. The receiver sends those that
@@ -1087,7 +1318,7 @@ type ParentRequest struct {
 
 func (x *ParentRequest) Reset() {
 	*x = ParentRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1330,7 @@ func (x *ParentRequest) String() string {
 func (*ParentRequest) ProtoMessage() {}
 
 func (x *ParentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1343,7 @@ func (x *ParentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentRequest.ProtoReflect.Descriptor instead.
 func (*ParentRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ParentRequest) GetEventIds() [][]byte {
@@ -1137,7 +1368,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1380,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1393,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProofRequest) GetEventIds() [][]byte {
@@ -1212,7 +1443,7 @@ type ProofPage struct {
 
 func (x *ProofPage) Reset() {
 	*x = ProofPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1455,7 @@ func (x *ProofPage) String() string {
 func (*ProofPage) ProtoMessage() {}
 
 func (x *ProofPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1468,7 @@ func (x *ProofPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofPage.ProtoReflect.Descriptor instead.
 func (*ProofPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProofPage) GetLinks() []*ProofLink {
@@ -1291,7 +1522,7 @@ type ProofLink struct {
 
 func (x *ProofLink) Reset() {
 	*x = ProofLink{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1534,7 @@ func (x *ProofLink) String() string {
 func (*ProofLink) ProtoMessage() {}
 
 func (x *ProofLink) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1547,7 @@ func (x *ProofLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofLink.ProtoReflect.Descriptor instead.
 func (*ProofLink) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProofLink) GetEvent() *SignedEvent {
@@ -1351,7 +1582,7 @@ type RosterReport struct {
 
 func (x *RosterReport) Reset() {
 	*x = RosterReport{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1594,7 @@ func (x *RosterReport) String() string {
 func (*RosterReport) ProtoMessage() {}
 
 func (x *RosterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1607,7 @@ func (x *RosterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterReport.ProtoReflect.Descriptor instead.
 func (*RosterReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RosterReport) GetRequestId() uint64 {
@@ -1403,18 +1634,21 @@ func (x *RosterReport) GetDigest() uint64 {
 // LogRecord is what a server streams to its mirrors: its own events, every control event, and its
 // access rules.
 type LogRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Events        []*SignedEvent         `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
-	AccessRules   []*AccessRule          `protobuf:"bytes,2,rep,name=access_rules,json=accessRules,proto3" json:"access_rules,omitempty"`
-	Tombstones    []*LocalTombstone      `protobuf:"bytes,3,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
-	Expiries      []*Expiry              `protobuf:"bytes,4,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Events      []*SignedEvent         `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	AccessRules []*AccessRule          `protobuf:"bytes,2,rep,name=access_rules,json=accessRules,proto3" json:"access_rules,omitempty"`
+	Tombstones  []*LocalTombstone      `protobuf:"bytes,3,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Expiries    []*Expiry              `protobuf:"bytes,4,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	// Additions to the deletions in the server's own streams.
+	Deletions     []*StreamDeletion `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	Erasures      []*Erasure        `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1660,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1673,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogRecord) GetEvents() []*SignedEvent {
@@ -1470,6 +1704,20 @@ func (x *LogRecord) GetExpiries() []*Expiry {
 	return nil
 }
 
+func (x *LogRecord) GetDeletions() []*StreamDeletion {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
+func (x *LogRecord) GetErasures() []*Erasure {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
 // LocalTombstone ends a local membership without an event: it never joined, or its lease had fired.
 type LocalTombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1481,7 +1729,7 @@ type LocalTombstone struct {
 
 func (x *LocalTombstone) Reset() {
 	*x = LocalTombstone{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1741,7 @@ func (x *LocalTombstone) String() string {
 func (*LocalTombstone) ProtoMessage() {}
 
 func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1754,7 @@ func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalTombstone.ProtoReflect.Descriptor instead.
 func (*LocalTombstone) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LocalTombstone) GetMembershipId() []byte {
@@ -1542,7 +1790,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1802,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1815,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Expiry) GetDeviceKey() []byte {
@@ -1618,7 +1866,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1878,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1891,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -1680,7 +1928,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"O\n" +
 	"\x10ReplicationFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\x9b\b\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xa7\t\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -1701,15 +1949,32 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"proof_page\x18\x10 \x01(\v2\x16.rollcall.v1.ProofPageH\x00R\tproofPage\x125\n" +
 	"\x15relay_acknowledgement\x18\x11 \x01(\x04H\x00R\x14relayAcknowledgement\x12?\n" +
 	"\x0fpartial_renewal\x18\x12 \x01(\v2\x14.rollcall.v1.RenewalH\x00R\x0epartialRenewal\x123\n" +
-	"\babsences\x18\x13 \x01(\v2\x15.rollcall.v1.AbsencesH\x00R\babsences\x12&\n" +
+	"\babsences\x18\x13 \x01(\v2\x15.rollcall.v1.AbsencesH\x00R\babsences\x12?\n" +
+	"\x0ferasure_request\x18\x1e \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x0eerasureRequest\x12I\n" +
+	"\x14erasure_confirmation\x18\x1f \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x13erasureConfirmation\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
-	"\x04body\"w\n" +
+	"\x04body\"\xb2\x01\n" +
 	"\n" +
 	"EventBatch\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x127\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x03(\v2\x17.rollcall.v1.StreamMarkR\n" +
-	"checkpoint\"\xd1\x01\n" +
+	"checkpoint\x129\n" +
+	"\tdeletions\x18\x03 \x03(\v2\x1b.rollcall.v1.StreamDeletionR\tdeletions\"\xde\x01\n" +
+	"\x0eStreamDeletion\x12/\n" +
+	"\x06anchor\x18\x01 \x01(\v2\x17.rollcall.v1.StreamMarkR\x06anchor\x12\x10\n" +
+	"\x03tip\x18\x02 \x01(\fR\x03tip\x12)\n" +
+	"\x11tip_created_at_ms\x18\x03 \x01(\x03R\x0etipCreatedAtMs\x12\x16\n" +
+	"\x06bounds\x18\x04 \x03(\x04R\x06bounds\x12-\n" +
+	"\x12provisional_bounds\x18\x05 \x03(\x04R\x11provisionalBounds\x12\x17\n" +
+	"\aroom_id\x18\x06 \x01(\tR\x06roomId\"\xd2\x01\n" +
+	"\aErasure\x12\x1b\n" +
+	"\tuser_hash\x18\x01 \x01(\fR\buserHash\x12\x1b\n" +
+	"\tbefore_ms\x18\x02 \x01(\x03R\bbeforeMs\x12\x16\n" +
+	"\x06origin\x18\x03 \x01(\tR\x06origin\x12\x17\n" +
+	"\ais_done\x18\x04 \x01(\bR\x06isDone\x12+\n" +
+	"\x11confirmed_servers\x18\x05 \x03(\tR\x10confirmedServers\x12/\n" +
+	"\x13unconfirmed_servers\x18\x06 \x03(\tR\x12unconfirmedServers\"\xd1\x01\n" +
 	"\n" +
 	"StreamMark\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12 \n" +
@@ -1752,9 +2017,10 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\troom_hash\x18\x01 \x01(\fR\broomHash\x12\x1f\n" +
 	"\vis_resident\x18\x02 \x01(\bR\n" +
 	"isResident\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"C\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"p\n" +
 	"\x0eHistoryRequest\x121\n" +
-	"\acursors\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\acursors\",\n" +
+	"\acursors\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\acursors\x12+\n" +
+	"\x11accepts_deletions\x18\x02 \x01(\bR\x10acceptsDeletions\",\n" +
 	"\rParentRequest\x12\x1b\n" +
 	"\tevent_ids\x18\x01 \x03(\fR\beventIds\"\x97\x01\n" +
 	"\fProofRequest\x12\x1b\n" +
@@ -1780,14 +2046,17 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xe7\x01\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xdc\x02\n" +
 	"\tLogRecord\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12:\n" +
 	"\faccess_rules\x18\x02 \x03(\v2\x17.rollcall.v1.AccessRuleR\vaccessRules\x12;\n" +
 	"\n" +
 	"tombstones\x18\x03 \x03(\v2\x1b.rollcall.v1.LocalTombstoneR\n" +
 	"tombstones\x12/\n" +
-	"\bexpiries\x18\x04 \x03(\v2\x13.rollcall.v1.ExpiryR\bexpiries\"g\n" +
+	"\bexpiries\x18\x04 \x03(\v2\x13.rollcall.v1.ExpiryR\bexpiries\x129\n" +
+	"\tdeletions\x18\n" +
+	" \x03(\v2\x1b.rollcall.v1.StreamDeletionR\tdeletions\x120\n" +
+	"\berasures\x18\v \x03(\v2\x14.rollcall.v1.ErasureR\berasuresJ\x06\b\xe8\a\x10\xe9\a\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xcf\x01\n" +
@@ -1818,68 +2087,76 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
 	(*EventBatch)(nil),         // 2: rollcall.v1.EventBatch
-	(*StreamMark)(nil),         // 3: rollcall.v1.StreamMark
-	(*RoomSummary)(nil),        // 4: rollcall.v1.RoomSummary
-	(*Renewal)(nil),            // 5: rollcall.v1.Renewal
-	(*Absences)(nil),           // 6: rollcall.v1.Absences
-	(*SignedRenewal)(nil),      // 7: rollcall.v1.SignedRenewal
-	(*ForwardedRenewal)(nil),   // 8: rollcall.v1.ForwardedRenewal
-	(*RoomOffer)(nil),          // 9: rollcall.v1.RoomOffer
-	(*HistoryRequest)(nil),     // 10: rollcall.v1.HistoryRequest
-	(*ParentRequest)(nil),      // 11: rollcall.v1.ParentRequest
-	(*ProofRequest)(nil),       // 12: rollcall.v1.ProofRequest
-	(*ProofPage)(nil),          // 13: rollcall.v1.ProofPage
-	(*ProofLink)(nil),          // 14: rollcall.v1.ProofLink
-	(*RosterReport)(nil),       // 15: rollcall.v1.RosterReport
-	(*LogRecord)(nil),          // 16: rollcall.v1.LogRecord
-	(*LocalTombstone)(nil),     // 17: rollcall.v1.LocalTombstone
-	(*Expiry)(nil),             // 18: rollcall.v1.Expiry
-	(*AccessRule)(nil),         // 19: rollcall.v1.AccessRule
-	(*Error)(nil),              // 20: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 21: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 22: rollcall.v1.LeaveReason
+	(*StreamDeletion)(nil),     // 3: rollcall.v1.StreamDeletion
+	(*Erasure)(nil),            // 4: rollcall.v1.Erasure
+	(*StreamMark)(nil),         // 5: rollcall.v1.StreamMark
+	(*RoomSummary)(nil),        // 6: rollcall.v1.RoomSummary
+	(*Renewal)(nil),            // 7: rollcall.v1.Renewal
+	(*Absences)(nil),           // 8: rollcall.v1.Absences
+	(*SignedRenewal)(nil),      // 9: rollcall.v1.SignedRenewal
+	(*ForwardedRenewal)(nil),   // 10: rollcall.v1.ForwardedRenewal
+	(*RoomOffer)(nil),          // 11: rollcall.v1.RoomOffer
+	(*HistoryRequest)(nil),     // 12: rollcall.v1.HistoryRequest
+	(*ParentRequest)(nil),      // 13: rollcall.v1.ParentRequest
+	(*ProofRequest)(nil),       // 14: rollcall.v1.ProofRequest
+	(*ProofPage)(nil),          // 15: rollcall.v1.ProofPage
+	(*ProofLink)(nil),          // 16: rollcall.v1.ProofLink
+	(*RosterReport)(nil),       // 17: rollcall.v1.RosterReport
+	(*LogRecord)(nil),          // 18: rollcall.v1.LogRecord
+	(*LocalTombstone)(nil),     // 19: rollcall.v1.LocalTombstone
+	(*Expiry)(nil),             // 20: rollcall.v1.Expiry
+	(*AccessRule)(nil),         // 21: rollcall.v1.AccessRule
+	(*Error)(nil),              // 22: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 23: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 24: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
-	4,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
-	5,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	20, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
-	9,  // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
-	10, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
+	6,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
+	7,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
+	22, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	11, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
+	12, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
-	15, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
-	11, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
-	5,  // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
-	12, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
-	13, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
-	5,  // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
-	6,  // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
-	21, // 15: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	3,  // 16: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	3,  // 17: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	8,  // 18: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	6,  // 19: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
-	7,  // 20: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	7,  // 21: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	3,  // 22: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	14, // 23: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	21, // 24: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	21, // 25: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	19, // 26: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	17, // 27: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	18, // 28: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	22, // 29: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	17, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
+	13, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
+	7,  // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
+	14, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
+	15, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
+	7,  // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
+	8,  // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
+	4,  // 15: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
+	4,  // 16: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
+	23, // 17: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	5,  // 18: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	3,  // 19: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
+	5,  // 20: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
+	5,  // 21: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	10, // 22: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	8,  // 23: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
+	9,  // 24: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	9,  // 25: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	5,  // 26: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	16, // 27: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	23, // 28: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	23, // 29: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	21, // 30: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	19, // 31: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	20, // 32: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	3,  // 33: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
+	4,  // 34: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
+	24, // 35: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -1907,6 +2184,8 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_RelayAcknowledgement)(nil),
 		(*ReplicationMessage_PartialRenewal)(nil),
 		(*ReplicationMessage_Absences)(nil),
+		(*ReplicationMessage_ErasureRequest)(nil),
+		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1914,7 +2193,7 @@ func file_rollcall_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1820,9 +1820,11 @@ type ListEventsResponse struct {
 	// Empty on the last page. An earlier page may have no events.
 	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// The caller is not a moderator, so the events about other users are omitted.
-	IsRestricted  bool `protobuf:"varint,3,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRestricted bool `protobuf:"varint,3,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
+	// On the first page: retention or an erasure has removed call events of the room.
+	HasDeletedEvents bool `protobuf:"varint,4,opt,name=has_deleted_events,json=hasDeletedEvents,proto3" json:"has_deleted_events,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListEventsResponse) Reset() {
@@ -1872,6 +1874,13 @@ func (x *ListEventsResponse) GetNextPageToken() []byte {
 func (x *ListEventsResponse) GetIsRestricted() bool {
 	if x != nil {
 		return x.IsRestricted
+	}
+	return false
+}
+
+func (x *ListEventsResponse) GetHasDeletedEvents() bool {
+	if x != nil {
+		return x.HasDeletedEvents
 	}
 	return false
 }
@@ -2054,11 +2063,12 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\fR\tpageToken\"\x94\x01\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\"\xc2\x01\n" +
 	"\x12ListEventsResponse\x121\n" +
 	"\x06events\x18\x01 \x03(\v2\x19.rollcall.v1.HistoryEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12#\n" +
-	"\ris_restricted\x18\x03 \x01(\bR\fisRestricted\"\xb5\x01\n" +
+	"\ris_restricted\x18\x03 \x01(\bR\fisRestricted\x12,\n" +
+	"\x12has_deleted_events\x18\x04 \x01(\bR\x10hasDeletedEvents\"\xb5\x01\n" +
 	"\fHistoryEvent\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\fR\aeventId\x12;\n" +
 	"\fsigned_event\x18\x02 \x01(\v2\x18.rollcall.v1.SignedEventR\vsignedEvent\x12(\n" +

@@ -48,6 +48,15 @@ const (
 	// AdminServiceListDenialsProcedure is the fully-qualified name of the AdminService's ListDenials
 	// RPC.
 	AdminServiceListDenialsProcedure = "/rollcall.v1.AdminService/ListDenials"
+	// AdminServiceListRoomsProcedure is the fully-qualified name of the AdminService's ListRooms RPC.
+	AdminServiceListRoomsProcedure = "/rollcall.v1.AdminService/ListRooms"
+	// AdminServiceListUserEventsProcedure is the fully-qualified name of the AdminService's
+	// ListUserEvents RPC.
+	AdminServiceListUserEventsProcedure = "/rollcall.v1.AdminService/ListUserEvents"
+	// AdminServiceEraseUserProcedure is the fully-qualified name of the AdminService's EraseUser RPC.
+	AdminServiceEraseUserProcedure = "/rollcall.v1.AdminService/EraseUser"
+	// AdminServiceGetErasureProcedure is the fully-qualified name of the AdminService's GetErasure RPC.
+	AdminServiceGetErasureProcedure = "/rollcall.v1.AdminService/GetErasure"
 	// AdminServiceGetDirectoryProcedure is the fully-qualified name of the AdminService's GetDirectory
 	// RPC.
 	AdminServiceGetDirectoryProcedure = "/rollcall.v1.AdminService/GetDirectory"
@@ -80,6 +89,13 @@ type AdminServiceClient interface {
 	SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error)
 	// ListDenials lists the suspended users and the revoked devices.
 	ListDenials(context.Context, *v1.ListDenialsRequest) (*v1.ListDenialsResponse, error)
+	// ListRooms lists every room in the store, in no meaningful order.
+	ListRooms(context.Context, *v1.ListRoomsRequest) (*v1.ListRoomsResponse, error)
+	// ListUserEvents lists the call events of one user in every room.
+	ListUserEvents(context.Context, *v1.ListUserEventsRequest) (*v1.ListUserEventsResponse, error)
+	// EraseUser starts to delete a local user's stays, here and on every other server. The user must not be in a call.
+	EraseUser(context.Context, *v1.EraseUserRequest) (*v1.EraseUserResponse, error)
+	GetErasure(context.Context, *v1.GetErasureRequest) (*v1.GetErasureResponse, error)
 	GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error)
 	// PublishDirectory installs a newer signed directory, which then spreads over the links.
 	PublishDirectory(context.Context, *v1.PublishDirectoryRequest) (*v1.PublishDirectoryResponse, error)
@@ -140,6 +156,30 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ListDenials")),
 			connect.WithClientOptions(opts...),
 		),
+		listRooms: connect.NewClient[v1.ListRoomsRequest, v1.ListRoomsResponse](
+			httpClient,
+			baseURL+AdminServiceListRoomsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListRooms")),
+			connect.WithClientOptions(opts...),
+		),
+		listUserEvents: connect.NewClient[v1.ListUserEventsRequest, v1.ListUserEventsResponse](
+			httpClient,
+			baseURL+AdminServiceListUserEventsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListUserEvents")),
+			connect.WithClientOptions(opts...),
+		),
+		eraseUser: connect.NewClient[v1.EraseUserRequest, v1.EraseUserResponse](
+			httpClient,
+			baseURL+AdminServiceEraseUserProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("EraseUser")),
+			connect.WithClientOptions(opts...),
+		),
+		getErasure: connect.NewClient[v1.GetErasureRequest, v1.GetErasureResponse](
+			httpClient,
+			baseURL+AdminServiceGetErasureProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetErasure")),
+			connect.WithClientOptions(opts...),
+		),
 		getDirectory: connect.NewClient[v1.GetDirectoryRequest, v1.GetDirectoryResponse](
 			httpClient,
 			baseURL+AdminServiceGetDirectoryProcedure,
@@ -187,6 +227,10 @@ type adminServiceClient struct {
 	listRoomEvents   *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
 	setAccess        *connect.Client[v1.SetAccessRequest, v1.SetAccessResponse]
 	listDenials      *connect.Client[v1.ListDenialsRequest, v1.ListDenialsResponse]
+	listRooms        *connect.Client[v1.ListRoomsRequest, v1.ListRoomsResponse]
+	listUserEvents   *connect.Client[v1.ListUserEventsRequest, v1.ListUserEventsResponse]
+	eraseUser        *connect.Client[v1.EraseUserRequest, v1.EraseUserResponse]
+	getErasure       *connect.Client[v1.GetErasureRequest, v1.GetErasureResponse]
 	getDirectory     *connect.Client[v1.GetDirectoryRequest, v1.GetDirectoryResponse]
 	publishDirectory *connect.Client[v1.PublishDirectoryRequest, v1.PublishDirectoryResponse]
 	diagnosePeer     *connect.Client[v1.DiagnosePeerRequest, v1.DiagnosePeerResponse]
@@ -239,6 +283,42 @@ func (c *adminServiceClient) SetAccess(ctx context.Context, req *v1.SetAccessReq
 // ListDenials calls rollcall.v1.AdminService.ListDenials.
 func (c *adminServiceClient) ListDenials(ctx context.Context, req *v1.ListDenialsRequest) (*v1.ListDenialsResponse, error) {
 	response, err := c.listDenials.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListRooms calls rollcall.v1.AdminService.ListRooms.
+func (c *adminServiceClient) ListRooms(ctx context.Context, req *v1.ListRoomsRequest) (*v1.ListRoomsResponse, error) {
+	response, err := c.listRooms.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListUserEvents calls rollcall.v1.AdminService.ListUserEvents.
+func (c *adminServiceClient) ListUserEvents(ctx context.Context, req *v1.ListUserEventsRequest) (*v1.ListUserEventsResponse, error) {
+	response, err := c.listUserEvents.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// EraseUser calls rollcall.v1.AdminService.EraseUser.
+func (c *adminServiceClient) EraseUser(ctx context.Context, req *v1.EraseUserRequest) (*v1.EraseUserResponse, error) {
+	response, err := c.eraseUser.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetErasure calls rollcall.v1.AdminService.GetErasure.
+func (c *adminServiceClient) GetErasure(ctx context.Context, req *v1.GetErasureRequest) (*v1.GetErasureResponse, error) {
+	response, err := c.getErasure.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -309,6 +389,13 @@ type AdminServiceHandler interface {
 	SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error)
 	// ListDenials lists the suspended users and the revoked devices.
 	ListDenials(context.Context, *v1.ListDenialsRequest) (*v1.ListDenialsResponse, error)
+	// ListRooms lists every room in the store, in no meaningful order.
+	ListRooms(context.Context, *v1.ListRoomsRequest) (*v1.ListRoomsResponse, error)
+	// ListUserEvents lists the call events of one user in every room.
+	ListUserEvents(context.Context, *v1.ListUserEventsRequest) (*v1.ListUserEventsResponse, error)
+	// EraseUser starts to delete a local user's stays, here and on every other server. The user must not be in a call.
+	EraseUser(context.Context, *v1.EraseUserRequest) (*v1.EraseUserResponse, error)
+	GetErasure(context.Context, *v1.GetErasureRequest) (*v1.GetErasureResponse, error)
 	GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error)
 	// PublishDirectory installs a newer signed directory, which then spreads over the links.
 	PublishDirectory(context.Context, *v1.PublishDirectoryRequest) (*v1.PublishDirectoryResponse, error)
@@ -365,6 +452,30 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ListDenials")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceListRoomsHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListRoomsProcedure,
+		svc.ListRooms,
+		connect.WithSchema(adminServiceMethods.ByName("ListRooms")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceListUserEventsHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListUserEventsProcedure,
+		svc.ListUserEvents,
+		connect.WithSchema(adminServiceMethods.ByName("ListUserEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceEraseUserHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceEraseUserProcedure,
+		svc.EraseUser,
+		connect.WithSchema(adminServiceMethods.ByName("EraseUser")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceGetErasureHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceGetErasureProcedure,
+		svc.GetErasure,
+		connect.WithSchema(adminServiceMethods.ByName("GetErasure")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceGetDirectoryHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceGetDirectoryProcedure,
 		svc.GetDirectory,
@@ -415,6 +526,14 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceSetAccessHandler.ServeHTTP(w, r)
 		case AdminServiceListDenialsProcedure:
 			adminServiceListDenialsHandler.ServeHTTP(w, r)
+		case AdminServiceListRoomsProcedure:
+			adminServiceListRoomsHandler.ServeHTTP(w, r)
+		case AdminServiceListUserEventsProcedure:
+			adminServiceListUserEventsHandler.ServeHTTP(w, r)
+		case AdminServiceEraseUserProcedure:
+			adminServiceEraseUserHandler.ServeHTTP(w, r)
+		case AdminServiceGetErasureProcedure:
+			adminServiceGetErasureHandler.ServeHTTP(w, r)
 		case AdminServiceGetDirectoryProcedure:
 			adminServiceGetDirectoryHandler.ServeHTTP(w, r)
 		case AdminServicePublishDirectoryProcedure:
@@ -458,6 +577,22 @@ func (UnimplementedAdminServiceHandler) SetAccess(context.Context, *v1.SetAccess
 
 func (UnimplementedAdminServiceHandler) ListDenials(context.Context, *v1.ListDenialsRequest) (*v1.ListDenialsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.ListDenials is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListRooms(context.Context, *v1.ListRoomsRequest) (*v1.ListRoomsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.ListRooms is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListUserEvents(context.Context, *v1.ListUserEventsRequest) (*v1.ListUserEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.ListUserEvents is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) EraseUser(context.Context, *v1.EraseUserRequest) (*v1.EraseUserResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.EraseUser is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetErasure(context.Context, *v1.GetErasureRequest) (*v1.GetErasureResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.GetErasure is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error) {

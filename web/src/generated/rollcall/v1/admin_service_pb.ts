@@ -6,7 +6,7 @@ import type { GenEnum, GenFile, GenMessage, GenService } from "@bufbuild/protobu
 import { enumDesc, fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Receipt } from "./common_pb.js";
 import { file_rollcall_v1_common } from "./common_pb.js";
-import type { LeaveReason } from "./event_pb.js";
+import type { LeaveReason, SignedEvent } from "./event_pb.js";
 import { file_rollcall_v1_event } from "./event_pb.js";
 import type { ListEventsRequestSchema, ListEventsResponseSchema, RosterDigest } from "./room_service_pb.js";
 import { file_rollcall_v1_room_service } from "./room_service_pb.js";
@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/admin_service.proto.
  */
 export const file_rollcall_v1_admin_service: GenFile = /*@__PURE__*/
-  fileDesc("Ch9yb2xsY2FsbC92MS9hZG1pbl9zZXJ2aWNlLnByb3RvEgtyb2xsY2FsbC52MSISChBHZXRTdGF0dXNSZXF1ZXN0IukCChFHZXRTdGF0dXNSZXNwb25zZRITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEhAKCGlzX3JlYWR5GAMgASgIEhYKDnVucmVhZHlfcmVhc29uGAQgASgJEhkKEWRpcmVjdG9yeV92ZXJzaW9uGAUgASgEEhQKDGRldmljZV9jb3VudBgGIAEoDRISCgpjYWxsX2NvdW50GAcgASgNEhkKEWxvYWRlZF9yb29tX2NvdW50GAggASgNEiYKBXBlZXJzGAkgAygLMhcucm9sbGNhbGwudjEuUGVlclN0YXR1cxIqCgdtaXJyb3JzGAogAygLMhkucm9sbGNhbGwudjEuTWlycm9yU3RhdHVzEigKBmNoZWNrcxgLIAMoCzIYLnJvbGxjYWxsLnYxLkhlYWx0aENoZWNrEiYKBW5vZGVzGBQgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cyJUCgtIZWFsdGhDaGVjaxIMCgRuYW1lGAEgASgJEicKBWxldmVsGAIgASgOMhgucm9sbGNhbGwudjEuSGVhbHRoTGV2ZWwSDgoGZGV0YWlsGAMgASgJIuEBCgpQZWVyU3RhdHVzEhMKC3NlcnZlcl9uYW1lGAEgASgJEiMKBHBhdGgYAiABKA4yFS5yb2xsY2FsbC52MS5QZWVyUGF0aBISCgpyZWxheV9uYW1lGAMgASgJEhUKDXJvdW5kX3RyaXBfbXMYBCABKAESGwoOcmVuZXdhbF9hZ2VfbXMYBSABKAFIAIgBARIZChFzaGFyZWRfcm9vbV9jb3VudBgGIAEoDRISCgpsYXN0X2Vycm9yGAcgASgJEg8KB3ZlcnNpb24YCCABKAlCEQoPX3JlbmV3YWxfYWdlX21zIlMKDE1pcnJvclN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIUCgxpc19jb25uZWN0ZWQYAiABKAgSGAoQbGFnX3JlY29yZF9jb3VudBgDIAEoBCIyChBMaXN0Q2FsbHNSZXF1ZXN0Eg0KBWxpbWl0GAEgASgNEg8KB2NvbXBhcmUYAiABKAgiOwoRTGlzdENhbGxzUmVzcG9uc2USJgoFY2FsbHMYASADKAsyFy5yb2xsY2FsbC52MS5DYWxsU3RhdHVzIpoBCgpDYWxsU3RhdHVzEg8KB3Jvb21faWQYASABKAkSDAoEbmFtZRgCIAEoCRIUCgxtZW1iZXJfY291bnQYAyABKA0SGgoSbG9jYWxfbWVtYmVyX2NvdW50GAQgASgNEg8KB3NlcnZlcnMYBSADKAkSKgoHZGlnZXN0cxgGIAMoCzIZLnJvbGxjYWxsLnYxLlJvc3RlckRpZ2VzdCInChNXYXRjaFJvc3RlcnNSZXF1ZXN0EhAKCHJvb21faWRzGAEgAygJInUKFFdhdGNoUm9zdGVyc1Jlc3BvbnNlEioKB2NoYW5nZXMYASADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2USMQoOYWJzZW50X21lbWJlcnMYAiADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2UioQEKDFJvc3RlckNoYW5nZRIPCgdyb29tX2lkGAEgASgJEhUKDW1lbWJlcnNoaXBfaWQYAiABKAwSLgoMbGVhdmVfcmVhc29uGAMgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SFQoNY2hhbmdlZF9hdF91cxgEIAEoAxIPCgd1c2VyX2lkGAUgASgJEhEKCWRldmljZV9pZBgGIAEoCSJJChBTZXRBY2Nlc3NSZXF1ZXN0Eg8KB3VzZXJfaWQYASABKAkSEQoJZGV2aWNlX2lkGAIgASgJEhEKCWlzX2RlbmllZBgDIAEoCCI6ChFTZXRBY2Nlc3NSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCIUChJMaXN0RGVuaWFsc1JlcXVlc3QiQQoTTGlzdERlbmlhbHNSZXNwb25zZRIqCgdkZW5pYWxzGAEgAygLMhkucm9sbGNhbGwudjEuQWNjZXNzRGVuaWFsIkgKDEFjY2Vzc0RlbmlhbBIPCgd1c2VyX2lkGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIUCgxkZW5pZWRfYXRfbXMYAyABKAMiFQoTR2V0RGlyZWN0b3J5UmVxdWVzdCIpChRHZXREaXJlY3RvcnlSZXNwb25zZRIRCglkaXJlY3RvcnkYASABKAwiLAoXUHVibGlzaERpcmVjdG9yeVJlcXVlc3QSEQoJZGlyZWN0b3J5GAEgASgMIisKGFB1Ymxpc2hEaXJlY3RvcnlSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEIioKE0RpYWdub3NlUGVlclJlcXVlc3QSEwoLc2VydmVyX25hbWUYASABKAkiQQoURGlhZ25vc2VQZWVyUmVzcG9uc2USKQoFc3RlcHMYASADKAsyGi5yb2xsY2FsbC52MS5EaWFnbm9zaXNTdGVwIkEKDURpYWdub3Npc1N0ZXASDAoEbmFtZRgBIAEoCRISCgpoYXNfcGFzc2VkGAIgASgIEg4KBmRldGFpbBgDIAEoCSIVChNDcmVhdGVCYWNrdXBSZXF1ZXN0IiUKFENyZWF0ZUJhY2t1cFJlc3BvbnNlEg0KBWNodW5rGAEgASgMIoIBCgpOb2RlU3RhdHVzEg8KB2FkZHJlc3MYASABKAkSEQoJaXNfbGVhZGVyGAIgASgIEhAKCGlzX3ZvdGVyGAMgASgIEhQKDGlzX3JlYWNoYWJsZRgEIAEoCBIXCg9sYWdfZW50cnlfY291bnQYBSABKAQSDwoHdmVyc2lvbhgGIAEoCSISChBMaXN0Tm9kZXNSZXF1ZXN0Ik4KEUxpc3ROb2Rlc1Jlc3BvbnNlEhEKCWlzX2xlYWRlchgBIAEoCBImCgVub2RlcxgCIAMoCzIXLnJvbGxjYWxsLnYxLk5vZGVTdGF0dXMiJAoRUmVtb3ZlTm9kZVJlcXVlc3QSDwoHYWRkcmVzcxgBIAEoCSIUChJSZW1vdmVOb2RlUmVzcG9uc2UqcwoLSGVhbHRoTGV2ZWwSHAoYSEVBTFRIX0xFVkVMX1VOU1BFQ0lGSUVEEAASEwoPSEVBTFRIX0xFVkVMX09LEAESGAoUSEVBTFRIX0xFVkVMX1dBUk5JTkcQAhIXChNIRUFMVEhfTEVWRUxfRkFJTEVEEAMqegoIUGVlclBhdGgSGQoVUEVFUl9QQVRIX1VOU1BFQ0lGSUVEEAASEgoOUEVFUl9QQVRIX0lETEUQARISCg5QRUVSX1BBVEhfRE9XThACEhQKEFBFRVJfUEFUSF9ESVJFQ1QQAxIVChFQRUVSX1BBVEhfUkVMQVlFRBAEMusHCgxBZG1pblNlcnZpY2USSgoJR2V0U3RhdHVzEh0ucm9sbGNhbGwudjEuR2V0U3RhdHVzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkdldFN0YXR1c1Jlc3BvbnNlEkoKCUxpc3RDYWxscxIdLnJvbGxjYWxsLnYxLkxpc3RDYWxsc1JlcXVlc3QaHi5yb2xsY2FsbC52MS5MaXN0Q2FsbHNSZXNwb25zZRJVCgxXYXRjaFJvc3RlcnMSIC5yb2xsY2FsbC52MS5XYXRjaFJvc3RlcnNSZXF1ZXN0GiEucm9sbGNhbGwudjEuV2F0Y2hSb3N0ZXJzUmVzcG9uc2UwARJRCg5MaXN0Um9vbUV2ZW50cxIeLnJvbGxjYWxsLnYxLkxpc3RFdmVudHNSZXF1ZXN0Gh8ucm9sbGNhbGwudjEuTGlzdEV2ZW50c1Jlc3BvbnNlEkoKCVNldEFjY2VzcxIdLnJvbGxjYWxsLnYxLlNldEFjY2Vzc1JlcXVlc3QaHi5yb2xsY2FsbC52MS5TZXRBY2Nlc3NSZXNwb25zZRJQCgtMaXN0RGVuaWFscxIfLnJvbGxjYWxsLnYxLkxpc3REZW5pYWxzUmVxdWVzdBogLnJvbGxjYWxsLnYxLkxpc3REZW5pYWxzUmVzcG9uc2USUwoMR2V0RGlyZWN0b3J5EiAucm9sbGNhbGwudjEuR2V0RGlyZWN0b3J5UmVxdWVzdBohLnJvbGxjYWxsLnYxLkdldERpcmVjdG9yeVJlc3BvbnNlEl8KEFB1Ymxpc2hEaXJlY3RvcnkSJC5yb2xsY2FsbC52MS5QdWJsaXNoRGlyZWN0b3J5UmVxdWVzdBolLnJvbGxjYWxsLnYxLlB1Ymxpc2hEaXJlY3RvcnlSZXNwb25zZRJTCgxEaWFnbm9zZVBlZXISIC5yb2xsY2FsbC52MS5EaWFnbm9zZVBlZXJSZXF1ZXN0GiEucm9sbGNhbGwudjEuRGlhZ25vc2VQZWVyUmVzcG9uc2USVQoMQ3JlYXRlQmFja3VwEiAucm9sbGNhbGwudjEuQ3JlYXRlQmFja3VwUmVxdWVzdBohLnJvbGxjYWxsLnYxLkNyZWF0ZUJhY2t1cFJlc3BvbnNlMAESSgoJTGlzdE5vZGVzEh0ucm9sbGNhbGwudjEuTGlzdE5vZGVzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkxpc3ROb2Rlc1Jlc3BvbnNlEk0KClJlbW92ZU5vZGUSHi5yb2xsY2FsbC52MS5SZW1vdmVOb2RlUmVxdWVzdBofLnJvbGxjYWxsLnYxLlJlbW92ZU5vZGVSZXNwb25zZWIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event, file_rollcall_v1_room_service]);
+  fileDesc("Ch9yb2xsY2FsbC92MS9hZG1pbl9zZXJ2aWNlLnByb3RvEgtyb2xsY2FsbC52MSISChBHZXRTdGF0dXNSZXF1ZXN0IukCChFHZXRTdGF0dXNSZXNwb25zZRITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEhAKCGlzX3JlYWR5GAMgASgIEhYKDnVucmVhZHlfcmVhc29uGAQgASgJEhkKEWRpcmVjdG9yeV92ZXJzaW9uGAUgASgEEhQKDGRldmljZV9jb3VudBgGIAEoDRISCgpjYWxsX2NvdW50GAcgASgNEhkKEWxvYWRlZF9yb29tX2NvdW50GAggASgNEiYKBXBlZXJzGAkgAygLMhcucm9sbGNhbGwudjEuUGVlclN0YXR1cxIqCgdtaXJyb3JzGAogAygLMhkucm9sbGNhbGwudjEuTWlycm9yU3RhdHVzEigKBmNoZWNrcxgLIAMoCzIYLnJvbGxjYWxsLnYxLkhlYWx0aENoZWNrEiYKBW5vZGVzGBQgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cyJUCgtIZWFsdGhDaGVjaxIMCgRuYW1lGAEgASgJEicKBWxldmVsGAIgASgOMhgucm9sbGNhbGwudjEuSGVhbHRoTGV2ZWwSDgoGZGV0YWlsGAMgASgJIuEBCgpQZWVyU3RhdHVzEhMKC3NlcnZlcl9uYW1lGAEgASgJEiMKBHBhdGgYAiABKA4yFS5yb2xsY2FsbC52MS5QZWVyUGF0aBISCgpyZWxheV9uYW1lGAMgASgJEhUKDXJvdW5kX3RyaXBfbXMYBCABKAESGwoOcmVuZXdhbF9hZ2VfbXMYBSABKAFIAIgBARIZChFzaGFyZWRfcm9vbV9jb3VudBgGIAEoDRISCgpsYXN0X2Vycm9yGAcgASgJEg8KB3ZlcnNpb24YCCABKAlCEQoPX3JlbmV3YWxfYWdlX21zIlMKDE1pcnJvclN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIUCgxpc19jb25uZWN0ZWQYAiABKAgSGAoQbGFnX3JlY29yZF9jb3VudBgDIAEoBCIyChBMaXN0Q2FsbHNSZXF1ZXN0Eg0KBWxpbWl0GAEgASgNEg8KB2NvbXBhcmUYAiABKAgiOwoRTGlzdENhbGxzUmVzcG9uc2USJgoFY2FsbHMYASADKAsyFy5yb2xsY2FsbC52MS5DYWxsU3RhdHVzIpoBCgpDYWxsU3RhdHVzEg8KB3Jvb21faWQYASABKAkSDAoEbmFtZRgCIAEoCRIUCgxtZW1iZXJfY291bnQYAyABKA0SGgoSbG9jYWxfbWVtYmVyX2NvdW50GAQgASgNEg8KB3NlcnZlcnMYBSADKAkSKgoHZGlnZXN0cxgGIAMoCzIZLnJvbGxjYWxsLnYxLlJvc3RlckRpZ2VzdCInChNXYXRjaFJvc3RlcnNSZXF1ZXN0EhAKCHJvb21faWRzGAEgAygJInUKFFdhdGNoUm9zdGVyc1Jlc3BvbnNlEioKB2NoYW5nZXMYASADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2USMQoOYWJzZW50X21lbWJlcnMYAiADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2UioQEKDFJvc3RlckNoYW5nZRIPCgdyb29tX2lkGAEgASgJEhUKDW1lbWJlcnNoaXBfaWQYAiABKAwSLgoMbGVhdmVfcmVhc29uGAMgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SFQoNY2hhbmdlZF9hdF91cxgEIAEoAxIPCgd1c2VyX2lkGAUgASgJEhEKCWRldmljZV9pZBgGIAEoCSJJChBTZXRBY2Nlc3NSZXF1ZXN0Eg8KB3VzZXJfaWQYASABKAkSEQoJZGV2aWNlX2lkGAIgASgJEhEKCWlzX2RlbmllZBgDIAEoCCI6ChFTZXRBY2Nlc3NSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCIUChJMaXN0RGVuaWFsc1JlcXVlc3QiQQoTTGlzdERlbmlhbHNSZXNwb25zZRIqCgdkZW5pYWxzGAEgAygLMhkucm9sbGNhbGwudjEuQWNjZXNzRGVuaWFsIkgKDEFjY2Vzc0RlbmlhbBIPCgd1c2VyX2lkGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIUCgxkZW5pZWRfYXRfbXMYAyABKAMiJgoQTGlzdFJvb21zUmVxdWVzdBISCgpwYWdlX3Rva2VuGAEgASgMIlQKEUxpc3RSb29tc1Jlc3BvbnNlEiYKBXJvb21zGAEgAygLMhcucm9sbGNhbGwudjEuU3RvcmVkUm9vbRIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAwioAEKClN0b3JlZFJvb20SDwoHcm9vbV9pZBgBIAEoCRIPCgdjcmVhdG9yGAIgASgJEhQKDGluaXRpYWxfbmFtZRgDIAEoCRIVCg1jcmVhdGVkX2F0X21zGAQgASgDEhgKEGxhc3RfZXZlbnRfYXRfbXMYBSABKAMSDwoHc2VydmVycxgGIAMoCRIYChBjYWxsX2V2ZW50X2NvdW50GAcgASgEIjwKFUxpc3RVc2VyRXZlbnRzUmVxdWVzdBIPCgd1c2VyX2lkGAEgASgJEhIKCnBhZ2VfdG9rZW4YAiABKAwidAoWTGlzdFVzZXJFdmVudHNSZXNwb25zZRIoCgZldmVudHMYASADKAsyGC5yb2xsY2FsbC52MS5TaWduZWRFdmVudBIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAwSFwoPc2ltaWxhcl91c2VyX2lkGAMgASgJIiMKEEVyYXNlVXNlclJlcXVlc3QSDwoHdXNlcl9pZBgBIAEoCSJOChFFcmFzZVVzZXJSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdBISCgpzdGF5X2NvdW50GAIgASgNIiQKEUdldEVyYXN1cmVSZXF1ZXN0Eg8KB3VzZXJfaWQYASABKAkiYwoSR2V0RXJhc3VyZVJlc3BvbnNlEhkKEWNvbmZpcm1lZF9zZXJ2ZXJzGAEgAygJEhsKE3VuY29uZmlybWVkX3NlcnZlcnMYAiADKAkSFQoNc3RhbGVfbWlycm9ycxgDIAMoCSIVChNHZXREaXJlY3RvcnlSZXF1ZXN0IikKFEdldERpcmVjdG9yeVJlc3BvbnNlEhEKCWRpcmVjdG9yeRgBIAEoDCIsChdQdWJsaXNoRGlyZWN0b3J5UmVxdWVzdBIRCglkaXJlY3RvcnkYASABKAwiKwoYUHVibGlzaERpcmVjdG9yeVJlc3BvbnNlEg8KB3ZlcnNpb24YASABKAQiKgoTRGlhZ25vc2VQZWVyUmVxdWVzdBITCgtzZXJ2ZXJfbmFtZRgBIAEoCSJBChREaWFnbm9zZVBlZXJSZXNwb25zZRIpCgVzdGVwcxgBIAMoCzIaLnJvbGxjYWxsLnYxLkRpYWdub3Npc1N0ZXAiQQoNRGlhZ25vc2lzU3RlcBIMCgRuYW1lGAEgASgJEhIKCmhhc19wYXNzZWQYAiABKAgSDgoGZGV0YWlsGAMgASgJIhUKE0NyZWF0ZUJhY2t1cFJlcXVlc3QiJQoUQ3JlYXRlQmFja3VwUmVzcG9uc2USDQoFY2h1bmsYASABKAwiggEKCk5vZGVTdGF0dXMSDwoHYWRkcmVzcxgBIAEoCRIRCglpc19sZWFkZXIYAiABKAgSEAoIaXNfdm90ZXIYAyABKAgSFAoMaXNfcmVhY2hhYmxlGAQgASgIEhcKD2xhZ19lbnRyeV9jb3VudBgFIAEoBBIPCgd2ZXJzaW9uGAYgASgJIhIKEExpc3ROb2Rlc1JlcXVlc3QiTgoRTGlzdE5vZGVzUmVzcG9uc2USEQoJaXNfbGVhZGVyGAEgASgIEiYKBW5vZGVzGAIgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cyIkChFSZW1vdmVOb2RlUmVxdWVzdBIPCgdhZGRyZXNzGAEgASgJIhQKElJlbW92ZU5vZGVSZXNwb25zZSpzCgtIZWFsdGhMZXZlbBIcChhIRUFMVEhfTEVWRUxfVU5TUEVDSUZJRUQQABITCg9IRUFMVEhfTEVWRUxfT0sQARIYChRIRUFMVEhfTEVWRUxfV0FSTklORxACEhcKE0hFQUxUSF9MRVZFTF9GQUlMRUQQAyp6CghQZWVyUGF0aBIZChVQRUVSX1BBVEhfVU5TUEVDSUZJRUQQABISCg5QRUVSX1BBVEhfSURMRRABEhIKDlBFRVJfUEFUSF9ET1dOEAISFAoQUEVFUl9QQVRIX0RJUkVDVBADEhUKEVBFRVJfUEFUSF9SRUxBWUVEEAQyrQoKDEFkbWluU2VydmljZRJKCglHZXRTdGF0dXMSHS5yb2xsY2FsbC52MS5HZXRTdGF0dXNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuR2V0U3RhdHVzUmVzcG9uc2USSgoJTGlzdENhbGxzEh0ucm9sbGNhbGwudjEuTGlzdENhbGxzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkxpc3RDYWxsc1Jlc3BvbnNlElUKDFdhdGNoUm9zdGVycxIgLnJvbGxjYWxsLnYxLldhdGNoUm9zdGVyc1JlcXVlc3QaIS5yb2xsY2FsbC52MS5XYXRjaFJvc3RlcnNSZXNwb25zZTABElEKDkxpc3RSb29tRXZlbnRzEh4ucm9sbGNhbGwudjEuTGlzdEV2ZW50c1JlcXVlc3QaHy5yb2xsY2FsbC52MS5MaXN0RXZlbnRzUmVzcG9uc2USSgoJU2V0QWNjZXNzEh0ucm9sbGNhbGwudjEuU2V0QWNjZXNzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLlNldEFjY2Vzc1Jlc3BvbnNlElAKC0xpc3REZW5pYWxzEh8ucm9sbGNhbGwudjEuTGlzdERlbmlhbHNSZXF1ZXN0GiAucm9sbGNhbGwudjEuTGlzdERlbmlhbHNSZXNwb25zZRJKCglMaXN0Um9vbXMSHS5yb2xsY2FsbC52MS5MaXN0Um9vbXNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuTGlzdFJvb21zUmVzcG9uc2USWQoOTGlzdFVzZXJFdmVudHMSIi5yb2xsY2FsbC52MS5MaXN0VXNlckV2ZW50c1JlcXVlc3QaIy5yb2xsY2FsbC52MS5MaXN0VXNlckV2ZW50c1Jlc3BvbnNlEkoKCUVyYXNlVXNlchIdLnJvbGxjYWxsLnYxLkVyYXNlVXNlclJlcXVlc3QaHi5yb2xsY2FsbC52MS5FcmFzZVVzZXJSZXNwb25zZRJNCgpHZXRFcmFzdXJlEh4ucm9sbGNhbGwudjEuR2V0RXJhc3VyZVJlcXVlc3QaHy5yb2xsY2FsbC52MS5HZXRFcmFzdXJlUmVzcG9uc2USUwoMR2V0RGlyZWN0b3J5EiAucm9sbGNhbGwudjEuR2V0RGlyZWN0b3J5UmVxdWVzdBohLnJvbGxjYWxsLnYxLkdldERpcmVjdG9yeVJlc3BvbnNlEl8KEFB1Ymxpc2hEaXJlY3RvcnkSJC5yb2xsY2FsbC52MS5QdWJsaXNoRGlyZWN0b3J5UmVxdWVzdBolLnJvbGxjYWxsLnYxLlB1Ymxpc2hEaXJlY3RvcnlSZXNwb25zZRJTCgxEaWFnbm9zZVBlZXISIC5yb2xsY2FsbC52MS5EaWFnbm9zZVBlZXJSZXF1ZXN0GiEucm9sbGNhbGwudjEuRGlhZ25vc2VQZWVyUmVzcG9uc2USVQoMQ3JlYXRlQmFja3VwEiAucm9sbGNhbGwudjEuQ3JlYXRlQmFja3VwUmVxdWVzdBohLnJvbGxjYWxsLnYxLkNyZWF0ZUJhY2t1cFJlc3BvbnNlMAESSgoJTGlzdE5vZGVzEh0ucm9sbGNhbGwudjEuTGlzdE5vZGVzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkxpc3ROb2Rlc1Jlc3BvbnNlEk0KClJlbW92ZU5vZGUSHi5yb2xsY2FsbC52MS5SZW1vdmVOb2RlUmVxdWVzdBofLnJvbGxjYWxsLnYxLlJlbW92ZU5vZGVSZXNwb25zZWIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event, file_rollcall_v1_room_service]);
 
 /**
  * @generated from message rollcall.v1.GetStatusRequest
@@ -512,6 +512,244 @@ export const AccessDenialSchema: GenMessage<AccessDenial> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_admin_service, 15);
 
 /**
+ * @generated from message rollcall.v1.ListRoomsRequest
+ */
+export type ListRoomsRequest = Message<"rollcall.v1.ListRoomsRequest"> & {
+  /**
+   * @generated from field: bytes page_token = 1;
+   */
+  pageToken: Uint8Array;
+};
+
+/**
+ * Describes the message rollcall.v1.ListRoomsRequest.
+ * Use `create(ListRoomsRequestSchema)` to create a new message.
+ */
+export const ListRoomsRequestSchema: GenMessage<ListRoomsRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 16);
+
+/**
+ * @generated from message rollcall.v1.ListRoomsResponse
+ */
+export type ListRoomsResponse = Message<"rollcall.v1.ListRoomsResponse"> & {
+  /**
+   * @generated from field: repeated rollcall.v1.StoredRoom rooms = 1;
+   */
+  rooms: StoredRoom[];
+
+  /**
+   * Empty on the last page.
+   *
+   * @generated from field: bytes next_page_token = 2;
+   */
+  nextPageToken: Uint8Array;
+};
+
+/**
+ * Describes the message rollcall.v1.ListRoomsResponse.
+ * Use `create(ListRoomsResponseSchema)` to create a new message.
+ */
+export const ListRoomsResponseSchema: GenMessage<ListRoomsResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 17);
+
+/**
+ * @generated from message rollcall.v1.StoredRoom
+ */
+export type StoredRoom = Message<"rollcall.v1.StoredRoom"> & {
+  /**
+   * @generated from field: string room_id = 1;
+   */
+  roomId: string;
+
+  /**
+   * @generated from field: string creator = 2;
+   */
+  creator: string;
+
+  /**
+   * The name with which the room was created.
+   *
+   * @generated from field: string initial_name = 3;
+   */
+  initialName: string;
+
+  /**
+   * @generated from field: int64 created_at_ms = 4;
+   */
+  createdAtMs: bigint;
+
+  /**
+   * @generated from field: int64 last_event_at_ms = 5;
+   */
+  lastEventAtMs: bigint;
+
+  /**
+   * The servers that have written to the room, sorted.
+   *
+   * @generated from field: repeated string servers = 6;
+   */
+  servers: string[];
+
+  /**
+   * The joins, updates and leaves that have not been deleted.
+   *
+   * @generated from field: uint64 call_event_count = 7;
+   */
+  callEventCount: bigint;
+};
+
+/**
+ * Describes the message rollcall.v1.StoredRoom.
+ * Use `create(StoredRoomSchema)` to create a new message.
+ */
+export const StoredRoomSchema: GenMessage<StoredRoom> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 18);
+
+/**
+ * @generated from message rollcall.v1.ListUserEventsRequest
+ */
+export type ListUserEventsRequest = Message<"rollcall.v1.ListUserEventsRequest"> & {
+  /**
+   * @generated from field: string user_id = 1;
+   */
+  userId: string;
+
+  /**
+   * @generated from field: bytes page_token = 2;
+   */
+  pageToken: Uint8Array;
+};
+
+/**
+ * Describes the message rollcall.v1.ListUserEventsRequest.
+ * Use `create(ListUserEventsRequestSchema)` to create a new message.
+ */
+export const ListUserEventsRequestSchema: GenMessage<ListUserEventsRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 19);
+
+/**
+ * @generated from message rollcall.v1.ListUserEventsResponse
+ */
+export type ListUserEventsResponse = Message<"rollcall.v1.ListUserEventsResponse"> & {
+  /**
+   * @generated from field: repeated rollcall.v1.SignedEvent events = 1;
+   */
+  events: SignedEvent[];
+
+  /**
+   * Empty on the last page. An earlier page may have no events.
+   *
+   * @generated from field: bytes next_page_token = 2;
+   */
+  nextPageToken: Uint8Array;
+
+  /**
+   * Another user with stays, whose ID differs only in case or encoding.
+   *
+   * @generated from field: string similar_user_id = 3;
+   */
+  similarUserId: string;
+};
+
+/**
+ * Describes the message rollcall.v1.ListUserEventsResponse.
+ * Use `create(ListUserEventsResponseSchema)` to create a new message.
+ */
+export const ListUserEventsResponseSchema: GenMessage<ListUserEventsResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 20);
+
+/**
+ * @generated from message rollcall.v1.EraseUserRequest
+ */
+export type EraseUserRequest = Message<"rollcall.v1.EraseUserRequest"> & {
+  /**
+   * @generated from field: string user_id = 1;
+   */
+  userId: string;
+};
+
+/**
+ * Describes the message rollcall.v1.EraseUserRequest.
+ * Use `create(EraseUserRequestSchema)` to create a new message.
+ */
+export const EraseUserRequestSchema: GenMessage<EraseUserRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 21);
+
+/**
+ * @generated from message rollcall.v1.EraseUserResponse
+ */
+export type EraseUserResponse = Message<"rollcall.v1.EraseUserResponse"> & {
+  /**
+   * @generated from field: rollcall.v1.Receipt receipt = 1;
+   */
+  receipt?: Receipt | undefined;
+
+  /**
+   * The stays that this server had. Others may have more.
+   *
+   * @generated from field: uint32 stay_count = 2;
+   */
+  stayCount: number;
+};
+
+/**
+ * Describes the message rollcall.v1.EraseUserResponse.
+ * Use `create(EraseUserResponseSchema)` to create a new message.
+ */
+export const EraseUserResponseSchema: GenMessage<EraseUserResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 22);
+
+/**
+ * @generated from message rollcall.v1.GetErasureRequest
+ */
+export type GetErasureRequest = Message<"rollcall.v1.GetErasureRequest"> & {
+  /**
+   * @generated from field: string user_id = 1;
+   */
+  userId: string;
+};
+
+/**
+ * Describes the message rollcall.v1.GetErasureRequest.
+ * Use `create(GetErasureRequestSchema)` to create a new message.
+ */
+export const GetErasureRequestSchema: GenMessage<GetErasureRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 23);
+
+/**
+ * GetErasureResponse is the state of the user's latest erasure.
+ *
+ * @generated from message rollcall.v1.GetErasureResponse
+ */
+export type GetErasureResponse = Message<"rollcall.v1.GetErasureResponse"> & {
+  /**
+   * The servers whose files no longer have the stays, and the others. One of them has the answering server.
+   *
+   * @generated from field: repeated string confirmed_servers = 1;
+   */
+  confirmedServers: string[];
+
+  /**
+   * @generated from field: repeated string unconfirmed_servers = 2;
+   */
+  unconfirmedServers: string[];
+
+  /**
+   * The mirrors that may still hold this server's encrypted log from before the erasure.
+   *
+   * @generated from field: repeated string stale_mirrors = 3;
+   */
+  staleMirrors: string[];
+};
+
+/**
+ * Describes the message rollcall.v1.GetErasureResponse.
+ * Use `create(GetErasureResponseSchema)` to create a new message.
+ */
+export const GetErasureResponseSchema: GenMessage<GetErasureResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 24);
+
+/**
  * @generated from message rollcall.v1.GetDirectoryRequest
  */
 export type GetDirectoryRequest = Message<"rollcall.v1.GetDirectoryRequest"> & {
@@ -522,7 +760,7 @@ export type GetDirectoryRequest = Message<"rollcall.v1.GetDirectoryRequest"> & {
  * Use `create(GetDirectoryRequestSchema)` to create a new message.
  */
 export const GetDirectoryRequestSchema: GenMessage<GetDirectoryRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 16);
+  messageDesc(file_rollcall_v1_admin_service, 25);
 
 /**
  * @generated from message rollcall.v1.GetDirectoryResponse
@@ -541,7 +779,7 @@ export type GetDirectoryResponse = Message<"rollcall.v1.GetDirectoryResponse"> &
  * Use `create(GetDirectoryResponseSchema)` to create a new message.
  */
 export const GetDirectoryResponseSchema: GenMessage<GetDirectoryResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 17);
+  messageDesc(file_rollcall_v1_admin_service, 26);
 
 /**
  * @generated from message rollcall.v1.PublishDirectoryRequest
@@ -560,7 +798,7 @@ export type PublishDirectoryRequest = Message<"rollcall.v1.PublishDirectoryReque
  * Use `create(PublishDirectoryRequestSchema)` to create a new message.
  */
 export const PublishDirectoryRequestSchema: GenMessage<PublishDirectoryRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 18);
+  messageDesc(file_rollcall_v1_admin_service, 27);
 
 /**
  * @generated from message rollcall.v1.PublishDirectoryResponse
@@ -577,7 +815,7 @@ export type PublishDirectoryResponse = Message<"rollcall.v1.PublishDirectoryResp
  * Use `create(PublishDirectoryResponseSchema)` to create a new message.
  */
 export const PublishDirectoryResponseSchema: GenMessage<PublishDirectoryResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 19);
+  messageDesc(file_rollcall_v1_admin_service, 28);
 
 /**
  * @generated from message rollcall.v1.DiagnosePeerRequest
@@ -594,7 +832,7 @@ export type DiagnosePeerRequest = Message<"rollcall.v1.DiagnosePeerRequest"> & {
  * Use `create(DiagnosePeerRequestSchema)` to create a new message.
  */
 export const DiagnosePeerRequestSchema: GenMessage<DiagnosePeerRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 20);
+  messageDesc(file_rollcall_v1_admin_service, 29);
 
 /**
  * @generated from message rollcall.v1.DiagnosePeerResponse
@@ -611,7 +849,7 @@ export type DiagnosePeerResponse = Message<"rollcall.v1.DiagnosePeerResponse"> &
  * Use `create(DiagnosePeerResponseSchema)` to create a new message.
  */
 export const DiagnosePeerResponseSchema: GenMessage<DiagnosePeerResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 21);
+  messageDesc(file_rollcall_v1_admin_service, 30);
 
 /**
  * @generated from message rollcall.v1.DiagnosisStep
@@ -638,7 +876,7 @@ export type DiagnosisStep = Message<"rollcall.v1.DiagnosisStep"> & {
  * Use `create(DiagnosisStepSchema)` to create a new message.
  */
 export const DiagnosisStepSchema: GenMessage<DiagnosisStep> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 22);
+  messageDesc(file_rollcall_v1_admin_service, 31);
 
 /**
  * @generated from message rollcall.v1.CreateBackupRequest
@@ -651,7 +889,7 @@ export type CreateBackupRequest = Message<"rollcall.v1.CreateBackupRequest"> & {
  * Use `create(CreateBackupRequestSchema)` to create a new message.
  */
 export const CreateBackupRequestSchema: GenMessage<CreateBackupRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 23);
+  messageDesc(file_rollcall_v1_admin_service, 32);
 
 /**
  * @generated from message rollcall.v1.CreateBackupResponse
@@ -668,7 +906,7 @@ export type CreateBackupResponse = Message<"rollcall.v1.CreateBackupResponse"> &
  * Use `create(CreateBackupResponseSchema)` to create a new message.
  */
 export const CreateBackupResponseSchema: GenMessage<CreateBackupResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 24);
+  messageDesc(file_rollcall_v1_admin_service, 33);
 
 /**
  * @generated from message rollcall.v1.NodeStatus
@@ -718,7 +956,7 @@ export type NodeStatus = Message<"rollcall.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 25);
+  messageDesc(file_rollcall_v1_admin_service, 34);
 
 /**
  * @generated from message rollcall.v1.ListNodesRequest
@@ -731,7 +969,7 @@ export type ListNodesRequest = Message<"rollcall.v1.ListNodesRequest"> & {
  * Use `create(ListNodesRequestSchema)` to create a new message.
  */
 export const ListNodesRequestSchema: GenMessage<ListNodesRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 26);
+  messageDesc(file_rollcall_v1_admin_service, 35);
 
 /**
  * @generated from message rollcall.v1.ListNodesResponse
@@ -757,7 +995,7 @@ export type ListNodesResponse = Message<"rollcall.v1.ListNodesResponse"> & {
  * Use `create(ListNodesResponseSchema)` to create a new message.
  */
 export const ListNodesResponseSchema: GenMessage<ListNodesResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 27);
+  messageDesc(file_rollcall_v1_admin_service, 36);
 
 /**
  * @generated from message rollcall.v1.RemoveNodeRequest
@@ -774,7 +1012,7 @@ export type RemoveNodeRequest = Message<"rollcall.v1.RemoveNodeRequest"> & {
  * Use `create(RemoveNodeRequestSchema)` to create a new message.
  */
 export const RemoveNodeRequestSchema: GenMessage<RemoveNodeRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 28);
+  messageDesc(file_rollcall_v1_admin_service, 37);
 
 /**
  * @generated from message rollcall.v1.RemoveNodeResponse
@@ -787,7 +1025,7 @@ export type RemoveNodeResponse = Message<"rollcall.v1.RemoveNodeResponse"> & {
  * Use `create(RemoveNodeResponseSchema)` to create a new message.
  */
 export const RemoveNodeResponseSchema: GenMessage<RemoveNodeResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 29);
+  messageDesc(file_rollcall_v1_admin_service, 38);
 
 /**
  * @generated from enum rollcall.v1.HealthLevel
@@ -922,6 +1160,44 @@ export const AdminService: GenService<{
     methodKind: "unary";
     input: typeof ListDenialsRequestSchema;
     output: typeof ListDenialsResponseSchema;
+  },
+  /**
+   * ListRooms lists every room in the store, in no meaningful order.
+   *
+   * @generated from rpc rollcall.v1.AdminService.ListRooms
+   */
+  listRooms: {
+    methodKind: "unary";
+    input: typeof ListRoomsRequestSchema;
+    output: typeof ListRoomsResponseSchema;
+  },
+  /**
+   * ListUserEvents lists the call events of one user in every room.
+   *
+   * @generated from rpc rollcall.v1.AdminService.ListUserEvents
+   */
+  listUserEvents: {
+    methodKind: "unary";
+    input: typeof ListUserEventsRequestSchema;
+    output: typeof ListUserEventsResponseSchema;
+  },
+  /**
+   * EraseUser starts to delete a local user's stays, here and on every other server. The user must not be in a call.
+   *
+   * @generated from rpc rollcall.v1.AdminService.EraseUser
+   */
+  eraseUser: {
+    methodKind: "unary";
+    input: typeof EraseUserRequestSchema;
+    output: typeof EraseUserResponseSchema;
+  },
+  /**
+   * @generated from rpc rollcall.v1.AdminService.GetErasure
+   */
+  getErasure: {
+    methodKind: "unary";
+    input: typeof GetErasureRequestSchema;
+    output: typeof GetErasureResponseSchema;
   },
   /**
    * @generated from rpc rollcall.v1.AdminService.GetDirectory

@@ -1,0 +1,98 @@
+package retention
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	roomPageLength = 1000
+	// A page of a user's events ends with the room in which the scan reaches maxScannedCount events, or the page maxListedCount.
+	maxScannedCount, maxListedCount = 200_000, 1000
+	// initialEventCount is how many control events the creation of a room writes at most.
+	initialEventCount = 5
+)
+
+// ListRooms returns a page of the stored rooms. It loads none of them.
+func ListRooms(ctx context.Context, source *store.Store, pageToken []byte) (*pb.ListRoomsResponse, error) {
+	response := &pb.ListRoomsResponse{}
+	err := scanRooms(source, pageToken, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
+		described, err := describeRoom(ctx, source, room, positions)
+		if described.RoomId != "" {
+			response.Rooms = append(response.Rooms, described)
+		}
+		if len(response.Rooms) == roomPageLength {
+			response.NextPageToken = bytes.Clone(room[:])
+		}
+		return response.NextPageToken == nil, err
+	})
+	return response, err
+}
+
+func describeRoom(ctx context.Context, source *store.Store, room store.RoomHash, positions []*stream.Position) (*pb.StoredRoom, error) {
+	described := &pb.StoredRoom{}
+	var controlStreams []event.Stream
+	for _, position := range positions {
+		described.Servers = append(described.Servers, position.Stream.Origin)
+		described.LastEventAtMs = max(described.LastEventAtMs, position.TipCreatedAtMs)
+		if position.Stream.Class == event.ClassControl {
+			controlStreams = append(controlStreams, position.Stream)
+			continue
+		}
+		described.CallEventCount += position.Complete
+		for _, deleted := range position.Deletion.GetRanges() {
+			if deleted.Last <= position.Complete {
+				described.CallEventCount -= deleted.Last - deleted.First + 1
+			}
+		}
+	}
+	slices.Sort(described.Servers)
+	described.Servers = slices.Compact(described.Servers)
+	var createStream event.Stream
+	err := scanStreams(ctx, source, room, controlStreams, func(scanned *event.Event) bool {
+		if body := scanned.Body; body.GetCreate() != nil {
+			described.RoomId, described.Creator, described.CreatedAtMs, createStream = scanned.RoomID, body.Sender, body.CreatedAtMs, scanned.Stream
+		} else if scanned.Stream == createStream && body.GetName() != nil {
+			described.InitialName = body.GetName().Name
+		}
+		return scanned.Stream == createStream && scanned.Body.Sequence < initialEventCount
+	})
+	return described, err
+}
+
+// UserEventPage is a result of ListUserEvents.
+type UserEventPage struct {
+	Events []*event.Event
+	// NextToken is nil on the last page.
+	NextToken []byte
+	// SimilarUserID is a user with events whose ID differs only in case or encoding.
+	SimilarUserID string
+}
+
+// ListUserEvents returns a page of the call events of userIDs, which are a result of event.ListLoginIDs.
+func ListUserEvents(ctx context.Context, source *store.Store, userIDs []string, pageToken []byte) (page UserEventPage, err error) {
+	scannedCount, foldedID := 0, event.FoldUserID(userIDs[0])
+	err = scanRooms(source, pageToken, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
+		err := scanStreams(ctx, source, room, groupCallStreams(positions)[event.GetServerName(userIDs[0])], func(scanned *event.Event) bool {
+			scannedCount++
+			switch sender := scanned.Body.Sender; {
+			case slices.Contains(userIDs, sender):
+				page.Events = append(page.Events, scanned)
+			case event.FoldUserID(sender) == foldedID:
+				page.SimilarUserID = sender
+			}
+			return true
+		})
+		if scannedCount += len(positions); scannedCount >= maxScannedCount || len(page.Events) >= maxListedCount {
+			page.NextToken = bytes.Clone(room[:])
+		}
+		return page.NextToken == nil, err
+	})
+	return page, err
+}

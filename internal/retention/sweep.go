@@ -1,0 +1,239 @@
+// Package retention finds the stays that are expired or erased, has the engine delete them, and then removes
+// them from the mirrored log and from the store's files. It reads the store outside the engine's mutex.
+// docs/retention.md has the operator's view, and docs/replication.md the protocol.
+package retention
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	pageSize = 256 << 10
+	// maxPlanSize bounds the stays in memory. A room with more is scanned again.
+	maxPlanSize = 200_000
+	// batchSize bounds the stays that one hold of the engine's mutex deletes.
+	batchSize = 256
+)
+
+// Stay is the stored events of one membership.
+type Stay struct {
+	ID               event.MembershipID
+	UserID, DeviceID string
+	Events           []store.EventKey
+	// HasJoin and HasLeave say what Events includes.
+	HasJoin, HasLeave bool
+	// IsErased is set if an erasure covers the stay. Otherwise all its events have expired.
+	IsErased bool
+
+	isRecent, isForked bool
+}
+
+// Batch is stays of one origin in one room.
+type Batch struct {
+	RoomID, Origin string
+	Stays          []*Stay
+	// IsAtomic is set if the stays share sequence numbers, so that all must be deleted or none.
+	IsAtomic bool
+}
+
+// UserHash names a user in an erasure.
+type UserHash [sha256.Size]byte
+
+// HashUserID returns the UserHash of userID.
+func HashUserID(userID string) UserHash { return sha256.Sum256([]byte("rollcall.v1 erasure" + userID)) }
+
+// sweep is one pass over every room.
+type sweep struct {
+	store       *store.Store
+	deleteStays func(context.Context, Batch) (kept []*Stay, err error)
+	now         time.Time
+	// expiredBeforeMs is zero unless this pass applies the retention period.
+	expiredBeforeMs int64
+	// erasures is by origin.
+	erasures map[string]map[UserHash]*pb.Erasure
+
+	deletedCount int
+	// unfinished has the erasures of which a stay is left.
+	unfinished map[*pb.Erasure]bool
+}
+
+// scanRooms visits each room whose hash is greater than after, until visit returns false.
+func scanRooms(source *store.Store, after []byte, visit func(store.RoomHash, []*stream.Position) (bool, error)) error {
+	for {
+		room, err := source.FindNextRoom(after)
+		if room == nil {
+			return err
+		}
+		positions, err := source.ListPositions(*room)
+		if err != nil {
+			return err
+		}
+		if hasMore, err := visit(*room, positions); !hasMore || err != nil {
+			return err
+		}
+		after = room[:]
+	}
+}
+
+// groupCallStreams returns the call streams of positions by origin.
+func groupCallStreams(positions []*stream.Position) map[string][]event.Stream {
+	streams := map[string][]event.Stream{}
+	for _, position := range positions {
+		if position.Stream.Class == event.ClassCall {
+			streams[position.Stream.Origin] = append(streams[position.Stream.Origin], position.Stream)
+		}
+	}
+	return streams
+}
+
+// scanStreams visits the stored events of each stream in order. A false from visit ends that stream.
+func scanStreams(ctx context.Context, source *store.Store, room store.RoomHash, streams []event.Stream, visit func(*event.Event) bool) error {
+	for _, scanned := range streams {
+		// The first page is one event, since most scans end there.
+		for after, sizeLimit, hasMore := uint64(0), 1, true; hasMore; sizeLimit = pageSize {
+			page, _, err := source.ReadStream(room, scanned, after, sizeLimit)
+			hasMore = len(page) > 0
+			for index := 0; index < len(page) && hasMore && err == nil; index++ {
+				var decoded *event.Event
+				if decoded, err = event.Decode(page[index]); err == nil {
+					after, hasMore = decoded.Body.Sequence, visit(decoded)
+				}
+			}
+			if err != nil {
+				return err
+			}
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *sweep) run(ctx context.Context) error {
+	return scanRooms(s.store, nil, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
+		for origin, streams := range groupCallStreams(positions) {
+			for hasMore := s.expiredBeforeMs != 0 || s.erasures[origin] != nil; hasMore; {
+				var err error
+				if hasMore, err = s.sweepOrigin(ctx, room, origin, streams); err != nil {
+					return false, err
+				}
+			}
+		}
+		return true, nil
+	})
+}
+
+// findErasure returns the erasure that covers candidate, or nil.
+func (s *sweep) findErasure(candidate *event.Event) *pb.Erasure {
+	erasures := s.erasures[candidate.Stream.Origin]
+	if erasures == nil {
+		return nil
+	}
+	if erasure := erasures[HashUserID(candidate.Body.Sender)]; erasure != nil && candidate.Body.CreatedAtMs < erasure.BeforeMs {
+		return erasure
+	}
+	return nil
+}
+
+func (s *sweep) isExpired(candidate *event.Event) bool {
+	return s.expiredBeforeMs != 0 && candidate.Body.CreatedAtMs < s.expiredBeforeMs
+}
+
+// sweepOrigin deletes up to maxPlanSize stays, and reports whether there may be more.
+func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin string, streams []event.Stream) (hasMore bool, err error) {
+	template, staysByID := Batch{Origin: origin}, map[event.MembershipID]*Stay{}
+	err = scanStreams(ctx, s.store, room, streams, func(scanned *event.Event) bool {
+		isErased := s.findErasure(scanned) != nil
+		if (isErased || s.isExpired(scanned)) && staysByID[scanned.MembershipID] == nil {
+			template.RoomID = scanned.RoomID
+			staysByID[scanned.MembershipID] = &Stay{ID: scanned.MembershipID, UserID: scanned.Body.Sender, IsErased: isErased}
+			template.Stays = append(template.Stays, staysByID[scanned.MembershipID])
+		}
+		// An event from the future, by a wrong clock, says nothing about the next ones.
+		mayPrecedeMatch := s.erasures[origin] != nil || s.isExpired(scanned) || scanned.Body.CreatedAtMs > s.now.UnixMilli()
+		return mayPrecedeMatch && len(staysByID) < maxPlanSize
+	})
+	if err != nil || len(staysByID) == 0 {
+		return false, err
+	}
+	areForksDeletable, err := s.collectEvents(ctx, room, streams, staysByID)
+	if err != nil {
+		return false, err
+	}
+	previousCount := s.deletedCount
+	var plain, forked []*Stay
+	for _, stay := range template.Stays {
+		switch {
+		case stay.isForked:
+			forked, areForksDeletable = append(forked, stay), areForksDeletable && !stay.isRecent
+		case !stay.isRecent:
+			plain = append(plain, stay)
+		}
+	}
+	for template.Stays = range slices.Chunk(plain, batchSize) {
+		if err := s.deleteBatch(ctx, template); err != nil {
+			return false, err
+		}
+	}
+	if template.Stays, template.IsAtomic = forked, true; areForksDeletable && len(forked) > 0 {
+		err = s.deleteBatch(ctx, template)
+	} else {
+		s.recordKept(origin, forked)
+	}
+	return len(staysByID) >= maxPlanSize && s.deletedCount > previousCount, err
+}
+
+// collectEvents reads every event of the origin, because a leave must never be deleted without one of its entries.
+// It reports whether the stays share sequence numbers only with each other.
+func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams []event.Stream, staysByID map[event.MembershipID]*Stay) (areForksDeletable bool, err error) {
+	areForksDeletable = true
+	var previousKey store.EventKey
+	var previousStay *Stay
+	err = scanStreams(ctx, s.store, room, streams, func(scanned *event.Event) bool {
+		key, stay := store.GetEventKey(scanned), staysByID[scanned.MembershipID]
+		if key.Stream == previousKey.Stream && key.Sequence == previousKey.Sequence && stay != previousStay {
+			for _, sibling := range []*Stay{stay, previousStay} {
+				if areForksDeletable = areForksDeletable && sibling != nil; sibling != nil {
+					sibling.isForked = true
+				}
+			}
+		}
+		if previousKey, previousStay = key, stay; stay == nil {
+			return true
+		}
+		stay.Events, stay.isRecent = append(stay.Events, key), stay.isRecent || !stay.IsErased && !s.isExpired(scanned)
+		if leave := scanned.Body.GetCallLeave(); leave != nil {
+			stay.HasLeave, stay.DeviceID = true, leave.DeviceId
+		} else if scanned.Body.GetCallEntry().Revision == 0 {
+			stay.HasJoin = true
+		}
+		return true
+	})
+	return areForksDeletable, err
+}
+
+func (s *sweep) deleteBatch(ctx context.Context, batch Batch) error {
+	kept, err := s.deleteStays(ctx, batch)
+	if err == nil {
+		s.deletedCount += len(batch.Stays) - len(kept)
+		s.recordKept(batch.Origin, kept)
+	}
+	return err
+}
+
+func (s *sweep) recordKept(origin string, kept []*Stay) {
+	for _, stay := range kept {
+		if stay.IsErased {
+			s.unfinished[s.erasures[origin][HashUserID(stay.UserID)]] = true
+		}
+	}
+}

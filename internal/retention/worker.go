@@ -1,0 +1,227 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	pollInterval = time.Second
+	// Each cycle rewrites the log and the store, so the interval between two grows with the period.
+	cyclesPerPeriod  = 16
+	maxCycleInterval = 7 * 24 * time.Hour
+	// An erasure of which a stay was left is tried again after a delay that doubles up to maxRetryDelay.
+	minRetryDelay, maxRetryDelay = 2 * time.Second, time.Hour
+	// prologueRecordLength is how many deletions one record of a snapshot has.
+	prologueRecordLength = 64
+)
+
+// Engine is the part of the engine that decides and records deletions.
+type Engine interface {
+	// DeleteStays returns, once the rest is durably deleted, the stays that must be kept for now.
+	DeleteStays(ctx context.Context, batch Batch) (kept []*Stay, err error)
+	// ListPendingErasures fails unless the server is ready. A changed erasure is a new pointer.
+	ListPendingErasures() ([]*pb.Erasure, error)
+	// FinishErasures confirms those of erasures that have not changed since.
+	FinishErasures(erasures []*pb.Erasure) error
+}
+
+// Worker runs the cycles of one run of a server.
+type Worker struct {
+	ServerName string
+	// Period is zero if events never expire.
+	Period time.Duration
+	Store  *store.Store
+	Engine Engine
+	// CompactLog is mirror.Mirror.Compact.
+	CompactLog func(ctx context.Context, prologue [][]byte, filter func([]byte) ([]byte, error)) error
+	Clock      clock.Clock
+	Logger     *slog.Logger
+
+	// unfinished is the result of the last sweep.
+	unfinished map[*pb.Erasure]bool
+	retryDelay time.Duration
+	retryAt    clock.Time
+}
+
+// Run returns nil when ctx ends. It logs and retries a cycle that fails, because every step can be repeated.
+func (w *Worker) Run(ctx context.Context) error {
+	for delay := pollInterval; w.Clock.Sleep(ctx, delay) == nil; {
+		err := w.runCycle(ctx)
+		_, isRefusal := errors.AsType[*apierror.Error](err)
+		if err == nil || isRefusal || ctx.Err() != nil {
+			delay = pollInterval
+			continue
+		}
+		delay = min(2*delay, maxRetryDelay)
+		w.Logger.Error("deleting expired or erased stays failed", "error", err)
+	}
+	return nil
+}
+
+// runCycle does what is due: a sweep, a compaction of the log and a purge.
+func (w *Worker) runCycle(ctx context.Context) error {
+	pending, err := w.Engine.ListPendingErasures()
+	if err != nil {
+		return err
+	}
+	s, err := w.planSweep(pending)
+	if err != nil {
+		return err
+	}
+	isSweepDue := s.expiredBeforeMs != 0 || len(s.erasures) > 0
+	if isSweepDue {
+		if err := s.run(ctx); err != nil {
+			return err
+		}
+	}
+	if err := w.compactLog(ctx); err != nil || !isSweepDue {
+		return err
+	}
+	batch := w.Store.NewBatch()
+	if s.expiredBeforeMs != 0 {
+		batch.PutSweepTime(s.now)
+	}
+	// An earlier run may have deleted an erasure's events, and crashed before this point.
+	if s.deletedCount > 0 || len(s.erasures) > 0 && len(pending) > len(s.unfinished) {
+		batch.RequestPurge()
+	}
+	if err := errors.Join(w.Store.Apply(batch), w.Store.Sync()); err != nil {
+		return err
+	}
+	if s.deletedCount > 0 {
+		w.Logger.Info("deleted expired or erased stays", "stay_count", s.deletedCount)
+	}
+	if len(s.erasures) == 0 {
+		return nil
+	}
+	if err := w.waitForPurge(ctx); err != nil {
+		return err
+	}
+	w.retryDelay = min(max(2*w.retryDelay, minRetryDelay), maxRetryDelay)
+	if len(w.unfinished) == 0 {
+		w.retryDelay = minRetryDelay
+	}
+	w.unfinished, w.retryAt = s.unfinished, w.Clock.Now().Add(w.retryDelay)
+	return w.Engine.FinishErasures(slices.DeleteFunc(pending, func(erasure *pb.Erasure) bool { return s.unfinished[erasure] }))
+}
+
+func (w *Worker) planSweep(pending []*pb.Erasure) (*sweep, error) {
+	s := &sweep{
+		store: w.Store, deleteStays: w.Engine.DeleteStays, now: w.Clock.WallTime(),
+		erasures: map[string]map[UserHash]*pb.Erasure{}, unfinished: map[*pb.Erasure]bool{},
+	}
+	if w.Clock.Now() >= w.retryAt || slices.ContainsFunc(pending, func(erasure *pb.Erasure) bool { return !w.unfinished[erasure] }) {
+		for _, erasure := range pending {
+			if s.erasures[erasure.Origin] == nil {
+				s.erasures[erasure.Origin] = map[UserHash]*pb.Erasure{}
+			}
+			s.erasures[erasure.Origin][UserHash(erasure.UserHash)] = erasure
+		}
+	}
+	if w.Period == 0 {
+		return s, nil
+	}
+	sweptAt, err := w.Store.ReadSweepTime()
+	if s.now.Sub(sweptAt).Abs() >= min(w.Period/cyclesPerPeriod, maxCycleInterval) {
+		s.expiredBeforeMs = s.now.Add(-w.Period).UnixMilli()
+	}
+	return s, err
+}
+
+func (w *Worker) waitForPurge(ctx context.Context) error {
+	for {
+		request, err := w.Store.FindPurgeRequest()
+		if request == nil {
+			return err
+		}
+		if err := w.Clock.Sleep(ctx, store.PurgePollInterval/4); err != nil {
+			return err
+		}
+	}
+}
+
+// compactLog starts the snapshot with the deletions, so that a replay skips the gaps that the filter leaves.
+func (w *Worker) compactLog(ctx context.Context) error {
+	if isNeeded, err := w.Store.NeedsLogCompaction(); !isNeeded {
+		return err
+	}
+	filter := logFilter{store: w.Store, deletions: map[roomStream]*stream.Deletion{}}
+	var encoded []*pb.StreamDeletion
+	err := w.Store.ScanDeletions(func(roomID string, deletion *stream.Deletion) {
+		if deletion.Stream.Origin == w.ServerName {
+			filter.deletions[roomStream{roomID, deletion.Stream}], encoded = deletion, append(encoded, deletion.Encode(roomID))
+		}
+	})
+	var prologue [][]byte
+	for chunk := range slices.Chunk(encoded, prologueRecordLength) {
+		payload, encodeError := proto.Marshal(&pb.LogRecord{Deletions: chunk})
+		prologue, err = append(prologue, payload), errors.Join(err, encodeError)
+	}
+	if err != nil {
+		return err
+	}
+	if err := w.CompactLog(ctx, prologue, filter.filterRecord); err != nil {
+		return err
+	}
+	batch := w.Store.NewBatch()
+	batch.SetLogNeedsCompaction(false)
+	return w.Store.Apply(batch)
+}
+
+type roomStream struct {
+	roomID string
+	stream event.Stream
+}
+
+// logFilter removes from a record what the store no longer has.
+type logFilter struct {
+	store     *store.Store
+	deletions map[roomStream]*stream.Deletion
+}
+
+func (f logFilter) filterRecord(payload []byte) ([]byte, error) {
+	record := &pb.LogRecord{}
+	err := proto.Unmarshal(payload, record)
+	record.Events = slices.DeleteFunc(record.Events, func(signed *pb.SignedEvent) bool {
+		decoded, decodeError := event.Decode(signed)
+		err = errors.Join(err, decodeError)
+		return decodeError == nil && f.deletions[roomStream{decoded.RoomID, decoded.Stream}].Contains(decoded.Body.Sequence)
+	})
+	record.Deletions = slices.DeleteFunc(record.Deletions, func(encoded *pb.StreamDeletion) bool {
+		// The prologue has it, unless a peer has restored it since.
+		logged, decodeError := stream.DecodeDeletion(encoded)
+		err = errors.Join(err, decodeError)
+		return decodeError == nil && !slices.ContainsFunc(logged.Ranges, func(r stream.Range) bool {
+			return f.deletions[roomStream{encoded.RoomId, logged.Stream}].Skip(r.First-1) < r.Last
+		})
+	})
+	record.Tombstones = slices.DeleteFunc(record.Tombstones, func(tombstone *pb.LocalTombstone) bool {
+		var id event.MembershipID
+		copy(id[:], tombstone.MembershipId)
+		stored, readError := f.store.FindLocalTombstone(id)
+		err = errors.Join(err, readError)
+		return stored == nil
+	})
+	record.Expiries = slices.DeleteFunc(record.Expiries, func(expiry *pb.Expiry) bool {
+		stored, readError := f.store.FindExpiry(expiry.DeviceKey)
+		err = errors.Join(err, readError)
+		return !proto.Equal(stored, expiry)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return proto.Marshal(record)
+}

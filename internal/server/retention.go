@@ -1,0 +1,132 @@
+package server
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/retention"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// runRetention deletes expired and erased stays until ctx ends.
+func (s *server) runRetention(ctx context.Context, r *run) error {
+	worker := &retention.Worker{
+		ServerName: s.Config.ServerName, Period: s.Config.Retention.GetPeriod(),
+		Store: r.store, Engine: r.engine, CompactLog: r.mirror.Compact, Clock: s.Clock, Logger: s.Logger,
+	}
+	var group errgroup.Group
+	group.Go(func() error { return worker.Run(ctx) })
+	if r.leadership == nil { // Each node of several purges its own store.
+		group.Go(func() error { return r.store.RunPurges(ctx, s.Clock, nil) })
+	}
+	return group.Wait()
+}
+
+func (s *server) checkRetention() *pb.HealthCheck {
+	dayCount := s.Config.Retention.CallEventDays
+	if dayCount == 0 {
+		return &pb.HealthCheck{Name: "retention", Level: pb.HealthLevel_HEALTH_LEVEL_WARNING, Detail: "attendance is kept for ever, since retention.call_event_days is not set"}
+	}
+	return newHealthCheck("retention", nil, fmt.Sprintf("stays are deleted after %d days", dayCount))
+}
+
+// readStore runs a long read of a ready server's store, outside the engine.
+func (s *server) readStore(read func(*run) error) error {
+	current, err := s.getRun()
+	if err != nil {
+		return err
+	}
+	if err := current.engine.CheckReady(); err != nil {
+		return err
+	}
+	if err := current.store.RunRead(func() error { return read(current) }); err != nil {
+		return err
+	}
+	return current.store.Sync()
+}
+
+func listLoginIDs(typedID string) ([]string, error) {
+	userIDs, err := event.ListLoginIDs(typedID)
+	if err != nil {
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
+	}
+	return userIDs, nil
+}
+
+func (s adminService) ListRooms(ctx context.Context, request *pb.ListRoomsRequest) (response *pb.ListRoomsResponse, err error) {
+	err = s.readStore(func(r *run) (err error) {
+		response, err = retention.ListRooms(ctx, r.store, request.PageToken)
+		return err
+	})
+	return response, err
+}
+
+func (s *server) listUserEvents(ctx context.Context, userIDs []string, pageToken []byte) (page retention.UserEventPage, err error) {
+	err = s.readStore(func(r *run) (err error) {
+		page, err = retention.ListUserEvents(ctx, r.store, userIDs, pageToken)
+		return err
+	})
+	return page, err
+}
+
+func (s adminService) ListUserEvents(ctx context.Context, request *pb.ListUserEventsRequest) (*pb.ListUserEventsResponse, error) {
+	userIDs, err := listLoginIDs(request.UserId)
+	if err != nil {
+		return nil, err
+	}
+	page, err := s.listUserEvents(ctx, userIDs, request.PageToken)
+	response := &pb.ListUserEventsResponse{NextPageToken: page.NextToken, SimilarUserId: page.SimilarUserID}
+	for _, listed := range page.Events {
+		response.Events = append(response.Events, listed.Signed)
+	}
+	return response, err
+}
+
+// EraseUser reads the user's events first, since a clock that was ahead may have dated one after now.
+func (s adminService) EraseUser(ctx context.Context, request *pb.EraseUserRequest) (*pb.EraseUserResponse, error) {
+	userIDs, err := listLoginIDs(request.UserId)
+	if err != nil {
+		return nil, err
+	}
+	var newestEventMs int64
+	var similarUserID string
+	stays := map[event.MembershipID]bool{}
+	for page, isFirst := (retention.UserEventPage{}), true; isFirst || page.NextToken != nil; isFirst = false {
+		if page, err = s.listUserEvents(ctx, userIDs, page.NextToken); err != nil {
+			return nil, err
+		}
+		for _, listed := range page.Events {
+			stays[listed.MembershipID], newestEventMs = true, max(newestEventMs, listed.Body.CreatedAtMs)
+		}
+		similarUserID = max(similarUserID, page.SimilarUserID)
+	}
+	if len(stays) == 0 && similarUserID != "" {
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q has no stay, but %s differs only in case or encoding; user IDs must match exactly", request.UserId, similarUserID)
+	}
+	current, err := s.getRun()
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := current.engine.EraseUser(ctx, userIDs, newestEventMs)
+	return &pb.EraseUserResponse{Receipt: receipt, StayCount: uint32(len(stays))}, err
+}
+
+func (s adminService) GetErasure(ctx context.Context, request *pb.GetErasureRequest) (*pb.GetErasureResponse, error) {
+	userIDs, err := listLoginIDs(request.UserId)
+	if err != nil {
+		return nil, err
+	}
+	current, err := s.getRun()
+	if err != nil {
+		return nil, err
+	}
+	response, err := current.engine.GetErasure(ctx, userIDs)
+	if err == nil {
+		response.StaleMirrors = current.mirror.ListStaleMirrors()
+	}
+	return response, err
+}

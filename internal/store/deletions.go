@@ -1,0 +1,148 @@
+package store
+
+import (
+	"encoding/binary"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	sweptAtKey         = "v/swept-at"
+	needsCompactionKey = "v/log-needs-compaction"
+)
+
+// EventKey locates a stored event in its room.
+type EventKey struct {
+	Stream   event.Stream
+	Sequence uint64
+	ID       event.ID
+}
+
+// GetEventKey returns the EventKey of stored.
+func GetEventKey(stored *event.Event) EventKey {
+	return EventKey{Stream: stored.Stream, Sequence: stored.Body.Sequence, ID: stored.ID}
+}
+
+func encodeSequenceKey(room RoomHash, named event.Stream, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(encodeStreamKey(prefixEvent, room, named), sequence)
+}
+
+func (k EventKey) encode(room RoomHash) []byte {
+	return append(encodeSequenceKey(room, k.Stream, k.Sequence), k.ID[:len(k.ID)/2]...)
+}
+
+// DeleteEvent deletes a call event.
+func (b *Batch) DeleteEvent(room RoomHash, key EventKey) { b.deleteRow(key.encode(room)) }
+
+// DeleteEventRange deletes the events of a call stream in deleted.
+func (b *Batch) DeleteEventRange(room RoomHash, named event.Stream, deleted stream.Range) {
+	_ = b.batch.DeleteRange(encodeSequenceKey(room, named, deleted.First), encodeSequenceKey(room, named, deleted.Last+1), nil)
+}
+
+// DeleteLiveEntry deletes a membership's live entry, and leaves no tombstone.
+func (b *Batch) DeleteLiveEntry(room RoomHash, id event.MembershipID) {
+	b.deleteRow(encodeMembershipKey(prefixLive, room, id))
+}
+
+// DeleteTombstones deletes a membership's Leave and its LocalTombstone.
+func (b *Batch) DeleteTombstones(room RoomHash, id event.MembershipID) {
+	b.deleteRow(encodeMembershipKey(prefixLeave, room, id))
+	b.deleteRow(append([]byte{prefixTombstone}, id[:]...))
+}
+
+// DeleteExpiry deletes the row of PutExpiry.
+func (b *Batch) DeleteExpiry(deviceKey []byte) {
+	b.deleteRow(append([]byte{prefixExpiry}, deviceKey...))
+}
+
+// PutDeletion stores a position and its Deletion.
+func (b *Batch) PutDeletion(roomID string, position *stream.Position) {
+	room := HashRoomID(roomID)
+	b.PutPosition(room, position)
+	b.putMessage(encodeStreamKey(prefixDeletion, room, position.Stream), position.Deletion.Encode(roomID))
+	b.putRow([]byte(formatVersionKey), []byte(strconv.Itoa(deletionsFormatVersion)))
+}
+
+// ScanDeletions visits the Deletion of every stream.
+func (s *Store) ScanDeletions(visit func(roomID string, deletion *stream.Deletion)) error {
+	return s.scanDeletions([]byte{prefixDeletion}, visit)
+}
+
+func (s *Store) scanDeletions(prefix []byte, visit func(roomID string, deletion *stream.Deletion)) error {
+	return s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
+		encoded := &pb.StreamDeletion{}
+		if err := proto.Unmarshal(value, encoded); err != nil {
+			return false, err
+		}
+		deletion, err := stream.DecodeDeletion(encoded)
+		if err == nil {
+			visit(encoded.RoomId, deletion)
+		}
+		return true, err
+	})
+}
+
+// FindNextRoom returns the least hash of a stored room that is greater than after, which may be empty, or nil.
+func (s *Store) FindNextRoom(after []byte) (next *RoomHash, err error) {
+	start := append([]byte{prefixPosition}, after...)
+	if len(after) > 0 {
+		start = append(start, 0xff) // A stream's class follows the hash.
+	}
+	err = s.scanRows([]byte{prefixPosition}, start, func(key, _ []byte) (bool, error) {
+		next = new(RoomHash(key[1:]))
+		return false, nil
+	})
+	return next, err
+}
+
+// PutErasure replaces the erasure with the same origin and user.
+func (b *Batch) PutErasure(erasure *pb.Erasure) {
+	b.putMessage(append(encodeUserKey(prefixErasure, erasure.Origin), erasure.UserHash...), erasure)
+}
+
+// ListErasures returns every erasure, finished ones included.
+func (s *Store) ListErasures() (erasures []*pb.Erasure, err error) {
+	prefix := []byte{prefixErasure}
+	err = s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
+		erasure := &pb.Erasure{}
+		erasures = append(erasures, erasure)
+		return true, proto.Unmarshal(value, erasure)
+	})
+	return erasures, err
+}
+
+// PutSweepTime records when the last sweep for expired events began.
+func (b *Batch) PutSweepTime(sweptAt time.Time) {
+	b.putRow([]byte(sweptAtKey), strconv.AppendInt(nil, sweptAt.UnixMilli(), 10))
+}
+
+// ReadSweepTime returns the time of PutSweepTime, or the Unix epoch.
+func (s *Store) ReadSweepTime() (time.Time, error) {
+	value, err := s.getRow([]byte(sweptAtKey))
+	milliseconds, _ := strconv.ParseInt(string(value), 10, 64) // An absent row is zero.
+	return time.UnixMilli(milliseconds), err
+}
+
+// SetLogNeedsCompaction records whether the server's own log has deleted events.
+func (b *Batch) SetLogNeedsCompaction(isNeeded bool) { b.setFlag([]byte(needsCompactionKey), isNeeded) }
+
+// NeedsLogCompaction returns the value of SetLogNeedsCompaction.
+func (s *Store) NeedsLogCompaction() (bool, error) {
+	value, err := s.getRow([]byte(needsCompactionKey))
+	return value != nil, err
+}
+
+// RunRead delays Close until read has returned, for a reader that does not own the store.
+func (s *Store) RunRead(read func() error) error {
+	if err := s.beginOperation(); err != nil {
+		return err
+	}
+	defer s.operations.Done()
+	return read()
+}

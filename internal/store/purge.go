@@ -1,0 +1,170 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rollcall/rollcall/internal/clock"
+)
+
+// A deleted row stays in Pebble's tables until a compaction, and in its write-ahead logs until they are
+// overwritten. A purge removes it from every file.
+
+const (
+	// purgeRequestKey has a random value for each request. purgeDoneKey has the last one that this node has served.
+	purgeRequestKey = "v/purge"
+	purgeDoneKey    = "N/purged"
+
+	// PurgePollInterval is how often RunPurges looks for a request.
+	PurgePollInterval = time.Second
+)
+
+// RequestPurge asks every node to purge what is deleted up to this batch.
+func (b *Batch) RequestPurge() { b.putRow([]byte(purgeRequestKey), []byte(rand.Text())) }
+
+// FindPurgeRequest returns the latest request, or nil if this node has served it.
+func (s *Store) FindPurgeRequest() ([]byte, error) {
+	request, requestError := s.getRow([]byte(purgeRequestKey))
+	done, doneError := s.getRow([]byte(purgeDoneKey))
+	if err := errors.Join(requestError, doneError); err != nil || bytes.Equal(request, done) {
+		return nil, err
+	}
+	return request, nil
+}
+
+// RunPurges serves requests until ctx ends, and then returns nil, or until the store fails. s must not be the result of
+// NewOverlay. prepare, which may be nil, runs before each purge; an error postpones it.
+func (s *Store) RunPurges(ctx context.Context, timer clock.Clock, prepare func() error) error {
+	for timer.Sleep(ctx, PurgePollInterval) == nil {
+		request, err := s.FindPurgeRequest()
+		if request != nil && (prepare == nil || prepare() == nil) {
+			err = s.purge(ctx, timer, request)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.failure.record(err)
+			return s.GetError()
+		}
+	}
+	return nil
+}
+
+func (s *Store) purge(ctx context.Context, timer clock.Clock, request []byte) error {
+	// Pebble does not wake a flush or a compaction that waits on a failed store.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-s.Failed():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	if err := s.replaceLogs(ctx); err != nil {
+		return fmt.Errorf("replace the write-ahead logs: %w", err)
+	}
+	for _, prefix := range []byte{nodeEntryPrefix[0], prefixEvent, prefixLive, logRecordPrefix, prefixLeave} {
+		if err := s.db.Compact(ctx, []byte{prefix}, []byte{prefix + 1}, true); err != nil {
+			return fmt.Errorf("compact the prefix %c: %w", prefix, err)
+		}
+	}
+	if err := s.waitForTableRemoval(ctx, timer); err != nil {
+		return err
+	}
+	batch := s.NewBatch()
+	batch.putRow([]byte(purgeDoneKey), request)
+	return s.Apply(batch)
+}
+
+// logRecycling lets a purge remove the write-ahead logs that Pebble keeps for reuse.
+type logRecycling struct {
+	// checkpoints is locked by a purge, and read-locked while a checkpoint copies the logs.
+	checkpoints sync.RWMutex
+	// mutex makes a reuse and a removal atomic.
+	mutex       sync.Mutex
+	isSuspended atomic.Bool
+}
+
+// reuseFile is vfs.FS.ReuseForWrite, but creates an empty file during a purge or if one has removed oldName.
+func (r *logRecycling) reuseFile(fileSystem vfs.FS, oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if _, err := fileSystem.Stat(oldName); err == nil && !r.isSuspended.Load() {
+		return fileSystem.ReuseForWrite(oldName, newName, category)
+	}
+	_ = fileSystem.Remove(oldName) // It may be absent, and otherwise the purge removes it.
+	return fileSystem.Create(newName, category)
+}
+
+// replaceLogs flushes the memtables, after which no earlier log is needed, and removes those logs.
+func (s *Store) replaceLogs(ctx context.Context) error {
+	fileSystem, recycling := s.options.FS, s.recycling
+	recycling.mutex.Lock()
+	recycling.isSuspended.Store(true)
+	names, err := fileSystem.List(s.options.Directory)
+	recycling.mutex.Unlock()
+	defer recycling.isSuspended.Store(false)
+	if err != nil {
+		return err
+	}
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	recycling.checkpoints.Lock()
+	defer recycling.checkpoints.Unlock()
+	for _, name := range names {
+		// After a failure, the flush may not have reached the disk.
+		if strings.HasSuffix(name, ".log") && s.GetError() == nil {
+			if err := fileSystem.Remove(fileSystem.PathJoin(s.options.Directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return s.GetError()
+}
+
+// waitForTableRemoval returns once the files of the tables that are obsolete now are gone. Readers can delay that.
+func (s *Store) waitForTableRemoval(ctx context.Context, timer clock.Clock) error {
+	var obsolete []string
+	for isFirst := true; ; isFirst = false {
+		names, err := s.options.FS.List(s.options.Directory)
+		if err != nil {
+			return err
+		}
+		if isFirst {
+			obsolete = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+		}
+		// A table that was being written is among the live ones later.
+		levels, err := s.db.SSTables()
+		if err != nil {
+			return err
+		}
+		isLive := map[string]bool{}
+		for _, table := range slices.Concat(levels...) {
+			isLive[table.BackingSSTNum.String()+".sst"] = true
+		}
+		obsolete = slices.DeleteFunc(obsolete, func(name string) bool { return isLive[name] || !slices.Contains(names, name) })
+		if len(obsolete) == 0 {
+			return nil
+		}
+		if err := timer.Sleep(ctx, PurgePollInterval/10); err != nil {
+			return err
+		}
+	}
+}

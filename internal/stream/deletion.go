@@ -1,0 +1,216 @@
+package stream
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Range is the sequence numbers from First to Last.
+type Range struct {
+	First, Last uint64
+	// IsProvisional is set if only a third server, or the origin's absence, says that the events can go.
+	IsProvisional bool
+}
+
+// Anchor is a digest from which hashing continues. Its Sequence is zero if there is none.
+type Anchor struct {
+	Sequence       uint64
+	Digest         Digest
+	Tip            event.ID
+	TipCreatedAtMs int64
+}
+
+// Deletion is the deleted part of a call stream. A Position counts those events as stored. A Deletion
+// is immutable, and a nil one is empty.
+type Deletion struct {
+	Stream event.Stream
+	// Ranges are ascending and disjoint.
+	Ranges []Range
+	Anchor Anchor
+}
+
+// GetRanges returns d.Ranges, or nil.
+func (d *Deletion) GetRanges() []Range {
+	if d == nil {
+		return nil
+	}
+	return d.Ranges
+}
+
+func (d *Deletion) getAnchor() Anchor {
+	if d == nil {
+		return Anchor{}
+	}
+	return d.Anchor
+}
+
+// listRangesAfter returns the ranges that end after sequence.
+func (d *Deletion) listRangesAfter(sequence uint64) []Range {
+	index, _ := slices.BinarySearchFunc(d.GetRanges(), sequence+1, func(r Range, next uint64) int { return cmp.Compare(r.Last, next) })
+	return d.GetRanges()[index:]
+}
+
+// HasRangeAfter reports whether an event after sequence is deleted.
+func (d *Deletion) HasRangeAfter(sequence uint64) bool { return len(d.listRangesAfter(sequence)) > 0 }
+
+// Skip returns the last of the consecutive deleted numbers that follow sequence, or sequence if the next is not deleted.
+func (d *Deletion) Skip(sequence uint64) uint64 {
+	for _, r := range d.listRangesAfter(sequence) {
+		if r.First > sequence+1 {
+			break
+		}
+		sequence = r.Last
+	}
+	return sequence
+}
+
+// Contains reports whether the event with a sequence number of at least 1 is deleted.
+func (d *Deletion) Contains(sequence uint64) bool { return d.Skip(sequence-1) >= sequence }
+
+// mergeRanges takes ownership of ranges. Of two that overlap, the one that starts first decides IsProvisional.
+func mergeRanges(ranges []Range) (merged []Range) {
+	slices.SortStableFunc(ranges, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
+	for _, next := range ranges {
+		if count := len(merged); count > 0 && next.First <= merged[count-1].Last+1 {
+			previous := &merged[count-1]
+			if previous.IsProvisional == next.IsProvisional || next.Last <= previous.Last {
+				previous.Last = max(previous.Last, next.Last)
+				continue
+			}
+			next.First = previous.Last + 1
+		}
+		merged = append(merged, next)
+	}
+	return merged
+}
+
+// FindDeletion returns the Deletion of a stream, or nil.
+func (s Set) FindDeletion(stream event.Stream) *Deletion {
+	if position := s.Find(stream); position != nil {
+		return position.Deletion
+	}
+	return nil
+}
+
+// skipDeleted advances Complete over deleted events.
+func (p *Position) skipDeleted() {
+	if skipped := p.Deletion.Skip(p.Complete); skipped > p.Complete {
+		p.Complete, p.Applied, p.Highest = skipped, max(p.Applied, skipped), max(p.Highest, skipped)
+		if anchor := p.Deletion.Anchor; anchor.Sequence == skipped {
+			p.Tip, p.TipCreatedAtMs = anchor.Tip, anchor.TipCreatedAtMs
+		}
+	}
+	if p.Applied == p.Complete {
+		p.checkpointDigest = nil
+	}
+}
+
+// AddDeletion adds ranges, and takes anchor unless the present one is later.
+func (p *Position) AddDeletion(ranges []Range, anchor Anchor) {
+	previous := p.Deletion.getAnchor()
+	if anchor.Sequence < previous.Sequence {
+		anchor = previous
+	}
+	p.Deletion = &Deletion{Stream: p.Stream, Ranges: mergeRanges(slices.Concat(p.Deletion.GetRanges(), ranges)), Anchor: anchor}
+	if anchor.Sequence > p.Hashed {
+		p.Digest, p.Hashed = anchor.Digest, anchor.Sequence
+	}
+	p.skipDeleted()
+}
+
+// CreateAnchor returns the anchor for a deletion of events up to Complete. The digest must not be stale.
+func (p *Position) CreateAnchor() Anchor {
+	if p.Hashed > p.Complete {
+		return p.Deletion.Anchor
+	}
+	return Anchor{Sequence: p.Complete, Digest: p.Digest, Tip: p.Tip, TipCreatedAtMs: p.TipCreatedAtMs}
+}
+
+// ListNewRanges returns the ranges of offered beyond the sequence number after that d does not contain, with isProvisional.
+func (d *Deletion) ListNewRanges(offered *Deletion, after uint64, isProvisional bool) (added []Range) {
+	for _, r := range offered.listRangesAfter(after) {
+		if first := max(r.First, after+1); d.Skip(first-1) < r.Last {
+			added = append(added, Range{First: first, Last: r.Last, IsProvisional: isProvisional})
+		}
+	}
+	return added
+}
+
+// AnchorAtOrigin makes the origin's mark the anchor, or removes the anchor if that mark has no digest. With
+// deleted events, no exchange of the stored ones can make two digests equal.
+func (p *Position) AnchorAtOrigin(mark Mark) {
+	anchor := Anchor{Sequence: mark.Complete, Digest: mark.Digest}
+	if mark.Digest == (Digest{}) {
+		anchor = Anchor{}
+	}
+	if anchor.Sequence == p.Complete {
+		anchor.Tip, anchor.TipCreatedAtMs = p.Tip, p.TipCreatedAtMs
+	} else if previous := p.Deletion.getAnchor(); anchor.Sequence == previous.Sequence {
+		anchor.Tip, anchor.TipCreatedAtMs = previous.Tip, previous.TipCreatedAtMs
+	}
+	p.Deletion = &Deletion{Stream: p.Stream, Ranges: p.Deletion.GetRanges(), Anchor: anchor}
+	p.Digest, p.Hashed = anchor.Digest, anchor.Sequence
+}
+
+// DropProvisionalRanges moves p back before its first provisional range, so that the origin, which has
+// stated mark, serves that part again. It reports whether there was one.
+func (p *Position) DropProvisionalRanges(mark Mark) bool {
+	isProvisional := func(r Range) bool { return r.IsProvisional }
+	ranges := p.Deletion.GetRanges()
+	index := slices.IndexFunc(ranges, isProvisional)
+	if index < 0 {
+		return false
+	}
+	p.AnchorAtOrigin(mark)
+	p.Complete = min(p.Complete, ranges[index].First-1)
+	p.Applied, p.checkpointDigest = p.Complete, nil
+	p.Deletion = &Deletion{Stream: p.Stream, Ranges: slices.DeleteFunc(slices.Clone(ranges), isProvisional), Anchor: p.Deletion.Anchor}
+	return true
+}
+
+// Encode returns the stored form of d with a roomID, and without one the form for a peer, in which no range is provisional.
+func (d *Deletion) Encode(roomID string) *pb.StreamDeletion {
+	encoded := &pb.StreamDeletion{
+		RoomId: roomID, Anchor: Mark{Stream: d.Stream, Complete: d.Anchor.Sequence, Digest: d.Anchor.Digest}.Encode(),
+		Tip: d.Anchor.Tip[:], TipCreatedAtMs: d.Anchor.TipCreatedAtMs,
+	}
+	for _, r := range d.Ranges {
+		if r.IsProvisional && roomID != "" {
+			encoded.ProvisionalBounds = append(encoded.ProvisionalBounds, r.First, r.Last)
+		} else {
+			encoded.Bounds = append(encoded.Bounds, r.First, r.Last)
+		}
+	}
+	return encoded
+}
+
+// DecodeDeletion validates an untrusted deletion.
+func DecodeDeletion(encoded *pb.StreamDeletion) (*Deletion, error) {
+	if !encoded.GetAnchor().GetIsCallStream() || len(encoded.Tip) != len(event.ID{}) {
+		return nil, errors.New("a deletion needs the anchor of a call stream and a tip of 32 bytes")
+	}
+	marks, err := DecodeMarks([]*pb.StreamMark{encoded.Anchor})
+	if err != nil {
+		return nil, err
+	}
+	mark := marks[encoded.Anchor.Origin][0]
+	decoded := &Deletion{Stream: mark.Stream}
+	if mark.Digest != (Digest{}) {
+		decoded.Anchor = Anchor{Sequence: mark.Complete, Digest: mark.Digest, Tip: event.ID(encoded.Tip), TipCreatedAtMs: encoded.TipCreatedAtMs}
+	}
+	for listIndex, bounds := range [][]uint64{encoded.Bounds, encoded.ProvisionalBounds} {
+		for pair := range slices.Chunk(bounds, 2) {
+			if len(pair) != 2 || pair[0] == 0 || pair[0] > pair[1] || pair[1] > maxSequence {
+				return nil, fmt.Errorf("the deleted range %d is invalid", pair)
+			}
+			decoded.Ranges = append(decoded.Ranges, Range{First: pair[0], Last: pair[1], IsProvisional: listIndex == 1})
+		}
+	}
+	decoded.Ranges = mergeRanges(decoded.Ranges)
+	return decoded, nil
+}
