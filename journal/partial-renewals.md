@@ -37,6 +37,19 @@ The [model](../model/README.md) has the new rules, a lost hang-up and P6. I wrot
 In a call of four senders whose server crashes for 3 s while a device of another call is missing, the members received 6 keys before, and none now.
 The hold was not timed separately.
 
+On real processes, on a busy machine. Every run had no violation.
+
+| Scenario | Device round trip | Seeds | Convergence, p99 and max |
+| --- | --- | --- | --- |
+| `missing-device`: no frame withheld | 0 | 7103 | 0.5 and 0.5 s |
+| `faults` | 0 | 7103 | 4.7 and 9.6 s |
+| `faults` | 300 ms | 7102, 7103 | 4.4 and 9.6 to 9.7 s |
+| `faults-hall` | 0; 300 ms | 7103; 7102, 7103 | 6.5 to 6.6 s |
+
+With seed 7103, each sample above 5 s ends within 1.6 s of the end of another, later fault: at 90 and 180 s in `faults`, and at 130 s in `faults-hall`. The checker charges
+a member's return to every heal of the 10 s before it. With seed 7102, with the second guess below, four calls took 8.6 to 9.1 s after a pause or a restart; I did not trace them.
+With seed 7101 and the first of those guesses, the p99 was 8.3 s in `faults` and 9.0 s in `faults-hall`.
+
 ## Wrong guesses
 
 The hard part was what the home server's own API shows of a member that has not resumed. It used to show nothing at all until then.
