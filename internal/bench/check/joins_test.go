@@ -41,6 +41,10 @@ func TestJoinThatNeverCompletes(t *testing.T) {
 		{name: "no answer until the device departs", script: departAfter(false), allowed: 29.999, forbidden: 30, expected: incomplete},
 		{name: "shed until the run ends", script: departAfter(true), allowed: 59, forbidden: 60, expected: incomplete},
 		{
+			name: "shed from a restart until the run ends", faults: []Fault{newFault(Kill, 17, 19, 1)},
+			script: departAfter(true), allowed: 59, forbidden: 60, expected: incomplete,
+		},
+		{
 			name: "no connection", allowed: 29.999, forbidden: 30, expected: incomplete,
 			script: func(h *history, seconds float64) {
 				h.AddDevice("dave", "phone", 1).RecordJoinScheduled(toDuration(20))
