@@ -30,7 +30,9 @@ func TestModerationActsAcrossServers(t *testing.T) {
 
 	t.Log("Only a user with enough power moderates.")
 	moderator.expectFailure("permission_denied", "room", "ban", call.roomID, targetID, "--as", "resident")
-	owner.runCommand("room", "power", call.roomID, servers[1].FormatUserID("resident"), "50", "--as", "owner")
+	for _, server := range servers {
+		owner.runCommand("room", "power", call.roomID, server.FormatUserID("resident"), "50", "--as", "owner")
+	}
 	waitForRoomState(servers[1].FormatUserID("resident") + " 50")
 	moderate("name", "Budget \x1b[2J")
 	waitForRoomState(`Budget \x1b[2J`)

@@ -105,6 +105,9 @@ func (c *roomShowCommand) Run(ctx context.Context, console *Console, rooms roomC
 	if c.JSON {
 		return console.printMessage(room)
 	}
+	if room.IsRestricted {
+		console.printNotice("Only a moderator of the room sees its users who are not in the call.")
+	}
 	table := terminal.NewTable(console.Stdout)
 	table.AddRow("name", room.Name)
 	table.AddRow("creator", room.Creator)

@@ -20,8 +20,7 @@ const (
 func (e *Engine) ListEvents(ctx context.Context, userID string, request *pb.ListEventsRequest) (response *pb.ListEventsResponse, err error) {
 	err = e.readRoom(ctx, request.RoomId, userID, func(r *room) {
 		response = e.readEventPage(request)
-		// A moderator is whoever may end the call.
-		response.IsRestricted = r.getState().Authorize(&pb.Event{Sender: userID, Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{}}}) != nil
+		response.IsRestricted = !r.isModerator(userID)
 	})
 	if err != nil {
 		return nil, err
@@ -30,6 +29,11 @@ func (e *Engine) ListEvents(ctx context.Context, userID string, request *pb.List
 		response.Events = slices.DeleteFunc(response.Events, func(listed *pb.HistoryEvent) bool { return !isReadableByMember(listed.Event, userID) })
 	}
 	return response, nil
+}
+
+// isModerator reports whether userID may end the call, and so read its attendance.
+func (r *room) isModerator(userID string) bool {
+	return r.getState().Authorize(&pb.Event{Sender: userID, Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{}}}) == nil
 }
 
 // isReadableByMember reports whether body shows nothing about the attendance of a user other than userID.

@@ -46,3 +46,32 @@ func TestOnlyModeratorsReadOtherUsersHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyModeratorsReadTheUsersWhoWereInTheCall(t *testing.T) {
+	runFederation(t, []string{"a", "b"}, func(f *testFederation) {
+		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
+		roomID := a.createRoom()
+		earlier, leaver := a.join("earlier", roomID), a.join("leaver", roomID)
+		a.join("present", roomID)
+		time.Sleep(time.Second)
+		earlier.leave()
+		must(a.engine.ChangeMember(ctx, roomID, leaver.userID, leaver.userID, ActionLeave, ""))
+		must(b.engine.JoinRoom(ctx, roomID, "@newcomer:b"))
+		time.Sleep(time.Second)
+		for level, expected := range map[int64][]string{
+			49: {"@newcomer:b", "@present:a"},
+			50: {"@earlier:a", "@leaver:a", "@newcomer:b", "@owner:a", "@present:a"},
+		} {
+			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@newcomer:b", level))
+			time.Sleep(time.Second)
+			var actual []string
+			response := must(b.engine.GetRoomView(ctx, roomID, "@newcomer:b", pb.RoomView_ROOM_VIEW_UNSPECIFIED))
+			for _, member := range response.Members {
+				actual = append(actual, member.UserId)
+			}
+			if !slices.Equal(actual, expected) || response.IsRestricted != (level < 50) {
+				t.Errorf("level %d reads the members %v with is_restricted %t, expected %v", level, actual, response.IsRestricted, expected)
+			}
+		}
+	})
+}

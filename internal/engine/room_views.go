@@ -12,7 +12,7 @@ import (
 func (e *Engine) GetRoomView(ctx context.Context, roomID, userID string, view pb.RoomView) (response *pb.GetRoomResponse, err error) {
 	switch view {
 	case pb.RoomView_ROOM_VIEW_UNSPECIFIED:
-		return e.GetRoom(ctx, roomID, userID)
+		return e.getReadableRoom(ctx, roomID, userID)
 	case pb.RoomView_ROOM_VIEW_SETTINGS:
 		err = e.readRoom(ctx, roomID, userID, func(r *room) { response = describeSettings(r) })
 		return response, err
@@ -22,12 +22,35 @@ func (e *Engine) GetRoomView(ctx context.Context, roomID, userID string, view pb
 			return nil, err
 		}
 		response.Entries = nil
-		response.Members = slices.DeleteFunc(response.Members, func(member *pb.RoomMember) bool {
-			return member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE && member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_BAN
-		})
+		response.Members = slices.DeleteFunc(response.Members, hasEnteredRoom)
 		return response, nil
 	}
 	return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "view %d is unknown", view)
+}
+
+// getReadableRoom is GetRoom without the attendance that only a moderator reads: a join of the call also joins the room.
+func (e *Engine) getReadableRoom(ctx context.Context, roomID, userID string) (*pb.GetRoomResponse, error) {
+	response, err := e.GetRoom(ctx, roomID, userID)
+	if err != nil {
+		return nil, err
+	}
+	err = e.readRoom(ctx, roomID, userID, func(r *room) { response.IsRestricted = !r.isModerator(userID) })
+	if err != nil {
+		return nil, err
+	}
+	if response.IsRestricted {
+		isReadable := map[string]bool{userID: true}
+		for _, entry := range response.Entries {
+			isReadable[entry.UserId] = true
+		}
+		response.Members = slices.DeleteFunc(response.Members, func(member *pb.RoomMember) bool { return hasEnteredRoom(member) && !isReadable[member.UserId] })
+	}
+	return response, nil
+}
+
+// hasEnteredRoom is false for an invite and a ban, which need no act of their user.
+func hasEnteredRoom(member *pb.RoomMember) bool {
+	return member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE && member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_BAN
 }
 
 // describeSettings omits the members and the entries.

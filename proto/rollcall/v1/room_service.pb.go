@@ -1309,7 +1309,9 @@ type GetRoomResponse struct {
 	// The servers that have a joined user, sorted.
 	Servers []string `protobuf:"bytes,6,rep,name=servers,proto3" json:"servers,omitempty"`
 	// The entries that have not left, expired ones included, sorted by membership ID.
-	Entries       []*RosterEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*RosterEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Set unless the caller is a moderator: `members` then has only the caller, the users of `entries`, invites and bans.
+	IsRestricted  bool `protobuf:"varint,8,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1391,6 +1393,13 @@ func (x *GetRoomResponse) GetEntries() []*RosterEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *GetRoomResponse) GetIsRestricted() bool {
+	if x != nil {
+		return x.IsRestricted
+	}
+	return false
 }
 
 type RosterEntry struct {
@@ -2024,7 +2033,7 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"T\n" +
 	"\x0eGetRoomRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12)\n" +
-	"\x04view\x18\x02 \x01(\x0e2\x15.rollcall.v1.RoomViewR\x04view\"\xb1\x02\n" +
+	"\x04view\x18\x02 \x01(\x0e2\x15.rollcall.v1.RoomViewR\x04view\"\xd6\x02\n" +
 	"\x0fGetRoomResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acreator\x18\x02 \x01(\tR\acreator\x122\n" +
@@ -2032,7 +2041,8 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\fpower_levels\x18\x04 \x01(\v2\x18.rollcall.v1.PowerLevelsR\vpowerLevels\x121\n" +
 	"\amembers\x18\x05 \x03(\v2\x17.rollcall.v1.RoomMemberR\amembers\x12\x18\n" +
 	"\aservers\x18\x06 \x03(\tR\aservers\x122\n" +
-	"\aentries\x18\a \x03(\v2\x18.rollcall.v1.RosterEntryR\aentries\"\xad\x02\n" +
+	"\aentries\x18\a \x03(\v2\x18.rollcall.v1.RosterEntryR\aentries\x12#\n" +
+	"\ris_restricted\x18\b \x01(\bR\fisRestricted\"\xad\x02\n" +
 	"\vRosterEntry\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\x17\n" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x1b\n" +
