@@ -38,4 +38,5 @@ released join and leave code. A join pays three more point reads of absent keys;
 - With lower bounds alone, a second tab 5 ms behind the first lost when its latency was 10 ms higher.
 - The removal of a user first named only live memberships, and another device whose lease had fired rejoined.
 - After a restart, a delayed `Join` that precedes the newer membership's resume replaces it, since decision times are in memory.
+  That resume is then told to rejoin, which reverses it. Making the `Join` wait would delay every page that reloads during an outage.
 - An edge that resumed a membership at a new leader first repeated the old `age_ms`, which made an old decision look new.

@@ -199,6 +199,35 @@ func TestDelayedJoinDoesNotReplaceANewerOne(t *testing.T) {
 	}
 }
 
+func TestLaterJoinStaysIfTheEarlierTabReachesARestartedServerFirst(t *testing.T) {
+	for name, startFirstTab := range map[string]func(*fixture) *device{
+		"delayed join": func(f *fixture) *device {
+			f.Network.Cut("a", f.Servers[serverB].Name)
+			return f.startDevice(deviceOptions{server: serverB, id: "a"})
+		},
+		"replaced membership": func(f *fixture) *device {
+			first := f.join(serverB, "a")
+			first.disconnect()
+			return first
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				first := startFirstTab(f)
+				time.Sleep(time.Second)
+				second := f.startSecondTab()
+				second.disconnect()
+				f.restartServer(serverB, nil)
+				f.Network.Heal(first.hostName, f.Servers[serverB].Name)
+				time.Sleep(4 * time.Second)
+				f.Network.HealAll()
+				f.waitUntil(10*time.Second, first.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REPLACED, client.Denial{}))
+				f.waitUntil(10*time.Second, f.verifyCall(second))
+			})
+		})
+	}
+}
+
 func TestHangUpOfAUserWhoIsNotInTheRoomIsFinal(t *testing.T) {
 	for name, changeDisk := range map[string]func(*Server) error{"power cut": nil, "disk loss": (*Server).WipeData} {
 		for server := range 2 {

@@ -49,6 +49,11 @@ func (t decisionTime) isBefore(other decisionTime) bool {
 	return t.earliest < other.earliest
 }
 
+// isBeforeOnBothClocks is false for an unknown time, and holds whatever one clock's drift or step.
+func (t decisionTime) isBeforeOnBothClocks(other decisionTime) bool {
+	return t.wallTimeUs != 0 && t.wallTimeUs < other.wallTimeUs && t.isBefore(other)
+}
+
 // computeRemovalMarker names the removal of all devices of userID that has the given index. No membership has
 // this ID, because its device ID is empty.
 func computeRemovalMarker(roomID, userID string, index uint32) event.MembershipID {
@@ -116,7 +121,11 @@ func (m *Machine) replaceExpiredMembership(j *Join) {
 
 // findEndReason returns why the membership of j is over or must not start, or UNSPECIFIED. The room may be nil.
 func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
+	live := m.findDeviceMembership(r, j.session.userID, j.session.deviceID)
 	switch reason, _ := r.findLeave(j.id); {
+	case reason == pb.LeaveReason_LEAVE_REASON_REPLACED && live != nil && live.decidedAt.isBeforeOnBothClocks(j.decidedAt):
+		// An earlier decision replaced j after a restart, before this resume could restate its time. The rejoin reverses that.
+		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
 	case reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED:
 		return reason
 	case reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED || j.message.IsResume:
@@ -127,7 +136,7 @@ func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
 	if len(j.message.PreviousPublicKey) > 0 {
 		reason = cmp.Or(reason, m.findLaterDecision(r, j, j.previousID))
 	}
-	if live := m.findDeviceMembership(r, j.session.userID, j.session.deviceID); live != nil && j.decidedAt.isBefore(live.decidedAt) {
+	if live != nil && j.decidedAt.isBefore(live.decidedAt) {
 		reason = cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_REPLACED)
 	}
 	return reason
