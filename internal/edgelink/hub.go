@@ -10,7 +10,6 @@ import (
 	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/keyroute"
-	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/node/link"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -38,11 +37,10 @@ type Hub struct {
 	relay   *keyroute.Relay
 	local   *edge.Link
 
-	// mutex guards the fields below, and the sessions and hasRosters of each hubEdge.
+	// mutex guards the fields below, and the sessions and renewedAtUs of each hubEdge.
 	mutex sync.Mutex
 	// unsent has the keep-alives since the last heartbeat.
 	unsent *pb.KeepAliveTimes
-	sentAt clock.Time
 	// edges has the linked ones, this node's included.
 	edges map[*hubEdge]struct{}
 }
@@ -53,8 +51,8 @@ type hubEdge struct {
 	keys      *keyroute.RelayEdge
 	sessions  map[uint64]*hubSession
 	sendTimes func(*pb.KeepAliveTimes)
-	// hasRosters is set once the core has sent the edge every room.
-	hasRosters bool
+	// renewedAtUs is the server's last full renewal that the core has sent the edge.
+	renewedAtUs int64
 }
 
 type hubSession struct {
@@ -68,11 +66,12 @@ func KeepTime(at clock.Time) clock.Time { return at }
 
 // NewHub links this node's edge to a core that has not started yet.
 func NewHub(options Options, core Core) *Hub {
-	h := &Hub{options: options, core: core, unsent: &pb.KeepAliveTimes{}, sentAt: options.Clock.Now(), edges: map[*hubEdge]struct{}{}}
+	h := &Hub{options: options, core: core, unsent: &pb.KeepAliveTimes{}, edges: map[*hubEdge]struct{}{}}
 	h.relay = keyroute.NewRelay(options.ServerName, options.Clock, core.SendKeys)
 	attached := h.attachEdge(
 		func(batch *pb.CoreBatch) {
 			h.relay.ApplyRooms(batch)
+			h.recordJoins(batch)
 			h.local.ApplyBatch(batch, KeepTime)
 		},
 		// The edge counts a message that a server had no right to send.
@@ -131,6 +130,7 @@ func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
 			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_KeepAlives{KeepAlives: list}})
 		})
 	defer func() {
+		attached.creditLostKeepAlives()
 		attached.core.Close()
 		attached.keys.Close()
 		h.mutex.Lock()
@@ -200,7 +200,11 @@ func (e *hubEdge) recordKeepAlive(number uint64, writtenAt clock.Time) {
 func (e *hubEdge) recordBatch(batch *pb.CoreBatch) {
 	e.hub.mutex.Lock()
 	defer e.hub.mutex.Unlock()
-	e.hasRosters = e.hasRosters || batch.IsComplete
+	for _, renewal := range batch.Renewals {
+		if renewal.ServerName == e.hub.options.ServerName {
+			e.renewedAtUs = renewal.RenewedAtUs
+		}
+	}
 	for _, output := range batch.Outputs {
 		session, attachment := e.sessions[output.Session], output.GetAttachment()
 		switch {
@@ -215,15 +219,40 @@ func (e *hubEdge) recordBatch(batch *pb.CoreBatch) {
 	}
 }
 
+// recordJoins gives a time to each new membership, whose session may close before it is attached.
+func (h *Hub) recordJoins(batch *pb.CoreBatch) {
+	if batch.IsComplete {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, update := range batch.Rooms {
+		for _, entry := range update.Entries {
+			if id := event.MembershipID(entry.MembershipId); entry.ServerName == h.options.ServerName && !h.options.KeepAlives.isKnown(id) {
+				appendTime(h.unsent, id, h.options.Clock.Now())
+			}
+		}
+	}
+}
+
+// creditLostKeepAlives extends the leases of a lost edge's devices by lossCredit. The other nodes are not told, since the next
+// leader adds it too.
+func (e *hubEdge) creditLostKeepAlives() {
+	batch := &pb.EdgeBatch{}
+	e.hub.mutex.Lock()
+	for number, session := range e.sessions {
+		batch.KeepAliveSessions, batch.KeepAliveTimesUs = append(batch.KeepAliveSessions, number), append(batch.KeepAliveTimesUs, int64(session.keepAliveAt.Add(lossCredit)))
+	}
+	e.hub.mutex.Unlock()
+	_ = e.core.ApplyBatch(batch, KeepTime) // A core that has stopped has no leases.
+}
+
 // sendKeepAlives is the leader's heartbeat.
 func (h *Hub) sendKeepAlives() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	now := h.options.Clock.Now()
-	// The core gives a grace period after a stall, so the earlier times no longer say when a lease ends.
-	h.unsent.IsComplete, h.sentAt = now.Sub(h.sentAt) >= limits.StallThreshold, now
 	for attached := range h.edges {
-		h.unsent.IsServing = attached.hasRosters
+		h.unsent.RenewedAtUs = attached.renewedAtUs
 		attached.sendTimes(h.unsent)
 	}
 	h.unsent.MembershipIds, h.unsent.TimesUs = h.unsent.MembershipIds[:0], h.unsent.TimesUs[:0]

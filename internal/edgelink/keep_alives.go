@@ -16,6 +16,9 @@ const (
 	// maxGapDuration is the longest gap between two leaders across which leases continue: what the lease leaves of
 	// the keep-alive gap of 15 s that P6 allows.
 	maxGapDuration = limits.LeaseDelay - 15*time.Second
+	// lossCredit stands for the keep-alives that a device sends to a lost node, for up to 8 s after the last that arrived, until its
+	// silence timeout. P6: 20 s + 3.5 s - 8 s > 15 s. P2: 20 s + 3.5 s + 5 s of replication < 30 s.
+	lossCredit = 3500 * time.Millisecond
 	// retention outlasts every lease.
 	retention = 2 * limits.LeaseDelay
 )
@@ -25,7 +28,7 @@ const (
 type KeepAlives struct {
 	mutex sync.Mutex // guards the fields below
 	times map[event.MembershipID]clock.Time
-	// completeAt is when times and the edge last followed a serving leader.
+	// completeAt is the last KeepAliveTimes.renewed_at_us.
 	completeAt, sweptAt clock.Time
 }
 
@@ -36,12 +39,21 @@ func (k *KeepAlives) IsCurrent(now clock.Time) bool {
 	return now.Sub(k.completeAt) <= maxGapDuration
 }
 
-// GetLast returns a lower bound of when the device of a membership wrote its last keep-alive.
+// GetLast returns the time from which a new leader counts the lease of a membership. It needs IsCurrent.
 func (k *KeepAlives) GetLast(id event.MembershipID) (clock.Time, bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	writtenAt, isKnown := k.times[id]
-	return writtenAt, isKnown
+	if _, isKnown := k.times[id]; !isKnown {
+		k.times[id] = k.completeAt // The previous leader was lost just after the join.
+	}
+	return k.times[id].Add(lossCredit), true
+}
+
+func (k *KeepAlives) isKnown(id event.MembershipID) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	_, isKnown := k.times[id]
+	return isKnown
 }
 
 // Clear forgets all, for a leader that gives its devices a grace period instead.
@@ -65,7 +77,6 @@ func (k *KeepAlives) listTimes() *pb.KeepAliveTimes {
 	return list
 }
 
-// applyTimes adds a list that completes the table as of dating.WrittenAt.
 func (k *KeepAlives) applyTimes(list *pb.KeepAliveTimes, dating clock.Dating) error {
 	const idSize = len(event.MembershipID{})
 	if size, count := len(list.MembershipIds), len(list.TimesUs); size != count*idSize {
@@ -74,15 +85,13 @@ func (k *KeepAlives) applyTimes(list *pb.KeepAliveTimes, dating clock.Dating) er
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.times == nil || list.IsComplete {
-		k.times, k.completeAt = map[event.MembershipID]clock.Time{}, 0
+		k.times, k.completeAt = make(map[event.MembershipID]clock.Time, len(list.TimesUs)), 0
 	}
 	for index, writtenAt := range list.TimesUs {
 		id := event.MembershipID(list.MembershipIds[index*idSize:])
 		k.times[id] = max(k.times[id], dating.ConvertTime(clock.Time(writtenAt)))
 	}
-	if list.IsServing {
-		k.completeAt = dating.WrittenAt
-	}
+	k.completeAt = max(k.completeAt, dating.ConvertTime(clock.Time(list.RenewedAtUs)))
 	if k.completeAt.Sub(k.sweptAt) > limits.LeaseDelay {
 		k.sweptAt = k.completeAt
 		maps.DeleteFunc(k.times, func(_ event.MembershipID, writtenAt clock.Time) bool { return k.completeAt.Sub(writtenAt) > retention })

@@ -137,14 +137,14 @@ func TestLeaderWithoutQuorumVouchesForNobody(t *testing.T) {
 	})
 }
 
-// P2: a grace period at each failover would keep the device for longer than its lease.
+// P2: the lease ends at most 4 s late, where a grace period would add 9 s to the election.
 func TestFailoverDoesNotExtendALease(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		vanished, b := f.devices[1], f.devices[3]
 		vanished.host.PowerOff()
 		time.Sleep(limits.LeaseDelay - 3*time.Second)
 		f.nodes[0].CutPower()
-		f.waitUntil(maxFailoverDuration, func() error {
+		f.waitUntil(3*time.Second+maxFailoverDuration, func() error {
 			if slices.Contains(b.listRoster(), vanished.id) {
 				return errors.New("the vanished device is listed")
 			}
@@ -234,6 +234,45 @@ func TestEdgeWithoutLeaderConfirmsNoLease(t *testing.T) {
 		time.Sleep(3 * limits.KeepAliveInterval)
 		if deltaCount.Load() == 0 || confirmationCount.Load() > 0 {
 			f.Errorf("the device got %d replies with %d confirmations, expected some without any", deltaCount.Load(), confirmationCount.Load())
+		}
+	})
+}
+
+// P6: the device's last keep-alives went to a node that was lost already.
+func TestKeepAlivesToALostNodeCount(t *testing.T) {
+	t.Parallel()
+	for nodeIndex, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) {
+				vanishing := f.startDevice(deviceOptions{nodeIndex: nodeIndex, id: "vanishing"}).waitJoined()
+				f.requireNoError(f.nodes[nodeIndex].Pause())
+				// The next keep-alive is unanswered, and the device probes until just before its silence timeout.
+				time.Sleep(limits.KeepAliveInterval + 2*time.Second)
+				vanishing.host.PowerOff()
+				if time.Sleep(15 * time.Second); !slices.Contains(f.devices[3].listRoster(), vanishing.id) {
+					f.Error("the device was removed within 15 s of its last keep-alive")
+				}
+			})
+		})
+	}
+}
+
+// The leader is lost before it has told the others of the join's time.
+func TestJoinJustBeforeAFailoverStaysListed(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		joiner := f.startDevice(deviceOptions{id: "joiner"})
+		for !slices.Contains(joiner.listRoster(), joiner.id) {
+			time.Sleep(time.Millisecond)
+		}
+		joiner.host.Pause()
+		for _, lost := range f.Servers { // A peer would return the last renewal, which lists an absent member too.
+			lost.CutPower()
+		}
+		time.Sleep(maxFailoverDuration)
+		rooms := rollcallv1connect.NewRoomServiceClient(cluster.BearerClient{Client: f.nodes[1].httpClient, Token: f.issueToken(serverA, creatorName)}, f.nodes[1].URL)
+		roster, err := rooms.GetRoster(f.Context(), &pb.GetRosterRequest{RoomId: f.roomID})
+		if len(roster.GetEntries()) != len(f.devices)+1 {
+			f.Errorf("the roster has %d entries (%v), expected %d", len(roster.GetEntries()), err, len(f.devices)+1)
 		}
 	})
 }

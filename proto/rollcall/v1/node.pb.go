@@ -803,8 +803,8 @@ type KeepAliveTimes struct {
 	TimesUs       []int64 `protobuf:"varint,2,rep,packed,name=times_us,json=timesUs,proto3" json:"times_us,omitempty"`
 	// The list replaces all earlier ones.
 	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// The leader has published its rosters, so the next one may continue from the node's edge.
-	IsServing     bool `protobuf:"varint,4,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
+	// The leader's last full renewal that this edge was sent. Every membership then had a running lease, and a time in these lists.
+	RenewedAtUs   int64 `protobuf:"varint,4,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,11 +860,11 @@ func (x *KeepAliveTimes) GetIsComplete() bool {
 	return false
 }
 
-func (x *KeepAliveTimes) GetIsServing() bool {
+func (x *KeepAliveTimes) GetRenewedAtUs() int64 {
 	if x != nil {
-		return x.IsServing
+		return x.RenewedAtUs
 	}
-	return false
+	return 0
 }
 
 var File_rollcall_v1_node_proto protoreflect.FileDescriptor
@@ -945,14 +945,13 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\"\n" +
-	"\rwritten_at_us\x18\x03 \x01(\x03R\vwrittenAtUs\"\x92\x01\n" +
+	"\rwritten_at_us\x18\x03 \x01(\x03R\vwrittenAtUs\"\x97\x01\n" +
 	"\x0eKeepAliveTimes\x12%\n" +
 	"\x0emembership_ids\x18\x01 \x01(\fR\rmembershipIds\x12\x19\n" +
 	"\btimes_us\x18\x02 \x03(\x03R\atimesUs\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\x12\x1d\n" +
-	"\n" +
-	"is_serving\x18\x04 \x01(\bR\tisServingB\xa4\x01\n" +
+	"isComplete\x12\"\n" +
+	"\rrenewed_at_us\x18\x04 \x01(\x03R\vrenewedAtUsB\xa4\x01\n" +
 	"\x0fcom.rollcall.v1B\tNodeProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (

@@ -1,0 +1,49 @@
+# A server of several nodes
+
+## Problem
+
+A server was one process. When its machine died, all its users were muted after 14 s, until a person moved it. Its open files
+also capped it at 18,000 devices here, while the busiest server of the first deployment has about 47,000.
+
+## Design
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where is the seam? | The store. A leader gets a view whose `Sync` is a quorum, and every commit without writes calls `Confirm`. The mirror holder writes to the store too, and needed no change. | An interface around the core's committer: the mirror's writes would have needed a second path. |
+| How is a discarded write undone? | It never reaches Pebble. A B-tree of uncommitted rows is merged into the two read functions. | Pebble's indexed batch: background loads read concurrently, which it does not allow. Rebuilding a deposed leader from a snapshot: a whole copy for each election. |
+| Where is the Raft log? | In the same Pebble database, so one fsync covers the entry, the vote and the applied position. | A second database: two fsyncs, and an order between them to get right. |
+| How is a snapshot installed? | As tables, with one `IngestAndExcise`. A crash leaves the old rows or the new. | Deleting and rewriting in batches, which needs a state for "half installed". |
+| Who adds a node? | The leader, for any node that holds the key file and reports. A new ID at a known address replaces the old one. | Commands for adding and replacing: a wiped node would wait for a person. |
+| What does a starting node trust? | Nothing, until a majority that excludes it has reported. It takes their term and the length of their longest log. | Dropping only votes, as first planned. A paused leader that wakes then gets its quorum from the rolled-back node, with no election at all. The model and `TestRolledBackNodeDoesNotReviveDeposedLeader` have this case. |
+| A rollback under a live leader? | Each append and heartbeat names the last entry that the follower acknowledged. One that lacks it says so, and is removed and added again. | A new ID at once: with a second node down, the group could then never elect. Without the check the library panics: "tocommit(8) is out of range". |
+| Who tells the nodes of keep-alives? | The leader, on the edge links, from the batches that pass it. | Each edge to each voter: a stream for every pair, and a restarted node would lack the silent devices, which are the ones that matter. |
+| How do keys reach their edge? | A relay splits each bundle by edge, and holds the keys of a lost edge until its devices attach elsewhere. | Passing every payload to all edges and intersecting their reports: each edge would hold two thirds of the small bundles for 10 s, for recipients that never come. |
+
+The rejected options were reasoned about, not built.
+
+## Wrong guesses
+
+Random schedules and the first run on real processes found these. Each has a test that fails without its fix.
+
+- **"A new leader can wait for its peers, as after a restart."** With one peer down it waited 2 s, and then removed that peer's members long
+  before their TTL. It now inherits the entries and their dates from its own edge. Election to readiness, with 2,500 devices and a round
+  trip of 40 ms, was 0.38 to 0.44 s with every peer up.
+- **"The grace period is harmless after a failover."** It delayed a due leave by up to 9 s on top of the election, against P2's margin of 10 s.
+- **"Resuming a session at the new core is invisible to its device."** A device that had its roster but no receipt repeated its `Join`. The
+  core, which had attached nothing yet, sent no detachment, and the edge kept the old outbox and sent no snapshot. One device of 7,650 was
+  deaf for 48 s, which made all 1,274 violations of that run.
+- **"The keep-alive times that the nodes have are complete."** A device sends keep-alives to a paused node until its silence timeout, and one
+  that then vanished got its leave 14.6 s after the last. A lost node now extends its devices' leases by 3.5 s. And a join 66 ms before the leader's
+  end had no time at all, so its member was unlisted until a peer answered. An unknown membership now counts from the last full renewal.
+- **"2 s is enough for a mirror."** A mirror that fails over is connected by P8, and answers after up to 4 s.
+- **"An edge knows whether it is alone."** Between two leaders it had no link, took itself for the only edge, and would have reported the other
+  edges' members as absent. I saw this in the code; it is now a setting.
+
+## Limits that remain
+
+- A bare majority that restarts waits 8 s for the other nodes, then for an election and the mirrors: up to 14 s. The checker expects 10 s, and
+  takes a majority that may be lost for one that is. Schedules with such overlaps are therefore judged only by the rules that do not depend
+  on when a server is up.
+- Followers do not preload rooms. The new leader reads them from its store.
+- An edge answers a keep-alive before the core has applied it. It does so with confirmations only while it has a link to the core, which ends 2 s
+  after a cut, so a device overestimates its lease by at most one keep-alive, as on a single node.
