@@ -45,7 +45,14 @@ A cycle costs the whole retained log, so cycles are a sixteenth of the period ap
 ## Removing the bytes
 
 Deleting a row leaves it in tables, in recycled write-ahead logs and in a node's replicated log. Turning off log recycling would cost every fsync, so only a purge suspends it.
-MUTATIONS
+Each step is needed. With one of them disabled, the end-to-end test finds the erased name:
+
+| Without | The name is in |
+| --- | --- |
+| The removal of old write-ahead logs | A recycled log |
+| The compaction of tables | A table |
+| The truncation of the replicated log | A table of a node |
+| The compaction of the mirror log | The store of a wiped server, during its replay. The soak's tables also grow by 70 KB a day. |
 
 ## Measured
 
