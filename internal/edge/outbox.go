@@ -120,6 +120,9 @@ func (r *room) removeOutbox(removed *outbox, now clock.Time) {
 	r.trimChanges(now)
 }
 
+// isServing reports whether s may see the call. A core that has not attached s sends no Detachment with its removal.
+func (o *outbox) isServing(s *session) bool { return o.session == s && o.room.byID[o.id] != nil }
+
 // queueKey appends one record of the bundle with the room's present sequence.
 func (o *outbox) queueKey(header *recordHeader, ciphertext []byte, now clock.Time) {
 	if o.keysSize >= maxKeysSize {
@@ -179,7 +182,7 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	own := s.outbox
-	if own.session != s {
+	if !own.isServing(s) {
 		return
 	}
 	if s.needsConfirmations {

@@ -197,8 +197,12 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 	removal.Handle = removed.handle
 	removed.isRemoved, removed.content, removed.encoded = true, nil, marshalMessage(removal)
 	r.recordChange(removed, now, news)
-	if own := r.outboxesByPrefix[removed.prefix]; own != nil && own.id == id && own.session == nil {
-		r.removeOutbox(own, now)
+	if own := r.outboxesByPrefix[removed.prefix]; own != nil && own.id == id {
+		// If the member returns, a difference would tell its device of its own removal.
+		own.version, own.isResuming = 0, false
+		if own.session == nil {
+			r.removeOutbox(own, now)
+		}
 	}
 }
 

@@ -127,7 +127,7 @@ func (s *session) withOutbox(use func(own *outbox, now clock.Time) error) error 
 	}
 	own.room.mutex.Lock()
 	defer own.room.mutex.Unlock()
-	if own.session != s {
+	if !own.isServing(s) {
 		return errNotInCall
 	}
 	return use(own, s.edge.options.Clock.Now())

@@ -1,0 +1,40 @@
+package edge
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// A new core sends no Detachment for a session that it has never attached.
+func TestMemberThatANewCoreRemovesGetsNoFurtherRoster(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		banned, other, a := c.addDevice("a"), c.addDevice("a"), c.servers["a"]
+		a.link.Close(errors.New("deposed"))
+		a.connectCore()
+		a.applyBatch(&pb.CoreBatch{IsComplete: true, Rooms: []*pb.RoomUpdate{{RoomId: testRoomID, Entries: []*pb.RoomEntry{other.entry}}}})
+		joiner := c.addDevice("a")
+		if view := banned.waitForView(time.Second); slices.Contains(view.listUsers(), joiner.entry.UserId) {
+			c.Errorf("the removed device has the roster %v, expected none with a later joiner", view.listUsers())
+		}
+		request := &pb.ClientMessage{Body: &pb.ClientMessage_IdentityRequest{IdentityRequest: &pb.IdentityRequest{Members: other.listHandles(joiner)}}}
+		if err := banned.trySend(request); !errors.Is(err, errNotInCall) {
+			c.Errorf("the removed device's identity request returned %v, expected %v", err, errNotInCall)
+		}
+	})
+}
+
+func TestMemberThatReturnsToItsRosterGetsASnapshotAndNotItsOwnRemoval(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		d := c.addDevice("a")
+		c.publish(&pb.RoomUpdate{Removals: []*pb.RoomRemoval{{MembershipId: d.id[:]}}})
+		time.Sleep(time.Second)
+		c.publish(&pb.RoomUpdate{Entries: []*pb.RoomEntry{d.entry}})
+		if view := d.waitForView(time.Second); view.snapshotCount != 2 || len(view.members) != 1 {
+			c.Errorf("the roster is %v after %d snapshots, expected the device after 2", view.listUsers(), view.snapshotCount)
+		}
+	})
+}
