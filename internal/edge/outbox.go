@@ -25,9 +25,8 @@ type outbox struct {
 	id   event.MembershipID
 	// index is that in room.outboxes.
 	index int
-	// session is nil while the device is disconnected. join is the request that attached it, and never changes meanwhile.
+	// session is nil while the device is disconnected.
 	session *session
-	join    *pb.Join
 	// isSender repeats the member's, so that a round need not look it up.
 	isSender bool
 	// activeAt is the attachment, or the latest keep-alive or acknowledgement.
@@ -83,7 +82,7 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 	if own.isResuming {
 		own.version = known.GetCounter()
 	}
-	own.session, own.join, own.hasVersions, own.activeAt, own.askedSequence = s, join, known != nil, now, 0
+	own.session, own.hasVersions, own.activeAt, own.askedSequence = s, known != nil, now, 0
 	// The device repeats its unconfirmed keys on each connection.
 	own.senderState = senderState{requesters: own.requesters}
 	if len(own.written) > 0 {

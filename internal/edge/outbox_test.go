@@ -38,3 +38,28 @@ func TestMemberThatReturnsToItsRosterGetsASnapshotAndNotItsOwnRemoval(t *testing
 		}
 	})
 }
+
+// An SDK repeats its Join if a change of leader loses the Reply. Until the answer it drops keys, but counts them.
+func TestKeyThatCrossesARepeatedJoinIsWrittenAgain(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		d, sender := c.addDevice("a"), c.addDevice("b")
+		d.configure(func() { d.isMute = true })
+		sender.sendBundle(1, 1, d)
+		keyCount := d.waitForView(time.Second).keyCount
+		d.configure(func() { d.keys = nil })
+		d.send(&pb.ClientMessage{RequestId: 2, Body: &pb.ClientMessage_Join{Join: d.newJoin(true)}})
+		d.send(newAcknowledgement(keyCount))
+		if reports := sender.waitForView(time.Second).reports; len(reports) > 0 {
+			c.Errorf("the sender has the reports %v, expected none for a dropped key", reports)
+		}
+		d.configure(func() { d.isMute = false })
+		d.server.applyBatch(&pb.CoreBatch{Outputs: []*pb.SessionOutput{
+			{Session: d.session.number, Body: &pb.SessionOutput_Detachment{Detachment: &pb.Detachment{}}},
+			{Session: d.session.number, Body: &pb.SessionOutput_Attachment{Attachment: &pb.Attachment{RoomId: testRoomID, MembershipId: d.id[:], RequestId: 2}}},
+		}})
+		keys, reports := d.waitForView(time.Second).keys, sender.getView().reports
+		if len(keys) != 1 || len(reports) != 1 || len(reports[0].UnconfirmedMembers) > 0 {
+			c.Errorf("the keys are %v and the reports %v, expected one confirmed key", keys, reports)
+		}
+	})
+}

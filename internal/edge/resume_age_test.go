@@ -22,7 +22,7 @@ func TestResumeAtANewCoreKeepsTheTimeOfTheUsersDecision(t *testing.T) {
 			if err := open.HandleMessage(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: join}}, source.Now()); err != nil {
 				t.Fatal(err)
 			}
-			open.outbox = &outbox{join: join}
+			open.outbox, open.attachedJoin = &outbox{}, join
 			time.Sleep(time.Minute)
 			open.handleKeepAlive(source.Now())
 

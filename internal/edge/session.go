@@ -46,8 +46,11 @@ type session struct {
 	mutex sync.Mutex
 	// link is the one on which the core knows this session.
 	link *Link
-	// outbox is set from an Attachment to the next Detachment.
-	outbox *outbox
+	// outbox is set from an Attachment to the next Detachment. attachedJoin is the Join that the Attachment answered.
+	outbox       *outbox
+	attachedJoin *pb.Join
+	// isJoining is set from a Join to the core's answer.
+	isJoining bool
 	// join is the last Join, and pendingRequestIDs the requests that the core has yet to answer.
 	join              *pb.ClientMessage
 	pendingRequestIDs []uint32
@@ -68,7 +71,7 @@ func (s *session) ensureLink() *Link {
 	link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: s.userID, DeviceId: s.deviceID}}})
 	s.isReattaching = s.outbox != nil
 	if s.isReattaching {
-		resume := proto.CloneOf(s.outbox.join)
+		resume := proto.CloneOf(s.attachedJoin)
 		unconfirmedDuration := s.keepAliveAt.Sub(clock.Time(s.edge.self.confirmedAt.Load()))
 		resume.IsResume, resume.UnconfirmedMs = true, uint32(min(max(unconfirmedDuration.Milliseconds(), 0), math.MaxUint32))
 		if resume.AgeMs != 0 {
@@ -102,11 +105,7 @@ func (s *session) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time)
 		return s.withOutbox(func(own *outbox, now clock.Time) error { return own.routeRequest(body.KeyRequest, now) })
 	case *pb.ClientMessage_KeyAcknowledgement:
 		counters.acknowledgements.Inc()
-		// Without a membership there is nothing to acknowledge.
-		_ = s.withOutbox(func(own *outbox, now clock.Time) error {
-			own.acknowledgeKeys(body.KeyAcknowledgement.KeyCount, now)
-			return nil
-		})
+		s.handleAcknowledgement(body.KeyAcknowledgement.KeyCount)
 		return nil
 	case *pb.ClientMessage_IdentityRequest:
 		counters.requests.Inc()
@@ -131,6 +130,21 @@ func (s *session) withOutbox(use func(own *outbox, now clock.Time) error) error 
 		return errNotInCall
 	}
 	return use(own, s.edge.options.Clock.Now())
+}
+
+// handleAcknowledgement ignores one between a Join and its answer, where a device counts keys but drops them.
+func (s *session) handleAcknowledgement(keyCount uint64) {
+	s.mutex.Lock()
+	isJoining := s.isJoining
+	s.mutex.Unlock()
+	if isJoining {
+		return
+	}
+	// Without a membership there is nothing to acknowledge.
+	_ = s.withOutbox(func(own *outbox, now clock.Time) error {
+		own.acknowledgeKeys(keyCount, now)
+		return nil
+	})
 }
 
 // handleKeepAlive leaves the answer to FinishFrame.
@@ -171,7 +185,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		return errNoCore
 	}
 	if request.GetJoin() != nil {
-		s.join, s.joinedAt, s.keepAliveAt = request, writtenAt, max(s.keepAliveAt, writtenAt)
+		s.join, s.isJoining, s.joinedAt, s.keepAliveAt = request, true, writtenAt, max(s.keepAliveAt, writtenAt)
 		// A core that has not attached the session yet sends no Detachment.
 		if s.isReattaching && s.outbox != nil {
 			s.outbox.room.detachSession(s, s.outbox)
@@ -224,6 +238,7 @@ func (s *session) applyOutput(output *pb.SessionOutput) {
 func (s *session) applyReply(reply *pb.Reply) {
 	s.mutex.Lock()
 	s.pendingRequestIDs = slices.DeleteFunc(s.pendingRequestIDs, func(id uint32) bool { return id == reply.RequestId })
+	s.isJoining = s.isJoining && reply.RequestId != s.join.RequestId
 	isOwnRequest := s.isReattaching && reply.RequestId == 0
 	s.isReattaching = s.isReattaching && !isOwnRequest
 	s.mutex.Unlock()
@@ -262,7 +277,7 @@ func (s *session) attachOutbox(attachment *pb.Attachment) {
 	join := s.join.GetJoin()
 	// A device drops keys between a Join and its answer, so only a new connection resumes by difference.
 	s.outbox = r.attachSession(s, event.MembershipID(attachment.MembershipId), join, !s.hasAttached, now)
-	s.hasAttached, s.leadingSize = true, len(s.messages)
+	s.attachedJoin, s.isJoining, s.hasAttached, s.leadingSize = join, false, true, len(s.messages)
 	s.mutex.Unlock()
 	if join.IsResume {
 		// The Reply follows within microseconds if the join is mirrored already, and can share the write.
