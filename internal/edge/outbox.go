@@ -87,8 +87,9 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 	own.senderState = senderState{requesters: own.requesters}
 	if len(own.written) > 0 {
 		merged := own.written[0]
-		for _, group := range append(own.written[1:], own.unwritten) {
-			merged.records = append(slices.Clip(merged.records), group.records...)
+		merged.records = make([]byte, 0, own.keysSize)
+		for _, group := range append(own.written, own.unwritten) {
+			merged.records = append(merged.records, group.records...)
 		}
 		own.written, own.unwritten = nil, merged
 	}

@@ -2,10 +2,12 @@ package edge
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -60,6 +62,30 @@ func TestKeyThatCrossesARepeatedJoinIsWrittenAgain(t *testing.T) {
 		keys, reports := d.waitForView(time.Second).keys, sender.getView().reports
 		if len(keys) != 1 || len(reports) != 1 || len(reports[0].UnconfirmedMembers) > 0 {
 			c.Errorf("the keys are %v and the reports %v, expected one confirmed key", keys, reports)
+		}
+	})
+}
+
+// An attachment runs in the core's commit, which every call waits for.
+func TestResumeCopiesUnacknowledgedKeysOnce(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		const writeCount = 4000
+		d, sender := c.addDevice("a"), c.addDevice("a")
+		d.configure(func() { d.isMute, d.isCountingOnly = true, true })
+		for keyIndex := range uint64(writeCount) {
+			sender.sendBundle(keyIndex, 0, d)
+			time.Sleep(2 * minBatchDelay)
+			d.sendKeepAlive()
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		d.resume()
+		runtime.ReadMemStats(&after)
+		if size, maxSize := after.TotalAlloc-before.TotalAlloc, uint64(10*writeCount*limits.KeyRecordSize); size > maxSize {
+			c.Errorf("the resume allocated %d bytes, expected at most %d", size, maxSize)
+		}
+		if keyCount := d.waitForView(time.Second).keyCount; keyCount != writeCount {
+			c.Errorf("the new connection got %d keys, expected %d", keyCount, writeCount)
 		}
 	})
 }
