@@ -17,6 +17,13 @@ const (
 	remoteBurst = 2 * localBurst
 )
 
+// A connection's input takes at most 25 acknowledgements and 25 immediate answers a second from the packet budget,
+// which all calls share. TCP acknowledges small frames no more often.
+const (
+	costPerPacket = 40 * time.Millisecond
+	packetBurst   = time.Second
+)
+
 // rateLimiter is the generic cell rate algorithm. Its zero value has a full budget.
 type rateLimiter struct {
 	// refilledAt is when the budget is full again.
@@ -24,7 +31,15 @@ type rateLimiter struct {
 }
 
 func (l *rateLimiter) allow(now clock.Time, targetCount int, burst time.Duration) bool {
-	next := max(l.refilledAt, now).Add(costPerMessage + time.Duration(targetCount)*costPerTarget)
+	return l.trySpend(now, costPerMessage+time.Duration(targetCount)*costPerTarget, burst)
+}
+
+func (l *rateLimiter) allowPacket(now clock.Time) bool {
+	return l.trySpend(now, costPerPacket, packetBurst)
+}
+
+func (l *rateLimiter) trySpend(now clock.Time, cost, burst time.Duration) bool {
+	next := max(l.refilledAt, now).Add(cost)
 	if next.Sub(now) > burst {
 		return false
 	}

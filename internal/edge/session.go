@@ -170,8 +170,10 @@ func (s *session) FinishFrame() {
 	if s.needsConfirmations {
 		s.writeWithin(minKeepAliveSpacing, now)
 	}
-	s.edge.options.Budget.Spend(1)
-	s.edge.metrics.acknowledgementPackets.Inc()
+	if s.acknowledgementLimiter.allowPacket(now) {
+		s.edge.options.Budget.Spend(1)
+		s.edge.metrics.acknowledgementPackets.Inc()
+	}
 }
 
 func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time) error {

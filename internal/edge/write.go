@@ -42,6 +42,8 @@ type sessionOutput struct {
 	// timerAt is when the earliest timer of writeWithin fires, or zero.
 	timerAt     clock.Time
 	segmentSize int
+	// The limiters bound the packets that the device's own input causes.
+	acknowledgementLimiter, answerLimiter rateLimiter
 }
 
 // frameBuffers keeps frame-sized storage out of idle sessions.
@@ -62,6 +64,9 @@ func (s *session) Send(message *pb.ServerMessage, maxDelay time.Duration) {
 	isOverflow := len(s.messages) > maxMessagesSize
 	if !s.isClosed && !isOverflow {
 		s.messages = appendMessage(s.messages, message)
+		if !s.answerLimiter.allowPacket(now) {
+			maxDelay = max(maxDelay, minKeepAliveSpacing)
+		}
 		s.writeWithin(maxDelay, now)
 	}
 	s.mutex.Unlock()
