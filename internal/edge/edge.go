@@ -92,7 +92,7 @@ func (e *Edge) Run(ctx context.Context) {
 
 // OpenSession implements gateway.Backend.
 func (e *Edge) OpenSession(userID, deviceID string, connection gateway.Connection) (gateway.Session, error) {
-	opened := &session{edge: e, userID: userID, deviceID: deviceID, connection: connection, sessionOutput: sessionOutput{queuedClass: notQueued}}
+	opened := &session{edge: e, userID: userID, deviceID: deviceID, connection: connection}
 	e.mutex.Lock()
 	e.sessionCount++
 	opened.number, e.sessions[e.sessionCount] = e.sessionCount, opened

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +33,8 @@ type testCall struct {
 	clock   clock.Clock
 	servers map[string]*testServer
 	devices []*testDevice
+	// writeAttemptCount includes the writes that had nothing to send.
+	writeAttemptCount atomic.Int64
 }
 
 type testServer struct {
@@ -301,6 +304,7 @@ func (v deviceView) listUsers() (userIDs []string) {
 }
 
 func (c testConnection) IsWritable() bool {
+	c.device.server.call.writeAttemptCount.Add(1)
 	c.device.mutex.Lock()
 	defer c.device.mutex.Unlock()
 	return !c.device.isBlocked

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/gateway"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -33,4 +34,23 @@ func TestFloodOfOneConnectionLeavesTheBudgetToOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// While keys use up the budget, updates get a small share. Their queue must not grow meanwhile.
+func TestSessionWaitsOnceInEachQueueOfTheBudget(t *testing.T) {
+	runCall(t, 100, func(c *testCall) {
+		devices := c.addDevices("a", 100, true)
+		for range 600 {
+			for _, d := range devices {
+				d.session.requestWrite(budget.Update, c.clock.Now())
+				d.session.Send(&pb.ServerMessage{}, 0)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		previousCount := c.writeAttemptCount.Load()
+		time.Sleep(time.Minute)
+		if count, maxCount := int(c.writeAttemptCount.Load()-previousCount), 3*len(devices); count > maxCount {
+			c.Errorf("%d writes were waiting for the budget, expected at most %d", count, maxCount)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -15,8 +16,6 @@ import (
 )
 
 const (
-	// notQueued is below every budget.Class of a write.
-	notQueued = budget.Join
 	// maxMessagesSize bounds the answers that wait for a device which sends requests and does not read.
 	maxMessagesSize = 4 << 20
 	// defaultSegmentSize applies where the socket states none.
@@ -35,8 +34,8 @@ type sessionOutput struct {
 	confirmedAt        clock.Time
 	// keyCount is the key records written to the connection.
 	keyCount uint64
-	// queuedClass is the highest class in which a write waits for the budget.
-	queuedClass budget.Class
+	// writeTasks is indexed by budget.Class.
+	writeTasks [budget.Update + 1]writeTask
 	// isBlocked is set while a write waits for the socket.
 	isBlocked bool
 	// timerAt is when the earliest timer of writeWithin fires, or zero.
@@ -45,6 +44,9 @@ type sessionOutput struct {
 	// The limiters bound the packets that the device's own input causes.
 	acknowledgementLimiter, answerLimiter rateLimiter
 }
+
+// writeTask is a session's one entry in a queue of the budget. Its session is nil while it is not queued.
+type writeTask struct{ session *session }
 
 // frameBuffers keeps frame-sized storage out of idle sessions.
 var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
@@ -103,19 +105,22 @@ func (s *session) writeWithin(maxDelay time.Duration, now clock.Time) {
 // requestWrite writes now if the budget allows, and otherwise queues one write. It needs no lock.
 func (s *session) requestWrite(class budget.Class, now clock.Time) {
 	s.mutex.Lock()
-	isQueued := s.queuedClass <= class
-	s.queuedClass = min(s.queuedClass, class)
+	isQueued := slices.ContainsFunc(s.writeTasks[:class+1], func(task writeTask) bool { return task.session != nil })
+	if !isQueued {
+		s.writeTasks[class].session = s
+	}
 	s.mutex.Unlock()
 	if !isQueued {
-		s.edge.options.Budget.Submit(class, 1, s, now)
+		s.edge.options.Budget.Submit(class, 1, &s.writeTasks[class], now)
 	}
 }
 
 // Run implements budget.Task, which has charged one packet.
-func (s *session) Run() {
+func (t *writeTask) Run() {
+	s := t.session
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queuedClass = notQueued
+	t.session = nil
 	s.edge.options.Budget.Spend(s.writeFrame(s.edge.options.Clock.Now()) - 1)
 }
 
