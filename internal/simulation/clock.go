@@ -49,11 +49,17 @@ func (c *processClock) Sleep(ctx context.Context, duration time.Duration) error 
 // AfterFunc implements clock.Scheduler.
 func (c *processClock) AfterFunc(delay time.Duration, run func()) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	timer := time.AfterFunc(time.Duration(math.Ceil(float64(delay)/c.rate)), func() {
+	fire := func() {
 		if c.host.WaitResumed(ctx) == nil && ctx.Err() == nil {
 			run()
 		}
-	})
+	}
+	// synctest fires an expired timer on its caller's thread, and the race detector crashes if two do so at once.
+	if delay <= 0 {
+		go fire()
+		return cancel
+	}
+	timer := time.AfterFunc(time.Duration(math.Ceil(float64(delay)/c.rate)), fire)
 	return func() {
 		timer.Stop()
 		cancel()
