@@ -123,11 +123,21 @@ func (l *gatedListener) isAbandoned(socket net.Conn) bool {
 
 // peekMark waits for the first bytes of socket, and returns the account of the valid mark in them.
 func (l *gatedListener) peekMark(socket net.Conn, deadline time.Time) (account accountDigest, hasMark bool, err error) {
-	err = tcp.PeekInput(socket, deadline, func(input []byte) bool {
+	inspect := func(input []byte) bool {
 		account, hasMark = l.marks.verifyMark(input, l.options.Clock.WallTime())
 		return hasMark || !isPartialTLSRecord(input)
-	})
+	}
+	if peeker, canPeek := socket.(inputPeeker); canPeek {
+		err = peeker.PeekInput(deadline, inspect)
+	} else {
+		err = tcp.PeekInput(socket, deadline, inspect)
+	}
 	return account, hasMark, err
+}
+
+// inputPeeker is a connection of a network without sockets that has its own tcp.PeekInput.
+type inputPeeker interface {
+	PeekInput(deadline time.Time, inspect func(input []byte) (isDone bool)) error
 }
 
 // isPartialTLSRecord reports whether input ends inside its first handshake record. A browser's hello spans two

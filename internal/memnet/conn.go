@@ -10,6 +10,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/tcp"
 )
 
 // cappedSegmentSize is the unit in which data arrives over a path that has a bandwidth cap.
@@ -19,19 +21,36 @@ const cappedSegmentSize = 4 << 10
 type segment struct {
 	data []byte
 	err  error
-	// arrivesAt is zero while a cut holds the segment.
+	// arrivesAt is zero while a cut holds the segment, and while it isDropped and awaits its retransmission.
 	arrivesAt time.Time
+	isDropped bool
 }
 
 // pipe is one direction of a connection. A segment is read only after those before it.
 type pipe struct {
+	writer   *Host
 	path     *path
 	reverse  *pipe
 	segments []segment
 	size     int
+	counters tcp.Counters
+	// sentAt is the last packet that was not dropped. It acknowledged all that had arrived on reverse.
+	sentAt time.Time
+	// isAborted is set once the writer's host has lost the connection, and retransmits nothing.
+	isAborted bool
+	// isRetransmitting is set while a segment isDropped.
+	isRetransmitting bool
 	// isResetOnWrite is set once the reader's host has restarted and forgotten the connection.
 	isResetOnWrite bool
 	changed        condition
+}
+
+// getHead returns the next segment to read, or the zero segment.
+func (p *pipe) getHead() segment {
+	if len(p.segments) > 0 {
+		return p.segments[0]
+	}
+	return segment{}
 }
 
 // getEnd returns the segment that ends the stream, or the zero segment.
@@ -44,7 +63,7 @@ func (p *pipe) getEnd() segment {
 
 func (p *pipe) endStream(err error) {
 	if p.getEnd().err == nil {
-		p.segments = append(p.segments, segment{err: err, arrivesAt: p.path.scheduleArrival(0)})
+		p.appendSegment(segment{err: err})
 		p.changed.wakeAll()
 		p.reverse.changed.wakeAll()
 	}
@@ -60,7 +79,7 @@ func (p *pipe) holdSegments(now time.Time) {
 
 func (p *pipe) releaseSegments() {
 	for index, held := range p.segments {
-		if held.arrivesAt.IsZero() {
+		if held.arrivesAt.IsZero() && !held.isDropped {
 			p.segments[index].arrivesAt = p.path.scheduleArrival(len(held.data))
 			p.changed.wakeAll()
 			p.reverse.changed.wakeAll()
@@ -69,6 +88,7 @@ func (p *pipe) releaseSegments() {
 }
 
 func (p *pipe) dropSegmentsInFlight() {
+	p.isAborted = true
 	if index := slices.IndexFunc(p.segments, func(s segment) bool { return !hasPassed(s.arrivesAt) }); index >= 0 {
 		p.segments = p.segments[:index]
 	}
@@ -97,13 +117,16 @@ func (p *pipe) writeAvailable(data []byte) int {
 	if p.path.conditions.BytesPerSecond > 0 {
 		size = min(size, cappedSegmentSize)
 	}
+	if p.writer.limit != nil {
+		size = min(size, maxSegmentSize)
+	}
 	if size <= 0 {
 		return 0
 	}
 	if len(p.segments) == 0 {
 		p.changed.wakeAll()
 	}
-	p.segments = append(p.segments, segment{data: bytes.Clone(data[:size]), arrivesAt: p.path.scheduleArrival(size)})
+	p.appendSegment(segment{data: bytes.Clone(data[:size])})
 	p.size += size
 	if p.isResetOnWrite && !p.path.isCut {
 		p.reverse.endStream(syscall.ECONNRESET)
@@ -121,8 +144,8 @@ type conn struct {
 }
 
 func newConnPair(dialer, acceptor *Host, remote address) (dialed, accepted *conn) {
-	forward := &pipe{path: dialer.network.getPath(dialer.name, acceptor.name)}
-	backward := &pipe{path: dialer.network.getPath(acceptor.name, dialer.name), reverse: forward}
+	forward := &pipe{writer: dialer, path: dialer.network.getPath(dialer.name, acceptor.name)}
+	backward := &pipe{writer: acceptor, path: dialer.network.getPath(acceptor.name, dialer.name), reverse: forward}
 	forward.reverse = backward
 	dialed = &conn{host: dialer, local: dialer.allocateAddress(), remote: remote, inbound: backward, outbound: forward}
 	accepted = &conn{host: acceptor, local: remote, remote: dialed.local, inbound: forward, outbound: backward}
@@ -160,10 +183,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 		if size := p.readArrived(buffer); size > 0 || len(buffer) == 0 {
 			return size, nil
 		}
-		var head segment
-		if len(p.segments) > 0 {
-			head = p.segments[0]
-		}
+		head := p.getHead()
 		switch {
 		case head.err == nil || !hasPassed(head.arrivesAt):
 			n.waitForChange(&p.changed, nil, head.arrivesAt, c.readDeadline)
@@ -172,6 +192,24 @@ func (c *conn) Read(buffer []byte) (int, error) {
 		default:
 			return 0, newOpError("read", c.remote, head.err)
 		}
+	}
+}
+
+// PeekInput is tcp.PeekInput, but returns after the first segment.
+func (c *conn) PeekInput(deadline time.Time, inspect func(input []byte) (isDone bool)) error {
+	n, p := c.host.network, c.inbound
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for {
+		if err := c.checkUsable(&p.changed, &deadline); err != nil {
+			return newOpError("read", c.remote, err)
+		}
+		head := p.getHead()
+		if hasPassed(head.arrivesAt) {
+			inspect(head.data)
+			return nil
+		}
+		n.waitForChange(&p.changed, nil, head.arrivesAt, deadline)
 	}
 }
 

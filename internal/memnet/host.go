@@ -25,6 +25,8 @@ type Host struct {
 	listeners map[int]*listener
 	conns     map[*conn]struct{}
 	lastPort  int
+	// limit is nil for a host that can send any number of packets.
+	limit *packetLimit
 
 	isPaused, isPoweredOff bool
 	resumed                condition
@@ -100,14 +102,14 @@ func (h *Host) connect(ctx context.Context, remote address) (*conn, error) {
 	forward, backward := h.network.getPath(h.name, target.name), h.network.getPath(target.name, h.name)
 	isReachable := func() bool { return !forward.isCut && !backward.isCut && !target.isPoweredOff }
 	for count := range maxRetransmissionCount + 1 {
-		sentAt, wasReachable := time.Now(), isReachable()
+		sentAt, wasReachable := time.Now(), isReachable() && h.sendPacket()
 		if err := h.sleepUntil(ctx, sentAt.Add(forward.conditions.Latency+backward.conditions.Latency)); err != nil {
 			return nil, err
 		}
 		switch acceptor := target.listeners[remote.port]; {
 		case h.isPoweredOff:
 			return nil, syscall.ENETDOWN
-		case !wasReachable || !isReachable():
+		case !wasReachable || !isReachable() || !target.sendPacket():
 		case acceptor == nil:
 			return nil, syscall.ECONNREFUSED
 		case len(acceptor.backlog) < listenBacklog:

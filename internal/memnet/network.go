@@ -1,6 +1,6 @@
-// Package memnet is an in-memory TCP-like network with latency, bandwidth, cuts and host failures.
+// Package memnet is an in-memory TCP-like network with latency, bandwidth, packet limits, cuts and host failures.
 //
-// It starts no goroutine and waits only on channels and timers, so it runs on the virtual time of
+// It keeps no goroutine and waits only on channels and timers, so it runs on the virtual time of
 // testing/synctest. Create the Network inside the bubble. Addresses are "host:port", where host is
 // the name given to GetHost. Everything is safe for concurrent use.
 package memnet

@@ -74,24 +74,26 @@ func simulateScenario(t *testing.T, s *scenario.Scenario) { simulateScenarioWith
 // simulateScenarioWith takes the seed and the servers from s.
 func simulateScenarioWith(t *testing.T, s *scenario.Scenario, options Options) {
 	options.Seed, options.ServerCount, options.NodeCounts = s.Seed, s.Servers.Count, s.Servers.NodeCounts
-	simulate(t, options, func(f *fixture) {
-		result, err := f.Play(f.Context(), s)
-		f.requireNoError(err)
-		report := result.MergeChecks()
-		if len(report.ViolationsByRule)+len(result.ErrorCounts) > 0 {
-			f.Errorf("%s: violations %v, errors %v\n%s", s.Name, report.ViolationsByRule, result.ErrorCounts, FormatScenario(s))
+	simulate(t, options, func(f *fixture) { f.verifyScenario(s) })
+}
+
+func (f *fixture) verifyScenario(s *scenario.Scenario) {
+	result, err := f.Play(f.Context(), s)
+	f.requireNoError(err)
+	report := result.MergeChecks()
+	if len(report.ViolationsByRule)+len(result.ErrorCounts) > 0 {
+		f.Errorf("%s: violations %v, errors %v\n%s", s.Name, report.ViolationsByRule, result.ErrorCounts, FormatScenario(s))
+	}
+	if report.Checks[check.P1] == 0 || report.Frames.Sent == 0 {
+		f.Errorf("the run checked %v obligations and sent %d frames, expected some of both", report.Checks, report.Frames.Sent)
+	}
+	isExplained := map[check.Rule]bool{}
+	for _, example := range report.Examples {
+		if !isExplained[example.Rule] {
+			isExplained[example.Rule] = true
+			f.Logf("%s in %s at %.3f s: %s\n%s", example.Rule, example.Call, example.AtS, example.Message, strings.Join(example.Timeline, "\n"))
 		}
-		if report.Checks[check.P1] == 0 || report.Frames.Sent == 0 {
-			f.Errorf("the run checked %v obligations and sent %d frames, expected some of both", report.Checks, report.Frames.Sent)
-		}
-		isExplained := map[check.Rule]bool{}
-		for _, example := range report.Examples {
-			if !isExplained[example.Rule] {
-				isExplained[example.Rule] = true
-				f.Logf("%s in %s at %.3f s: %s\n%s", example.Rule, example.Call, example.AtS, example.Message, strings.Join(example.Timeline, "\n"))
-			}
-		}
-	})
+	}
 }
 
 // simulateScenarioFile is simulateScenario for the content of a scenario file.

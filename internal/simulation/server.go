@@ -91,6 +91,10 @@ func (s *Server) dialAPI(ctx context.Context, network, address string) (net.Conn
 	if running == nil {
 		return nil, syscall.ECONNREFUSED
 	}
+	// net/http lets a dial outlast its request.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(running.ctx, cancel)()
 	connection, err := s.federation.Network.GetHost(apiHostName).Dial(ctx, network, s.identity.DeviceAddress)
 	if err == nil {
 		context.AfterFunc(running.ctx, func() { connection.Close() })
