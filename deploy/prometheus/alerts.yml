@@ -132,10 +132,16 @@ groups:
         annotations:
           summary: The link to a peer is too slow, and messages were dropped.
 
+      # An overload comes in episodes of a few seconds, between which the gauge is 0.
+      - alert: RollcallOverloaded
+        expr: max_over_time(rollcall_edge_overloaded[1m]) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The server lacks packets or CPU time, so joins and roster updates wait.
+
       - alert: RollcallJoinsShed
-        expr: >-
-          increase(rollcall_joins_shed_total[1m]) > 0
-          or sum without (reason) (increase(rollcall_gateway_connections_closed_total{reason="overloaded"}[1m])) > 0
+        expr: increase(rollcall_joins_shed_total[1m]) > 0 or increase(rollcall_edge_shed_joins_total[1m]) > 0
         for: 2m
         labels: {severity: warning}
         annotations:

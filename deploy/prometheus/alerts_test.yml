@@ -301,6 +301,24 @@ tests:
         alertname: RollcallPeerQueueFull
         exp_alerts: []
 
+  - name: RollcallOverloaded fires for a constant and a recurring overload, but not for one burst
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_edge_overloaded{instance="a"}', values: 1x40}
+      - {series: 'rollcall_edge_overloaded{instance="b"}', values: 0x27 1 0 0 1 0 0 1 0 0 1 0 0 1}
+      - {series: 'rollcall_edge_overloaded{instance="c"}', values: 0x37 1 1 1}
+      - {series: 'rollcall_edge_overloaded{instance="d"}', values: 0x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallOverloaded
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: The server lacks packets or CPU time, so joins and roster updates wait.
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations:
+              summary: The server lacks packets or CPU time, so joins and roster updates wait.
+
   - name: RollcallJoinsShed fires
     interval: 15s
     input_series:
@@ -312,10 +330,10 @@ tests:
           - exp_labels: {job: rollcall, instance: a, severity: warning}
             exp_annotations:
               summary: The server is overloaded and tells new devices to retry.
-  - name: RollcallJoinsShed fires for lack of CPU
+  - name: RollcallJoinsShed fires for lack of packets or CPU time
     interval: 15s
     input_series:
-      - {series: 'rollcall_gateway_connections_closed_total{job="rollcall",instance="a",reason="overloaded"}', values: 0+5x40}
+      - {series: 'rollcall_edge_shed_joins_total{job="rollcall",instance="a"}', values: 0+5x40}
     alert_rule_test:
       - eval_time: 10m
         alertname: RollcallJoinsShed
