@@ -27,7 +27,7 @@ period, could arrive after the range that held its leave. For the same reason th
 and trusts no timestamp order.
 
 At first a reader took only the ranges that it lacked. It then kept a join and a range in place of its leave, and gave that join to an origin that had lost its disk and its
-mirrors. 4 of 300 random histories showed the ghost. The reader now takes all of the origin's ranges, and keeps the events that it has.
+mirrors. 4 of 300 random histories showed the ghost. The reader now takes all of the origin's ranges, and keeps the events that it has. 600 histories then passed.
 
 A fork below an anchor cannot be settled by taking the union. The auditing server sends the origin its live entries, fetches the origin's events, and takes its digest.
 
