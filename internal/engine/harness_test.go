@@ -487,8 +487,8 @@ type deviceView struct {
 	endReason          pb.LeaveReason
 }
 
-// viewDelay covers the commit of the open batch and the edge's wait to share a write. It is independent of both, so that a longer one fails the tests.
-const viewDelay = 12 * time.Millisecond
+// viewDelay covers the commit of the open batch and one round of the edge's writes. It is independent of both, so that a longer one fails the tests.
+const viewDelay = 5 * time.Millisecond
 
 // getView waits for the commit of the open batch.
 func (d *testDevice) getView() deviceView {
