@@ -85,9 +85,9 @@ const (
 	// MaxRedialInterval replaces it for a device whose dials keep being refused. P6: its path works, and ResumeGrace is longer.
 	MaxRedialInterval = 2 * RedialInterval
 
-	// HandshakeSpacing replaces RedialInterval while a device's newest dial has a TCP connection: an
-	// overloaded server is not helped by more handshakes. P6: it leaves 2 s of ResumeGrace.
-	HandshakeSpacing = 3 * time.Second
+	// HandshakeSpacing replaces RedialInterval while a device's newest dial has a TCP connection: the redials of
+	// waiting devices can use up a server's packets. P6: a device whose path returns at the end of ResumeGrace dials no sooner.
+	HandshakeSpacing = ResumeGrace + RedialInterval/2
 
 	// RatchetInterval is the least time between two ratchet steps of a sender.
 	// P7: a joiner cannot decrypt frames sent more than 2 s before it joined.
