@@ -284,7 +284,7 @@ func TestSlowHandshakeCompletes(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		dialer.isStalled.Store(false)
 		time.Sleep(5 * time.Second)
-		requireEqual(t, "dial count of a resume", dialCount.Load(), 3)
+		requireEqual(t, "dial count of a resume", dialCount.Load(), 2)
 	})
 }
 

@@ -63,8 +63,8 @@ type connection struct {
 	unansweredAt atomic.Int64
 	// isHandlingFrame is set while the reader is away from the socket, which must not count as silence.
 	isHandlingFrame atomic.Bool
-	// pace is the time.Duration that the last frame stated.
-	pace atomic.Int64
+	// pace and redialInterval are the time.Duration values that the last frame stated.
+	pace, redialInterval atomic.Int64
 	// silenceBackoff adds to the silence timeout for backoffDuration. It is set before the connection becomes active.
 	silenceBackoff time.Duration
 
@@ -131,6 +131,7 @@ func (c *connection) readFrame(decoder *frameDecoder) (*pb.ServerFrame, clock.Da
 		return nil, clock.Dating{}, fmt.Errorf("decode server frame: %w", err)
 	}
 	c.pace.Store(int64(decodePace(frame)))
+	c.redialInterval.Store(int64(min(time.Duration(frame.RedialIntervalMs)*time.Millisecond, limits.MaxRedialInterval)))
 	now := c.owner.clock.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -38,8 +38,6 @@ const (
 	// dialSpacing is the time between two dials that get no answer from the server's host. P6: a server accepts a
 	// connection at most this and 1.5 round trips after the device has a path to it.
 	dialSpacing = limits.RedialInterval / 2
-	// promptRedialCount refusals are followed by a quick redial. Later ones spread the devices of a restarting server.
-	promptRedialCount = 2
 	// connectTimeout is the longest round trip of a connected device. No dial is replaced sooner.
 	connectTimeout = time.Second
 	// handshakeTimeout ends the oldest dial, which no later one replaces.
@@ -93,8 +91,9 @@ type connector struct {
 	dials []*connection
 	// hasConnected is false while there can be no lease to lose, so a slow handshake needs no second one to the same address.
 	hasConnected bool
-	// refusalCount is the dials that the server's host has refused since the last connection.
-	refusalCount int
+	// redialInterval is what the lost connection last stated, or zero. hasRedialPhase is set by the first refusal since.
+	redialInterval time.Duration
+	hasRedialPhase bool
 	// lastErr is why the last connection or dial failed.
 	lastErr                error
 	dialAt, keepAliveAt    clock.Time
@@ -347,7 +346,7 @@ func (c *connector) activateConnection(opened *connection) bool {
 	c.dials = removeElement(c.dials, opened)
 	c.cancelDials()
 	replaced := c.active
-	c.hasConnected, c.refusalCount = true, 0
+	c.hasConnected = true
 	if span := maxSilenceTimeout - silenceTimeout; replaced != nil {
 		opened.silenceBackoff = span - rand.N(span/2)
 	}
@@ -420,6 +419,18 @@ func (c *connector) recordAnswer(source *connection) {
 	}
 }
 
+// drawRedialDelay keeps the devices of a restarting server evenly spread over its redial interval.
+func (c *connector) drawRedialDelay(refused *connection) time.Duration {
+	switch {
+	case c.redialInterval == 0 || refused.hasAlternative || refused.isReached:
+		return limits.RedialInterval - rand.N(dialSpacing)
+	case c.hasRedialPhase:
+		return c.redialInterval
+	}
+	c.hasRedialPhase = true
+	return rand.N(c.redialInterval)
+}
+
 func (c *connector) forgetConnection(ended *connection, cause error) (wasActive bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -428,12 +439,7 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 		c.dials, c.lastErr, c.timerAt = remaining, cause, now
 		// The path works, so the next dial is in time for a server that starts.
 		if ended.isReached || errors.Is(cause, syscall.ECONNREFUSED) {
-			interval := limits.RedialInterval
-			c.refusalCount++
-			if c.refusalCount > promptRedialCount && !ended.hasAlternative {
-				interval = limits.MaxRedialInterval
-			}
-			c.dialAt = max(c.dialAt, ended.startedAt.Add(interval-rand.N(interval/2)))
+			c.dialAt = max(c.dialAt, ended.startedAt.Add(c.drawRedialDelay(ended)))
 		}
 	}
 	if ended == c.previous {
@@ -441,6 +447,7 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 	}
 	if wasActive = ended == c.active; wasActive {
 		c.active, c.lastErr, c.timerAt = nil, cause, now
+		c.redialInterval, c.hasRedialPhase = time.Duration(ended.redialInterval.Load()), false
 		if c.ctx.Err() == nil {
 			c.addresses.avoid(ended.serverURL, ended.ipAddress)
 		}

@@ -12,8 +12,6 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-const paceField protowire.Number = 5
-
 // frameDecoder decodes the bulk of server frames, which is keys, members and confirmations, into storage
 // that it reuses. It expects known fields in ascending order, and leaves all else to proto.Unmarshal.
 type frameDecoder struct {
@@ -56,7 +54,7 @@ func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
 		d.frame.Messages = append(d.frame.Messages, message)
 	}
 	d.frame.Keys, d.frame.AcknowledgeKeys = fields.ReadBytes(wire.KeysField), fields.ReadVarint(wire.AcknowledgeKeysField) != 0
-	d.frame.PaceMs = uint32(fields.ReadVarint(paceField))
+	d.frame.PaceMs, d.frame.RedialIntervalMs = uint32(fields.ReadVarint(wire.PaceField)), uint32(fields.ReadVarint(wire.RedialIntervalField))
 	if hasStamp && len(fields) == 0 {
 		return &d.frame, nil
 	}

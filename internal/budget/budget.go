@@ -20,10 +20,10 @@ type Class int
 const (
 	// Confirmation is a write that a key's validity or a ban waits for.
 	Confirmation Class = iota
-	// Resume is the handshake or the first write of a device that holds a lease.
-	Resume
-	// Key is a write that a deadline waits for: rotated keys, and all that a joiner gets.
+	// Key is a write that a deadline waits for: rotated keys, and all that a joining or resuming device gets.
 	Key
+	// Resume is the handshake of a device that holds a lease.
+	Resume
 	// Update is any other write. At worst it goes with the answer to the device's next keep-alive.
 	Update
 	// Handshake is that of a connection whose purpose is not known yet.
@@ -33,25 +33,12 @@ const (
 	classCount
 )
 
-// policy keeps a class from starving. Its tasks run without tokens, evenly spaced at a rate that one of the fields sets.
-type policy struct {
-	// maxDelay is the time in which the whole queue must drain.
-	maxDelay time.Duration
-	// minShare is a part of the budget's rate.
-	minShare float64
-}
-
-var policies = [classCount]policy{
-	Confirmation: {maxDelay: MaxPace / 2},
-	Resume:       {minShare: 0.25},
-	Key:          {maxDelay: MaxPace},
-	Update:       {minShare: 0.05},
-	Handshake:    {minShare: 0.1},
-	Join:         {minShare: 0.05},
-}
+// minShares keep each class from starving: at that part of the rate its tasks run without tokens. No task has a
+// deadline, because what exceeds the rate is lost, and TCP's timeouts are longer than any queue here.
+var minShares = [classCount]float64{Confirmation: 0.1, Key: 0.2, Resume: 0.2, Update: 0.02, Handshake: 0.05, Join: 0.05}
 
 const (
-	// MaxPace is the longest wait of a Key, whatever the budget, and the longest that devices are told.
+	// MaxPace is the longest wait of writes that a Status states.
 	MaxPace = time.Second
 	// maxJoinPace admits a join only if writes would then wait less. The rest of MaxPace is left to rotations and resumes.
 	maxJoinPace = MaxPace / 2
@@ -73,10 +60,8 @@ type queuedTask struct {
 
 type queue struct {
 	tasks []queuedTask
-	// guaranteedAt is when the policy next lets a task run.
+	// guaranteedAt is when minShares next lets a task run.
 	guaranteedAt clock.Time
-	// maxLength is the most tasks since the queue was last empty.
-	maxLength int
 }
 
 // Options configure a Budget.
@@ -94,9 +79,10 @@ type Budget struct {
 	losses  lossSampler
 
 	// mutex guards the fields below.
-	mutex      sync.Mutex
-	controller controller
-	tokens     float64
+	mutex       sync.Mutex
+	controller  controller
+	deviceCount int
+	tokens      float64
 	// admittedCost is the price of recent joins, whose writes may not be queued yet. It drains at the rate.
 	admittedCost float64
 	refilledAt   clock.Time
@@ -138,9 +124,7 @@ func (b *Budget) Submit(class Class, cost int, task Task, now clock.Time) {
 	b.refill(now)
 	isTurn := len(b.queues[class].tasks) == 0 && b.takeTurn(class, queued, now)
 	if !isTurn {
-		waiting := &b.queues[class]
-		waiting.tasks = append(waiting.tasks, queued)
-		waiting.maxLength = max(waiting.maxLength, len(waiting.tasks))
+		b.queues[class].tasks = append(b.queues[class].tasks, queued)
 		if !b.isDispatching {
 			b.isDispatching = true
 			clock.AfterFunc(b.options.Clock, dispatchInterval, b.dispatchTasks)
@@ -198,13 +182,8 @@ func (b *Budget) takeTurn(class Class, first queuedTask, now clock.Time) (isTurn
 
 // takeGuaranteedTurn never allows a burst, which would be lost where the budget is short.
 func (b *Budget) takeGuaranteedTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
-	own, limits := &b.queues[class], policies[class]
-	var spacing time.Duration
-	if limits.maxDelay > 0 {
-		spacing = limits.maxDelay / time.Duration(own.maxLength+1)
-	} else {
-		spacing = time.Duration(first.cost / (limits.minShare * b.controller.rate) * float64(time.Second))
-	}
+	own := &b.queues[class]
+	spacing := time.Duration(first.cost / (minShares[class] * b.controller.rate) * float64(time.Second))
 	// A task that has only just arrived waits for its spacing, so a short queue cannot bypass the budget.
 	turnAt := max(own.guaranteedAt, first.queuedAt).Add(spacing)
 	if now < turnAt {
@@ -279,7 +258,7 @@ func (q *queue) removeFirst() Task {
 	first := q.tasks[0].task
 	q.tasks[0].task, q.tasks = nil, q.tasks[1:]
 	if len(q.tasks) == 0 {
-		q.tasks, q.maxLength = nil, 0
+		q.tasks = nil
 	}
 	return first
 }
@@ -292,6 +271,8 @@ type Status struct {
 	Pace time.Duration
 	// WaitingJoinCount may include joins that have just given up.
 	WaitingJoinCount int
+	// DeviceCount is the argument of SetDeviceCount.
+	DeviceCount int
 	// Shortage is what last lowered the rate.
 	Shortage Shortage
 }
@@ -301,5 +282,5 @@ func (b *Budget) GetStatus() Status {
 	now := b.options.Clock.Now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return Status{Rate: b.controller.rate, Pace: b.getPace(now), WaitingJoinCount: len(b.queues[Join].tasks), Shortage: b.controller.shortage}
+	return Status{DeviceCount: b.deviceCount, Rate: b.controller.rate, Pace: b.getPace(now), WaitingJoinCount: len(b.queues[Join].tasks), Shortage: b.controller.shortage}
 }

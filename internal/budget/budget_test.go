@@ -63,37 +63,16 @@ func TestTasksRunAtOnceWithinTheBurstAndThenAtTheRateByClass(t *testing.T) {
 	})
 }
 
-// Writes that were forced out at their deadline went in bursts, which the host dropped.
-func TestOverdrawnBudgetSpreadsEachQueueOverItsMaxDelay(t *testing.T) {
-	for _, class := range []Class{Confirmation, Key} {
-		synctest.Test(t, func(t *testing.T) {
-			const taskCount = 5000
-			r := newRecorder(100)
-			r.submitTasks(class, taskCount)
-			time.Sleep(policies[class].maxDelay + dispatchInterval)
-			times := r.listTimes(class)
-			if len(times) != taskCount {
-				t.Fatalf("%d of %d tasks of class %d ran within %v", len(times), taskCount, class, policies[class].maxDelay)
-			}
-			for index := range taskCount - 100 {
-				if span := times[index+100] - times[index]; span < policies[class].maxDelay/100 {
-					t.Fatalf("100 tasks of class %d ran within %v", class, span)
-				}
-			}
-		})
-	}
-}
-
 func TestNoClassStarves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecorder(1000)
 		r.submitTasks(Confirmation, 10_000)
-		for _, class := range []Class{Resume, Update, Handshake} {
+		for _, class := range []Class{Key, Resume, Update, Handshake} {
 			r.submitTasks(class, 1000)
 		}
 		time.Sleep(400 * time.Millisecond)
-		for _, class := range []Class{Resume, Update, Handshake} {
-			if count, expected := len(r.listTimes(class)), int(400*policies[class].minShare); count < expected-2 || count > expected {
+		for _, class := range []Class{Key, Resume, Update, Handshake} {
+			if count, expected := len(r.listTimes(class)), int(400*minShares[class]); count < expected-2 || count > expected {
 				t.Errorf("%d tasks of class %d ran, expected %d", count, class, expected)
 			}
 		}

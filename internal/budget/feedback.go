@@ -30,7 +30,6 @@ const (
 	maxRate     = 2_000_000
 	// initialRatePerDevice lets a restarted server take its devices back in about 3 s.
 	initialRatePerDevice = 2
-	minRatePerDevice     = 0.5
 
 	// decreaseFactor applies to the rate that got through.
 	decreaseFactor = 0.85
@@ -110,13 +109,14 @@ func (c *controller) decreaseRate(shortage Shortage, deliveredShare float64) {
 	c.decreaseCounts[shortage]++
 }
 
-// SetDeviceCount states the devices that hold a lease. The rate stays at what their keep-alives and
-// rotations need anyway, and until the first shortage it allows for their resumes.
+// SetDeviceCount states the devices that hold a lease. The rate stays at one packet a second for each, below which
+// no promise holds anyway, and until the first shortage it allows for their resumes.
 func (b *Budget) SetDeviceCount(deviceCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.deviceCount = deviceCount
 	c := &b.controller
-	c.floor = max(minRatePerDevice*float64(deviceCount), minRate)
+	c.floor = max(float64(deviceCount), minRate)
 	if c.shortage == NoShortage {
 		c.rate = min(max(c.rate, initialRatePerDevice*float64(deviceCount)), c.ceiling)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -27,6 +28,10 @@ const (
 	// peerJoinSpacing is the time between two joins to the rooms that an overloaded server shares.
 	peerJoinSpacing = 20 * time.Millisecond
 
+	// resumePacketCount is what a device's return costs, and maxResumeRate the resumes a second that one node is sent.
+	resumePacketCount = 8
+	maxResumeRate     = 6000
+
 	overloadCheckInterval = 250 * time.Millisecond
 	// overloadLinger is how long after the last shed join or late write the edge counts as overloaded.
 	overloadLinger = 3 * time.Second
@@ -36,9 +41,9 @@ const (
 
 // overloadState is what the edge reports about its load.
 type overloadState struct {
-	// pace is a time.Duration, for the devices' frames.
-	pace         atomic.Int64
-	isOverloaded atomic.Bool
+	// pace and redialInterval are of type time.Duration, for the devices' frames.
+	pace, redialInterval atomic.Int64
+	isOverloaded         atomic.Bool
 	// overloadedAt and retryAt are of type clock.Time: the last sign of overload, and the last retry that was suggested.
 	overloadedAt, retryAt atomic.Int64
 }
@@ -114,10 +119,21 @@ func (e *Edge) getShortage() budget.Shortage {
 	return cmp.Or(e.options.Budget.GetStatus().Shortage, budget.PacketShortage)
 }
 
+// computeRedialInterval spreads the returns after a restart. The kernel answers a dial before the budget can, so only
+// the devices can keep a storm of them from being lost. It returns zero if their default is enough.
+func computeRedialInterval(status budget.Status) time.Duration {
+	interval := time.Duration(float64(status.DeviceCount) / min(status.Rate/resumePacketCount, maxResumeRate) * float64(time.Second))
+	if interval <= limits.RedialInterval {
+		return 0
+	}
+	return min(interval, limits.MaxRedialInterval)
+}
+
 // checkOverload publishes the pace, and logs the start and the end of an overload.
 func (e *Edge) checkOverload() {
 	state, status, now := &e.overload, e.options.Budget.GetStatus(), e.options.Clock.Now()
 	state.pace.Store(int64(status.Pace))
+	state.redialInterval.Store(int64(computeRedialInterval(status)))
 	e.keys.SetPace(status.Pace)
 	if status.Pace >= overloadPace {
 		state.overloadedAt.Store(int64(now))

@@ -283,7 +283,7 @@ func (s *session) attachOutbox(attachment *pb.Attachment) {
 	s.mutex.Unlock()
 	if join.IsResume {
 		// The Reply follows within microseconds if the join is mirrored already, and can share the write.
-		clock.AfterFunc(s.edge.options.Clock, time.Millisecond, func() { s.requestWrite(budget.Resume, s.edge.options.Clock.Now()) })
+		clock.AfterFunc(s.edge.options.Clock, time.Millisecond, func() { s.requestWrite(budget.Key, s.edge.options.Clock.Now()) })
 	} else {
 		go s.requestWrite(budget.Key, now)
 	}

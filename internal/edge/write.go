@@ -162,7 +162,10 @@ func (s *session) writeFrame(now clock.Time) (packetCount int) {
 		return 0
 	}
 	packetCount = s.countPackets(size)
-	frame.Pace = time.Duration(s.edge.overload.pace.Load())
+	// A released SDK decodes a frame with unknown fields more slowly.
+	if state := &s.edge.overload; s.join.GetJoin().GetRosterVersion() != nil {
+		frame.Pace, frame.RedialInterval = time.Duration(state.pace.Load()), time.Duration(state.redialInterval.Load())
+	}
 	s.edge.metrics.countWrite(frame.kind, packetCount)
 	s.edge.options.Budget.ObserveWrite(s.userID, s.connection, now)
 	s.connection.Write(frame.Frame)

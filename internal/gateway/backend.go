@@ -45,7 +45,7 @@ type Frame struct {
 	Messages             []byte
 	Keys                 []byte
 	NeedsAcknowledgement bool
-	Pace                 time.Duration
+	Pace, RedialInterval time.Duration
 }
 
 // Connection is the outbound side of one device. Its methods are safe for concurrent use and never block.

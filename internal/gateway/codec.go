@@ -56,7 +56,8 @@ func (f outboundFrame) listParts(scratch []byte) [5][]byte {
 	if f.NeedsAcknowledgement {
 		flags = wire.AppendVarint(flags, wire.AcknowledgeKeysField, 1)
 	}
-	return [...][]byte{stamp, f.Messages, keysHeader, f.Keys, wire.AppendVarint(flags, wire.PaceField, uint64(f.Pace.Milliseconds()))}
+	flags = wire.AppendVarint(flags, wire.PaceField, uint64(f.Pace.Milliseconds()))
+	return [...][]byte{stamp, f.Messages, keysHeader, f.Keys, wire.AppendVarint(flags, wire.RedialIntervalField, uint64(f.RedialInterval.Milliseconds()))}
 }
 
 func checkFrameSize(size int) error {

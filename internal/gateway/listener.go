@@ -109,6 +109,8 @@ func (l *gatedListener) waitForBudget(ctx context.Context, socket net.Conn, clas
 	if err == nil {
 		err = cpu.waitForIdleThread(ctx)
 	}
+	// A wait has ended the delay of acknowledgements.
+	tcp.DelayAcknowledgements(socket)
 	if err == nil && l.isAbandoned(socket) {
 		l.options.Budget.Spend(-handshakePacketCount)
 		return errAbandoned

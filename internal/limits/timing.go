@@ -82,8 +82,9 @@ const (
 	// RedialInterval is the longest time between two dials of a device or a server.
 	RedialInterval = time.Second
 
-	// MaxRedialInterval replaces it for a device whose dials keep being refused. P6: its path works, and ResumeGrace is longer.
-	MaxRedialInterval = 2 * RedialInterval
+	// MaxRedialInterval bounds the interval that a server can state for refused dials. P6: a device whose path
+	// returns at the end of ResumeGrace dials no sooner.
+	MaxRedialInterval = ResumeGrace
 
 	// HandshakeSpacing replaces RedialInterval while a device's newest dial has a TCP connection: the redials of
 	// waiting devices can use up a server's packets. P6: a device whose path returns at the end of ResumeGrace dials no sooner.

@@ -65,10 +65,10 @@ func (c *Conn) ReadCounters() (counters Counters) {
 	return counters
 }
 
-// delayAcknowledgements makes the connections of listener start as interactive ones. An answer then carries the
+// DelayAcknowledgements makes a connection, or those of a listener, interactive. An answer then carries the
 // acknowledgement of its request, which saves a third of a handshake's packets.
-func delayAcknowledgements(listener net.Listener) {
-	controlSocket(listener, func(descriptor uintptr) {
+func DelayAcknowledgements(socket any) {
+	controlSocket(socket, func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // A failure only costs those packets.
 	})
 }

@@ -19,4 +19,5 @@ func PeekInput(net.Conn, time.Time, func(input []byte) (isDone bool)) error { re
 // ReadCounters returns zeros.
 func (*Conn) ReadCounters() Counters { return Counters{} }
 
-func delayAcknowledgements(net.Listener) {}
+// DelayAcknowledgements does nothing.
+func DelayAcknowledgements(any) {}

@@ -18,7 +18,7 @@ func Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	delayAcknowledgements(listener)
+	DelayAcknowledgements(listener)
 	return NewListener(listener), nil
 }
 

@@ -12,6 +12,7 @@ const (
 	MessagesField        protowire.Number = 2
 	KeysField            protowire.Number = 3
 	AcknowledgeKeysField protowire.Number = 4
+	RedialIntervalField  protowire.Number = 6
 	PaceField            protowire.Number = 5
 )
 

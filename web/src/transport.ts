@@ -10,6 +10,8 @@ import { SilencePolicy } from "./silence.js";
 /** The protocol's 4 s, less a margin for a late timer. */
 const keepAliveInterval = 3.9 * second;
 const maxRedialInterval = second;
+/** P6: bounds the interval that a server can state for refused dials. */
+const maxStatedRedialInterval = 5 * second;
 const redialTimeout = 6 * second;
 const firstDialTimeout = 15 * second;
 /**
@@ -86,6 +88,9 @@ export class Transport implements ConnectionListener {
   readonly #keepAliveTimer: Timer;
   readonly #silenceTimer: Timer;
   readonly #redialTimer: Timer;
+  /** What the last frame stated, or 0. The first refusal after it draws a phase. */
+  #statedRedialInterval = 0;
+  #hasRedialPhase = false;
 
   constructor(
     private readonly options: TransportOptions,
@@ -179,6 +184,8 @@ export class Transport implements ConnectionListener {
     this.#standby?.close();
     this.#standby = undefined;
     this.#dialCount = 0;
+    this.#statedRedialInterval = Math.min(frame.redialIntervalMs * millisecond, maxStatedRedialInterval);
+    this.#hasRedialPhase = false;
     if (this.#needsEcho) this.sendKeepAlive();
     this.#needsEcho = false;
     this.listener.handleFrame(connection, frame, dates);
@@ -295,7 +302,19 @@ export class Transport implements ConnectionListener {
     this.#cancelDial(dial);
     // P6: a resolver or a Content-Security-Policy may block the subdomain.
     if (dial.serverUrl !== dial.nodeUrl) void this.#runDial(dial.index, dial.nodeUrl, dial.nodeUrl);
-    else this.#handleFailure(error);
+    else {
+      this.#spreadRedial(dial);
+      this.#handleFailure(error);
+    }
+  }
+
+  /** Keeps the devices of a restarting server evenly spread. A browser shows a refusal only as a quick failure. */
+  #spreadRedial(failed: Dial): void {
+    const { clock, serverUrls } = this.options;
+    if (serverUrls.count > 1 || clock.getTime() - failed.startedAt >= overlapInterval) return;
+    const delay = this.#statedRedialInterval * (this.#hasRedialPhase ? 1 : Math.random());
+    this.#earliestDialTime = Math.max(this.#earliestDialTime, failed.startedAt + delay);
+    this.#hasRedialPhase = true;
   }
 
   #cancelDials(): void {

@@ -877,9 +877,12 @@ type ServerFrame struct {
 	Keys            []byte `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
 	AcknowledgeKeys bool   `protobuf:"varint,4,opt,name=acknowledge_keys,json=acknowledgeKeys,proto3" json:"acknowledge_keys,omitempty"`
 	// How long writes to devices now wait for the server's packet budget.
-	PaceMs        uint32 `protobuf:"varint,5,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PaceMs uint32 `protobuf:"varint,5,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
+	// How long the server would need to take all its devices back after a restart, if that is over 1 s.
+	// A device whose dials are refused repeats them at this interval, from a random phase.
+	RedialIntervalMs uint32 `protobuf:"varint,6,opt,name=redial_interval_ms,json=redialIntervalMs,proto3" json:"redial_interval_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ServerFrame) Reset() {
@@ -943,6 +946,13 @@ func (x *ServerFrame) GetAcknowledgeKeys() bool {
 func (x *ServerFrame) GetPaceMs() uint32 {
 	if x != nil {
 		return x.PaceMs
+	}
+	return 0
+}
+
+func (x *ServerFrame) GetRedialIntervalMs() uint32 {
+	if x != nil {
+		return x.RedialIntervalMs
 	}
 	return 0
 }
@@ -2093,13 +2103,14 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x12KeyAcknowledgement\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\"+\n" +
 	"\x0fIdentityRequest\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\rR\amembers\"\xc7\x01\n" +
+	"\amembers\x18\x01 \x03(\rR\amembers\"\xf5\x01\n" +
 	"\vServerFrame\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x126\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ServerMessageR\bmessages\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12)\n" +
 	"\x10acknowledge_keys\x18\x04 \x01(\bR\x0facknowledgeKeys\x12\x17\n" +
-	"\apace_ms\x18\x05 \x01(\rR\x06paceMs\"\xd6\x04\n" +
+	"\apace_ms\x18\x05 \x01(\rR\x06paceMs\x12,\n" +
+	"\x12redial_interval_ms\x18\x06 \x01(\rR\x10redialIntervalMs\"\xd6\x04\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
