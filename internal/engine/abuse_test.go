@@ -71,7 +71,7 @@ func (g *forger) signLargeRemoval(parents ...event.ID) *event.Event {
 // inspectRoom waits for a load, and for the jobs that no test blocks.
 func inspectRoom[Result any](s *testServer, roomID string, inspect func(*room) Result) (result Result) {
 	synctest.Wait()
-	_ = s.engine.updateWhenIdle(context.Background(), make(gate, 1), func() error {
+	_ = s.engine.updateWhenIdle(context.Background(), controlLane, func() error {
 		r, err := s.engine.findRoom(roomID)
 		if err == nil {
 			result = inspect(r)

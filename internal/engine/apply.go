@@ -107,7 +107,7 @@ func (e *Engine) storePosition(r *room, position *stream.Position) {
 	if position != nil {
 		e.getWrites().PutPosition(r.hash, position)
 	}
-	if e.batch.recordSize >= maxLogRecordSize {
+	if e.pipeline.IsLogRecordFull() {
 		e.applyWrites()
 	}
 }
@@ -151,7 +151,7 @@ func (e *Engine) storeEvent(r *room, stored *event.Event, source eventSource) {
 		record.Events = append(record.Events, stored.Signed)
 	}
 	e.restartErasure(stored)
-	e.batch.eventCount++
+	e.pipeline.RecordEvent()
 	e.options.Metrics.storedEvents.Inc()
 	e.markDirty(r)
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
+
+	"github.com/rollcall/rollcall/internal/commit"
 )
 
 func countObservations(t *testing.T, histogram prometheus.Metric) uint64 {
@@ -29,7 +31,7 @@ func TestBusyServerSharesFsyncsAndIdleServerAddsNoDelay(t *testing.T) {
 		var last *testDevice
 		for index := range intervalCount * joinsPerInterval {
 			last = a.join(fmt.Sprint("u", index), roomID)
-			time.Sleep(minSyncInterval / joinsPerInterval)
+			time.Sleep(commit.MinSyncInterval / joinsPerInterval)
 		}
 		if count := len(last.getView().userIDs); count != intervalCount*joinsPerInterval {
 			t.Errorf("the roster has %d members, expected %d", count, intervalCount*joinsPerInterval)

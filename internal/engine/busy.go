@@ -46,7 +46,7 @@ func (e *Engine) resumeWaiting(roomID string) {
 
 // runRequest calls start in a turn, and returns the error that start passes to finish, in that turn or a later one. After
 // a *busyError it calls start again.
-func (e *Engine) runRequest(ctx context.Context, admission gate, start func(finish func(error))) error {
+func (e *Engine) runRequest(ctx context.Context, queue lane, start func(finish func(error))) error {
 	results := make(chan error, 1)
 	var attempt func()
 	finish := func(err error) {
@@ -59,7 +59,7 @@ func (e *Engine) runRequest(ctx context.Context, admission gate, start func(fini
 			start(finish)
 		}
 	}
-	if err := e.updateForRequest(admission, func() error { attempt(); return nil }); err != nil {
+	if err := e.submit(&task{lane: queue, change: func() error { attempt(); return nil }, needsCommit: true}); err != nil {
 		return err
 	}
 	if len(results) > 0 {
@@ -73,6 +73,6 @@ func (e *Engine) runRequest(ctx context.Context, admission gate, start func(fini
 }
 
 // updateWhenIdle runs change in a turn, and again for as long as it fails with a *busyError.
-func (e *Engine) updateWhenIdle(ctx context.Context, admission gate, change func() error) error {
-	return e.runRequest(ctx, admission, func(finish func(error)) { finish(change()) })
+func (e *Engine) updateWhenIdle(ctx context.Context, queue lane, change func() error) error {
+	return e.runRequest(ctx, queue, func(finish func(error)) { finish(change()) })
 }

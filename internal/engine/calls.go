@@ -36,7 +36,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		proto.Merge(e.getLogRecord(proto.Size(effect.Decisions)), effect.Decisions)
 	case call.Acknowledge:
 		if link := e.edges[effect.Edge]; link != nil {
-			e.addReceipt(effect.EventID, func(receipt *pb.Receipt) { link.sendReceipt(effect, receipt) })
+			e.pipeline.AddReceipt(effect.EventID, func(receipt *pb.Receipt) { link.sendReceipt(effect, receipt) })
 		}
 	case call.PushAbsences:
 		e.replication.PushAbsences(e.rooms[effect.Room.ID].Room, effect.Absences)

@@ -19,7 +19,7 @@ func (e *Engine) commitRequest(ctx context.Context, change func() (*event.Event,
 // awaitReceipt is commitRequest for a change that may finish in a later turn.
 func (e *Engine) awaitReceipt(ctx context.Context, start func(finish func(*event.Event, error))) (*pb.Receipt, error) {
 	receipts := make(chan *pb.Receipt, 1)
-	err := e.runRequest(ctx, e.writeGate, func(finish func(error)) {
+	err := e.runRequest(ctx, writeLane, func(finish func(error)) {
 		if err := e.requireReady(); err != nil {
 			finish(err)
 			return
@@ -30,7 +30,7 @@ func (e *Engine) awaitReceipt(ctx context.Context, start func(finish func(*event
 				eventID = committed.ID[:]
 			}
 			if err == nil {
-				e.addReceipt(eventID, func(receipt *pb.Receipt) { receipts <- receipt })
+				e.pipeline.AddReceipt(eventID, func(receipt *pb.Receipt) { receipts <- receipt })
 			}
 			finish(err)
 		})

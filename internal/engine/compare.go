@@ -26,7 +26,7 @@ type rosterQuery struct {
 // CompareRosters returns the roster digest of every server of a room.
 func (e *Engine) CompareRosters(ctx context.Context, roomID, userID string) ([]*pb.RosterDigest, error) {
 	var query *rosterQuery
-	err := e.updateWhenIdle(ctx, e.readGate, func() error {
+	err := e.updateWhenIdle(ctx, readLane, func() error {
 		r, err := e.findMemberRoom(roomID, userID)
 		if err == nil {
 			query = e.startRosterQuery(r)

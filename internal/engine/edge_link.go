@@ -42,23 +42,25 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 	if sessionCount, timeCount := len(batch.KeepAliveSessions), len(batch.KeepAliveTimesUs); sessionCount != timeCount {
 		return fmt.Errorf("edge batch: %d keep-alive sessions, but %d times", sessionCount, timeCount)
 	}
-	// Each input is a change of its own, so that a commit can start amid a long batch.
+	changes := make([]func() error, 0, len(batch.Inputs)+1)
 	for _, input := range batch.Inputs {
-		if input.GetClose() != nil {
-			continue
+		if input.GetClose() == nil {
+			changes = append(changes, func() error {
+				e.calls.HandleInput(l.edge, input, convertTime(clock.Time(input.WrittenAtUs)))
+				return nil
+			})
 		}
-		err := e.update(func() error {
-			e.calls.HandleInput(l.edge, input, convertTime(clock.Time(input.WrittenAtUs)))
-			return nil
-		})
+	}
+	group := task{lane: edgeLane, needsCommit: len(changes) > 0}
+	changes = append(changes, func() error { e.calls.FinishBatch(l.edge, batch, convertTime); return nil })
+	for len(changes) > 0 {
+		runCount, _, err := e.submitGroup(group, changes)
 		if err != nil {
 			return err
 		}
+		changes = changes[runCount:]
 	}
-	return e.stage(func() error {
-		e.calls.FinishBatch(l.edge, batch, convertTime)
-		return nil
-	})
+	return nil
 }
 
 // sendReceipt needs no turn.

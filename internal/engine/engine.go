@@ -1,12 +1,10 @@
 // Package engine is the state machine of one run of a server: its rooms, rosters, leases and the
 // replication of them.
 //
-// One mutex guards all state. A device message, a peer message, a request or a tick changes that
-// state at once, and adds its writes and its effects to the open batch. One goroutine seals the
-// batch, waits for its fsync, and only then releases the effects in order (batch.go). So nothing is
-// acknowledged, shown or sent before it is durable, and a renewal follows the events that it covers.
-// Signature checks, key routing and the jobs of package graph run outside the mutex. One hold of it is a turn.
-// Peers that find it taken share a hold (queue.go).
+// One event loop owns all state (loop.go). Each input (a device message, a peer message, a request or a tick) runs in
+// a turn: it steps the state machines, and their effects go into the open batch. Package commit releases a batch's
+// effects only when its writes are durable. So nothing is acknowledged, shown or sent before it is durable, and a
+// renewal follows the events that it covers. Signature checks, key routing and the jobs of package graph run outside the loop.
 //
 // When the store fails, memory is ahead of the disk. The engine then releases nothing more and Run
 // returns; the server starts a new Engine, exactly as after a crash.
@@ -24,6 +22,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/commit"
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
@@ -40,19 +39,11 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// retryDelay is the hint in retryable errors.
 	retryDelay = 500 * time.Millisecond
-	// maxQueuedReadCount and maxQueuedWriteCount bound the API requests that wait for the mutex.
-	maxQueuedReadCount  = 2
-	maxQueuedWriteCount = 32
 )
 
 // Mirror copies the log to other servers.
 type Mirror interface {
-	// Append adds a record to batch and returns its index.
-	Append(batch *store.Batch, payload []byte) uint64
-	// MarkDurable reports that the records up to index are on this server's disk.
-	MarkDurable(index uint64)
-	// NotifyMirrored calls notify once a mirror has the records up to index, or none is reachable.
-	NotifyMirrored(index uint64, notify func(isMirrored bool))
+	commit.Mirror
 	// GetLogStatus reports whether the disk may have lost records of earlier runs.
 	GetLogStatus() mirror.LogStatus
 	// RecordLoss adds to batch that later runs must report a loss.
@@ -92,28 +83,16 @@ type Options struct {
 // Engine is one run of a server. Its exported methods are safe for concurrent use.
 type Engine struct {
 	options Options
-	// wakeup tells the committer that the open batch has work.
-	wakeup chan struct{}
-	// stopped is closed when err is set.
-	stopped chan struct{}
-	// readGate and writeGate admit API requests to mu, so that a keep-alive or a commit waits for a
-	// few of them and not for all. They are separate so that a ban does not queue behind reads.
-	readGate, writeGate gate
-	peerQueue           changeQueue
+	lanes   [laneCount]chan *task
+	// stopped is closed when the event loop has ended, and err is then constant.
+	stopped  chan struct{}
+	pipeline *commit.Pipeline
 
-	// mu guards the fields below and everything reachable from them.
-	mu  sync.Mutex
+	// The fields below, and everything reachable from them, belong to the event loop.
 	err error
-	// now is read once for each change.
-	now   clock.Time
-	batch *batch
-	// commitStartedAt is when the batch that is being committed was sealed, or zero.
-	commitStartedAt clock.Time
-	// shedUntil is until when joins are refused because of a slow commit.
-	shedUntil clock.Time
-	// mirrorIndex is the index of the last mirror record.
-	mirrorIndex uint64
-	recovery    *recovery.Machine
+	// now is read once for each turn.
+	now      clock.Time
+	recovery *recovery.Machine
 	// readinessChanged is closed and replaced when requireReady or requireRosters may have stopped failing.
 	readinessChanged chan struct{}
 
@@ -149,12 +128,6 @@ type Engine struct {
 	nextUnloadAt clock.Time
 }
 
-// gate is a semaphore that admits its waiters in order.
-type gate chan struct{}
-
-func (g gate) enter() gate { g <- struct{}{}; return g }
-func (g gate) leave()      { <-g }
-
 // NewIncarnation draws the identifier of one run.
 func NewIncarnation() (incarnation event.Incarnation) {
 	rand.Read(incarnation[:])
@@ -166,12 +139,8 @@ func NewIncarnation() (incarnation event.Incarnation) {
 func New(options Options) (*Engine, error) {
 	e := &Engine{
 		options:      options,
-		wakeup:       make(chan struct{}, 1),
 		stopped:      make(chan struct{}),
-		readGate:     make(gate, maxQueuedReadCount),
-		writeGate:    make(gate, maxQueuedWriteCount),
 		now:          options.Clock.Now(),
-		batch:        newBatch(),
 		recovery:     recovery.New(recovery.Options{StartedAt: options.StartedAt, IsLogComplete: options.GetLastKeepAlive != nil}),
 		rooms:        make(map[string]*room),
 		timedRooms:   make(map[*room]struct{}),
@@ -188,7 +157,7 @@ func New(options Options) (*Engine, error) {
 		loads:             make(map[string]*roomLoad),
 		waiting:           make(map[string][]func()),
 	}
-	e.peerQueue.engine = e
+	e.pipeline = e.newPipeline()
 	e.graphs = e.newGraphPool()
 	e.calls = call.New(call.Options{
 		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, GetLastKeepAlive: options.GetLastKeepAlive,
@@ -204,13 +173,12 @@ func New(options Options) (*Engine, error) {
 	if err := e.loadErasures(); err != nil {
 		return nil, fmt.Errorf("load erasures: %w", err)
 	}
+	e.startLoop()
 	if err := e.loadActiveRooms(); err != nil {
+		e.Close()
 		return nil, fmt.Errorf("load rooms: %w", err)
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.now = options.Clock.Now()
-	e.stepRecovery(recovery.Loaded{})
+	_ = e.stage(func() error { e.stepRecovery(recovery.Loaded{}); return nil }) // Run reports a failure.
 	return e, nil
 }
 
@@ -221,10 +189,15 @@ func (e *Engine) Run(ctx context.Context) error {
 	var ticker sync.WaitGroup
 	ticker.Go(func() {
 		for e.options.Clock.Sleep(tickContext, tickInterval) == nil {
-			_ = e.update(e.runTimers) // The committer reports a failure.
+			_ = e.update(e.runTimers) // The pipeline reports a failure.
 		}
 	})
-	err := e.runCommitter(ctx)
+	err := e.pipeline.Run(ctx)
+	if err != nil {
+		e.Fail(err)
+		<-e.stopped
+		err = e.err
+	}
 	stopTicks()
 	ticker.Wait()
 	e.Close()
@@ -233,68 +206,19 @@ func (e *Engine) Run(ctx context.Context) error {
 
 // Close stops the engine and its jobs. A second call has no effect.
 func (e *Engine) Close() {
-	defer e.graphs.Close()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.stop(apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", e.options.ServerName))
+	_ = e.stage(func() error { // It may have stopped already.
+		e.stop(apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", e.options.ServerName))
+		return nil
+	})
+	<-e.stopped
+	e.graphs.Close()
 }
 
-// runChange reads the clock and runs change, unless the engine has stopped. It needs mu.
-func (e *Engine) runChange(change func() error) (err error) {
-	if e.err != nil {
-		return e.err
-	}
-	defer e.graphs.EndTurn()
-	defer e.recoverPageError(&err)
-	previous := e.now
-	e.now = e.options.Clock.Now()
-	e.replication.SetTime(e.now)
-	e.calls.SetTime(e.now)
-	e.detectStall(e.now.Sub(previous))
-	err = change()
-	e.executeEffects()
-	return err
-}
-
-// executeEffects runs until no state machine has an effect left.
-func (e *Engine) executeEffects() {
-	for e.err == nil {
-		if effects := e.calls.Ready(); len(effects) > 0 {
-			for _, effect := range effects {
-				e.executeCallEffect(effect)
-			}
-		} else if ready := e.replication.Ready(); ready != nil {
-			e.executeReplication(ready)
-		} else if !e.confirmEntries() {
-			return
-		}
-	}
-}
-
-// update runs change under mu, and has the batch committed.
-func (e *Engine) update(change func() error) error {
-	defer e.wakeCommitter()
-	return e.stage(change)
-}
-
-// stage is update for a caller that has more changes to make before it wakes the committer.
-func (e *Engine) stage(change func() error) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.runChange(change)
-}
-
-// updateForRequest is update for a request, which waits at admission before it waits for mu.
-func (e *Engine) updateForRequest(admission gate, change func() error) error {
-	defer admission.enter().leave()
-	return e.update(change)
-}
-
-// await runs change under mu, and returns once all that it saw or wrote is durable.
+// await runs change in a turn, and returns once all that it saw or wrote is durable.
 func (e *Engine) await(ctx context.Context, change func() error) error {
-	var released chan struct{}
-	err := e.updateWhenIdle(ctx, e.readGate, func() error {
-		released = e.batch.released
+	var released <-chan struct{}
+	err := e.updateWhenIdle(ctx, readLane, func() error {
+		released = e.pipeline.GetReleased()
 		return change()
 	})
 	if err != nil {
@@ -340,7 +264,6 @@ func (e *Engine) checkStore(err error) {
 func (e *Engine) stop(cause error) {
 	if e.err == nil {
 		e.err = cause
-		close(e.stopped)
 	}
 }
 

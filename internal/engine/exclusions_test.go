@@ -291,9 +291,9 @@ func TestBanDuringALoadIsNotLoggedBeforeTheMirrorsAreReplayed(t *testing.T) {
 		must(0, f.injectEvents("a", "b", roomID, ban))
 		release()
 		inspectRoom(b, roomID, func(*room) bool {
-			if e := b.engine; e.recovery.HasReplayed() || e.mirrorIndex != 0 || e.batch.record != nil {
+			if e := b.engine; e.recovery.HasReplayed() || e.pipeline.GetMirrorIndex() != 0 || len(e.getLogRecord(0).Events) > 0 {
 				t.Errorf("isRecovered is %t, mirrorIndex is %d and the open record has %d events, expected false, 0 and 0",
-					e.recovery.HasReplayed(), e.mirrorIndex, len(e.batch.record.GetEvents()))
+					e.recovery.HasReplayed(), e.pipeline.GetMirrorIndex(), len(e.getLogRecord(0).Events))
 			}
 			return true
 		})

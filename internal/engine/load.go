@@ -129,7 +129,6 @@ func (e *Engine) loadActiveRooms() error {
 		group.Go(func() error { return e.loadActiveRoom(roomID) })
 	}
 	if err := cmp.Or(group.Wait(), e.awaitLoads(ctx)); err != nil {
-		e.graphs.Close()
 		// Unlike e.err, the store's error wraps its cause, by which the caller recognises a full disk.
 		return cmp.Or(e.options.Store.GetError(), err)
 	}
@@ -157,7 +156,7 @@ func (e *Engine) awaitLoads(ctx context.Context) error {
 	var roomIDs []string
 	_ = e.stage(func() error { roomIDs = slices.Collect(maps.Keys(e.loads)); return nil })
 	for _, roomID := range roomIDs {
-		_ = e.updateWhenIdle(ctx, e.readGate, func() error { _, err := e.findRoom(roomID); return err })
+		_ = e.updateWhenIdle(ctx, readLane, func() error { _, err := e.findRoom(roomID); return err })
 	}
 	return e.stage(func() error { return nil })
 }

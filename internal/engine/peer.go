@@ -106,7 +106,7 @@ func (e *Engine) updateLinkDemand(p *peer) {
 // sendFrames sends on the present link, if there is one, once the open batch is durable.
 func (e *Engine) sendFrames(p *peer, lane federation.Lane, frames [][]byte) {
 	if link := p.link; link != nil {
-		e.addEffect(func() {
+		e.pipeline.AddEffect(func() {
 			for _, frame := range frames {
 				link.Send(lane, frame)
 			}

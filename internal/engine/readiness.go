@@ -60,7 +60,7 @@ func (e *Engine) Replay(payload []byte) error {
 		e.applyWrites()
 		return e.err
 	}
-	return e.updateWhenIdle(context.Background(), e.writeGate, applyRecord)
+	return e.updateWhenIdle(context.Background(), writeLane, applyRecord)
 }
 
 // MarkRecovered reports that the mirrors have been replayed, and starts the catch-up from peers.

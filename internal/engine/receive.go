@@ -34,15 +34,15 @@ const maxFrameFieldCount = 8 * replication.MaxMarkCount
 // link, which affects only that peer.
 func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, frames []federation.Message) error {
 	received := &inboundBatch{engine: e, link: link, lane: lane, verifiedRenewals: make(map[string]bool)}
-	var backlog chan struct{}
-	err := e.peerQueue.stage(func() error {
-		if received.peer = e.ensurePeer(link.GetPeerName()); e.batch.eventCount >= maxBatchEventCount {
-			backlog = e.batch.released
+	var backlog <-chan struct{}
+	err := e.submit(&task{lane: peerLane, change: func() error {
+		if received.peer = e.ensurePeer(link.GetPeerName()); e.pipeline.IsFull() {
+			backlog = e.pipeline.GetReleased()
 		} else {
 			backlog = received.peer.queueDrained
 		}
 		return nil
-	})
+	}})
 	if err == nil && backlog != nil {
 		_, err = receive(context.Background(), e, backlog)
 	}

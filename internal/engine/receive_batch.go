@@ -11,8 +11,6 @@ import (
 const (
 	// maxPendingChangeCount bounds the verified messages that wait for the rest of their batch.
 	maxPendingChangeCount = 128
-	// maxPeerTurnDuration is the time after which a peer starts no further change in one hold of the mutex.
-	maxPeerTurnDuration = 2 * time.Millisecond
 )
 
 // inboundBatch is the frames that a lane of a peer had waiting. Their changes share turns at the engine's mutex,
@@ -42,15 +40,11 @@ func (b *inboundBatch) applyChanges() (err error) {
 	e, changes := b.engine, b.pendingChanges
 	b.pendingChanges = nil
 	for len(changes) > 0 && err == nil {
+		var runCount int
 		var holdTime time.Duration
-		err = e.peerQueue.stage(func() (err error) {
-			for startedAt := e.now; len(changes) > 0 && err == nil && holdTime < maxPeerTurnDuration; changes = changes[1:] {
-				err = e.runChange(changes[0])
-				holdTime = e.options.Clock.Now().Sub(startedAt)
-			}
-			return err
-		})
-		if e.wakeCommitter(); err == nil {
+		runCount, holdTime, err = e.submitGroup(task{lane: peerLane, needsCommit: true}, changes)
+		changes = changes[runCount:]
+		if err == nil {
 			err = b.waitForLimiter(b.peer.holdLimiter, int(min(holdTime, maxChargedHold).Microseconds()))
 		}
 	}

@@ -1,10 +1,8 @@
 package engine
 
 import (
-	"errors"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,35 +13,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-func TestChangesOfAPeerShareBoundedTurnsAndStopAtAnError(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const changeCount, failingIndex = 12, 9
-		e, expectedError := newQueueEngine(), errors.New("invalid message")
-		e.wakeup = make(chan struct{}, changeCount) // It counts the finished turns.
-		received := &inboundBatch{engine: e, peer: &peer{holdLimiter: rate.NewLimiter(rate.Inf, 0)}}
-		var turnIndexes []int
-		for index := range changeCount {
-			must(0, received.stage(func() error {
-				time.Sleep(maxPeerTurnDuration / 4)
-				if turnIndexes = append(turnIndexes, len(e.wakeup)); index == failingIndex {
-					return expectedError
-				}
-				return nil
-			}))
-		}
-		if err := received.applyChanges(); !errors.Is(err, expectedError) {
-			t.Errorf("applyChanges returned %v, expected %v", err, expectedError)
-		}
-		must(0, received.applyChanges())
-		if expected := []int{0, 0, 0, 0, 1, 1, 1, 1, 2, 2}; !slices.Equal(turnIndexes, expected) {
-			t.Errorf("the changes ran in turns %v, expected %v", turnIndexes, expected)
-		}
-	})
-}
-
 func TestPendingChangeDoesNotWaitForTheQuotaOfALaterMessage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		received := &inboundBatch{engine: newQueueEngine(), peer: &peer{limiter: rate.NewLimiter(1, 1), holdLimiter: rate.NewLimiter(rate.Inf, 0)}}
+	runWithEngine(t, func(e *Engine) {
+		received := &inboundBatch{engine: e, peer: &peer{limiter: rate.NewLimiter(1, 1), holdLimiter: rate.NewLimiter(rate.Inf, 0)}}
 		start := time.Now()
 		var appliedAt time.Time
 		must(0, received.waitForQuota(1))

@@ -19,11 +19,11 @@ func (e *Engine) seal() {
 	e.replication.ClearDirtyRooms()
 	for _, taken := range e.calls.TakeBatches(e.replication.ListRenewals) {
 		link := e.edges[taken.Edge]
-		e.addEffect(func() { link.send(taken.Batch) })
+		e.pipeline.AddEffect(func() { link.send(taken.Batch) })
 	}
 	e.applyWrites()
 	if isRenewing {
-		e.replication.SendRenewals(e.getRenewalKind(), e.mirrorIndex, e.calls.IsOverloaded())
+		e.replication.SendRenewals(e.getRenewalKind(), e.pipeline.GetMirrorIndex(), e.calls.IsOverloaded())
 	}
 	for _, outgoing := range e.replication.TakeFrames() {
 		e.sendFrames(e.ensurePeer(outgoing.Peer.Name), federation.LaneEvents, outgoing.Frames)

@@ -46,14 +46,14 @@ func (e *Engine) WatchRosters(ctx context.Context, roomIDs []string, send func(*
 		w.roomIDs[roomID] = true
 	}
 	response := &pb.WatchRostersResponse{}
-	var released chan struct{}
+	var released <-chan struct{}
 	err := e.updateWithRosters(ctx, w.isWatching, func() {
 		for _, r := range e.rooms {
 			if w.isWatching(r) {
 				e.appendRoster(response, r)
 			}
 		}
-		e.watchers[w], released = struct{}{}, e.batch.released
+		e.watchers[w], released = struct{}{}, e.pipeline.GetReleased()
 	})
 	if err != nil {
 		return err
@@ -115,7 +115,7 @@ func (e *Engine) notifyWatchers(r *room, changes []roster.Change) {
 	if len(encoded) == 0 {
 		return
 	}
-	e.addEffect(func() {
+	e.pipeline.AddEffect(func() {
 		now := int64(e.options.Clock.Now())
 		for _, change := range encoded {
 			change.ChangedAtUs = now
@@ -123,7 +123,7 @@ func (e *Engine) notifyWatchers(r *room, changes []roster.Change) {
 	})
 	for w := range e.watchers {
 		if w.isWatching(r) {
-			e.addEffect(func() { w.enqueue(encoded) })
+			e.pipeline.AddEffect(func() { w.enqueue(encoded) })
 		}
 	}
 }

@@ -1,0 +1,232 @@
+// Package commit is the group commit of one run of a server.
+//
+// The core adds writes, mirror records and effects to the open batch. One goroutine has the core seal that batch, waits
+// until the store has made it durable, and only then releases its effects in order. Input that arrives meanwhile forms
+// the next batch, so batches grow with the load and an idle server adds no delay. On a leader of several nodes, the
+// store's Sync waits for a quorum; see package node.
+package commit
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/wire"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// MinSyncInterval makes a busy server's inputs share an fsync and a write to each link, however
+	// fast its disk is. journal/server-speed.md has the gain.
+	MinSyncInterval = 4 * time.Millisecond
+	// overloadSyncInterval replaces it while an edge is overloaded, which saves packets and CPU time.
+	overloadSyncInterval = 25 * time.Millisecond
+	// maxLogRecordSize starts another mirror record, so that each fits in one link message.
+	maxLogRecordSize = 1 << 20
+	// MaxEventCount makes peers wait, and sheds joins, when the disk cannot keep up.
+	MaxEventCount = 20_000
+	// MaxDelay sheds joins before the backlog could delay leaves and renewals for long.
+	MaxDelay = 2 * time.Second
+	// MaxShedDuration bounds how long one slow commit keeps joins out afterwards.
+	MaxShedDuration = 6 * time.Second
+)
+
+// Mirror copies the log to other servers.
+type Mirror interface {
+	// Append adds a record to batch and returns its index.
+	Append(batch *store.Batch, payload []byte) uint64
+	// MarkDurable reports that the records up to index are on this server's disk.
+	MarkDurable(index uint64)
+	// NotifyMirrored calls notify once a mirror has the records up to index, or none is reachable.
+	NotifyMirrored(index uint64, notify func(isMirrored bool))
+}
+
+// Options are the dependencies of a Pipeline.
+type Options struct {
+	Store  *store.Store
+	Mirror Mirror
+	Clock  clock.Clock
+	// Seal returns the result of TakeBatch from a turn of the core, or the error that has stopped the core.
+	Seal func() (*Batch, error)
+	// ObserveDuration is given the seconds of each sync.
+	ObserveDuration func(seconds float64)
+}
+
+// Pipeline commits batches. Run and Wake are safe for concurrent use; the other methods need a turn of the core.
+type Pipeline struct {
+	options Options
+	wakeup  chan struct{}
+	open    *Batch
+	// startedAt is the clock.Time at which the batch that is being synced was sealed, or zero.
+	startedAt atomic.Int64
+	// shedUntil is the clock.Time until which a slow commit counts.
+	shedUntil atomic.Int64
+}
+
+// Batch is one group commit.
+type Batch struct {
+	// writes and record are not yet applied to the store, and are applied together.
+	writes     *store.Batch
+	record     *pb.LogRecord
+	recordSize int
+	needsSync  bool
+	eventCount int
+	// mirrorIndex is the index of the last mirror record of this batch or an earlier one.
+	mirrorIndex uint64
+	// syncInterval is the least time from this batch's sync to the next.
+	syncInterval time.Duration
+	effects      []func()
+	receipts     []func(isMirrored bool)
+	released     chan struct{}
+}
+
+// New returns a Pipeline with an empty batch.
+func New(options Options) *Pipeline {
+	return &Pipeline{options: options, wakeup: make(chan struct{}, 1), open: &Batch{released: make(chan struct{})}}
+}
+
+// GetWrites returns the store batch to write to.
+func (p *Pipeline) GetWrites() *store.Batch {
+	if p.open.writes == nil {
+		p.open.writes = p.options.Store.NewBatch()
+	}
+	return p.open.writes
+}
+
+// GetLogRecord returns the mirror record, to which the caller adds about size bytes.
+func (p *Pipeline) GetLogRecord(size int) *pb.LogRecord {
+	if p.open.record == nil {
+		p.open.record = &pb.LogRecord{}
+	}
+	p.open.recordSize += size
+	return p.open.record
+}
+
+// IsLogRecordFull reports whether ApplyWrites is due.
+func (p *Pipeline) IsLogRecordFull() bool { return p.open.recordSize >= maxLogRecordSize }
+
+// ApplyWrites makes the writes so far visible to reads of the store, atomically with their mirror record.
+func (p *Pipeline) ApplyWrites() error {
+	open := p.open
+	if open.writes == nil {
+		return nil
+	}
+	if open.record != nil {
+		open.mirrorIndex = p.options.Mirror.Append(open.writes, wire.Encode(open.record))
+	}
+	err := p.options.Store.Apply(open.writes)
+	open.writes, open.record, open.recordSize, open.needsSync = nil, nil, 0, true
+	return err
+}
+
+// GetMirrorIndex returns the index of the last applied mirror record.
+func (p *Pipeline) GetMirrorIndex() uint64 { return p.open.mirrorIndex }
+
+// AddEffect runs effect, which must not block, on the goroutine of Run once the open batch is durable.
+func (p *Pipeline) AddEffect(effect func()) { p.open.effects = append(p.open.effects, effect) }
+
+// AddReceipt calls acknowledge once the open batch is mirrored, or durable with no mirror reachable.
+func (p *Pipeline) AddReceipt(eventID []byte, acknowledge func(*pb.Receipt)) {
+	p.open.receipts = append(p.open.receipts, func(isMirrored bool) {
+		acknowledge(&pb.Receipt{EventId: eventID, IsMirrored: isMirrored})
+	})
+}
+
+// GetReleased returns a channel that is closed after the effects of the open batch.
+func (p *Pipeline) GetReleased() <-chan struct{} { return p.open.released }
+
+// RecordEvent counts one event towards IsFull.
+func (p *Pipeline) RecordEvent() { p.open.eventCount++ }
+
+// IsFull reports whether the open batch has MaxEventCount events.
+func (p *Pipeline) IsFull() bool { return p.open.eventCount >= MaxEventCount }
+
+// IsBehind reports whether the disk is too slow for new work.
+func (p *Pipeline) IsBehind(now clock.Time) bool {
+	startedAt := clock.Time(p.startedAt.Load())
+	return p.IsFull() || (startedAt != 0 && now.Sub(startedAt) >= MaxDelay) || now < clock.Time(p.shedUntil.Load())
+}
+
+// TakeBatch follows ApplyWrites, and opens the next batch.
+func (p *Pipeline) TakeBatch(now clock.Time, isOverloaded bool) *Batch {
+	sealed := p.open
+	p.open = &Batch{mirrorIndex: sealed.mirrorIndex, released: make(chan struct{})}
+	sealed.syncInterval = MinSyncInterval
+	if isOverloaded {
+		sealed.syncInterval = overloadSyncInterval
+	}
+	if sealed.needsSync {
+		p.startedAt.Store(int64(now))
+	}
+	return sealed
+}
+
+// Wake has the open batch committed.
+func (p *Pipeline) Wake() {
+	select {
+	case p.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// Run commits batches until ctx ends, which is no error, or until Seal or the store fails.
+func (p *Pipeline) Run(ctx context.Context) error {
+	pacer := &clock.Pacer{Clock: p.options.Clock, Interval: MinSyncInterval}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-p.wakeup:
+		}
+		if pacer.WaitUntilDue(ctx) != nil {
+			continue
+		}
+		sealed, err := p.options.Seal()
+		if err != nil {
+			return err
+		}
+		if err := p.makeDurable(sealed, pacer); err != nil {
+			return err
+		}
+		p.releaseBatch(sealed)
+	}
+}
+
+func (p *Pipeline) makeDurable(sealed *Batch, pacer *clock.Pacer) error {
+	if !sealed.needsSync {
+		// A deposed leader must not release even a batch without writes.
+		return p.options.Store.Confirm()
+	}
+	startedAt := clock.Time(p.startedAt.Load())
+	pacer.Interval = sealed.syncInterval
+	pacer.RecordRound(startedAt)
+	if err := p.options.Store.Sync(); err != nil {
+		return err
+	}
+	now := p.options.Clock.Now()
+	duration := now.Sub(startedAt)
+	p.options.ObserveDuration(duration.Seconds())
+	if duration >= MaxDelay {
+		// Renewals wait for commits, so they are fresh enough for keys only while the disk is idle.
+		p.shedUntil.Store(int64(now.Add(min(2*duration, MaxShedDuration))))
+	}
+	p.startedAt.Store(0)
+	p.options.Mirror.MarkDurable(sealed.mirrorIndex)
+	return nil
+}
+
+func (p *Pipeline) releaseBatch(sealed *Batch) {
+	for _, effect := range sealed.effects {
+		effect()
+	}
+	close(sealed.released)
+	if len(sealed.receipts) > 0 {
+		p.options.Mirror.NotifyMirrored(sealed.mirrorIndex, func(isMirrored bool) {
+			for _, acknowledge := range sealed.receipts {
+				acknowledge(isMirrored)
+			}
+		})
+	}
+}
