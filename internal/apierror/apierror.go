@@ -52,3 +52,11 @@ func Encode(err error) *pb.Error {
 	}
 	return encoded
 }
+
+// WrapInvalidArgument returns an INVALID_ARGUMENT error with the message of cause, or nil if cause is nil.
+func WrapInvalidArgument(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", cause)
+}

@@ -19,7 +19,9 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/inbound"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -55,7 +57,7 @@ func (g *forger) signEvent(body *pb.Event, parents ...event.ID) *event.Event {
 func (g *forger) signJoins(count int, parents ...event.ID) (joins []*event.Event) {
 	for range count {
 		userID := g.server.getUserID(rand.Text())
-		joins = append(joins, g.signEvent(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""), parents...))
+		joins = append(joins, g.signEvent(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""), parents...))
 	}
 	return joins
 }
@@ -125,7 +127,7 @@ func TestBanOfAnOutsiderDoesNotLetItsServerRead(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		a := f.servers["a"]
 		roomID := a.createPrivateRoom()
-		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@x:m", ActionBan, ""))
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@x:m", requests.ActionBan, ""))
 		hasSent := f.recordMessages("a", "m")
 		must(0, f.injectEvents("m", "a", roomID, f.servers["m"].newForger(roomID).signJoins(1, event.ID{})...))
 		must(0, f.inject("m", "a", newSummaryMessage(roomID, &pb.RoomSummary{NeedsAnswer: true})))
@@ -257,10 +259,10 @@ func TestModerationAppliesWhileItsParentIsWithheld(t *testing.T) {
 		f.fillPendingQuota("b", otherRoomID)
 		blocker := m.newForger(roomID)
 		must(0, f.injectEvents("m", "a", roomID, append(blocker.signJoins(1, event.ID{}), blocker.signJoins(1, a.listHeads(roomID)...)...)...))
-		unauthorised := newMemberEvent("@u:m", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
+		unauthorised := event.NewMemberBody("@u:m", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
 		must(0, f.injectEvents("m", "a", roomID, blocker.signEvent(unauthorised, event.ID{})))
 
-		must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@banned:m", ActionBan, ""))
+		must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@banned:m", requests.ActionBan, ""))
 		must(a.engine.RemoveFromCall(ctx, roomID, "@owner:a", "@removed:m", ""))
 		// Less than probeDelay, so no parent has been fetched yet.
 		time.Sleep(2 * linkDelay)
@@ -334,10 +336,10 @@ func TestPeerWaitsForTheMutexTimeThatItUsed(t *testing.T) {
 		const holdTime = 100 * time.Millisecond
 		slow.step.Store(int64(holdTime))
 		query := replication.EncodeFrame(&pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_RosterQuery{RosterQuery: 1}})
-		flood, startedAt := bytes.Repeat(query, int(2*peerHoldBurst/holdTime)), time.Now()
+		flood, startedAt := bytes.Repeat(query, int(2*inbound.TurnBurst/holdTime)), time.Now()
 		must(0, f.servers["a"].engine.handleFrame(f.getLink("a", "m"), federation.LaneEvents, flood, clock.Dating{}))
-		if elapsed := time.Since(startedAt); elapsed < peerHoldBurst {
-			t.Errorf("the peer waited %v, expected at least %v", elapsed, peerHoldBurst)
+		if elapsed := time.Since(startedAt); elapsed < inbound.TurnBurst {
+			t.Errorf("the peer waited %v, expected at least %v", elapsed, inbound.TurnBurst)
 		}
 	})
 }
@@ -346,16 +348,16 @@ func TestLargeEventsAreChargedByTheirSize(t *testing.T) {
 	runFederation(t, []string{"a", "m"}, func(f *testFederation) {
 		roomID, _ := f.startCall([]string{"a", "m"})
 		f.fillPendingQuota("a", roomID)
-		tokens := inspectRoom(f.servers["a"], roomID, func(r *room) float64 { return r.engine.peers["m"].limiter.Tokens() })
-		if charged := peerWorkBurst - tokens; charged < float64(maxPendingSize/bytesPerWorkUnit) {
-			t.Errorf("%d bytes cost %v units, expected at least %d", maxPendingSize, charged, maxPendingSize/bytesPerWorkUnit)
+		tokens := inspectRoom(f.servers["a"], roomID, func(r *room) float64 { return r.engine.peers["m"].quota.GetRemainingWork() })
+		if charged := inbound.WorkBurst - tokens; charged < float64(maxPendingSize/inbound.BytesPerWorkUnit) {
+			t.Errorf("%d bytes cost %v units, expected at least %d", maxPendingSize, charged, maxPendingSize/inbound.BytesPerWorkUnit)
 		}
 	})
 }
 
 func TestFrameWithTooManyFieldsIsRefusedBeforeDecoding(t *testing.T) {
 	runFederation(t, []string{"a", "m"}, func(f *testFederation) {
-		for fieldCount, isRefused := range map[int]bool{maxFrameFieldCount: false, maxFrameFieldCount + 1: true} {
+		for fieldCount, isRefused := range map[int]bool{inbound.MaxFrameFieldCount: false, inbound.MaxFrameFieldCount + 1: true} {
 			marks := slices.Repeat([]*pb.StreamMark{{}}, fieldCount-2)
 			err := f.inject("m", "a", newSummaryMessage("", &pb.RoomSummary{Marks: marks}))
 			if strings.Contains(fmt.Sprint(err), "fields") != isRefused {
@@ -421,17 +423,18 @@ func TestLeavesWithoutAJoinAreLimitedForEachUser(t *testing.T) {
 
 func TestKeepAliveDoesNotQueueBehindEveryRequest(t *testing.T) {
 	runFederation(t, abc[:1], func(f *testFederation) {
-		roomID, devices := f.startCall(abc[:1])
+		_, devices := f.startCall(abc[:1])
 		const requestCount = 200
 		var finishedCount atomic.Int32
 		var requests sync.WaitGroup
 		started, input := make(chan struct{}, requestCount), make([]byte, 4<<20)
 		for range requestCount {
 			requests.Go(func() {
-				must(0, f.servers["a"].engine.readRoom(context.Background(), roomID, "@u:a", func(*room) {
+				must(0, f.servers["a"].engine.await(context.Background(), func() error {
 					started <- struct{}{}
 					sha256.Sum256(input) // As much work as the roster of a large call.
 					finishedCount.Add(1)
+					return nil
 				}))
 			})
 		}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/inbound"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
@@ -38,7 +39,7 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 	}
 	signed, err := event.Sign(body, e.options.GetSigningKey())
 	if err != nil {
-		return nil, newInvalidArgumentError(err)
+		return nil, apierror.WrapInvalidArgument(err)
 	}
 	return signed, nil
 }
@@ -47,7 +48,7 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 func (e *Engine) setControlParents(r *room, body *pb.Event) error {
 	if event.GetClass(body) == event.ClassControl {
 		if err := event.ValidateContent(body); err != nil {
-			return newInvalidArgumentError(err)
+			return apierror.WrapInvalidArgument(err)
 		}
 		return r.convertGraphError(r.control.Prepare(body))
 	}
@@ -112,9 +113,13 @@ func (e *Engine) storePosition(r *room, position *stream.Position) {
 	}
 }
 
-// applyPeerEvents applies verified events that sender pushed, answered with or served.
-func (e *Engine) applyPeerEvents(r *room, sender *replication.Origin, events []*event.Event, source eventSource, lane federation.Lane) {
-	e.replication.HandleEvents(sender, events, lane == federation.LaneHistory, func(received *event.Event, mayStore bool) bool {
+// applyPeerEvents applies verified events that the server of o pushed, answered with or served.
+func (e *Engine) applyPeerEvents(r *room, o *replication.Origin, input inbound.Events, lane federation.Lane) {
+	source := fromPeer
+	if input.IsCheckpoint {
+		source = fromCheckpoint
+	}
+	e.replication.HandleEvents(o, input.Events, lane == federation.LaneHistory, func(received *event.Event, mayStore bool) bool {
 		isNew := mayStore && e.applyEvent(r, received, source)
 		if !isNew {
 			r.control.ObserveEvent(received)
@@ -150,7 +155,7 @@ func (e *Engine) storeEvent(r *room, stored *event.Event, source eventSource) {
 		record := e.getLogRecord(len(stored.Signed.Body))
 		record.Events = append(record.Events, stored.Signed)
 	}
-	e.restartErasure(stored)
+	e.erasures.ObserveEvent(stored)
 	e.pipeline.RecordEvent()
 	e.options.Metrics.storedEvents.Inc()
 	e.markDirty(r)
@@ -197,11 +202,4 @@ func (e *Engine) applyEntry(r *room, writer *replication.Origin, applied *event.
 		e.calls.AddMembership(r.call, writer.Entries.Find(applied.MembershipID))
 	}
 	return isCurrent
-}
-
-func newInvalidArgumentError(cause error) error {
-	if cause == nil {
-		return nil
-	}
-	return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", cause)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -51,13 +52,13 @@ func TestBanAppliesWithAuthorityOfAnyLength(t *testing.T) {
 						home = c
 					}
 					next := home.getUserID(fmt.Sprint("moderator", index))
-					must(a.engine.ChangeMember(ctx, roomID, moderator, next, ActionInvite, ""))
+					must(a.engine.ChangeMember(ctx, roomID, moderator, next, requests.ActionInvite, ""))
 					must(a.engine.SetPowerLevel(ctx, roomID, moderator, next, 100))
 					time.Sleep(2 * linkDelay)
 					must(home.engine.JoinRoom(ctx, roomID, next))
 					moderator = next
 				}
-				must(c.engine.ChangeMember(ctx, roomID, moderator, "@banned:b", ActionBan, ""))
+				must(c.engine.ChangeMember(ctx, roomID, moderator, "@banned:b", requests.ActionBan, ""))
 				time.Sleep(time.Second)
 				f.expectRoster(roomID, abc[1:2], "@u:a", "@u:b", "@u:c")
 

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
@@ -13,19 +12,12 @@ import (
 
 // A parent that marks do not bring is fetched by ID, and may be taken beyond its origin's quota.
 
-func validateEventIDs(fieldName string, ids [][]byte, countLimit int) error {
-	if len(ids) > countLimit || slices.ContainsFunc(ids, func(id []byte) bool { return len(id) != len(event.ID{}) }) {
-		return fmt.Errorf("the %s must be at most %d IDs of %d bytes", fieldName, countLimit, len(event.ID{}))
-	}
-	return nil
-}
-
-func (e *Engine) serveParents(r *room, reader *replication.Origin, request *pb.ParentRequest) {
+func (e *Engine) serveParents(r *room, reader *replication.Origin, asked *pb.ParentRequest) {
 	if !e.replication.MayRead(reader) {
 		return
 	}
-	if events := r.control.ReadParents(request.EventIds, replication.MaxPageSize); len(events) > 0 {
-		e.ensurePeer(reader.Peer.Name).chargeWork(len(events))
+	if events := r.control.ReadParents(asked.EventIds, replication.MaxPageSize); len(events) > 0 {
+		e.ensurePeer(reader.Peer.Name).quota.ChargeWork(len(events))
 		e.replication.SendToPeer(reader.Peer, replication.NewEventsMessage(r.ID, &pb.EventBatch{Events: events}))
 	}
 }

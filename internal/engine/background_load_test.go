@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -117,7 +118,7 @@ func TestBanDuringALoadPrecedesTheFirstSnapshotAndRead(t *testing.T) {
 		sender.connect(true)
 		banned.connect(true)
 		time.Sleep(2 * limits.ResumeGrace)
-		must(b.engine.ChangeMember(context.Background(), roomID, "@owner:b", banned.userID, ActionBan, ""))
+		must(b.engine.ChangeMember(context.Background(), roomID, "@owner:b", banned.userID, requests.ActionBan, ""))
 		time.Sleep(limits.KeyValidity + time.Second)
 
 		time.AfterFunc(time.Second, release)
@@ -162,7 +163,7 @@ func TestLoadLetsNoFurtherAccountReportADeparture(t *testing.T) {
 		roomID, devices := f.startCall(abc[:1])
 		otherRoomID, otherDevices := f.startCall(abc[:1])
 		departed := a.join("departed", roomID)
-		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:a", ActionBan, ""))
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:a", requests.ActionBan, ""))
 		release := a.restartWithBlockedLoad(roomID)
 		defer release()
 		reporters := map[*testDevice]string{devices[0]: "@banned:a", otherDevices[0]: "@late:a", departed: "@witness:a"}
@@ -196,7 +197,7 @@ func TestRoomStaysUsableDuringItsRebuild(t *testing.T) {
 		resume := b.blockLoads()
 		defer resume()
 		must(0, f.injectEvents("m", "b", roomID, f.servers["m"].newForger(roomID).signChain(testControlQuota, b.listHeads(roomID)...)...))
-		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:b", ActionBan, ""))
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:b", requests.ActionBan, ""))
 		b.join("late", roomID)
 		time.Sleep(5 * time.Second)
 		f.expectRoster(roomID, abm[:2], "@late:b", "@u:a", "@u:b")

@@ -92,7 +92,7 @@ type callHost struct{ engine *Engine }
 func (h callHost) CheckReady() error { return h.engine.requireReady() }
 func (h callHost) CheckLoad() error  { return h.engine.checkLoad() }
 func (h callHost) CheckAccess(userID, deviceID string) error {
-	return h.engine.checkAccess(userID, deviceID)
+	return h.engine.requestHooks.CheckAccess(userID, deviceID)
 }
 func (h callHost) HasLegacyPeer() bool { return h.engine.replication.HasLegacyPeer() }
 

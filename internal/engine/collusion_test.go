@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -53,7 +54,7 @@ func TestAwaitedEventsStopAtTheHardLimit(t *testing.T) {
 			t.Errorf("%d events of server m are stored, expected %d", len(stored), expected)
 		}
 		b.join("late", roomID)
-		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:b", ActionBan, ""))
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:b", requests.ActionBan, ""))
 		time.Sleep(10 * time.Second)
 		f.expectRoster(roomID, abm[:2], "@late:b", "@u:a", "@u:b")
 		f.expectSameGraph(roomID, abm[:2], b.countMembers(roomID))
@@ -99,7 +100,7 @@ func TestBanAppliesWhileTheHardLimitRefusesItsParent(t *testing.T) {
 		b.join("banned", roomID)
 		f.injectAwaitedChain("b", roomID, m.newForger(roomID).signChain(8*testControlQuota, event.ID{}))
 		must(0, f.injectEvents("m", "a", roomID, m.newForger(roomID).signJoins(1, a.listHeads(roomID)...)...))
-		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:b", ActionBan, ""))
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:b", requests.ActionBan, ""))
 		a.join("late", otherRoomID)
 		time.Sleep(10 * time.Second)
 		if b.engine.graphs.GetPendingSize("a") == 0 {
@@ -119,7 +120,7 @@ func TestWaitingBanAppliesAfterTheLoadOfALargeHistory(t *testing.T) {
 		for range maxPendingSize/largeRemovalSize + 1 {
 			must(0, f.injectEvents("a", "b", roomID, writer.signLargeRemoval(b.listHeads(roomID)...)))
 		}
-		ban := newMemberEvent("@owner:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
+		ban := event.NewMemberBody("@owner:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
 		must(0, f.injectEvents("a", "b", roomID, writer.signEvent(ban, event.ID{})))
 		b.rebuildGraph(roomID)
 		reason := inspectRoom(b, roomID, func(r *room) pb.LeaveReason {
@@ -221,7 +222,7 @@ func TestFullGraphAttachesNothingAndStillAppliesBans(t *testing.T) {
 		f.muteServer("a")
 		b := f.servers["b"]
 		must(0, f.injectEvents("m", "b", roomID, f.servers["m"].newForger(roomID).signChain(100, b.listHeads(roomID)...)...))
-		ban := newMemberEvent("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
+		ban := event.NewMemberBody("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
 		must(0, f.injectEvents("a", "b", roomID, f.servers["a"].newForger(roomID).signEvent(ban, b.listHeads(roomID)...)))
 		for range 2 {
 			if count := b.countMembers(roomID); count > roomgraph.MaxBlockCount {

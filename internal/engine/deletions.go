@@ -186,24 +186,31 @@ func (e *Engine) dropProvisionalRanges(r *room, o *replication.Origin, marks []s
 	}
 }
 
-func (in *inbound) handleDeletions(roomID string, encoded []*pb.StreamDeletion) (err error) {
-	if len(encoded) == 0 {
+func (e *Engine) handleDeletions(r *room, o *replication.Origin, deletions []*stream.Deletion) {
+	adopted, ended := e.replication.HandleDeletions(o, deletions)
+	for _, change := range adopted {
+		e.storeDeletion(r.ID, change.Position, change.Added)
+	}
+	for _, live := range ended {
+		e.dropEntry(o, live.MembershipID)
+	}
+}
+
+// ListPendingErasures implements retention.Engine.
+func (e *Engine) ListPendingErasures() (pending []*pb.Erasure, err error) {
+	err = e.stage(func() error {
+		pending = e.erasures.ListPending()
+		return e.requireReady()
+	})
+	return pending, err
+}
+
+// FinishErasures implements retention.Engine.
+func (e *Engine) FinishErasures(finished []*pb.Erasure) error {
+	return e.update(func() error {
+		for _, done := range finished {
+			e.erasures.FinishErasure(done)
+		}
 		return nil
-	}
-	deletions := make([]*stream.Deletion, len(encoded))
-	for index := range encoded {
-		if deletions[index], err = stream.DecodeDeletion(encoded[index]); err != nil {
-			return err
-		}
-		in.peer.chargeWork(1 + len(deletions[index].Ranges)/marksPerWorkUnit)
-	}
-	return in.withOrigin(roomID, func(r *room, sender *replication.Origin) {
-		adopted, ended := in.engine.replication.HandleDeletions(sender, deletions)
-		for _, change := range adopted {
-			in.engine.storeDeletion(r.ID, change.Position, change.Added)
-		}
-		for _, live := range ended {
-			in.engine.dropEntry(sender, live.MembershipID)
-		}
 	})
 }

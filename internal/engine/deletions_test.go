@@ -14,6 +14,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -72,7 +73,7 @@ func TestEachServerAppliesItsOwnPeriodAndKeepsLiveStaysAndBans(t *testing.T) {
 		roomID, devices := f.startCall(abc)
 		a := f.servers["a"]
 		a.visitCall("visitor", roomID)
-		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@mallory:d", ActionBan, ""))
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@mallory:d", requests.ActionBan, ""))
 		time.Sleep(shortPeriod - 5*time.Second)
 		f.expectCallEventCounts(roomID, "@visitor:a", map[string]int{"a": 2, "b": 2, "c": 2})
 		time.Sleep(10 * time.Second)
@@ -140,7 +141,7 @@ func TestServerThatLeftExpiresEntriesWithoutALeaveAndGetsTheLiveOnesBack(t *test
 		leaver := f.servers["a"].join("leaver", roomID)
 		time.Sleep(time.Second)
 		devices[1].leave()
-		must(f.servers["b"].engine.ChangeMember(context.Background(), roomID, "@u:b", "@u:b", ActionLeave, ""))
+		must(f.servers["b"].engine.ChangeMember(context.Background(), roomID, "@u:b", "@u:b", requests.ActionLeave, ""))
 		time.Sleep(time.Second)
 		leaver.leave()
 		time.Sleep(5 * shortPeriod)
@@ -368,7 +369,7 @@ func (c *churn) heal(names []string) (witnesses []*testDevice) {
 		c.endStays(isLocal, (*testDevice).leave)
 		for index := range c.stayCount + 1 {
 			userID := server.getUserID(fmt.Sprint("u", index))
-			_, _ = server.engine.ChangeMember(context.Background(), c.roomID, userID, userID, ActionLeave, "") // Most are not in the room.
+			_, _ = server.engine.ChangeMember(context.Background(), c.roomID, userID, userID, requests.ActionLeave, "") // Most are not in the room.
 		}
 		c.watchRosters(3 * shortPeriod)
 	}

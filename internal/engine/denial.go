@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -37,5 +38,5 @@ func (r *room) explainRefusedJoin(userID string, err error) error {
 }
 
 func (r *room) authorizeJoin(userID string) error {
-	return r.explainRefusedJoin(userID, r.getState().Authorize(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
+	return r.explainRefusedJoin(userID, r.getState().Authorize(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/stream"
 )
@@ -53,7 +54,7 @@ func TestBanInAForkedControlStreamReachesAPeerThatIsAhead(t *testing.T) {
 			devices[0].connect(true)
 			time.Sleep(2 * limits.ResumeGrace)
 			for _, userID := range userIDs {
-				must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", userID, ActionBan, ""))
+				must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", userID, requests.ActionBan, ""))
 			}
 			time.Sleep(time.Second)
 		}

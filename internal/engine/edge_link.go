@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/core/call"
@@ -42,23 +43,22 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 	if sessionCount, timeCount := len(batch.KeepAliveSessions), len(batch.KeepAliveTimesUs); sessionCount != timeCount {
 		return fmt.Errorf("edge batch: %d keep-alive sessions, but %d times", sessionCount, timeCount)
 	}
-	changes := make([]func() error, 0, len(batch.Inputs)+1)
-	for _, input := range batch.Inputs {
-		if input.GetClose() == nil {
-			changes = append(changes, func() error {
-				e.calls.HandleInput(l.edge, input, convertTime(clock.Time(input.WrittenAtUs)))
-				return nil
-			})
-		}
-	}
-	group := task{lane: edgeLane, needsCommit: len(changes) > 0}
-	changes = append(changes, func() error { e.calls.FinishBatch(l.edge, batch, convertTime); return nil })
-	for len(changes) > 0 {
-		runCount, _, err := e.submitGroup(group, changes)
+	inputs := slices.DeleteFunc(slices.Clone(batch.Inputs), func(input *pb.SessionInput) bool { return input.GetClose() != nil })
+	group := task{lane: edgeLane, needsCommit: len(inputs) > 0}
+	for start := 0; start <= len(inputs); {
+		remaining := inputs[start:]
+		runCount, _, err := e.submitGroup(group, len(remaining)+1, func(index int) error {
+			if index < len(remaining) {
+				e.calls.HandleInput(l.edge, remaining[index], convertTime(clock.Time(remaining[index].WrittenAtUs)))
+			} else {
+				e.calls.FinishBatch(l.edge, batch, convertTime)
+			}
+			return nil
+		})
 		if err != nil {
 			return err
 		}
-		changes = changes[runCount:]
+		start += runCount
 	}
 	return nil
 }

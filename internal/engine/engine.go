@@ -24,8 +24,10 @@ import (
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/commit"
 	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/erasure"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
@@ -82,6 +84,8 @@ type Options struct {
 
 // Engine is one run of a server. Its exported methods are safe for concurrent use.
 type Engine struct {
+	// Service has the requests of the API.
+	*requests.Service
 	options Options
 	lanes   [laneCount]chan *task
 	// stopped is closed when the event loop has ended, and err is then constant.
@@ -112,18 +116,12 @@ type Engine struct {
 	replication *replication.Machine
 	peers       map[string]*peer
 
-	calls       *call.Machine
-	edges       map[*call.Edge]*EdgeLink
-	accessRules map[accessKey]*pb.AccessRule
-	erasures    erasureTable
-	// deferredErasures arrived before the mirrors were replayed.
-	deferredErasures []*pb.Erasure
+	calls        *call.Machine
+	edges        map[*call.Edge]*EdgeLink
+	requestHooks requests.Hooks
+	erasures     *erasure.Table
 	// roomCountBounds has an upper bound of the rooms of each user who has joined one since the last unloading.
 	roomCountBounds map[string]int
-
-	watchers   map[*watcher]struct{}
-	queries    map[uint64]*rosterQuery
-	queryCount uint64
 
 	nextUnloadAt clock.Time
 }
@@ -147,9 +145,6 @@ func New(options Options) (*Engine, error) {
 		joiningRooms: make(map[*room]struct{}),
 		peers:        make(map[string]*peer),
 		edges:        make(map[*call.Edge]*EdgeLink),
-		accessRules:  make(map[accessKey]*pb.AccessRule),
-		watchers:     make(map[*watcher]struct{}),
-		queries:      make(map[uint64]*rosterQuery),
 
 		readinessChanged:  make(chan struct{}),
 		roomCountBounds:   make(map[string]int),
@@ -167,12 +162,18 @@ func New(options Options) (*Engine, error) {
 		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
 		GetSigningKey: options.GetSigningKey, Directory: options.Directory,
 	})
-	if err := e.loadAccessRules(); err != nil {
+	rules, err := options.Store.ListAccessRules()
+	if err != nil {
 		return nil, fmt.Errorf("load access rules: %w", err)
 	}
-	if err := e.loadErasures(); err != nil {
+	erasures, err := options.Store.ListErasures()
+	if err != nil {
 		return nil, fmt.Errorf("load erasures: %w", err)
 	}
+	e.erasures = erasure.New(erasure.Options{ServerName: options.ServerName, Directory: options.Directory, Replication: e.replication, Pipeline: e.pipeline}, erasures)
+	e.Service, e.requestHooks = requests.New(requests.Options{
+		ServerName: options.ServerName, Host: requestHost{e}, Calls: e.calls, Erasures: e.erasures, Pipeline: e.pipeline, Clock: options.Clock,
+	}, rules)
 	e.startLoop()
 	if err := e.loadActiveRooms(); err != nil {
 		e.Close()
@@ -224,7 +225,11 @@ func (e *Engine) await(ctx context.Context, change func() error) error {
 	if err != nil {
 		return err
 	}
-	_, err = receive(ctx, e, released)
+	return e.waitForSignal(ctx, released)
+}
+
+func (e *Engine) waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+	_, err := receive(ctx, e, signal)
 	return err
 }
 

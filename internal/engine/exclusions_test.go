@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -27,13 +28,13 @@ func (d *testDevice) expectValidKey(phase string) {
 }
 
 func newLeave(sender, target string, intent pb.Intent) *pb.Event {
-	body := newMemberEvent(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "")
+	body := event.NewMemberBody(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "")
 	body.Intent = intent
 	return body
 }
 
 func newBan(sender, target string) *pb.Event {
-	return newMemberEvent(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
+	return event.NewMemberBody(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
 }
 
 // Server a has the creator but no device, so that its own confirmation limits no key.
@@ -128,7 +129,7 @@ func TestServerOfAKickedModeratorAffectsNobody(t *testing.T) {
 		roomID, devices := f.startCall(abm)
 		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
 		must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
-		must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", ActionLeave, ""))
+		must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", requests.ActionLeave, ""))
 		writer := f.servers["m"].newForger(roomID)
 		for range 2 {
 			must(0, f.injectEvents("m", "a", roomID, writer.signEvent(newBan("@u:m", "@u:a"), event.ID{})))
@@ -259,13 +260,13 @@ func TestPushedBanCarriesTheAuthorityOfItsSender(t *testing.T) {
 				f.cut("a", "b")
 				f.dropMessages("b", "c")
 				b.changeTuning(func(tuning *graph.Tuning) { tuning.MaxCachedSize = cachedSize })
-				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@unrelated:a", ActionInvite, ""))
-				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@moderator:c", ActionInvite, ""))
+				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@unrelated:a", requests.ActionInvite, ""))
+				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@moderator:c", requests.ActionInvite, ""))
 				must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:a", 100))
 				must(a.engine.SetPowerLevel(ctx, roomID, "@u:a", "@moderator:c", 50))
 				time.Sleep(time.Second)
 				must(c.engine.JoinRoom(ctx, roomID, "@moderator:c"))
-				must(c.engine.ChangeMember(ctx, roomID, "@moderator:c", "@banned:b", ActionBan, ""))
+				must(c.engine.ChangeMember(ctx, roomID, "@moderator:c", "@banned:b", requests.ActionBan, ""))
 				time.Sleep(linkDelay + viewDelay)
 				f.expectRoster(roomID, abc[1:2], "@u:b", "@u:c")
 				time.Sleep(lockoutDelay)
@@ -284,7 +285,7 @@ func TestBanDuringALoadIsNotLoggedBeforeTheMirrorsAreReplayed(t *testing.T) {
 		roomID, _ := f.startCall(abc[:2])
 		a, b := f.servers["a"], f.servers["b"]
 		release := b.restartWithBlockedLoad(roomID)
-		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@other:b", ActionBan, ""))
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@other:b", requests.ActionBan, ""))
 		ban := inspectRoom(a, roomID, func(r *room) *event.Event {
 			return must(a.engine.getStore().FindControlEvent(r.hash, r.getState().GetHeads()[0]))
 		})
@@ -321,7 +322,7 @@ func TestBanByANewModeratorAppliesDuringALongResolution(t *testing.T) {
 
 		must(a.engine.JoinRoom(ctx, roomID, "@moderator:a"))
 		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@moderator:a", 50))
-		must(a.engine.ChangeMember(ctx, roomID, "@moderator:a", "@u:m", ActionBan, ""))
+		must(a.engine.ChangeMember(ctx, roomID, "@moderator:a", "@u:m", requests.ActionBan, ""))
 		time.Sleep(time.Second)
 		if inspectRoom(b, roomID, func(r *room) bool { return r.getState().GetMembership("@moderator:a") != 0 }) {
 			t.Fatal("the moderator's join is attached, expected it to wait")
@@ -340,7 +341,7 @@ func TestUnattachedBanEndsItsTargetsAccessToTheRoom(t *testing.T) {
 		errorsByCall := make(map[string]error)
 		_, errorsByCall["GetRoster"] = e.GetRoster(ctx, roomID, "@u:b")
 		_, errorsByCall["JoinRoom"] = e.JoinRoom(ctx, roomID, "@u:b")
-		_, errorsByCall["ChangeMember"] = e.ChangeMember(ctx, roomID, "@u:b", "@u:a", ActionBan, "")
+		_, errorsByCall["ChangeMember"] = e.ChangeMember(ctx, roomID, "@u:b", "@u:a", requests.ActionBan, "")
 		for name, err := range errorsByCall {
 			if err == nil || apierror.Encode(err).Code != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
 				t.Errorf("%s returned the error %v, expected FORBIDDEN", name, err)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/requests"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -55,7 +56,7 @@ func TestOnlyModeratorsReadTheUsersWhoWereInTheCall(t *testing.T) {
 		a.join("present", roomID)
 		time.Sleep(time.Second)
 		earlier.leave()
-		must(a.engine.ChangeMember(ctx, roomID, leaver.userID, leaver.userID, ActionLeave, ""))
+		must(a.engine.ChangeMember(ctx, roomID, leaver.userID, leaver.userID, requests.ActionLeave, ""))
 		must(b.engine.JoinRoom(ctx, roomID, "@newcomer:b"))
 		time.Sleep(time.Second)
 		for level, expected := range map[int64][]string{

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -77,7 +78,7 @@ func TestAcknowledgedBanWaitsForNoLevelChange(t *testing.T) {
 			body.Sender = "@u:m"
 			modify(body)
 			must(0, f.injectEvents("m", "c", roomID, f.servers["m"].newForger(roomID).signEvent(body, c.listHeads(roomID)...)))
-			_, err := c.engine.ChangeMember(ctx, roomID, "@u:c", "@u:m", ActionBan, "")
+			_, err := c.engine.ChangeMember(ctx, roomID, "@u:c", "@u:m", requests.ActionBan, "")
 			time.Sleep(time.Second)
 			if isExcluded, expected := f.servers["b"].isExcluded(roomID, "@u:m"), name == "valid"; (err == nil) != expected || isExcluded != expected {
 				t.Errorf("%s: the ban returned %v and isExcluded is %t on server b, expected success and isExcluded to be %t", name, err, isExcluded, expected)
@@ -105,9 +106,9 @@ func TestConcurrentKickDoesNotUnbanAModerator(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
 		roomID := f.startPartitionedCall(50)
-		must(b.engine.ChangeMember(ctx, roomID, "@u:b", "@u:m", ActionBan, ""))
-		kick := a.findEventOfReceipt(roomID, must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", ActionLeave, "")))
-		join := f.signUnattachable(roomID, newMemberEvent("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+		must(b.engine.ChangeMember(ctx, roomID, "@u:b", "@u:m", requests.ActionBan, ""))
+		kick := a.findEventOfReceipt(roomID, must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", requests.ActionLeave, "")))
+		join := f.signUnattachable(roomID, event.NewMemberBody("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 		ban := f.signUnattachable(roomID, newBan("@u:m", "@target:b"))
 		must(0, f.injectProof("m", "b", roomID, true, newLink(ban, nil, nil, join), newLink(join, nil, nil, kick), newLink(kick)))
 		if time.Sleep(time.Second); b.isExcluded(roomID, "@target:b") {
@@ -143,7 +144,7 @@ func TestTargetCannotLengthenTheProofOfANewModerator(t *testing.T) {
 				must(a.engine.SetPowerLevel(ctx, roomID, targetID, targetID, 0))
 			}
 			time.Sleep(time.Second)
-			receipt := must(c.engine.ChangeMember(ctx, roomID, "@u:c", targetID, ActionBan, ""))
+			receipt := must(c.engine.ChangeMember(ctx, roomID, "@u:c", targetID, requests.ActionBan, ""))
 			time.Sleep(time.Second)
 			// Each replayed event is authorised, and therefore stored.
 			if linkCount := b.countStoredLinks(roomID); !b.isExcluded(roomID, targetID) || linkCount != 2 {
@@ -173,7 +174,7 @@ func TestBanAppliesUnderTheUnattachedDemotionsOfItsTarget(t *testing.T) {
 		must(a.SetPowerLevel(ctx, roomID, "@admin:a", "@u:a", 50))
 		must(a.SetPowerLevel(ctx, roomID, "@u:a", "@u:a", 0))
 		time.Sleep(time.Second)
-		must(f.servers["c"].engine.ChangeMember(ctx, roomID, "@u:c", "@u:a", ActionBan, ""))
+		must(f.servers["c"].engine.ChangeMember(ctx, roomID, "@u:c", "@u:a", requests.ActionBan, ""))
 		if time.Sleep(time.Second); !f.servers["b"].isExcluded(roomID, "@u:a") {
 			t.Error("the ban does not apply")
 		}
@@ -211,7 +212,7 @@ func TestProofResultIsIndependentOfOtherProofs(t *testing.T) {
 		runFederation(t, abm, func(f *testFederation) {
 			roomID, _ := f.startCall(abm)
 			promotion := f.signUnattachable(roomID, newPromotion("@owner:a", "@u:m"))
-			leave := f.signUnattachable(roomID, newMemberEvent("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, ""))
+			leave := f.signUnattachable(roomID, event.NewMemberBody("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, ""))
 			var links []*pb.ProofLink
 			if firstTargetID != "" {
 				links = append(links, newLink(f.signUnattachable(roomID, newBan("@u:m", firstTargetID)), promotion))

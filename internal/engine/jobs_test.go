@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
@@ -111,7 +112,7 @@ func (s *testServer) expectMembership(roomID, userID string, expected pb.RoomMem
 func (g *forger) signInviteChain(count int, parents ...event.ID) (chain []*event.Event) {
 	for ; len(chain) < count; parents = []event.ID{chain[len(chain)-1].ID} {
 		invitedID := g.server.getUserID(fmt.Sprintf("user%d", len(chain)))
-		chain = append(chain, g.signEvent(newMemberEvent(g.server.getUserID("u"), invitedID, pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""), parents...))
+		chain = append(chain, g.signEvent(event.NewMemberBody(g.server.getUserID("u"), invitedID, pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""), parents...))
 	}
 	return chain
 }
@@ -146,7 +147,7 @@ func TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents(t *testing.T) {
 
 			slow.step.Store(int64(time.Millisecond))
 			a.join("late", roomID)
-			must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:m", ActionBan, ""))
+			must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:m", requests.ActionBan, ""))
 			if slices.Contains(a.listUsers(roomID), "@u:m") {
 				t.Error("the roster has the banned user after the ban's receipt")
 			}
@@ -198,16 +199,18 @@ func TestRecoveredEntryWaitsForItsJoinToBeAttached(t *testing.T) {
 func TestBanFollowsTheLocalEventThatItDependsOn(t *testing.T) {
 	for name, earlier := range map[string]*pb.Event{
 		"demotion": newDemotion("@owner:a", "@u:a"),
-		"leave":    newMemberEvent("@u:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, ""),
+		"leave":    event.NewMemberBody("@u:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, ""),
 	} {
 		runFederation(t, []string{"a", "m"}, func(f *testFederation) {
 			a, ctx := f.servers["a"], context.Background()
 			roomID, _ := f.startCall([]string{"a", "m"})
 			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:a", 50))
 			release := a.suspendGraph(roomID)
-			must(a.engine.commitControl(ctx, roomID, earlier.Sender, func(*room) (*pb.Event, error) { return earlier, nil }))
+			must(requestHost{a.engine}.Write(ctx, func(finish func(*event.Event, error)) {
+				finish(a.engine.commitEvent(a.engine.rooms[roomID], earlier))
+			}))
 			time.AfterFunc(time.Second, release)
-			if _, err := a.engine.ChangeMember(ctx, roomID, "@u:a", "@u:m", ActionBan, ""); apierror.Encode(err).GetCode() != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
+			if _, err := a.engine.ChangeMember(ctx, roomID, "@u:a", "@u:m", requests.ActionBan, ""); apierror.Encode(err).GetCode() != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
 				t.Errorf("a ban after its sender's %s returned %v, expected FORBIDDEN", name, err)
 			}
 			time.Sleep(time.Second)
@@ -221,7 +224,7 @@ func TestLocalBanAppliesBeforeItsJobAndSurvivesACrash(t *testing.T) {
 		roomID, _ := f.startCall(abc[:2])
 		f.dropMessages("a", "b")
 		a.suspendGraph(roomID)
-		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:b", ActionBan, ""))
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:b", requests.ActionBan, ""))
 		if f.expectRoster(roomID, abc[:1], "@u:a"); !a.isBusy(roomID) {
 			t.Error("the ban is attached, expected it to wait for its job")
 		}
@@ -242,23 +245,23 @@ func TestRequestsAndJoinsThatMeetAJobRunInOrderAtItsEnd(t *testing.T) {
 		time.Sleep(time.Second)
 		banned, admitted := a.join("banned", roomID), a.join("admitted", roomID)
 		cancelled, cancel := context.WithCancel(ctx)
-		var requests sync.WaitGroup
+		var bans sync.WaitGroup
 		for _, request := range []func(){
-			func() { must(a.engine.ChangeMember(ctx, roomID, "@owner:a", banned.userID, ActionBan, "")) },
+			func() { must(a.engine.ChangeMember(ctx, roomID, "@owner:a", banned.userID, requests.ActionBan, "")) },
 			func() { must(a.engine.SetRoomName(ctx, roomID, "@owner:a", "first")) },
 			func() { must(a.engine.SetRoomName(ctx, roomID, "@owner:a", "second")) },
 			func() { _, _ = a.engine.SetRoomName(cancelled, roomID, "@owner:a", "cancelled") },
 		} {
-			requests.Go(request)
+			bans.Go(request)
 			synctest.Wait()
 		}
 		cancel()
 		time.Sleep(tickInterval / 2)
-		requests.Go(release)
+		bans.Go(release)
 		if view := admitted.getView(); len(view.userIDs) != 3 || len(banned.getView().userIDs) != 0 {
 			t.Errorf("the roster is %v right after the job, expected 3 members and none for the banned user", view.userIDs)
 		}
-		requests.Wait()
+		bans.Wait()
 		if name := must(a.engine.GetRoom(ctx, roomID, "@owner:a")).Name; name != "second" {
 			t.Errorf("the name is %q, expected %q", name, "second")
 		}

@@ -49,7 +49,7 @@ func (h *controlHistory) appendEvent(body *pb.Event, parents ...event.ID) event.
 }
 
 func (h *controlHistory) appendMember(sender, target string, membership pb.RoomMembership, parents ...event.ID) event.ID {
-	return h.appendEvent(newMemberEvent(sender, target, membership, ""), parents...)
+	return h.appendEvent(event.NewMemberBody(sender, target, membership, ""), parents...)
 }
 
 // storeEvents writes the history as an active room.
@@ -110,7 +110,7 @@ func TestStartStopsWithTheErrorOfAFullPageFile(t *testing.T) {
 func BenchmarkRestart(b *testing.B) {
 	newJoin := func(_ string, index int) *pb.Event {
 		userID := fmt.Sprintf("@user%d:a", index)
-		return newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")
+		return event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")
 	}
 	for _, shape := range []struct {
 		name                  string

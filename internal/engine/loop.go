@@ -141,12 +141,12 @@ func (e *Engine) submit(t *task) error {
 	return t.err
 }
 
-// submitGroup runs a prefix of changes as one task, each in a turn of its own, since in a busy process each task costs
-// its submitter a pass of the scheduler; see journal/lock-convoys.md. It stops at the first error.
-func (e *Engine) submitGroup(group task, changes []func() error) (runCount int, duration time.Duration, err error) {
+// submitGroup calls change with the first indexes below count in one task, each in a turn of its own, since in a busy
+// process each task costs its submitter a pass of the scheduler; see journal/lock-convoys.md. It stops at the first error.
+func (e *Engine) submitGroup(group task, count int, change func(index int) error) (runCount int, duration time.Duration, err error) {
 	group.change = func() (err error) {
-		for startedAt := e.now; runCount < len(changes) && err == nil && duration < maxTaskDuration; runCount++ {
-			err = e.runTurn(changes[runCount])
+		for startedAt := e.now; runCount < count && err == nil && duration < maxTaskDuration; runCount++ {
+			err = e.runTurn(func() error { return change(runCount) })
 			duration = e.options.Clock.Now().Sub(startedAt)
 		}
 		return err

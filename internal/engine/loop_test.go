@@ -118,11 +118,11 @@ func TestGroupEndsAfterMaxTaskDurationOrAnError(t *testing.T) {
 		expectedError := errors.New("invalid message")
 		changes := slices.Repeat([]func() error{func() error { time.Sleep(maxTaskDuration / 4); return nil }}, 10)
 		changes[5] = func() error { return expectedError }
-		runCount, duration, err := e.submitGroup(task{lane: peerLane}, changes)
+		runCount, duration, err := e.submitGroup(task{lane: peerLane}, len(changes), func(index int) error { return changes[index]() })
 		if runCount != 4 || duration != maxTaskDuration || err != nil {
 			t.Errorf("the first group ran %d changes in %v with error %v, expected 4 in %v", runCount, duration, err, maxTaskDuration)
 		}
-		runCount, _, err = e.submitGroup(task{lane: peerLane}, changes[4:])
+		runCount, _, err = e.submitGroup(task{lane: peerLane}, len(changes)-4, func(index int) error { return changes[4+index]() })
 		if runCount != 2 || !errors.Is(err, expectedError) {
 			t.Errorf("the second group ran %d changes with error %v, expected 2 and %v", runCount, err, expectedError)
 		}

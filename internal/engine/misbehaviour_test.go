@@ -15,7 +15,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/core/inbound"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -118,7 +120,7 @@ func TestTwoEventsUnderOneNumberDoNotSplitTheRoster(t *testing.T) {
 		for _, name := range abm[:2] {
 			must(0, f.injectEvents("m", name, roomID, m.signNext(roomID, newEntryEvent("@u:m"))))
 			userID := "@only-" + name + ":m"
-			must(0, f.injectEvents("m", name, roomID, m.signNext(roomID, newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))))
+			must(0, f.injectEvents("m", name, roomID, m.signNext(roomID, event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))))
 		}
 		// The origin keeps renewing, but hears nothing that could make it repair its own damage.
 		f.dropMessages("a", "m")
@@ -140,7 +142,7 @@ func TestBackdatedJoinOfABannedUserIsNeverShown(t *testing.T) {
 		for _, name := range abm[:2] {
 			f.dropMessages(name, "m")
 		}
-		must(f.servers["a"].engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:m", ActionBan, ""))
+		must(f.servers["a"].engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:m", requests.ActionBan, ""))
 		time.Sleep(time.Second)
 		f.servers["m"].join("banned", roomID)
 		time.Sleep(5 * time.Second)
@@ -189,7 +191,7 @@ func TestEndlessGraphIsBoundedAndHarmsOnlyItsOrigin(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, devices := f.startCall(abm)
 		m, a := f.servers["m"], f.servers["a"].engine
-		template := m.signNext(roomID, newMemberEvent("@x:m", "@x:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+		template := m.signNext(roomID, event.NewMemberBody("@x:m", "@x:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 		removal := &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{MembershipPrefixes: make([]uint64, limits.MaxCallSize)}}
 		for index := range uint64(2 * maxPendingSize / (8 * limits.MaxCallSize)) {
 			must(0, f.injectEvents("m", "a", roomID, resign(template, m.key, func(body *pb.Event) {
@@ -216,7 +218,7 @@ func TestFloodSlowsOnlyItsSender(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, _ := f.startCall(abm)
 		empty, startedAt := replication.EncodeFrame(&pb.ReplicationMessage{}), f.clock.Now()
-		flood := []byte(strings.Repeat(string(empty), peerWorkBurst+peerWorkRate))
+		flood := []byte(strings.Repeat(string(empty), inbound.WorkBurst+inbound.WorkRate))
 		finished, link := make(chan error), f.getLink("a", "m")
 		go func() {
 			finished <- f.servers["a"].engine.handleFrame(link, federation.LaneEvents, flood, clock.Dating{})
@@ -254,7 +256,7 @@ func TestAnyDeliveryOrderGivesTheSameStateAndRoster(t *testing.T) {
 					random.Shuffle(len(history), func(i, j int) { history[i], history[j] = history[j], history[i] })
 					_ = z.engine.update(func() error {
 						r := must(z.engine.findRoom(roomID))
-						z.engine.applyPeerEvents(r, r.FindOrigin("b"), history, fromPeer, federation.LaneHistory)
+						z.engine.applyPeerEvents(r, r.FindOrigin("b"), inbound.Events{Events: history}, federation.LaneHistory)
 						return nil
 					})
 				}
@@ -290,7 +292,7 @@ func (f *testFederation) writeRandomHistory(random *mathrand.Rand, roomID string
 			update := &pb.ClientMessage{Body: &pb.ClientMessage_Update{Update: &pb.Update{ApplicationData: []byte(user)}}}
 			_ = devices[random.IntN(len(devices))].session.HandleMessage(update, f.clock.Now())
 		case choice < 8:
-			action := []MemberAction{ActionBan, ActionLeave, ActionUnban}[random.IntN(3)]
+			action := []requests.MemberAction{requests.ActionBan, requests.ActionLeave, requests.ActionUnban}[random.IntN(3)]
 			_, _ = f.servers["a"].engine.ChangeMember(context.Background(), roomID, "@owner:a", server.getUserID(user), action, "")
 		case choice < 11 && f.getLink(server.name, other) == nil:
 			f.connect(server.name, other)

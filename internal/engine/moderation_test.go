@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -28,7 +29,7 @@ func (f *testFederation) signAfterSlowChain(roomID string, count int, bodies []*
 	flooder, base := f.servers["m"].newForger(roomID), f.servers["a"].listHeads(roomID)[0]
 	events := flooder.signInviteChain(1000, base)
 	for range count {
-		body := newMemberEvent("@u:m", "@invited:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
+		body := event.NewMemberBody("@u:m", "@invited:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
 		events = append(events, flooder.signEvent(body, base, events[len(events)-1].ID))
 	}
 	for _, body := range bodies {
@@ -46,7 +47,7 @@ func TestEntrantAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testing.T) {
 				a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
 				slow := b.restartWithSlowClock()
 				roomID, _ := f.startCall([]string{"a", "c", "m"})
-				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@invited:b", ActionInvite, ""))
+				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@invited:b", requests.ActionInvite, ""))
 				f.muteServer("m")
 				must(0, f.injectEvents("m", "a", roomID, f.signAfterSlowChain(roomID, 200, listBodies("@excluded:b"))...))
 				time.Sleep(5 * time.Second)

@@ -1,26 +1,12 @@
 package engine
 
 import (
-	"time"
-
-	"golang.org/x/time/rate"
-
+	"github.com/rollcall/rollcall/internal/core/inbound"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/federation"
 )
 
 const (
-	// peerWorkRate bounds the messages and events that a peer can have verified or served each
-	// second, to about one core. The burst covers a reconnection with every room behind.
-	peerWorkRate  = 20_000
-	peerWorkBurst = 200_000
-	// bytesPerWorkUnit makes large events cost more, which bounds a peer's writes to 20 MB a second.
-	bytesPerWorkUnit = 1 << 10
-	// peerHoldRate is how long a peer's messages may hold the mutex in each second. A hold counts as at
-	// most maxChargedHold, since the process may have been paused during it.
-	peerHoldRate   = 500 * time.Millisecond
-	peerHoldBurst  = 5 * time.Second
-	maxChargedHold = time.Second
 	// maxQueuedSize is the bytes of a peer's messages in the queues of loading rooms from which its link is not read.
 	// Each message counts queuedMessageOverhead more.
 	maxQueuedSize         = 8 << 20
@@ -33,8 +19,7 @@ type peer struct {
 	link federation.Link
 	// releaseLink is set while a link is required.
 	releaseLink func()
-	// limiter counts work units, and holdLimiter microseconds. They are safe for concurrent use.
-	limiter, holdLimiter *rate.Limiter
+	quota       *inbound.Quota
 	// queuedSize is the bytes of the peer's messages that wait for loads. queueDrained is nil unless a lane waits for it to fall.
 	queuedSize   int
 	queueDrained chan struct{}
@@ -43,19 +28,10 @@ type peer struct {
 func (e *Engine) ensurePeer(name string) *peer {
 	found := e.peers[name]
 	if found == nil {
-		found = &peer{
-			Peer:        e.replication.EnsurePeer(name),
-			limiter:     rate.NewLimiter(peerWorkRate, peerWorkBurst),
-			holdLimiter: rate.NewLimiter(rate.Limit(peerHoldRate.Microseconds()), int(peerHoldBurst.Microseconds())),
-		}
+		found = &peer{Peer: e.replication.EnsurePeer(name), quota: inbound.NewQuota()}
 		e.peers[name] = found
 	}
 	return found
-}
-
-// chargeWork makes the peer's next messages wait for work that it has caused.
-func (p *peer) chargeWork(eventCount int) {
-	p.limiter.ReserveN(time.Now(), min(eventCount, peerWorkBurst))
 }
 
 func (p *peer) addQueuedSize(delta int) {
@@ -75,7 +51,7 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 		p := e.ensurePeer(link.GetPeerName())
 		p.link = link
 		e.replication.HandleLinkUp(p.Peer)
-		e.repeatErasureRequests(p)
+		e.erasures.RepeatRequests(p.Peer)
 		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.
 		return nil
 	})

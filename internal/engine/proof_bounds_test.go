@@ -46,8 +46,8 @@ func TestProofsOfAnOutsiderShareOneQuotaOverAllRooms(t *testing.T) {
 
 			roomID := a.createPrivateRoom()
 			must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:m", 50))
-			invite := f.signUnattachable(roomID, newMemberEvent("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""))
-			join := f.signUnattachable(roomID, newMemberEvent("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+			invite := f.signUnattachable(roomID, event.NewMemberBody("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""))
+			join := f.signUnattachable(roomID, event.NewMemberBody("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 			ban := f.signUnattachable(roomID, newBan("@u:m", "@target:a"))
 			must(0, f.injectEvents("m", "a", roomID, ban))
 			must(0, f.injectProof("m", "a", roomID, isRelayed, newLink(ban, nil, nil, join), newLink(join, nil, nil, invite), newLink(invite)))

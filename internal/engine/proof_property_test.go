@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
@@ -59,13 +60,13 @@ func (s *authoritySchedule) changeState() {
 	case 1, 2, 3:
 		_, _ = home.SetPowerLevel(ctx, s.roomID, sender, target, drawElement[int64](s.random, 0, 50, 100, 100))
 	default:
-		_, _ = home.ChangeMember(ctx, s.roomID, sender, target, drawElement(s.random, ActionInvite, ActionInvite, ActionUnban, ActionUnban, ActionLeave, ActionBan), "")
+		_, _ = home.ChangeMember(ctx, s.roomID, sender, target, drawElement(s.random, requests.ActionInvite, requests.ActionInvite, requests.ActionUnban, requests.ActionUnban, requests.ActionLeave, requests.ActionBan), "")
 	}
 	time.Sleep(2 * linkDelay)
 	_, _ = s.servers[event.GetServerName(target)].engine.JoinRoom(ctx, s.roomID, target)
 	time.Sleep(2 * linkDelay)
 	bannedID := fmt.Sprintf("@banned%d:b", len(s.bannedIDs))
-	if _, err := s.servers["c"].engine.ChangeMember(ctx, s.roomID, drawElement(s.random, userIDs[:2]...), bannedID, ActionBan, ""); err == nil {
+	if _, err := s.servers["c"].engine.ChangeMember(ctx, s.roomID, drawElement(s.random, userIDs[:2]...), bannedID, requests.ActionBan, ""); err == nil {
 		s.bannedIDs = append(s.bannedIDs, bannedID)
 	}
 	time.Sleep(2 * tickInterval)
@@ -205,13 +206,13 @@ func (s *authoritySchedule) forkStaleEvents() {
 	a, b, c, ctx := s.servers["a"].engine, s.servers["b"].engine, s.servers["c"].engine, context.Background()
 	s.connect("a", "b")
 	must(0, s.injectEvents("m", "a", s.roomID, s.servers["m"].newForger(s.roomID).signEvent(
-		newMemberEvent("@demoted:m", "@demoted:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""), s.servers["a"].listHeads(s.roomID)...)))
+		event.NewMemberBody("@demoted:m", "@demoted:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""), s.servers["a"].listHeads(s.roomID)...)))
 	must(a.SetPowerLevel(ctx, s.roomID, "@owner:a", "@demoted:m", 50))
 	for _, userID := range []string{"@admin:b", "@0:c", "@1:c"} {
 		must(s.servers[event.GetServerName(userID)].engine.JoinRoom(ctx, s.roomID, userID))
 		must(a.SetPowerLevel(ctx, s.roomID, "@owner:a", userID, 100))
 	}
-	must(a.ChangeMember(ctx, s.roomID, "@owner:a", "@unbanned:b", ActionBan, ""))
+	must(a.ChangeMember(ctx, s.roomID, "@owner:a", "@unbanned:b", requests.ActionBan, ""))
 	time.Sleep(5 * time.Second)
 	s.cut("a", "b")
 	link := s.getLink("b", "c")
@@ -219,11 +220,11 @@ func (s *authoritySchedule) forkStaleEvents() {
 		link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetProofRequest() == nil }
 	})
 	must(b.SetPowerLevel(ctx, s.roomID, "@admin:b", "@demoted:m", 0))
-	must(b.ChangeMember(ctx, s.roomID, "@admin:b", "@unbanned:b", ActionUnban, ""))
+	must(b.ChangeMember(ctx, s.roomID, "@admin:b", "@unbanned:b", requests.ActionUnban, ""))
 	must(b.JoinRoom(ctx, s.roomID, "@unbanned:b"))
 	must(a.SetPowerLevel(ctx, s.roomID, "@owner:a", "@other:a", 1))
 	time.Sleep(time.Second)
-	must(c.ChangeMember(ctx, s.roomID, "@0:c", "@unbanned:b", ActionUnban, ""))
+	must(c.ChangeMember(ctx, s.roomID, "@0:c", "@unbanned:b", requests.ActionUnban, ""))
 	time.Sleep(time.Second)
 	s.isDemotionConcurrent = true
 }

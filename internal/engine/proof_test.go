@@ -7,6 +7,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
@@ -66,8 +67,8 @@ func TestProofAuthorizesOnlyIfEachOfItsEventsIsAuthorized(t *testing.T) {
 			time.Sleep(time.Second)
 			f.muteServer("m")
 			promotion := f.signUnattachable(roomID, newPromotion(test.promoter, moderator))
-			invite := f.signUnattachable(roomID, newMemberEvent(test.inviter, test.invitee, pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""))
-			join := f.signUnattachable(roomID, newMemberEvent(moderator, moderator, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+			invite := f.signUnattachable(roomID, event.NewMemberBody(test.inviter, test.invitee, pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""))
+			join := f.signUnattachable(roomID, event.NewMemberBody(moderator, moderator, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 			ban := f.signUnattachable(roomID, newBan(moderator, "@target:b"))
 			must(0, f.injectEvents("m", "b", roomID, ban))
 			must(0, f.injectProof("m", "b", roomID, false,
@@ -88,10 +89,10 @@ func TestBannedModeratorCannotBeInvitedByTheUnbanOfAnotherUser(t *testing.T) {
 			a, ctx := f.servers["a"], context.Background()
 			roomID, _ := f.startCall(abm)
 			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
-			must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", ActionBan, ""))
+			must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", requests.ActionBan, ""))
 			unban := f.signUnattachable(roomID, newLeave("@owner:a", unbannedID, pb.Intent_INTENT_UNBAN))
-			invite := f.signUnattachable(roomID, newMemberEvent("@u:b", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""))
-			join := f.signUnattachable(roomID, newMemberEvent("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+			invite := f.signUnattachable(roomID, event.NewMemberBody("@u:b", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""))
+			join := f.signUnattachable(roomID, event.NewMemberBody("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 			ban := f.signUnattachable(roomID, newBan("@u:m", "@target:b"))
 			must(0, f.injectProof("m", "a", roomID, true, newLink(ban, nil, nil, join), newLink(join, nil, nil, invite), newLink(invite, nil, nil, nil, unban), newLink(unban)))
 			if actual := a.isExcluded(roomID, "@target:b"); actual != isExpected {

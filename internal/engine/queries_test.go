@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -55,7 +56,7 @@ func TestGetRoomReleasesTheMutexBetweenPagesAndSurvivesARebuild(t *testing.T) {
 func TestGetRoomFailsIfAccessEndsBetweenPages(t *testing.T) {
 	for name, endAccess := range map[string]func(*testServer, string){
 		"ban": func(a *testServer, roomID string) {
-			must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:a", ActionBan, ""))
+			must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:a", requests.ActionBan, ""))
 		},
 		"unattached ban": func(a *testServer, roomID string) {
 			must(0, a.federation.injectEvents("m", "a", roomID, a.federation.signUnattachable(roomID, newBan("@u:m", "@u:a"))))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -145,19 +146,19 @@ func TestHonestServerStopsBelowItsQuota(t *testing.T) {
 			return inspectRoom(a, roomID, func(r *room) int { return r.control.Usage.GetUnitCount("a") })
 		}
 		createJoin := func(userID string) *pb.Event {
-			return newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")
+			return event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")
 		}
 		actual := []int{
 			writeUntilRefused(func(string) *pb.Event { return createJoin("@u:a") }),
 			writeUntilRefused(createJoin),
 			writeUntilRefused(func(userID string) *pb.Event {
-				return newMemberEvent("@owner:a", userID, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
+				return event.NewMemberBody("@owner:a", userID, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
 			}),
 		}
 		if expected := []int{testControlQuota * 9 / 64, testControlQuota / 2, testControlQuota * 7 / 8}; !slices.Equal(actual, expected) {
 			t.Errorf("one user, all users and the moderator were refused at %v units, expected %v", actual, expected)
 		}
-		if _, err := a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:b", ActionBan, ""); err == nil {
+		if _, err := a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:b", requests.ActionBan, ""); err == nil {
 			t.Error("a request above the limit succeeded")
 		}
 		a.join("owner", roomID)
@@ -178,13 +179,13 @@ func TestModeratorsCannotUseUpTheReserveForModeration(t *testing.T) {
 			})
 		}
 		banUser := func(sender, target string) error {
-			return commitEvent(newMemberEvent(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, ""))
+			return commitEvent(event.NewMemberBody(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, ""))
 		}
 		var moderators []string
 		for index := range 8 {
 			userID := fmt.Sprintf("@moderator%d:a", index)
 			moderators = append(moderators, userID)
-			must(0, commitEvent(newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
+			must(0, commitEvent(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
 			must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", userID, 50))
 		}
 
@@ -201,7 +202,7 @@ func TestModeratorsCannotUseUpTheReserveForModeration(t *testing.T) {
 		if err := banUser("@owner:a", moderators[0]); err != nil {
 			t.Errorf("the creator cannot ban a moderator: %v", err)
 		}
-		if err := commitEvent(newMemberEvent(moderators[1], moderators[1], pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "")); err != nil {
+		if err := commitEvent(event.NewMemberBody(moderators[1], moderators[1], pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "")); err != nil {
 			t.Errorf("a moderator cannot leave: %v", err)
 		}
 	})

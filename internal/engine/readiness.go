@@ -46,15 +46,15 @@ func (e *Engine) Replay(payload []byte) error {
 			}
 		}
 		for _, rule := range record.AccessRules {
-			e.applyAccessRule(rule)
+			e.requestHooks.ApplyAccessRule(rule)
 		}
 		for _, deletion := range record.Deletions {
 			if err := e.replayDeletion(deletion); err != nil {
 				return err
 			}
 		}
-		for _, erasure := range record.Erasures {
-			e.applyErasure(erasure)
+		for _, replayed := range record.Erasures {
+			e.erasures.ApplyErasure(replayed)
 		}
 		e.applyDecisions(record)
 		e.applyWrites()
@@ -71,7 +71,7 @@ func (e *Engine) MarkRecovered() {
 		// An empty record places this run in the log, and gives every receipt an index to wait for.
 		e.getWrites()
 		e.getLogRecord(0)
-		e.commitDeferredErasures()
+		e.erasures.MarkReplayed()
 		e.markAllDirty()
 		for _, r := range e.rooms {
 			e.replication.AskFormerServers(r.Room)
@@ -187,32 +187,6 @@ func (e *Engine) requireRoster(r *room) error {
 		return e.newUnreadyError("the room's devices to resume")
 	}
 	return nil
-}
-
-// updateWithRosters waits until the API can show the rosters of the selected rooms, and then runs change under the mutex.
-func (e *Engine) updateWithRosters(ctx context.Context, isSelected func(*room) bool, change func()) error {
-	for {
-		var changed chan struct{}
-		err := e.update(func() error {
-			isComplete := e.recovery.IsServing()
-			for roomID := range e.calls.ListAbsentRooms {
-				r := e.rooms[roomID]
-				isComplete = isComplete && (!isSelected(r) || e.requireRoster(r) == nil)
-			}
-			if isComplete {
-				change()
-			} else {
-				changed = e.readinessChanged
-			}
-			return nil
-		})
-		if err != nil || changed == nil {
-			return err
-		}
-		if _, err := receive(ctx, e, changed); err != nil {
-			return err
-		}
-	}
 }
 
 func (e *Engine) handleReturnedRenewal(p *peer, renewal *pb.Renewal, dating clock.Dating) {

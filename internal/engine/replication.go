@@ -24,7 +24,7 @@ func (e *Engine) executeReplication(ready *replication.Ready) {
 		e.updateLinkDemand(e.ensurePeer(changed.Name))
 	}
 	for _, charge := range ready.Charges {
-		e.ensurePeer(charge.Peer.Name).chargeWork(charge.EventCount)
+		e.ensurePeer(charge.Peer.Name).quota.ChargeWork(charge.EventCount)
 	}
 	for _, result := range ready.Entries {
 		r := e.rooms[result.Room.ID]

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -264,7 +265,7 @@ func TestBanDuringACutReachesTheBannedUsersServer(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, devices := f.startCall(abc[:2])
 		f.cut("a", "b")
-		must(f.servers["a"].engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:b", ActionBan, ""))
+		must(f.servers["a"].engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:b", requests.ActionBan, ""))
 		f.expectRoster(roomID, abc[:1], "@u:a")
 		f.connect("a", "b")
 		time.Sleep(time.Second)
@@ -272,7 +273,7 @@ func TestBanDuringACutReachesTheBannedUsersServer(t *testing.T) {
 			t.Errorf("the banned device was told %v", reason)
 		}
 		// An unban lets the user in again, but does not revive the membership.
-		must(f.servers["a"].engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:b", ActionUnban, ""))
+		must(f.servers["a"].engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:b", requests.ActionUnban, ""))
 		returned := f.servers["b"].join("u", roomID)
 		time.Sleep(3 * time.Second)
 		f.expectRoster(roomID, abc[:2], "@u:a", "@u:b")
@@ -284,7 +285,7 @@ func TestJoinDuringACutSurvivesTheDepartureOfTheLastKnownUser(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, devices := f.startCall(abc[:2])
 		f.cut("a", "b")
-		must(f.servers["a"].engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:b", ActionBan, ""))
+		must(f.servers["a"].engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:b", requests.ActionBan, ""))
 		late := f.servers["b"].join("late", roomID)
 		time.Sleep(time.Second)
 		f.connect("a", "b")

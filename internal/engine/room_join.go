@@ -23,7 +23,7 @@ func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
 	if err := e.checkRoomCount(userID); err != nil {
 		return nil, err
 	}
-	committed, err := e.commitEvent(r, newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+	committed, err := e.commitEvent(r, event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 	return committed, r.explainRefusedJoin(userID, err)
 }
 
@@ -38,8 +38,4 @@ func (e *Engine) checkRoomCount(userID string) error {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "user %s is in %d rooms, which is max_rooms_per_user", userID, roomCount)
 	}
 	return nil
-}
-
-func newMemberEvent(sender, userID string, membership pb.RoomMembership, reason string) *pb.Event {
-	return &pb.Event{Sender: sender, Content: &pb.Event_Member{Member: &pb.RoomMember{UserId: userID, Membership: membership, Reason: reason}}}
 }

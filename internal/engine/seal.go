@@ -68,7 +68,7 @@ func (e *Engine) sealRoom(r *room) {
 	if e.recovery.IsServing() && (r.isPublished || !r.hasPendingReplay()) {
 		r.isPublished = true
 		changes := r.Roster.TakeChanges()
-		e.notifyWatchers(r, changes)
+		e.requestHooks.NotifyWatchers(r.ID, changes)
 		e.calls.PublishRoom(r.call, changes, r.TakeOriginChanges())
 	}
 	if e.recovery.HasReplayed() {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -238,7 +239,7 @@ func TestOnlyMembersReadAndOnlyInvitedUsersEnter(t *testing.T) {
 		}
 		_, err = b.JoinRoom(ctx, "!"+strings.Repeat("A", 43)+":a", "@guest:b")
 		expectError(t, encodeError(err), pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no server")
-		must(a.ChangeMember(ctx, roomID, "@owner:a", "@guest:b", ActionInvite, ""))
+		must(a.ChangeMember(ctx, roomID, "@owner:a", "@guest:b", requests.ActionInvite, ""))
 		must(b.JoinRoom(ctx, roomID, "@guest:b"))
 		if name := must(b.GetRoom(ctx, roomID, "@guest:b")).Name; name != "Closed session" {
 			t.Errorf("the room's name is %q", name)

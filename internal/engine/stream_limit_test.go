@@ -61,7 +61,7 @@ func (s *testServer) writeAsRuns(roomID string, runCount int) {
 			e.options.Incarnation = NewIncarnation()
 			leave := &pb.CallLeave{DeviceId: rand.Text(), PublicKey: make([]byte, event.PublicKeySize), Reason: pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED}
 			_, callErr := e.commitEvent(must(e.findRoom(roomID)), &pb.Event{Sender: userID, Content: &pb.Event_CallLeave{CallLeave: leave}})
-			_, controlErr := e.commitEvent(must(e.findRoom(roomID)), newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+			_, controlErr := e.commitEvent(must(e.findRoom(roomID)), event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 			return errors.Join(callErr, controlErr)
 		}))
 	}

@@ -7,15 +7,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/requests"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 var removalActions = map[string]func(e *Engine, roomID, typedID string) (*pb.Receipt, error){
 	"ban": func(e *Engine, roomID, typedID string) (*pb.Receipt, error) {
-		return e.ChangeMember(context.Background(), roomID, "@owner:a", typedID, ActionBan, "")
+		return e.ChangeMember(context.Background(), roomID, "@owner:a", typedID, requests.ActionBan, "")
 	},
 	"kick": func(e *Engine, roomID, typedID string) (*pb.Receipt, error) {
-		return e.ChangeMember(context.Background(), roomID, "@owner:a", typedID, ActionLeave, "")
+		return e.ChangeMember(context.Background(), roomID, "@owner:a", typedID, requests.ActionLeave, "")
 	},
 	"removal": func(e *Engine, roomID, typedID string) (*pb.Receipt, error) {
 		return e.RemoveFromCall(context.Background(), roomID, "@owner:a", typedID, "")
@@ -59,7 +60,7 @@ func TestModerationResolvesTheUserIDOrNamesTheMismatch(t *testing.T) {
 func TestExclusionOfAnUnknownUserCoversEachLoginID(t *testing.T) {
 	for name, lift := range map[string]func(e *Engine, roomID string) (*pb.Receipt, error){
 		"ban": func(e *Engine, roomID string) (*pb.Receipt, error) {
-			return e.ChangeMember(context.Background(), roomID, "@owner:a", "@zoë:a", ActionUnban, "")
+			return e.ChangeMember(context.Background(), roomID, "@owner:a", "@zoë:a", requests.ActionUnban, "")
 		},
 		"suspension": func(e *Engine, _ string) (*pb.Receipt, error) {
 			return e.SetAccess(context.Background(), &pb.SetAccessRequest{UserId: "@zoë:a"})

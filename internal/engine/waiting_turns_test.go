@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -21,7 +22,7 @@ func (f *testFederation) signSlowEvents(roomID string, forkLength, count int) (e
 	chain := flooder.signInviteChain(forkLength, base)
 	must(0, f.injectEvents("m", "a", roomID, chain...))
 	for range count {
-		body := newMemberEvent("@outsider:m", "@invited:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
+		body := event.NewMemberBody("@outsider:m", "@invited:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
 		events = append(events, flooder.signEvent(body, base, chain[forkLength-1].ID))
 	}
 	return events
@@ -201,7 +202,7 @@ func TestBanOfAnUnreachableOriginIsProvedByAServerThatAttachedIt(t *testing.T) {
 		release := a.suspendGraph(roomID)
 		must(b.engine.SetPowerLevel(ctx, roomID, "@owner:b", "@u:c", 50))
 		time.Sleep(time.Second)
-		receipt := must(c.engine.ChangeMember(ctx, roomID, "@u:c", "@u:m", ActionBan, ""))
+		receipt := must(c.engine.ChangeMember(ctx, roomID, "@u:c", "@u:m", requests.ActionBan, ""))
 		ban := must(c.engine.options.Store.FindControlEvent(store.HashRoomID(roomID), event.ID(receipt.EventId)))
 		forged := c.newForger(roomID).signEvent(newBan("@outsider:c", "@u:a"), ban.ID)
 		must(0, f.injectEvents("m", "a", roomID, ban, forged))
@@ -226,7 +227,7 @@ func TestBanOfALinkedOriginThatDoesNotAnswerIsProvedByAnotherServer(t *testing.T
 		release := a.suspendGraph(roomID)
 		must(f.servers["b"].engine.SetPowerLevel(ctx, roomID, "@owner:b", "@u:c", 50))
 		time.Sleep(time.Second)
-		must(f.servers["c"].engine.ChangeMember(ctx, roomID, "@u:c", "@u:m", ActionBan, ""))
+		must(f.servers["c"].engine.ChangeMember(ctx, roomID, "@u:c", "@u:m", requests.ActionBan, ""))
 		time.Sleep(10 * time.Second)
 		if !a.isExcluded(roomID, "@u:m") {
 			t.Fatal("the ban does not apply after 10 s")

@@ -140,3 +140,8 @@ func GetClass(body *pb.Event) Class {
 }
 
 func encodeStatement(id ID) []byte { return append([]byte("rollcall.v1 event"), id[:]...) }
+
+// NewMemberBody returns the unsigned event by which sender gives userID a relation to a room.
+func NewMemberBody(sender, userID string, membership pb.RoomMembership, reason string) *pb.Event {
+	return &pb.Event{Sender: sender, Content: &pb.Event_Member{Member: &pb.RoomMember{UserId: userID, Membership: membership, Reason: reason}}}
+}

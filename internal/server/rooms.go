@@ -5,6 +5,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/engine"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -21,7 +22,7 @@ func callAsUser[Result any](ctx context.Context, s roomService, handle func(e *e
 	return handle(current.engine, auth.GetIdentity(ctx).UserID)
 }
 
-func (s roomService) changeMember(ctx context.Context, roomID, targetID string, action engine.MemberAction, reason string) (*pb.Receipt, error) {
+func (s roomService) changeMember(ctx context.Context, roomID, targetID string, action requests.MemberAction, reason string) (*pb.Receipt, error) {
 	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.Receipt, error) {
 		return e.ChangeMember(ctx, roomID, userID, targetID, action, reason)
 	})
@@ -42,27 +43,27 @@ func (s roomService) JoinRoom(ctx context.Context, request *pb.JoinRoomRequest) 
 }
 
 func (s roomService) LeaveRoom(ctx context.Context, request *pb.LeaveRoomRequest) (*pb.LeaveRoomResponse, error) {
-	receipt, err := s.changeMember(ctx, request.RoomId, auth.GetIdentity(ctx).UserID, engine.ActionLeave, "")
+	receipt, err := s.changeMember(ctx, request.RoomId, auth.GetIdentity(ctx).UserID, requests.ActionLeave, "")
 	return &pb.LeaveRoomResponse{Receipt: receipt}, err
 }
 
 func (s roomService) InviteUser(ctx context.Context, request *pb.InviteUserRequest) (*pb.InviteUserResponse, error) {
-	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, engine.ActionInvite, "")
+	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, requests.ActionInvite, "")
 	return &pb.InviteUserResponse{Receipt: receipt}, err
 }
 
 func (s roomService) KickUser(ctx context.Context, request *pb.KickUserRequest) (*pb.KickUserResponse, error) {
-	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, engine.ActionLeave, request.Reason)
+	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, requests.ActionLeave, request.Reason)
 	return &pb.KickUserResponse{Receipt: receipt}, err
 }
 
 func (s roomService) BanUser(ctx context.Context, request *pb.BanUserRequest) (*pb.BanUserResponse, error) {
-	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, engine.ActionBan, request.Reason)
+	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, requests.ActionBan, request.Reason)
 	return &pb.BanUserResponse{Receipt: receipt}, err
 }
 
 func (s roomService) UnbanUser(ctx context.Context, request *pb.UnbanUserRequest) (*pb.UnbanUserResponse, error) {
-	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, engine.ActionUnban, "")
+	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, requests.ActionUnban, "")
 	return &pb.UnbanUserResponse{Receipt: receipt}, err
 }
 

@@ -1,10 +1,11 @@
-package engine
+package requests
 
 import (
 	"cmp"
 	"context"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -17,9 +18,9 @@ const (
 )
 
 // ListEvents returns a page of the part of a room's history that the member userID may read.
-func (e *Engine) ListEvents(ctx context.Context, userID string, request *pb.ListEventsRequest) (response *pb.ListEventsResponse, err error) {
-	err = e.readRoom(ctx, request.RoomId, userID, func(r *room) {
-		response = e.readEventPage(request)
+func (s *Service) ListEvents(ctx context.Context, userID string, request *pb.ListEventsRequest) (response *pb.ListEventsResponse, err error) {
+	err = s.readRoom(ctx, request.RoomId, userID, func(r *Room) {
+		response = s.readEventPage(request)
 		response.IsRestricted = !r.isModerator(userID)
 	})
 	if err != nil {
@@ -32,7 +33,7 @@ func (e *Engine) ListEvents(ctx context.Context, userID string, request *pb.List
 }
 
 // isModerator reports whether userID may end the call, and so read its attendance.
-func (r *room) isModerator(userID string) bool {
+func (r *Room) isModerator(userID string) bool {
 	return r.getState().Authorize(&pb.Event{Sender: userID, Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{}}}) == nil
 }
 
@@ -51,10 +52,10 @@ func isReadableByMember(body *pb.Event, userID string) bool {
 }
 
 // ListRoomEvents returns a page of a room's whole history, for the operator.
-func (e *Engine) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequest) (response *pb.ListEventsResponse, err error) {
-	err = e.await(ctx, func() error {
-		response = e.readEventPage(request)
-		return cmp.Or(newInvalidArgumentError(event.ValidateRoomID(request.RoomId)), e.requireReady())
+func (s *Service) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequest) (response *pb.ListEventsResponse, err error) {
+	err = s.host.Read(ctx, func() error {
+		response = s.readEventPage(request)
+		return cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(request.RoomId)), s.host.CheckReady())
 	})
 	if err != nil {
 		return nil, err
@@ -62,17 +63,17 @@ func (e *Engine) ListRoomEvents(ctx context.Context, request *pb.ListEventsReque
 	return response, nil
 }
 
-func (e *Engine) readEventPage(request *pb.ListEventsRequest) *pb.ListEventsResponse {
+func (s *Service) readEventPage(request *pb.ListEventsRequest) *pb.ListEventsResponse {
 	pageSize := min(cmp.Or(request.PageSize, maxEventPageCount), maxEventPageCount)
-	events, nextToken, err := e.getStore().ListEvents(store.HashRoomID(request.RoomId), request.PageToken, int(pageSize), maxEventPageSize)
-	e.checkStore(err)
+	events, nextToken, err := s.host.GetStore().ListEvents(store.HashRoomID(request.RoomId), request.PageToken, int(pageSize), maxEventPageSize)
+	s.host.CheckStore(err)
 	response := &pb.ListEventsResponse{NextPageToken: nextToken}
 	if err != nil {
 		return response
 	}
 	if len(request.PageToken) == 0 {
-		positions, err := e.options.Store.ListPositions(store.HashRoomID(request.RoomId))
-		e.checkStore(err)
+		positions, err := s.host.GetStore().ListPositions(store.HashRoomID(request.RoomId))
+		s.host.CheckStore(err)
 		response.HasDeletedEvents = slices.ContainsFunc(positions, func(position *stream.Position) bool { return position.Deletion.HasRangeAfter(0) })
 	}
 	for _, listed := range events {

@@ -1,9 +1,8 @@
-package engine
+package requests
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
@@ -12,85 +11,60 @@ import (
 )
 
 // commitRequest runs change in a turn of a ready server, and waits for the receipt of the event that it returns, which may be nil.
-func (e *Engine) commitRequest(ctx context.Context, change func() (*event.Event, error)) (*pb.Receipt, error) {
-	return e.awaitReceipt(ctx, func(finish func(*event.Event, error)) { finish(change()) })
-}
-
-// awaitReceipt is commitRequest for a change that may finish in a later turn.
-func (e *Engine) awaitReceipt(ctx context.Context, start func(finish func(*event.Event, error))) (*pb.Receipt, error) {
-	receipts := make(chan *pb.Receipt, 1)
-	err := e.runRequest(ctx, writeLane, func(finish func(error)) {
-		if err := e.requireReady(); err != nil {
-			finish(err)
-			return
-		}
-		start(func(committed *event.Event, err error) {
-			var eventID []byte
-			if committed != nil {
-				eventID = committed.ID[:]
-			}
-			if err == nil {
-				e.pipeline.AddReceipt(eventID, func(receipt *pb.Receipt) { receipts <- receipt })
-			}
-			finish(err)
-		})
-	})
-	if err != nil {
-		return nil, err
-	}
-	return receive(ctx, e, receipts)
+func (s *Service) commitRequest(ctx context.Context, change func() (*event.Event, error)) (*pb.Receipt, error) {
+	return s.host.Write(ctx, func(finish func(*event.Event, error)) { finish(change()) })
 }
 
 // findMemberRoom is findJoinedRoom for a room whose resolved state has every acknowledged event.
-func (e *Engine) findMemberRoom(roomID, userID string) (*room, error) {
-	r, err := e.findJoinedRoom(roomID, userID)
+func (s *Service) findMemberRoom(roomID, userID string) (*Room, error) {
+	r, err := s.findJoinedRoom(roomID, userID)
 	if err != nil {
 		return nil, err
 	}
-	return r, r.checkIdle()
+	return r, r.CheckIdle()
 }
 
 // findJoinedRoom returns a room that userID has joined, and from which no waiting ban or kick excludes it. Anyone
 // else gets the same error whether or not the room exists.
-func (e *Engine) findJoinedRoom(roomID, userID string) (*room, error) {
-	if err := cmp.Or(newInvalidArgumentError(event.ValidateRoomID(roomID)), e.requireReady(), e.checkAccess(userID, "")); err != nil {
+func (s *Service) findJoinedRoom(roomID, userID string) (*Room, error) {
+	if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(roomID)), s.host.CheckReady(), s.checkAccess(userID, "")); err != nil {
 		return nil, err
 	}
-	r, err := e.findRoom(roomID)
+	r, err := s.host.FindRoom(roomID)
 	switch {
 	case r == nil:
 	case r.getState().CheckVersion() != nil:
 		err = r.getState().CheckVersion()
-	case r.catchUp != nil:
-		err = newBusyError(roomID)
-	case r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && !r.control.HasWaitingExclusion(userID):
+	case r.CheckCaughtUp() != nil:
+		err = r.CheckCaughtUp()
+	case r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && !r.Control.HasWaitingExclusion(userID):
 		return r, nil
 	default:
-		err = r.checkIdle()
+		err = r.CheckIdle()
 	}
 	return nil, cmp.Or[error](err, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not in room %s", userID, roomID))
 }
 
 // commitControl commits the control event that build returns, as the member userID.
-func (e *Engine) commitControl(ctx context.Context, roomID, userID string, build func(*room) (*pb.Event, error)) (*pb.Receipt, error) {
-	return e.commitControls(ctx, roomID, userID, func(r *room, commit func(*pb.Event, error) error) error { return commit(build(r)) })
+func (s *Service) commitControl(ctx context.Context, roomID, userID string, build func(*Room) (*pb.Event, error)) (*pb.Receipt, error) {
+	return s.commitControls(ctx, roomID, userID, func(r *Room, commit func(*pb.Event, error) error) error { return commit(build(r)) })
 }
 
 // commitControls runs change, which passes commit each event of the member userID, or the reason to refuse it.
 // The receipt is that of the last event.
-func (e *Engine) commitControls(ctx context.Context, roomID, userID string, change func(r *room, commit func(*pb.Event, error) error) error) (*pb.Receipt, error) {
-	return e.commitRequest(ctx, func() (committed *event.Event, err error) {
-		r, err := e.findJoinedRoom(roomID, userID)
+func (s *Service) commitControls(ctx context.Context, roomID, userID string, change func(r *Room, commit func(*pb.Event, error) error) error) (*pb.Receipt, error) {
+	return s.commitRequest(ctx, func() (committed *event.Event, err error) {
+		r, err := s.findJoinedRoom(roomID, userID)
 		if err != nil {
 			return nil, err
 		}
 		err = change(r, func(body *pb.Event, err error) error {
 			if err != nil {
 				// During a resolution, the state that change read may lack an acknowledged event.
-				return cmp.Or(r.checkIdle(), err)
+				return cmp.Or(r.CheckIdle(), err)
 			}
 			body.Sender = userID
-			committed, err = e.commitEvent(r, body)
+			committed, err = r.CommitEvent(body)
 			return err
 		})
 		return committed, err
@@ -98,10 +72,10 @@ func (e *Engine) commitControls(ctx context.Context, roomID, userID string, chan
 }
 
 // CreateRoom creates a room whose only member is userID.
-func (e *Engine) CreateRoom(ctx context.Context, userID, name string, joinRule pb.JoinRule) (roomID string, receipt *pb.Receipt, err error) {
+func (s *Service) CreateRoom(ctx context.Context, userID, name string, joinRule pb.JoinRule) (roomID string, receipt *pb.Receipt, err error) {
 	joinRules := &pb.JoinRules{JoinRule: cmp.Or(joinRule, pb.JoinRule_JOIN_RULE_INVITE)}
 	settings := []*pb.Event{
-		newMemberEvent(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""),
+		event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""),
 		{Sender: userID, Content: &pb.Event_PowerLevels{PowerLevels: &pb.PowerLevels{}}},
 		{Sender: userID, Content: &pb.Event_JoinRules{JoinRules: joinRules}},
 	}
@@ -111,27 +85,20 @@ func (e *Engine) CreateRoom(ctx context.Context, userID, name string, joinRule p
 	// Checked first, so that a bad setting leaves no partial room.
 	for _, body := range settings {
 		if err := event.ValidateContent(body); err != nil {
-			return "", nil, newInvalidArgumentError(err)
+			return "", nil, apierror.WrapInvalidArgument(err)
 		}
 	}
-	receipt, err = e.commitRequest(ctx, func() (*event.Event, error) {
-		if err := cmp.Or(e.checkAccess(userID, ""), e.checkLoad(), e.checkRoomCount(userID)); err != nil {
+	receipt, err = s.commitRequest(ctx, func() (*event.Event, error) {
+		if err := cmp.Or(s.checkAccess(userID, ""), s.host.CheckLoad()); err != nil {
 			return nil, err
 		}
-		content := &pb.RoomCreate{RoomVersion: event.RoomVersion, Nonce: make([]byte, 16)}
-		rand.Read(content.Nonce)
-		create, err := e.signEvent(nil, &pb.Event{Sender: userID, Content: &pb.Event_Create{Create: content}})
+		r, create, err := s.host.CreateRoom(userID)
 		if err != nil {
 			return nil, err
 		}
-		roomID = create.RoomID
-		r, err := e.ensureRoom(roomID)
-		if err != nil {
-			return nil, err
-		}
-		e.applyEvent(r, create, fromLocal)
+		roomID = r.ID
 		for _, body := range settings {
-			if _, err := e.commitEvent(r, body); err != nil {
+			if _, err := r.CommitEvent(body); err != nil {
 				return nil, err
 			}
 		}
@@ -141,22 +108,16 @@ func (e *Engine) CreateRoom(ctx context.Context, userID, name string, joinRule p
 }
 
 // JoinRoom makes userID a member, after entering the room if this server is not in it.
-func (e *Engine) JoinRoom(ctx context.Context, roomID, userID string) (*pb.Receipt, error) {
+func (s *Service) JoinRoom(ctx context.Context, roomID, userID string) (*pb.Receipt, error) {
 	if err := event.ValidateRoomID(roomID); err != nil {
-		return nil, newInvalidArgumentError(err)
+		return nil, apierror.WrapInvalidArgument(err)
 	}
-	return e.awaitReceipt(ctx, func(finish func(*event.Event, error)) {
-		if err := cmp.Or(e.checkAccess(userID, ""), e.checkLoad()); err != nil {
+	return s.host.Write(ctx, func(finish func(*event.Event, error)) {
+		if err := cmp.Or(s.checkAccess(userID, ""), s.host.CheckLoad()); err != nil {
 			finish(nil, err)
 			return
 		}
-		e.withResidentRoom(roomID, userID, func(r *room, err error) {
-			if err != nil {
-				finish(nil, err)
-				return
-			}
-			finish(e.joinRoom(r, userID))
-		})
+		s.host.JoinRoom(roomID, userID, finish)
 	})
 }
 
@@ -181,12 +142,12 @@ var anyRelation = []pb.RoomMembership{
 }
 
 // ChangeMember applies action to the user typedID on behalf of userID.
-func (e *Engine) ChangeMember(ctx context.Context, roomID, userID, typedID string, action MemberAction, reason string) (*pb.Receipt, error) {
+func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID string, action MemberAction, reason string) (*pb.Receipt, error) {
 	relations := anyRelation
 	if action == ActionUnban {
 		relations = []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_BAN}
 	}
-	return e.commitModeration(ctx, roomID, userID, typedID, relations, func(r *room, targetID string) (*pb.Event, error) {
+	return s.commitModeration(ctx, roomID, userID, typedID, relations, func(r *Room, targetID string) (*pb.Event, error) {
 		relation := r.getState().GetMembership(targetID)
 		switch isBanned := relation == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
 		case action == ActionUnban && !isBanned:
@@ -196,7 +157,7 @@ func (e *Engine) ChangeMember(ctx context.Context, roomID, userID, typedID strin
 		case action == ActionLeave && relation == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q has never been in the room", typedID)
 		}
-		body := newMemberEvent(userID, targetID, action.result, reason)
+		body := event.NewMemberBody(userID, targetID, action.result, reason)
 		if targetID != userID {
 			body.Intent = action.intent
 		}
@@ -205,37 +166,37 @@ func (e *Engine) ChangeMember(ctx context.Context, roomID, userID, typedID strin
 }
 
 // SetRoomName renames a room.
-func (e *Engine) SetRoomName(ctx context.Context, roomID, userID, name string) (*pb.Receipt, error) {
-	return e.commitControl(ctx, roomID, userID, func(*room) (*pb.Event, error) {
+func (s *Service) SetRoomName(ctx context.Context, roomID, userID, name string) (*pb.Receipt, error) {
+	return s.commitControl(ctx, roomID, userID, func(*Room) (*pb.Event, error) {
 		return &pb.Event{Content: &pb.Event_Name{Name: &pb.RoomName{Name: name}}}, nil
 	})
 }
 
 // SetJoinRule locks or unlocks a room.
-func (e *Engine) SetJoinRule(ctx context.Context, roomID, userID string, joinRule pb.JoinRule) (*pb.Receipt, error) {
-	return e.commitControl(ctx, roomID, userID, func(*room) (*pb.Event, error) {
+func (s *Service) SetJoinRule(ctx context.Context, roomID, userID string, joinRule pb.JoinRule) (*pb.Receipt, error) {
+	return s.commitControl(ctx, roomID, userID, func(*Room) (*pb.Event, error) {
 		return &pb.Event{Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: joinRule}}}, nil
 	})
 }
 
 // SetPowerLevel changes the level of the user typedID.
-func (e *Engine) SetPowerLevel(ctx context.Context, roomID, userID, typedID string, level int64) (*pb.Receipt, error) {
-	return e.commitModeration(ctx, roomID, userID, typedID, anyRelation, func(r *room, targetID string) (*pb.Event, error) {
+func (s *Service) SetPowerLevel(ctx context.Context, roomID, userID, typedID string, level int64) (*pb.Receipt, error) {
+	return s.commitModeration(ctx, roomID, userID, typedID, anyRelation, func(r *Room, targetID string) (*pb.Event, error) {
 		return r.getState().BuildLevelChange(targetID, level), nil
 	})
 }
 
 // RemoveFromCall ends the memberships of one device of the user typedID, of all its devices if deviceID is
 // empty, or of everyone if typedID is empty.
-func (e *Engine) RemoveFromCall(ctx context.Context, roomID, userID, typedID, deviceID string) (*pb.Receipt, error) {
+func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, deviceID string) (*pb.Receipt, error) {
 	if typedID != "" {
 		joined := []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_JOIN}
-		return e.commitModeration(ctx, roomID, userID, typedID, joined, func(r *room, targetID string) (*pb.Event, error) {
+		return s.commitModeration(ctx, roomID, userID, typedID, joined, func(r *Room, targetID string) (*pb.Event, error) {
 			return r.buildRemoval(targetID, deviceID)
 		})
 	}
 	result := &pb.ModerationResult{}
-	receipt, err := e.commitControl(ctx, roomID, userID, func(r *room) (*pb.Event, error) {
+	receipt, err := s.commitControl(ctx, roomID, userID, func(r *Room) (*pb.Event, error) {
 		result.EndedMembershipCount = uint32(r.countAdmittedEntries(func(*roster.Entry) bool { return true }))
 		return r.buildRemoval("", "")
 	})
@@ -243,7 +204,7 @@ func (e *Engine) RemoveFromCall(ctx context.Context, roomID, userID, typedID, de
 }
 
 // buildRemoval returns an event that replaces the moderator's previous one, so it repeats what still awaits its leave.
-func (r *room) buildRemoval(targetID, deviceID string) (*pb.Event, error) {
+func (r *Room) buildRemoval(targetID, deviceID string) (*pb.Event, error) {
 	removal := &pb.CallRemoval{UserId: targetID}
 	matchCount := 0
 	for entry := range r.Roster.ListEntries() {
@@ -251,7 +212,7 @@ func (r *room) buildRemoval(targetID, deviceID string) (*pb.Event, error) {
 		if isMatch {
 			matchCount++
 		}
-		if isMatch || (entry.UserID == targetID && r.control.GetExclusion(targetID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) {
+		if isMatch || (entry.UserID == targetID && r.Control.GetExclusion(targetID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) {
 			removal.MembershipPrefixes = append(removal.MembershipPrefixes, entry.ID.GetPrefix())
 		}
 	}
@@ -259,7 +220,7 @@ func (r *room) buildRemoval(targetID, deviceID string) (*pb.Event, error) {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the call has no such device of user %.80q", targetID)
 	}
 	if targetID != "" {
-		removal.MembershipPrefixes = append(removal.MembershipPrefixes, r.call.ListRemovalMarkers(targetID, deviceID == "")...)
+		removal.MembershipPrefixes = append(removal.MembershipPrefixes, r.Call.ListRemovalMarkers(targetID, deviceID == "")...)
 	}
 	return &pb.Event{Content: &pb.Event_CallRemoval{CallRemoval: removal}}, nil
 }

@@ -1,4 +1,4 @@
-package engine
+package requests
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 func resolveTarget(typedID string, isKnown func(userID string) bool, likelyIDs iter.Seq[string]) (*pb.ModerationResult, error) {
 	loginIDs, err := event.ListLoginIDs(typedID)
 	if err != nil {
-		return nil, newInvalidArgumentError(err)
+		return nil, apierror.WrapInvalidArgument(err)
 	}
 	knownIDs := slices.DeleteFunc(slices.Clone(loginIDs), func(userID string) bool { return !isKnown(userID) })
 	if len(knownIDs) > 0 {
@@ -37,11 +37,11 @@ func resolveTarget(typedID string, isKnown func(userID string) bool, likelyIDs i
 
 // commitModeration resolves typedID to users who have one of the relations to the room, and commits the event that build returns for
 // each. If no user has, it returns the error of build, or commits events for users whom the room does not know yet.
-func (e *Engine) commitModeration(ctx context.Context, roomID, userID, typedID string, relations []pb.RoomMembership,
-	build func(r *room, targetID string) (*pb.Event, error),
+func (s *Service) commitModeration(ctx context.Context, roomID, userID, typedID string, relations []pb.RoomMembership,
+	build func(r *Room, targetID string) (*pb.Event, error),
 ) (*pb.Receipt, error) {
 	var result *pb.ModerationResult
-	receipt, err := e.commitControls(ctx, roomID, userID, func(r *room, commit func(*pb.Event, error) error) (err error) {
+	receipt, err := s.commitControls(ctx, roomID, userID, func(r *Room, commit func(*pb.Event, error) error) (err error) {
 		isKnown := func(targetID string) bool { return slices.Contains(relations, r.getState().GetMembership(targetID)) }
 		if result, err = resolveTarget(typedID, isKnown, r.listCallUsers); err != nil {
 			return commit(nil, err)
@@ -67,7 +67,7 @@ func attachResult(receipt *pb.Receipt, result *pb.ModerationResult) *pb.Receipt 
 }
 
 // listCallUsers is an iter.Seq of the user of each entry.
-func (r *room) listCallUsers(yield func(string) bool) {
+func (r *Room) listCallUsers(yield func(string) bool) {
 	for entry := range r.Roster.ListEntries() {
 		if !yield(entry.UserID) {
 			return
@@ -76,9 +76,9 @@ func (r *room) listCallUsers(yield func(string) bool) {
 }
 
 // countAdmittedEntries counts the selected entries that no ban, kick or removal excludes.
-func (r *room) countAdmittedEntries(isSelected func(*roster.Entry) bool) (entryCount int) {
+func (r *Room) countAdmittedEntries(isSelected func(*roster.Entry) bool) (entryCount int) {
 	for entry := range r.Roster.ListEntries() {
-		if isSelected(entry) && r.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+		if isSelected(entry) && r.GetExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 			entryCount++
 		}
 	}

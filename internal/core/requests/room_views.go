@@ -1,4 +1,4 @@
-package engine
+package requests
 
 import (
 	"context"
@@ -9,15 +9,15 @@ import (
 )
 
 // GetRoomView returns the part of a room's resolved state that view selects.
-func (e *Engine) GetRoomView(ctx context.Context, roomID, userID string, view pb.RoomView) (response *pb.GetRoomResponse, err error) {
+func (s *Service) GetRoomView(ctx context.Context, roomID, userID string, view pb.RoomView) (response *pb.GetRoomResponse, err error) {
 	switch view {
 	case pb.RoomView_ROOM_VIEW_UNSPECIFIED:
-		return e.getReadableRoom(ctx, roomID, userID)
+		return s.getReadableRoom(ctx, roomID, userID)
 	case pb.RoomView_ROOM_VIEW_SETTINGS:
-		err = e.readRoom(ctx, roomID, userID, func(r *room) { response = describeSettings(r) })
+		err = s.readRoom(ctx, roomID, userID, func(r *Room) { response = describeSettings(r) })
 		return response, err
 	case pb.RoomView_ROOM_VIEW_INVITES_AND_BANS:
-		response, err = e.GetRoom(ctx, roomID, userID)
+		response, err = s.GetRoom(ctx, roomID, userID)
 		if err != nil {
 			return nil, err
 		}
@@ -29,12 +29,12 @@ func (e *Engine) GetRoomView(ctx context.Context, roomID, userID string, view pb
 }
 
 // getReadableRoom is GetRoom without the attendance that only a moderator reads: a join of the call also joins the room.
-func (e *Engine) getReadableRoom(ctx context.Context, roomID, userID string) (*pb.GetRoomResponse, error) {
-	response, err := e.GetRoom(ctx, roomID, userID)
+func (s *Service) getReadableRoom(ctx context.Context, roomID, userID string) (*pb.GetRoomResponse, error) {
+	response, err := s.GetRoom(ctx, roomID, userID)
 	if err != nil {
 		return nil, err
 	}
-	err = e.readRoom(ctx, roomID, userID, func(r *room) { response.IsRestricted = !r.isModerator(userID) })
+	err = s.readRoom(ctx, roomID, userID, func(r *Room) { response.IsRestricted = !r.isModerator(userID) })
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func hasEnteredRoom(member *pb.RoomMember) bool {
 }
 
 // describeSettings omits the members and the entries.
-func describeSettings(r *room) *pb.GetRoomResponse {
+func describeSettings(r *Room) *pb.GetRoomResponse {
 	return &pb.GetRoomResponse{
 		Name:        r.getState().GetName(),
 		Creator:     r.getState().GetCreator(),

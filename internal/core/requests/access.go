@@ -1,4 +1,4 @@
-package engine
+package requests
 
 import (
 	"cmp"
@@ -17,41 +17,33 @@ import (
 // accessKey names a device, or with an empty deviceID a user.
 type accessKey struct{ userID, deviceID string }
 
-func (e *Engine) loadAccessRules() error {
-	rules, err := e.options.Store.ListAccessRules()
-	for _, rule := range rules {
-		e.accessRules[accessKey{rule.UserId, rule.DeviceId}] = rule
-	}
-	return err
-}
-
 // checkAccess refuses a suspended user, and a revoked device unless deviceID is empty.
-func (e *Engine) checkAccess(userID, deviceID string) error {
+func (s *Service) checkAccess(userID, deviceID string) error {
 	switch {
-	case e.accessRules[accessKey{userID: userID}].GetIsDenied():
+	case s.accessRules[accessKey{userID: userID}].GetIsDenied():
 		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is suspended", userID).WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_SUSPENDED})
-	case e.accessRules[accessKey{userID, deviceID}].GetIsDenied():
+	case s.accessRules[accessKey{userID, deviceID}].GetIsDenied():
 		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "device %s of user %s is revoked", deviceID, userID).WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_DEVICE_REVOKED})
 	}
 	return nil
 }
 
 // SetAccess suspends a local user or revokes one device, or lifts that.
-func (e *Engine) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (*pb.Receipt, error) {
+func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (*pb.Receipt, error) {
 	var result *pb.ModerationResult
-	receipt, err := e.commitRequest(ctx, func() (_ *event.Event, err error) {
-		if result, err = e.resolveAccessTarget(request); err != nil {
+	receipt, err := s.commitRequest(ctx, func() (_ *event.Event, err error) {
+		if result, err = s.resolveAccessTarget(request); err != nil {
 			return nil, err
 		}
 		for _, userID := range result.UserIds {
-			previousCount := e.countPermittedMemberships(userID)
+			previousCount := s.countPermittedMemberships(userID)
 			// The wall clock lets a rule outrank one that this server has forgotten with its disk.
-			revision := max(e.accessRules[accessKey{userID, request.DeviceId}].GetRevision()+1, e.options.Clock.WallTime().UnixMilli())
+			revision := max(s.accessRules[accessKey{userID, request.DeviceId}].GetRevision()+1, s.options.Clock.WallTime().UnixMilli())
 			rule := &pb.AccessRule{UserId: userID, DeviceId: request.DeviceId, IsDenied: request.IsDenied, Revision: revision}
-			e.applyAccessRule(rule)
-			record := e.getLogRecord(proto.Size(rule))
+			s.applyAccessRule(rule)
+			record := s.options.Pipeline.GetLogRecord(proto.Size(rule))
 			record.AccessRules = append(record.AccessRules, rule)
-			result.EndedMembershipCount += uint32(max(previousCount-e.countPermittedMemberships(userID), 0))
+			result.EndedMembershipCount += uint32(max(previousCount-s.countPermittedMemberships(userID), 0))
 		}
 		return nil, nil
 	})
@@ -59,17 +51,17 @@ func (e *Engine) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (*
 }
 
 // resolveAccessTarget seeks the target of a denial among the users in rooms, and that of its lifting among the denials.
-func (e *Engine) resolveAccessTarget(request *pb.SetAccessRequest) (*pb.ModerationResult, error) {
+func (s *Service) resolveAccessTarget(request *pb.SetAccessRequest) (*pb.ModerationResult, error) {
 	if request.DeviceId != "" {
 		if err := event.ValidateDeviceID(request.DeviceId); err != nil {
-			return nil, newInvalidArgumentError(err)
+			return nil, apierror.WrapInvalidArgument(err)
 		}
 	}
-	isKnown, likelyIDs := e.isInAnyRoom, e.calls.ListUsers()
+	isKnown, likelyIDs := s.isInAnyRoom, s.options.Calls.ListUsers()
 	if !request.IsDenied {
-		isKnown = func(userID string) bool { return e.accessRules[accessKey{userID, request.DeviceId}].GetIsDenied() }
+		isKnown = func(userID string) bool { return s.accessRules[accessKey{userID, request.DeviceId}].GetIsDenied() }
 		var ruleUserIDs []string
-		for key := range e.accessRules {
+		for key := range s.accessRules {
 			ruleUserIDs = append(ruleUserIDs, key.userID)
 		}
 		likelyIDs = slices.Values(ruleUserIDs)
@@ -78,16 +70,16 @@ func (e *Engine) resolveAccessTarget(request *pb.SetAccessRequest) (*pb.Moderati
 	if err != nil {
 		return nil, err
 	}
-	return result, e.checkAccessTarget(result.UserIds[0], request)
+	return result, s.checkAccessTarget(result.UserIds[0], request)
 }
 
 // checkAccessTarget refuses another server's user, and the revocation of a device ID that is a live one in another case.
-func (e *Engine) checkAccessTarget(userID string, request *pb.SetAccessRequest) error {
-	if event.GetServerName(userID) != e.options.ServerName {
-		return newInvalidArgumentError(fmt.Errorf("user %s is not a user of server %s", userID, e.options.ServerName))
+func (s *Service) checkAccessTarget(userID string, request *pb.SetAccessRequest) error {
+	if event.GetServerName(userID) != s.options.ServerName {
+		return apierror.WrapInvalidArgument(fmt.Errorf("user %s is not a user of server %s", userID, s.options.ServerName))
 	}
 	var err error
-	for _, deviceID := range e.calls.ListDevices(userID) {
+	for _, deviceID := range s.options.Calls.ListDevices(userID) {
 		switch {
 		case deviceID == request.DeviceId:
 			return nil
@@ -98,15 +90,15 @@ func (e *Engine) checkAccessTarget(userID string, request *pb.SetAccessRequest) 
 	return err
 }
 
-func (e *Engine) isInAnyRoom(userID string) bool {
-	roomCount, err := e.getStore().CountJoinedRooms(userID)
-	e.checkStore(err)
+func (s *Service) isInAnyRoom(userID string) bool {
+	roomCount, err := s.host.GetStore().CountJoinedRooms(userID)
+	s.host.CheckStore(err)
 	return roomCount > 0
 }
 
-func (e *Engine) countPermittedMemberships(userID string) (membershipCount int) {
-	for _, deviceID := range e.calls.ListDevices(userID) {
-		if e.checkAccess(userID, deviceID) == nil {
+func (s *Service) countPermittedMemberships(userID string) (membershipCount int) {
+	for _, deviceID := range s.options.Calls.ListDevices(userID) {
+		if s.checkAccess(userID, deviceID) == nil {
 			membershipCount++
 		}
 	}
@@ -114,14 +106,14 @@ func (e *Engine) countPermittedMemberships(userID string) (membershipCount int) 
 }
 
 // ListDenials returns the suspensions and revocations that are in force.
-func (e *Engine) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, err error) {
-	err = e.await(ctx, func() error {
-		for _, rule := range e.accessRules {
+func (s *Service) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, err error) {
+	err = s.host.Read(ctx, func() error {
+		for _, rule := range s.accessRules {
 			if rule.IsDenied {
 				denials = append(denials, &pb.AccessDenial{UserId: rule.UserId, DeviceId: rule.DeviceId, DeniedAtMs: rule.Revision})
 			}
 		}
-		return e.requireReady()
+		return s.host.CheckReady()
 	})
 	slices.SortFunc(denials, func(a, b *pb.AccessDenial) int {
 		return cmp.Or(cmp.Compare(a.UserId, b.UserId), cmp.Compare(a.DeviceId, b.DeviceId))
@@ -130,12 +122,12 @@ func (e *Engine) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, e
 }
 
 // applyAccessRule has the next seal end the memberships that the rule denies.
-func (e *Engine) applyAccessRule(rule *pb.AccessRule) {
+func (s *Service) applyAccessRule(rule *pb.AccessRule) {
 	key := accessKey{rule.UserId, rule.DeviceId}
-	if rule.Revision <= e.accessRules[key].GetRevision() {
+	if rule.Revision <= s.accessRules[key].GetRevision() {
 		return
 	}
-	e.accessRules[key] = rule
-	e.getWrites().PutAccessRule(rule)
-	e.calls.RecheckUser(rule.UserId)
+	s.accessRules[key] = rule
+	s.options.Pipeline.GetWrites().PutAccessRule(rule)
+	s.options.Calls.RecheckUser(rule.UserId)
 }

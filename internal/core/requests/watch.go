@@ -1,4 +1,4 @@
-package engine
+package requests
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 // maxWatchBacklog bounds the changes queued for one watcher, beyond its first response.
 const maxWatchBacklog = 500_000
 
-// watcher is the queue between the committer and one WatchRosters call.
+// watcher is the queue between the commit pipeline and one WatchRosters call.
 type watcher struct {
 	// roomIDs is empty to watch every room.
 	roomIDs map[string]bool
@@ -24,7 +24,7 @@ type watcher struct {
 	hasOverflowed bool
 }
 
-func (w *watcher) isWatching(r *room) bool { return len(w.roomIDs) == 0 || w.roomIDs[r.ID] }
+func (w *watcher) isWatching(roomID string) bool { return len(w.roomIDs) == 0 || w.roomIDs[roomID] }
 
 func (w *watcher) enqueue(changes []*pb.RosterChange) {
 	w.mu.Lock()
@@ -40,35 +40,35 @@ func (w *watcher) enqueue(changes []*pb.RosterChange) {
 
 // WatchRosters passes send every member of the rooms' rosters, and then each change, until ctx ends.
 // Without roomIDs it watches every room.
-func (e *Engine) WatchRosters(ctx context.Context, roomIDs []string, send func(*pb.WatchRostersResponse) error) error {
+func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(*pb.WatchRostersResponse) error) error {
 	w := &watcher{roomIDs: make(map[string]bool, len(roomIDs)), available: make(chan struct{}, 1)}
 	for _, roomID := range roomIDs {
 		w.roomIDs[roomID] = true
 	}
 	response := &pb.WatchRostersResponse{}
 	var released <-chan struct{}
-	err := e.updateWithRosters(ctx, w.isWatching, func() {
-		for _, r := range e.rooms {
-			if w.isWatching(r) {
-				e.appendRoster(response, r)
+	err := s.host.RunWithRosters(ctx, w.isWatching, func() {
+		for r := range s.host.ListRooms() {
+			if w.isWatching(r.ID) {
+				s.appendRoster(response, r)
 			}
 		}
-		e.watchers[w], released = struct{}{}, e.pipeline.GetReleased()
+		s.watchers[w], released = struct{}{}, s.options.Pipeline.GetReleased()
 	})
 	if err != nil {
 		return err
 	}
 	defer func() {
-		_ = e.stage(func() error { delete(e.watchers, w); return nil }) // A stopped engine notifies nobody.
+		_ = s.host.Run(context.WithoutCancel(ctx), func() error { delete(s.watchers, w); return nil }) // A stopped engine notifies nobody.
 	}()
-	if _, err := receive(ctx, e, released); err != nil {
+	if err := s.host.Wait(ctx, released); err != nil {
 		return err
 	}
 	for {
 		if err := send(response); err != nil {
 			return err
 		}
-		if _, err := receive(ctx, e, w.available); err != nil {
+		if err := s.host.Wait(ctx, w.available); err != nil {
 			return err
 		}
 		w.mu.Lock()
@@ -81,25 +81,25 @@ func (e *Engine) WatchRosters(ctx context.Context, roomIDs []string, send func(*
 	}
 }
 
-func (e *Engine) newRosterChange(r *room, entry *roster.Entry, reason pb.LeaveReason) *pb.RosterChange {
-	return &pb.RosterChange{RoomId: r.ID, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), LeaveReason: reason, ChangedAtUs: int64(e.now)}
+func (s *Service) newRosterChange(roomID string, entry *roster.Entry, reason pb.LeaveReason) *pb.RosterChange {
+	return &pb.RosterChange{RoomId: roomID, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), LeaveReason: reason, ChangedAtUs: int64(s.host.GetTime())}
 }
 
-func (e *Engine) appendRoster(response *pb.WatchRostersResponse, r *room) {
+func (s *Service) appendRoster(response *pb.WatchRostersResponse, r *Room) {
 	for entry := range r.Own.Entries.ListEntries() {
 		if !entry.WasListed() && r.Own.Entries.IsAbsent(entry) {
-			response.AbsentMembers = append(response.AbsentMembers, e.newRosterChange(r, entry, 0))
+			response.AbsentMembers = append(response.AbsentMembers, s.newRosterChange(r.ID, entry, 0))
 		}
 	}
 	for entry := range r.Roster.ListPublished() {
 		if entry.WasListed() {
-			response.Changes = append(response.Changes, e.newRosterChange(r, entry, 0))
+			response.Changes = append(response.Changes, s.newRosterChange(r.ID, entry, 0))
 		}
 	}
 }
 
-func (e *Engine) notifyWatchers(r *room, changes []roster.Change) {
-	if len(e.watchers) == 0 || len(changes) == 0 {
+func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
+	if len(s.watchers) == 0 || len(changes) == 0 {
 		return
 	}
 	var encoded []*pb.RosterChange
@@ -110,20 +110,20 @@ func (e *Engine) notifyWatchers(r *room, changes []roster.Change) {
 		if change.IsUpdate && !change.Entry.IsListed() {
 			change.LeaveReason = pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
 		}
-		encoded = append(encoded, e.newRosterChange(r, change.Entry, change.LeaveReason))
+		encoded = append(encoded, s.newRosterChange(roomID, change.Entry, change.LeaveReason))
 	}
 	if len(encoded) == 0 {
 		return
 	}
-	e.pipeline.AddEffect(func() {
-		now := int64(e.options.Clock.Now())
+	s.options.Pipeline.AddEffect(func() {
+		now := int64(s.options.Clock.Now())
 		for _, change := range encoded {
 			change.ChangedAtUs = now
 		}
 	})
-	for w := range e.watchers {
-		if w.isWatching(r) {
-			e.pipeline.AddEffect(func() { w.enqueue(encoded) })
+	for w := range s.watchers {
+		if w.isWatching(roomID) {
+			s.options.Pipeline.AddEffect(func() { w.enqueue(encoded) })
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package engine
+package requests
 
 import (
 	"cmp"
@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -24,39 +24,39 @@ type rosterQuery struct {
 }
 
 // CompareRosters returns the roster digest of every server of a room.
-func (e *Engine) CompareRosters(ctx context.Context, roomID, userID string) ([]*pb.RosterDigest, error) {
+func (s *Service) CompareRosters(ctx context.Context, roomID, userID string) ([]*pb.RosterDigest, error) {
 	var query *rosterQuery
-	err := e.updateWhenIdle(ctx, readLane, func() error {
-		r, err := e.findMemberRoom(roomID, userID)
+	err := s.host.Run(ctx, func() error {
+		r, err := s.findMemberRoom(roomID, userID)
 		if err == nil {
-			query = e.startRosterQuery(r)
+			query = s.startRosterQuery(r)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := e.finishRosterQueries(ctx, query); err != nil {
+	if err := s.finishRosterQueries(ctx, query); err != nil {
 		return nil, err
 	}
 	return query.digests, nil
 }
 
 // ListCalls returns the largest calls, with the other servers' digests if compare is set.
-func (e *Engine) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb.CallStatus, error) {
+func (s *Service) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb.CallStatus, error) {
 	var calls []*pb.CallStatus
 	var queries []*rosterQuery
-	err := e.update(func() error {
-		if err := e.requireReady(); err != nil {
+	err := s.host.Run(ctx, func() error {
+		if err := s.host.CheckReady(); err != nil {
 			return err
 		}
-		var rooms []*room
-		for _, r := range e.rooms {
+		var rooms []*Room
+		for r := range s.host.ListRooms() {
 			if r.Roster.Len() > 0 {
 				rooms = append(rooms, r)
 			}
 		}
-		slices.SortFunc(rooms, func(a, b *room) int {
+		slices.SortFunc(rooms, func(a, b *Room) int {
 			return cmp.Or(cmp.Compare(b.Roster.Len(), a.Roster.Len()), cmp.Compare(a.ID, b.ID))
 		})
 		for _, r := range rooms[:min(limit, len(rooms))] {
@@ -65,7 +65,7 @@ func (e *Engine) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb.
 				MemberCount: uint32(r.Roster.Len()), LocalMemberCount: uint32(r.Own.Entries.CountShown()),
 			}
 			if calls = append(calls, call); compare {
-				query := e.startRosterQuery(r)
+				query := s.startRosterQuery(r)
 				call.Digests, queries = query.digests, append(queries, query)
 			}
 		}
@@ -74,51 +74,46 @@ func (e *Engine) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb.
 	if err != nil {
 		return nil, err
 	}
-	return calls, e.finishRosterQueries(ctx, queries...)
+	return calls, s.finishRosterQueries(ctx, queries...)
 }
 
-func (e *Engine) startRosterQuery(r *room) *rosterQuery {
-	e.queryCount++
-	query := &rosterQuery{id: e.queryCount, remainingCount: 1, answered: make(chan struct{})}
-	e.queries[query.id] = query
+func (s *Service) startRosterQuery(r *Room) *rosterQuery {
+	s.queryCount++
+	query := &rosterQuery{id: s.queryCount, remainingCount: 1, answered: make(chan struct{})}
+	s.queries[query.id] = query
 	for _, name := range r.getState().ListServers() {
 		query.digests = append(query.digests, &pb.RosterDigest{ServerName: name})
-		if p := e.ensurePeer(name); p.link != nil {
+		isSent := s.host.SendToPeer(name, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_RosterQuery{RosterQuery: query.id}})
+		if isSent {
 			query.remainingCount++
-			e.replication.SendToPeer(p.Peer, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_RosterQuery{RosterQuery: query.id}})
 		}
 	}
-	e.handleRosterReport(e.options.ServerName, r.newRosterReport(query.id))
+	s.handleRosterReport(s.options.ServerName, NewRosterReport(r.Roster, query.id))
 	return query
 }
 
 // finishRosterQueries waits for the answers. After it, the digests no longer change.
-func (e *Engine) finishRosterQueries(ctx context.Context, queries ...*rosterQuery) error {
+func (s *Service) finishRosterQueries(ctx context.Context, queries ...*rosterQuery) error {
 	waitContext, cancel := context.WithTimeout(ctx, rosterQueryTimeout)
 	defer cancel()
 	for _, query := range queries {
-		_, _ = receive(waitContext, e, query.answered) // A server that times out is reported as silent.
+		_ = s.host.Wait(waitContext, query.answered) // A server that times out is reported as silent.
 	}
-	return e.await(ctx, func() error {
+	return s.host.Read(ctx, func() error {
 		for _, query := range queries {
-			delete(e.queries, query.id)
+			delete(s.queries, query.id)
 		}
 		return nil
 	})
 }
 
-func (r *room) newRosterReport(requestID uint64) *pb.RosterReport {
-	return &pb.RosterReport{RequestId: requestID, MemberCount: uint32(r.Roster.Len()), Digest: r.Roster.GetDigest()}
+// NewRosterReport answers the roster query requestID.
+func NewRosterReport(reported *roster.Roster, requestID uint64) *pb.RosterReport {
+	return &pb.RosterReport{RequestId: requestID, MemberCount: uint32(reported.Len()), Digest: reported.GetDigest()}
 }
 
-func (e *Engine) handleRosterQuery(r *room, sender *replication.Origin, requestID uint64) {
-	if sender.IsParticipant && e.recovery.IsServing() {
-		e.replication.SendToPeer(sender.Peer, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_RosterReport{RosterReport: r.newRosterReport(requestID)}})
-	}
-}
-
-func (e *Engine) handleRosterReport(serverName string, report *pb.RosterReport) {
-	query := e.queries[report.RequestId]
+func (s *Service) handleRosterReport(serverName string, report *pb.RosterReport) {
+	query := s.queries[report.RequestId]
 	if query == nil {
 		return
 	}

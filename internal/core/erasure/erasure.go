@@ -1,0 +1,189 @@
+// Package erasure keeps the erasures of users, and exchanges their requests and confirmations with the peers. Package
+// retention deletes their events.
+package erasure
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/commit"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/retention"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+type erasureKey struct {
+	origin string
+	user   retention.UserHash
+}
+
+func getErasureKey(erasure *pb.Erasure) erasureKey {
+	return erasureKey{erasure.Origin, retention.UserHash(erasure.UserHash)}
+}
+
+// Options are the dependencies of a Table.
+type Options struct {
+	ServerName  string
+	Directory   *directory.Holder
+	Replication *replication.Machine
+	Pipeline    *commit.Pipeline
+}
+
+// Table has every erasure for good, since a server that has not erased can send the events again. Its methods need a
+// turn of the core.
+type Table struct {
+	options Options
+	byKey   map[erasureKey]*pb.Erasure
+	// pending has a copy of each erasure that is not done, which is replaced whenever its work starts again.
+	pending map[erasureKey]*pb.Erasure
+	// latestBeforeMs is by origin. It spares new events the lookup.
+	latestBeforeMs map[string]int64
+	// deferred has the requests that arrived before MarkReplayed.
+	deferred    []*pb.Erasure
+	hasReplayed bool
+}
+
+// New returns a Table with the stored erasures.
+func New(options Options, stored []*pb.Erasure) *Table {
+	t := &Table{options: options, byKey: make(map[erasureKey]*pb.Erasure), pending: make(map[erasureKey]*pb.Erasure), latestBeforeMs: make(map[string]int64)}
+	for _, erasure := range stored {
+		t.addErasure(erasure)
+	}
+	return t
+}
+
+// FindOwn returns the erasure of the local user userID, or nil.
+func (t *Table) FindOwn(userID string) *pb.Erasure {
+	return t.byKey[erasureKey{t.options.ServerName, retention.HashUserID(userID)}]
+}
+
+// EraseUser starts the erasure of the events of the local user userID up to untilMs.
+func (t *Table) EraseUser(userID string, untilMs int64) {
+	userHash := retention.HashUserID(userID)
+	t.commitErasure(&pb.Erasure{Origin: t.options.ServerName, UserHash: userHash[:], BeforeMs: max(untilMs, t.FindOwn(userID).GetBeforeMs()) + 1})
+}
+
+// ListPending returns the erasures that are not done. A changed erasure is a new pointer.
+func (t *Table) ListPending() []*pb.Erasure { return slices.Collect(maps.Values(t.pending)) }
+
+// FinishErasure confirms an erasure of ListPending, unless it has changed since.
+func (t *Table) FinishErasure(finished *pb.Erasure) {
+	if key := getErasureKey(finished); t.pending[key] == finished {
+		delete(t.pending, key)
+		t.byKey[key].IsDone = true
+		t.options.Pipeline.GetWrites().PutErasure(t.byKey[key])
+		t.confirmErasure(t.byKey[key])
+	}
+}
+
+// addErasure keeps a link to each server that has not confirmed.
+func (t *Table) addErasure(added *pb.Erasure) {
+	key := getErasureKey(added)
+	for _, name := range added.UnconfirmedServers {
+		t.options.Replication.RetainLink(t.options.Replication.EnsurePeer(name))
+	}
+	for _, name := range t.byKey[key].GetUnconfirmedServers() {
+		t.options.Replication.ReleaseLink(t.options.Replication.EnsurePeer(name))
+	}
+	t.byKey[key], t.latestBeforeMs[key.origin] = added, max(t.latestBeforeMs[key.origin], added.BeforeMs)
+	if !added.IsDone {
+		t.pending[key] = proto.CloneOf(added)
+	}
+}
+
+// ApplyErasure starts an erasure, unless one that covers it is known. It reports whether it did.
+func (t *Table) ApplyErasure(requested *pb.Erasure) bool {
+	if requested.BeforeMs <= t.byKey[getErasureKey(requested)].GetBeforeMs() {
+		return false
+	}
+	erasure := proto.CloneOf(requested)
+	for _, server := range t.options.Directory.Get().ListServers() {
+		if erasure.Origin == t.options.ServerName && server.Name != t.options.ServerName && !server.IsRevoked {
+			erasure.UnconfirmedServers = append(erasure.UnconfirmedServers, server.Name)
+			t.sendRequest(t.options.Replication.EnsurePeer(server.Name), erasure)
+		}
+	}
+	t.addErasure(erasure)
+	t.options.Pipeline.GetWrites().PutErasure(erasure)
+	return true
+}
+
+func (t *Table) commitErasure(requested *pb.Erasure) {
+	if t.ApplyErasure(requested) {
+		record := t.options.Pipeline.GetLogRecord(proto.Size(requested))
+		record.Erasures = append(record.Erasures, requested)
+	}
+}
+
+// ObserveEvent follows the arrival of a call event, which an erasure may cover.
+func (t *Table) ObserveEvent(stored *event.Event) {
+	if stored.Stream.Class != event.ClassCall || stored.Body.CreatedAtMs >= t.latestBeforeMs[stored.Stream.Origin] {
+		return
+	}
+	key := erasureKey{stored.Stream.Origin, retention.HashUserID(stored.Body.Sender)}
+	if erasure := t.byKey[key]; erasure != nil && stored.Body.CreatedAtMs < erasure.BeforeMs {
+		erasure.IsDone = false
+		t.pending[key] = proto.CloneOf(erasure)
+		t.options.Pipeline.GetWrites().PutErasure(erasure)
+	}
+}
+
+func (t *Table) sendRequest(p *replication.Peer, erasure *pb.Erasure) {
+	request := &pb.Erasure{UserHash: erasure.UserHash, BeforeMs: erasure.BeforeMs}
+	t.options.Replication.SendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_ErasureRequest{ErasureRequest: request}})
+}
+
+// RepeatRequests follows the start of a link.
+func (t *Table) RepeatRequests(p *replication.Peer) {
+	for _, erasure := range t.byKey {
+		if slices.Contains(erasure.UnconfirmedServers, p.Name) {
+			t.sendRequest(p, erasure)
+		}
+	}
+}
+
+func (t *Table) confirmErasure(erasure *pb.Erasure) {
+	if erasure.IsDone {
+		confirmation := &pb.Erasure{UserHash: erasure.UserHash, BeforeMs: erasure.BeforeMs}
+		t.options.Replication.SendToPeer(t.options.Replication.EnsurePeer(erasure.Origin), &pb.ReplicationMessage{Body: &pb.ReplicationMessage_ErasureConfirmation{ErasureConfirmation: confirmation}})
+	}
+}
+
+// HandleRequest applies the request to the events that p has signed, and to no others.
+func (t *Table) HandleRequest(p *replication.Peer, request *pb.Erasure) {
+	erasure := &pb.Erasure{Origin: p.Name, UserHash: request.UserHash, BeforeMs: request.BeforeMs}
+	if t.hasReplayed {
+		t.commitErasure(erasure)
+	} else {
+		// Nothing may be logged before the mirrors are replayed.
+		t.deferred = append(t.deferred, erasure)
+	}
+	if known := t.byKey[getErasureKey(erasure)]; known.GetBeforeMs() >= request.BeforeMs {
+		t.confirmErasure(known)
+	}
+}
+
+// MarkReplayed follows the replay of the mirrors.
+func (t *Table) MarkReplayed() {
+	t.hasReplayed = true
+	for _, erasure := range t.deferred {
+		t.HandleRequest(t.options.Replication.EnsurePeer(erasure.Origin), erasure)
+	}
+	t.deferred = nil
+}
+
+// HandleConfirmation records that p has erased the events of a local user.
+func (t *Table) HandleConfirmation(p *replication.Peer, confirmation *pb.Erasure) {
+	erasure := t.byKey[erasureKey{t.options.ServerName, retention.UserHash(confirmation.UserHash)}]
+	index := slices.Index(erasure.GetUnconfirmedServers(), p.Name)
+	if index < 0 || confirmation.BeforeMs < erasure.BeforeMs {
+		return
+	}
+	erasure.UnconfirmedServers, erasure.ConfirmedServers = slices.Delete(erasure.UnconfirmedServers, index, index+1), append(erasure.ConfirmedServers, p.Name)
+	t.options.Replication.ReleaseLink(p)
+	t.options.Pipeline.GetWrites().PutErasure(erasure)
+}

@@ -1,0 +1,73 @@
+// Package inbound turns a peer's frames into inputs of the core. It decodes, validates and verifies them on the
+// goroutine of their link, and delays a peer that exceeds its Quota. An error closes the link, which affects only that peer.
+package inbound
+
+import (
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Input is a verified message, or a part of one that is small enough for one turn of the core.
+type Input struct {
+	// Message is valid as far as that does not depend on the core's state. Its RoomId is valid if its kind has one.
+	Message *pb.ReplicationMessage
+	Dating  clock.Dating
+	// Body is one of the types below, or Message.Body for a message that needs no further decoding.
+	Body any
+}
+
+// Summary has only the forwarded renewals whose signatures are valid, at most one for each origin.
+type Summary struct {
+	*pb.RoomSummary
+	// MarksByOrigin is RoomSummary.Marks.
+	MarksByOrigin map[string][]stream.Mark
+}
+
+// Absences are the memberships that the peer's partial renewals omit.
+type Absences struct{ Absences *roster.Absences }
+
+// Refusal says that the peer's part in the room cannot be replicated. Error is nil if this server is the one that refuses.
+type Refusal struct {
+	Error  *pb.Error
+	UserID string
+}
+
+// HistoryRequest asks for the events after Cursors, which are by origin.
+type HistoryRequest struct {
+	Cursors          map[string][]stream.Mark
+	AcceptsDeletions bool
+}
+
+// OwnRoom precedes the Events of a room's beginning that include an event of this server.
+type OwnRoom struct{}
+
+// Deletions precede the Events of their message.
+type Deletions []*stream.Deletion
+
+// Checkpoint precedes the Events that are its live entries.
+type Checkpoint struct {
+	Marks   []stream.Mark
+	LiveIDs map[event.MembershipID]bool
+}
+
+// Events belong to the message's room, and have valid signatures.
+type Events struct {
+	Events       []*event.Event
+	IsCheckpoint bool
+}
+
+// HistoryPageEnd follows the Events of a history page, and has all of them.
+type HistoryPageEnd []*event.Event
+
+// ProofLinks are links of Page, with their verified control events.
+type ProofLinks struct {
+	Page   *pb.ProofPage
+	Links  []*pb.ProofLink
+	Events []*event.Event
+}
+
+// ProofPageEnd follows the ProofLinks of Page.
+type ProofPageEnd struct{ Page *pb.ProofPage }

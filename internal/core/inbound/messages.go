@@ -1,0 +1,154 @@
+package inbound
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/retention"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
+	"github.com/rollcall/rollcall/internal/wire"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func (r *receiver) handleMessage(message *pb.ReplicationMessage) error {
+	if (r.Lane == federation.LaneHistory) != (message.GetHistoryPage() != nil || message.GetProofPage().GetIsRelayed()) {
+		return errors.New("history pages and relayed proof pages, and nothing else, belong on the history lane")
+	}
+	if err := r.waitForQuota(1); err != nil {
+		return err
+	}
+	var err error
+	switch body := message.Body.(type) {
+	case nil:
+		// A message of a later protocol revision.
+		return nil
+	case *pb.ReplicationMessage_Renewal, *pb.ReplicationMessage_PartialRenewal, *pb.ReplicationMessage_ReturnedRenewal, *pb.ReplicationMessage_RosterReport:
+	case *pb.ReplicationMessage_Announcement:
+		err = validateRoomHash(body.Announcement)
+	case *pb.ReplicationMessage_Offer:
+		err = validateRoomHash(body.Offer.RoomHash)
+	case *pb.ReplicationMessage_ErasureRequest:
+		err = validateErasure(body.ErasureRequest)
+	case *pb.ReplicationMessage_ErasureConfirmation:
+		err = validateErasure(body.ErasureConfirmation)
+	default:
+		return r.handleRoomMessage(message)
+	}
+	if err != nil {
+		return err
+	}
+	return r.addInput(message.Body)
+}
+
+func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
+	if err := event.ValidateRoomID(message.RoomId); err != nil {
+		return err
+	}
+	switch body := message.Body.(type) {
+	case *pb.ReplicationMessage_Events:
+		return r.handleEvents(body.Events)
+	case *pb.ReplicationMessage_HistoryPage:
+		return r.handleEvents(body.HistoryPage)
+	case *pb.ReplicationMessage_Summary:
+		return r.handleSummary(body.Summary)
+	case *pb.ReplicationMessage_Absences:
+		return r.addInput(Absences{roster.DecodeAbsences(body.Absences)})
+	case *pb.ReplicationMessage_Refusal:
+		return r.addInput(Refusal{body.Refusal, message.RefusedUserId})
+	case *pb.ReplicationMessage_HistoryRequest:
+		cursors, err := r.decodeMarks(body.HistoryRequest.Cursors)
+		if err != nil {
+			return err
+		}
+		return r.addRequest(HistoryRequest{cursors, body.HistoryRequest.AcceptsDeletions})
+	case *pb.ReplicationMessage_ParentRequest:
+		if err := validateEventIDs("event_ids of a parent request", body.ParentRequest.EventIds, replication.MaxRequestedParentCount); err != nil {
+			return err
+		}
+		return r.addRequest(body)
+	case *pb.ReplicationMessage_ProofRequest:
+		err := cmp.Or(
+			validateEventIDs("event_ids of a proof request", body.ProofRequest.EventIds, graph.MaxRequestedProofCount),
+			validateEventIDs("attached_event_ids of a proof request", body.ProofRequest.AttachedEventIds, graph.MaxAttachedIDCount))
+		if err != nil {
+			return err
+		}
+		return r.addRequest(body)
+	case *pb.ReplicationMessage_ProofPage:
+		return r.handleProofPage(body.ProofPage)
+	case *pb.ReplicationMessage_RelayAcknowledgement, *pb.ReplicationMessage_RosterQuery:
+		return r.addInput(body)
+	}
+	return nil
+}
+
+func validateRoomHash(hash []byte) error {
+	if len(hash) != len(store.RoomHash{}) {
+		return fmt.Errorf("room hash has %d bytes, expected %d", len(hash), len(store.RoomHash{}))
+	}
+	return nil
+}
+
+func validateErasure(erasure *pb.Erasure) error {
+	if len(erasure.UserHash) != len(retention.UserHash{}) || erasure.BeforeMs <= 0 {
+		return fmt.Errorf("an erasure has a user_hash of %d bytes and before_ms %d, expected 32 bytes and a positive time", len(erasure.UserHash), erasure.BeforeMs)
+	}
+	return nil
+}
+
+func validateEventIDs(fieldName string, ids [][]byte, countLimit int) error {
+	if len(ids) > countLimit || slices.ContainsFunc(ids, func(id []byte) bool { return len(id) != len(event.ID{}) }) {
+		return fmt.Errorf("the %s must be at most %d IDs of %d bytes", fieldName, countLimit, len(event.ID{}))
+	}
+	return nil
+}
+
+func (r *receiver) decodeMarks(encoded []*pb.StreamMark) (map[string][]stream.Mark, error) {
+	if len(encoded) > replication.MaxMarkCount {
+		return nil, fmt.Errorf("message has %d marks, limit is %d", len(encoded), replication.MaxMarkCount)
+	}
+	r.Quota.ChargeWork(len(encoded) / marksPerWorkUnit)
+	return stream.DecodeMarks(encoded)
+}
+
+func (r *receiver) handleSummary(summary *pb.RoomSummary) error {
+	marks, err := r.decodeMarks(summary.Marks)
+	if errors.Is(err, stream.ErrTooManyStreams) {
+		// An honest server can exceed the limit with the leaves that it owes. Its members in this room
+		// then expire, and the link goes on serving the other rooms.
+		return r.addInput(Refusal{})
+	}
+	if err != nil {
+		return err
+	}
+	if summary.EnteringUserId != "" && (event.ValidateUserID(summary.EnteringUserId) != nil || event.GetServerName(summary.EnteringUserId) != r.PeerName) {
+		return fmt.Errorf("entering_user_id %.80q is not a user of server %s", summary.EnteringUserId, r.PeerName)
+	}
+	// A forwarder does not check what an origin gave it first-hand, so a bad signature is not its fault.
+	isRepeated := make(map[string]bool)
+	summary.ForwardedRenewals = slices.DeleteFunc(summary.ForwardedRenewals, func(forwarded *pb.ForwardedRenewal) bool {
+		// One for each origin bounds the turn.
+		if isRepeated[forwarded.SignedRenewal.GetOrigin()] {
+			return true
+		}
+		isRepeated[forwarded.SignedRenewal.GetOrigin()] = true
+		key := string(wire.Encode(forwarded.SignedRenewal))
+		if _, isChecked := r.verifiedRenewals[key]; !isChecked && err == nil {
+			err = r.waitForQuota(1)
+			r.verifiedRenewals[key] = roster.VerifyRenewal(forwarded.SignedRenewal, r.Directory.Get().LookupKey)
+		}
+		return !r.verifiedRenewals[key]
+	})
+	if err != nil {
+		return err
+	}
+	return r.addInput(Summary{summary, marks})
+}

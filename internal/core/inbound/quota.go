@@ -1,0 +1,43 @@
+package inbound
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// WorkRate bounds the messages and events that a peer can have verified or served each
+	// second, to about one core. WorkBurst covers a reconnection with every room behind.
+	WorkRate  = 20_000
+	WorkBurst = 200_000
+	// BytesPerWorkUnit makes large events cost more, which bounds a peer's writes to 20 MB a second.
+	BytesPerWorkUnit = 1 << 10
+	// marksPerWorkUnit is how many marks cost as much as verifying one event.
+	marksPerWorkUnit = 32
+	// turnRate is how long a peer's turns may last in each second. One group of them counts as at
+	// most maxChargedDuration, since the process may have been paused during it.
+	turnRate           = 500 * time.Millisecond
+	TurnBurst          = 5 * time.Second
+	maxChargedDuration = time.Second
+)
+
+// Quota bounds what one peer can make this server do. It is safe for concurrent use.
+type Quota struct {
+	// work counts work units, and turns microseconds.
+	work, turns *rate.Limiter
+}
+
+// NewQuota returns a full Quota.
+func NewQuota() *Quota {
+	return &Quota{
+		work:  rate.NewLimiter(WorkRate, WorkBurst),
+		turns: rate.NewLimiter(rate.Limit(turnRate.Microseconds()), int(TurnBurst.Microseconds())),
+	}
+}
+
+// ChargeWork makes the peer's next messages wait for work that it has caused.
+func (q *Quota) ChargeWork(unitCount int) { q.work.ReserveN(time.Now(), min(unitCount, WorkBurst)) }
+
+// GetRemainingWork returns the work units that the peer can use without a delay.
+func (q *Quota) GetRemainingWork() float64 { return q.work.Tokens() }

@@ -1,0 +1,58 @@
+package requests
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// EraseUser starts the erasure of the local users userIDs. newestEventMs dates the newest of their stored events.
+func (s *Service) EraseUser(ctx context.Context, userIDs []string, newestEventMs int64) (*pb.Receipt, error) {
+	return s.commitRequest(ctx, func() (*event.Event, error) {
+		for _, userID := range userIDs {
+			if event.GetServerName(userID) != s.options.ServerName {
+				return nil, apierror.WrapInvalidArgument(fmt.Errorf("user %s is not a user of server %s; only the user's own server can erase", userID, s.options.ServerName))
+			}
+			if len(s.options.Calls.ListDevices(userID)) > 0 {
+				return nil, apierror.WrapInvalidArgument(fmt.Errorf("user %s is in a call; wait for its end, or suspend the user first", userID))
+			}
+		}
+		for _, userID := range userIDs {
+			s.options.Erasures.EraseUser(userID, max(s.options.Clock.WallTime().UnixMilli(), newestEventMs))
+		}
+		return nil, nil
+	})
+}
+
+// GetErasure combines the states of the erasures of userIDs.
+func (s *Service) GetErasure(ctx context.Context, userIDs []string) (response *pb.GetErasureResponse, err error) {
+	err = s.host.Read(ctx, func() error {
+		var servers, unconfirmed []string
+		for _, userID := range userIDs {
+			if erasure := s.options.Erasures.FindOwn(userID); erasure != nil {
+				servers = slices.Concat(servers, erasure.ConfirmedServers, erasure.UnconfirmedServers, []string{s.options.ServerName})
+				if unconfirmed = append(unconfirmed, erasure.UnconfirmedServers...); !erasure.IsDone {
+					unconfirmed = append(unconfirmed, s.options.ServerName)
+				}
+			}
+		}
+		response = &pb.GetErasureResponse{}
+		slices.Sort(servers)
+		for _, name := range slices.Compact(servers) {
+			if slices.Contains(unconfirmed, name) {
+				response.UnconfirmedServers = append(response.UnconfirmedServers, name)
+			} else {
+				response.ConfirmedServers = append(response.ConfirmedServers, name)
+			}
+		}
+		if err := s.host.CheckReady(); err != nil || len(servers) > 0 {
+			return err
+		}
+		return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "server %s has no erasure of user %s", s.options.ServerName, userIDs[0])
+	})
+	return response, err
+}

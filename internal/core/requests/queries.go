@@ -1,0 +1,112 @@
+package requests
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	roomgraph "github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// readRoom runs read in a turn for a member of the room, and returns once what it saw is durable.
+func (s *Service) readRoom(ctx context.Context, roomID, userID string, read func(*Room)) error {
+	return s.host.Read(ctx, func() error {
+		r, err := s.findMemberRoom(roomID, userID)
+		if err == nil {
+			read(r)
+		}
+		return err
+	})
+}
+
+// GetRoom returns a room's resolved state. Each page of members has a turn of its own, so a later page
+// can show a later state.
+func (s *Service) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRoomResponse, error) {
+	var response *pb.GetRoomResponse
+	var state *roomgraph.Graph
+	var members roomgraph.MemberList
+	for isComplete := false; !isComplete; {
+		err := s.host.Read(ctx, func() error {
+			r, err := s.findJoinedRoom(roomID, userID)
+			if err != nil {
+				return err
+			}
+			// The list starts again after a rebuild or a load, which number the keys anew.
+			if r.getState() != state {
+				if err := r.CheckIdle(); err != nil {
+					return err
+				}
+				response, state, members = s.describeRoom(r), r.getState(), roomgraph.MemberList{}
+			}
+			isComplete, err = state.ReadMemberPage(&members)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	response.Members = members.SortMembers()
+	sortEntries(response.Entries)
+	return response, nil
+}
+
+// describeRoom omits the members.
+func (s *Service) describeRoom(r *Room) *pb.GetRoomResponse {
+	response := describeSettings(r)
+	response.Entries = s.listEntries(r, func(entry *roster.Entry) bool {
+		return r.GetExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+	})
+	return response
+}
+
+// GetRoster returns a room's roster and heads.
+func (s *Service) GetRoster(ctx context.Context, roomID, userID string) (*pb.GetRosterResponse, error) {
+	response := &pb.GetRosterResponse{}
+	var incomplete error
+	err := s.readRoom(ctx, roomID, userID, func(r *Room) {
+		incomplete, response.Entries = r.CheckRoster(), s.listEntries(r, (*roster.Entry).IsListed)
+		for _, writer := range r.Origins {
+			for _, position := range writer.Streams {
+				if position.Complete > 0 {
+					response.Heads = append(response.Heads, bytes.Clone(position.Tip[:]))
+				}
+			}
+		}
+	})
+	if err = cmp.Or(err, incomplete); err != nil {
+		return nil, err
+	}
+	sortEntries(response.Entries)
+	slices.SortFunc(response.Heads, bytes.Compare)
+	return response, nil
+}
+
+func (s *Service) listEntries(r *Room, isListed func(*roster.Entry) bool) (entries []*pb.RosterEntry) {
+	wallTime := s.options.Clock.WallTime()
+	for _, o := range r.Origins {
+		var expiresAt *timestamppb.Timestamp
+		if expiry := o.Entries.GetExpiryTime(); expiry != 0 {
+			expiresAt = timestamppb.New(wallTime.Add(expiry.Sub(s.host.GetTime())).Truncate(time.Millisecond))
+		}
+		for entry := range o.Entries.ListEntries() {
+			if isListed(entry) {
+				content := entry.Content
+				entries = append(entries, &pb.RosterEntry{
+					MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: content.DeviceId, PublicKey: content.PublicKey,
+					IdentityKey: content.IdentityKey, IsSender: content.IsSender, ApplicationData: content.ApplicationData, ExpiresAt: expiresAt,
+				})
+			}
+		}
+	}
+	return entries
+}
+
+func sortEntries(entries []*pb.RosterEntry) {
+	slices.SortFunc(entries, func(a, b *pb.RosterEntry) int { return bytes.Compare(a.MembershipId, b.MembershipId) })
+}

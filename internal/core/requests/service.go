@@ -1,0 +1,117 @@
+// Package requests executes the requests of the API in turns of the core: it resolves their targets, builds their
+// events and their responses, and keeps the state that only they need (access rules, watchers, roster queries).
+package requests
+
+import (
+	"context"
+	"iter"
+
+	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/commit"
+	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/erasure"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Host is the core. Its other methods may be called only from the functions that the first five run.
+type Host interface {
+	// Write calls start in a turn of a ready server, and again after the room of a busy error has become idle. It returns
+	// the receipt of the event, which may be nil, that start passes to finish in that turn or a later one.
+	Write(ctx context.Context, start func(finish func(*event.Event, error))) (*pb.Receipt, error)
+	// Run calls change in a turn, and again after the room of a busy error has become idle.
+	Run(ctx context.Context, change func() error) error
+	// Read is Run, but returns only when all that read saw is durable.
+	Read(ctx context.Context, read func() error) error
+	// RunWithRosters calls change in a turn in which the selected rooms' rosters omit no member that is expected back.
+	RunWithRosters(ctx context.Context, isSelected func(roomID string) bool, change func()) error
+	// Wait reads from signal, unless ctx ends or the core stops first.
+	Wait(ctx context.Context, signal <-chan struct{}) error
+
+	GetTime() clock.Time
+	CheckReady() error
+	CheckLoad() error
+	// GetStore returns the store with every write so far visible. CheckStore stops the core unless err is nil.
+	GetStore() *store.Store
+	CheckStore(err error)
+	// FindRoom loads a room if needed. It returns nil for an unknown room, or with a busy error.
+	FindRoom(roomID string) (*Room, error)
+	ListRooms() iter.Seq[*Room]
+	// CreateRoom commits the create event of a new room.
+	CreateRoom(userID string) (*Room, *event.Event, error)
+	// JoinRoom calls finish in this turn or a later one, with nil if userID is a member already.
+	JoinRoom(roomID, userID string, finish func(*event.Event, error))
+	// SendToPeer reports whether the server serverName has a link, and then sends message.
+	SendToPeer(serverName string, message *pb.ReplicationMessage) bool
+}
+
+// Room is a loaded room. It is valid until the end of the turn.
+type Room struct {
+	*replication.Room
+	RoomHost
+	Call    *call.Room
+	Control *graph.Graph
+}
+
+// RoomHost is the core's part of a Room.
+type RoomHost interface {
+	GetExclusion(entry *roster.Entry) pb.LeaveReason
+	// CheckIdle returns a busy error while the resolved state may lack an acknowledged event.
+	CheckIdle() error
+	// CheckCaughtUp returns a busy error while a load or a replay may have left a ban unapplied.
+	CheckCaughtUp() error
+	// CheckRoster fails while the roster omits members that are expected back within seconds.
+	CheckRoster() error
+	// CommitEvent authorises, signs and applies body.
+	CommitEvent(body *pb.Event) (*event.Event, error)
+}
+
+func (r *Room) getState() *roomgraph.Graph { return r.Control.GetState() }
+
+// Options are the dependencies of a Service.
+type Options struct {
+	ServerName string
+	Host       Host
+	Calls      *call.Machine
+	Erasures   *erasure.Table
+	Pipeline   *commit.Pipeline
+	Clock      clock.Clock
+}
+
+// Service executes requests. Its exported methods are safe for concurrent use.
+type Service struct {
+	options     Options
+	host        Host
+	accessRules map[accessKey]*pb.AccessRule
+	watchers    map[*watcher]struct{}
+	queries     map[uint64]*rosterQuery
+	queryCount  uint64
+}
+
+// Hooks are what the core calls in its own turns.
+type Hooks struct {
+	// CheckAccess refuses a suspended user, and a revoked device unless deviceID is empty.
+	CheckAccess func(userID, deviceID string) error
+	// ApplyAccessRule applies a rule from the mirror log.
+	ApplyAccessRule func(*pb.AccessRule)
+	// NotifyWatchers passes the roster changes of a room to its watchers, once the open batch is durable.
+	NotifyWatchers func(roomID string, changes []roster.Change)
+	// HandleRosterReport records the answer of the server serverName to a roster query.
+	HandleRosterReport func(serverName string, report *pb.RosterReport)
+}
+
+// New returns a Service that enforces rules, the stored access rules.
+func New(options Options, rules []*pb.AccessRule) (*Service, Hooks) {
+	s := &Service{
+		options: options, host: options.Host, accessRules: make(map[accessKey]*pb.AccessRule), watchers: make(map[*watcher]struct{}), queries: make(map[uint64]*rosterQuery),
+	}
+	for _, rule := range rules {
+		s.accessRules[accessKey{rule.UserId, rule.DeviceId}] = rule
+	}
+	return s, Hooks{s.checkAccess, s.applyAccessRule, s.notifyWatchers, s.handleRosterReport}
+}
