@@ -204,13 +204,20 @@ func (m *Machine) finishJoin(j *Join, err error) {
 	m.bindSession(created, j)
 }
 
+// hasNewerConnectionThan compares two joins of one membership. The edges reopen their sessions for a new leader in
+// any order, so the number of one that its edge has resumed, with request ID 0, says nothing.
+func (j *Join) hasNewerConnectionThan(other *Join) bool {
+	if j.requestID == 0 || other.requestID == 0 {
+		return j.session.keepAliveAt > other.session.keepAliveAt
+	}
+	return j.session.number > other.session.number
+}
+
 // bindSession moves a membership to the join's connection.
 func (m *Machine) bindSession(bound *membership, j *Join) {
 	s := j.session
 	if previous := bound.session; previous != nil {
-		// An edge reopens its sessions for a new leader, so the number of one that it resumes itself says nothing.
-		isReopened := j.requestID == 0
-		if isReopened && previous.keepAliveAt > s.keepAliveAt || !isReopened && previous.number > s.number {
+		if previous.join.hasNewerConnectionThan(j) {
 			m.failJoin(j, errMoved)
 			return
 		}

@@ -88,7 +88,7 @@ func (m *Machine) failJoin(j *Join, cause error) {
 
 func (m *Machine) parkJoin(j *Join) {
 	if parked := m.parked[j.id]; parked != nil && parked.state == joinParked {
-		if parked.session.number > j.session.number {
+		if parked.hasNewerConnectionThan(j) {
 			m.failJoin(j, errMoved)
 			return
 		}

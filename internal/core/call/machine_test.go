@@ -68,6 +68,46 @@ func TestUnreadyServerRetainsOneJoinForEachSessionAsAKeepAlive(t *testing.T) {
 	s.expectLines("commit leave @u4:a key 1 LEAVE_REASON_LEASE_EXPIRED", "to 2: attached")
 }
 
+// The device may keep either connection, and waits there for an answer.
+func TestParkedResumeThatANewerConnectionReplacesIsAnswered(t *testing.T) {
+	s := newTranscript(t, 10)
+	s.readyError = errUnready
+	s.sendJoin(1, 1, true)
+	s.expectLines()
+	s.sendJoin(11, 1, true)
+	s.expectLines("to 1: ERROR_CODE_UNAVAILABLE")
+	s.sendJoin(1, 1, true)
+	s.expectLines("to 1: ERROR_CODE_UNAVAILABLE")
+	s.readyError = nil
+	s.recoverEntry(1, 1)
+	s.lines = nil
+	s.expectLines("to 11: attached")
+}
+
+// The edge of a connection that its device has abandoned may be the last to reach a new leader.
+func TestDeviceTakesItsMembershipFromAConnectionThatAnEdgeResumedLater(t *testing.T) {
+	for _, isParked := range []bool{false, true} {
+		s := newTranscript(t, 10)
+		if isParked {
+			s.readyError = errUnready
+		} else {
+			s.sendJoin(21, 1, false)
+			s.closeSession(s.edge, 21)
+		}
+		s.ensureSession(11)
+		s.sendRequest(1, newJoin(0, 1, true))
+		s.seal()
+		s.lines = nil
+		s.SetTime(s.now.Add(time.Second))
+		s.sendJoin(11, 1, true)
+		if isParked {
+			s.expectLines("to 1: ERROR_CODE_UNAVAILABLE")
+		} else {
+			s.expectLines("to 1: detached", "to 1: closed", "to 11: attached")
+		}
+	}
+}
+
 func TestIndexesFollowTheJoinStatesUnderRandomInputs(t *testing.T) {
 	stateCounts := make(map[joinState]int)
 	for seed := range uint64(200) {

@@ -83,22 +83,29 @@ func formatUserID(number uint64) string { return fmt.Sprintf("@u%d:a", number%10
 
 func newPublicKey(key byte) []byte { return bytes.Repeat([]byte{key}, event.PublicKeySize) }
 
-func (s *transcript) sendRequest(number uint64, request *pb.ClientMessage) {
+func (s *transcript) ensureSession(number uint64) {
 	if s.edge.sessions[number] == nil {
 		s.HandleInput(s.edge, &pb.SessionInput{Session: number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: formatUserID(number), DeviceId: "phone"}}}, s.now)
 	}
-	request.RequestId = 1
+}
+
+func (s *transcript) sendRequest(number uint64, request *pb.ClientMessage) {
+	s.ensureSession(number)
 	s.HandleInput(s.edge, &pb.SessionInput{Session: number, Body: &pb.SessionInput_Request{Request: request}}, s.now)
 	s.executeEffects()
 }
 
-func (s *transcript) sendJoin(number uint64, key byte, isResume bool) {
+func newJoin(requestID uint32, key byte, isResume bool) *pb.ClientMessage {
 	join := &pb.Join{RoomId: roomID, PublicKey: newPublicKey(key), IdentityKey: make([]byte, 32), IdentitySignature: make([]byte, 64), IsResume: isResume}
-	s.sendRequest(number, &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: join}})
+	return &pb.ClientMessage{RequestId: requestID, Body: &pb.ClientMessage_Join{Join: join}}
+}
+
+func (s *transcript) sendJoin(number uint64, key byte, isResume bool) {
+	s.sendRequest(number, newJoin(1, key, isResume))
 }
 
 func (s *transcript) sendLeave(number uint64, key byte) {
-	s.sendRequest(number, &pb.ClientMessage{Body: &pb.ClientMessage_Leave{Leave: &pb.Leave{RoomId: roomID, PublicKey: newPublicKey(key)}}})
+	s.sendRequest(number, &pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Leave{Leave: &pb.Leave{RoomId: roomID, PublicKey: newPublicKey(key)}}})
 }
 
 func (s *transcript) executeEffects() {
