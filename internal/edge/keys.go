@@ -30,6 +30,8 @@ const (
 	maxRequestPause = 4 * time.Second
 	// maxHeldTargetCount is the largest bundle that waits for its recipients. Those that a larger one misses have left.
 	maxHeldTargetCount = 16
+	// costPerHeldKey lets a sender have about 1,000 held keys, so that it cannot fill its server's maxHeldSize.
+	costPerHeldKey = 20 * time.Millisecond
 )
 
 // recordHeader is the sender's handle and the key index.
@@ -244,7 +246,7 @@ func (r *room) findRecipient(prefix uint64, now clock.Time) *outbox {
 
 // missRecipient holds the key at index, since a sender can answer a join before this edge has attached the joiner.
 func (r *room) missRecipient(sender *member, bundle *pb.KeyRouteMessage, index int, canHold bool, now clock.Time) {
-	if !canHold || len(bundle.Targets) >= maxHeldTargetCount {
+	if !canHold || len(bundle.Targets) >= maxHeldTargetCount || !sender.holdLimiter.trySpend(now, costPerHeldKey, holdTimeout) {
 		r.edge.metrics.countDrop(dropRecipientAbsent)
 		return
 	}

@@ -86,7 +86,7 @@ type member struct {
 	// The versions that added the member, changed its origin, and last changed it in any way.
 	addedVersion, movedVersion, version uint64
 	addedAt                             clock.Time
-	limiter                             rateLimiter
+	limiter, holdLimiter                rateLimiter
 }
 
 type change struct {
