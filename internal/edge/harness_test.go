@@ -25,7 +25,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-var testRoomID = "!" + fmt.Sprintf("%022d", 0) + ":a"
+var testRoomID = "!" + fmt.Sprintf("%043d", 0) + ":a"
 
 // testCall is one room on the edges of the servers "a" and "b". It plays their cores, with no delay.
 type testCall struct {
@@ -206,8 +206,7 @@ func (d *testDevice) newJoin(isResume bool) *pb.Join {
 func (d *testDevice) connect(isResume bool) {
 	d.openSession()
 	d.send(&pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Join{Join: d.newJoin(isResume)}})
-	attachment := &pb.Attachment{RoomId: testRoomID, MembershipId: d.id[:], RequestId: 1}
-	d.server.applyBatch(&pb.CoreBatch{Outputs: []*pb.SessionOutput{{Session: d.session.number, Body: &pb.SessionOutput_Attachment{Attachment: attachment}}}})
+	d.server.applyBatch(&pb.CoreBatch{Outputs: []*pb.SessionOutput{d.newAttachment(1)}})
 }
 
 func (d *testDevice) disconnect() { d.session.Close() }

@@ -192,13 +192,14 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	if s.isBlocked {
 		return
 	}
-	if own.version < r.oldestVersion {
+	switch {
+	case own.version < r.oldestVersion:
 		r.appendSnapshot(frame, own.hasVersions)
-	} else if s.needsConfirmations && r.edge.link.Load() == nil {
+	case s.needsConfirmations && r.edge.link.Load() == nil:
 		// A device takes a confirmation as proof of its lease, and no core applies this keep-alive.
 		r.appendDifference(frame, own, false)
 		frame.appendBody(deltaField, nil)
-	} else {
+	default:
 		r.appendDifference(frame, own, s.needsConfirmations)
 	}
 	own.version, own.isResuming, own.dueAt, own.class = r.version, false, never, budget.Update

@@ -57,7 +57,7 @@ func TestKeyThatCrossesARepeatedJoinIsWrittenAgain(t *testing.T) {
 		d.configure(func() { d.isMute = false })
 		d.server.applyBatch(&pb.CoreBatch{Outputs: []*pb.SessionOutput{
 			{Session: d.session.number, Body: &pb.SessionOutput_Detachment{Detachment: &pb.Detachment{}}},
-			{Session: d.session.number, Body: &pb.SessionOutput_Attachment{Attachment: &pb.Attachment{RoomId: testRoomID, MembershipId: d.id[:], RequestId: 2}}},
+			d.newAttachment(2),
 		}})
 		keys, reports := d.waitForView(time.Second).keys, sender.getView().reports
 		if len(keys) != 1 || len(reports) != 1 || len(reports[0].UnconfirmedMembers) > 0 {
@@ -86,6 +86,20 @@ func TestResumeCopiesUnacknowledgedKeysOnce(t *testing.T) {
 		}
 		if keyCount := d.waitForView(time.Second).keyCount; keyCount != writeCount {
 			c.Errorf("the new connection got %d keys, expected %d", keyCount, writeCount)
+		}
+	})
+}
+
+// Only a snapshot makes the device ask for the keys that the outbox has lost.
+func TestResumeAfterItsOutboxWasDroppedGetsASnapshot(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		d, sender := c.addDevice("a"), c.addDevice("a")
+		d.disconnect()
+		time.Sleep(changeRetention + time.Second)
+		sender.sendBundle(1, 0, d)
+		d.connect(true)
+		if view := d.waitForView(time.Second); view.snapshotCount != 2 || view.resumeCount != 0 {
+			c.Errorf("%d snapshots and %d differences, expected 2 and 0", view.snapshotCount, view.resumeCount)
 		}
 	})
 }
