@@ -2,6 +2,7 @@ package room
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -236,10 +238,37 @@ func TestAuthorizedEventIsAccepted(t *testing.T) {
 	})
 }
 
-// In these graphs, the first 64 ranked heads do not authorise an event that all heads do.
+// needsParentSearch reports whether all heads authorise body, and the first 64 ranked ones do not.
+func (g *generator) needsParentSearch(body *pb.Event) bool {
+	prepared := describeBody(body)
+	auth, err := g.authorizeCurrent(&prepared)
+	if err != nil || len(g.heads) <= limits.MaxControlParentCount {
+		return false
+	}
+	parents := g.rankHeads(event.GetServerName(prepared.sender), append(auth[:], g.findCurrent(prepared.keyName)))[:limits.MaxControlParentCount]
+	_, err = g.authorizeAt(&prepared, parents, g.resolveCandidates(parents))
+	g.releaseCandidates()
+	return err != nil
+}
+
 func TestPrepareSearchesForParents(t *testing.T) {
-	for _, seed := range []uint64{0xf80, 0x865ffcf5d9a} {
-		newGenerator(t, seed, 1000, 1).checkAuthorizedEvents(160)
+	for _, seed := range []uint64{14, 165} {
+		g := newGenerator(t, seed, 1000, 1)
+		for range 160 {
+			g.addEvent(g.generateEvent())
+		}
+		bodies := make([]*pb.Event, 100)
+		for index := range bodies {
+			bodies[index] = g.generateBody(g.current)
+		}
+		index := slices.IndexFunc(bodies, g.needsParentSearch)
+		if index < 0 {
+			t.Fatalf("seed %d gives no event that needs a search, expected one", seed)
+		}
+		if err := g.PrepareQuickly(bodies[index]); !errors.Is(err, ErrNeedsResolution) {
+			t.Errorf("PrepareQuickly returned %v, expected ErrNeedsResolution", err)
+		}
+		g.send(bodies[index])
 	}
 }
 

@@ -38,6 +38,8 @@ type deviceOptions struct {
 	wallOffset time.Duration
 	// filterFrame, if set, may change each frame from the server. False ends the connection instead.
 	filterFrame func(*pb.ServerFrame) bool
+	// wrapConnection, if set, replaces each connection of the device.
+	wrapConnection func(net.Conn) net.Conn
 }
 
 // device is an SDK instance that a test scripts.
@@ -73,7 +75,11 @@ func (f *fixture) startDevice(options deviceOptions) *device {
 	sdk, err := client.New(client.Options{
 		ServerURL: home.URL, Token: client.NewStaticToken(f.issueToken(d.server, d.user)), DeviceID: d.id, Clock: f.newClock(d.host, d.wallOffset),
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-			return d.host.Dial(ctx, network, cmp.Or(proxyAddress, home.findNode(address).identity.DeviceAddress))
+			connection, err := d.host.Dial(ctx, network, cmp.Or(proxyAddress, home.findNode(address).identity.DeviceAddress))
+			if err == nil && d.wrapConnection != nil {
+				connection = d.wrapConnection(connection)
+			}
+			return connection, err
 		},
 	})
 	f.requireNoError(err)

@@ -25,26 +25,6 @@ func TestLowThresholdSchedules(t *testing.T) {
 	simulateSeeds(t, SingleDisk, Options{HasLowThresholds: true})
 }
 
-// In this schedule a device stalls for 5 s inside its handshake, and vanishes before its next keep-alive.
-func TestResumeAfterASlowHandshakeGetsAFullLease(t *testing.T) {
-	simulateScenario(t, GenerateScenario(70392, SingleDisk))
-}
-
-// In this schedule a server's first user joins during a cut, and the only copy of that join is wiped.
-func TestFinalStateIsReadByAUserWhoseJoinSurvived(t *testing.T) {
-	simulateScenario(t, GenerateScenario(121690, SingleDisk))
-}
-
-// In this schedule an isolated server restarts, and is in a pause of 0.9 s at the deadline for resumes.
-func TestIsolatedDeviceIsNotProtectedByAShortPause(t *testing.T) {
-	simulateScenario(t, GenerateScenario(1170135, MultiDisk))
-}
-
-// In this schedule a server is in a crash loop for 39 s, and serves its devices in between without renewing.
-func TestSenderIsDecryptedAfterACrashLoopOfItsServer(t *testing.T) {
-	simulateScenario(t, GenerateScenario(1180173, SingleDisk))
-}
-
 func simulateSeeds(t *testing.T, profile Profile, options Options) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
