@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -82,6 +83,7 @@ func TestLossOfOneNodeIsUnnoticed(t *testing.T) {
 		"crash":      func(_ *nodeFixture, node *Server) { node.Crash() },
 		"pause":      func(f *nodeFixture, node *Server) { f.requireNoError(node.Pause()) },
 		"cut":        (*nodeFixture).cutFromNodes,
+		"full disk":  func(_ *nodeFixture, node *Server) { node.SetWriteError(syscall.ENOSPC) },
 	}
 	for name, injectFault := range faults {
 		for nodeIndex, role := range []string{"leader", "follower"} {
@@ -98,6 +100,7 @@ func TestLossOfOneNodeIsUnnoticed(t *testing.T) {
 					f.requireMediaDuringRotations(limits.LeaseDelay, all...)
 
 					f.Network.HealAll()
+					f.nodes[nodeIndex].SetWriteError(nil)
 					if f.requireNoError(f.nodes[nodeIndex].Resume()); f.nodes[nodeIndex].process.Load() == nil {
 						f.requireNoError(f.nodes[nodeIndex].Start())
 					}
