@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rollcall/rollcall/internal/clock"
@@ -21,8 +23,10 @@ import (
 // leader replays the mirrors first. A node with a new ID has forgotten nothing, and starts at step 3.
 type guard struct {
 	// floor is the last entry of the longest log in those reports.
-	floor               *pb.LogPosition
+	floor *pb.LogPosition
+	// lastLeaderContactAt is the start until hasHeardLeader is set.
 	lastLeaderContactAt clock.Time
+	hasHeardLeader      bool
 	// isVerified is set when the node has caught up, as far as verifiedIndex, with a leader whose own store was verified.
 	isVerified    bool
 	verifiedIndex uint64
@@ -94,6 +98,25 @@ func (n *Node) advanceGuard() {
 	if g.verifiedIndex != 0 && n.group.Applied.Index >= g.verifiedIndex && n.leadership == nil {
 		g.isVerified, g.verifiedIndex = true, 0
 	}
+}
+
+// isFirstCandidate reports whether there is no leader, and this node is the best to become it. Only that node skips Raft's random
+// wait of up to another electionTimeout, so no vote is split.
+func (n *Node) isFirstCandidate() bool {
+	state := n.raft.BasicStatus().RaftState
+	hasRecentLeader := n.guard.hasHeardLeader && n.now.Sub(n.guard.lastLeaderContactAt) < electionTimeout
+	if state != raft.StateFollower && state != raft.StatePreCandidate || hasRecentLeader || n.tickCount%heartbeatTickCount != 0 {
+		return false
+	}
+	for _, address := range n.listVoters() {
+		if p := n.peers[address]; p != nil && n.isInGroup(p) && !p.report.IsStopping {
+			if p.report.HasLeader || cmp.Or(comparePositions(p.report.LastEntry, n.log.getLastEntry()), cmp.Compare(n.options.Address, address)) > 0 {
+				return false
+			}
+		}
+	}
+	reportCount, majority := n.countReports(n.listVoters())
+	return reportCount+1 >= majority
 }
 
 // mayCampaign and mayHandle are step 3.

@@ -90,6 +90,7 @@ func runWithGroup(t *testing.T, nodeCount int, test func(g *testGroup, leader *m
 	runWithMachines(t, nodeCount, func(g *testGroup) {
 		for _, m := range g.machines {
 			m.start()
+			time.Sleep(9 * time.Millisecond) // Real nodes do not tick in phase.
 		}
 		g.waitUntilReady(g.machines...)
 		test(g, g.machines[0], g.machines[1:])

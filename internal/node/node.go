@@ -31,8 +31,8 @@ const (
 	tickInterval = 50 * time.Millisecond
 	// heartbeatTickCount is also the interval of reports.
 	heartbeatTickCount = 2
-	// electionTimeout is the least silence before an election. Raft draws up to twice as much, which leaves
-	// half of the 4 s of a failover (P8) to the new leader's load and its links.
+	// electionTimeout is the silence before an election. It leaves most of the 4 s of a failover (P8) to the new leader's load
+	// and its links.
 	electionTimeout = time.Second
 	// silenceTimeout is the age from which a report no longer counts, and its stream is dialled again.
 	silenceTimeout = electionTimeout
@@ -208,6 +208,9 @@ func (n *Node) tick() error {
 		n.advanceGuard()
 		if n.mayCampaign() || n.raft.BasicStatus().RaftState == raft.StateLeader {
 			n.raft.Tick()
+			if n.isFirstCandidate() {
+				_ = n.raft.Campaign() // It is a pre-vote, which changes nothing if it fails.
+			}
 		} else if n.now.Sub(n.guard.lastLeaderContactAt) > electionTimeout {
 			_ = n.raft.ForgetLeader() // Without ticks, a dead leader's lease would block this node's vote. It cannot fail.
 		}

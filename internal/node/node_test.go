@@ -19,7 +19,7 @@ func TestFailoverKeepsCommittedWrites(t *testing.T) {
 	runWithGroup(t, 3, func(g *testGroup, leader *machine, followers []*machine) {
 		leader.commitRows("a")
 		leader.cutPower()
-		successor := g.waitForLeader(maxElectionDuration, followers...)
+		successor := g.waitForLeader(electionTimeout+6*tickInterval, followers...)
 		if !successor.getLeadership().IsIntact {
 			g.t.Error("a failover between verified nodes asks for the mirrors")
 		}

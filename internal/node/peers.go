@@ -227,7 +227,7 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 		return
 	}
 	if isFromLeader(decoded) && decoded.GetTo() == n.log.state.NodeId && decoded.GetTerm() >= n.raft.BasicStatus().GetTerm() {
-		n.guard.lastLeaderContactAt = n.now
+		n.guard.lastLeaderContactAt, n.guard.hasHeardLeader = n.now, true
 		// Raft would commit entries that this node has lost, or panic.
 		if !n.log.hasEntry(message.Acknowledged) {
 			if answer := n.newMessage(); p.writer != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/RaduBerinde/btreemap"
 	"github.com/cockroachdb/pebble/v2"
@@ -40,7 +41,7 @@ type Overlay struct {
 	// are in the log. The first has the number releasedCount.
 	entries       [][]byte
 	takenCount    int
-	releasedCount uint64
+	releasedCount atomic.Uint64
 }
 
 type pendingRow struct {
@@ -90,7 +91,7 @@ func (o *Overlay) addBatch(batch *pebble.Batch) error {
 	} else {
 		o.entries = append(o.entries, encoded)
 	}
-	entryNumber := o.releasedCount + uint64(len(o.entries)-1)
+	entryNumber := o.releasedCount.Load() + uint64(len(o.entries)-1)
 	for reader := batchrepr.Read(encoded); ; {
 		kind, key, value, hasWrite, err := reader.Next()
 		if !hasWrite {
@@ -131,15 +132,16 @@ func (o *Overlay) ReleaseEntry() {
 		if !hasWrite {
 			break
 		}
-		if _, row, isPresent := o.rows.Get(key); isPresent && row.entryNumber == o.releasedCount {
+		if _, row, isPresent := o.rows.Get(key); isPresent && row.entryNumber == o.releasedCount.Load() {
 			o.rows.Delete(key)
 		}
 	}
-	for len(o.ranges) > 0 && o.ranges[0].entryNumber == o.releasedCount {
+	for len(o.ranges) > 0 && o.ranges[0].entryNumber == o.releasedCount.Load() {
 		o.ranges = o.ranges[1:]
 	}
 	o.entries[0] = nil
-	o.entries, o.takenCount, o.releasedCount = o.entries[1:], o.takenCount-1, o.releasedCount+1
+	o.entries, o.takenCount = o.entries[1:], o.takenCount-1
+	o.releasedCount.Add(1)
 }
 
 // findRow returns the value of key, which is nil if it is deleted, unless only the database can tell.

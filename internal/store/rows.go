@@ -40,15 +40,22 @@ func (s *Store) scanRows(prefix, start []byte, visit func(key, value []byte) (bo
 
 // openRange returns an iterator over the database, and the writes of the overlay at the same instant.
 func (s *Store) openRange(start, end []byte) (iterator *pebble.Iterator, pending pendingWrites, err error) {
-	if s.overlay != nil {
-		s.overlay.mutex.Lock()
-		defer s.overlay.mutex.Unlock()
-		pending = s.overlay.listWrites(start, end)
+	bounds := &pebble.IterOptions{LowerBound: start, UpperBound: end}
+	if s.overlay == nil {
+		iterator, err = s.db.NewIter(bounds)
+		return iterator, pending, err
 	}
-	if iterator, err = s.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end}); err != nil {
-		return nil, pending, fmt.Errorf("scan from key %x: %w", start, err)
+	// The iterator must have every entry that the overlay has released. Opening it outside the mutex lets a new leader load its
+	// rooms in parallel, and it is rarely too old.
+	releasedCount := s.overlay.releasedCount.Load()
+	iterator, err = s.db.NewIter(bounds)
+	s.overlay.mutex.Lock()
+	defer s.overlay.mutex.Unlock()
+	if err == nil && s.overlay.releasedCount.Load() != releasedCount {
+		_ = iterator.Close() // It has read nothing.
+		iterator, err = s.db.NewIter(bounds)
 	}
-	return iterator, pending, nil
+	return iterator, s.overlay.listWrites(start, end), err
 }
 
 // scanRange visits the rows from the key start up to but excluding end, until visit returns false.
