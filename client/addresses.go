@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
-	"github.com/rollcall/rollcall/internal/memnet"
+	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/sframe"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )

@@ -17,8 +17,8 @@ import (
 	"net"
 	"sync"
 
-	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 // TokenSource returns the user's current access token. It is called for each connection attempt and

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/clock"
-	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
 
 func TestUnreadAnswerIsNotSilence(t *testing.T) {

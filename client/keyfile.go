@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 
-	"github.com/rollcall/rollcall/internal/keypem"
+	"github.com/rollcall/rollcall/internal/platform/keypem"
 )
 
 const maxKeyFileSize = 4096

@@ -15,9 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rollcall/rollcall/client"
-	"github.com/rollcall/rollcall/internal/clock"
-	"github.com/rollcall/rollcall/internal/cluster"
-	"github.com/rollcall/rollcall/internal/memnet"
+	"github.com/rollcall/rollcall/internal/bench/cluster"
+	"github.com/rollcall/rollcall/internal/bench/memnet"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/server"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"

@@ -16,7 +16,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 )
 
 // backgroundCommand is a long-running rollcall command with its own temporary directory.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 )
 
 // sendAdminRequest returns a connection that has sent a request with the admin token, which forbids its eviction.

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	// The executable's code is linked in so that a change to it invalidates the cached test result.
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 	_ "github.com/rollcall/rollcall/internal/cli"
-	"github.com/rollcall/rollcall/internal/cluster"
 )
 
 // Time limits from docs/promises.md.

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/rollcall/rollcall/client"
-	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/limits"
 )
 

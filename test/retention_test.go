@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
-	"github.com/rollcall/rollcall/internal/atomicfile"
-	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/platform/atomicfile"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 

@@ -14,8 +14,8 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/report"
 	// The server's code is linked in so that a change to it invalidates the cached test result.
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 	_ "github.com/rollcall/rollcall/internal/cli"
-	"github.com/rollcall/rollcall/internal/cluster"
 )
 
 const testScenario = `{

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 // Class is the priority of work, highest first.

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/rollcall/rollcall/internal/atomicfile"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/directory"
-	"github.com/rollcall/rollcall/internal/keypem"
-	"github.com/rollcall/rollcall/internal/terminal"
+	"github.com/rollcall/rollcall/internal/platform/atomicfile"
+	"github.com/rollcall/rollcall/internal/platform/keypem"
+	"github.com/rollcall/rollcall/internal/platform/terminal"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 

@@ -11,13 +11,13 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/atomicfile"
-	"github.com/rollcall/rollcall/internal/certificate"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/gateway"
+	"github.com/rollcall/rollcall/internal/platform/atomicfile"
+	"github.com/rollcall/rollcall/internal/platform/certificate"
+	"github.com/rollcall/rollcall/internal/platform/terminal"
 	"github.com/rollcall/rollcall/internal/store"
-	"github.com/rollcall/rollcall/internal/terminal"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/node"
+	"github.com/rollcall/rollcall/internal/platform/terminal"
 	"github.com/rollcall/rollcall/internal/store"
-	"github.com/rollcall/rollcall/internal/terminal"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 

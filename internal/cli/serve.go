@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rollcall/rollcall/internal/governor"
+	"github.com/rollcall/rollcall/internal/platform/governor"
 	"github.com/rollcall/rollcall/internal/server"
 )
 

@@ -18,9 +18,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/rollcall/rollcall/internal/atomicfile"
-	"github.com/rollcall/rollcall/internal/clock"
-	"github.com/rollcall/rollcall/internal/textfile"
+	"github.com/rollcall/rollcall/internal/platform/atomicfile"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/textfile"
 )
 
 // ReloadInterval is how often a running server reads its key file and its TLS files again.

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/rollcall/rollcall/client"
-	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/media"
 )
 

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/rollcall/rollcall/internal/atomicfile"
-	"github.com/rollcall/rollcall/internal/textfile"
+	"github.com/rollcall/rollcall/internal/platform/atomicfile"
+	"github.com/rollcall/rollcall/internal/platform/textfile"
 )
 
 // Location is where a server keeps its directory: in File, or in DataDirectory while File is read-only.

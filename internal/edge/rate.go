@@ -3,7 +3,7 @@ package edge
 import (
 	"time"
 
-	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 // A member's bundles and requests use up a budget of time that refills at one second per second.

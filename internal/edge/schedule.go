@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/budget"
-	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 // This file decides when a device needs a write. The budget may then delay it, by its class.

@@ -1,6 +1,6 @@
 package federation
 
-import "github.com/rollcall/rollcall/internal/clock"
+import "github.com/rollcall/rollcall/internal/platform/clock"
 
 // Lane is an ordered, reliable message stream inside a link. A lower Lane has priority, and its
 // messages never wait for a backlog of a higher one, in a queue, a socket buffer or a handler.

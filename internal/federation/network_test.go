@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/memnet"
 )
 
 func TestLinkLastsWhileEitherSideRequiresIt(t *testing.T) {

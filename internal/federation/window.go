@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/clock"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 func TestAcknowledgementsThatArriveTogetherDoNotOpenTheWindow(t *testing.T) {

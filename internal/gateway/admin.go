@@ -15,7 +15,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
-	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
 
 // scopeKey holds the auth.Scope of a request's token.

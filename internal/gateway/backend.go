@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/clock"
-	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 

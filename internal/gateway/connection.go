@@ -16,8 +16,8 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/rollcall/rollcall/internal/apierror"
-	"github.com/rollcall/rollcall/internal/clock"
-	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 

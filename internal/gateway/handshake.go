@@ -6,7 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
 
 const (

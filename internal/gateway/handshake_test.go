@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
 
 func TestHandshakeSlotIsFreedByCompletionOrTimeout(t *testing.T) {

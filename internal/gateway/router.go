@@ -13,7 +13,7 @@ import (
 	"github.com/rs/cors"
 
 	"github.com/rollcall/rollcall/internal/auth"
-	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 

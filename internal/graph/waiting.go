@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/platform/paged"
 )
 
 // waitingIndex is an index into waitingSet.events, or 0 for none.

@@ -1,6 +1,6 @@
 package graph
 
-import "github.com/rollcall/rollcall/internal/paged"
+import "github.com/rollcall/rollcall/internal/platform/paged"
 
 // Origins take turns at attaching their ready events. An event is in the queue of its own origin and of each
 // origin that waits for it, so an origin's progress depends only on its own events and their ancestors.

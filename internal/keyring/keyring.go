@@ -14,8 +14,8 @@ import (
 	"errors"
 	"math"
 
-	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 // Never is later than every time.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 // The rotation policy decides cost and availability. No value here affects valid_until.

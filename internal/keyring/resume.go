@@ -1,6 +1,6 @@
 package keyring
 
-import "github.com/rollcall/rollcall/internal/clock"
+import "github.com/rollcall/rollcall/internal/platform/clock"
 
 // Resume precedes the delta that continues the roster on a new connection. The ring repeats its unconfirmed
 // keys, which the previous connection may have lost. It requests none: the server has kept them.

@@ -6,8 +6,8 @@ package lease
 import (
 	"container/heap"
 
-	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 // Lease is the deadline of one holder.

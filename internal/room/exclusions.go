@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/platform/paged"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 

@@ -17,7 +17,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/platform/paged"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/platform/paged"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 

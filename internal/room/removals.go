@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/platform/paged"
 )
 
 // maxQuickMergeLength bounds the runs that addCounts merges, and so its time to about 10 ms.

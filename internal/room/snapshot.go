@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/platform/paged"
 )
 
 // An event that merges a long fork costs time in proportion to the fork, and a graph can consist of

@@ -4,7 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/paged"
+	"github.com/rollcall/rollcall/internal/platform/paged"
 )
 
 // stateSet is a room state, stored as the set of the indexes of its events: a persistent bitmap

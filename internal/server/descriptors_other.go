@@ -2,7 +2,7 @@
 
 package server
 
-import "github.com/rollcall/rollcall/internal/tcp"
+import "github.com/rollcall/rollcall/internal/platform/tcp"
 
 // limitConnections does nothing where sockets and files do not share a limit.
 func limitConnections(*tcp.Listener) {}

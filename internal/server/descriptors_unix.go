@@ -6,7 +6,7 @@ import (
 	"math"
 	"syscall"
 
-	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
 
 // reservedDescriptorCount is kept for the store, the links and the files that are reloaded.

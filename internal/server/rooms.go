@@ -5,8 +5,8 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/core"
 	"github.com/rollcall/rollcall/internal/core/requests"
-	"github.com/rollcall/rollcall/internal/engine"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -14,7 +14,7 @@ import (
 type roomService struct{ *server }
 
 // callAsUser runs handle for the authenticated caller.
-func callAsUser[Result any](ctx context.Context, s roomService, handle func(e *engine.Engine, userID string) (Result, error)) (result Result, err error) {
+func callAsUser[Result any](ctx context.Context, s roomService, handle func(e *core.Engine, userID string) (Result, error)) (result Result, err error) {
 	current, err := s.getRun()
 	if err != nil {
 		return result, err
@@ -23,20 +23,20 @@ func callAsUser[Result any](ctx context.Context, s roomService, handle func(e *e
 }
 
 func (s roomService) changeMember(ctx context.Context, roomID, targetID string, action requests.MemberAction, reason string) (*pb.Receipt, error) {
-	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.Receipt, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.Receipt, error) {
 		return e.ChangeMember(ctx, roomID, userID, targetID, action, reason)
 	})
 }
 
 func (s roomService) CreateRoom(ctx context.Context, request *pb.CreateRoomRequest) (*pb.CreateRoomResponse, error) {
-	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.CreateRoomResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.CreateRoomResponse, error) {
 		roomID, receipt, err := e.CreateRoom(ctx, userID, request.Name, request.JoinRule)
 		return &pb.CreateRoomResponse{RoomId: roomID, Receipt: receipt}, err
 	})
 }
 
 func (s roomService) JoinRoom(ctx context.Context, request *pb.JoinRoomRequest) (*pb.JoinRoomResponse, error) {
-	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.JoinRoomResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.JoinRoomResponse, error) {
 		receipt, err := e.JoinRoom(ctx, request.RoomId, userID)
 		return &pb.JoinRoomResponse{Receipt: receipt}, err
 	})
@@ -68,21 +68,21 @@ func (s roomService) UnbanUser(ctx context.Context, request *pb.UnbanUserRequest
 }
 
 func (s roomService) SetRoomName(ctx context.Context, request *pb.SetRoomNameRequest) (*pb.SetRoomNameResponse, error) {
-	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.SetRoomNameResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.SetRoomNameResponse, error) {
 		receipt, err := e.SetRoomName(ctx, request.RoomId, userID, request.Name)
 		return &pb.SetRoomNameResponse{Receipt: receipt}, err
 	})
 }
 
 func (s roomService) SetJoinRule(ctx context.Context, request *pb.SetJoinRuleRequest) (*pb.SetJoinRuleResponse, error) {
-	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.SetJoinRuleResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.SetJoinRuleResponse, error) {
 		receipt, err := e.SetJoinRule(ctx, request.RoomId, userID, request.JoinRule)
 		return &pb.SetJoinRuleResponse{Receipt: receipt}, err
 	})
 }
 
 func (s roomService) SetPowerLevel(ctx context.Context, request *pb.SetPowerLevelRequest) (*pb.SetPowerLevelResponse, error) {
-	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.SetPowerLevelResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.SetPowerLevelResponse, error) {
 		receipt, err := e.SetPowerLevel(ctx, request.RoomId, userID, request.UserId, request.Level)
 		return &pb.SetPowerLevelResponse{Receipt: receipt}, err
 	})
@@ -92,40 +92,40 @@ func (s roomService) RemoveFromCall(ctx context.Context, request *pb.RemoveFromC
 	if request.UserId == "" {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user_id is empty; EndCall removes everyone")
 	}
-	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.RemoveFromCallResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.RemoveFromCallResponse, error) {
 		receipt, err := e.RemoveFromCall(ctx, request.RoomId, userID, request.UserId, request.DeviceId)
 		return &pb.RemoveFromCallResponse{Receipt: receipt}, err
 	})
 }
 
 func (s roomService) EndCall(ctx context.Context, request *pb.EndCallRequest) (*pb.EndCallResponse, error) {
-	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.EndCallResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.EndCallResponse, error) {
 		receipt, err := e.RemoveFromCall(ctx, request.RoomId, userID, "", "")
 		return &pb.EndCallResponse{Receipt: receipt}, err
 	})
 }
 
 func (s roomService) GetRoom(ctx context.Context, request *pb.GetRoomRequest) (*pb.GetRoomResponse, error) {
-	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.GetRoomResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.GetRoomResponse, error) {
 		return e.GetRoomView(ctx, request.RoomId, userID, request.View)
 	})
 }
 
 func (s roomService) GetRoster(ctx context.Context, request *pb.GetRosterRequest) (*pb.GetRosterResponse, error) {
-	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.GetRosterResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.GetRosterResponse, error) {
 		return e.GetRoster(ctx, request.RoomId, userID)
 	})
 }
 
 func (s roomService) CompareRosters(ctx context.Context, request *pb.CompareRostersRequest) (*pb.CompareRostersResponse, error) {
-	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.CompareRostersResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.CompareRostersResponse, error) {
 		digests, err := e.CompareRosters(ctx, request.RoomId, userID)
 		return &pb.CompareRostersResponse{Digests: digests}, err
 	})
 }
 
 func (s roomService) ListEvents(ctx context.Context, request *pb.ListEventsRequest) (*pb.ListEventsResponse, error) {
-	return callAsUser(ctx, s, func(e *engine.Engine, userID string) (*pb.ListEventsResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.ListEventsResponse, error) {
 		return e.ListEvents(ctx, userID, request)
 	})
 }

@@ -12,14 +12,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/config"
-	"github.com/rollcall/rollcall/internal/engine"
+	"github.com/rollcall/rollcall/internal/core"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/node/link"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -27,7 +27,7 @@ import (
 // run is one incarnation of the server. It implements federation.Handler by lane.
 type run struct {
 	store  *store.Store
-	engine *engine.Engine
+	engine *core.Engine
 	mirror *mirror.Mirror
 	// leadership is nil for a server of one node.
 	leadership *node.Leadership
@@ -140,7 +140,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 
 func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 	r.registry = prometheus.NewRegistry()
-	incarnation := engine.NewIncarnation()
+	incarnation := core.NewIncarnation()
 	var instanceID uint64
 	var isFailover bool
 	var confirmLeadership func() error
@@ -187,7 +187,7 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 		s.nodes.keepAlives.Clear()
 	}
 	bounds := s.Config.Limits
-	r.engine, err = engine.New(engine.Options{
+	r.engine, err = core.New(core.Options{
 		ServerName:       s.Config.ServerName,
 		Incarnation:      incarnation,
 		StartedAt:        startedAt,
@@ -199,13 +199,13 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 		GetLastKeepAlive: getLastKeepAlive,
 		GetPublishedRoom: getPublishedRoom,
 		RequireLink:      r.network.Require,
-		Limits: engine.Limits{
+		Limits: core.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,
 			MaxDevicesPerUser: bounds.MaxDevicesPerUser, MaxRoomsPerUser: bounds.MaxRoomsPerUser,
 		},
 		Clock:   s.Clock,
 		Logger:  s.Logger,
-		Metrics: engine.NewMetrics(r.registry),
+		Metrics: core.NewMetrics(r.registry),
 	})
 	return err
 }

@@ -24,19 +24,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/budget"
-	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/core"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/edge"
-	"github.com/rollcall/rollcall/internal/engine"
 	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/pages"
-	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/platform/admission"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -215,7 +215,7 @@ func (s *server) supervise(ctx context.Context) error {
 			return err
 		}
 		s.Logger.Error("the storage failed; nothing is acknowledged until it works again", "error", err)
-		s.setRun(nil, engine.NewStorageError(err))
+		s.setRun(nil, core.NewStorageError(err))
 		if s.Clock.Sleep(ctx, reopenInterval) != nil {
 			return nil //nolint:nilerr // The end of ctx is a normal shutdown.
 		}

@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/rollcall/rollcall/internal/bench/check"
-	"github.com/rollcall/rollcall/internal/terminal"
+	"github.com/rollcall/rollcall/internal/platform/terminal"
 )
 
 // WriteSummary writes the report's main figures as text.

@@ -14,12 +14,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/admission"
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/bench/driver"
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
-	"github.com/rollcall/rollcall/internal/cluster"
+	"github.com/rollcall/rollcall/internal/platform/admission"
 )
 
 // A child speaks JSON on its standard input and output. It reads an assignment, prepares, writes a

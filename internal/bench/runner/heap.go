@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/rollcall/rollcall/internal/governor"
+	"github.com/rollcall/rollcall/internal/platform/governor"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/report"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
-	"github.com/rollcall/rollcall/internal/cluster"
 )
 
 const leaderPollInterval = 20 * time.Millisecond

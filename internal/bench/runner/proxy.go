@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/netem"
 	"github.com/rollcall/rollcall/internal/bench/plan"
-	"github.com/rollcall/rollcall/internal/cluster"
-	"github.com/rollcall/rollcall/internal/tcp"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
 
 // runProxy gives each assigned link a loopback listener, which its server dials in place of the peer.

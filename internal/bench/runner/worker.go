@@ -7,11 +7,11 @@ import (
 	"os"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/admission"
 	"github.com/rollcall/rollcall/internal/bench/driver"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
-	"github.com/rollcall/rollcall/internal/governor"
+	"github.com/rollcall/rollcall/internal/platform/admission"
+	"github.com/rollcall/rollcall/internal/platform/governor"
 )
 
 // joinPolicy starts no device while a worker stays behind with its running ones.

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/textfile"
+	"github.com/rollcall/rollcall/internal/platform/textfile"
 )
 
 // Limits of a scenario.

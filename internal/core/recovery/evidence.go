@@ -1,8 +1,8 @@
 package recovery
 
 import (
-	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 // LogStatus says whether the disk has lost events of earlier runs.

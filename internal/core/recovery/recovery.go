@@ -8,8 +8,8 @@ package recovery
 import (
 	"time"
 
-	"github.com/rollcall/rollcall/internal/clock"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 // Phase is the progress of recovery. A long stall goes back from Serving to CatchingUp.

@@ -1,0 +1,55 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
+)
+
+// maxDelayedLogSize is the size of a write-ahead log from which its fsyncs take no time. Pebble
+// holds a mutex while it rotates a log and waits for that log's fsync, and virtual time stands still
+// while a goroutine waits for a mutex. Below this size the smallest memtable is far from full.
+const maxDelayedLogSize = 64 << 10
+
+// diskConditions is how a server's disk behaves, across restarts.
+type diskConditions struct {
+	syncDelay, writeCount atomic.Int64
+	// writeError, if set, is the result of every write.
+	writeError atomic.Pointer[error]
+}
+
+// wrapFileSystem returns files as a process with these ctx and clock sees them.
+func (d *diskConditions) wrapFileSystem(ctx context.Context, files *vfs.MemFS, processClock clock.Clock) vfs.FS {
+	return errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		switch operation.Kind {
+		case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo:
+			if info, err := files.Stat(operation.Path); err == nil && strings.HasSuffix(operation.Path, ".log") && info.Size() < maxDelayedLogSize {
+				// Once the process is killed, nothing reads these files again.
+				_ = processClock.Sleep(ctx, time.Duration(d.syncDelay.Load()))
+			}
+		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
+			d.writeCount.Add(1)
+		default:
+			return nil
+		}
+		if err := d.writeError.Load(); err != nil {
+			return *err
+		}
+		return nil
+	}))
+}
+
+// cloneSynced returns what a power loss would leave of files.
+func cloneSynced(files *vfs.MemFS) *vfs.MemFS { return files.CrashClone(vfs.CrashCloneCfg{}) }
+
+// cloneWritten returns what the death of the process would leave of files.
+func cloneWritten(files *vfs.MemFS) *vfs.MemFS {
+	return files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}

@@ -1,0 +1,267 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/memnet"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// expireLeaseDuringCut has server A replicate one more join and leave, and then cuts it off until the
+// lease of absent has fired. It returns the membership that ended.
+func (f *fixture) expireLeaseDuringCut(absent, other *device) client.MembershipID {
+	f.Helper()
+	f.join(serverA, "leaver").hangUp()
+	f.waitUntil(10*time.Second, f.verifyCall(absent, other))
+	departedID := absent.GetMembershipID()
+	f.cutServer(serverA)
+	absent.disconnect()
+	time.Sleep(25 * time.Second)
+	return departedID
+}
+
+// healAndRequireRejoin requires that absent returns to the call of other under a new membership.
+func (f *fixture) healAndRequireRejoin(absent *device, departedID client.MembershipID, other *device) {
+	f.Helper()
+	f.Network.HealAll()
+	f.waitUntil(10*time.Second, f.verifyCall(absent, other))
+	if absent.GetMembershipID() == departedID {
+		f.Error("the membership whose lease had fired was resumed")
+	}
+}
+
+func TestLostLeaveWithoutAWitnessRevivesNoMembership(t *testing.T) {
+	const nonMirror = 3
+	recoveries := map[string]func(*fixture){
+		"wipe":     func(f *fixture) { f.restartServer(serverA, (*Server).WipeData) },
+		"rollback": func(f *fixture) { f.restartServer(serverA, restoreFirstCopy) },
+		"rollback that only a server of the room shows": func(f *fixture) {
+			f.restartServer(serverA, restoreFirstCopy)
+			f.Network.Heal("absent", f.Servers[serverA].Name)
+			f.Network.Heal(f.Servers[nonMirror].Name, f.Servers[serverA].Name)
+			for _, mirror := range f.Servers[serverB:nonMirror] {
+				f.Network.Cut(mirror.Name, f.Servers[nonMirror].Name)
+			}
+			time.Sleep(15 * time.Second)
+		},
+		"rollback that a mirror shows late": func(f *fixture) {
+			f.restartServer(serverA, restoreFirstCopy)
+			f.Network.Heal("absent", f.Servers[serverA].Name)
+			time.Sleep(6 * time.Second)
+		},
+		"crash after the restore": func(f *fixture) {
+			f.restartServer(serverA, (*Server).WipeData)
+			for _, mirror := range f.Servers[serverB:] {
+				f.Network.Heal(mirror.Name, f.Servers[serverA].Name)
+			}
+			time.Sleep(4 * time.Second)
+			f.restartServer(serverA, nil)
+		},
+	}
+	for name, recoverServer := range recoveries {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 4, func(f *fixture) {
+				absent, b := f.join(serverA, "absent"), f.join(nonMirror, "b")
+				f.requireNoError(f.Servers[serverA].CopyData(0))
+				departedID := f.expireLeaseDuringCut(absent, b)
+				if _, leaveCounts := f.countCallEvents(); leaveCounts["absent"] != 1 {
+					f.Fatalf("the device has %d leaves, expected 1", leaveCounts["absent"])
+				}
+				recoverServer(f)
+				f.healAndRequireRejoin(absent, departedID, b)
+				f.requireSameMembership(b)
+			})
+		})
+	}
+}
+
+func TestRollbackThatOnlyAServerOfTheRoomShowsRevivesNoMembership(t *testing.T) {
+	const nonMirror = 3
+	recoveries := map[string]func(*fixture){
+		"the mirrors answer first": func(f *fixture) {
+			f.degradeLinks(nonMirror, memnet.Conditions{Latency: 100 * time.Millisecond})
+		},
+		"a crash follows the catch-up": func(f *fixture) {
+			f.Network.Heal(f.Servers[nonMirror].Name, f.Servers[serverA].Name)
+			time.Sleep(5 * time.Second)
+			f.restartServer(serverA, nil)
+		},
+	}
+	for name, recoverServer := range recoveries {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 4, func(f *fixture) {
+				absent, b := f.join(serverA, "absent"), f.join(nonMirror, "b")
+				time.Sleep(5 * time.Second)
+				f.requireNoError(f.Servers[serverA].CopyData(0))
+				f.cutServer(serverB)
+				f.cutServer(serverC)
+				departedID := f.expireLeaseDuringCut(absent, b)
+				f.restartServer(serverA, restoreFirstCopy)
+				recoverServer(f)
+				f.healAndRequireRejoin(absent, departedID, b)
+			})
+		})
+	}
+}
+
+func TestLongOutageWithAnIntactDiskEndsNoMembership(t *testing.T) {
+	preparations := map[string]func(*fixture){
+		"one mirror is down": func(f *fixture) { f.Servers[serverC].CutPower() },
+		"slow mirrors":       func(f *fixture) { f.degradeLinks(serverA, memnet.Conditions{Latency: 450 * time.Millisecond}) },
+		"earlier wipe":       func(f *fixture) { f.restartServer(serverA, (*Server).WipeData) },
+	}
+	for name, prepareOutage := range preparations {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 3, func(f *fixture) {
+				a, b := f.join(serverA, "a"), f.join(serverB, "b")
+				prepareOutage(f)
+				time.Sleep(10 * time.Second)
+				f.restartServer(serverA, func(*Server) error { time.Sleep(time.Minute); return nil })
+				f.waitUntil(10*time.Second, f.verifyCall(a, b))
+				f.requireSameMembership(a, b)
+			})
+		})
+	}
+}
+
+func TestLongOutageWithoutAMirrorEndsNoMembership(t *testing.T) {
+	for name, serverCount := range map[string]int{"lone server": 1, "both mirrors are down": 3} {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, serverCount, func(f *fixture) {
+				a, b := f.join(serverA, "a"), f.join(serverA, "b")
+				for _, mirror := range f.Servers[serverB:] {
+					mirror.CutPower()
+				}
+				time.Sleep(10 * time.Second)
+				f.restartServer(serverA, func(*Server) error { time.Sleep(time.Minute); return nil })
+				f.waitUntil(10*time.Second, f.verifyCall(a, b))
+				f.requireThroughout(30*time.Second, f.verifyCall(a, b))
+				f.requireSameMembership(a, b)
+			})
+		})
+	}
+}
+
+func TestShortOutageGivesNoKeyToAMemberThatHasNotResumed(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b, leaver := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverA, "leaver")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b, leaver))
+		f.cutServer(serverA)
+		a.disconnect()
+		leftAt := time.Now()
+		leaver.hangUp()
+		time.Sleep(time.Until(leftAt.Add(9 * time.Second)))
+		f.restartServer(serverA, (*Server).WipeData)
+		f.Network.HealAll()
+		f.waitUntil(6*time.Second, a.verifyResumed)
+		// No removal follows the confirmations of the short outage.
+		f.Servers[serverA].CutPower()
+		time.Sleep(time.Until(leftAt.Add(15 * time.Second)))
+		f.requireThroughout(15*time.Second, func() error { return leaver.verifyLockout(a, b) })
+		f.requireSameMembership(a, b)
+	})
+}
+
+func TestDeviceThatResumesLateInAShortOutageGetsKeysAndIsNeverRemoved(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b, late := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverA, "late")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b, late))
+		late.disconnect()
+		a.disconnect()
+		f.restartServer(serverA, func(*Server) error { time.Sleep(8 * time.Second); return nil })
+		f.Network.Heal(a.hostName, f.Servers[serverA].Name)
+		time.Sleep(4500 * time.Millisecond)
+		f.requireNoError(a.verifyResumed())
+		f.Network.HealAll()
+		f.waitUntil(3*time.Second, f.verifyCall(a, b, late))
+		f.requireThroughout(30*time.Second, f.verifyCall(a, b, late))
+		f.requireSameMembership(a, b, late)
+		if count := a.countChanges(client.MemberRemoved, "late"); count != 0 {
+			f.Errorf("a removed the late device %d times, expected 0", count)
+		}
+	})
+}
+
+func TestDeviceIgnoresALeaverThatItsWipedServerListsAgain(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		leaver, b, c := f.join(serverA, "leaver"), f.join(serverB, "b"), f.join(serverC, "c")
+		f.waitUntil(10*time.Second, f.verifyCall(leaver, b, c))
+		f.cutServer(serverC)
+		time.Sleep(4 * time.Second)
+		leaver.hangUp()
+		time.Sleep(time.Second)
+		f.Servers[serverA].CutPower()
+		f.restartServer(serverB, (*Server).WipeData)
+		f.Network.HealAll()
+		f.waitUntil(15*time.Second, func() error {
+			if roster, err := f.readRoster(b); !slices.Contains(roster, "leaver") {
+				return errors.Join(err, errors.New("server B does not list the leaver that server C lists"))
+			}
+			return nil
+		})
+		f.waitUntil(35*time.Second, f.verifyCall(b, c))
+		if count := b.countChanges(client.MemberAdded, "leaver"); count != 1 {
+			f.Errorf("b added the leaver %d times, expected once", count)
+		}
+	})
+}
+
+func TestLeaveFromALateMirrorPrecedesTheNextRenewal(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		leaver, b := f.join(serverA, "leaver"), f.join(serverB, "b")
+		f.waitUntil(10*time.Second, f.verifyCall(leaver, b))
+		f.cutServer(serverB)
+		leaver.hangUp()
+		f.waitUntil(40*time.Second, f.verifyCall(b))
+		f.Servers[serverC].CutPower()
+		f.restartServer(serverA, (*Server).WipeData)
+		f.Network.HealAll()
+		// Server A has restored the join from B, and waits for the leaver to resume.
+		time.Sleep(4500 * time.Millisecond)
+		f.requireNoError(f.Servers[serverC].Start())
+		time.Sleep(10 * time.Second)
+		if count := b.countChanges(client.MemberAdded, "leaver"); count != 1 {
+			f.Errorf("b added the leaver %d times, expected once", count)
+		}
+	})
+}
+
+func TestLateResumesCostTheEarlierDevicesNoSnapshot(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		var snapshotCount atomic.Int32
+		countSnapshots := func(frame *pb.ServerFrame) bool {
+			for _, message := range frame.Messages {
+				if message.GetSnapshot() != nil {
+					snapshotCount.Add(1)
+				}
+			}
+			return true
+		}
+		members := []*device{f.startDevice(deviceOptions{id: "a", filterFrame: countSnapshots}).waitJoined(), f.join(serverB, "b")}
+		for index := range 10 {
+			members = append(members, f.join(serverA, fmt.Sprint("late", index)))
+		}
+		f.waitUntil(10*time.Second, f.verifyCall(members...))
+		for _, late := range members[2:] {
+			late.disconnect()
+			time.Sleep(70 * time.Millisecond)
+		}
+		f.Servers[serverA].Crash()
+		f.requireNoError(f.Servers[serverA].Start())
+		// The call has stopped waiting for the late devices.
+		time.Sleep(5300 * time.Millisecond)
+		snapshotCount.Store(0)
+		f.Network.HealAll()
+		f.waitUntil(5*time.Second, f.verifyCall(members...))
+		time.Sleep(time.Second)
+		if count := snapshotCount.Load(); count != 0 {
+			f.Errorf("10 late resumes gave the first device %d snapshots, expected 0", count)
+		}
+	})
+}

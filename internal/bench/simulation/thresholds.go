@@ -1,0 +1,41 @@
+package simulation
+
+import (
+	"context"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+)
+
+// newGraphTuning returns nil unless the federation has low thresholds. Computation takes no virtual time, and
+// a scenario's rooms are small, so without them no graph ever has a job.
+//
+// With them, each start draws whether its loads and its resolutions all go to jobs, and how long a step of each takes.
+// A load can then outlast the start, and requests and bans meet busy rooms.
+func (f *Federation) newGraphTuning(processClock clock.Clock) *graph.Tuning {
+	if !f.hasLowThresholds {
+		return nil
+	}
+	tuning := graph.NewTuning()
+	// CreateRoom commits five events in one turn.
+	tuning.MaxInlineUnitCount = 5
+	if f.drawFraction() < 0.75 {
+		tuning.MaxInlineTime = 0
+	}
+	if f.drawFraction() < 0.75 {
+		tuning.MaxInlineLoadSize = 0
+	}
+	if f.drawFraction() < 0.5 {
+		tuning.MaxCachedSize = 0
+	}
+	maxStepDurations := map[graph.JobKind]time.Duration{
+		graph.JobLoad:       f.drawDuration(0, 100*time.Millisecond),
+		graph.JobResolution: f.drawDuration(0, 40*time.Millisecond),
+		graph.JobReview:     f.drawDuration(0, 10*time.Millisecond),
+	}
+	tuning.Throttle = func(ctx context.Context, _ string, kind graph.JobKind) {
+		_ = processClock.Sleep(ctx, f.drawDuration(0, maxStepDurations[kind])) // The job notices the end of ctx.
+	}
+	return tuning
+}

@@ -1,0 +1,86 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func TestOnlyFullRenewalsAreSignedOrReturned(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		f.startCall(abc[:2])
+		a := f.servers["a"]
+		a.crash()
+		crashedAt := f.clock.Now()
+		a.start()
+		var partialCount int
+		link := f.getLink("a", "b")
+		link.configure(func() {
+			link.isDropped = func(message *pb.ReplicationMessage) bool {
+				if message.GetRenewal() != nil || message.GetPartialRenewal().GetSignedRenewal() != nil {
+					f.t.Errorf("a server with an absent membership sent %v", message)
+				}
+				if message.GetPartialRenewal() != nil {
+					partialCount++
+				}
+				return false
+			}
+		})
+		time.Sleep(limits.GracePeriod - time.Second)
+		a.crash()
+		a.start()
+		time.Sleep(time.Second)
+		_ = a.engine.stage(func() error {
+			if audience := a.engine.recovery.GetAudience(crashedAt.Add(limits.EntryTTL), roster.Unresumed, true); audience != roster.AudienceNone || partialCount == 0 {
+				f.t.Errorf("after %d partial renewals, the audience at the end of the TTL is %d", partialCount, audience)
+			}
+			return nil
+		})
+	})
+}
+
+// P3 and P5: a peer of a release without partial renewals waits for a full one.
+func TestPeerThatIgnoresPartialRenewalsGetsAFullOneSooner(t *testing.T) {
+	for isLegacy, expectedDelay := range map[bool]time.Duration{false: 9 * time.Second, true: 7 * time.Second} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			roomID, _ := f.startCall(abc[:2])
+			f.servers["a"].crash()
+			f.servers["a"].start()
+			link := f.getLink("b", "a")
+			link.configure(func() {
+				link.isDropped = func(message *pb.ReplicationMessage) bool {
+					if renewal := message.GetRenewal(); renewal != nil {
+						renewal.AcceptsPartialRenewals = !isLegacy
+					}
+					return false
+				}
+			})
+			time.Sleep(expectedDelay - tickInterval)
+			f.expectRoster(roomID, abc[1:2], "@u:a", "@u:b")
+			time.Sleep(3 * tickInterval)
+			f.expectRoster(roomID, abc[:2], "@u:b")
+		})
+	}
+}
+
+func TestSuccessorWithACompleteLogContinuesTheLeases(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, devices := f.startCall(abc[:2])
+		a, keepAliveAt := f.servers["a"], f.clock.Now()
+		a.crash()
+		a.getLastKeepAlive = func(event.MembershipID) (clock.Time, bool) { return keepAliveAt, true }
+		a.start()
+		time.Sleep(limits.LeaseDelay - time.Second)
+		f.expectRoster(roomID, abc[:2], "@u:a", "@u:b")
+		if age := f.clock.Now().Sub(devices[1].getView().oldestConfirmation); age > limits.KeyFreshness {
+			f.t.Errorf("the successor's confirmation is %v old", age)
+		}
+		time.Sleep(time.Second + 2*tickInterval)
+		f.expectRoster(roomID, abc[:2], "@u:b")
+	})
+}

@@ -1,0 +1,205 @@
+package core
+
+import (
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/inbound"
+	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// eventSource is how an event reached this server.
+type eventSource uint8
+
+const (
+	fromLocal eventSource = iota
+	fromMirror
+	fromPeer
+	// fromCheckpoint is a live entry that a peer sent ahead of its history.
+	fromCheckpoint
+)
+
+// signEvent completes body as this server's next event in r, which is nil for a create event.
+func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
+	body.Origin, body.Incarnation, body.Sequence = e.options.ServerName, e.options.Incarnation[:], 1
+	body.CreatedAtMs = e.options.Clock.WallTime().UnixMilli()
+	if r != nil {
+		own := r.Own.Streams.SelectStream(event.Stream{Origin: e.options.ServerName, Incarnation: e.options.Incarnation, Class: event.GetClass(body)})
+		body.RoomId, body.Incarnation = r.ID, own.Incarnation[:]
+		body.Sequence = r.Own.Streams.GetMark(own).Complete + 1
+		body.PreviousEvent = r.Own.Streams.FindPredecessor(own)
+		if err := e.setControlParents(r, body); err != nil {
+			return nil, err
+		}
+	}
+	signed, err := event.Sign(body, e.options.GetSigningKey())
+	if err != nil {
+		return nil, apierror.WrapInvalidArgument(err)
+	}
+	return signed, nil
+}
+
+// setControlParents also authorises a control event.
+func (e *Engine) setControlParents(r *room, body *pb.Event) error {
+	if event.GetClass(body) == event.ClassControl {
+		if err := event.ValidateContent(body); err != nil {
+			return apierror.WrapInvalidArgument(err)
+		}
+		return r.convertGraphError(r.control.Prepare(body))
+	}
+	for _, head := range r.getState().GetHeads() {
+		body.ControlParents = append(body.ControlParents, head[:])
+	}
+	return nil
+}
+
+// commitEvent authorises, signs and applies an event of a local user, and queues it for the peers.
+func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
+	signed, err := e.signEvent(r, body)
+	if err == nil && signed.Stream.Class == event.ClassControl {
+		err = r.control.Usage.CheckLocalEvent(signed, r.getState().GetCreator())
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.applyEvent(r, signed, fromLocal)
+	e.replication.PushEvent(r.Room, signed)
+	return signed, nil
+}
+
+// applyEvent stores a verified event and updates the room. It is the only way in for events, from
+// every source. It ignores an event that would leave a gap in its stream or exceed its origin's
+// quota, unless it is awaited, and reports whether the event was new.
+func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) bool {
+	writer := e.ensureOrigin(r, applied.Stream.Origin)
+	if writer.Streams.FindDeletion(applied.Stream).Contains(applied.Body.Sequence) {
+		e.ignoreDeletedEvent(r, writer, applied, source)
+		return false
+	}
+	if writer.HasGapBefore(applied) {
+		return e.applyAwaited(r, writer, applied, source)
+	}
+	if writer != r.Own && !r.isWithinQuota(writer, applied) {
+		if e.applyAwaited(r, writer, applied, source) {
+			return true
+		}
+		e.options.Metrics.refusedEvents.WithLabelValues(writer.Peer.Name).Inc()
+		return false
+	}
+	arrival := e.replication.BeginEvent(writer, applied, source == fromCheckpoint)
+	if arrival.IsNew {
+		if writer == r.Own && source != fromLocal {
+			e.stepRecovery(recovery.LostEvent{})
+		}
+		e.applyContent(r, writer, applied, source, arrival.IsHistory)
+		e.storeEvent(r, applied, source)
+	}
+	e.storePosition(r, e.replication.FinishEvent(arrival, source == fromLocal))
+	return arrival.IsNew
+}
+
+// storePosition ends the writes of one event. position may be nil.
+func (e *Engine) storePosition(r *room, position *stream.Position) {
+	if position != nil {
+		e.getWrites().PutPosition(r.hash, position)
+	}
+	if e.pipeline.IsLogRecordFull() {
+		e.applyWrites()
+	}
+}
+
+// applyPeerEvents applies verified events that the server of o pushed, answered with or served.
+func (e *Engine) applyPeerEvents(r *room, o *replication.Origin, input inbound.Events, lane federation.Lane) {
+	source := fromPeer
+	if input.IsCheckpoint {
+		source = fromCheckpoint
+	}
+	e.replication.HandleEvents(o, input.Events, lane == federation.LaneHistory, func(received *event.Event, mayStore bool) bool {
+		isNew := mayStore && e.applyEvent(r, received, source)
+		if !isNew {
+			r.control.ObserveEvent(received)
+		}
+		return isNew
+	})
+	e.applyGraphUpdate(r)
+}
+
+// isWithinQuota bounds the memory and the graph that one origin can fill. A control event that another origin
+// waits for is taken up to the hard limit, here or by applyAwaited, so a quota never blocks an honest server's events.
+func (r *room) isWithinQuota(writer *replication.Origin, candidate *event.Event) bool {
+	control := r.control
+	switch {
+	case !writer.Streams.HasCapacityFor(candidate.Stream) || control.Usage.IsRefused(candidate.Stream):
+		return false
+	case candidate.Stream.Class == event.ClassControl:
+		return control.HasCapacityFor(candidate)
+	default:
+		// Twice the call size, because entries from history are live until their leaves are fetched.
+		return candidate.Body.GetCallLeave() != nil || writer.Entries.CountEntries() < 2*limits.MaxCallSize
+	}
+}
+
+// storeEvent logs an event. Mirrors get what no origin could send again: this server's own events,
+// and the control events that those depend on.
+func (e *Engine) storeEvent(r *room, stored *event.Event, source eventSource) {
+	e.getWrites().PutEvent(r.hash, stored)
+	if stored.Body.GetCreate() != nil {
+		e.getWrites().SetRoomActive(r.ID, true)
+	}
+	if source != fromMirror && (stored.Stream.Origin == e.options.ServerName || stored.Stream.Class == event.ClassControl) {
+		record := e.getLogRecord(len(stored.Signed.Body))
+		record.Events = append(record.Events, stored.Signed)
+	}
+	e.erasures.ObserveEvent(stored)
+	e.pipeline.RecordEvent()
+	e.options.Metrics.storedEvents.Inc()
+	e.markDirty(r)
+}
+
+func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *event.Event, source eventSource, isHistory bool) {
+	switch content := applied.Body.Content.(type) {
+	case *pb.Event_CallEntry:
+		// The tombstone makes a leave final in every order of arrival.
+		if (writer.Entries.Find(applied.MembershipID) != nil || e.findLeave(r, applied.MembershipID) == nil) && e.applyEntry(r, writer, applied, isHistory) {
+			e.getWrites().PutLiveEntry(r.hash, applied)
+		}
+	case *pb.Event_CallLeave:
+		writer.Entries.ApplyLeave(applied.MembershipID, content.CallLeave.Reason)
+		e.getWrites().PutLeave(r.hash, applied)
+		r.leaves.addLeave(applied.MembershipID)
+		e.calls.RemoveMembership(applied.MembershipID, content.CallLeave.Reason)
+	default:
+		e.addControlEvent(r, applied, source)
+	}
+}
+
+func (e *Engine) addControlEvent(r *room, added *event.Event, source eventSource) {
+	graphSource := graph.FromPeer
+	switch {
+	case source == fromLocal:
+		graphSource = graph.FromLocal
+	case source == fromMirror && e.recovery.HasReplayed():
+		graphSource = graph.FromMirror
+	case source == fromMirror:
+		graphSource = graph.FromStartupMirror
+	}
+	r.control.Add(added, graphSource)
+	e.applyGraphUpdate(r)
+	if source == fromMirror && r.control.HasWork() {
+		e.startRoomCatchUp(r)
+	}
+}
+
+// applyEntry also gives each entry of this server a lease, however the entry got here.
+func (e *Engine) applyEntry(r *room, writer *replication.Origin, applied *event.Event, isHistory bool) bool {
+	isCurrent := writer.Entries.ApplyEntry(applied, isHistory)
+	if writer == r.Own && !e.calls.HasMembership(applied.MembershipID) {
+		e.calls.AddMembership(r.call, writer.Entries.Find(applied.MembershipID))
+	}
+	return isCurrent
+}

@@ -1,0 +1,152 @@
+package core
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file connects the engine to the state machine of package call.
+
+func (e *Engine) executeCallEffect(effect call.Effect) {
+	switch effect := effect.(type) {
+	case call.MarkDirty:
+		e.markDirty(e.rooms[effect.Room.ID])
+	case call.EnterRoom:
+		e.withResidentRoom(effect.RoomID, effect.UserID, func(r *room, err error) { e.calls.HandleEntry(effect.Join, r.getCall(), err) })
+	case call.JoinRoom:
+		_, err := e.joinRoom(e.rooms[effect.Room.ID], effect.UserID)
+		e.calls.HandleRoomJoin(effect.Join, err)
+	case *call.Commit:
+		committed, err := e.commitEvent(e.rooms[effect.Room.ID], effect.Body)
+		var eventID event.ID
+		if err == nil {
+			eventID = committed.ID
+		}
+		if err := e.calls.HandleCommit(effect, eventID, err); err != nil {
+			e.stop(err)
+		}
+	case call.Record:
+		e.applyDecisions(effect.Decisions)
+		proto.Merge(e.getLogRecord(proto.Size(effect.Decisions)), effect.Decisions)
+	case call.Acknowledge:
+		if link := e.edges[effect.Edge]; link != nil {
+			e.pipeline.AddReceipt(effect.EventID, func(receipt *pb.Receipt) { link.sendReceipt(effect, receipt) })
+		}
+	case call.PushAbsences:
+		e.replication.PushAbsences(e.rooms[effect.Room.ID].Room, effect.Absences)
+	case call.Notice:
+		e.executeCallNotice(effect)
+	}
+}
+
+func (e *Engine) executeCallNotice(notice call.Notice) {
+	switch notice {
+	case call.Resumed:
+		e.stepRecovery(recovery.Resumed{})
+	case call.AbsencesChanged:
+		e.signalReadiness()
+	case call.LeaseFired:
+		e.options.Metrics.firedLeases.Inc()
+	case call.JoinShed:
+		e.options.Metrics.shedJoins.Inc()
+	}
+}
+
+// applyDecisions stores the tombstones and expiries of record.
+func (e *Engine) applyDecisions(record *pb.LogRecord) {
+	for _, tombstone := range record.Tombstones {
+		e.getWrites().PutLocalTombstone(tombstone)
+	}
+	for _, expiry := range record.Expiries {
+		e.getWrites().PutExpiry(expiry)
+	}
+}
+
+// findLeave returns the tombstone of a membership, or nil.
+func (e *Engine) findLeave(r *room, id event.MembershipID) *store.Leave {
+	if !r.leaves.mayContain(id) {
+		return nil
+	}
+	tombstone, err := e.getStore().FindLeave(r.hash, id)
+	e.checkStore(err)
+	return tombstone
+}
+
+// getCall returns nil for a nil room.
+func (r *room) getCall() *call.Room {
+	if r == nil {
+		return nil
+	}
+	return r.call
+}
+
+// callHost implements call.Host.
+type callHost struct{ engine *Engine }
+
+func (h callHost) CheckReady() error { return h.engine.requireReady() }
+func (h callHost) CheckLoad() error  { return h.engine.checkLoad() }
+func (h callHost) CheckAccess(userID, deviceID string) error {
+	return h.engine.requestHooks.CheckAccess(userID, deviceID)
+}
+func (h callHost) HasLegacyPeer() bool { return h.engine.replication.HasLegacyPeer() }
+
+func (h callHost) FindRoom(roomID string) (*call.Room, error) {
+	r, err := h.engine.findRoom(roomID)
+	return r.getCall(), err
+}
+
+func (h callHost) FindLocalTombstone(id event.MembershipID) *pb.LocalTombstone {
+	tombstone, err := h.engine.getStore().FindLocalTombstone(id)
+	h.engine.checkStore(err)
+	return tombstone
+}
+
+func (h callHost) FindExpiry(deviceKey []byte) *pb.Expiry {
+	expiry, err := h.engine.getStore().FindExpiry(deviceKey)
+	h.engine.checkStore(err)
+	return expiry
+}
+
+func (h callHost) GetLogStatus() (isKnown, isIntact bool) {
+	status := h.engine.getLogStatus()
+	return status != recovery.LogUnverified, status == recovery.LogIntact
+}
+
+// roomState implements call.RoomState.
+type roomState struct{ *room }
+
+func (r roomState) GetCallEndDigest() uint64                        { return r.getState().GetCallEndDigest() }
+func (r roomState) GetExclusion(entry *roster.Entry) pb.LeaveReason { return r.getExclusion(entry) }
+func (r roomState) FindDenial(userID string) *pb.Denial             { return r.findRoomDenial(userID) }
+func (r roomState) MayJoin(userID string) bool {
+	return !r.IsResident() || r.authorizeJoin(userID) == nil
+}
+func (r roomState) CheckIdle() error   { return r.checkIdle() }
+func (r roomState) IsResolving() bool  { return r.control.HasWork() }
+func (r roomState) IsCatchingUp() bool { return r.catchUp != nil }
+
+func (r roomState) FindLeave(id event.MembershipID) (reason pb.LeaveReason, eventID event.ID) {
+	if leave := r.engine.findLeave(r.room, id); leave != nil {
+		reason, eventID = leave.Reason, leave.EventID
+	}
+	return reason, eventID
+}
+
+func (r roomState) GetMember(userID string) (pb.RoomMembership, event.ID) {
+	member := r.getState().GetMemberEvent(userID)
+	return member.Membership, member.ID
+}
+
+func (r roomState) GetModeration(userID string, id event.MembershipID) pb.LeaveReason {
+	return r.control.GetExclusion(userID, id)
+}
+
+func (r roomState) GetAudience(absence roster.Absence) roster.Audience {
+	return r.engine.recovery.GetAudience(r.engine.now, absence, absence == roster.Unresumed && r.engine.isCorroborated(r.room))
+}

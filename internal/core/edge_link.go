@@ -1,0 +1,70 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// EdgeLink is the core's end of the streams to one edge. Its exported methods are safe for concurrent use.
+type EdgeLink struct {
+	engine *Engine
+	send   func(*pb.CoreBatch)
+	edge   *call.Edge
+}
+
+// AttachEdge starts the streams to an edge. send must not block or change the batch, and must be safe for concurrent use.
+func (e *Engine) AttachEdge(send func(*pb.CoreBatch)) *EdgeLink {
+	link := &EdgeLink{engine: e, send: send}
+	_ = e.update(func() error { // A stopped engine sends nothing.
+		link.edge = e.calls.AddEdge()
+		e.edges[link.edge] = link
+		return nil
+	})
+	return link
+}
+
+// Close ends the edge's sessions. Their leases go on.
+func (l *EdgeLink) Close() {
+	_ = l.engine.update(func() error {
+		l.engine.calls.RemoveEdge(l.edge)
+		delete(l.engine.edges, l.edge)
+		return nil
+	})
+}
+
+// ApplyBatch applies the edge's next batch, and keeps parts of it. convertTime returns a lower bound, on the
+// engine's clock, of a time on the edge's. It fails if the engine has stopped or the batch is malformed.
+func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) error {
+	e := l.engine
+	if sessionCount, timeCount := len(batch.KeepAliveSessions), len(batch.KeepAliveTimesUs); sessionCount != timeCount {
+		return fmt.Errorf("edge batch: %d keep-alive sessions, but %d times", sessionCount, timeCount)
+	}
+	inputs := slices.DeleteFunc(slices.Clone(batch.Inputs), func(input *pb.SessionInput) bool { return input.GetClose() != nil })
+	group := task{lane: edgeLane, needsCommit: len(inputs) > 0}
+	for start := 0; start <= len(inputs); {
+		remaining := inputs[start:]
+		runCount, _, err := e.submitGroup(group, len(remaining)+1, func(index int) error {
+			if index < len(remaining) {
+				e.calls.HandleInput(l.edge, remaining[index], convertTime(clock.Time(remaining[index].WrittenAtUs)))
+			} else {
+				e.calls.FinishBatch(l.edge, batch, convertTime)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		start += runCount
+	}
+	return nil
+}
+
+// sendReceipt needs no turn.
+func (l *EdgeLink) sendReceipt(request call.Acknowledge, receipt *pb.Receipt) {
+	reply := &pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: &pb.Reply{RequestId: request.RequestID, Result: &pb.Reply_Receipt{Receipt: receipt}}}}
+	l.send(&pb.CoreBatch{Outputs: []*pb.SessionOutput{{Session: request.Session, Body: &pb.SessionOutput_Message{Message: reply}}}})
+}

@@ -1,0 +1,305 @@
+// Package core is the state machine of one run of a server: its rooms, rosters, leases and the
+// replication of them.
+//
+// One event loop owns all state (loop.go). Each input (a device message, a peer message, a request or a tick) runs in
+// a turn: it steps the state machines, and their effects go into the open batch. Package commit releases a batch's
+// effects only when its writes are durable. So nothing is acknowledged, shown or sent before it is durable, and a
+// renewal follows the events that it covers. Signature checks, key routing and the jobs of package graph run outside the loop.
+//
+// When the store fails, memory is ahead of the disk. The engine then releases nothing more and Run
+// returns; the server starts a new Engine, exactly as after a crash.
+package core
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/commit"
+	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/erasure"
+	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation/mirror"
+	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// tickInterval is the resolution of every timer of the engine.
+	tickInterval = 100 * time.Millisecond
+	// retryDelay is the hint in retryable errors.
+	retryDelay = 500 * time.Millisecond
+)
+
+// Mirror copies the log to other servers.
+type Mirror interface {
+	commit.Mirror
+	// GetLogStatus reports whether the disk may have lost records of earlier runs.
+	GetLogStatus() mirror.LogStatus
+	// RecordLoss adds to batch that later runs must report a loss.
+	RecordLoss(batch *store.Batch)
+	// ClearLoss adds to batch that no live membership depends on lost records any more.
+	ClearLoss(batch *store.Batch)
+}
+
+// Limits are the operator's bounds on use.
+type Limits = call.Limits
+
+// Options are the dependencies of an Engine.
+type Options struct {
+	ServerName  string
+	Incarnation event.Incarnation
+	// StartedAt is when devices could first reach the server. Their grace period counts from it.
+	StartedAt     clock.Time
+	GetSigningKey func() ed25519.PrivateKey
+	Directory     *directory.Holder
+	Store         *store.Store
+	Mirror        Mirror
+	// GetLastKeepAlive is set if the store is known to have every event of the earlier runs, as after a
+	// failover. It returns the last keep-alive of a membership, if that is known.
+	GetLastKeepAlive func(event.MembershipID) (clock.Time, bool)
+	// GetPublishedRoom, which needs GetLastKeepAlive, returns what the previous leader showed of other servers in a room, or nil.
+	GetPublishedRoom func(roomID string) *pb.RoomUpdate
+	// RequireLink keeps a link to peer up until release is called. It must not block.
+	RequireLink func(peer string) (release func())
+	// GraphTuning is nil outside tests and the simulation.
+	GraphTuning *graph.Tuning
+	Limits      Limits
+	Clock       clock.Clock
+	Logger      *slog.Logger
+	Metrics     *Metrics
+}
+
+// Engine is one run of a server. Its exported methods are safe for concurrent use.
+type Engine struct {
+	// Service has the requests of the API.
+	*requests.Service
+	options Options
+	lanes   [laneCount]chan *task
+	// stopped is closed when the event loop has ended, and err is then constant.
+	stopped  chan struct{}
+	pipeline *commit.Pipeline
+
+	// The fields below, and everything reachable from them, belong to the event loop.
+	err error
+	// now is read once for each turn.
+	now      clock.Time
+	recovery *recovery.Machine
+	// readinessChanged is closed and replaced when requireReady or requireRosters may have stopped failing.
+	readinessChanged chan struct{}
+
+	rooms map[string]*room
+	// loads has the rooms that are not in rooms yet.
+	loads map[string]*roomLoad
+	// revokedUnitCounts is what this run has taken beyond each room's hard limit.
+	revokedUnitCounts map[store.RoomHash]int
+	graphs            *graph.Pool
+	// waiting has the queue of each busy room.
+	waiting map[string][]func()
+	// timedRooms may have work for a later tick.
+	timedRooms map[*room]struct{}
+	// joiningRooms have an entry that waits for replication.Machine.ConfirmEntry.
+	joiningRooms map[*room]struct{}
+
+	replication *replication.Machine
+	peers       map[string]*peer
+
+	calls        *call.Machine
+	edges        map[*call.Edge]*EdgeLink
+	requestHooks requests.Hooks
+	erasures     *erasure.Table
+	// roomCountBounds has an upper bound of the rooms of each user who has joined one since the last unloading.
+	roomCountBounds map[string]int
+
+	nextUnloadAt clock.Time
+}
+
+// NewIncarnation draws the identifier of one run.
+func NewIncarnation() (incarnation event.Incarnation) {
+	rand.Read(incarnation[:])
+	return incarnation
+}
+
+// New loads the active rooms and gives each local entry an overdue lease. It fails if the store
+// cannot be read. The Engine is not ready before MarkRecovered. Run or Close must return before the store is closed.
+func New(options Options) (*Engine, error) {
+	e := &Engine{
+		options:      options,
+		stopped:      make(chan struct{}),
+		now:          options.Clock.Now(),
+		recovery:     recovery.New(recovery.Options{StartedAt: options.StartedAt, IsLogComplete: options.GetLastKeepAlive != nil}),
+		rooms:        make(map[string]*room),
+		timedRooms:   make(map[*room]struct{}),
+		joiningRooms: make(map[*room]struct{}),
+		peers:        make(map[string]*peer),
+		edges:        make(map[*call.Edge]*EdgeLink),
+
+		readinessChanged:  make(chan struct{}),
+		roomCountBounds:   make(map[string]int),
+		revokedUnitCounts: make(map[store.RoomHash]int),
+		loads:             make(map[string]*roomLoad),
+		waiting:           make(map[string][]func()),
+	}
+	e.pipeline = e.newPipeline()
+	e.graphs = e.newGraphPool()
+	e.calls = call.New(call.Options{
+		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, GetLastKeepAlive: options.GetLastKeepAlive,
+		Host: callHost{e}, Recovery: e.recovery,
+	})
+	e.replication = replication.New(replication.Options{
+		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
+		GetSigningKey: options.GetSigningKey, Directory: options.Directory,
+	})
+	rules, err := options.Store.ListAccessRules()
+	if err != nil {
+		return nil, fmt.Errorf("load access rules: %w", err)
+	}
+	erasures, err := options.Store.ListErasures()
+	if err != nil {
+		return nil, fmt.Errorf("load erasures: %w", err)
+	}
+	e.erasures = erasure.New(erasure.Options{ServerName: options.ServerName, Directory: options.Directory, Replication: e.replication, Pipeline: e.pipeline}, erasures)
+	e.Service, e.requestHooks = requests.New(requests.Options{
+		ServerName: options.ServerName, Host: requestHost{e}, Calls: e.calls, Erasures: e.erasures, Pipeline: e.pipeline, Clock: options.Clock,
+	}, rules)
+	e.startLoop()
+	if err := e.loadActiveRooms(); err != nil {
+		e.Close()
+		return nil, fmt.Errorf("load rooms: %w", err)
+	}
+	_ = e.stage(func() error { e.stepRecovery(recovery.Loaded{}); return nil }) // Run reports a failure.
+	return e, nil
+}
+
+// Run commits batches and runs the timers until ctx ends or the store fails, which is the only
+// error. It then fails every waiting request.
+func (e *Engine) Run(ctx context.Context) error {
+	tickContext, stopTicks := context.WithCancel(ctx)
+	var ticker sync.WaitGroup
+	ticker.Go(func() {
+		for e.options.Clock.Sleep(tickContext, tickInterval) == nil {
+			_ = e.update(e.runTimers) // The pipeline reports a failure.
+		}
+	})
+	err := e.pipeline.Run(ctx)
+	if err != nil {
+		e.Fail(err)
+		<-e.stopped
+		err = e.err
+	}
+	stopTicks()
+	ticker.Wait()
+	e.Close()
+	return err
+}
+
+// Close stops the engine and its jobs. A second call has no effect.
+func (e *Engine) Close() {
+	_ = e.stage(func() error { // It may have stopped already.
+		e.stop(apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", e.options.ServerName))
+		return nil
+	})
+	<-e.stopped
+	e.graphs.Close()
+}
+
+// await runs change in a turn, and returns once all that it saw or wrote is durable.
+func (e *Engine) await(ctx context.Context, change func() error) error {
+	var released <-chan struct{}
+	err := e.updateWhenIdle(ctx, readLane, func() error {
+		released = e.pipeline.GetReleased()
+		return change()
+	})
+	if err != nil {
+		return err
+	}
+	return e.waitForSignal(ctx, released)
+}
+
+func (e *Engine) waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+	_, err := receive(ctx, e, signal)
+	return err
+}
+
+// receive reads from channel, unless ctx ends or the engine stops first.
+func receive[Value any](ctx context.Context, e *Engine, channel <-chan Value) (value Value, err error) {
+	select {
+	case value = <-channel:
+		return value, nil
+	case <-e.stopped:
+		return value, e.err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+// NewStorageError returns what callers are told while the store is failing.
+func NewStorageError(cause error) error {
+	if _, isReportable := errors.AsType[*apierror.Error](cause); isReportable {
+		return cause
+	}
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, time.Second, "the server's storage has failed: %v", cause)
+}
+
+// Fail stops the engine because the store failed outside it.
+func (e *Engine) Fail(cause error) {
+	_ = e.stage(func() error { e.checkStore(cause); return nil }) // It may have stopped already.
+}
+
+// checkStore stops the engine if err, from the store, is not nil. The caller may carry on with a
+// zero result, since nothing that it does afterwards is written or released.
+func (e *Engine) checkStore(err error) {
+	if err != nil {
+		e.stop(NewStorageError(err))
+	}
+}
+
+func (e *Engine) stop(cause error) {
+	if e.err == nil {
+		e.err = cause
+	}
+}
+
+// runTimers does the work that only the passing of time causes. Leases and renewals are in seal.
+func (e *Engine) runTimers() error {
+	e.replication.Tick()
+	e.executeEffects()
+	for timed := range e.timedRooms {
+		if !e.runRoomTimers(timed) {
+			delete(e.timedRooms, timed)
+		}
+	}
+	if e.now >= e.nextUnloadAt {
+		e.executeEffects()
+		e.nextUnloadAt = e.now.Add(idleTimeout / 4)
+		e.unloadIdleRooms()
+		e.roomCountBounds = make(map[string]int) // A cleared map keeps the capacity of its largest burst.
+	}
+	e.graphs.RunTimers()
+	e.calls.Tick()
+	e.executeEffects()
+	e.advanceRecovery()
+	return nil
+}
+
+// runRoomTimers reports whether the room still has a timer.
+func (e *Engine) runRoomTimers(r *room) bool {
+	isBehind := e.advanceRevocations(r) || r.control.HasWork()
+	if isBehind {
+		r.control.SearchProofs()
+		e.applyGraphUpdate(r)
+	}
+	return e.advanceRoomCatchUp(r) || isBehind
+}

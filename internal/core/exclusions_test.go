@@ -1,0 +1,384 @@
+package core
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// lockoutDelay is the limit of P4.
+const lockoutDelay = 15 * time.Second
+
+func (d *testDevice) expectValidKey(phase string) {
+	f := d.server.federation
+	f.t.Helper()
+	if age := f.clock.Now().Sub(d.getView().homeConfirmation); age >= limits.KeyFreshness {
+		f.t.Errorf("%s: the home server's confirmation of %s is %v old, expected less than %v", phase, d.userID, age, limits.KeyFreshness)
+	}
+}
+
+func newLeave(sender, target string, intent pb.Intent) *pb.Event {
+	body := event.NewMemberBody(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "")
+	body.Intent = intent
+	return body
+}
+
+func newBan(sender, target string) *pb.Event {
+	return event.NewMemberBody(sender, target, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
+}
+
+// Server a has the creator but no device, so that its own confirmation limits no key.
+func TestBanAppliesWithoutBeingCachedOrStored(t *testing.T) {
+	for name, obstructBan := range map[string]func(*graph.Tuning, *forger){
+		"not cached":  func(tuning *graph.Tuning, _ *forger) { tuning.MaxCachedSize = 0 },
+		"not stored":  func(tuning *graph.Tuning, _ *forger) { tuning.MaxPendingSize = 0 },
+		"after a gap": func(_ *graph.Tuning, writer *forger) { writer.sequence++ },
+	} {
+		runFederation(t, abm, func(f *testFederation) {
+			roomID, devices := f.startCall(abm)
+			devices[0].leave()
+			time.Sleep(time.Second)
+			b, writer := f.servers["b"], f.servers["a"].newForger(roomID)
+			b.changeTuning(func(tuning *graph.Tuning) { obstructBan(tuning, writer) })
+			f.dropMessages("b", "a")
+			f.dropMessages("b", "m")
+			parent := f.servers["m"].newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0]
+			gapLength := int(writer.sequence)
+			ban := writer.signEvent(newBan("@owner:a", "@u:m"), parent.ID)
+			unban := writer.signEvent(newLeave("@owner:a", "@u:m", pb.Intent_INTENT_UNBAN), ban.ID)
+			must(0, f.injectEvents("a", "b", roomID, ban, ban))
+			f.expectRoster(roomID, abm[1:2], "@u:b")
+			time.Sleep(lockoutDelay)
+			f.expectRoster(roomID, abm[1:2], "@u:b")
+			devices[1].expectValidKey(name)
+
+			writer.sequence = 0
+			must(0, f.injectEvents("a", "b", roomID, append(writer.signJoins(gapLength, parent.ID), parent, ban, unban, ban)...))
+			if count := b.countExclusions(roomID); count != 0 {
+				t.Errorf("%s: %d exclusions remain after the unban, expected none", name, count)
+			}
+			b.expectNoProofs(roomID)
+		})
+	}
+}
+
+// Server a keeps renewing, but its answer or its backlog does not arrive within the catch-up.
+func TestBanDuringALoadAppliesWithoutTheCatchUp(t *testing.T) {
+	for name, hasAnswered := range map[string]bool{"no answer": false, "slow fetch": true} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			roomID, devices := f.startCall(abc[:2])
+			b, sender := f.servers["b"], devices[1]
+			banned := b.join("banned", roomID)
+			devices[0].leave()
+			time.Sleep(time.Second)
+			release := b.restartWithBlockedLoad(roomID)
+			sender.connect(true)
+			banned.connect(true)
+			time.Sleep(2 * limits.ResumeGrace)
+			ban := f.servers["a"].signNext(roomID, newBan("@owner:a", banned.userID))
+			must(0, f.injectEvents("a", "b", roomID, ban))
+			f.dropMessages("b", "a")
+			release()
+			inspectRoom(b, roomID, func(r *room) bool {
+				if hasAnswered {
+					b.stateEvent(r, ban)
+				}
+				return true
+			})
+			time.Sleep(replication.MaxCatchUpDuration + time.Second)
+			sender.expectValidKey(name)
+			f.expectRoster(roomID, abc[1:2], "@u:b")
+		})
+	}
+}
+
+// Every server is honest in both cases.
+func TestEventsOfTheCreatorsServerThatDoNotApplyMuteNobody(t *testing.T) {
+	for name, injectFault := range map[string]func(*testFederation, *forger){
+		"a slow fetch of joins": func(f *testFederation, writer *forger) {
+			f.dropMessages("b", "a")
+			must(0, f.injectEvents("a", "b", writer.roomID, writer.signJoins(2, writer.server.listHeads(writer.roomID)...)[1]))
+		},
+		"a crash before the promotion of a ban's sender is fetched": func(f *testFederation, writer *forger) {
+			must(0, f.injectEvents("a", "b", writer.roomID, writer.signEvent(newBan("@u:a", "@other:b"), event.ID{})))
+			writer.server.crash()
+		},
+	} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			roomID, devices := f.startCall(abc[:2])
+			injectFault(f, f.servers["a"].newForger(roomID))
+			time.Sleep(time.Minute)
+			devices[1].expectValidKey(name)
+		})
+	}
+}
+
+func TestServerOfAKickedModeratorAffectsNobody(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a, ctx := f.servers["a"], context.Background()
+		roomID, devices := f.startCall(abm)
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
+		must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+		must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", requests.ActionLeave, ""))
+		writer := f.servers["m"].newForger(roomID)
+		for range 2 {
+			must(0, f.injectEvents("m", "a", roomID, writer.signEvent(newBan("@u:m", "@u:a"), event.ID{})))
+			writer.sequence++
+		}
+		time.Sleep(lockoutDelay)
+		devices[0].expectValidKey("after the kick")
+		f.expectRoster(roomID, abm[:2], "@u:a", "@u:b")
+	})
+}
+
+// A moderator's server sends one server a ban after a gap that it never fills.
+func TestBanAfterAGapReachesEveryServerAndEndsWithItsAuthority(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a, ctx := f.servers["a"], context.Background()
+		roomID, _ := f.startCall(abm)
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 50))
+		writer := f.servers["m"].newForger(roomID)
+		writer.sequence++
+		must(0, f.injectEvents("m", "a", roomID, writer.signEvent(newBan("@u:m", "@u:b"), event.ID{})))
+		expectExclusionCount := func(expected int) {
+			t.Helper()
+			time.Sleep(time.Second)
+			for _, name := range abm[:2] {
+				if count := f.servers[name].countExclusions(roomID); count != expected {
+					t.Errorf("server %s has %d exclusions, expected %d", name, count, expected)
+				}
+			}
+		}
+		expectExclusionCount(1)
+		a.rebuildGraph(roomID)
+		expectExclusionCount(1)
+		f.expectRoster(roomID, abm[:2], "@u:a", "@u:m")
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 0))
+		expectExclusionCount(0)
+	})
+}
+
+func TestOnlyAuthorizedBansExceedTheBudgetsUpToTheControlQuota(t *testing.T) {
+	setControlQuota(t, 8192)
+	runFederation(t, abm, func(f *testFederation) {
+		roomID, _ := f.startCall(abm)
+		must(f.servers["a"].engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:m", 50))
+		time.Sleep(time.Second)
+		f.dropMessages("b", "a")
+		f.dropMessages("b", "m")
+		b, expectedCount, moderatorCount := f.servers["b"], 0, 0
+		b.changeTuning(func(tuning *graph.Tuning) { tuning.MaxCachedSize, tuning.MaxPendingSize = 0, 0 })
+		for _, sender := range []string{"@unauthorised:m", "@u:m", "@owner:a"} {
+			writer := f.servers[event.GetServerName(sender)].newForger(roomID)
+			writer.sequence++
+			var bans []*event.Event
+			for size := 0; size < 2<<20; size += len(bans[len(bans)-1].Signed.Body) + 512 {
+				bans = append(bans, writer.signEvent(newBan(sender, fmt.Sprintf("@%s%d:b", writer.server.name, len(bans))), event.ID{}))
+				if sender != "@unauthorised:m" {
+					expectedCount++
+				}
+			}
+			if sender == "@u:m" {
+				moderatorCount = len(bans)
+			}
+			must(0, f.injectEvents(writer.server.name, "b", roomID, bans...))
+			if count := b.countExclusions(roomID); count != expectedCount {
+				t.Errorf("%d exclusions after the bans of %s, expected %d", count, sender, expectedCount)
+			}
+		}
+		if b.rebuildGraph(roomID); b.countExclusions(roomID) != expectedCount {
+			t.Fatalf("%d exclusions after a rebuild, expected %d", b.countExclusions(roomID), expectedCount)
+		}
+		if count := b.countStoredLinks(roomID); count != expectedCount || b.getGraphStats(roomID).WaitingCount > 0 {
+			t.Errorf("%d links are stored, expected %d and no waiting event", count, expectedCount)
+		}
+
+		writer, creatorCount := f.servers["m"].newForger(roomID), expectedCount-moderatorCount
+		for writer.sequence++; writer.sequence < 2000; {
+			must(0, f.injectEvents("m", "b", roomID, writer.signEvent(newBan("@u:m", "@other:b"), event.ID{})))
+		}
+		if count := b.getGraphStats(roomID).ProofNodeCount - creatorCount; count != int(controlQuota) {
+			t.Errorf("%d bans of server m are kept, expected %d", count, controlQuota)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+// A moderator's server sends server a a ban after a gap that it never fills, while server b is down.
+func TestBanAfterAGapSurvivesARestartAndReachesAnAbsentServer(t *testing.T) {
+	for _, hasParents := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasParents=", hasParents), func(t *testing.T) {
+			runFederation(t, abm, func(f *testFederation) {
+				a, b := f.servers["a"], f.servers["b"]
+				roomID, _ := f.startCall(abm)
+				must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:m", 50))
+				b.crash()
+				writer, parents := f.servers["m"].newForger(roomID), []event.ID{{}}
+				if writer.sequence++; hasParents {
+					parents = a.listHeads(roomID)
+				}
+				f.muteServer("m")
+				must(0, f.injectEvents("m", "a", roomID, writer.signEvent(newBan("@u:m", "@other:b"), parents...)))
+				time.Sleep(time.Second)
+				f.servers["m"].crash()
+				a.crash()
+				a.start()
+				b.start()
+				time.Sleep(10 * time.Second)
+				for _, server := range []*testServer{a, b} {
+					if !server.isExcluded(roomID, "@other:b") {
+						t.Errorf("server %s lacks the ban", server.name)
+					}
+				}
+			})
+		})
+	}
+}
+
+// Server b is cut off from the creator's server, and its fetches from the moderator's server do not finish.
+func TestPushedBanCarriesTheAuthorityOfItsSender(t *testing.T) {
+	for name, cachedSize := range map[string]int{"within the budget": 1 << 20, "beyond the budget": 0} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				a, b, c, ctx := f.servers["a"], f.servers["b"], f.servers["c"], context.Background()
+				roomID, devices := f.startCall(abc)
+				b.join("banned", roomID)
+				devices[0].leave()
+				time.Sleep(time.Second)
+				must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+				time.Sleep(time.Second)
+				f.cut("a", "b")
+				f.dropMessages("b", "c")
+				b.changeTuning(func(tuning *graph.Tuning) { tuning.MaxCachedSize = cachedSize })
+				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@unrelated:a", requests.ActionInvite, ""))
+				must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@moderator:c", requests.ActionInvite, ""))
+				must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:a", 100))
+				must(a.engine.SetPowerLevel(ctx, roomID, "@u:a", "@moderator:c", 50))
+				time.Sleep(time.Second)
+				must(c.engine.JoinRoom(ctx, roomID, "@moderator:c"))
+				must(c.engine.ChangeMember(ctx, roomID, "@moderator:c", "@banned:b", requests.ActionBan, ""))
+				time.Sleep(linkDelay + viewDelay)
+				f.expectRoster(roomID, abc[1:2], "@u:b", "@u:c")
+				time.Sleep(lockoutDelay)
+				b.rebuildGraph(roomID)
+				if count := b.countExclusions(roomID); count != 1 {
+					t.Errorf("%d exclusions after a rebuild, expected 1", count)
+				}
+			})
+		})
+	}
+}
+
+// The first Mirror.Append orders this run's segment after the known ones, so it must follow the replay.
+func TestBanDuringALoadIsNotLoggedBeforeTheMirrorsAreReplayed(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		a, b := f.servers["a"], f.servers["b"]
+		release := b.restartWithBlockedLoad(roomID)
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@other:b", requests.ActionBan, ""))
+		ban := inspectRoom(a, roomID, func(r *room) *event.Event {
+			return must(a.engine.getStore().FindControlEvent(r.hash, r.getState().GetHeads()[0]))
+		})
+		must(0, f.injectEvents("a", "b", roomID, ban))
+		release()
+		inspectRoom(b, roomID, func(*room) bool {
+			if e := b.engine; e.recovery.HasReplayed() || e.pipeline.GetMirrorIndex() != 0 || len(e.getLogRecord(0).Events) > 0 {
+				t.Errorf("isRecovered is %t, mirrorIndex is %d and the open record has %d events, expected false, 0 and 0",
+					e.recovery.HasReplayed(), e.pipeline.GetMirrorIndex(), len(e.getLogRecord(0).Events))
+			}
+			return true
+		})
+		time.Sleep(time.Second)
+		if actual := inspectRoom(b, roomID, func(r *room) pb.RoomMembership { return r.getState().GetMembership("@other:b") }); actual != pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+			t.Errorf("the membership is %v after the replay, expected a ban", actual)
+		}
+	})
+}
+
+// Server m keeps server b supplied with slow events. Server a, which lacks them, gets a new moderator.
+func TestBanByANewModeratorAppliesDuringALongResolution(t *testing.T) {
+	setControlQuota(t, 8192)
+	runFederation(t, abm, func(f *testFederation) {
+		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
+		slow := b.restartWithSlowClock()
+		roomID, _ := f.startCall(abm)
+		f.muteServer("m")
+		f.dropMessages("b", "a")
+		flooder, base := f.servers["m"].newForger(roomID), b.listHeads(roomID)
+		must(0, f.injectEvents("m", "b", roomID, flooder.signInviteChain(1000, base...)...))
+		must(b.engine.JoinRoom(ctx, roomID, "@late:b"))
+		slow.step.Store(int64(4 * time.Millisecond))
+		must(0, f.injectEvents("m", "b", roomID, flooder.signJoins(200, base...)...))
+
+		must(a.engine.JoinRoom(ctx, roomID, "@moderator:a"))
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@moderator:a", 50))
+		must(a.engine.ChangeMember(ctx, roomID, "@moderator:a", "@u:m", requests.ActionBan, ""))
+		time.Sleep(time.Second)
+		if inspectRoom(b, roomID, func(r *room) bool { return r.getState().GetMembership("@moderator:a") != 0 }) {
+			t.Fatal("the moderator's join is attached, expected it to wait")
+		}
+		f.expectRoster(roomID, abm[1:2], "@u:a", "@u:b")
+	})
+}
+
+func TestUnattachedBanEndsItsTargetsAccessToTheRoom(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		e, ctx := f.servers["b"].engine, context.Background()
+		roomID, _ := f.startCall(abc[:2])
+		must(f.servers["a"].engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:b", 50))
+		time.Sleep(time.Second)
+		must(0, f.injectEvents("a", "b", roomID, f.signUnattachable(roomID, newBan("@owner:a", "@u:b"))))
+		errorsByCall := make(map[string]error)
+		_, errorsByCall["GetRoster"] = e.GetRoster(ctx, roomID, "@u:b")
+		_, errorsByCall["JoinRoom"] = e.JoinRoom(ctx, roomID, "@u:b")
+		_, errorsByCall["ChangeMember"] = e.ChangeMember(ctx, roomID, "@u:b", "@u:a", requests.ActionBan, "")
+		for name, err := range errorsByCall {
+			if err == nil || apierror.Encode(err).Code != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
+				t.Errorf("%s returned the error %v, expected FORBIDDEN", name, err)
+			}
+		}
+	})
+}
+
+func newPromotion(sender, userID string) *pb.Event {
+	levels := &pb.PowerLevels{Users: map[string]int64{userID: 50}}
+	return &pb.Event{Sender: sender, Intent: pb.Intent_INTENT_PROMOTE, IntentUserId: []byte(userID), Content: &pb.Event_PowerLevels{PowerLevels: levels}}
+}
+
+// newDemotion returns power levels without userID, who was the only listed user.
+func newDemotion(sender, userID string) *pb.Event {
+	return &pb.Event{Sender: sender, Intent: pb.Intent_INTENT_DEMOTE, IntentUserId: []byte(userID), Content: &pb.Event_PowerLevels{PowerLevels: &pb.PowerLevels{}}}
+}
+
+func TestPeersRemovalOfOwnDevicesIsNotKept(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		writer := f.servers["a"].newForger(roomID)
+		for expectedCount, target := range []string{"@owner:a", "@other:a", ""} {
+			removal := &pb.Event{Sender: "@owner:a", Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{UserId: target}}}
+			must(0, f.injectEvents("a", "b", roomID, writer.signEvent(removal, event.ID{})))
+			if count := f.servers["b"].countExclusions(roomID); count != expectedCount {
+				t.Errorf("%d exclusions after a removal of %q, expected %d", count, target, expectedCount)
+			}
+		}
+	})
+}
+
+func (s *testServer) countExclusions(roomID string) int { return s.getGraphStats(roomID).AppliedCount }
+
+func (s *testServer) countStoredLinks(roomID string) int {
+	return inspectRoom(s, roomID, func(r *room) int {
+		rows, _, err := s.engine.getStore().ListProofLinks(r.hash, nil, math.MaxInt)
+		return len(must(rows, err))
+	})
+}

@@ -1,0 +1,109 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+func TestGracePeriodGoesOnOnlyWhileDevicesResume(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		const deviceCount, stormDuration, lastResumeDelay = 2000, 12 * time.Second, 3 * time.Second
+		a := f.servers["a"]
+		a.crash()
+		a.limits.MaxDeviceCount, a.limits.MaxRoomsPerUser = 2*deviceCount, deviceCount
+		a.start()
+		time.Sleep(time.Second)
+		var roomID string
+		var devices []*testDevice
+		for index := range deviceCount {
+			if index%100 == 0 {
+				roomID = a.createRoom()
+			}
+			devices = append(devices, a.join(fmt.Sprint("u", index), roomID))
+		}
+		a.join("absent", roomID)
+		time.Sleep(time.Second)
+		a.crash()
+		a.start()
+		last := devices[deviceCount-1]
+		for _, device := range devices {
+			if time.Sleep(stormDuration / deviceCount); device == last {
+				time.Sleep(lastResumeDelay)
+			}
+			device.connect(true)
+		}
+		// A repeated resume does not move the bound.
+		time.Sleep(limits.MaxResumeGap - time.Second)
+		last.connect(true)
+		time.Sleep(time.Second + 2*tickInterval)
+		if roster, err := a.engine.GetRoster(f.t.Context(), roomID, last.userID); len(roster.GetEntries()) != 100 {
+			f.t.Errorf("the last roster has %d members and the error %v, expected 100", len(roster.GetEntries()), err)
+		}
+	})
+}
+
+func TestResumesExtendTheGracePeriodOfAReadyServer(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		var devices []*testDevice
+		for index := range 6 {
+			devices = append(devices, a.join(fmt.Sprint("u", index), roomID))
+			devices[index].stopKeepAlives()
+		}
+		time.Sleep(14 * time.Second)
+		_ = a.engine.update(func() error { a.engine.detectStall(14 * time.Second); return nil })
+		time.Sleep(6 * time.Second)
+		for _, device := range devices {
+			time.Sleep(400 * time.Millisecond)
+			if reason := device.getView().endReason; reason != 0 {
+				f.t.Fatalf("the membership of %s ended with %v before its resume", device.userID, reason)
+			}
+			device.connect(true)
+		}
+	})
+}
+
+// P2 and P3: every device of a busy server sends a keep-alive after a short stall.
+func TestKeepAlivesDoNotExtendTheGracePeriod(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		const deviceCount = 300
+		a := f.servers["a"]
+		a.crash()
+		a.limits.MaxDeviceCount = 2 * deviceCount
+		a.start()
+		time.Sleep(time.Second)
+		var roomID string
+		for index := range deviceCount {
+			if index%75 == 0 {
+				roomID = a.createRoom()
+			}
+			a.join(fmt.Sprint("u", index), roomID)
+		}
+		absent := a.join("absent", roomID)
+		absent.stopKeepAlives()
+		time.Sleep(19 * time.Second)
+		_ = a.engine.update(func() error { a.engine.detectStall(2 * time.Second); return nil })
+		time.Sleep(limits.GracePeriod + 2*tickInterval)
+		if absent.getView().endReason == 0 {
+			t.Errorf("the silent device has no leave %v after the stall", limits.GracePeriod)
+		}
+	})
+}
+
+// P6: the path returns after 5 s, the next dial follows within 500 ms, and its Join arrives after 3.5 round trips of under 1 s.
+func TestDeviceWithALatePathAndALongRoundTripKeepsItsMembership(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, devices := f.startCall(abc[:1])
+		a.crash()
+		a.start()
+		time.Sleep(5*time.Second + 500*time.Millisecond + 3490*time.Millisecond)
+		devices[0].connect(true)
+		time.Sleep(time.Second)
+		f.expectRoster(roomID, abc[:1], "@u:a")
+	})
+}

@@ -1,0 +1,162 @@
+package core
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/store"
+)
+
+// maxStartDelay is how long a start waits for background loads.
+const maxStartDelay = time.Second
+
+// roomLoad is the background load of a room.
+type roomLoad struct {
+	// isPartOfStart is set if the room was active when the previous run ended.
+	isPartOfStart bool
+}
+
+// roomCatchUp is the time after a background load or a replay in which the resolved state may lack a ban. The room
+// then gives no device a snapshot, and so no key, and answers no API request.
+type roomCatchUp struct {
+	startedAt clock.Time
+	// awaitsPeers repeats the server's catch-up for a room that missed it.
+	awaitsPeers bool
+}
+
+// findRoom returns a room, which it loads if needed, or nil if the store has none of its events. The
+// error is a *busyError.
+func (e *Engine) findRoom(roomID string) (*room, error) {
+	if found := e.rooms[roomID]; found != nil {
+		found.usedAt = e.now
+		return found, nil
+	}
+	if e.loads[roomID] != nil {
+		return nil, newBusyError(roomID)
+	}
+	e.applyWrites()
+	control, stored, err := e.graphs.LoadInline(roomID)
+	if errors.Is(err, graph.ErrNeedsJob) {
+		e.startLoad(roomID)
+		return nil, newBusyError(roomID)
+	}
+	if e.checkStore(err); control == nil {
+		return nil, nil
+	}
+	e.getWrites().SetRoomActive(roomID, true)
+	return e.addRoom(roomID, stored, control), nil
+}
+
+// ensureRoom is findRoom, but adds an empty room for an unknown ID.
+func (e *Engine) ensureRoom(roomID string) (*room, error) {
+	found, err := e.findRoom(roomID)
+	if found == nil && err == nil {
+		found = e.addRoom(roomID, store.Room{}, e.graphs.NewGraph(roomID))
+	}
+	return found, err
+}
+
+func (e *Engine) startLoad(roomID string) *roomLoad {
+	load := &roomLoad{}
+	e.loads[roomID] = load
+	e.calls.BeginLoad(roomID)
+	e.graphs.StartLoad(roomID, func(control *graph.Graph, stored store.Room) { e.finishLoad(load, e.addRoom(roomID, stored, control)) })
+	return load
+}
+
+// finishLoad runs the room's whole queue in one turn, so that no renewal covers only a part of a peer's messages.
+func (e *Engine) finishLoad(load *roomLoad, r *room) {
+	delete(e.loads, r.ID)
+	e.getWrites().SetRoomActive(r.ID, true)
+	if e.recovery.HasReplayed() {
+		e.replication.AskFormerServers(r.Room)
+		e.startRoomCatchUp(r).awaitsPeers = load.isPartOfStart
+	}
+	e.calls.FinishLoad(r.call)
+	e.resumeWaiting(r.ID)
+	e.advanceRoomCatchUp(r)
+	e.calls.DecideResumes()
+	e.clearLoss()
+}
+
+func (e *Engine) startRoomCatchUp(r *room) *roomCatchUp {
+	if r.catchUp == nil {
+		r.catchUp = &roomCatchUp{startedAt: e.now}
+		e.markTimed(r)
+	}
+	return r.catchUp
+}
+
+func (r *room) hasPendingReplay() bool { return r.catchUp != nil && r.control.HasPendingReplay() }
+
+// advanceRoomCatchUp reports whether the room still waits.
+func (e *Engine) advanceRoomCatchUp(r *room) bool {
+	if r.catchUp == nil {
+		return false
+	}
+	elapsed := e.now.Sub(r.catchUp.startedAt)
+	if r.control.HasPendingReplay() || (elapsed < limits.RecoveryTimeout && r.control.IsProving()) ||
+		(r.catchUp.awaitsPeers && r.IsCatchingUp(elapsed)) {
+		return true
+	}
+	r.catchUp = nil
+	e.markDirty(r)
+	e.resumeWaiting(r.ID)
+	return r.catchUp != nil
+}
+
+// loadActiveRooms reads and resolves the rooms in parallel, since a restart mutes devices if it is slow.
+func (e *Engine) loadActiveRooms() error {
+	roomIDs, err := e.options.Store.ListActiveRooms()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), maxStartDelay)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, roomID := range roomIDs {
+		group.Go(func() error { return e.loadActiveRoom(roomID) })
+	}
+	if err := cmp.Or(group.Wait(), e.awaitLoads(ctx)); err != nil {
+		// Unlike e.err, the store's error wraps its cause, by which the caller recognises a full disk.
+		return cmp.Or(e.options.Store.GetError(), err)
+	}
+	return nil
+}
+
+// loadActiveRoom resolves a small room outside any turn. An error stops the engine.
+func (e *Engine) loadActiveRoom(roomID string) error {
+	control, stored, err := e.graphs.LoadInline(roomID)
+	return e.stage(func() error {
+		switch {
+		case control != nil:
+			e.addRoom(roomID, stored, control)
+		case errors.Is(err, graph.ErrNeedsJob):
+			e.startLoad(roomID).isPartOfStart = true
+		default:
+			e.checkStore(err)
+		}
+		return e.err
+	})
+}
+
+// awaitLoads waits for the present loads until ctx ends. It fails only if the engine has stopped.
+func (e *Engine) awaitLoads(ctx context.Context) error {
+	var roomIDs []string
+	_ = e.stage(func() error { roomIDs = slices.Collect(maps.Keys(e.loads)); return nil })
+	for _, roomID := range roomIDs {
+		_ = e.updateWhenIdle(ctx, readLane, func() error { _, err := e.findRoom(roomID); return err })
+	}
+	return e.stage(func() error { return nil })
+}

@@ -1,0 +1,171 @@
+package core
+
+import (
+	"fmt"
+	"runtime/debug"
+	"time"
+)
+
+// lane is one queue of the event loop. The loop takes commitLane first and otherwise any lane that has a task, with
+// equal chances. So a keep-alive or a ban waits for a few peers and reads, and not for all of them.
+type lane uint8
+
+const (
+	commitLane lane = iota
+	// controlLane has ticks, the results of jobs, and changes of links.
+	controlLane
+	edgeLane
+	peerLane
+	writeLane
+	readLane
+	laneCount
+)
+
+const (
+	// laneCapacity only saves wake-ups: further submitters wait in order too.
+	laneCapacity = 64
+	// maxTaskDuration is the time after which a task of submitGroup starts no further change.
+	maxTaskDuration = 2 * time.Millisecond
+)
+
+// task is one input of the event loop.
+type task struct {
+	lane   lane
+	change func() error
+	// needsCommit has the open batch committed after change.
+	needsCommit bool
+
+	// done is closed when err and panicMessage are valid.
+	done         chan struct{}
+	err          error
+	panicMessage string
+}
+
+func (e *Engine) startLoop() {
+	for index := range e.lanes {
+		e.lanes[index] = make(chan *task, laneCapacity)
+	}
+	go e.runLoop()
+}
+
+// runLoop is the only goroutine that runs turns. It ends when the engine has stopped.
+func (e *Engine) runLoop() {
+	defer close(e.stopped)
+	for e.err == nil {
+		e.runTask(e.takeTask())
+	}
+}
+
+func (e *Engine) takeTask() (next *task) {
+	if len(e.lanes[commitLane]) > 0 {
+		return <-e.lanes[commitLane]
+	}
+	select {
+	case next = <-e.lanes[commitLane]:
+	case next = <-e.lanes[controlLane]:
+	case next = <-e.lanes[edgeLane]:
+	case next = <-e.lanes[peerLane]:
+	case next = <-e.lanes[writeLane]:
+	case next = <-e.lanes[readLane]:
+	}
+	return next
+}
+
+func (e *Engine) runTask(t *task) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.panicMessage = fmt.Sprintf("%v\n%s", cause, debug.Stack())
+		}
+		close(t.done)
+		// The goroutine that is woken last runs first.
+		if t.needsCommit || e.err != nil {
+			e.pipeline.Wake()
+		}
+	}()
+	t.err = e.runTurn(t.change)
+}
+
+// runTurn reads the clock, runs change and executes its effects, unless the engine has stopped.
+func (e *Engine) runTurn(change func() error) (err error) {
+	if e.err != nil {
+		return e.err
+	}
+	defer e.graphs.EndTurn()
+	defer e.recoverPageError(&err)
+	previous := e.now
+	e.now = e.options.Clock.Now()
+	e.replication.SetTime(e.now)
+	e.calls.SetTime(e.now)
+	e.detectStall(e.now.Sub(previous))
+	err = change()
+	e.executeEffects()
+	return err
+}
+
+// executeEffects runs until no state machine has an effect left.
+func (e *Engine) executeEffects() {
+	for e.err == nil {
+		if effects := e.calls.Ready(); len(effects) > 0 {
+			for _, effect := range effects {
+				e.executeCallEffect(effect)
+			}
+		} else if ready := e.replication.Ready(); ready != nil {
+			e.executeReplication(ready)
+		} else if !e.confirmEntries() {
+			return
+		}
+	}
+}
+
+// submit returns the error of the task's change, or the error that has stopped the engine. A panic of the change
+// continues in the caller, so that one in an API request ends only that request.
+func (e *Engine) submit(t *task) error {
+	t.done = make(chan struct{})
+	select {
+	case e.lanes[t.lane] <- t:
+	case <-e.stopped:
+		return e.err
+	}
+	select {
+	case <-t.done:
+	case <-e.stopped:
+		select {
+		case <-t.done:
+		default:
+			return e.err
+		}
+	}
+	if t.panicMessage != "" {
+		panic(t.panicMessage)
+	}
+	return t.err
+}
+
+// submitGroup calls change with the first indexes below count in one task, each in a turn of its own, since in a busy
+// process each task costs its submitter a pass of the scheduler; see journal/lock-convoys.md. It stops at the first error.
+func (e *Engine) submitGroup(group task, count int, change func(index int) error) (runCount int, duration time.Duration, err error) {
+	group.change = func() (err error) {
+		for startedAt := e.now; runCount < count && err == nil && duration < maxTaskDuration; runCount++ {
+			err = e.runTurn(func() error { return change(runCount) })
+			duration = e.options.Clock.Now().Sub(startedAt)
+		}
+		return err
+	}
+	err = e.submit(&group)
+	return runCount, duration, err
+}
+
+// update runs change in a turn, and has the batch committed.
+func (e *Engine) update(change func() error) error {
+	return e.submit(&task{lane: controlLane, change: change, needsCommit: true})
+}
+
+// stage is update for a change whose writes and effects can wait for the next tick.
+func (e *Engine) stage(change func() error) error {
+	return e.submit(&task{lane: controlLane, change: change})
+}
+
+// WaitForQueues returns when the peers' messages that are waiting for the event loop have been applied.
+func (e *Engine) WaitForQueues() {
+	_ = e.submit(&task{lane: peerLane, change: func() error { return nil }}) // A stopped engine has no backlog.
+}

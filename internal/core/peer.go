@@ -1,0 +1,91 @@
+package core
+
+import (
+	"github.com/rollcall/rollcall/internal/core/inbound"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/federation"
+)
+
+const (
+	// maxQueuedSize is the bytes of a peer's messages in the queues of loading rooms from which its link is not read.
+	// Each message counts queuedMessageOverhead more.
+	maxQueuedSize         = 8 << 20
+	queuedMessageOverhead = 256
+)
+
+// peer is one server's link, and the bounds on what it may send.
+type peer struct {
+	*replication.Peer
+	link federation.Link
+	// releaseLink is set while a link is required.
+	releaseLink func()
+	quota       *inbound.Quota
+	// queuedSize is the bytes of the peer's messages that wait for loads. queueDrained is nil unless a lane waits for it to fall.
+	queuedSize   int
+	queueDrained chan struct{}
+}
+
+func (e *Engine) ensurePeer(name string) *peer {
+	found := e.peers[name]
+	if found == nil {
+		found = &peer{Peer: e.replication.EnsurePeer(name), quota: inbound.NewQuota()}
+		e.peers[name] = found
+	}
+	return found
+}
+
+func (p *peer) addQueuedSize(delta int) {
+	p.queuedSize += delta
+	switch isFull := p.queuedSize > maxQueuedSize; {
+	case isFull && p.queueDrained == nil:
+		p.queueDrained = make(chan struct{})
+	case !isFull && p.queueDrained != nil:
+		close(p.queueDrained)
+		p.queueDrained = nil
+	}
+}
+
+// HandleLinkUp implements federation.Handler.
+func (e *Engine) HandleLinkUp(link federation.Link) {
+	_ = e.update(func() error { // The links of a stopped engine are about to close.
+		p := e.ensurePeer(link.GetPeerName())
+		p.link = link
+		e.replication.HandleLinkUp(p.Peer)
+		e.erasures.RepeatRequests(p.Peer)
+		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.
+		return nil
+	})
+}
+
+// HandleLinkDown implements federation.Handler.
+func (e *Engine) HandleLinkDown(link federation.Link) {
+	_ = e.update(func() error {
+		p := e.ensurePeer(link.GetPeerName())
+		p.link = nil
+		e.replication.HandleLinkDown(p.Peer)
+		e.options.Metrics.replicationLag.DeleteLabelValues(p.Name)
+		return nil
+	})
+}
+
+// updateLinkDemand follows a change of NeedsLink.
+func (e *Engine) updateLinkDemand(p *peer) {
+	switch {
+	case p.NeedsLink() && p.releaseLink == nil:
+		p.releaseLink = e.options.RequireLink(p.Name)
+	case !p.NeedsLink() && p.releaseLink != nil:
+		p.releaseLink()
+		p.releaseLink = nil
+	}
+}
+
+// sendFrames sends on the present link, if there is one, once the open batch is durable.
+func (e *Engine) sendFrames(p *peer, lane federation.Lane, frames [][]byte) {
+	if link := p.link; link != nil {
+		e.pipeline.AddEffect(func() {
+			for _, frame := range frames {
+				link.Send(lane, frame)
+			}
+		})
+	}
+}

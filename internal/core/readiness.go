@@ -1,0 +1,206 @@
+package core
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation/mirror"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file connects the engine to the state machine of package recovery.
+
+// Replay applies one record of this server's log from a mirror. It is idempotent.
+func (e *Engine) Replay(payload []byte) error {
+	record := &pb.LogRecord{}
+	if err := proto.Unmarshal(payload, record); err != nil {
+		return fmt.Errorf("decode log record: %w", err)
+	}
+	// The record was sealed under this server's secret, so its signatures need no second check.
+	events := make([]*event.Event, len(record.Events))
+	for index, signed := range record.Events {
+		var err error
+		if events[index], err = event.Decode(signed); err != nil {
+			return fmt.Errorf("decode log record: %w", err)
+		}
+	}
+	applyRecord := func() error {
+		for _, replayed := range events {
+			r, err := e.ensureRoom(replayed.RoomID)
+			if err != nil {
+				return err
+			}
+			if e.applyEvent(r, replayed, fromMirror) && e.recovery.HasReplayed() {
+				e.replication.AskFormerServers(r.Room)
+			}
+		}
+		for _, rule := range record.AccessRules {
+			e.requestHooks.ApplyAccessRule(rule)
+		}
+		for _, deletion := range record.Deletions {
+			if err := e.replayDeletion(deletion); err != nil {
+				return err
+			}
+		}
+		for _, replayed := range record.Erasures {
+			e.erasures.ApplyErasure(replayed)
+		}
+		e.applyDecisions(record)
+		e.applyWrites()
+		return e.err
+	}
+	return e.updateWhenIdle(context.Background(), writeLane, applyRecord)
+}
+
+// MarkRecovered reports that the mirrors have been replayed, and starts the catch-up from peers.
+func (e *Engine) MarkRecovered() {
+	_ = e.update(func() error { // A stopped engine has nothing to recover.
+		e.stepRecovery(recovery.Replayed{})
+		e.replication.MarkReplayed()
+		// An empty record places this run in the log, and gives every receipt an index to wait for.
+		e.getWrites()
+		e.getLogRecord(0)
+		e.erasures.MarkReplayed()
+		e.markAllDirty()
+		for _, r := range e.rooms {
+			e.replication.AskFormerServers(r.Room)
+			if getPublished := e.options.GetPublishedRoom; getPublished != nil {
+				e.replication.InheritRoom(r.Room, getPublished(r.ID))
+			}
+		}
+		for _, p := range slices.Collect(e.replication.ListPeers()) {
+			for _, roomID := range p.TakeDeferredRooms() {
+				e.requestDeferredRoom(p, roomID)
+			}
+		}
+		e.executeEffects()
+		e.advanceRecovery()
+		return nil
+	})
+}
+
+// stepRecovery passes input to the state machine, and executes its effects.
+func (e *Engine) stepRecovery(input recovery.Input) {
+	e.recovery.Step(e.now, input)
+	ready := e.recovery.Ready()
+	if ready.MustRecordLoss {
+		e.options.Mirror.RecordLoss(e.getWrites())
+	}
+	if ready.HasDecidedMemberships {
+		e.clearLoss()
+	}
+	if ready.HasCaughtUp || ready.IsServing {
+		e.markAllDirty()
+	}
+	if ready.IsServing {
+		e.options.Logger.Info("ready", "devices", e.calls.CountMemberships(), "absent_devices", e.calls.CountAbsentMemberships(), "rooms", len(e.rooms))
+		e.signalReadiness()
+		e.calls.ResumeJoins("")
+	}
+}
+
+func (e *Engine) signalReadiness() {
+	close(e.readinessChanged)
+	e.readinessChanged = make(chan struct{})
+}
+
+// detectStall handles a gap in which the process did not run.
+func (e *Engine) detectStall(gap time.Duration) {
+	if gap >= limits.StallThreshold && e.recovery.GetPhase() != recovery.Loading {
+		e.options.Logger.Warn("the process was stalled", "duration", gap)
+		e.stepRecovery(recovery.Stalled{Duration: gap})
+		e.replication.ExpireOrigins()
+	}
+}
+
+// advanceRecovery runs at each tick.
+func (e *Engine) advanceRecovery() {
+	if e.recovery.GetPhase() == recovery.CatchingUp {
+		e.stepRecovery(recovery.PeerStatus{IsAnyAwaited: e.isAwaitingPeer()})
+	}
+	e.calls.DecideResumes()
+	e.executeEffects()
+	e.calls.ScheduleAbsences()
+}
+
+// isAwaitingPeer reports whether a peer has yet to renew a shared room, or to return an own event.
+func (e *Engine) isAwaitingPeer() bool {
+	// A new leader has inherited the rosters.
+	if e.options.GetPublishedRoom != nil && !e.recovery.HasCaughtUp() {
+		return false
+	}
+	for _, r := range e.rooms {
+		if e.replication.IsAwaitingPeer(r.Room) {
+			return true
+		}
+	}
+	return false
+}
+
+var mirroredLogStatuses = map[mirror.LogStatus]recovery.LogStatus{
+	mirror.LogUnverified: recovery.LogUnverified, mirror.LogIntact: recovery.LogIntact, mirror.LogTruncated: recovery.LogTruncated,
+}
+
+func (e *Engine) getLogStatus() recovery.LogStatus {
+	return e.recovery.GetLogStatus(e.now, mirroredLogStatuses[e.options.Mirror.GetLogStatus()])
+}
+
+// clearLoss forgets a disk loss once every membership of an earlier run is decided.
+func (e *Engine) clearLoss() {
+	if e.recovery.HasDecidedMemberships() && len(e.loads) == 0 && e.getLogStatus() == recovery.LogTruncated {
+		e.options.Mirror.ClearLoss(e.getWrites())
+	}
+}
+
+// CheckReady returns nil if the server shows rosters and accepts joins, and otherwise the cause.
+func (e *Engine) CheckReady() error { return e.stage(e.requireReady) }
+
+func (e *Engine) requireReady() error {
+	switch e.recovery.GetPhase() {
+	case recovery.Serving:
+		return nil
+	case recovery.CatchingUp:
+		return e.newUnreadyError("its peers")
+	default:
+		return e.newUnreadyError("its mirrors")
+	}
+}
+
+func (e *Engine) newUnreadyError(awaited string) error {
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "server %s is not ready: it is waiting for %s", e.options.ServerName, awaited)
+}
+
+// requireRoster fails while the API would omit members of r that are expected back within seconds.
+func (e *Engine) requireRoster(r *room) error {
+	if e.calls.HasUnresumedMember(r.call) && e.recovery.IsListingIncomplete(e.now, e.isCorroborated(r)) {
+		return e.newUnreadyError("the room's devices to resume")
+	}
+	return nil
+}
+
+func (e *Engine) handleReturnedRenewal(p *peer, renewal *pb.Renewal, dating clock.Dating) {
+	if !bytes.Equal(renewal.Incarnation, e.options.Incarnation[:]) {
+		p.ReturnedAt = dating.ConvertTime(clock.Time(renewal.AsOfUs))
+		e.stepRecovery(recovery.ReturnedRenewal{RenewedAt: p.ReturnedAt})
+	}
+}
+
+// isCorroborated reports whether another server still shows the unresumed members of r: it has outlived the
+// outage, and has no own event of this server, such as a leave, that this server lacks.
+func (e *Engine) isCorroborated(r *room) bool {
+	isShowing := func(remote *replication.Origin) bool {
+		return remote.IsParticipant && remote.Entries.GetConfirmedAt() != 0 && e.now < remote.Peer.ReturnedAt.Add(limits.EntryTTL)
+	}
+	return slices.ContainsFunc(r.ListRemoteOrigins(), isShowing) && !slices.ContainsFunc(r.ListRemoteOrigins(), (*replication.Origin).IsOfferingOwnEvents)
+}

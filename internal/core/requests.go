@@ -1,0 +1,151 @@
+package core
+
+import (
+	"context"
+	"crypto/rand"
+	"iter"
+
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file connects the engine to package requests.
+
+// requestHost implements requests.Host.
+type requestHost struct{ *Engine }
+
+func (e requestHost) Write(ctx context.Context, start func(finish func(*event.Event, error))) (*pb.Receipt, error) {
+	receipts := make(chan *pb.Receipt, 1)
+	err := e.runRequest(ctx, writeLane, func(finish func(error)) {
+		if err := e.requireReady(); err != nil {
+			finish(err)
+			return
+		}
+		start(func(committed *event.Event, err error) {
+			var eventID []byte
+			if committed != nil {
+				eventID = committed.ID[:]
+			}
+			if err == nil {
+				e.pipeline.AddReceipt(eventID, func(receipt *pb.Receipt) { receipts <- receipt })
+			}
+			finish(err)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return receive(ctx, e.Engine, receipts)
+}
+
+func (e requestHost) Run(ctx context.Context, change func() error) error {
+	return e.updateWhenIdle(ctx, readLane, change)
+}
+func (e requestHost) Read(ctx context.Context, read func() error) error { return e.await(ctx, read) }
+func (e requestHost) Wait(ctx context.Context, signal <-chan struct{}) error {
+	return e.waitForSignal(ctx, signal)
+}
+
+func (e requestHost) RunWithRosters(ctx context.Context, isSelected func(roomID string) bool, change func()) error {
+	for {
+		var changed chan struct{}
+		err := e.update(func() error {
+			isComplete := e.recovery.IsServing()
+			for roomID := range e.calls.ListAbsentRooms {
+				isComplete = isComplete && (!isSelected(roomID) || e.requireRoster(e.rooms[roomID]) == nil)
+			}
+			if isComplete {
+				change()
+			} else {
+				changed = e.readinessChanged
+			}
+			return nil
+		})
+		if err != nil || changed == nil {
+			return err
+		}
+		if err := e.waitForSignal(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
+
+func (e requestHost) GetTime() clock.Time    { return e.now }
+func (e requestHost) CheckReady() error      { return e.requireReady() }
+func (e requestHost) CheckLoad() error       { return e.checkLoad() }
+func (e requestHost) GetStore() *store.Store { return e.getStore() }
+func (e requestHost) CheckStore(err error)   { e.checkStore(err) }
+
+func (e requestHost) FindRoom(roomID string) (*requests.Room, error) {
+	r, err := e.findRoom(roomID)
+	if r == nil {
+		return nil, err
+	}
+	return r.newRequestRoom(), nil
+}
+
+func (e requestHost) ListRooms() iter.Seq[*requests.Room] {
+	return func(yield func(*requests.Room) bool) {
+		for _, r := range e.rooms {
+			if !yield(r.newRequestRoom()) {
+				return
+			}
+		}
+	}
+}
+
+func (e requestHost) CreateRoom(userID string) (*requests.Room, *event.Event, error) {
+	if err := e.checkRoomCount(userID); err != nil {
+		return nil, nil, err
+	}
+	content := &pb.RoomCreate{RoomVersion: event.RoomVersion, Nonce: make([]byte, 16)}
+	rand.Read(content.Nonce)
+	create, err := e.signEvent(nil, &pb.Event{Sender: userID, Content: &pb.Event_Create{Create: content}})
+	if err != nil {
+		return nil, nil, err
+	}
+	r, err := e.ensureRoom(create.RoomID)
+	if err != nil {
+		return nil, nil, err
+	}
+	e.applyEvent(r, create, fromLocal)
+	return r.newRequestRoom(), create, nil
+}
+
+func (e requestHost) JoinRoom(roomID, userID string, finish func(*event.Event, error)) {
+	e.withResidentRoom(roomID, userID, func(r *room, err error) {
+		if err != nil {
+			finish(nil, err)
+			return
+		}
+		finish(e.joinRoom(r, userID))
+	})
+}
+
+func (e requestHost) SendToPeer(serverName string, message *pb.ReplicationMessage) bool {
+	p := e.ensurePeer(serverName)
+	if p.link != nil {
+		e.replication.SendToPeer(p.Peer, message)
+	}
+	return p.link != nil
+}
+
+func (r *room) newRequestRoom() *requests.Room {
+	return &requests.Room{Room: r.Room, RoomHost: roomState{r}, Call: r.call, Control: r.control}
+}
+
+func (r roomState) CheckRoster() error { return r.engine.requireRoster(r.room) }
+
+func (r roomState) CommitEvent(body *pb.Event) (*event.Event, error) {
+	return r.engine.commitEvent(r.room, body)
+}
+
+func (r roomState) CheckCaughtUp() error {
+	if r.catchUp != nil {
+		return newBusyError(r.ID)
+	}
+	return nil
+}

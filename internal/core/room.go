@@ -1,0 +1,113 @@
+package core
+
+import (
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/paged"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// idleTimeout is how long a room with an empty call stays in memory after its last use.
+const idleTimeout = time.Minute
+
+// room is a loaded room. It holds live state only; history stays in the store.
+type room struct {
+	*replication.Room
+	call    *call.Room
+	engine  *Engine
+	hash    store.RoomHash
+	control *graph.Graph
+	leaves  leaveFilter
+
+	// catchUp is nil unless a load or a replay may have left a ban unapplied.
+	catchUp *roomCatchUp
+	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
+	awaitingRevocation []string
+	// isPublished is set once a seal has told the edges of the roster.
+	isPublished bool
+	usedAt      clock.Time
+}
+
+func (e *Engine) addRoom(roomID string, stored store.Room, control *graph.Graph) *room {
+	r := &room{engine: e, hash: store.HashRoomID(roomID), control: control, usedAt: e.now}
+	r.leaves.isComplete = len(stored.Positions) == 0
+	r.Room = e.replication.AddRoom(roomID, r.hash[:], roster.New(r.getExclusion), roomHistory{r}, stored.Positions)
+	r.call = e.calls.AddRoom(roomID, r.Roster, r.Own.Entries, roomState{r})
+	e.rooms[roomID] = r
+	control.Open()
+	e.resetParticipants(r)
+	for _, entry := range stored.LiveEntries {
+		e.applyEntry(r, e.ensureOrigin(r, entry.Stream.Origin), entry, false)
+	}
+	e.applyGraphUpdate(r)
+	return r
+}
+
+func (e *Engine) ensureOrigin(r *room, serverName string) *replication.Origin {
+	return e.replication.EnsureOrigin(r.Room, serverName)
+}
+
+func (e *Engine) markDirty(r *room) { e.replication.MarkDirty(r.Room) }
+
+func (e *Engine) markAllDirty() {
+	for _, r := range e.rooms {
+		e.markDirty(r)
+	}
+}
+
+// getExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because
+// its peers no longer tell it of leaves.
+func (r *room) getExclusion(entry *roster.Entry) pb.LeaveReason {
+	if !r.Own.IsParticipant || r.getState().GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
+	}
+	return r.control.GetExclusion(entry.UserID, entry.ID)
+}
+
+// isCreated reports whether the server has the room's create event.
+func (r *room) isCreated() bool { return r.getState().GetCreator() != "" }
+
+func (e *Engine) markTimed(r *room) { e.timedRooms[r] = struct{}{} }
+
+func (e *Engine) unloadIdleRooms() {
+	for _, r := range e.rooms {
+		if e.isIdle(r) {
+			e.unloadRoom(r)
+		}
+	}
+}
+
+// isIdle reports whether nothing depends on the room being in memory.
+func (e *Engine) isIdle(r *room) bool {
+	_, isTimed := e.timedRooms[r]
+	return e.recovery.IsServing() && !isTimed && e.now.Sub(r.usedAt) >= idleTimeout && r.Roster.Len() == 0 && r.Own.Entries.CountEntries() == 0 &&
+		e.replication.IsIdle(r.Room, idleTimeout) && r.control.CanClose()
+}
+
+func (e *Engine) unloadRoom(r *room) {
+	e.replication.RemoveRoom(r.Room)
+	e.calls.RemoveRoom(r.call)
+	isCreated := r.isCreated()
+	hasCharges := r.control.Close()
+	delete(e.rooms, r.ID)
+	delete(e.timedRooms, r)
+	// A room with charges is loaded at the next start, which restores them.
+	if isCreated && !hasCharges {
+		e.getWrites().SetRoomActive(r.ID, false)
+	}
+}
+
+// recoverPageError is deferred under mu. It turns a failure of the page file into a failure of the
+// store, so the next Engine rebuilds the graph from its events.
+func (e *Engine) recoverPageError(result *error) {
+	if err := paged.ConvertPanic(recover()); err != nil {
+		e.checkStore(err)
+		*result = e.err
+	}
+}

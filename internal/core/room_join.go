@@ -1,0 +1,41 @@
+package core
+
+import (
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// joinRoom makes a local user a member of the room. It returns nil if the user already is one.
+func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
+	if err := r.checkIdle(); err != nil {
+		return nil, err
+	}
+	if r.hasPendingReplay() {
+		return nil, newBusyError(r.ID)
+	}
+	if r.control.HasWaitingExclusion(userID) {
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, r.ID)
+	}
+	if r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		return nil, nil
+	}
+	if err := e.checkRoomCount(userID); err != nil {
+		return nil, err
+	}
+	committed, err := e.commitEvent(r, event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+	return committed, r.explainRefusedJoin(userID, err)
+}
+
+// checkRoomCount scans the user's rooms only if their number is unknown or may be at the limit.
+func (e *Engine) checkRoomCount(userID string) error {
+	if bound, isKnown := e.roomCountBounds[userID]; isKnown && bound < e.options.Limits.MaxRoomsPerUser {
+		return nil
+	}
+	roomCount, err := e.getStore().CountJoinedRooms(userID)
+	e.roomCountBounds[userID] = roomCount
+	if e.checkStore(err); roomCount >= e.options.Limits.MaxRoomsPerUser {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "user %s is in %d rooms, which is max_rooms_per_user", userID, roomCount)
+	}
+	return nil
+}

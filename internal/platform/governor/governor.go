@@ -1,0 +1,31 @@
+// Package governor starts garbage collections by a policy of the caller's, which the runtime's one ratio cannot express.
+package governor
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
+)
+
+const pollInterval = 50 * time.Millisecond
+
+// Options configure Run.
+type Options struct {
+	// Garbage, unless it is nil, decides when to collect.
+	Garbage GarbagePolicy
+	// KeepsGCPercent leaves GOGC as it is. Otherwise it bounds the garbage of a burst that outruns the governor.
+	KeepsGCPercent bool
+}
+
+// Run governs the heap until ctx ends.
+func Run(ctx context.Context, options Options) {
+	heap := collector{policy: options.Garbage, hasGoal: !options.KeepsGCPercent}
+	defer heap.goroutines.Wait()
+	for heap.policy != nil && (clock.System{}).Sleep(ctx, pollInterval) == nil {
+		if heap.observeHeap(readHeap()) {
+			heap.goroutines.Go(runtime.GC)
+		}
+	}
+}
