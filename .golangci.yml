@@ -22,66 +22,104 @@ linters:
           deny:
             - pkg: github.com/rollcall/rollcall/internal/cli
             - pkg: github.com/rollcall/rollcall/internal/demo
-        scenarios:
-          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,simulation,bench}/**"]
+        bench:
+          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,bench}/**"]
           deny:
-            - pkg: github.com/rollcall/rollcall/internal/simulation
             - pkg: github.com/rollcall/rollcall/internal/bench
-        cluster:
-          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster}/**"]
-          deny:
-            - pkg: github.com/rollcall/rollcall/internal/cluster
         server:
-          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server}/**"]
+          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,bench,server}/**"]
           deny:
             - pkg: github.com/rollcall/rollcall/internal/server
-        engine:
-          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine}/**"]
+        core-and-edge:
+          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,bench,server,core,edge,edgelink}/**"]
           deny:
-            - pkg: github.com/rollcall/rollcall/internal/engine
+            - pkg: github.com/rollcall/rollcall/internal/core
+            - pkg: github.com/rollcall/rollcall/internal/edge
         gateway:
-          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages}/**"]
+          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,bench,server,core,edge,edgelink,gateway,auth,config,pages}/**"]
           deny:
             - pkg: github.com/rollcall/rollcall/internal/gateway
             - pkg: github.com/rollcall/rollcall/internal/auth
             - pkg: github.com/rollcall/rollcall/internal/config
             - pkg: github.com/rollcall/rollcall/internal/pages
         federation:
-          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages,federation,directory}/**"]
+          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,bench,server,core,edge,edgelink,gateway,auth,config,pages,federation,node,directory}/**"]
           deny:
             - pkg: github.com/rollcall/rollcall/internal/federation
+            - pkg: github.com/rollcall/rollcall/internal/node
             - pkg: github.com/rollcall/rollcall/internal/directory
         storage:
-          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages,federation,directory,retention,graph,keyroute,store}/**"]
+          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,bench,server,core,edge,edgelink,gateway,auth,config,pages,federation,node,directory,commit,graph,keyroute,retention,store}/**"]
           deny:
-            - pkg: github.com/rollcall/rollcall/internal/keyroute
-            - pkg: github.com/rollcall/rollcall/internal/store
+            - pkg: github.com/rollcall/rollcall/internal/commit
             - pkg: github.com/rollcall/rollcall/internal/graph
+            - pkg: github.com/rollcall/rollcall/internal/keyroute
             - pkg: github.com/rollcall/rollcall/internal/retention
+            - pkg: github.com/rollcall/rollcall/internal/store
+        # A server never holds a media key.
         client:
-          files: ["!$test", "!${base-path}/{cmd,web,client}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages,federation,directory,retention,graph,keyroute,store}/**"]
+          files: ["!$test", "!${base-path}/{cmd,web,client}/**", "!${base-path}/internal/{cli,demo,bench}/**"]
           deny:
             - pkg: github.com/rollcall/rollcall/client
-        cores:
-          files: ["!$test", "!${base-path}/{cmd,web,client}/**", "!${base-path}/internal/{cli,demo,simulation,bench,cluster,server,engine,gateway,auth,config,pages,federation,directory,retention,graph,keyroute,store,core,keyring,room,roster,lease,stream}/**"]
+        no-media-keys:
+          files: ["!$test", "${base-path}/internal/{server,core,edge,edgelink,gateway,auth,config,pages,federation,node,directory,commit,graph,keyroute,retention,store}/**"]
+          deny:
+            - pkg: github.com/rollcall/rollcall/internal/keyring
+            - pkg: github.com/rollcall/rollcall/internal/sframe
+        models:
+          files: ["!$test", "!${base-path}/{cmd,web,client}/**", "!${base-path}/internal/{cli,demo,bench,server,core,edge,edgelink,gateway,auth,config,pages,federation,node,directory,commit,graph,keyroute,retention,store,keyring,room,roster,lease,stream}/**"]
           deny:
             - pkg: github.com/rollcall/rollcall/internal/keyring
             - pkg: github.com/rollcall/rollcall/internal/room
             - pkg: github.com/rollcall/rollcall/internal/roster
             - pkg: github.com/rollcall/rollcall/internal/lease
             - pkg: github.com/rollcall/rollcall/internal/stream
-        # A server never holds a media key.
-        no-media-keys:
-          files: ["!$test", "${base-path}/internal/{server,engine,gateway,auth,config,pages,federation,directory,retention,graph,keyroute,store}/**"]
-          deny:
-            - pkg: github.com/rollcall/rollcall/client
-            - pkg: github.com/rollcall/rollcall/internal/keyring
-            - pkg: github.com/rollcall/rollcall/internal/sframe
-        pure-cores:
+        pure-models:
           files: ["!$test", "${base-path}/internal/{keyring,room,roster,lease,stream}/**"]
           deny:
             - pkg: net
             - pkg: os
+        # They import neither each other nor anything that blocks.
+        pure-state-machines:
+          files: ["!$test", "${base-path}/internal/core/{call,recovery,replication}/**"]
+          deny:
+            - pkg: net
+            - pkg: os
+            - pkg: sync
+            - pkg: context
+            - pkg: github.com/rollcall/rollcall/internal/core
+            - pkg: github.com/rollcall/rollcall/internal/commit
+            - pkg: github.com/rollcall/rollcall/internal/directory
+            - pkg: github.com/rollcall/rollcall/internal/federation
+            - pkg: github.com/rollcall/rollcall/internal/graph
+            - pkg: github.com/rollcall/rollcall/internal/node
+            - pkg: github.com/rollcall/rollcall/internal/retention
+            - pkg: github.com/rollcall/rollcall/internal/room
+            - pkg: github.com/rollcall/rollcall/internal/store
+        # The core and the edge share only their messages, in proto.
+        core-without-edge:
+          files: ["!$test", "${base-path}/internal/core/**"]
+          deny:
+            - pkg: github.com/rollcall/rollcall/internal/edge
+            - pkg: github.com/rollcall/rollcall/internal/gateway
+            - pkg: github.com/rollcall/rollcall/internal/keyroute
+            - pkg: github.com/rollcall/rollcall/internal/budget
+        edge-without-core:
+          files: ["!$test", "${base-path}/internal/{edge,edgelink,gateway,keyroute,budget}/**"]
+          deny:
+            - pkg: github.com/rollcall/rollcall/internal/core
+            - pkg: github.com/rollcall/rollcall/internal/commit
+            - pkg: github.com/rollcall/rollcall/internal/graph
+            - pkg: github.com/rollcall/rollcall/internal/room
+            - pkg: github.com/rollcall/rollcall/internal/store
+        platform:
+          files: ["!$test", "${base-path}/internal/platform/**"]
+          list-mode: lax
+          allow:
+            - github.com/rollcall/rollcall/internal/platform
+            - github.com/rollcall/rollcall/proto
+          deny:
+            - pkg: github.com/rollcall/rollcall
   exclusions:
     generated: strict
     presets:

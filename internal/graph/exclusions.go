@@ -171,7 +171,7 @@ func (t *exclusionTable) getReason(userID string, id event.MembershipID) pb.Leav
 func (g *Graph) addExclusionChange() {
 	change, changes := room.Change{Type: room.TypeCallRemoval}, g.update.Changes
 	if len(changes) == 0 || changes[len(changes)-1] != change {
-		g.update.Changes = append(changes, change)
+		g.update.Changes = append(g.update.Changes, change)
 	}
 }
 
