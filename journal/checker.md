@@ -127,6 +127,16 @@ because a stream that reopens under overload is late from its first byte. The ot
 final comparison of an overloaded run takes tens of seconds. The figure now ends with the frames, and was at most 14.8 s in the six runs above. A second cause, found by
 reading: a muted sender that switched to an expired key counted as using it.
 
+## Nodes and mixed releases
+
+The loss of a node changes the timeline only when it costs the majority, so every other rule stays in force through a failover. The
+first version took each retry hint for shedding. A server without a leader gives the same code, which paused the 10 s of 8 joins in
+`node-faults-short`; only a hint that says "overloaded" counts now. To see P8 fail, half of the devices ran the first release's SDK, which
+has no failover: 3,153 violations of P8 in five rules.
+
+Running the earlier SDK in other worker processes would have been simpler, but frames stay in their sender's process, so no frame would
+have crossed between releases. The earlier code is compiled into the generator instead, with its protobuf descriptors renamed.
+
 ## Two reports that no promise backs
 
 **An event that is acknowledged during the final read** was reported as lost, and a server that entered the room then as unavailable. The end of a run is now the start of the last read, and
