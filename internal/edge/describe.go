@@ -24,7 +24,9 @@ func (e *Edge) DescribeRoom(roomID string) *pb.RoomUpdate {
 		if o.isFollowing {
 			renewedAt = max(renewedAt, o.server.renewedAt.Load())
 		}
-		described.Origins = append(described.Origins, &pb.RoomOrigin{ServerName: o.server.name, ConfirmedAtUs: int64(o.getConfirmedAt()), RenewedAtUs: renewedAt})
+		described.Origins = append(described.Origins, &pb.RoomOrigin{
+			ServerName: o.server.name, ConfirmedAtUs: int64(o.getConfirmedAt()), RenewedAtUs: renewedAt, SignedRenewal: o.server.signedRenewal.Load(),
+		})
 	}
 	return described
 }

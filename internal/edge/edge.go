@@ -22,6 +22,7 @@ import (
 	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // Options are the dependencies of an Edge. Only Registerer may be nil.
@@ -44,6 +45,7 @@ type Edge struct {
 	// link is nil while there is no core.
 	link     atomic.Pointer[Link]
 	overload overloadState
+	unheard  unheardResumes
 	// promptReportAt is the clock.Time up to which prompt reports are spent.
 	promptReportAt atomic.Int64
 
@@ -64,7 +66,8 @@ type server struct {
 	// confirmedAt is the clock.Time of its last renewal.
 	confirmedAt atomic.Int64
 	// renewedAt is that of its last full one.
-	renewedAt atomic.Int64
+	renewedAt     atomic.Int64
+	signedRenewal atomic.Pointer[pb.SignedRenewal]
 	// heldSize is the memory of its messages that wait for a member.
 	heldSize atomic.Int64
 	// backloggedUntil is the clock.Time until which it is sent no key request.

@@ -48,6 +48,7 @@ func (e *Edge) Connect(core Core) *Link {
 	link := &Link{edge: e, core: core}
 	link.taken.L = &link.mutex
 	e.link.Store(link)
+	link.sendUnheardResumes()
 	for _, open := range e.listSessions() {
 		open.mutex.Lock()
 		open.ensureLink()
@@ -181,6 +182,7 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 		renewed := e.ensureServer(renewal.ServerName)
 		renewed.confirmedAt.Store(max(renewed.confirmedAt.Load(), int64(convertTime(clock.Time(renewal.ConfirmedAtUs)))))
 		renewed.renewedAt.Store(int64(convertTime(clock.Time(renewal.RenewedAtUs))))
+		renewed.signedRenewal.Store(renewal.SignedRenewal)
 		renewed.isOverloaded.Store(renewal.IsOverloaded)
 	}
 }

@@ -71,15 +71,20 @@ func (s *session) ensureLink() *Link {
 	link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: s.userID, DeviceId: s.deviceID}}})
 	s.isReattaching = s.outbox != nil
 	if s.isReattaching {
-		resume := proto.CloneOf(s.attachedJoin)
-		unconfirmedDuration := s.keepAliveAt.Sub(clock.Time(s.edge.self.confirmedAt.Load()))
-		resume.IsResume, resume.UnconfirmedMs = true, uint32(min(max(unconfirmedDuration.Milliseconds(), 0), math.MaxUint32))
-		if resume.AgeMs != 0 {
-			resume.AgeMs = uint32(min(int64(resume.AgeMs)+s.keepAliveAt.Sub(s.joinedAt).Milliseconds(), math.MaxUint32))
-		}
-		s.sendRequest(link, &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: resume}}, s.keepAliveAt)
+		s.sendRequest(link, &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: s.createResume()}}, s.keepAliveAt)
 	}
 	return link
+}
+
+// createResume returns the Join that the attached device would have written with its last keep-alive.
+func (s *session) createResume() *pb.Join {
+	resume := proto.CloneOf(s.attachedJoin)
+	unconfirmedDuration := s.keepAliveAt.Sub(clock.Time(s.edge.self.confirmedAt.Load()))
+	resume.IsResume, resume.UnconfirmedMs = true, uint32(min(max(unconfirmedDuration.Milliseconds(), 0), math.MaxUint32))
+	if resume.AgeMs != 0 {
+		resume.AgeMs = uint32(min(int64(resume.AgeMs)+s.keepAliveAt.Sub(s.joinedAt).Milliseconds(), math.MaxUint32))
+	}
+	return resume
 }
 
 func (s *session) sendRequest(link *Link, request *pb.ClientMessage, writtenAt clock.Time) {
@@ -184,6 +189,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 	defer s.mutex.Unlock()
 	link := s.ensureLink()
 	if link == nil {
+		s.rememberResume(request.GetJoin(), writtenAt)
 		return errNoCore
 	}
 	if request.GetJoin() != nil {
@@ -259,6 +265,9 @@ func (s *session) failRequests(cause error) {
 	s.mutex.Lock()
 	requestIDs := s.pendingRequestIDs
 	s.pendingRequestIDs = nil
+	if s.isJoining {
+		s.rememberResume(s.join.GetJoin(), s.joinedAt)
+	}
 	s.mutex.Unlock()
 	if _, isReportable := errors.AsType[*apierror.Error](cause); !isReportable {
 		cause = errNoCore
@@ -315,6 +324,9 @@ func (s *session) Close() {
 	}
 	s.isClosed, s.messages = true, nil
 	if s.outbox != nil {
+		if s.edge.link.Load() == nil {
+			s.rememberResume(s.createResume(), s.keepAliveAt)
+		}
 		s.outbox.room.detachSession(s, s.outbox)
 		s.outbox = nil
 	}

@@ -19,9 +19,8 @@ type Options struct {
 	Clock      clock.Clock
 }
 
-// Follow links the edge to the core of the leader at address, until that link fails or ctx ends. It calls onConnect
-// before the edge resumes its sessions there. The devices stay connected afterwards.
-func Follow(ctx context.Context, options Options, address string, onConnect func()) error {
+// Follow links the edge to the core of the leader at address, until that link fails or ctx ends. The devices stay connected afterwards.
+func Follow(ctx context.Context, options Options, address string) error {
 	openedAt := options.Clock.Now()
 	dialed, err := options.Links.Dial(ctx, address, link.PurposeEdge)
 	if err != nil {
@@ -35,7 +34,6 @@ func Follow(ctx context.Context, options Options, address string, onConnect func
 	if err != nil {
 		return err
 	}
-	onConnect()
 	local := options.Edge.Connect(edge.Core{
 		SendBatch: func(batch *pb.EdgeBatch) {
 			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_EdgeBatch{EdgeBatch: batch}})

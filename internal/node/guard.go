@@ -27,7 +27,9 @@ type guard struct {
 	// lastLeaderContactAt is the start until hasHeardLeader is set.
 	lastLeaderContactAt clock.Time
 	hasHeardLeader      bool
-	// isVerified is set when the node has caught up, as far as verifiedIndex, with a leader whose own store was verified.
+	// isFloorVerified is set while floor comes from such a majority of verified nodes. The node is then as safe a voter as they are.
+	isFloorVerified bool
+	// isVerified is set when the node has caught up, with such a floor, or as far as verifiedIndex with a verified leader.
 	isVerified    bool
 	verifiedIndex uint64
 	// unverifiedVoteTerm is the last term in which an unverified node voted for this one.
@@ -73,6 +75,13 @@ func (n *Node) summarizeReports() (term uint64, lastEntry *pb.LogPosition) {
 func (n *Node) rejoinGroup() error {
 	var term uint64
 	term, n.guard.floor = n.summarizeReports()
+	voters, verifiedCount := n.listVoters(), 0
+	for _, address := range voters {
+		if p := n.peers[address]; p != nil && n.isInGroup(p) && p.isVerified {
+			verifiedCount++
+		}
+	}
+	n.guard.isFloorVerified = verifiedCount > len(voters)/2
 	if state := n.log.state; term >= state.Term {
 		state.Term, state.Vote = term, state.NodeId
 	}
@@ -86,9 +95,10 @@ func (n *Node) advanceGuard() {
 	g := &n.guard
 	if g.floor != nil && n.hasGuardTimedOut() {
 		_, g.floor = n.summarizeReports()
+		g.isFloorVerified = false
 	}
 	if comparePositions(n.log.getLastEntry(), g.floor) >= 0 {
-		g.floor = nil
+		g.floor, g.isVerified, g.isFloorVerified = nil, g.isVerified || g.isFloorVerified, false
 	}
 	if l := n.leadership; l != nil {
 		g.isVerified = l.isVerified.Load()
@@ -110,7 +120,12 @@ func (n *Node) isFirstCandidate() bool {
 	}
 	for _, address := range n.listVoters() {
 		if p := n.peers[address]; p != nil && n.isInGroup(p) && !p.report.IsStopping {
-			if p.report.HasLeader || cmp.Or(comparePositions(p.report.LastEntry, n.log.getLastEntry()), cmp.Compare(n.options.Address, address)) > 0 {
+			// A node that has just started lacks the leases.
+			order := comparePositions(p.report.LastEntry, n.log.getLastEntry())
+			if order == 0 && p.report.HasHeardLeader != n.guard.hasHeardLeader {
+				order = map[bool]int{true: 1, false: -1}[p.report.HasHeardLeader]
+			}
+			if p.report.HasLeader || cmp.Or(order, cmp.Compare(n.options.Address, address)) > 0 {
 				return false
 			}
 		}

@@ -31,6 +31,17 @@ func TestFailoverKeepsCommittedWrites(t *testing.T) {
 	})
 }
 
+func TestQuickRestartOfTheLeaderIsAFailover(t *testing.T) {
+	runWithGroup(t, 3, func(g *testGroup, leader *machine, _ []*machine) {
+		leader.commitRows("a")
+		time.Sleep(time.Second)
+		leader.restartWith(leader.copyDisk())
+		if successor := g.waitForLeader(maxElectionDuration, g.machines...); !successor.getLeadership().IsIntact {
+			g.t.Errorf("%s asks for the mirrors, although two verified nodes have vouched for the third", successor.name)
+		}
+	})
+}
+
 func TestIsolatedLeaderConfirmsNothing(t *testing.T) {
 	runWithGroup(t, 3, func(g *testGroup, leader *machine, _ []*machine) {
 		view := leader.getLeadership().Store

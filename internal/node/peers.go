@@ -143,6 +143,7 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	default:
 		wrapped := n.newMessage()
 		wrapped.Body = &pb.NodeMessage_RaftMessage{RaftMessage: encodeMessage(message)}
+		wrapped.IsVerified = wrapped.IsVerified || n.guard.isFloorVerified
 		if isFromLeader(message) {
 			wrapped.Acknowledged = &pb.LogPosition{Index: n.getProgress(message.GetTo()).Match}
 			wrapped.Acknowledged.Term, _ = n.log.Term(wrapped.Acknowledged.Index) // It is zero for a compacted entry.
@@ -156,7 +157,7 @@ func (n *Node) sendReports() {
 	report := &pb.NodeReport{
 		NodeId: n.log.state.NodeId, Term: n.log.state.Term, LastEntry: n.log.getLastEntry(), AppliedIndex: n.group.Applied.Index,
 		HasOwnDatabase: n.hasOwnDatabase, DirectoryVersion: current.GetVersion(), Version: n.options.Version, IsStopping: n.isStopping,
-		HasLeader: n.leader.Load().Address != "", DeviceUrl: n.options.DeviceURL,
+		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, DeviceUrl: n.options.DeviceURL,
 	}
 	if l := n.leadership; l != nil {
 		report.IsLeader, report.UnreadyReason, report.Nodes = true, *l.unreadyReason.Load(), n.listNodes()

@@ -124,7 +124,11 @@ func (n *Node) isCutOff() bool {
 			return true
 		}
 	}
-	reportCount, majority := n.countReports(n.listVoters())
+	addresses := n.listVoters()
+	if !n.hasGroupState() {
+		addresses = n.options.Addresses
+	}
+	reportCount, majority := n.countReports(addresses)
 	return reportCount+1 < majority
 }
 

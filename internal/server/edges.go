@@ -18,7 +18,6 @@ func (s *server) connectEdges(r *run) (serve func(ctx context.Context)) {
 		SendKeys:   func(serverName string, payload []byte) { r.sendKeys(serverName, payload) },
 	})
 	r.handleKeys = hub.HandleKeys
-	s.nodes.hasLinked.Store(true)
 	return hub.Run
 }
 

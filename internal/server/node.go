@@ -39,9 +39,8 @@ type nodeState struct {
 	links      *link.Endpoint
 	keepAlives edgelink.KeepAlives
 	// current is nil while the store is closed.
-	current atomic.Pointer[node.Node]
-	// hasLinked is set by the first link of the edge to a core. The node accepts devices from then on, unless it is cut off or draining.
-	hasLinked, isCutOff, isDraining atomic.Bool
+	current    atomic.Pointer[node.Node]
+	isDraining atomic.Bool
 	// forwarding is where API requests go, for the latest leader that got one.
 	forwarding atomic.Pointer[forwardingRoute]
 }
@@ -87,7 +86,6 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 	s.nodes.current.Store(local)
 	defer s.nodes.current.Store(nil)
 	defer s.edge.CloseConnections(errCutOff)
-	defer s.nodes.hasLinked.Store(false)
 	s.setRun(nil, errNoLeader)
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -111,7 +109,7 @@ func (s *server) serveTerms(ctx context.Context, local *node.Node) error {
 			return nil //nolint:nilerr // Node.Run has the cause.
 		}
 		if leader.Leadership == nil {
-			err := edgelink.Follow(leader.Context, s.getEdgeLinkOptions(), leader.Address, func() { s.nodes.hasLinked.Store(true) })
+			err := edgelink.Follow(leader.Context, s.getEdgeLinkOptions(), leader.Address)
 			s.Logger.Debug("the link to the leader has ended", "leader", leader.Address, "error", err)
 			_ = s.Clock.Sleep(leader.Context, relinkDelay) // The next leader needs no delay.
 			continue
@@ -128,15 +126,15 @@ func (s *server) serveTerms(ctx context.Context, local *node.Node) error {
 	}
 }
 
-// watchMajority sends the devices to other nodes while this one is cut off.
+// watchMajority sends the devices to other nodes while this one is cut off. It still accepts them first, so that their resumes count
+// if no other node is up either.
 func (s *server) watchMajority(ctx context.Context, local *node.Node) {
 	for connectedAt := s.Clock.Now(); s.Clock.Sleep(ctx, nodePollInterval) == nil; {
 		now := s.Clock.Now()
 		if !local.GetStatus().IsCutOff {
 			connectedAt = now
 		}
-		isCutOff := now.Sub(connectedAt) >= cutOffTimeout
-		if s.nodes.isCutOff.Store(isCutOff); isCutOff {
+		if now.Sub(connectedAt) >= cutOffTimeout {
 			s.edge.CloseConnections(errCutOff)
 		}
 		if current, err := s.peekRun(); err == nil {
@@ -157,7 +155,7 @@ func (n *nodeState) checkAccepting() error {
 	switch {
 	case n.isDraining.Load():
 		return errDraining
-	case !n.hasLinked.Load() || n.isCutOff.Load():
+	case n.current.Load() == nil:
 		return errCutOff
 	default:
 		return nil

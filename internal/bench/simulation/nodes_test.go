@@ -280,6 +280,35 @@ func TestJoinJustBeforeAFailoverStaysListed(t *testing.T) {
 	})
 }
 
+// P6: no core hears the resume, and the device is silent afterwards.
+func TestResumeBetweenTwoLeadersCounts(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		d := f.devices[0]
+		d.host.Pause()
+		time.Sleep(10 * time.Second)
+		f.nodes[0].Crash()
+		d.host.Resume()
+		time.Sleep(900 * time.Millisecond)
+		d.host.PowerOff()
+		if time.Sleep(14 * time.Second); !slices.Contains(f.devices[3].listRoster(), d.id) {
+			f.Error("the device was removed within 15 s of its resume")
+		}
+	})
+}
+
+// P3: the third server enters the room after the failover, and cannot reach the member's server either.
+func TestNewLeaderForwardsTheRenewalOfAnUnreachableServer(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.Servers[serverB].CutPower()
+		f.nodes[0].CutPower()
+		time.Sleep(maxFailoverDuration)
+		entrant := f.join(serverC, "entrant")
+		if time.Sleep(10 * time.Second); !slices.Contains(entrant.listRoster(), "b") {
+			f.Errorf("the entrant has the roster %v, and the room's other server has %v", entrant.listRoster(), f.devices[1].listRoster())
+		}
+	})
+}
+
 func TestRollingRestartLosesNoFrame(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		restarted := make(chan error, 1)

@@ -50,10 +50,12 @@ func (o *Origin) describeOrigin() *pb.RoomOrigin {
 // ListRenewals returns the renewals that the edges lack, or all with isComplete.
 func (m *Machine) ListRenewals(isComplete bool) (renewals []*pb.ServerRenewal) {
 	for _, p := range m.peers {
-		if isComplete || p.ConfirmedAt != p.publishedConfirmedAt {
-			renewals = append(renewals, &pb.ServerRenewal{ServerName: p.Name, ConfirmedAtUs: int64(p.ConfirmedAt), RenewedAtUs: int64(p.RenewedAt), IsOverloaded: p.isOverloaded})
+		if isComplete || p.ConfirmedAt != p.publishedConfirmedAt || p.ledger.Latest != p.publishedRenewal {
+			renewals = append(renewals, &pb.ServerRenewal{
+				ServerName: p.Name, ConfirmedAtUs: int64(p.ConfirmedAt), RenewedAtUs: int64(p.RenewedAt), SignedRenewal: p.ledger.Latest, IsOverloaded: p.isOverloaded,
+			})
 		}
-		p.publishedConfirmedAt = p.ConfirmedAt
+		p.publishedConfirmedAt, p.publishedRenewal = p.ConfirmedAt, p.ledger.Latest
 	}
 	return renewals
 }

@@ -26,6 +26,7 @@ type Peer struct {
 	detachedAsOf clock.Time
 	// publishedConfirmedAt is the ConfirmedAt that the edges have.
 	publishedConfirmedAt clock.Time
+	publishedRenewal     *pb.SignedRenewal
 	// isOverloaded is from the last renewal.
 	isOverloaded bool
 

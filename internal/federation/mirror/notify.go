@@ -51,6 +51,12 @@ func (m *Mirror) runNotifications(ctx context.Context) error {
 			return isFinished
 		})
 		m.mutex.Unlock()
+		// A leader that wakes from a pause has not timed out: it has been deposed.
+		if slices.ContainsFunc(finished, func(next waiter) bool { return next.index >= mirroredCount }) {
+			if err := m.options.Store.Confirm(); err != nil {
+				return err
+			}
+		}
 		for _, next := range finished {
 			isMirrored := next.index < mirroredCount
 			if !isMirrored {

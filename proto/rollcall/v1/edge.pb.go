@@ -600,7 +600,9 @@ type RoomOrigin struct {
 	// Devices need the confirmation before their next keep-alive.
 	IsUrgent bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// The TTL of the members counts from this. Only the next leader needs it.
-	RenewedAtUs   int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
+	RenewedAtUs int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
+	// Set only on the way from an edge to a new leader: that of the last ServerRenewal.
+	SignedRenewal *SignedRenewal `protobuf:"bytes,11,opt,name=signed_renewal,json=signedRenewal,proto3" json:"signed_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +679,13 @@ func (x *RoomOrigin) GetRenewedAtUs() int64 {
 	return 0
 }
 
+func (x *RoomOrigin) GetSignedRenewal() *SignedRenewal {
+	if x != nil {
+		return x.SignedRenewal
+	}
+	return nil
+}
+
 type ServerRenewal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ServerName    string                 `protobuf:"bytes,1,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
@@ -684,7 +693,9 @@ type ServerRenewal struct {
 	// The server sheds joins.
 	IsOverloaded bool `protobuf:"varint,3,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	// The last full renewal.
-	RenewedAtUs   int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
+	RenewedAtUs int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
+	// The next leader forwards it if the server is unreachable.
+	SignedRenewal *SignedRenewal `protobuf:"bytes,11,opt,name=signed_renewal,json=signedRenewal,proto3" json:"signed_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -745,6 +756,13 @@ func (x *ServerRenewal) GetRenewedAtUs() int64 {
 		return x.RenewedAtUs
 	}
 	return 0
+}
+
+func (x *ServerRenewal) GetSignedRenewal() *SignedRenewal {
+	if x != nil {
+		return x.SignedRenewal
+	}
+	return nil
 }
 
 type SessionOutput struct {
@@ -973,7 +991,7 @@ var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\"\xc2\x01\n" +
+	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\xc2\x01\n" +
 	"\tEdgeBatch\x121\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x19.rollcall.v1.SessionInputR\x06inputs\x12.\n" +
 	"\x13keep_alive_sessions\x18\x02 \x03(\x04R\x11keepAliveSessions\x12-\n" +
@@ -1014,7 +1032,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\v2\x16.rollcall.v1.CallEntryR\acontent\x12\x1f\n" +
 	"\vserver_name\x18\x04 \x01(\tR\n" +
 	"serverName\x12%\n" +
-	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\"\xd8\x01\n" +
+	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\"\x9b\x02\n" +
 	"\n" +
 	"RoomOrigin\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
@@ -1025,14 +1043,16 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"link_epoch\x18\x04 \x01(\rR\tlinkEpoch\x12\x1b\n" +
 	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\x12\"\n" +
 	"\rrenewed_at_us\x18\n" +
-	" \x01(\x03R\vrenewedAtUs\"\xa1\x01\n" +
+	" \x01(\x03R\vrenewedAtUs\x12A\n" +
+	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\"\xe4\x01\n" +
 	"\rServerRenewal\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12&\n" +
 	"\x0fconfirmed_at_us\x18\x02 \x01(\x03R\rconfirmedAtUs\x12#\n" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12\"\n" +
 	"\rrenewed_at_us\x18\n" +
-	" \x01(\x03R\vrenewedAtUs\"\x8b\x02\n" +
+	" \x01(\x03R\vrenewedAtUs\x12A\n" +
+	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\"\x8b\x02\n" +
 	"\rSessionOutput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x129\n" +
 	"\n" +
@@ -1084,8 +1104,9 @@ var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*ClientMessage)(nil), // 13: rollcall.v1.ClientMessage
 	(*Removal)(nil),       // 14: rollcall.v1.Removal
 	(*CallEntry)(nil),     // 15: rollcall.v1.CallEntry
-	(*ServerMessage)(nil), // 16: rollcall.v1.ServerMessage
-	(*Error)(nil),         // 17: rollcall.v1.Error
+	(*SignedRenewal)(nil), // 16: rollcall.v1.SignedRenewal
+	(*ServerMessage)(nil), // 17: rollcall.v1.ServerMessage
+	(*Error)(nil),         // 18: rollcall.v1.Error
 }
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
@@ -1100,15 +1121,17 @@ var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	8,  // 9: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
 	14, // 10: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
 	15, // 11: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	11, // 12: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
-	12, // 13: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	16, // 14: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	17, // 15: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 12: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	16, // 13: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	11, // 14: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
+	12, // 15: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
+	17, // 16: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	18, // 17: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }
@@ -1119,6 +1142,7 @@ func file_rollcall_v1_edge_proto_init() {
 	file_rollcall_v1_common_proto_init()
 	file_rollcall_v1_device_proto_init()
 	file_rollcall_v1_event_proto_init()
+	file_rollcall_v1_replication_proto_init()
 	file_rollcall_v1_edge_proto_msgTypes[1].OneofWrappers = []any{
 		(*SessionInput_Open)(nil),
 		(*SessionInput_Request)(nil),

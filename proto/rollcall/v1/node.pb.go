@@ -247,10 +247,12 @@ type NodeReport struct {
 	UnreadyReason string        `protobuf:"bytes,10,opt,name=unready_reason,json=unreadyReason,proto3" json:"unready_reason,omitempty"`
 	Nodes         []*NodeStatus `protobuf:"bytes,11,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The node leads, or hears a leader.
-	HasLeader     bool   `protobuf:"varint,12,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
-	DeviceUrl     string `protobuf:"bytes,13,opt,name=device_url,json=deviceUrl,proto3" json:"device_url,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLeader bool   `protobuf:"varint,12,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	DeviceUrl string `protobuf:"bytes,13,opt,name=device_url,json=deviceUrl,proto3" json:"device_url,omitempty"`
+	// The node has followed a leader since its start.
+	HasHeardLeader bool `protobuf:"varint,14,opt,name=has_heard_leader,json=hasHeardLeader,proto3" json:"has_heard_leader,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -372,6 +374,13 @@ func (x *NodeReport) GetDeviceUrl() string {
 		return x.DeviceUrl
 	}
 	return ""
+}
+
+func (x *NodeReport) GetHasHeardLeader() bool {
+	if x != nil {
+		return x.HasHeardLeader
+	}
+	return false
 }
 
 // NodeState is what a node stores of itself.
@@ -885,7 +894,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xda\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x84\x04\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -905,7 +914,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"has_leader\x18\f \x01(\bR\thasLeader\x12\x1d\n" +
 	"\n" +
-	"device_url\x18\r \x01(\tR\tdeviceUrl\"\xbe\x02\n" +
+	"device_url\x18\r \x01(\tR\tdeviceUrl\x12(\n" +
+	"\x10has_heard_leader\x18\x0e \x01(\bR\x0ehasHeardLeader\"\xbe\x02\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
