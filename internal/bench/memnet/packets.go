@@ -70,8 +70,11 @@ func (p *pipe) startTimer(delay time.Duration, handle func()) {
 
 // appendSegment sends a new segment.
 func (p *pipe) appendSegment(added segment) {
-	isSent := p.transmitSegment(&added)
-	if !isSent && p.isAborted {
+	isSent := p.transmitPacket()
+	added.isDropped = !isSent
+	if isSent {
+		p.deliverSegment(&added)
+	} else if p.isAborted {
 		// A reset is never retransmitted, but the peer's next segment causes another.
 		p.reverse.isResetOnWrite = true
 		return
@@ -82,33 +85,39 @@ func (p *pipe) appendSegment(added segment) {
 	}
 }
 
-func (p *pipe) transmitSegment(sent *segment) (isSent bool) {
+func (p *pipe) transmitPacket() (isSent bool) {
 	p.counters.SegmentCount++
-	sent.isDropped = !p.writer.sendPacket()
-	if !sent.isDropped {
-		sent.arrivesAt, p.sentAt = p.path.scheduleArrival(len(sent.data)), time.Now()
-		p.reverse.scheduleAcknowledgement(sent.arrivesAt, len(sent.data))
-	}
-	return !sent.isDropped
+	return p.writer.sendPacket()
+}
+
+func (p *pipe) deliverSegment(sent *segment) {
+	sent.isDropped, sent.arrivesAt, p.sentAt = false, p.path.scheduleArrival(len(sent.data)), time.Now()
+	p.reverse.scheduleAcknowledgement(sent.arrivesAt, len(sent.data))
 }
 
 // scheduleRetransmission retransmits the dropped segments in order after timeout, until one is dropped again.
+// Small ones share a packet, as with Linux's tcp_retrans_collapse.
 func (p *pipe) scheduleRetransmission(timeout time.Duration) {
 	p.isRetransmitting = true
 	p.startTimer(timeout, func() {
 		defer p.changed.wakeAll()
 		defer p.reverse.changed.wakeAll()
-		nextTimeout := min(2*timeout, maxRetransmissionTimeout)
+		nextTimeout, freeSize := min(2*timeout, maxRetransmissionTimeout), -1
 		for index := range p.segments {
-			if !p.segments[index].isDropped {
+			dropped := &p.segments[index]
+			if !dropped.isDropped {
 				continue
 			}
-			p.counters.RetransmissionCount++
-			if !p.transmitSegment(&p.segments[index]) {
-				p.scheduleRetransmission(nextTimeout)
-				return
+			if len(dropped.data) > freeSize {
+				p.counters.RetransmissionCount++
+				if !p.transmitPacket() {
+					p.scheduleRetransmission(nextTimeout)
+					return
+				}
+				nextTimeout, freeSize = minRetransmissionTimeout, maxSegmentSize
 			}
-			nextTimeout = minRetransmissionTimeout
+			freeSize -= len(dropped.data)
+			p.deliverSegment(dropped)
 		}
 		p.isRetransmitting = false
 	})

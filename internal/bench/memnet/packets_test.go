@@ -70,3 +70,16 @@ func TestDroppedResetIsRepeatedOnlyForThePeersNextWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallSegmentsShareARetransmission(t *testing.T) {
+	runConnected(t, Conditions{Latency: latency}, func(t *testing.T, f fixture) {
+		f.GetHost("b").SetPacketLimit(6, 1)
+		for range 10 {
+			writeBytes(t, f.server, 100)
+		}
+		time.Sleep(minRetransmissionTimeout + 2*latency)
+		if size, _ := f.client.Read(make([]byte, maxSegmentSize)); size != 1000 {
+			t.Errorf("the read returned %d bytes, expected 1000", size)
+		}
+	})
+}
