@@ -102,3 +102,20 @@ Each change to the checker has a test on both sides in `internal/bench/check/dis
 
 Of seeds 70001 to 72000, 70392 failed with a real defect. A device stalled for 5 s inside its handshake, so its resume was dated 5 s early, and its lease fired
 14.96 s after it. The Go SDK now sends a keep-alive at the first frame after such a handshake. The TypeScript SDK gives a redial 6 s, and still has the gap.
+
+## A limit on packets
+
+A collapse showed only on separate machines, so memnet got a token bucket for a host's packets. The test plays about 700
+devices against 1,500 packets a second, with and without a crash of 3 s.
+
+| model | with the budget's feedback | with its loss signal removed |
+| --- | --- | --- |
+| A timer for each dropped segment | 3 of 4 crash runs broke P3 and P5: a snapshot waited for the slowest of its segments. | 8 of 8 runs collapsed, with 65 to 74% of packets dropped. |
+| One timer for each connection, as in TCP | 1 of about 200 runs broke P1: 18 joins took over 5 s to replicate. | 8 of 8 failed. |
+| Small segments also share a retransmission | 32 of 32 passed. | Only 1 of 6 failed. |
+| The same, with calls of 100 instead of 70 (kept) | 40 of 40 passed. | 6 of 6 failed. |
+
+The one failure did not recur, and its cause is not proven. The link between the servers loses packets with the devices
+while the budget probes above the limit, and its segments were seen to wait up to 2.5 s.
+
+The first crash run lost 15 memberships. memnet could not be peeked at, so no resume mark gave priority; with marks none was lost.
