@@ -2,6 +2,7 @@ package keyroute
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -41,7 +42,8 @@ type Relay struct {
 	sources map[string]*source
 	held    map[memberKey][]part
 	// awaited has the parts that owe a report, by the report ID that their edge was given.
-	awaited      map[uint32]part
+	awaited map[uint32]part
+	// lastReportID starts at a random value, since an edge may still owe reports to the previous leader.
 	lastReportID uint32
 	hasRosters   bool
 }
@@ -96,6 +98,7 @@ func NewRelay(serverName string, timeSource clock.Clock, sendToPeer func(serverN
 	return &Relay{
 		serverName: serverName, clock: timeSource, toPeers: NewBatcher(timeSource, sendToPeer),
 		members: map[memberKey]relayMember{}, sources: map[string]*source{}, held: map[memberKey][]part{}, awaited: map[uint32]part{},
+		lastReportID: rand.Uint32(),
 	}
 }
 

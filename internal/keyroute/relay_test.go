@@ -170,3 +170,17 @@ func TestSilentEdgeConfirmsNobody(t *testing.T) {
 		f.expectMessage(&f.peer, 3)
 	})
 }
+
+// An edge outlives a leader, and so do the reports that it owes.
+func TestReportForThePreviousLeaderConfirmsNobody(t *testing.T) {
+	var earlierBundle *pb.KeyRouteMessage
+	runRelay(t, func(f *relayFixture) {
+		f.sendBundle(1)
+		earlierBundle = f.expectMessage(&f.inboxes[0], 1)
+	})
+	runRelay(t, func(f *relayFixture) {
+		f.sendBundle(2)
+		f.sendReport(0, earlierBundle)
+		f.expectNoReport()
+	})
+}
