@@ -20,7 +20,8 @@ import (
 //  3. helps to elect nobody, itself included, whose log is behind theirs.
 //
 // After guardTimeout without a leader it proceeds with the nodes that it can hear. Its vote is then unverified, and the
-// leader replays the mirrors first. A node with a new ID has forgotten nothing, and starts at step 3.
+// leader replays the mirrors first. That leader may lack committed entries, so a node that has one starts again from a copy
+// of its store. A node with a new ID has forgotten nothing, and starts at step 3.
 type guard struct {
 	// floor is the last entry of the longest log in those reports.
 	floor *pb.LogPosition
@@ -30,11 +31,13 @@ type guard struct {
 	// isFloorVerified is set while floor comes from such a majority of verified nodes. The node is then as safe a voter as they are.
 	isFloorVerified bool
 	// isVerified is set when the node has caught up, with such a floor, or as far as verifiedIndex with a verified leader.
+	// It ends with the vote of an unverified node, and with a message of an unverified leader.
 	isVerified    bool
 	verifiedIndex uint64
-	// unverifiedVoteTerm is the last term in which an unverified node voted for this one.
-	unverifiedVoteTerm uint64
 }
+
+// minTermGap exceeds the terms that a rolled-back node may have forgotten.
+const minTermGap = 1 << 20
 
 func (n *Node) hasGuardTimedOut() bool { return n.now.Sub(n.guard.lastLeaderContactAt) >= guardTimeout }
 
@@ -54,6 +57,10 @@ func (n *Node) hasEnoughReports() bool {
 		reportCount, majority := n.countReports(n.options.Addresses)
 		return reportCount+1 >= majority
 	}
+	return n.hearsMajorityOfOthers()
+}
+
+func (n *Node) hearsMajorityOfOthers() bool {
 	return !slices.ContainsFunc([][]string{n.listVoters(), n.options.Addresses}, func(addresses []string) bool {
 		reportCount, majority := n.countReports(addresses)
 		return reportCount < min(majority, len(addresses)-1)
@@ -71,6 +78,15 @@ func (n *Node) summarizeReports() (term uint64, lastEntry *pb.LogPosition) {
 	return term, lastEntry
 }
 
+func (n *Node) hearsLeader() bool {
+	for _, p := range n.peers {
+		if n.isInGroup(p) && p.report.IsLeader {
+			return true
+		}
+	}
+	return false
+}
+
 // rejoinGroup is step 2.
 func (n *Node) rejoinGroup() error {
 	var term uint64
@@ -82,6 +98,10 @@ func (n *Node) rejoinGroup() error {
 		}
 	}
 	n.guard.isFloorVerified = verifiedCount > len(voters)/2
+	if n.hasGroupState() && !n.hearsMajorityOfOthers() && !n.hearsLeader() {
+		// The silent nodes may know later terms. Raft would take two entries with one term and index for the same.
+		term = max(term, n.log.state.Term) + minTermGap + drawID()%minTermGap
+	}
 	if state := n.log.state; term >= state.Term {
 		state.Term, state.Vote = term, state.NodeId
 	}
@@ -93,7 +113,7 @@ func (n *Node) rejoinGroup() error {
 
 func (n *Node) advanceGuard() {
 	g := &n.guard
-	if g.floor != nil && n.hasGuardTimedOut() {
+	if g.floor != nil && n.hasGuardTimedOut() && n.hasEnoughReports() {
 		_, g.floor = n.summarizeReports()
 		g.isFloorVerified = false
 	}
@@ -132,6 +152,31 @@ func (n *Node) isFirstCandidate() bool {
 	}
 	reportCount, majority := n.countReports(n.listVoters())
 	return reportCount+1 >= majority
+}
+
+func (g *guard) clearVerification() {
+	g.isFloorVerified, g.isVerified, g.verifiedIndex = false, false, 0
+}
+
+// contradictsLeader reports whether the log of a message's leader differs from the committed part of this node's. Raft assumes
+// that it cannot, and would acknowledge that part unseen.
+func (n *Node) contradictsLeader(message *raftpb.Message, acknowledged *pb.LogPosition) bool {
+	commitIndex := n.log.state.CommitIndex
+	commitTerm, _ := n.log.Term(commitIndex) // The log has it.
+	isContradicted := func(term, index uint64) bool {
+		return index <= commitIndex && (term > commitTerm || !n.log.hasEntry(&pb.LogPosition{Term: term, Index: index}))
+	}
+	return isContradicted(acknowledged.GetTerm(), acknowledged.GetIndex()) || isContradicted(message.GetLogTerm(), message.GetIndex()) ||
+		slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool { return isContradicted(entry.GetTerm(), entry.GetIndex()) })
+}
+
+// leaveGroup makes the node join again as one with an empty disk does. After a restart it finds the contradiction again.
+func (n *Node) leaveGroup() {
+	n.options.Logger.Warn("the leader was elected without entries that this node has committed, and restores them from the mirrors; copying its store")
+	n.endLeadership()
+	n.guard.clearVerification()
+	n.raft = nil
+	n.log.state, n.group = newEmptyState()
 }
 
 // mayCampaign and mayHandle are step 3.

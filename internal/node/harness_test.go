@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +33,8 @@ type testGroup struct {
 	addresses []string
 	directory *directory.Directory
 	processes sync.WaitGroup
+	// areMirrorsDown keeps a new leader from completing its replay.
+	areMirrorsDown atomic.Bool
 }
 
 type machine struct {
@@ -129,7 +132,7 @@ func (m *machine) start() {
 	m.group.processes.Go(func() { links.Serve(ctx, listener) })
 	m.group.processes.Go(func() {
 		for leader, err := started.AwaitLeader(ctx); err == nil; leader, err = started.AwaitLeader(ctx) {
-			if leader.Leadership != nil {
+			if leader.Leadership != nil && !m.group.areMirrorsDown.Load() {
 				leader.Leadership.MarkVerified()
 				leader.Leadership.SetUnreadyReason("")
 			}

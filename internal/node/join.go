@@ -24,9 +24,13 @@ func drawID() uint64 {
 	return binary.BigEndian.Uint64(random[:])>>1 | 1 // Raft reserves zero and the highest IDs.
 }
 
+func newEmptyState() (*pb.NodeState, *pb.GroupState) {
+	return &pb.NodeState{TermStarts: []*pb.LogPosition{{}}}, &pb.GroupState{Applied: &pb.LogPosition{}}
+}
+
 // readState returns empty states for a store that belongs to no group.
 func readState(source *store.Store) (state *pb.NodeState, group *pb.GroupState, _ error) {
-	state, group = &pb.NodeState{TermStarts: []*pb.LogPosition{{}}}, &pb.GroupState{Applied: &pb.LogPosition{}}
+	state, group = newEmptyState()
 	encodedGroup, err := source.ReadGroupState()
 	if encodedGroup == nil {
 		return state, group, err

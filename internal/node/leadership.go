@@ -52,13 +52,12 @@ type waiter struct {
 }
 
 func (n *Node) startLeadership() {
-	l := &Leadership{GroupID: n.log.state.GroupId, node: n, term: n.group.Applied.Term}
-	l.IsIntact = n.guard.isVerified && n.guard.unverifiedVoteTerm != l.term
+	l := &Leadership{IsIntact: n.guard.isVerified, GroupID: n.log.state.GroupId, node: n, term: n.group.Applied.Term}
 	l.isVerified.Store(l.IsIntact)
 	l.SetUnreadyReason("its leader is loading the store")
 	l.Store, l.overlay = n.options.Store.NewOverlay(l)
 	l.ctx, l.cancel = context.WithCancelCause(n.ctx)
-	n.leadership, n.guard.isVerified = l, l.IsIntact
+	n.leadership = l
 	n.options.Logger.Info("this node leads", "term", l.term, "is_intact", l.IsIntact)
 	// The other nodes connect their edges when they learn of it.
 	n.sendReports()

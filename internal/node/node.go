@@ -206,7 +206,8 @@ func (n *Node) tick() error {
 	}
 	if n.raft != nil {
 		n.advanceGuard()
-		if n.mayCampaign() || n.raft.BasicStatus().RaftState == raft.StateLeader {
+		// A stopping leader whose transfer has failed sends no heartbeat, so that the others hold an election.
+		if n.mayCampaign() || n.getLeadership() != nil {
 			n.raft.Tick()
 			if n.isFirstCandidate() {
 				_ = n.raft.Campaign() // It is a pre-vote, which changes nothing if it fails.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -229,6 +230,13 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 	}
 	if isFromLeader(decoded) && decoded.GetTo() == n.log.state.NodeId && decoded.GetTerm() >= n.raft.BasicStatus().GetTerm() {
 		n.guard.lastLeaderContactAt, n.guard.hasHeardLeader = n.now, true
+		if !message.IsVerified {
+			n.guard.clearVerification()
+		}
+		if n.contradictsLeader(decoded, message.Acknowledged) {
+			n.leaveGroup()
+			return
+		}
 		// Raft would commit entries that this node has lost, or panic.
 		if !n.log.hasEntry(message.Acknowledged) {
 			if answer := n.newMessage(); p.writer != nil {
@@ -238,8 +246,8 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 			return
 		}
 	}
-	if decoded.GetType() == raftpb.MsgVoteResp && !decoded.GetReject() && !message.IsVerified {
-		n.guard.unverifiedVoteTerm = max(n.guard.unverifiedVoteTerm, decoded.GetTerm())
+	if decoded.GetType() == raftpb.MsgVoteResp && !decoded.GetReject() && !message.IsVerified && n.raft.BasicStatus().RaftState == raft.StateCandidate {
+		n.guard.clearVerification()
 	}
 	if decoded.GetType() != raftpb.MsgSnap {
 		n.stepRaft(decoded)

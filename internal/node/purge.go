@@ -23,6 +23,7 @@ func (n *Node) runPurges() {
 
 // compactLogUpTo returns false while a leader's reachable follower lacks the entry at index.
 func (n *Node) compactLogUpTo(index uint64) (isCompacted bool, err error) {
+	index = min(index, n.group.Applied.Index) // leaveGroup lowers it.
 	if n.raft == nil || index <= n.log.getCompactedIndex() {
 		return true, nil
 	}
