@@ -5,12 +5,18 @@ import (
 	"sync"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // maxWatchBacklog bounds the changes queued for one watcher, beyond its first response.
 const maxWatchBacklog = 500_000
+
+var (
+	errSlowReader = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the reader fell more than %d roster changes behind", maxWatchBacklog)
+	errLateCommit = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server was stalled, and the roster changes that it had not sent are out of date")
+)
 
 // watcher is the queue between the commit pipeline and one WatchRosters call.
 type watcher struct {
@@ -19,16 +25,23 @@ type watcher struct {
 	// available has a value when the fields below have changed.
 	available chan struct{}
 
-	mu            sync.Mutex
-	changes       []*pb.RosterChange
-	hasOverflowed bool
+	mu      sync.Mutex
+	changes []*pb.RosterChange
+	// err ends the stream.
+	err error
 }
 
 func (w *watcher) isWatching(roomID string) bool { return len(w.roomIDs) == 0 || w.roomIDs[roomID] }
 
-func (w *watcher) enqueue(changes []*pb.RosterChange) {
+func (w *watcher) enqueue(changes []*pb.RosterChange, isOutdated bool) {
 	w.mu.Lock()
-	if w.hasOverflowed = w.hasOverflowed || len(w.changes) > maxWatchBacklog; !w.hasOverflowed {
+	switch {
+	case w.err != nil:
+	case isOutdated:
+		w.err = errLateCommit
+	case len(w.changes) > maxWatchBacklog:
+		w.err = errSlowReader
+	default:
 		w.changes = append(w.changes, changes...)
 	}
 	w.mu.Unlock()
@@ -72,11 +85,11 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 			return err
 		}
 		w.mu.Lock()
-		hasOverflowed := w.hasOverflowed
+		err := w.err
 		response, w.changes = &pb.WatchRostersResponse{Changes: w.changes}, nil
 		w.mu.Unlock()
-		if hasOverflowed {
-			return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the reader fell more than %d roster changes behind", maxWatchBacklog)
+		if err != nil {
+			return err
 		}
 	}
 }
@@ -115,15 +128,19 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 	if len(encoded) == 0 {
 		return
 	}
+	sealedAt, isOutdated := s.host.GetTime(), false
 	s.options.Pipeline.AddEffect(func() {
-		now := int64(s.options.Clock.Now())
+		now := s.options.Clock.Now()
+		// P3: an added member may have left during a pause or a slow commit. The next stream begins with the present roster.
+		isLate := now.Sub(sealedAt) >= limits.LinkTimeout
 		for _, change := range encoded {
-			change.ChangedAtUs = now
+			change.ChangedAtUs = int64(now)
+			isOutdated = isOutdated || isLate && change.LeaveReason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 		}
 	})
 	for w := range s.watchers {
 		if w.isWatching(roomID) {
-			s.options.Pipeline.AddEffect(func() { w.enqueue(encoded) })
+			s.options.Pipeline.AddEffect(func() { w.enqueue(encoded, isOutdated) })
 		}
 	}
 }
