@@ -168,7 +168,7 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 		Quota:         uint64(s.Config.Limits.MirrorQuotaMiB) << 20,
 		Store:         r.store,
 		IsLogComplete: isFailover,
-		HasOtherNodes: r.network.HasOtherNodes,
+		HasOtherNodes: func(peer string) bool { return r.leadership != nil || r.network.HasOtherNodes(peer) },
 		Directory:     s.Directory,
 		Require:       r.network.Require,
 		Replay:        func(payload []byte) error { return r.engine.Replay(payload) },

@@ -70,7 +70,7 @@ type Options struct {
 	Replay func(payload []byte) error
 	// IsLogComplete says that the store has lost nothing since an earlier run recovered, so this one waits for no mirror.
 	IsLogComplete bool
-	// HasOtherNodes, if set, reports whether a peer whose link has come up may fail over to another node.
+	// HasOtherNodes, if set, reports whether a link that has come up may fail over to another node, of the peer or of this server.
 	HasOtherNodes func(peer string) bool
 	// Quota bounds the bytes that one peer can store here. It defaults to DefaultQuota.
 	Quota      uint64

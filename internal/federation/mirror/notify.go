@@ -73,7 +73,7 @@ func (m *Mirror) canWait() bool {
 	return slices.ContainsFunc(m.chosen, m.isReachable) || len(m.chosen) > 0 && m.options.Clock.Now() < m.failoverEndsAt
 }
 
-// mayFailOver reports whether name is a reachable mirror of this server that has several nodes. It needs m.mutex.
+// mayFailOver reports whether name is a reachable mirror of this server, and either has several nodes. It needs m.mutex.
 func (m *Mirror) mayFailOver(name string) bool {
 	return m.isReachable(name) && m.sessions[name].hasOtherNodes && slices.Contains(m.chosen, name)
 }

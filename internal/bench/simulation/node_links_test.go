@@ -1,0 +1,27 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// A peer's link that passes through a follower is silent after that node's loss, until it times out and is dialled again.
+func TestReceiptWaitsForAMirrorWhoseLinkPassedThroughALostFollower(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		for _, peer := range f.Servers[serverB:] {
+			f.Network.Cut(f.nodes[0].Name, peer.Name)
+			f.Network.Cut(f.nodes[2].Name, peer.Name)
+		}
+		time.Sleep(3 * limits.LinkTimeout)
+		if !f.devices[2].hangUp().IsMirrored {
+			f.Fatal("no mirror has a link through the follower")
+		}
+		f.Network.HealAll()
+		f.nodes[1].CutPower()
+		if !f.devices[0].hangUp().IsMirrored {
+			f.Error("the leave was acknowledged as unmirrored, although the server is connected to its mirrors")
+		}
+	})
+}
