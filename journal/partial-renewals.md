@@ -66,3 +66,10 @@ The hard part was what the home server's own API shows of a member that has not 
 
 - Once a crash loop has gone on for 35 s with a device missing, each start hides the other members on the peers until they resume.
 - While a server shares a room with one of the first release, a device with a late path needs a round trip of under about 400 ms. Tracking connections had allowed 1 s.
+
+## A pause between a seal and its release
+
+Simulation seed 5400077, with a device round trip of 300 ms, paused a server for 50 s just after it had sealed two remote joins. On waking it
+released them, and `WatchRosters` added members that had left 16 s before. An fsync of 10 s does the same. Dating a change at its seal would only
+have hidden this from the checker, while an SFU admits whoever the stream adds. A stream now ends with `UNAVAILABLE` if an addition is released 3 s or
+more after its seal, and the next stream begins after the catch-up. Devices still get the late addition, with the confirmation of its seal.

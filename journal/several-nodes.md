@@ -38,6 +38,13 @@ Random schedules and the first run on real processes found these. Each has a tes
 - **"2 s is enough for a mirror."** A mirror that fails over is connected by P8, and answers after up to 4 s.
 - **"An edge knows whether it is alone."** Between two leaders it had no link, took itself for the only edge, and would have reported the other
   edges' members as absent. I saw this in the code; it is now a setting.
+- **"After the guard's timeout, a replay of the mirrors is all that is needed."** That election breaks Raft's premise that a leader has every
+  committed entry. The library acknowledges a follower's committed prefix without comparing it, so the former leader returned, kept other rows,
+  and reported ready. It now starts again from a copy. The election could also reuse a forgotten term, and now skips at least 2^20 terms. And the
+  followers of such a leader stayed verified, so its successor skipped the replay.
+- **"Reports die with their leader."** An edge keeps those that it owes, and each relay numbered its parts from 1, so an old report could confirm
+  a new bundle of the same sender. The numbers now start at random.
+- **"Losing a follower does not touch the links."** A peer's link may pass through it, and is then silent for 3 s. Receipts said unmirrored after 2 s.
 
 ## Limits that remain
 
