@@ -20,44 +20,42 @@ const (
 	jobKindCount
 )
 
-const (
-	maxLoadCount   = 3
-	maxReviewCount = 2
-	// maxResolvedUnitCount bounds the graphs that jobs resolve at once, since a resolution takes up to 90 bytes for
-	// each unit. A graph counts as a quarter to a half of it, so 2 to 4 jobs run.
-	maxResolvedUnitCount = 1 << 19
-	// maxJobDuration is the time after which a job starts no further round, and gives its slot to the next.
-	maxJobDuration = 20 * time.Millisecond
-)
+// slotCounts bounds the running jobs of each kind, and so their memory: a resolution takes up to 90 bytes for each unit.
+// One event of an oversized graph can take minutes, so those graphs have slots of their own.
+var slotCounts = [jobKindCount]struct{ ordinary, oversized int64 }{JobLoad: {2, 1}, JobResolution: {3, 2}, JobReview: {2, 1}}
+
+// maxJobDuration is the time after which a job starts no further round, and gives its slot to the next.
+const maxJobDuration = 20 * time.Millisecond
 
 // job is one goroutine's work on a graph.
 type job struct {
-	graph  *Graph
-	kind   JobKind
-	slots  *semaphore.Weighted
-	weight int64
-	work   func(yield func())
+	graph *Graph
+	kind  JobKind
+	slots *semaphore.Weighted
+	work  func(yield func())
 	// turn is set while the job runs under the lock of a turn that waits for it. It takes whether the job has ended.
 	turn chan<- bool
 }
 
 func (g *Graph) newJob(kind JobKind, work func(yield func())) *job {
-	j := &job{graph: g, kind: kind, slots: g.pool.loadSlots, weight: 1, work: work}
-	switch kind {
-	case JobResolution:
-		j.slots, j.weight = g.pool.resolutionSlots, int64(min(max(g.Usage.totalCount, maxResolvedUnitCount/4), maxResolvedUnitCount/2))
-	case JobReview:
-		j.slots = g.pool.reviewSlots
-	}
 	g.isRunning[kind] = true
-	return j
+	return &job{graph: g, kind: kind, slots: g.selectSlots(kind), work: work}
+}
+
+func (g *Graph) isOversized() bool { return g.Usage.totalCount > g.pool.tuning.MaxOrdinaryUnitCount }
+
+func (g *Graph) selectSlots(kind JobKind) *semaphore.Weighted {
+	if g.isOversized() {
+		return g.pool.oversizedSlots[kind]
+	}
+	return g.pool.ordinarySlots[kind]
 }
 
 // start runs the job once it has a slot and the turn has ended.
 func (j *job) start() {
 	pool := j.graph.pool
 	pool.jobs.Go(func() {
-		if j.slots.Acquire(pool.ctx, j.weight) == nil {
+		if j.slots.Acquire(pool.ctx, 1) == nil {
 			j.resume()
 			j.run()
 		}
@@ -68,7 +66,7 @@ func (j *job) start() {
 // their results need no second turn.
 func (j *job) startInTurn(hasTime func() bool) {
 	g := j.graph
-	if !hasTime() || !j.slots.TryAcquire(j.weight) {
+	if !hasTime() || !j.slots.TryAcquire(1) {
 		j.start()
 		return
 	}
@@ -83,7 +81,7 @@ func (j *job) startInTurn(hasTime func() bool) {
 func (j *job) run() {
 	g := j.graph
 	j.runWork()
-	j.slots.Release(j.weight)
+	j.slots.Release(1)
 	if j.turn != nil {
 		j.turn <- true
 		return

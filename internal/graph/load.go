@@ -61,12 +61,8 @@ func (g *Graph) loadStoredRoom(stored store.Room) {
 func (p *Pool) StartLoad(roomID string, finish func(*Graph, store.Room)) {
 	p.options.FlushWrites()
 	p.jobs.Go(func() {
-		if p.loadSlots.Acquire(p.ctx, 1) != nil {
-			return
-		}
-		defer p.loadSlots.Release(1)
 		var stored store.Room
-		g, err := p.buildGraph(roomID, (*Graph).loadByScan)
+		g, err := p.buildGraph(roomID, (*Graph).loadInSlots)
 		if err == nil {
 			stored, err = p.options.Store.ReadRoomWithoutGraph(g.hash)
 		}
@@ -94,12 +90,35 @@ func (p *Pool) buildGraph(roomID string, load func(*Graph)) (built *Graph, err e
 	return g, nil
 }
 
-func (g *Graph) loadByScan() {
-	d, source := g.current, g.pool.options.Store
-	events := newScanner(g, func() { g.throttle(JobLoad) })
-	for scanned := range events.scanEvents {
-		g.Usage.chargeEvent(scanned, d.LocalServer)
+// loadInSlots counts the events in an ordinary slot. An oversized graph then waits for its own, without the scanner's cache.
+func (g *Graph) loadInSlots() {
+	throttle, isOversized := func() { g.throttle(JobLoad) }, false
+	g.runInLoadSlot(func() {
+		events := newScanner(g, throttle)
+		for scanned := range events.scanEvents {
+			g.Usage.chargeEvent(scanned, g.current.LocalServer)
+		}
+		isOversized = g.isOversized()
+		if !isOversized {
+			g.loadByScan(events)
+		}
+	})
+	if isOversized {
+		g.runInLoadSlot(func() { g.loadByScan(newScanner(g, throttle)) })
 	}
+}
+
+// runInLoadSlot skips work if the Pool is closed.
+func (g *Graph) runInLoadSlot(work func()) {
+	slots := g.selectSlots(JobLoad)
+	if slots.Acquire(g.pool.ctx, 1) == nil {
+		defer slots.Release(1)
+		work()
+	}
+}
+
+func (g *Graph) loadByScan(events *scanner) {
+	d, source := g.current, g.pool.options.Store
 	hasBacklog, backlogErr := source.HasBacklog(g.hash)
 	snapshot, snapshotErr := source.ReadGraphSnapshot(g.hash)
 	g.recordFailure(cmp.Or(backlogErr, snapshotErr))

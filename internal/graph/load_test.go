@@ -3,6 +3,7 @@ package graph
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -136,4 +137,45 @@ func TestUnreadablePageOfAResolutionFailsTheNextTurn(t *testing.T) {
 	if !errors.Is(o.err, syscall.EIO) {
 		t.Errorf("the turn after the job failed with %v, expected EIO", o.err)
 	}
+}
+
+func TestOversizedLoadsDelayNoOrdinaryOne(t *testing.T) {
+	const ordinaryUnitCount, oversizedRoomCount = 20, 5
+	o := newTestOwner(t, func(tuning *Tuning, _ paged.File) { tuning.MaxOrdinaryUnitCount = ordinaryUnitCount })
+	// A load that never ends has the slot for oversized graphs.
+	must(0, o.oversizedSlots[JobLoad].Acquire(t.Context(), slotCounts[JobLoad].oversized))
+	loaded := make(chan int, oversizedRoomCount+1)
+	for index := range oversizedRoomCount + 1 {
+		h, base := newControlHistoryOf(fmt.Sprintf("@creator%d:a", index))
+		if index < oversizedRoomCount {
+			h.appendBranch("m", ordinaryUnitCount, base)
+		}
+		h.storeEvents(o.store)
+		o.runTurn(func() { o.StartLoad(h.roomID, func(g *Graph, _ store.Room) { g.Open(); loaded <- index }) })
+	}
+	if index := <-loaded; index != oversizedRoomCount {
+		t.Errorf("room %d was loaded first, expected the ordinary room %d", index, oversizedRoomCount)
+	}
+	o.oversizedSlots[JobLoad].Release(slotCounts[JobLoad].oversized)
+	o.jobs.Wait()
+	if len(loaded) != oversizedRoomCount {
+		t.Errorf("%d oversized rooms were loaded, expected %d", len(loaded), oversizedRoomCount)
+	}
+}
+
+func TestOversizedResolutionsDelayNoOrdinaryOne(t *testing.T) {
+	const ordinaryUnitCount = 20
+	o := newTestOwner(t, func(tuning *Tuning, _ paged.File) {
+		tuning.MaxInlineUnitCount, tuning.MaxOrdinaryUnitCount = 0, ordinaryUnitCount
+	})
+	must(0, o.oversizedSlots[JobResolution].Acquire(t.Context(), slotCounts[JobResolution].oversized))
+	h := newForkedHistory(ordinaryUnitCount)
+	g := o.openGraph(h.roomID)
+	o.addEvents(g, h.events[:ordinaryUnitCount]...)
+	o.runTurn(func() {
+		g.Add(h.events[ordinaryUnitCount], FromPeer)
+		if !g.IsBusy() {
+			t.Error("an oversized graph was resolved without a slot for it")
+		}
+	})
 }

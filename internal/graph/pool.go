@@ -30,6 +30,8 @@ type Tuning struct {
 	MaxPendingSize, MaxCachedSize int
 	// MaxInlineUnitCount is the size of a graph from which one event may take too long for a turn.
 	MaxInlineUnitCount int
+	// MaxOrdinaryUnitCount is the size above which a graph is oversized.
+	MaxOrdinaryUnitCount int
 	// MaxInlineTime is how long one turn resolves graphs, or waits for jobs that do.
 	MaxInlineTime time.Duration
 	// MaxInlineLoadSize is the bytes of control events and live entries up to which LoadInline succeeds.
@@ -44,7 +46,7 @@ type Tuning struct {
 func NewTuning() *Tuning {
 	return &Tuning{
 		Quota: 1 << 17, MaxPendingSize: 32 << 20, MaxCachedSize: 4 << 20,
-		MaxInlineUnitCount: 1 << 13, MaxInlineTime: 100 * time.Millisecond, MaxInlineLoadSize: 4 << 20,
+		MaxInlineUnitCount: 1 << 13, MaxOrdinaryUnitCount: 1 << 18, MaxInlineTime: 100 * time.Millisecond, MaxInlineLoadSize: 4 << 20,
 	}
 }
 
@@ -80,8 +82,8 @@ type Pool struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	jobs   sync.WaitGroup
-	// Each of slots admits jobs in order. A rebuild takes the slot of a load.
-	loadSlots, resolutionSlots, reviewSlots *semaphore.Weighted
+	// Each semaphore admits jobs in order.
+	ordinarySlots, oversizedSlots [jobKindCount]*semaphore.Weighted
 
 	// pendingSizes and cachedSizes count the bytes of each origin's waiting events.
 	pendingSizes, cachedSizes sharedCounts[string]
@@ -104,9 +106,9 @@ type Pool struct {
 
 // NewPool returns a Pool whose owner must call Close before it closes the store.
 func NewPool(options Options) *Pool {
-	p := &Pool{
-		options: options, tuning: options.Tuning, closedCharges: make(map[store.RoomHash][]waitingOrigin),
-		loadSlots: semaphore.NewWeighted(maxLoadCount), resolutionSlots: semaphore.NewWeighted(maxResolvedUnitCount), reviewSlots: semaphore.NewWeighted(maxReviewCount),
+	p := &Pool{options: options, tuning: options.Tuning, closedCharges: make(map[store.RoomHash][]waitingOrigin)}
+	for kind, counts := range slotCounts {
+		p.ordinarySlots[kind], p.oversizedSlots[kind] = semaphore.NewWeighted(counts.ordinary), semaphore.NewWeighted(counts.oversized)
 	}
 	if p.tuning == nil {
 		p.tuning = NewTuning()

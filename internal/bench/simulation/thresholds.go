@@ -29,6 +29,9 @@ func (f *Federation) newGraphTuning(processClock clock.Clock) *graph.Tuning {
 	if f.drawFraction() < 0.5 {
 		tuning.MaxCachedSize = 0
 	}
+	if f.drawFraction() < 0.25 {
+		tuning.MaxOrdinaryUnitCount = 10
+	}
 	maxStepDurations := map[graph.JobKind]time.Duration{
 		graph.JobLoad:       f.drawDuration(0, 100*time.Millisecond),
 		graph.JobResolution: f.drawDuration(0, 40*time.Millisecond),
