@@ -1,5 +1,7 @@
 # Devices share a hold of the engine's mutex
 
+An [event loop](event-loop.md) has since replaced the mutex.
+
 ## Problem
 
 In one [overload run](overload.md#shedding-in-the-server), a server stopped applying keep-alives and evicted its devices 20 s later, although its scheduler was only 40 ms behind.

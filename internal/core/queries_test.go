@@ -21,7 +21,7 @@ func listMembers(graph *roomgraph.Graph) (_ []*pb.RoomMember, err error) {
 	return list.SortMembers(), err
 }
 
-// callbackContext calls onDone whenever a request begins to wait, which it does without the mutex.
+// callbackContext calls onDone whenever a request begins to wait, which it does outside the event loop.
 type callbackContext struct {
 	context.Context
 	onDone func()

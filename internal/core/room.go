@@ -103,7 +103,7 @@ func (e *Engine) unloadRoom(r *room) {
 	}
 }
 
-// recoverPageError is deferred under mu. It turns a failure of the page file into a failure of the
+// recoverPageError is deferred in each turn. It turns a failure of the page file into a failure of the
 // store, so the next Engine rebuilds the graph from its events.
 func (e *Engine) recoverPageError(result *error) {
 	if err := paged.ConvertPanic(recover()); err != nil {
