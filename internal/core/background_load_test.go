@@ -2,6 +2,7 @@ package core
 
 import (
 	"context"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -246,6 +247,21 @@ func TestIdleRoomAnswersAtTheEndOfItsLoadWithoutItsPeers(t *testing.T) {
 		must(a.engine.GetRoom(context.Background(), roomID, "@u:a"))
 		if elapsed := time.Since(startedAt); loadedCount != 0 || elapsed >= linkDelay {
 			t.Errorf("the request took %v with %d loaded rooms, expected less than %v with 0", elapsed, loadedCount, linkDelay)
+		}
+	})
+}
+
+func TestWatchNamesTheOwnMembersOfALoadingRoomAsAbsent(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		b := f.servers["b"]
+		release := b.restartWithBlockedLoad(roomID)
+		defer release()
+		b.engine.MarkRecovered()
+		var first *pb.WatchRostersResponse
+		err := b.engine.WatchRosters(context.Background(), nil, func(response *pb.WatchRostersResponse) error { first = response; return io.EOF })
+		if absent := first.GetAbsentMembers(); len(absent) != 1 || absent[0].UserId != "@u:b" || absent[0].RoomId != roomID || len(first.Changes) > 0 {
+			t.Errorf("the first response is %v with error %v, expected only @u:b, as absent", first, err)
 		}
 	})
 }

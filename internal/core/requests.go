@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"iter"
+	"maps"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
@@ -96,6 +97,8 @@ func (e requestHost) ListRooms() iter.Seq[*requests.Room] {
 		}
 	}
 }
+
+func (e requestHost) ListLoadingRooms() iter.Seq[string] { return maps.Keys(e.loads) }
 
 func (e requestHost) CreateRoom(userID string) (*requests.Room, *event.Event, error) {
 	if err := e.checkRoomCount(userID); err != nil {

@@ -42,6 +42,8 @@ type Host interface {
 	// FindRoom loads a room if needed. It returns nil for an unknown room, or with a busy error.
 	FindRoom(roomID string) (*Room, error)
 	ListRooms() iter.Seq[*Room]
+	// ListLoadingRooms returns the IDs of the rooms that ListRooms omits until a job has loaded them.
+	ListLoadingRooms() iter.Seq[string]
 	// CreateRoom commits the create event of a new room.
 	CreateRoom(userID string) (*Room, *event.Event, error)
 	// JoinRoom calls finish in this turn or a later one, with nil if userID is a member already.

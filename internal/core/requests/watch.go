@@ -7,6 +7,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -66,6 +67,11 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 				s.appendRoster(response, r)
 			}
 		}
+		for roomID := range s.host.ListLoadingRooms() {
+			if w.isWatching(roomID) {
+				s.appendStoredMembers(response, roomID)
+			}
+		}
 		s.watchers[w], released = struct{}{}, s.options.Pipeline.GetReleased()
 	})
 	if err != nil {
@@ -107,6 +113,18 @@ func (s *Service) appendRoster(response *pb.WatchRostersResponse, r *Room) {
 	for entry := range r.Roster.ListPublished() {
 		if entry.WasListed() {
 			response.Changes = append(response.Changes, s.newRosterChange(r.ID, entry, 0))
+		}
+	}
+}
+
+// appendStoredMembers names this server's members of a loading room as absent, since their omission would mean a leave.
+func (s *Service) appendStoredMembers(response *pb.WatchRostersResponse, roomID string) {
+	stored, err := s.host.GetStore().ReadRoomWithoutGraph(store.HashRoomID(roomID))
+	s.host.CheckStore(err)
+	for _, live := range stored.LiveEntries {
+		if live.Stream.Origin == s.options.ServerName {
+			entry := &roster.Entry{ID: live.MembershipID, UserID: live.Body.Sender, Content: live.Body.GetCallEntry()}
+			response.AbsentMembers = append(response.AbsentMembers, s.newRosterChange(roomID, entry, 0))
 		}
 	}
 }
