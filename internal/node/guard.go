@@ -161,12 +161,13 @@ func (g *guard) clearVerification() {
 // contradictsLeader reports whether the log of a message's leader differs from the committed part of this node's. Raft assumes
 // that it cannot, and would acknowledge that part unseen.
 func (n *Node) contradictsLeader(message *raftpb.Message, acknowledged *pb.LogPosition) bool {
-	commitIndex := n.log.state.CommitIndex
+	commitIndex, snapshot := n.log.state.CommitIndex, message.GetSnapshot().GetMetadata()
 	commitTerm, _ := n.log.Term(commitIndex) // The log has it.
 	isContradicted := func(term, index uint64) bool {
 		return index <= commitIndex && (term > commitTerm || !n.log.hasEntry(&pb.LogPosition{Term: term, Index: index}))
 	}
 	return isContradicted(acknowledged.GetTerm(), acknowledged.GetIndex()) || isContradicted(message.GetLogTerm(), message.GetIndex()) ||
+		isContradicted(snapshot.GetTerm(), snapshot.GetIndex()) ||
 		slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool { return isContradicted(entry.GetTerm(), entry.GetIndex()) })
 }
 

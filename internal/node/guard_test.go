@@ -27,7 +27,7 @@ func electAfterRollback(g *testGroup, holders []*machine, forgetful *machine, la
 }
 
 func TestNodeWithCommittedEntriesThatTheLeaderLacksCopiesItsStore(t *testing.T) {
-	for _, rowCounts := range [][2]int{{1, 1}, {1, 10}, {10, 1}, {50, 1}, {1, 50}} {
+	for _, rowCounts := range [][2]int{{1, 1}, {1, 10}, {10, 1}, {50, 1}, {1, 50}, {80, 30}} {
 		runWithGroup(t, 3, func(g *testGroup, leader *machine, followers []*machine) {
 			elected := electAfterRollback(g, []*machine{leader}, followers[0], followers[1:], followers[0].copyDisk(), createRows("lost", rowCounts[0])...)
 			rows := createRows("kept", rowCounts[1])

@@ -70,7 +70,12 @@ func (n *Node) receiveSnapshot(accepted net.Conn) {
 		return
 	}
 	err = n.call(n.ctx, func() error {
-		if n.staged = staged; n.raft != nil && header.GroupId == n.log.state.GroupId {
+		n.staged = staged
+		switch {
+		case n.raft == nil || header.GroupId != n.log.state.GroupId:
+		case message.GetTerm() >= n.raft.BasicStatus().GetTerm() && n.contradictsLeader(message, nil):
+			n.leaveGroup()
+		default:
 			n.stepRaft(message)
 		}
 		return nil
