@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,14 +30,16 @@ func must[Value any](value Value, err error) Value {
 // testOwner is the owner of a Pool on server a. It applies each Update's writes at once.
 type testOwner struct {
 	*Pool
-	store *store.Store
-	mutex sync.Mutex
-	err   error
+	store        *store.Store
+	storeOptions store.Options
+	mutex        sync.Mutex
+	err          error
 }
 
 // newTestOwner keeps the store on disk, so that its pages are not on the heap. configure may be nil.
 func newTestOwner(t testing.TB, configure func(*Tuning, paged.File)) *testOwner {
-	o, tuning := &testOwner{store: must(store.Open(store.Options{Directory: t.TempDir()}))}, NewTuning()
+	options := store.Options{Directory: t.TempDir()}
+	o, tuning := &testOwner{store: must(store.Open(options)), storeOptions: options}, NewTuning()
 	if configure != nil {
 		configure(tuning, o.store.GetPageFile())
 	}
@@ -119,12 +120,17 @@ func (o *testOwner) countMembers(g *Graph) (count int) {
 	return count
 }
 
-// measureSize closes g, and returns the heap bytes that it retained.
+// measureSize closes g, which must be the only open graph, and returns the heap bytes that it retained. The store is closed
+// meanwhile, because its page writes and flushes free megabytes in the background.
 func (o *testOwner) measureSize(g *Graph) int {
-	time.Sleep(200 * time.Millisecond) // The page writes finish.
+	o.jobs.Wait()
+	must(0, o.store.Close())
 	sizeBefore := readHeapSize()
 	o.runTurn(func() { g.Close() })
-	return sizeBefore - readHeapSize()
+	size := sizeBefore - readHeapSize()
+	o.store = must(store.Open(o.storeOptions))
+	o.options.Store, o.pages = o.store, paged.NewCache(o.store.GetPageFile(), idleSweepCount, maxPageCount)
+	return size
 }
 
 func readHeapSize() int {
