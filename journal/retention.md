@@ -54,6 +54,13 @@ Each step is needed. With one of them disabled, the end-to-end test finds the er
 | The truncation of the replicated log | A table of a node |
 | The compaction of the mirror log | The store of a wiped server, during its replay. The soak's tables also grow by 70 KB a day. |
 
+## Two faults of the first version
+
+- The sweep deleted a stay's Expiry, which is the only evidence that a call was ended after the device's lease fired. A computer that woke after the period then
+  rejoined that call by itself. Keeping every Expiry would make the disk grow with each closed tab. Instead, a membership that the server does not know
+  ends for good if its device has been silent for the shortest period, one day.
+- A running stay that was older than the period lost its join if it ended between the sweep's scan and the deletion. The sweep now notes which stays are live before it reads their events.
+
 ## Measured
 
 On a shared machine with other load.

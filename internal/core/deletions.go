@@ -52,6 +52,16 @@ func (v originView) mayDelete(stay *retention.Stay) bool {
 	})
 }
 
+// hasEndedSinceScan reports whether stay.Events may lack a leave that is too recent to expire.
+func (e *Engine) hasEndedSinceScan(roomID string, stay *retention.Stay) bool {
+	if !stay.WasLive {
+		return false
+	}
+	leave, err := e.options.Store.FindLeave(store.HashRoomID(roomID), stay.ID)
+	e.checkStore(err)
+	return leave != nil
+}
+
 // DeleteStays implements retention.Engine. It loads no room.
 func (e *Engine) DeleteStays(ctx context.Context, batch retention.Batch) (kept []*retention.Stay, err error) {
 	err = e.await(ctx, func() error {
@@ -60,7 +70,9 @@ func (e *Engine) DeleteStays(ctx context.Context, batch retention.Batch) (kept [
 		}
 		e.applyWrites() // No later read may split the batch.
 		view := e.viewOrigin(batch.RoomID, batch.Origin)
-		blocked := slices.DeleteFunc(slices.Clone(batch.Stays), view.mayDelete)
+		blocked := slices.DeleteFunc(slices.Clone(batch.Stays), func(stay *retention.Stay) bool {
+			return view.mayDelete(stay) && !e.hasEndedSinceScan(batch.RoomID, stay)
+		})
 		if len(blocked) == len(batch.Stays) || batch.IsAtomic && len(blocked) > 0 {
 			return nil
 		}

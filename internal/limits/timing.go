@@ -19,6 +19,9 @@ const (
 	// P2: a server can die just before a lease fires, and 20 s + 35 s < 60 s.
 	EntryTTL = 35 * time.Second
 
+	// MinRetentionPeriod is the shortest time after its leave at which a stay can expire.
+	MinRetentionPeriod = 24 * time.Hour
+
 	// KeyValidity is how long after a recipient's last confirmation a key may encrypt.
 	// P4: 15 s, less a margin for clock rate error.
 	KeyValidity = 14 * time.Second

@@ -30,6 +30,8 @@ type Stay struct {
 	Events           []store.EventKey
 	// HasJoin and HasLeave say what Events includes.
 	HasJoin, HasLeave bool
+	// WasLive is set if the stay was live before Events was read. If it has ended since, Events can lack its last ones.
+	WasLive bool
 	// IsErased is set if an erasure covers the stay. Otherwise all its events have expired.
 	IsErased bool
 
@@ -195,6 +197,15 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 // collectEvents reads every event of the origin, because a leave must never be deleted without one of its entries.
 // It reports whether the stays share sequence numbers only with each other.
 func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams []event.Stream, staysByID map[event.MembershipID]*Stay) (areForksDeletable bool, err error) {
+	stored, err := s.store.ReadRoomWithoutGraph(room)
+	if err != nil {
+		return false, err
+	}
+	for _, live := range stored.LiveEntries {
+		if stay := staysByID[live.MembershipID]; stay != nil {
+			stay.WasLive = true
+		}
+	}
 	areForksDeletable = true
 	var previousKey store.EventKey
 	var previousStay *Stay

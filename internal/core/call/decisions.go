@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -160,5 +161,10 @@ func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.
 	case expiry.UserRemovalCount < r.countUserRemovals(userID):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
 	}
-	return r.state.GetModeration(userID, id)
+	reason = r.state.GetModeration(userID, id)
+	if time.Duration(j.message.UnconfirmedMs)*time.Millisecond >= limits.MinRetentionPeriod && !r.hasLeave(id) {
+		// The permission to rejoin may have been deleted with the stay, and only it could show that no decision followed.
+		return cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_CALL_ENDED)
+	}
+	return reason
 }
