@@ -42,6 +42,8 @@ const (
 	connectTimeout = time.Second
 	// handshakeTimeout ends the oldest dial, which no later one replaces.
 	handshakeTimeout = 15 * time.Second
+	// maxFirstDialBackoff bounds the pause between the dials of a call that has never had a connection.
+	maxFirstDialBackoff = time.Minute
 )
 
 var (
@@ -91,6 +93,8 @@ type connector struct {
 	dials []*connection
 	// hasConnected is false while there can be no lease to lose, so a slow handshake needs no second one to the same address.
 	hasConnected bool
+	// queuedDuration is how long the server has left this call's first dials without an answer.
+	queuedDuration time.Duration
 	// redialInterval is what the lost connection last stated, or zero. hasRedialPhase is set by the first refusal since.
 	redialInterval time.Duration
 	hasRedialPhase bool
@@ -440,6 +444,11 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 		// The path works, so the next dial is in time for a server that starts.
 		if ended.isReached || errors.Is(cause, syscall.ECONNREFUSED) {
 			c.dialAt = max(c.dialAt, ended.startedAt.Add(c.drawRedialDelay(ended)))
+		}
+		// An overloaded server pays for each accept, so waiting joiners must dial less as they become more.
+		if waited := now.Sub(ended.startedAt); !c.hasConnected && ended.isReached && waited > limits.HandshakeSpacing {
+			c.queuedDuration += waited
+			c.dialAt = max(c.dialAt, now.Add(rand.N(min(2*c.queuedDuration, maxFirstDialBackoff))))
 		}
 	}
 	if ended == c.previous {

@@ -159,6 +159,38 @@ func TestOnlyALastingBacklogLowersTheRateAndStopsJoins(t *testing.T) {
 	}
 }
 
+func TestBacklogDoesNotSlowWaitingResumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		timeSource := clock.NewRuntime()
+		b := New(Options{Clock: timeSource, WaitForBacklog: func() { _ = timeSource.Sleep(t.Context(), 2*maxBacklog) }})
+		const resumeCount = 2 * initialRate
+		var doneCount atomic.Int32
+		for range resumeCount {
+			b.Submit(Resume, 1, taskFunc(func() { doneCount.Add(1) }), b.options.Clock.Now())
+		}
+		go b.Run(t.Context())
+		time.Sleep(2 * time.Second)
+		if doneCount.Load() != resumeCount {
+			t.Errorf("%d of %d resumes ran in the time that the initial rate needs", doneCount.Load(), resumeCount)
+		}
+	})
+}
+
+func TestPauseDoesNotLowerTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		delays := make(chan time.Duration, 2)
+		delays <- time.Minute
+		delays <- 2 * maxBacklog
+		close(delays)
+		b := New(Options{Clock: clock.NewRuntime(), WaitForBacklog: func() { time.Sleep(<-delays) }})
+		go b.Run(t.Context())
+		time.Sleep(time.Minute + time.Second)
+		if rate := b.GetStatus().Rate; rate < initialRate {
+			t.Errorf("rate is %v after a pause, expected at least %v", rate, initialRate)
+		}
+	})
+}
+
 // fakeSocket retransmits every segment if isLossy.
 type fakeSocket struct {
 	isLossy   bool

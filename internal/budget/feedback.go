@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/limits"
 )
 
 // Shortage is a resource that the host has run out of.
@@ -23,6 +25,8 @@ const (
 	// in a row. A pause or a garbage collection causes fewer.
 	maxBacklog   = 100 * time.Millisecond
 	minBusyCount = 2
+	// A longer measurement spans a pause.
+	maxMeasurementDuration = limits.LinkTimeout
 
 	// Rates are in packets a second.
 	minRate     = 1000
@@ -49,6 +53,9 @@ type measurement struct {
 	// lossShare is zero unless many accounts have lost packets.
 	lossShare float64
 	isBusy    bool
+	// isUrgentWorkWaiting is set while confirmations or resumes wait for the budget. All that a lower rate could
+	// save is then held back already.
+	isUrgentWorkWaiting bool
 }
 
 // controller sets the rate. It is pure.
@@ -83,7 +90,7 @@ func (c *controller) observeMeasurement(measured measurement) {
 	switch {
 	case measured.lossShare > 0 && (c.calmCount > settlingCount || c.shortage != PacketShortage):
 		c.decreaseRate(PacketShortage, max(1-measured.lossShare, 0.5))
-	case c.busyCount >= minBusyCount:
+	case c.busyCount >= minBusyCount && !measured.isUrgentWorkWaiting:
 		c.decreaseRate(CPUShortage, 1)
 	case measured.isBusy || measured.lossShare > 0:
 	case c.shortage == CPUShortage:
@@ -136,7 +143,11 @@ func (b *Budget) Run(ctx context.Context) {
 		b.mutex.Lock()
 		b.refill(now)
 		measured.spentRate, b.spentCount = b.spentCount/elapsed.Seconds(), 0
-		b.controller.observeMeasurement(measured)
+		measured.isUrgentWorkWaiting = len(b.queues[Confirmation].tasks)+len(b.queues[Resume].tasks) > 0
+		// The mean over a pause of the process says nothing about the host's capacity.
+		if elapsed < maxMeasurementDuration {
+			b.controller.observeMeasurement(measured)
+		}
 		// A measurement that has not ended by then would complete a run of busy ones.
 		b.busyAt = now.Add(time.Duration(minBusyCount-b.controller.busyCount) * (measurementInterval + maxBacklog))
 		b.mutex.Unlock()
