@@ -288,6 +288,27 @@ func TestSlowHandshakeCompletes(t *testing.T) {
 	})
 }
 
+func TestFirstDialsBackOffWhileTheServerLeavesThemUnanswered(t *testing.T) {
+	runWithFederation(t, func(t *testing.T, f *testFederation) {
+		const admissionTimeout, roundCount = 10 * time.Second, 100
+		options := f.newOptions(0, "alice")
+		var dialCount atomic.Int32
+		options.Dial = func(context.Context, string, string) (net.Conn, error) {
+			dialCount.Add(1)
+			deviceEnd, serverEnd := net.Pipe()
+			time.AfterFunc(admissionTimeout, func() { _ = serverEnd.Close() })
+			return deviceEnd, nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), roundCount*admissionTimeout)
+		defer cancel()
+		_, _ = requireValue(client.New(options)).Join(ctx, f.roomID, client.JoinOptions{})
+		if count := dialCount.Load(); count < roundCount/7 || count > roundCount/2 {
+			t.Errorf("%d dials, expected %d to %d", count, roundCount/7, roundCount/2)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestOnlyASlowHandshakeIsFollowedByAKeepAliveAtOnce(t *testing.T) {
 	for delay, expectedCount := range map[time.Duration]int32{3500 * time.Millisecond: 1, 4500 * time.Millisecond: 2} {
 		t.Run(delay.String(), func(t *testing.T) {
