@@ -42,6 +42,7 @@ It does not reach a rebuild or a load with a backlog, which have scripted tests.
 | 7048 | While a mirror's replay waited to be attached, a join failed as `NOT_FOUND`, and a guest as uninvited | `TestRoomIsNotReportedAbsentWhileItsReplayIsAttached` |
 | 9109 | A roster that was published during such a replay hid a member and showed it again | `TestRosterIsFirstPublishedWhenItsReplayIsAttached` |
 | 10218 | The first response of `WatchRosters` omitted the own members of a loading room, which reads as their leave. 3 of 10 runs failed, and 0 of 30 afterwards | `TestWatchNamesTheOwnMembersOfALoadingRoomAsAbsent` |
+| 12041 | The same for a resumed member while a replay waited. 5 of 60 runs failed, and 0 of 160 afterwards | `TestWatchNamesAResumedMemberAsAbsentUntilItsReplayIsAttached` |
 
 ## A wrong guess
 

@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -258,10 +259,30 @@ func TestWatchNamesTheOwnMembersOfALoadingRoomAsAbsent(t *testing.T) {
 		release := b.restartWithBlockedLoad(roomID)
 		defer release()
 		b.engine.MarkRecovered()
-		var first *pb.WatchRostersResponse
-		err := b.engine.WatchRosters(context.Background(), nil, func(response *pb.WatchRostersResponse) error { first = response; return io.EOF })
-		if absent := first.GetAbsentMembers(); len(absent) != 1 || absent[0].UserId != "@u:b" || absent[0].RoomId != roomID || len(first.Changes) > 0 {
-			t.Errorf("the first response is %v with error %v, expected only @u:b, as absent", first, err)
-		}
+		b.expectOnlyAbsentMember(roomID, "@u:b")
 	})
+}
+
+func TestWatchNamesAResumedMemberAsAbsentUntilItsReplayIsAttached(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, devices := f.startCall(abc[:2])
+		record := &pb.LogRecord{Events: listSigned(a.newForger(roomID).signJoins(1, a.listHeads(roomID)...))}
+		a.crash()
+		a.start()
+		defer a.suspendGraph(roomID)()
+		must(0, a.engine.Replay(wire.Encode(record)))
+		devices[0].connect(true)
+		time.Sleep(5 * time.Second)
+		a.expectOnlyAbsentMember(roomID, "@u:a")
+	})
+}
+
+// expectOnlyAbsentMember checks the first response of a watch.
+func (s *testServer) expectOnlyAbsentMember(roomID, userID string) {
+	var first *pb.WatchRostersResponse
+	err := s.engine.WatchRosters(context.Background(), nil, func(response *pb.WatchRostersResponse) error { first = response; return io.EOF })
+	if absent := first.GetAbsentMembers(); len(absent) != 1 || absent[0].UserId != userID || absent[0].RoomId != roomID || len(first.Changes) > 0 {
+		s.federation.t.Errorf("the first response is %v with error %v, expected only %s, as absent", first, err, userID)
+	}
 }

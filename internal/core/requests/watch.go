@@ -105,8 +105,10 @@ func (s *Service) newRosterChange(roomID string, entry *roster.Entry, reason pb.
 }
 
 func (s *Service) appendRoster(response *pb.WatchRostersResponse, r *Room) {
+	// Until a replay is attached, it hides members whose leases run.
+	isCatchingUp := r.CheckCaughtUp() != nil
 	for entry := range r.Own.Entries.ListEntries() {
-		if !entry.WasListed() && r.Own.Entries.IsAbsent(entry) {
+		if !entry.WasListed() && (isCatchingUp || r.Own.Entries.IsAbsent(entry)) {
 			response.AbsentMembers = append(response.AbsentMembers, s.newRosterChange(r.ID, entry, 0))
 		}
 	}
