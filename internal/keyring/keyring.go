@@ -6,7 +6,7 @@
 // oldest confirmation of any membership that the generation was ever encrypted for, plus
 // limits.KeyValidity. Everything else decides how early a successor is in place.
 //
-// docs/protocol.md specifies the same rules for other implementations, which must reproduce the
+// README.md specifies the same rules for other implementations, which must reproduce the
 // transcripts in testdata.
 package keyring
 

@@ -22,7 +22,7 @@ var shouldRewrite = flag.Bool("rewrite", false, "rewrite the transcripts in test
 type object = map[string]any
 
 // recordedRing is a Ring that can write its inputs and outputs as a transcript, in the format that
-// docs/protocol.md describes.
+// README.md describes.
 type recordedRing struct {
 	*Ring
 	isRecording bool

@@ -1,4 +1,4 @@
-// The key ring of one membership, as docs/protocol.md specifies it.
+// The key ring of one membership, as internal/keyring/README.md specifies it.
 //
 // It does no I/O and sets no timer. Every decision is synchronous, and only the cryptography that
 // carries a decision out is asynchronous, so the order in which WebCrypto finishes cannot affect which

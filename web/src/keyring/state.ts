@@ -1,4 +1,4 @@
-// The objects of the key ring. docs/protocol.md defines each field under its snake_case name.
+// The objects of the key ring. internal/keyring/README.md defines each field under its snake_case name.
 
 import { type Bytes, decodeHex } from "../bytes.js";
 import { second } from "../clock.js";

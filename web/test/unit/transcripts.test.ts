@@ -1,4 +1,4 @@
-// Replays the transcripts that the Go key ring writes. docs/protocol.md defines their format.
+// Replays the transcripts that the Go key ring writes. internal/keyring/README.md defines their format.
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
