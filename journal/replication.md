@@ -28,3 +28,19 @@ These were decided by counterexample, not by measurement.
   room that it lacks (`TestServerRecoversARoomThatItsDiskNeverHad`).
 - Queuing a delta and then updating the key router looked safe because a device needs 100 µs to answer.
   A preempted goroutine loses that race, and the key with it. Both now happen under the router's lock.
+
+## Details that the manual omits
+
+- A restored disk without its mirrors reuses a number with a chance of 1 in 64 for each lost run. Repairing the fork takes a few seconds and a
+  fetch of the stream, after which both sides keep the union.
+- A renewal applies only if the receiver has every event that the origin has stated in the room, and no call event of an earlier incarnation that
+  the origin lacks. Only an origin may checkpoint its own streams.
+- Memberships under a partial renewal are exempt from expiry only while it is under 5 s old. Only full renewals are signed, forwarded or returned.
+  When a link comes up, each side returns the other's last one, which tells a restarted server how long others still show its absent members.
+- A forwarded renewal's number is seconds since the origin's start, so a forwarder gains at most 3 s by lying about its age. On a new link it
+  waits 2 s, in case the same heal brings the origin's own link and a leave that the forwarder has missed.
+- After a start, a server also asks the servers that have left a room for their positions, because mirrors hold no call events of other servers.
+- A resident passes an entering server's join on, so that servers that enter simultaneously learn of each other.
+- An origin deletes only ended stays, and each one whole, so a receiver drops its live entries in the origin's ranges. A server skips a peer's ranges
+  in its own lost events, because its remaining entries have leases and get their leaves. A server that has left a room provisionally expires the
+  entries whose leaves it never saw. After an audit of a stream with deletions, the origin's digest stands.

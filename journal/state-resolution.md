@@ -71,3 +71,24 @@ lost.
 An event at old parents makes all later events conflicted, and v2.1 then replays them under later
 power events: `TestOldForkReplaysJoinsUnderLaterJoinRule` shows a valid join being dropped. Preventing
 that needs finality or another algorithm, and so a new room version.
+
+## Cost of an event at version 0.1
+
+Time per added event, without signature verification, as the range of three runs of
+`go test -run '^$' -bench . -benchtime 2x -count 3 ./internal/room` on a shared 32-core AMD EPYC:
+
+| workload | per event |
+| --- | --- |
+| 10,000 joins, no fork | 1.6–3.1 µs |
+| 10,000 joins, 20 to 30 heads | 6.8–11 µs |
+| 100,000 joins, 20 to 30 heads | 10–17 µs |
+| 10,000 events, 20 to 30 heads, 5% bans | 23–25 µs |
+| A partition heals: 400 joins and 100 bans on each side, 10,000 members | 220–230 µs |
+| A partition heals: 5,000 joins on each side | 43–55 µs |
+| 2,048 heads: joins | 215–234 µs |
+| 2,048 heads of one server: invites | 67–94 µs |
+
+With every page in memory, a graph of 15,000 members takes 4.3 to 5.8 MB (288 to 389 bytes per event), and one
+of 15 events takes 12.3 KB. An event costs about 50 µs of CPU in a small room whose pages are all on disk.
+
+An event that merged a fork of one origin's quota took 0.3 s of CPU, and 2 minutes in the largest graph of 25 servers.

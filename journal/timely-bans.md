@@ -142,3 +142,8 @@ Mistakes on the way:
   requests a relayed event again for as long as it disagrees.
 
 A ban's proof omits the target's membership, because the target decides how long that chain is.
+
+## Cost of a review
+
+Replaying a proof of 10,000 events took 0.45 to 0.50 s in three runs on a shared 32-core Intel Xeon
+(`go test -run '^$' -bench Review ./internal/graph`).

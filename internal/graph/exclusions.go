@@ -14,7 +14,7 @@ import (
 //
 // Invariant: an unattached exclusion applies if and only if replaying one server's proof on the resolved state
 // authorises it. Parents, positions in streams, budgets and the messages of other servers are no input.
-// Each event of a proof has only the effect that its signer stated. docs/threat-model.md has the argument.
+// Each event of a proof has only the effect that its signer stated. README.md has the argument.
 
 func isExcludingKind(body *pb.Event) bool {
 	member := body.GetMember()
