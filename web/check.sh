@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Runs every check of the TypeScript SDK and the pages. It needs Node, Go, Chromium and Firefox.
+# ROLLCALL_VECTORS_DIR adds the SFrame test vectors. SCREENSHOT_DIRECTORY saves each view of the pages at two widths.
 set -euo pipefail
 cd "$(dirname "$0")"
 

@@ -178,7 +178,7 @@ func (c *roomNameCommand) Run(ctx context.Context, console *Console, rooms roomC
 
 type roomPowerCommand struct {
 	roomUserArguments
-	Level int64 `arg:"" help:"The new level."`
+	Level int64 `arg:"" help:"The new level. Put -- before a negative one, after every flag."`
 }
 
 func (c *roomPowerCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
