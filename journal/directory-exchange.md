@@ -24,3 +24,9 @@ decoder was linear. With about 130,000 distinct unknown fields it had not finish
 | One linear pass that refuses the first unknown or nested field (kept) | 6 ms for that input. The slowest of four 1 MiB inputs, 90,000 empty server tables, takes 166 ms. |
 
 At most 16 directories are read at once from dialers that are not authenticated yet.
+
+## Servers without a link
+
+After a change, each server also contacts the servers with which it has no link, ten a second, and at other times a random one every 10 s. A server saves a
+version before it uses it. While that fails, it has no link with peers that have the version. It closes its links and relays with a revoked server within
+0.1 s of installing the version.

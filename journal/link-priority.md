@@ -51,3 +51,38 @@ after 3 s, which helps only if the buffer discards a closed connection's data.
 
 A stamp taken at the write would make a message that waited in our own queue look fresh. Each message carries
 its queueing time, and is dated by its `Send`.
+
+## The window's values
+
+It starts at 32 KiB, opens to 256 KiB once that is used, and then grows up to fourfold per round trip. It aims at 300 ms of queueing, or one round trip on
+longer paths. Each lane may also have 4 KiB in flight outside it, so small messages do not wait and no lane starves. The link is replaced when more than
+52 KiB is in flight and 3 s late.
+
+## Figures of links at version 0.1
+
+In virtual time on the in-memory network, with a 40 ms round trip unless stated. That network has no packet
+loss and no TCP slow start. `go test -v ./internal/federation` prints them.
+
+| Case | Result |
+| --- | --- |
+| Silent cut to link down | 2.98 s |
+| Cut to relayed link | 3.3 s |
+| The same, when 1 of 100 servers qualifies and has no link with either end | 3.5 s |
+| The same, over two hops of 490 ms each | 8.8 s |
+| End of a 90 s cut to link up | 1.12 s |
+| 10 MB of keys on an idle link | 180 ms |
+| Slowest event behind 100 MiB of backlog each way, at 10 Mbit/s | 0.65 s, with 93% of the capacity used |
+| The same at 1 Mbit/s | 0.63 s, 92% |
+| The same at 0.25 Mbit/s | 1.2 s, 88% |
+| The same at 64 kbit/s | 4.7 s, 97% |
+| The same at 1 Mbit/s, with a round trip that jumps to 800 ms | 1.8 s, 63% |
+
+Over loopback TCP on a shared AMD EPYC machine with 32 cores, under other load, both ends in one process
+(`go test -run '^$' -bench . ./internal/federation`; `GOMAXPROCS` 4, and 6 for the last row):
+
+| Case | Result |
+| --- | --- |
+| 200-byte messages in bursts of 1,000 | 390,000 to 540,000 a second |
+| One 200-byte message, from `Send` to the handler | 52 to 72 µs |
+| 64 KiB messages | 280 to 380 MB/s |
+| 100 servers with idle links between all pairs | 0.7% of a core per server, 27 KiB per peer |

@@ -27,7 +27,7 @@ reliable timing of their own. Together with [the SDK's changes](generator-speed.
 - **Fewer threads.** I expected `GOMAXPROCS=1` to remove the cost of waking threads. With 1, 2 and 8 there was no clear difference.
 - **One machine.** I expected 32 vCPUs to carry `peak`. The ramp collapsed at 35,000 to 55,000 devices, since devices and servers
   together need about 49 cores. One 8-core machine could not carry a town hall's devices either, hence
-  [split calls](../docs/benchmark.md#split-calls).
+  [split calls](../internal/bench/README.md#split-calls).
 - **Running out of file descriptors** in such a collapse made a Pebble compaction panic. The device listener now
   leaves 768 to the store and the links.
 

@@ -1,5 +1,5 @@
 // Package check enforces the promises P1 to P8 on what clients observe, and derives the figures
-// that depend on a call's history. docs/promises.md states every rule.
+// that depend on a call's history. README.md states every rule.
 //
 // It imports nothing of the server or the SDK but the generated wire types, and it reads no clock:
 // every time is a time.Duration since the start of the run, so it also works on virtual time.

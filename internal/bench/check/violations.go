@@ -12,7 +12,7 @@ import (
 // Rule names one clause of a promise. It starts with the promise.
 type Rule string
 
-// The rules. docs/promises.md describes each.
+// The rules. README.md describes each.
 const (
 	RuleJoinNotReplicated  Rule = "P1.join_not_replicated"
 	RuleLeaveNotReplicated Rule = "P1.leave_not_replicated"

@@ -8,7 +8,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/driver"
 )
 
-// Report is the JSON report. docs/benchmark.md defines its fields.
+// Report is the JSON report. internal/bench/README.md defines its fields.
 type Report struct {
 	Scenario                  string                  `json:"scenario"`
 	Seed                      int64                   `json:"seed"`

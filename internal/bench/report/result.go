@@ -1,5 +1,5 @@
 // Package report holds the mergeable result of a run, and presents it as the JSON report of
-// docs/benchmark.md, as a text summary and as a latency plot.
+// internal/bench/README.md, as a text summary and as a latency plot.
 package report
 
 import (
