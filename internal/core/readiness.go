@@ -2,17 +2,12 @@ package core
 
 import (
 	"bytes"
-	"context"
-	"fmt"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -20,48 +15,6 @@ import (
 )
 
 // This file connects the engine to the state machine of package recovery.
-
-// Replay applies one record of this server's log from a mirror. It is idempotent.
-func (e *Engine) Replay(payload []byte) error {
-	record := &pb.LogRecord{}
-	if err := proto.Unmarshal(payload, record); err != nil {
-		return fmt.Errorf("decode log record: %w", err)
-	}
-	// The record was sealed under this server's secret, so its signatures need no second check.
-	events := make([]*event.Event, len(record.Events))
-	for index, signed := range record.Events {
-		var err error
-		if events[index], err = event.Decode(signed); err != nil {
-			return fmt.Errorf("decode log record: %w", err)
-		}
-	}
-	applyRecord := func() error {
-		for _, replayed := range events {
-			r, err := e.ensureRoom(replayed.RoomID)
-			if err != nil {
-				return err
-			}
-			if e.applyEvent(r, replayed, fromMirror) && e.recovery.HasReplayed() {
-				e.replication.AskFormerServers(r.Room)
-			}
-		}
-		for _, rule := range record.AccessRules {
-			e.requestHooks.ApplyAccessRule(rule)
-		}
-		for _, deletion := range record.Deletions {
-			if err := e.replayDeletion(deletion); err != nil {
-				return err
-			}
-		}
-		for _, replayed := range record.Erasures {
-			e.erasures.ApplyErasure(replayed)
-		}
-		e.applyDecisions(record)
-		e.applyWrites()
-		return e.err
-	}
-	return e.updateWhenIdle(context.Background(), writeLane, applyRecord)
-}
 
 // MarkRecovered reports that the mirrors have been replayed, and starts the catch-up from peers.
 func (e *Engine) MarkRecovered() {

@@ -171,7 +171,7 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 		HasOtherNodes: func(peer string) bool { return r.leadership != nil || r.network.HasOtherNodes(peer) },
 		Directory:     s.Directory,
 		Require:       r.network.Require,
-		Replay:        func(payload []byte) error { return r.engine.Replay(payload) },
+		Replay:        func(payloads ...[]byte) error { return r.engine.Replay(payloads...) },
 		Clock:         s.Clock,
 		Logger:        s.Logger,
 		Registerer:    r.registry,

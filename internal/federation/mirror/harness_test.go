@@ -137,10 +137,12 @@ func (f *testFederation) startServer(s *testServer) {
 			s.changeRequiredCount(peer, 1)
 			return func() { s.changeRequiredCount(peer, -1) }
 		},
-		Replay: func(payload []byte) error {
+		Replay: func(payloads ...[]byte) error {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			s.replayed = append(s.replayed, string(payload))
+			for _, payload := range payloads {
+				s.replayed = append(s.replayed, string(payload))
+			}
 			return nil
 		},
 	})

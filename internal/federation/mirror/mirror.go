@@ -64,10 +64,10 @@ type Options struct {
 	Directory   *directory.Holder
 	// Require keeps a link to peer up until release is called.
 	Require func(peer string) (release func())
-	// Replay applies a recovered payload to the store, idempotently and without Append. It is called
+	// Replay applies recovered payloads to the store, idempotently and without Append. It is called
 	// from one goroutine, in log order, and also after recovery when a mirror answers late. Empty
 	// payloads are skipped. An error ends Run.
-	Replay func(payload []byte) error
+	Replay func(payloads ...[]byte) error
 	// IsLogComplete says that the store has lost nothing since an earlier run recovered, so this one waits for no mirror.
 	IsLogComplete bool
 	// HasOtherNodes, if set, reports whether a link that has come up may fail over to another node, of the peer or of this server.

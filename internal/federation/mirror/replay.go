@@ -91,14 +91,15 @@ func (r *recovery) verifyResult(s *session, result *pb.MirrorFetchResult) ([]ver
 // record that has not been replayed.
 func (r *recovery) replayRun(run verifiedRun) error {
 	segment := run.segment
+	var payloads [][]byte
 	for offset, payload := range run.payloads {
-		index := segment.stored.RecordCount + uint64(offset)
-		if isHeader := index == 0; isHeader || len(payload) == 0 || decodeSnapshotEnd(segment.header, payload) != nil {
-			continue
+		isHeader := segment.stored.RecordCount == 0 && offset == 0
+		if !isHeader && len(payload) > 0 && decodeSnapshotEnd(segment.header, payload) == nil {
+			payloads = append(payloads, payload)
 		}
-		if err := r.options.Replay(payload); err != nil {
-			return fmt.Errorf("replay record %d of segment %x: %w", index, segment.stored.Incarnation, err)
-		}
+	}
+	if err := r.options.Replay(payloads...); err != nil {
+		return fmt.Errorf("replay segment %x from record %d: %w", segment.stored.Incarnation, segment.stored.RecordCount, err)
 	}
 	batch := r.options.Store.NewBatch()
 	batch.AppendLogRecords(store.OwnLog, &segment.stored, run.records...)

@@ -1,0 +1,93 @@
+package core
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// replayGroupSize is the bytes of records that share a task. While devices reconnect, each task costs a pass of the scheduler.
+const replayGroupSize = 64 << 10
+
+type replayedRecord struct {
+	*pb.LogRecord
+	events []*event.Event
+}
+
+// Replay applies records of this server's log from a mirror, in order. It is idempotent.
+func (e *Engine) Replay(payloads ...[]byte) error {
+	var group []replayedRecord
+	groupSize := 0
+	for index, payload := range payloads {
+		record, err := decodeRecord(payload)
+		if err != nil {
+			return fmt.Errorf("decode log record: %w", err)
+		}
+		group, groupSize = append(group, record), groupSize+len(payload)
+		if groupSize >= replayGroupSize || index == len(payloads)-1 {
+			if err := e.replayGroup(group); err != nil {
+				return err
+			}
+			group, groupSize = nil, 0
+		}
+	}
+	return nil
+}
+
+// decodeRecord checks no signature, because the record was sealed under this server's secret.
+func decodeRecord(payload []byte) (replayedRecord, error) {
+	record := replayedRecord{LogRecord: &pb.LogRecord{}}
+	if err := proto.Unmarshal(payload, record.LogRecord); err != nil {
+		return record, err
+	}
+	for _, signed := range record.Events {
+		decoded, err := event.Decode(signed)
+		if err != nil {
+			return record, err
+		}
+		record.events = append(record.events, decoded)
+	}
+	return record, nil
+}
+
+// replayGroup continues with the same record after a room was busy.
+func (e *Engine) replayGroup(group []replayedRecord) error {
+	return e.updateWhenIdle(context.Background(), writeLane, func() error {
+		for ; len(group) > 0; group = group[1:] {
+			if err := e.runTurn(func() error { return e.applyRecord(group[0]) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (e *Engine) applyRecord(record replayedRecord) error {
+	for _, replayed := range record.events {
+		r, err := e.ensureRoom(replayed.RoomID)
+		if err != nil {
+			return err
+		}
+		if e.applyEvent(r, replayed, fromMirror) && e.recovery.HasReplayed() {
+			e.replication.AskFormerServers(r.Room)
+		}
+	}
+	for _, rule := range record.AccessRules {
+		e.requestHooks.ApplyAccessRule(rule)
+	}
+	for _, deletion := range record.Deletions {
+		if err := e.replayDeletion(deletion); err != nil {
+			return err
+		}
+	}
+	for _, replayed := range record.Erasures {
+		e.erasures.ApplyErasure(replayed)
+	}
+	e.applyDecisions(record.LogRecord)
+	e.applyWrites()
+	return e.err
+}
