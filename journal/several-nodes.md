@@ -21,13 +21,37 @@ also capped it at 18,000 devices here, while the busiest server of the first dep
 
 The rejected options were reasoned about, not built.
 
+## Results
+
+One machine of 32 cores, shared with other load (load average 20 to 90), so the times are noisy.
+
+About 14,000 devices on the busiest of three servers, 120 joins a second, three runs each in alternation:
+
+| Nodes | Join acknowledged, median | Cores of the server | Of the leader | Device writes a second |
+| --- | --- | --- | --- | --- |
+| 1 | 72.7, 69.1, 66.0 ms | 1.2 | 1.2 | 11,000 to 12,600 |
+| 3 | 71.2, 69.6, 66.0 ms | 1.9 to 2.3 | 0.9 to 1.0 | 10,600 to 11,900 |
+| 5 | 67.6, 66.6, 70.7 ms | 2.6 to 2.8 | 0.9 to 1.0 | 10,400 to 11,400 |
+
+The median from a join to its first decryption falls between two modes in this mix, and ranged from 16 to 58 ms at every size. A follower
+costs 0.4 to 0.6 cores. I did not search for the capacity. The leader keeps the event loop, the links and every key, so it is what more nodes do not relieve.
+
+| Devices, rooms, nodes | From the election to readiness | Note |
+| --- | --- | --- |
+| 2,400, 475, 3 | 0.08 to 0.13 s | |
+| 25,000, 4,350, 3 | 1.2 to 1.6 s | One of two runs broke P3 and P8 after a pause of the leader. Its generator lagged by up to 3.2 s, and it had none of the later fixes |
+| 47,000, 7,700, 5 | 1.9 to 2.1 s | No violation in two runs with three failovers, at 22,700 device writes a second. The slowest join took 6.5 s, and 6.4 s in a hall of 600 |
+
+The election adds about 1.2 s. With Raft's random timeout alone it took up to 1.9 s; now the node with the longest log campaigns at once. The load is
+3.9 CPU seconds at 47,000 devices, four fifths of it reading and decoding rows, and shares the cores with the lost node's TLS handshakes.
+
 ## Wrong guesses
 
 Random schedules and the first run on real processes found these. Each has a test that fails without its fix.
 
 - **"A new leader can wait for its peers, as after a restart."** With one peer down it waited 2 s, and then removed that peer's members long
-  before their TTL. It now inherits the entries and their dates from its own edge. Election to readiness, with 2,500 devices and a round
-  trip of 40 ms, was 0.38 to 0.44 s with every peer up.
+  before their TTL. It now inherits the entries and their dates from its own edge. With 2,500 devices and every peer up, the time from
+  the election to readiness fell from 0.38 to 0.44 s to about 0.1 s.
 - **"The grace period is harmless after a failover."** It delayed a due leave by up to 9 s on top of the election, against P2's margin of 10 s.
 - **"Resuming a session at the new core is invisible to its device."** A device that had its roster but no receipt repeated its `Join`. The
   core, which had attached nothing yet, sent no detachment, and the edge kept the old outbox and sent no snapshot. One device of 7,650 was
@@ -36,6 +60,9 @@ Random schedules and the first run on real processes found these. Each has a tes
   that then vanished got its leave 14.6 s after the last. A lost node now extends its devices' leases by 3.5 s. And a join 66 ms before the leader's
   end had no time at all, so its member was unlisted until a peer answered. An unknown membership now counts from the last full renewal.
 - **"2 s is enough for a mirror."** A mirror that fails over is connected by P8, and answers after up to 4 s.
+- **"A device whose resume is refused will try again."** One that reached an edge between two leaders and then fell silent got its leave 9 s later. The edge
+  now passes such resumes on. That fix then threw out users who had restarted their app meanwhile, because the old resume's age made its
+  decision look recent. The edge now adds the time for which it held it.
 - **"An edge knows whether it is alone."** Between two leaders it had no link, took itself for the only edge, and would have reported the other
   edges' members as absent. I saw this in the code; it is now a setting.
 - **"After the guard's timeout, a replay of the mirrors is all that is needed."** That election breaks Raft's premise that a leader has every
@@ -51,6 +78,8 @@ Random schedules and the first run on real processes found these. Each has a tes
 - A bare majority that restarts waits 8 s for the other nodes, then for an election and the mirrors: up to 14 s. The checker expects 10 s, and
   takes a majority that may be lost for one that is. Schedules with such overlaps are therefore judged only by the rules that do not depend
   on when a server is up.
+- A device that has stopped reading cannot notice that its node is lost, and its keep-alives reach nobody. It loses its lease and rejoins. The checker counts
+  those keep-alives, and so fails about two of 1,000 random schedules.
 - Followers do not preload rooms. The new leader reads them from its store.
 - An edge answers a keep-alive before the core has applied it. It does so with confirmations only while it has a link to the core, which ends 2 s
   after a cut, so a device overestimates its lease by at most one keep-alive, as on a single node.

@@ -71,7 +71,7 @@ func (s *session) ensureLink() *Link {
 	link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: s.userID, DeviceId: s.deviceID}}})
 	s.isReattaching = s.outbox != nil
 	if s.isReattaching {
-		s.sendRequest(link, &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: s.createResume()}}, s.keepAliveAt)
+		link.sendResume(s.number, s.createResume(), s.keepAliveAt)
 	}
 	return link
 }
@@ -81,9 +81,7 @@ func (s *session) createResume() *pb.Join {
 	resume := proto.CloneOf(s.attachedJoin)
 	unconfirmedDuration := s.keepAliveAt.Sub(clock.Time(s.edge.self.confirmedAt.Load()))
 	resume.IsResume, resume.UnconfirmedMs = true, uint32(min(max(unconfirmedDuration.Milliseconds(), 0), math.MaxUint32))
-	if resume.AgeMs != 0 {
-		resume.AgeMs = uint32(min(int64(resume.AgeMs)+s.keepAliveAt.Sub(s.joinedAt).Milliseconds(), math.MaxUint32))
-	}
+	advanceAge(resume, s.keepAliveAt.Sub(s.joinedAt))
 	return resume
 }
 

@@ -1,7 +1,11 @@
 package edge
 
 import (
+	"math"
 	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -52,9 +56,22 @@ func (l *Link) sendUnheardResumes() {
 		e.sessionCount++
 		number := e.sessionCount
 		e.mutex.Unlock()
-		request := &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: resume.join}}
 		l.sendInput(&pb.SessionInput{Session: number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: device.userID, DeviceId: device.deviceID}}})
-		l.sendInput(&pb.SessionInput{Session: number, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(resume.writtenAt)})
+		l.sendResume(number, proto.CloneOf(resume.join), resume.writtenAt)
 		l.sendInput(&pb.SessionInput{Session: number, Body: &pb.SessionInput_Close{Close: &pb.SessionClose{}}})
+	}
+}
+
+// sendResume takes ownership of a Join that is true as of writtenAt. The core takes the age as of now for the latest time of the user's
+// decision, so without the time since then a device that is gone would seem to have decided after its successor.
+func (l *Link) sendResume(session uint64, resume *pb.Join, writtenAt clock.Time) {
+	advanceAge(resume, l.edge.options.Clock.Now().Sub(writtenAt))
+	request := &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: resume}}
+	l.sendInput(&pb.SessionInput{Session: session, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(writtenAt)})
+}
+
+func advanceAge(join *pb.Join, elapsed time.Duration) {
+	if join.AgeMs != 0 {
+		join.AgeMs = uint32(min(int64(join.AgeMs)+elapsed.Milliseconds(), math.MaxUint32))
 	}
 }

@@ -387,6 +387,11 @@ func TestRunningNodeGrowsToThree(t *testing.T) {
 	})
 }
 
+// In this schedule a device starts again while its server has no majority, and an edge then passes on the old one's resume.
+func TestUnheardResumeDoesNotReplaceALaterJoin(t *testing.T) {
+	simulateScenario(t, GenerateScenario(10165, SeveralNodes))
+}
+
 // These rules hold whenever the servers were up.
 var timelessRules = []check.Rule{
 	check.RuleEventNotDurable, check.RuleMemberReturned, check.RuleUnknownMember, check.RuleEventMissing, check.RuleFinalRostersDiffer, check.RuleFinalHeadsDiffer,
