@@ -21,6 +21,9 @@ const firstDialTimeout = 15 * second;
 const overlapInterval = 0.9 * second;
 /** Without a lease to lose, a dial that hangs gets this long before one to another URL starts. */
 const failoverInterval = 3 * second;
+/** A first dial that fails after more than this was queued by an overloaded server, or dropped. A script cannot tell which. */
+const maxUnqueuedDialDuration = 5.5 * second;
+const maxFirstDialBackoff = 60 * second;
 /** Once in this many dials each URL skips the probe, in case something blocks HTTP requests but not WebSockets. */
 const unprobedDialPeriod = 32;
 const dnsLabelPattern = /^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$/;
@@ -78,6 +81,8 @@ export class Transport implements ConnectionListener {
   #earliestDialTime = 0;
   /** True from the first connection on, unless its Join is shed. */
   #mayHaveLease = false;
+  /** How long the dials before the first connection have gone without an answer. */
+  #queuedDuration = 0;
   #markQuery = "";
   #markSubdomain = "";
   /** The `nodeUrl` of the newest open connection. */
@@ -304,6 +309,7 @@ export class Transport implements ConnectionListener {
     if (dial.serverUrl !== dial.nodeUrl) void this.#runDial(dial.index, dial.nodeUrl, dial.nodeUrl);
     else {
       this.#spreadRedial(dial);
+      this.#backOffFirstDial(dial);
       this.#handleFailure(error);
     }
   }
@@ -315,6 +321,15 @@ export class Transport implements ConnectionListener {
     const delay = this.#statedRedialInterval * (this.#hasRedialPhase ? 1 : Math.random());
     this.#earliestDialTime = Math.max(this.#earliestDialTime, failed.startedAt + delay);
     this.#hasRedialPhase = true;
+  }
+
+  /** An overloaded server pays for each accept, so joiners dial less often the longer they have waited. */
+  #backOffFirstDial(failed: Dial): void {
+    const duration = this.options.clock.getTime() - failed.startedAt;
+    const hasConnected = this.#activeUrl !== "";
+    if (hasConnected || duration <= maxUnqueuedDialDuration) return;
+    this.#queuedDuration += duration;
+    this.delayRedial(Math.random() * Math.min(2 * this.#queuedDuration, maxFirstDialBackoff));
   }
 
   #cancelDials(): void {

@@ -1,7 +1,7 @@
 // The SDK against a scripted server, in virtual time, for the failures that real servers rarely show.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { second } from "../../src/clock.js";
 import { Client, ErrorCode, type Socket } from "../../src/index.js";
 import { ServerUrls } from "../../src/server-urls.js";
@@ -269,6 +269,36 @@ for (const order of ["before", "after"]) {
     assert.equal(sockets.length, 2);
   });
 }
+
+/** Returns the start of each dial in seconds, if each fails after `dialDuration`, or times out. */
+async function listFirstDialTimes(context: TestContext, dialDuration: number, fallbackUrls: string[] = []) {
+  context.mock.method(Math, "random", () => 0.5);
+  const clock = new VirtualClock();
+  const startedAt = clock.now;
+  const dialTimes: number[] = [];
+  const WebSocket = class extends ScriptedSocket {
+    constructor() {
+      super();
+      dialTimes.push((clock.now - startedAt) / second);
+      clock.startTimer(dialDuration, () => this.dispatchEvent(new Event("close")));
+    }
+  } as unknown as new () => Socket;
+  const serverUrls = new ServerUrls(options.serverUrl, fallbackUrls);
+  new Transport({ ...options, serverUrls, clock, socketConstructor: WebSocket, probeServer: undefined }, idleListener);
+  await clock.advance(150 * second);
+  return dialTimes;
+}
+
+test("first dials that get no answer back off by up to twice their total duration, and at most 60 s", async (context) => {
+  assert.deepEqual(await listFirstDialTimes(context, 6 * second), [0, 12, 30, 54, 84, 120]);
+  assert.deepEqual(await listFirstDialTimes(context, 60 * second), [0, 30, 75, 120]);
+  const overlappingTimes = await listFirstDialTimes(context, 60 * second, ["https://b.example"]);
+  assert.deepEqual(overlappingTimes.slice(0, 6), [0, 3, 6, 9, 12, 57]);
+});
+
+test("first dials that fail quickly do not back off", async (context) => {
+  assert.equal((await listFirstDialTimes(context, 5 * second)).length, 30);
+});
 
 test("a hint that is handled during a dial does not delay the dial after that connection", async () => {
   const clock = new VirtualClock();
