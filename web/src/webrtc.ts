@@ -8,6 +8,13 @@ import { trackCount } from "./keyring/media-key.js";
 import { findLayout } from "./webrtc/codecs.js";
 import type { PageMessage, TransformOptions, WorkerMessage } from "./webrtc/messages.js";
 
+declare global {
+  interface RTCConfiguration {
+    /** Chromium only. No frame of the connection then bypasses a transform. */
+    encodedInsertableStreams?: boolean;
+  }
+}
+
 export interface AttachOptions {
   /** Receives the error of an unsupported codec, or of a worker that failed. The default is `reportError`. */
   readonly onError?: (error: Error) => void;
@@ -36,6 +43,7 @@ class Attachment {
   readonly #onError: (error: Error) => void;
 
   constructor(
+    connection: RTCPeerConnection,
     private readonly target: RTCRtpSender | RTCRtpReceiver,
     direction: TransformOptions["direction"],
     { onError = (error) => reportError(error) }: AttachOptions,
@@ -43,6 +51,12 @@ class Attachment {
   ) {
     if (typeof RTCRtpScriptTransform === "undefined") {
       throw new TypeError("this browser has no RTCRtpScriptTransform, so it cannot encrypt WebRTC media");
+    }
+    // Without it, Chromium accepts and ignores a transform that is set after the task that created `target`.
+    if (connection.getConfiguration().encodedInsertableStreams === false) {
+      throw new TypeError(
+        "the RTCPeerConnection needs encodedInsertableStreams: true, or its frames can bypass the encryption",
+      );
     }
     // Bundlers recognise this exact form.
     const used = (worker ??= new Worker(new URL("./transform-worker.js", import.meta.url), { type: "module" }));
@@ -82,14 +96,19 @@ class Attachment {
   }
 }
 
-/** Encrypts the frames of `rtpSender`, on a track of its own. Call it at once after `addTrack` or `addTransceiver`. */
-export function attachSender(call: Call, rtpSender: RTCRtpSender, options: AttachOptions = {}): SenderAttachment {
+/** Encrypts the frames of `rtpSender`, on a track of its own. Call it before `connection` negotiates that sender. */
+export function attachSender(
+  call: Call,
+  connection: RTCPeerConnection,
+  rtpSender: RTCRtpSender,
+  options: AttachOptions = {},
+): SenderAttachment {
   const tracks = usedTracks.get(call) ?? new Set<number>();
   // From the top, to leave the low numbers to the application's own frames.
   let track = trackCount - 1;
   while (tracks.has(track)) track--;
   if (track === 0) throw new RangeError(`the call has ${tracks.size} attached senders, which is the limit`);
-  const attachment = new Attachment(rtpSender, "encrypt", options);
+  const attachment = new Attachment(connection, rtpSender, "encrypt", options);
   usedTracks.set(call, tracks.add(track));
   const exportKey = () =>
     call.exportSenderKey(track).catch((error: unknown) => {
@@ -110,13 +129,14 @@ export function attachSender(call: Call, rtpSender: RTCRtpSender, options: Attac
  */
 export function attachReceiver(
   call: Call,
+  connection: RTCPeerConnection,
   rtpReceiver: RTCRtpReceiver,
   sender: MembershipId,
   options: AttachOptions = {},
 ): ReceiverAttachment {
   // That fails, and so makes the call ask for the key.
   const requestKey = (data: Uint8Array<ArrayBuffer>) => void call.decrypt({ sender, data }).catch(() => undefined);
-  const attachment = new Attachment(rtpReceiver, "decrypt", options, requestKey);
+  const attachment = new Attachment(connection, rtpReceiver, "decrypt", options, requestKey);
   let device = call.getMember(sender);
   const setSender = (id: MembershipId) => {
     device = call.getMember(id) ?? (id === sender ? device : undefined);

@@ -1,6 +1,13 @@
 // The page of webrtc.test.ts: one device, with a peer connection for each name.
 
-import { attachReceiver, attachSender, type Call, Client, isCodecSupported } from "@rollcall/client";
+import {
+  attachReceiver,
+  attachSender,
+  type Call,
+  Client,
+  isCodecSupported,
+  type ReceiverAttachment,
+} from "@rollcall/client";
 
 /** Of one track. For audio, a frame is 20 ms. */
 export interface TrackCounts {
@@ -13,6 +20,7 @@ export interface TrackCounts {
 
 const samplesPerFrame = 960;
 const connections = new Map<string, RTCPeerConnection>();
+const receiverAttachments: ReceiverAttachment[] = [];
 const errors: string[] = [];
 const options = { onError: (error: Error) => errors.push(error.message) };
 let call: Call;
@@ -39,13 +47,15 @@ async function describeConnection(connection: RTCPeerConnection): Promise<string
   await connection.setLocalDescription();
   const endMs = performance.now() + 5_000;
   while (!/ udp \d+ 127\.0\.0\.1 /i.test(connection.localDescription?.sdp ?? "") && performance.now() < endMs) {
-    await new Promise((resolve) => setTimeout(resolve, 10));
+    await sleep(10);
   }
   return connection.localDescription?.sdp ?? "";
 }
 
-function createConnection(name: string): RTCPeerConnection {
-  const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+const sleep = (durationMs: number) => new Promise((resolve) => setTimeout(resolve, durationMs));
+
+function createConnection(name: string, encodedInsertableStreams: boolean): RTCPeerConnection {
+  const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle", encodedInsertableStreams });
   connections.set(name, connection);
   return connection;
 }
@@ -58,16 +68,19 @@ const peer = {
     return call.getMembershipId() ?? "";
   },
 
+  getMembershipId: () => call.getMembershipId(),
+
   leaveCall: () => call.leave().then(() => undefined),
 
-  /** Sends one track for each of `mimeTypes`. */
-  createOffer(name: string, mimeTypes: string[], isEncrypted: boolean): Promise<string> {
-    const connection = createConnection(name);
+  /** Sends one track for each of `mimeTypes`. It attaches each in a later task than the one that created it. */
+  async createOffer(name: string, mimeTypes: string[], isEncrypted: boolean): Promise<string> {
+    const connection = createConnection(name, isEncrypted);
     for (const mimeType of mimeTypes) {
       const kind = mimeType.startsWith("audio") ? "audio" : "video";
       const track = (tracks ??= createTracks())[kind] ?? kind;
       const transceiver = connection.addTransceiver(track, { direction: "sendonly" });
-      if (isEncrypted) attachSender(call, transceiver.sender, options);
+      await sleep(20);
+      if (isEncrypted) attachSender(call, connection, transceiver.sender, options);
       const codecs = RTCRtpSender.getCapabilities(kind)?.codecs ?? [];
       const candidates = codecs.filter((codec) => codec.mimeType === mimeType);
       const codec = candidates.find(isCodecSupported) ?? candidates[0];
@@ -79,9 +92,9 @@ const peer = {
 
   /** Decrypts unless `sender` is empty. */
   async createAnswer(name: string, sdp: string, sender: string): Promise<string> {
-    const connection = createConnection(name);
+    const connection = createConnection(name, sender !== "");
     connection.ontrack = ({ receiver, track }) => {
-      if (sender) attachReceiver(call, receiver, sender, options);
+      if (sender) receiverAttachments.push(attachReceiver(call, connection, receiver, sender, options));
       const element = Object.assign(document.createElement("video"), { srcObject: new MediaStream([track]) });
       void document.body.appendChild(element).play();
     };
@@ -91,6 +104,25 @@ const peer = {
 
   acceptAnswer: async (name: string, sdp: string) =>
     connections.get(name)?.setRemoteDescription({ type: "answer", sdp }),
+
+  /** Encrypts the existing tracks for the call that was joined last. */
+  reattachSenders(): void {
+    for (const connection of connections.values()) {
+      for (const sender of connection.getSenders()) attachSender(call, connection, sender, options);
+    }
+  },
+
+  setSender(sender: string): void {
+    for (const attachment of receiverAttachments) attachment.setSender(sender);
+  },
+
+  /** Attaches one side of a transceiver of a connection with the default configuration. */
+  attachToDefaultConnection(side: "sender" | "receiver"): void {
+    const connection = new RTCPeerConnection();
+    const { sender, receiver } = connection.addTransceiver("video");
+    if (side === "sender") attachSender(call, connection, sender);
+    else attachReceiver(call, connection, receiver, call.getMembershipId() ?? "");
+  },
 
   closeConnection: (name: string) => connections.get(name)?.close(),
 

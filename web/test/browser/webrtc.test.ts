@@ -127,20 +127,57 @@ test("every codec decodes through a join and a leave, and the leaver is locked o
   await closeDevices(source, stayer, joiner, leaver);
 });
 
-test("the worker stops at the end of its key's validity while the page is stalled", async () => {
-  const [source, target] = [await joinDevice(), await joinDevice()];
+test("the worker stops at the end of its key's validity while the page is stalled, and resumes after a rejoin", async () => {
+  const [source, target, stalledTarget] = [await joinDevice(), await joinDevice(), await joinDevice()];
   // An oscillator runs without the page's thread, and a canvas does not.
   const link = await connectDevices(source, target, { types: ["audio/opus"] });
-  await waitForFrames(link, 1);
-  const stall = callPeer(source.page, "blockThread", 17_000);
+  const stalledLink = await connectDevices(source, stalledTarget, { types: ["audio/opus"] });
+  await Promise.all([waitForFrames(link, 1), waitForFrames(stalledLink, 1)]);
+  // That is longer than the lease.
+  const stalls = [source, stalledTarget].map(({ page }) => callPeer(page, "blockThread", 23_000));
   await sleep(2_000);
   await waitForFrames(link, 1);
   await sleep(12_500);
-  const packetCount = link.relay.mediaPacketCount;
+  const packetCount = link.relay.framePacketCount;
   await sleep(1_000);
-  assert.equal(link.relay.mediaPacketCount, packetCount);
-  await stall;
+  assert.equal(link.relay.framePacketCount, packetCount);
+  await Promise.all(stalls);
+
+  for (const { page, id } of [source, stalledTarget]) {
+    await waitUntil("a rejoin", 10_000, async () => ((await callPeer(page, "getMembershipId")) ?? id) !== id);
+  }
+  await Promise.all([waitForFrames(link, 1), waitForFrames(stalledLink, 1)]);
+  await closeDevices(source, target, stalledTarget);
+});
+
+test("a reused receiver decodes another sender only after setSender", async () => {
+  const [source, target] = [await joinDevice(), await joinDevice()];
+  const link = await connectDevices(source, target);
+  await waitForFrames(link);
+  const token = await cluster.issueToken(0, "second-sender");
+  const secondId = await callPeer(
+    source.page,
+    "joinCall",
+    cluster.getServer(0).url,
+    token,
+    cluster.description.room_id,
+  );
+  await callPeer(source.page, "reattachSenders");
+  await sleep(1_500);
+  const frameCounts = await readFrameCounts(link);
+  await sleep(1_000);
+  assert.deepEqual(await readFrameCounts(link), frameCounts);
+  await callPeer(target.page, "setSender", secondId);
+  await waitForFrames(link);
   await closeDevices(source, target);
+});
+
+test("a connection on which Chromium can ignore a transform is refused", async () => {
+  const device = await joinDevice();
+  for (const side of ["sender", "receiver"] as const) {
+    await assert.rejects(callPeer(device.page, "attachToDefaultConnection", side), /encodedInsertableStreams: true/);
+  }
+  await closeDevices(device);
 });
 
 test("an unsupported codec is refused by name, and none of its frames is sent", async () => {

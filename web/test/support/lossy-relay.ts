@@ -5,10 +5,13 @@ import { once } from "node:events";
 
 /** One packet in each run of this many of an RTP stream is dropped, which is 2%. */
 const lossPeriod = 50;
+const paddingBit = 0x20;
 
 export class LossyRelay {
   droppedCount = 0;
   mediaPacketCount = 0;
+  /** Leaves out padding, with which Chromium probes the bandwidth even while it sends no frame. */
+  framePacketCount = 0;
   readonly #packetCounts = new Map<number, number>();
   readonly #sockets = [createSocket("udp4"), createSocket("udp4")] as const;
   readonly #peerPorts = [0, 0];
@@ -48,6 +51,7 @@ export class LossyRelay {
     const index = this.#packetCounts.get(source) ?? 0;
     this.#packetCounts.set(source, index + 1);
     this.mediaPacketCount++;
+    if ((packet.readUint8(0) & paddingBit) === 0) this.framePacketCount++;
     const isLost = index % lossPeriod === (17 * Math.floor(index / lossPeriod) + 23) % lossPeriod;
     this.droppedCount += Number(isLost);
     return isLost;
