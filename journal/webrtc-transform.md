@@ -15,6 +15,18 @@ exported the first key, so the first 3.9 s were lost.
 | Who has the keys? | One port and one set of ciphers for each attachment. | Shared state needs identifiers and reference counts, and saves one key derivation. |
 | A frame without a key | Waits 500 ms, once for each outage. | Dropping a joiner's first frame drops its only key frame. |
 
+## Late transforms
+
+The first recipe said to attach in the task that creates the sender or delivers the `track` event, and its tests sent one way only.
+Chromium 156 accepts a transform after the task that created the sender or receiver, and never uses it. A sender attached 300 ms late sent
+plaintext: a peer without keys decoded 70 of 70 frames. An offerer's receiver is older than its `track` event, so it never decrypted, and played
+unencrypted frames.
+
+| Option | Result |
+| --- | --- |
+| Require `encodedInsertableStreams: true` | Chosen. Late senders and receivers, a replaced transform and a renegotiation to H.264 all decode, and a sender without a transform sends nothing. The attach functions need the connection to check it. |
+| Call `createEncodedStreams`, which throws when it is late | It detects the case, but otherwise claims the frames, and an offerer's receiver would still be late. |
+
 ## Results
 
 `webrtc.test.ts` in Chromium 156, 27 s with a join and a leave, 148 of 7,340 packets lost. The plain connection ran at the same time.
