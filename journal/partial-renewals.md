@@ -58,6 +58,7 @@ The hard part was what the home server's own API shows of a member that has not 
 | --- | --- |
 | List it if the log is intact. | A hang-up in a room on one server was lost in an undetectable rollback, and the member returned (1 of 600 schedules). After a wipe, the home server omitted members that its peers showed, for 9 s. |
 | List it if another server of the room has been heard. | That server had the leave, but a slow link had yet to fetch it. It must also have no own event to return, and must have outlived the outage. |
+| Another server that has outlived the outage shows all of the room's members. | After a wipe, the mirrors had a join that no server of the room had shown, and nobody had its leave (low-threshold seed 14022). A peer's first summary now names the restarted server's memberships that it shows, at 8 bytes each, and the API lists only those. Stream positions would not do: a peer can hold a join that no fresh renewal has admitted. |
 | The first response of a watch can simply omit it. | The checker took that for a leave, and so would an SFU. The response now names such members, and the stream reports their leaves. |
 | A server that gets partial renewals needs no forwarded ones. | A restarted peer lacked an absent member that a third server showed, for 13 s of the origin's crash loop. |
 | The checker can stay as it is. | It took a listing after a wipe as proof that the membership would go on. It now takes the device's next roster. |

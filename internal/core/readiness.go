@@ -7,7 +7,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/recovery"
-	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -136,7 +135,7 @@ func (e *Engine) newUnreadyError(awaited string) error {
 
 // requireRoster fails while the API would omit members of r that are expected back within seconds.
 func (e *Engine) requireRoster(r *room) error {
-	if e.calls.HasUnresumedMember(r.call) && e.recovery.IsListingIncomplete(e.now, e.isCorroborated(r)) {
+	if e.calls.HasUnresumedMember(r.call) && e.recovery.IsListingIncomplete(e.now, e.replication.IsCorroborated(r.Room) && !e.calls.HasUnlistedMember(r.call)) {
 		return e.newUnreadyError("the room's devices to resume")
 	}
 	return nil
@@ -147,13 +146,4 @@ func (e *Engine) handleReturnedRenewal(p *peer, renewal *pb.Renewal, dating cloc
 		p.ReturnedAt = dating.ConvertTime(clock.Time(renewal.AsOfUs))
 		e.stepRecovery(recovery.ReturnedRenewal{RenewedAt: p.ReturnedAt})
 	}
-}
-
-// isCorroborated reports whether another server still shows the unresumed members of r: it has outlived the
-// outage, and has no own event of this server, such as a leave, that this server lacks.
-func (e *Engine) isCorroborated(r *room) bool {
-	isShowing := func(remote *replication.Origin) bool {
-		return remote.IsParticipant && remote.Entries.GetConfirmedAt() != 0 && e.now < remote.Peer.ReturnedAt.Add(limits.EntryTTL)
-	}
-	return slices.ContainsFunc(r.ListRemoteOrigins(), isShowing) && !slices.ContainsFunc(r.ListRemoteOrigins(), (*replication.Origin).IsOfferingOwnEvents)
 }

@@ -39,8 +39,9 @@ type Absences struct {
 	ByPrefix map[uint64]Absence
 	// IsHeld stops the confirmation of the whole origin, instead of that of each unresumed entry.
 	IsHeld bool
-	// Audience is local, and is not encoded.
+	// Audience and Unlisted are local, and are not encoded. Unlisted has the prefixes that the API omits despite AudienceAll.
 	Audience Audience
+	Unlisted map[uint64]bool
 }
 
 // DecodeAbsences accepts nil. It ignores prefixes beyond the number of entries that an origin can have.
@@ -81,7 +82,8 @@ func (o *Origin) GetAbsences() *Absences { return o.absences }
 func (o *Origin) SetAbsences(absences *Absences) bool {
 	previous := o.absences
 	if previous == absences || (previous != nil && absences != nil &&
-		previous.IsHeld == absences.IsHeld && previous.Audience == absences.Audience && maps.Equal(previous.ByPrefix, absences.ByPrefix)) {
+		previous.IsHeld == absences.IsHeld && previous.Audience == absences.Audience &&
+		maps.Equal(previous.ByPrefix, absences.ByPrefix) && maps.Equal(previous.Unlisted, absences.Unlisted)) {
 		return false
 	}
 	o.Detach()
@@ -127,7 +129,7 @@ func (o *Origin) markAbsentEntries() {
 		absence := o.getAbsence(entry)
 		// A hold confirms nobody, so it need not make an entry unconfirmed.
 		isUnconfirmed := absence == Unresumed && (entry.isUnconfirmed || !o.absences.IsHeld)
-		isUnlisted := absence != Present && o.absences.Audience == AudienceDevices
+		isUnlisted := absence != Present && (o.absences.Audience == AudienceDevices || o.absences.Unlisted[entry.ID.GetPrefix()])
 		if isUnconfirmed != entry.isUnconfirmed || isUnlisted != entry.isUnlisted {
 			entry.isUnconfirmed, entry.isUnlisted = isUnconfirmed, isUnlisted
 			entry.markUpdated()

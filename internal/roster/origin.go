@@ -85,6 +85,16 @@ func (o *Origin) Find(id event.MembershipID) *Entry { return o.entries[id] }
 // ListEntries yields the live entries in no particular order.
 func (o *Origin) ListEntries() iter.Seq[*Entry] { return maps.Values(o.entries) }
 
+// ListShownPrefixes returns the ID prefixes of the shown entries in no particular order.
+func (o *Origin) ListShownPrefixes() (prefixes []uint64) {
+	for _, entry := range o.entries {
+		if entry.isShown {
+			prefixes = append(prefixes, entry.ID.GetPrefix())
+		}
+	}
+	return prefixes
+}
+
 // CountEntries returns the number of live entries.
 func (o *Origin) CountEntries() int { return len(o.entries) }
 

@@ -159,3 +159,32 @@ func TestLostHangUpThatNoOtherServerShowsIsNotListedAgain(t *testing.T) {
 		})
 	})
 }
+
+// P3: only the mirrors have the leaver's join, and nobody has its leave.
+func TestWipedServerListsOnlyTheAbsentMembersThatAPeerShows(t *testing.T) {
+	const nonMirror = 3
+	simulateRoom(t, 4, func(f *fixture) {
+		missing, b := f.join(serverA, "missing"), f.join(nonMirror, "b")
+		f.waitUntil(10*time.Second, f.verifyCall(missing, b))
+		f.cutServer(nonMirror)
+		leaver := f.join(serverA, "leaver")
+		time.Sleep(time.Second)
+		f.cutServer(serverA)
+		leaver.hangUp()
+		missing.Close()
+		f.restartServer(serverA, (*Server).WipeData)
+		f.Network.HealAll()
+		time.Sleep(limits.MaxListingDelay)
+		if entryCounts, leaveCounts := f.countCallEvents(); entryCounts["leaver"] != 1 || leaveCounts["leaver"] != 0 {
+			f.Fatalf("the leaver has %d entries and %d leaves, expected 1 and 0", entryCounts["leaver"], leaveCounts["leaver"])
+		}
+		f.requireThroughout(4*time.Second, func() error {
+			for _, reader := range []*device{b, missing} {
+				if roster, err := f.readRoster(reader); !slices.Equal(roster, []string{"b", "missing"}) {
+					return errors.Join(err, fmt.Errorf("the roster of server %d is %v, expected [b missing]", reader.server, roster))
+				}
+			}
+			return nil
+		})
+	})
+}

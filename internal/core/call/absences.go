@@ -114,6 +114,11 @@ func (member *membership) getAbsence() roster.Absence {
 	return roster.Overdue
 }
 
+// isUnlisted reports whether the API omits an absent member although its room has the given audience.
+func (member *membership) isUnlisted(audience roster.Audience) bool {
+	return audience == roster.AudienceAll && member.isUnresumed && !member.room.state.IsShownByPeer(member.entry.ID)
+}
+
 // hasNewAbsences reports whether the stated absences of r must be replaced. A new absence cannot wait. A return
 // can, unless it is the last, so that a large call's returns cost its devices one change a second.
 func (m *Machine) hasNewAbsences(r *Room) bool {
@@ -123,7 +128,8 @@ func (m *Machine) hasNewAbsences(r *Room) bool {
 		return true
 	}
 	for member := range absences.members {
-		if stated.ByPrefix[member.entry.ID.GetPrefix()] != member.getAbsence() {
+		prefix := member.entry.ID.GetPrefix()
+		if stated.ByPrefix[prefix] != member.getAbsence() || stated.Unlisted[prefix] != member.isUnlisted(audience) {
 			return true
 		}
 	}
@@ -145,10 +151,13 @@ func (m *Machine) replaceAbsences(r *Room) {
 	var stated *roster.Absences
 	if absences := m.absences[r]; len(absences.members) > 0 {
 		absences.statedAt = m.now
-		stated = &roster.Absences{ByPrefix: make(map[uint64]roster.Absence, len(absences.members))}
+		stated = &roster.Absences{ByPrefix: make(map[uint64]roster.Absence, len(absences.members)), Unlisted: make(map[uint64]bool)}
 		stated.IsHeld, stated.Audience = m.getAbsencePolicy(r)
 		for member := range absences.members {
 			stated.ByPrefix[member.entry.ID.GetPrefix()] = member.getAbsence()
+			if member.isUnlisted(stated.Audience) {
+				stated.Unlisted[member.entry.ID.GetPrefix()] = true
+			}
 		}
 	} else {
 		delete(m.absences, r)
@@ -162,6 +171,18 @@ func (m *Machine) HasAbsences() bool { return len(m.absences) > 0 }
 
 // HasUnresumedMember reports whether a membership of an earlier run is absent from the room.
 func (m *Machine) HasUnresumedMember(r *Room) bool { return m.absences[r].hasUnresumedMember() }
+
+// HasUnlistedMember reports whether the API omits an unresumed member of the room even with roster.AudienceAll.
+func (m *Machine) HasUnlistedMember(r *Room) bool {
+	if absences := m.absences[r]; absences != nil {
+		for member := range absences.members {
+			if member.isUnlisted(roster.AudienceAll) {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // ListAbsentRooms returns the IDs of the rooms that have absences.
 func (m *Machine) ListAbsentRooms(yield func(roomID string) bool) {

@@ -58,11 +58,7 @@ func (m *Machine) listForwardedRenewals(recipient *Origin) (renewals []*pb.Forwa
 			continue
 		}
 		renewal := &pb.ForwardedRenewal{SignedRenewal: o.Peer.ledger.Latest, ConfirmedAtUs: int64(o.Entries.GetRenewedAt())}
-		for entry := range o.Entries.ListEntries() {
-			if entry.IsShown() {
-				renewal.MembershipPrefixes = append(renewal.MembershipPrefixes, entry.ID.GetPrefix())
-			}
-		}
+		renewal.MembershipPrefixes = o.Entries.ListShownPrefixes()
 		renewals = append(renewals, renewal)
 	}
 	return renewals

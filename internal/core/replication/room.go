@@ -49,6 +49,8 @@ type Origin struct {
 	published      publishedOrigin
 	// forwarded is a second-hand renewal that waits for the events that it covers.
 	forwarded *forwardedRenewal
+	// shownPrefixes has the memberships of this server that the peer showed after this run's start.
+	shownPrefixes map[uint64]bool
 	// isAwaitingMarks retains the link to a server that has left the room, until it sends a summary.
 	isAwaitingMarks bool
 	exchange

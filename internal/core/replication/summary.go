@@ -41,6 +41,10 @@ func (r *Room) encodeMarks() (marks []*pb.StreamMark) {
 func (m *Machine) sendSummary(recipient *Origin, summary *pb.RoomSummary) {
 	summary.RosterDigest, summary.ForwardedRenewals = recipient.Room.Roster.GetDigest(), m.listForwardedRenewals(recipient)
 	summary.Absences = recipient.Room.Own.Entries.GetAbsences().Encode()
+	mayHaveRestarted := !recipient.Entries.IsCovered() || recipient.Entries.GetAbsences() != nil
+	if mayHaveRestarted && (summary.NeedsAnswer || summary.IsAnswer) {
+		summary.ShownPrefixes = recipient.Entries.ListShownPrefixes()
+	}
 	m.SendToPeer(recipient.Peer, newSummaryMessage(recipient.Room.ID, summary))
 }
 
@@ -56,6 +60,7 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 	}
 	sender := m.EnsureOrigin(r, p.Name)
 	m.setAwaitingMarks(sender, false)
+	m.recordShownPrefixes(sender, summary.ShownPrefixes)
 	// A copy, because pushes raise it while the request still needs the original.
 	sender.hasStated, sender.stated = true, slices.Clone(marks[p.Name])
 	if !sender.isCovered() {

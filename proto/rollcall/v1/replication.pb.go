@@ -797,7 +797,10 @@ type RoomSummary struct {
 	RosterDigest uint64 `protobuf:"fixed64,5,opt,name=roster_digest,json=rosterDigest,proto3" json:"roster_digest,omitempty"`
 	IsAnswer     bool   `protobuf:"varint,6,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
 	// Replaces the sender's previous Absences in the room, also if it is unset.
-	Absences      *Absences `protobuf:"bytes,7,opt,name=absences,proto3" json:"absences,omitempty"`
+	Absences *Absences `protobuf:"bytes,7,opt,name=absences,proto3" json:"absences,omitempty"`
+	// The ID prefixes of the receiver's memberships that the sender's roster shows, if the receiver may have
+	// restarted. Only with `needs_answer` or `is_answer`.
+	ShownPrefixes []uint64 `protobuf:"fixed64,8,rep,packed,name=shown_prefixes,json=shownPrefixes,proto3" json:"shown_prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +880,13 @@ func (x *RoomSummary) GetIsAnswer() bool {
 func (x *RoomSummary) GetAbsences() *Absences {
 	if x != nil {
 		return x.Absences
+	}
+	return nil
+}
+
+func (x *RoomSummary) GetShownPrefixes() []uint64 {
+	if x != nil {
+		return x.ShownPrefixes
 	}
 	return nil
 }
@@ -1982,7 +1992,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0eis_call_stream\x18\x03 \x01(\bR\fisCallStream\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12/\n" +
 	"\x13checkpoint_sequence\x18\x05 \x01(\x04R\x12checkpointSequence\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xcc\x02\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xf3\x02\n" +
 	"\vRoomSummary\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\x12!\n" +
 	"\fneeds_answer\x18\x02 \x01(\bR\vneedsAnswer\x12(\n" +
@@ -1990,7 +2000,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x12forwarded_renewals\x18\x04 \x03(\v2\x1d.rollcall.v1.ForwardedRenewalR\x11forwardedRenewals\x12#\n" +
 	"\rroster_digest\x18\x05 \x01(\x06R\frosterDigest\x12\x1b\n" +
 	"\tis_answer\x18\x06 \x01(\bR\bisAnswer\x121\n" +
-	"\babsences\x18\a \x01(\v2\x15.rollcall.v1.AbsencesR\babsences\"\xb5\x02\n" +
+	"\babsences\x18\a \x01(\v2\x15.rollcall.v1.AbsencesR\babsences\x12%\n" +
+	"\x0eshown_prefixes\x18\b \x03(\x06R\rshownPrefixes\"\xb5\x02\n" +
 	"\aRenewal\x12\x18\n" +
 	"\bas_of_us\x18\x01 \x01(\x03R\x06asOfUs\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12A\n" +

@@ -1,0 +1,40 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// A restarted server may have lost the leave of a membership that has not resumed. Its API lists such a
+// membership only if another server shows it, because P3 then requires the two to agree.
+
+// recordShownPrefixes ignores prefixes once the entries of earlier runs have expired, and beyond the number
+// of entries that an origin can have.
+func (m *Machine) recordShownPrefixes(sender *Origin, prefixes []uint64) {
+	if len(prefixes) == 0 || m.now.Sub(m.options.StartedAt) >= limits.EntryTTL {
+		return
+	}
+	if sender.shownPrefixes == nil {
+		sender.shownPrefixes = make(map[uint64]bool)
+	}
+	for _, prefix := range prefixes[:min(len(prefixes), 2*limits.MaxCallSize-len(sender.shownPrefixes))] {
+		sender.shownPrefixes[prefix] = true
+	}
+}
+
+// IsShownByPeer reports whether a server of r has shown this server's membership with this ID prefix since the
+// start, and its entry there is unexpired.
+func (m *Machine) IsShownByPeer(r *Room, prefix uint64) bool {
+	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool { return remote.shownPrefixes[prefix] && m.isShowingEarlierRun(remote) })
+}
+
+// IsCorroborated reports whether IsShownByPeer is conclusive: a server of r has outlived the outage, and none
+// has an own event of this server, such as a leave, that this server lacks.
+func (m *Machine) IsCorroborated(r *Room) bool {
+	return slices.ContainsFunc(r.ListRemoteOrigins(), m.isShowingEarlierRun) && !slices.ContainsFunc(r.ListRemoteOrigins(), (*Origin).IsOfferingOwnEvents)
+}
+
+func (m *Machine) isShowingEarlierRun(remote *Origin) bool {
+	return remote.IsParticipant && remote.Entries.GetConfirmedAt() != 0 && m.now < remote.Peer.ReturnedAt.Add(limits.EntryTTL)
+}
