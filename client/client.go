@@ -17,6 +17,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/rollcall/rollcall/client/internal/transport"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
@@ -60,7 +61,7 @@ type Options struct {
 // Client is one device. Each Call has its own connection. It is safe for concurrent use.
 type Client struct {
 	options   Options
-	addresses *addressBook
+	addresses *transport.AddressBook
 
 	// lobbyMutex guards lobby, which is nil unless its connection awaits a join. It is taken before Call.mutex.
 	lobbyMutex sync.Mutex
@@ -80,7 +81,7 @@ func New(options Options) (*Client, error) {
 	if err := validateOptions(options); err != nil {
 		return nil, err
 	}
-	addresses, err := newAddressBook(options)
+	addresses, err := transport.NewAddressBook(options.ServerURL, options.FallbackURLs)
 	if err != nil {
 		return nil, err
 	}

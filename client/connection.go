@@ -10,9 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gobwas/ws"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/client/internal/codec"
+	"github.com/rollcall/rollcall/client/internal/transport"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
@@ -31,15 +32,6 @@ const (
 
 var errQueueFull = fmt.Errorf("more than %d bytes wait to be written to the server", maxQueueSize)
 
-// frameBuffers keeps frame-sized buffers out of idle connections.
-var frameBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-func takeFrameBuffer() *bytes.Buffer {
-	buffer := frameBuffers.Get().(*bytes.Buffer)
-	buffer.Reset()
-	return buffer
-}
-
 // connection is one WebSocket, from its dial on. One goroutine dials it, and then one reads it. Another
 // exists only while there is something to write.
 type connection struct {
@@ -51,7 +43,7 @@ type connection struct {
 	serverURL string
 	// raw and socket are set before the connection becomes the owner's active one.
 	raw    net.Conn
-	socket webSocket
+	socket transport.WebSocket
 
 	// The owner's mutex guards these three. isReached is set once the TCP connection exists, and with it
 	// ipAddress if the host has several. hasAlternative is true if the server has another URL or IP address.
@@ -94,39 +86,40 @@ func (c *connection) dial() error {
 	if err != nil {
 		return fmt.Errorf("get token: %w", err)
 	}
-	stream, err := dialWebSocket(c.ctx, options, c.serverURL, c.dialTCP, c.owner.resumeMark.Load().GetText())
+	dialer := transport.Dialer{Dial: c.dialTCP, TLSConfig: options.TLSConfig, UsesProxy: options.Dial == nil}
+	stream, err := dialer.DialWebSocket(c.ctx, c.serverURL, c.owner.resumeMark.Load().GetText())
 	if err != nil {
 		return err
 	}
-	c.socket.initialize(stream, stream)
+	c.socket.Initialize(stream, stream)
 	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: options.DeviceID}}})
 	return nil
 }
 
 // dialTCP returns a connection that is closed when c.ctx ends, which interrupts all I/O on it.
 func (c *connection) dialTCP(_ context.Context, network, address string) (net.Conn, error) {
-	var result attempt
+	var result transport.Attempt
 	if dial := c.owner.options.Dial; dial != nil {
-		result.socket, result.err = dial(c.ctx, network, address)
+		result.Socket, result.Err = dial(c.ctx, network, address)
 	} else {
-		result = c.owner.addresses.dialHost(c.ctx, address)
+		result = c.owner.addresses.DialHost(c.ctx, address)
 	}
-	if result.err != nil {
-		return nil, result.err
+	if result.Err != nil {
+		return nil, result.Err
 	}
-	c.raw = result.socket
-	c.owner.recordTCPConnection(c, result.address, result.hasAlternative)
+	c.raw = result.Socket
+	c.owner.recordTCPConnection(c, result.Address, result.HasAlternative)
 	context.AfterFunc(c.ctx, func() { _ = c.raw.Close() })
 	return progressConn{c.raw, c}, nil
 }
 
 // readFrame returns a frame that is valid until the next use of decoder.
-func (c *connection) readFrame(decoder *frameDecoder) (*pb.ServerFrame, clock.Dating, error) {
-	decoder.input.Reset()
-	if err := c.socket.readMessage(&decoder.input, limits.MaxServerFrameSize); err != nil {
+func (c *connection) readFrame(decoder *codec.FrameDecoder) (*pb.ServerFrame, clock.Dating, error) {
+	decoder.Input.Reset()
+	if err := c.socket.ReadMessage(&decoder.Input, limits.MaxServerFrameSize); err != nil {
 		return nil, clock.Dating{}, err
 	}
-	frame, err := decoder.decodeFrame()
+	frame, err := decoder.DecodeFrame()
 	if err != nil {
 		return nil, clock.Dating{}, fmt.Errorf("decode server frame: %w", err)
 	}
@@ -210,8 +203,8 @@ func (c *connection) flush() {
 
 func (c *connection) runWriter() {
 	growStack[[writerStackSize]byte](false)
-	buffer := takeFrameBuffer()
-	defer frameBuffers.Put(buffer)
+	buffer := transport.TakeFrameBuffer()
+	defer transport.ReleaseFrameBuffer(buffer)
 	for {
 		frame, extendsLease := c.takeFrame(buffer)
 		if frame == nil {
@@ -221,7 +214,7 @@ func (c *connection) runWriter() {
 			observe()
 		}
 		// After a failed write the reader still gets the server's last Error, and then fails too.
-		if c.socket.writeMessage(ws.OpBinary, frame) != nil {
+		if c.socket.WriteBinary(frame) != nil {
 			return
 		}
 	}
@@ -241,14 +234,14 @@ func (c *connection) takeFrame(buffer *bytes.Buffer) (frame []byte, extendsLease
 	for count := 0; len(c.queue) > 0 && count < maxBatchMessageCount && len(frame) < maxBatchSize; count++ {
 		next := c.queue[0]
 		c.queue, c.queuedSize = c.queue[1:], c.queuedSize-len(next.encoded)
-		frame, extendsLease = appendMessage(frame, next.encoded), extendsLease || next.isJoin
+		frame, extendsLease = codec.AppendMessage(frame, next.encoded), extendsLease || next.isJoin
 	}
 	if c.hasAcknowledgement {
-		frame = appendAcknowledgement(frame, c.installedKeyCount)
+		frame = codec.AppendAcknowledgement(frame, c.installedKeyCount)
 		c.hasAcknowledgement, c.isAcknowledgementDue = false, false
 	}
 	if c.isKeepAliveDue {
-		frame = appendKeepAlive(frame)
+		frame = codec.AppendKeepAlive(frame)
 		c.isKeepAliveDue, extendsLease = false, true
 	}
 	return frame, extendsLease

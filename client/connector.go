@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rollcall/rollcall/client/internal/codec"
+	"github.com/rollcall/rollcall/client/internal/transport"
 	"github.com/rollcall/rollcall/internal/keyring"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -57,7 +59,7 @@ var (
 type connectionHandler interface {
 	// handleConnect runs when opened has become the active connection, with Hello queued.
 	handleConnect(opened *connection)
-	// handleFrame must keep only what frameDecoder.decodeFrame leaves valid.
+	// handleFrame must keep only what codec.FrameDecoder.DecodeFrame leaves valid.
 	handleFrame(source *connection, frame *pb.ServerFrame, dating clock.Dating)
 	// handleDialError runs for each dial that fails by itself.
 	handleDialError(err error)
@@ -71,7 +73,7 @@ type connectionHandler interface {
 type connector struct {
 	options   *Options
 	clock     clock.Clock
-	addresses *addressBook
+	addresses *transport.AddressBook
 	observer  atomic.Pointer[Observer]
 	handler   connectionHandler
 	ctx       context.Context
@@ -192,11 +194,11 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 		c.cancelDial(c.dials[0])
 	}
 	if c.active != nil {
-		c.addresses.avoid(c.active.serverURL, c.active.ipAddress)
+		c.addresses.Avoid(c.active.serverURL, c.active.ipAddress)
 	}
-	urls := c.addresses.listURLs()
+	urls := c.addresses.ListURLs()
 	dialled := &connection{owner: c, serverURL: urls[0], hasAlternative: len(urls) > 1, startedAt: now, echo: clock.NewEcho(now)}
-	c.addresses.avoid(dialled.serverURL)
+	c.addresses.Avoid(dialled.serverURL)
 	dialled.ctx, dialled.close = context.WithCancelCause(c.ctx)
 	c.dials, c.dialAt = append(c.dials, dialled), now.Add(dialSpacing)
 	c.goroutines.Go(func() { c.runDial(dialled) })
@@ -211,7 +213,7 @@ func (c *connector) recordTCPConnection(reached *connection, ipAddress string, h
 		return
 	}
 	reached.isReached, reached.ipAddress, reached.hasAlternative = true, ipAddress, reached.hasAlternative || hasAlternative
-	c.addresses.avoid(ipAddress)
+	c.addresses.Avoid(ipAddress)
 	for _, dialled := range c.dials {
 		if !dialled.isReached {
 			c.cancelDial(dialled)
@@ -383,10 +385,10 @@ func (c *connector) activateConnection(opened *connection) bool {
 
 func (c *connector) readFrames(source *connection) error {
 	for {
-		if err := source.socket.waitForInput(); err != nil {
+		if err := source.socket.WaitForInput(); err != nil {
 			return err
 		}
-		decoder := frameDecoders.Get().(*frameDecoder)
+		decoder := codec.TakeDecoder()
 		frame, dating, err := source.readFrame(decoder)
 		if err != nil {
 			return err
@@ -400,7 +402,7 @@ func (c *connector) readFrames(source *connection) error {
 			}
 		}
 		c.handler.handleFrame(source, frame, dating)
-		frameDecoders.Put(decoder)
+		decoder.Release()
 		source.unansweredAt.Store(0)
 		source.isHandlingFrame.Store(false)
 	}
@@ -413,7 +415,7 @@ func (c *connector) recordAnswer(source *connection) {
 	if source != c.active {
 		return
 	}
-	c.addresses.prefer(source.serverURL, source.ipAddress)
+	c.addresses.Prefer(source.serverURL, source.ipAddress)
 	if c.previous != nil {
 		c.previous.close(errSilent)
 		c.previous = nil
@@ -458,7 +460,7 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 		c.active, c.lastErr, c.timerAt = nil, cause, now
 		c.redialInterval, c.hasRedialPhase = time.Duration(ended.redialInterval.Load()), false
 		if c.ctx.Err() == nil {
-			c.addresses.avoid(ended.serverURL, ended.ipAddress)
+			c.addresses.Avoid(ended.serverURL, ended.ipAddress)
 		}
 		if len(c.dials) == 0 {
 			c.dialAt = max(c.dialAt, now.Add(rand.N(firstRedialJitter)))

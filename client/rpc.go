@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rollcall/rollcall/client/internal/transport"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
@@ -34,7 +35,7 @@ func NewServices(options Options) (*Services, error) {
 	if options.Token == nil {
 		return nil, errNoTokenSource
 	}
-	addresses, err := newAddressBook(options)
+	addresses, err := transport.NewAddressBook(options.ServerURL, options.FallbackURLs)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func (s *Services) Close() { s.transport.CloseIdleConnections() }
 // token goes to no other host.
 type authorizedClient struct {
 	transport *http.Transport
-	addresses *addressBook
+	addresses *transport.AddressBook
 	options   Options
 }
 
@@ -75,14 +76,14 @@ func (a *authorizedClient) Do(request *http.Request) (response *http.Response, e
 		return nil, fmt.Errorf("get token: %w", err)
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
-	for _, serverURL := range a.addresses.listURLs() {
+	for _, serverURL := range a.addresses.ListURLs() {
 		var wasConnected bool
 		response, wasConnected, err = a.sendRequest(request, serverURL)
 		if err == nil {
-			a.addresses.prefer(serverURL)
+			a.addresses.Prefer(serverURL)
 			break
 		}
-		a.addresses.avoid(serverURL)
+		a.addresses.Avoid(serverURL)
 		if wasConnected || request.GetBody == nil || request.Context().Err() != nil {
 			break
 		}
@@ -116,8 +117,8 @@ func (a *authorizedClient) dialTCP(ctx context.Context, network, address string)
 	if a.options.Dial != nil {
 		return a.options.Dial(ctx, network, address)
 	}
-	result := a.addresses.dialHost(ctx, address)
+	result := a.addresses.DialHost(ctx, address)
 	// net/http does not tell whether the connection fails later, so the next one starts with another address.
-	a.addresses.avoid(result.address)
-	return result.socket, result.err
+	a.addresses.Avoid(result.Address)
+	return result.Socket, result.Err
 }

@@ -110,7 +110,7 @@ func (c *Call) handleDialError(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
-	if errors.Is(err, ErrSignedOut) || (isCertificateError && !c.hasJoined() && len(c.client.addresses.listURLs()) == 1) {
+	if errors.Is(err, ErrSignedOut) || (isCertificateError && !c.hasJoined() && len(c.client.addresses.ListURLs()) == 1) {
 		c.endCall(err)
 	}
 }
@@ -209,7 +209,7 @@ func (c *Call) applyWelcome(welcome *pb.Welcome) {
 		c.endCall(err)
 		return
 	}
-	c.client.addresses.setNodeURLs(welcome.NodeUrls)
+	c.client.addresses.SetNodeURLs(welcome.NodeUrls)
 	c.wasWelcomed, c.tokenRefusedAt = true, 0
 	c.notifyWaiters()
 	if c.membership == nil && c.roomID != "" {

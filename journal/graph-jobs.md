@@ -44,8 +44,8 @@ It does not reach a rebuild or a load with a backlog, which have scripted tests.
 | 10218 | The first response of `WatchRosters` omitted the own members of a loading room, which reads as their leave. 3 of 10 runs failed, and 0 of 30 afterwards | `TestWatchNamesTheOwnMembersOfALoadingRoomAsAbsent` |
 | 12041 | The same for a resumed member while a replay waited. 5 of 60 runs failed, and 0 of 160 afterwards | `TestWatchNamesAResumedMemberAsAbsentUntilItsReplayIsAttached` |
 
-Seed 14022 still fails, in 80 of 80 runs. A wiped server gets an entry back from a mirror, but not its leave, and lists the absent member for 5 s.
-`isCorroborated` holds for the whole room, although the other servers never showed that membership.
+Seed 14022 failed in 80 of 80 runs, until the API [judged each membership](partial-renewals.md#wrong-guesses). A wiped server got an entry back from a mirror, but not its leave, and listed the absent member for 5 s.
+`isCorroborated` held for the whole room, although the other servers never showed that membership.
 
 ## A wrong guess
 

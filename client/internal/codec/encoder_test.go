@@ -1,4 +1,4 @@
-package client
+package codec
 
 import (
 	"bytes"
@@ -18,7 +18,7 @@ func TestEncodingEqualsMarshal(t *testing.T) {
 			{Body: &pb.ClientMessage_KeyAcknowledgement{KeyAcknowledgement: &pb.KeyAcknowledgement{KeyCount: uint64(value)}}},
 			{Body: &pb.ClientMessage_KeepAlive{KeepAlive: &pb.KeepAlive{}}},
 		}})
-		if encoded := appendKeepAlive(appendAcknowledgement(wire.AppendStamp(nil, stamp.SentAtUs, stamp.NotBeforeUs), uint64(value))); err != nil || !bytes.Equal(encoded, expected) {
+		if encoded := AppendKeepAlive(AppendAcknowledgement(wire.AppendStamp(nil, stamp.SentAtUs, stamp.NotBeforeUs), uint64(value))); err != nil || !bytes.Equal(encoded, expected) {
 			t.Errorf("the frame for %d is %x, expected %x; error: %v", value, encoded, expected, err)
 		}
 	}

@@ -1,4 +1,5 @@
-package client
+// Package codec encodes and decodes the frames of the Go SDK without reflection.
+package codec
 
 import (
 	"bytes"
@@ -12,10 +13,11 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// frameDecoder decodes the bulk of server frames, which is keys, members and confirmations, into storage
+// FrameDecoder decodes the bulk of server frames, which is keys, members and confirmations, into storage
 // that it reuses. It expects known fields in ascending order, and leaves all else to proto.Unmarshal.
-type frameDecoder struct {
-	input bytes.Buffer
+type FrameDecoder struct {
+	// Input is the encoded frame.
+	Input bytes.Buffer
 
 	frame   pb.ServerFrame
 	stamp   pb.Stamp
@@ -34,12 +36,18 @@ type rosterMessage struct {
 }
 
 // frameDecoders keeps decoders out of idle connections.
-var frameDecoders = sync.Pool{New: func() any { return new(frameDecoder) }}
+var frameDecoders = sync.Pool{New: func() any { return new(FrameDecoder) }}
 
-// decodeFrame decodes d.input. The result is valid until the next use of d, except that its strings,
+// TakeDecoder returns a decoder from a pool.
+func TakeDecoder() *FrameDecoder { return frameDecoders.Get().(*FrameDecoder) }
+
+// Release returns d to the pool, which invalidates its last frame.
+func (d *FrameDecoder) Release() { frameDecoders.Put(d) }
+
+// DecodeFrame decodes d.Input. The result is valid until the next use of d, except that its strings,
 // its application data and its messages without a roster stay valid.
-func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
-	fields := wire.Fields(d.input.Bytes())
+func (d *FrameDecoder) DecodeFrame() (*pb.ServerFrame, error) {
+	fields := wire.Fields(d.Input.Bytes())
 	hasStamp := fields.ReadStamp(&d.stamp)
 	d.frame = pb.ServerFrame{Stamp: &d.stamp, Messages: d.frame.Messages[:0]}
 	d.rosters, d.removals, d.members, d.confirmations = d.rosters[:0], d.removals[:0], d.members[:0], d.confirmations[:0]
@@ -59,11 +67,11 @@ func (d *frameDecoder) decodeFrame() (*pb.ServerFrame, error) {
 		return &d.frame, nil
 	}
 	frame := new(pb.ServerFrame)
-	return frame, proto.Unmarshal(d.input.Bytes(), frame)
+	return frame, proto.Unmarshal(d.Input.Bytes(), frame)
 }
 
 // decodeRoster returns nil unless encoded is a snapshot or a delta.
-func (d *frameDecoder) decodeRoster(encoded wire.Fields) *pb.ServerMessage {
+func (d *FrameDecoder) decodeRoster(encoded wire.Fields) *pb.ServerMessage {
 	decoded, isDecoded := wire.ExtendList(&d.rosters), false
 	removalStart, memberStart, confirmationStart := len(d.removals), len(d.members), len(d.confirmations)
 	if snapshot := encoded.ReadBytes(3); snapshot != nil {
@@ -89,7 +97,7 @@ func (d *frameDecoder) decodeRoster(encoded wire.Fields) *pb.ServerMessage {
 	return &decoded.message
 }
 
-func (d *frameDecoder) decodeRemovals(parent *wire.Fields, number protowire.Number) bool {
+func (d *FrameDecoder) decodeRemovals(parent *wire.Fields, number protowire.Number) bool {
 	for fields := parent.ReadBytes(number); fields != nil; fields = parent.ReadBytes(number) {
 		*wire.ExtendList(&d.removals) = pb.Removal{
 			Handle: uint32(fields.ReadVarint(1)), Reason: pb.LeaveReason(fields.ReadVarint(2)),
@@ -102,7 +110,7 @@ func (d *frameDecoder) decodeRemovals(parent *wire.Fields, number protowire.Numb
 	return true
 }
 
-func (d *frameDecoder) decodeMembers(parent *wire.Fields, number protowire.Number) bool {
+func (d *FrameDecoder) decodeMembers(parent *wire.Fields, number protowire.Number) bool {
 	for fields := parent.ReadBytes(number); fields != nil; fields = parent.ReadBytes(number) {
 		*wire.ExtendList(&d.members) = pb.Member{
 			Handle: uint32(fields.ReadVarint(1)), Origin: uint32(fields.ReadVarint(2)), UserId: string(fields.ReadBytes(3)), DeviceId: string(fields.ReadBytes(4)),
@@ -115,7 +123,7 @@ func (d *frameDecoder) decodeMembers(parent *wire.Fields, number protowire.Numbe
 	return true
 }
 
-func (d *frameDecoder) decodeConfirmations(parent *wire.Fields, number protowire.Number) bool {
+func (d *FrameDecoder) decodeConfirmations(parent *wire.Fields, number protowire.Number) bool {
 	for fields := parent.ReadBytes(number); fields != nil; fields = parent.ReadBytes(number) {
 		*wire.ExtendList(&d.confirmations) = pb.Confirmation{
 			Origin: uint32(fields.ReadVarint(1)), ConfirmedAtUs: int64(fields.ReadVarint(2)), LinkEpoch: uint32(fields.ReadVarint(3)),

@@ -1,4 +1,4 @@
-package client
+package transport
 
 import (
 	"bufio"
@@ -25,11 +25,12 @@ const (
 	readBufferSize = 128
 )
 
-type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+// DialFunc opens a TCP connection.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
-// webSocket is the client's side of RFC 6455. It holds no buffer of a message's size, and has no
+// WebSocket is the client's side of RFC 6455. It holds no buffer of a message's size, and has no
 // Close: whoever dialled closes the TCP connection. One goroutine reads while any other writes.
-type webSocket struct {
+type WebSocket struct {
 	input        bufio.Reader
 	headerBuffer [ws.MaxHeaderSize]byte
 	payload      io.LimitedReader
@@ -39,8 +40,17 @@ type webSocket struct {
 	output     io.Writer
 }
 
-// dialWebSocket opens the device WebSocket of serverURL on a TCP connection from dial.
-func dialWebSocket(ctx context.Context, options *Options, serverURL string, dial dialFunc, resumeMark string) (io.ReadWriter, error) {
+// Dialer opens device WebSockets.
+type Dialer struct {
+	Dial DialFunc
+	// TLSConfig can be nil.
+	TLSConfig *tls.Config
+	// UsesProxy selects the proxy of the environment, if there is one.
+	UsesProxy bool
+}
+
+// DialWebSocket opens the device WebSocket of serverURL on a TCP connection from d.Dial.
+func (d Dialer) DialWebSocket(ctx context.Context, serverURL, resumeMark string) (io.ReadWriter, error) {
 	target, err := url.Parse(serverURL + devicePath)
 	if err != nil {
 		return nil, err
@@ -49,23 +59,23 @@ func dialWebSocket(ctx context.Context, options *Options, serverURL string, dial
 	if resumeMark != "" {
 		target.RawQuery, protocols = resumeMark, []string{"http/1.1", resumeMark}
 	}
-	if options.Dial == nil {
+	if d.UsesProxy {
 		if proxy, err := http.ProxyFromEnvironment(&http.Request{URL: target}); err != nil {
 			return nil, err
 		} else if proxy != nil {
-			return dialThroughProxy(ctx, target, proxy, prepareTLSConfig(options.TLSConfig, "", protocols), dial)
+			return dialThroughProxy(ctx, target, proxy, prepareTLSConfig(d.TLSConfig, "", protocols), d.Dial)
 		}
 	}
 	port := target.Port()
 	if port == "" {
 		port = map[string]string{"http": "80", "https": "443"}[target.Scheme]
 	}
-	stream, err := dial(ctx, "tcp", net.JoinHostPort(target.Hostname(), port))
+	stream, err := d.Dial(ctx, "tcp", net.JoinHostPort(target.Hostname(), port))
 	if err != nil {
 		return nil, err
 	}
 	if target.Scheme == "https" {
-		stream = tls.Client(stream, prepareTLSConfig(options.TLSConfig, target.Hostname(), protocols))
+		stream = tls.Client(stream, prepareTLSConfig(d.TLSConfig, target.Hostname(), protocols))
 	}
 	unread, _, err := ws.Dialer{Protocols: []string{subprotocol}}.Upgrade(stream, target)
 	if err != nil {
@@ -82,10 +92,12 @@ func dialWebSocket(ctx context.Context, options *Options, serverURL string, dial
 
 // prepareTLSConfig returns a copy of config that names the server and offers only protocols.
 func prepareTLSConfig(config *tls.Config, hostname string, protocols []string) *tls.Config {
-	if config = config.Clone(); config == nil {
+	config = config.Clone()
+	if config == nil {
 		config = new(tls.Config)
 	}
-	if config.NextProtos = protocols; config.ServerName == "" {
+	config.NextProtos = protocols
+	if config.ServerName == "" {
 		config.ServerName = hostname
 	}
 	return config
@@ -93,7 +105,7 @@ func prepareTLSConfig(config *tls.Config, hostname string, protocols []string) *
 
 // dialThroughProxy leaves the handshake to net/http, which knows each kind of proxy. A direct dial
 // avoids it, because it costs three goroutines.
-func dialThroughProxy(ctx context.Context, target, proxy *url.URL, tlsConfig *tls.Config, dial dialFunc) (io.ReadWriter, error) {
+func dialThroughProxy(ctx context.Context, target, proxy *url.URL, tlsConfig *tls.Config, dial DialFunc) (io.ReadWriter, error) {
 	const acceptSuffix = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"
 	key := base64.StdEncoding.EncodeToString([]byte(rand.Text()[:16]))
 	transport := &http.Transport{Proxy: http.ProxyURL(proxy), DialContext: dial, TLSClientConfig: tlsConfig}
@@ -113,20 +125,20 @@ func dialThroughProxy(ctx context.Context, target, proxy *url.URL, tlsConfig *tl
 	return stream, nil
 }
 
-// initialize returns s.
-func (s *webSocket) initialize(input io.Reader, output io.Writer) *webSocket {
+// Initialize returns s.
+func (s *WebSocket) Initialize(input io.Reader, output io.Writer) *WebSocket {
 	s.input, s.output = *bufio.NewReaderSize(input, readBufferSize), output
 	return s
 }
 
-// waitForInput blocks until readMessage has something to read.
-func (s *webSocket) waitForInput() error {
+// WaitForInput blocks until ReadMessage has something to read.
+func (s *WebSocket) WaitForInput() error {
 	_, err := s.input.Peek(1)
 	return err
 }
 
-// readMessage appends the next message to output, and answers pings meanwhile.
-func (s *webSocket) readMessage(output *bytes.Buffer, maxSize int) error {
+// ReadMessage appends the next message to output, and answers pings meanwhile.
+func (s *WebSocket) ReadMessage(output *bytes.Buffer, maxSize int) error {
 	for state := ws.StateClientSide; ; {
 		header, err := ws.ReadHeaderBuffer(&s.input, s.headerBuffer[:])
 		if err != nil {
@@ -152,7 +164,7 @@ func (s *webSocket) readMessage(output *bytes.Buffer, maxSize int) error {
 }
 
 // readPayload grows output as bytes arrive, and not by the length that header claims.
-func (s *webSocket) readPayload(header ws.Header, output *bytes.Buffer) error {
+func (s *WebSocket) readPayload(header ws.Header, output *bytes.Buffer) error {
 	s.payload = io.LimitedReader{R: &s.input, N: header.Length}
 	if _, err := output.ReadFrom(&s.payload); err != nil || s.payload.N == 0 {
 		return err
@@ -160,7 +172,7 @@ func (s *webSocket) readPayload(header ws.Header, output *bytes.Buffer) error {
 	return io.ErrUnexpectedEOF
 }
 
-func (s *webSocket) handleControl(header ws.Header) error {
+func (s *WebSocket) handleControl(header ws.Header) error {
 	var payload bytes.Buffer
 	if err := s.readPayload(header, &payload); err != nil {
 		return err
@@ -175,10 +187,13 @@ func (s *webSocket) handleControl(header ws.Header) error {
 	return nil
 }
 
+// WriteBinary writes one binary message.
+func (s *WebSocket) WriteBinary(payload []byte) error { return s.writeMessage(ws.OpBinary, payload) }
+
 // writeMessage passes the header and a masked copy of payload to the connection in one write.
-func (s *webSocket) writeMessage(opCode ws.OpCode, payload []byte) error {
-	buffer := takeFrameBuffer()
-	defer frameBuffers.Put(buffer)
+func (s *WebSocket) writeMessage(opCode ws.OpCode, payload []byte) error {
+	buffer := TakeFrameBuffer()
+	defer ReleaseFrameBuffer(buffer)
 	buffer.Grow(ws.MaxHeaderSize + len(payload))
 	header := ws.Header{Fin: true, OpCode: opCode, Length: int64(len(payload)), Masked: true, Mask: ws.NewMask()}
 	_ = ws.WriteHeaderBuffer(buffer, header, buffer.AvailableBuffer()[:ws.MaxHeaderSize]) // A bytes.Buffer never fails.

@@ -1,13 +1,22 @@
-package client
+package codec
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+func newDelta(firstHandle, memberCount int) *pb.ServerMessage {
+	members := make([]*pb.Member, memberCount)
+	for index := range members {
+		members[index] = &pb.Member{Handle: uint32(firstHandle + index), Origin: 2, UserId: fmt.Sprintf("@user%d:b.test", index), DeviceId: "device", PublicKey: make([]byte, 32)}
+	}
+	return &pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: &pb.RosterDelta{Members: members}}}
+}
 
 func FuzzFrameDecoder(f *testing.F) {
 	stamp := &pb.Stamp{SentAtUs: 1 << 33, NotBeforeUs: 1 << 32}
@@ -22,12 +31,12 @@ func FuzzFrameDecoder(f *testing.F) {
 		Removals: []*pb.Removal{{Handle: 1, Reason: 2, ConfirmedAtUs: 3, ArrivedAtUs: 4}}, Members: members, Counter: 5, IsResume: true,
 	}}}
 	// One decoder serves all inputs, so that a value left by an earlier frame shows.
-	decoder := new(frameDecoder)
+	decoder := new(FrameDecoder)
 	for _, messages := range [][]*pb.ServerMessage{{answer}, {snapshot, answer}, {snapshot}, {removal}, {removal, newDelta(1, 2)}, {newDelta(1, 2), newDelta(3, 4)}} {
 		encoded, _ := proto.Marshal(&pb.ServerFrame{Stamp: stamp, Messages: messages, Keys: []byte("keys"), AcknowledgeKeys: true, PaceMs: 250})
-		decoder.input.Reset()
-		decoder.input.Write(encoded)
-		if frame, err := decoder.decodeFrame(); err != nil || frame.Messages[len(messages)-1] != &decoder.rosters[len(messages)-1].message {
+		decoder.Input.Reset()
+		decoder.Input.Write(encoded)
+		if frame, err := decoder.DecodeFrame(); err != nil || frame.Messages[len(messages)-1] != &decoder.rosters[len(messages)-1].message {
 			f.Errorf("the last message of %v was not decoded in place; error: %v", messages, err)
 		}
 		f.Add(bytes.ReplaceAll(encoded, []byte("@"), []byte{0xff}))
@@ -36,9 +45,9 @@ func FuzzFrameDecoder(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		decoder.input.Reset()
-		decoder.input.Write(encoded)
-		frame, err := decoder.decodeFrame()
+		decoder.Input.Reset()
+		decoder.Input.Write(encoded)
+		frame, err := decoder.DecodeFrame()
 		expected := new(pb.ServerFrame)
 		if expectedErr := proto.Unmarshal(encoded, expected); (err == nil) != (expectedErr == nil) || (err == nil && !proto.Equal(frame, expected)) {
 			t.Errorf("decoded %v with error %v, expected %v with error %v", frame, err, expected, expectedErr)
@@ -50,13 +59,13 @@ func TestApplicationDataOutlivesTheDecodersInput(t *testing.T) {
 	delta := newDelta(1, 1)
 	delta.GetDelta().Members[0].ApplicationData = []byte("data")
 	encoded, _ := proto.Marshal(&pb.ServerFrame{Stamp: &pb.Stamp{}, Messages: []*pb.ServerMessage{delta}})
-	decoder := new(frameDecoder)
-	decoder.input.Write(encoded)
-	frame, err := decoder.decodeFrame()
+	decoder := new(FrameDecoder)
+	decoder.Input.Write(encoded)
+	frame, err := decoder.DecodeFrame()
 	if err != nil {
 		t.Fatal(err)
 	}
-	clear(decoder.input.Bytes())
+	clear(decoder.Input.Bytes())
 	if data := frame.Messages[0].GetDelta().Members[0].ApplicationData; string(data) != "data" {
 		t.Errorf("the application data is %q, expected %q", data, "data")
 	}
@@ -65,11 +74,11 @@ func TestApplicationDataOutlivesTheDecodersInput(t *testing.T) {
 // BenchmarkDecodeMembers decodes 2,000 members.
 func BenchmarkDecodeMembers(b *testing.B) {
 	encoded, _ := proto.Marshal(&pb.ServerFrame{Stamp: &pb.Stamp{}, Messages: []*pb.ServerMessage{newDelta(1, 2000)}})
-	decoder := new(frameDecoder)
-	decoder.input.Write(encoded)
-	b.Run("frameDecoder", func(b *testing.B) {
+	decoder := new(FrameDecoder)
+	decoder.Input.Write(encoded)
+	b.Run("FrameDecoder", func(b *testing.B) {
 		for b.Loop() {
-			_, _ = decoder.decodeFrame()
+			_, _ = decoder.DecodeFrame()
 		}
 	})
 	b.Run("Unmarshal", func(b *testing.B) {

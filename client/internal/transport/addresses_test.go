@@ -1,33 +1,17 @@
-package client
+package transport
 
 import (
 	"context"
 	"net"
-	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
-
-func TestWelcomeAddsOnlyURLsThatKeepTheTokenEncrypted(t *testing.T) {
-	call := newOfflineCall(t)
-	for _, nodeURLs := range [][]string{
-		{"https://removed.test"},
-		{"https://a.test/", "https://b.test:8443/calls/", "http://127.0.0.1", "http://c.test", "https://d.test?query", "e.test"},
-	} {
-		_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: &pb.Welcome{UserId: "@own:a.test", NodeUrls: nodeURLs}}})
-	}
-	if urls, expected := call.client.addresses.listURLs(), []string{"https://a.test", "https://b.test:8443/calls"}; !slices.Equal(urls, expected) {
-		t.Errorf("the URLs are %q, expected %q", urls, expected)
-	}
-}
 
 func TestDialHostSkipsDeadAddressesAndStartsElsewhereAfterALoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		book := &addressBook{
+		book := &AddressBook{
 			lookUp: func(context.Context, string) ([]string, error) {
 				return []string{"refused", "dropped", "first", "second"}, nil
 			},
@@ -46,14 +30,14 @@ func TestDialHostSkipsDeadAddressesAndStartsElsewhereAfterALoss(t *testing.T) {
 		requireDial := func(expected string, expectedDuration time.Duration) {
 			t.Helper()
 			start := time.Now()
-			if result := book.dialHost(t.Context(), "a.test:443"); result.err != nil || result.address != expected || time.Since(start) != expectedDuration {
+			if result := book.DialHost(t.Context(), "a.test:443"); result.Err != nil || result.Address != expected || time.Since(start) != expectedDuration {
 				t.Errorf("the dial gave %+v after %v, expected %s after %v", result, time.Since(start), expected, expectedDuration)
 			}
 		}
 		requireDial("first:443", attemptDelay)
-		book.prefer("first:443")
+		book.Prefer("first:443")
 		requireDial("first:443", 0)
-		book.avoid("first:443")
+		book.Avoid("first:443")
 		requireDial("second:443", attemptDelay)
 	})
 }

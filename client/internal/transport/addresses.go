@@ -1,4 +1,5 @@
-package client
+// Package transport connects the Go SDK to a server: it selects a URL and an IP address, and implements the device WebSocket.
+package transport
 
 import (
 	"cmp"
@@ -19,22 +20,22 @@ import (
 const (
 	// maxNodeCount bounds the URLs that a server can add.
 	maxNodeCount = 32
-	// maxRankCount bounds addressBook.ranks, while a host name keeps resolving to new addresses.
+	// maxRankCount bounds AddressBook.ranks, while a host name keeps resolving to new addresses.
 	maxRankCount = 256
 	// attemptDelay is the time between the TCP connection attempts to one host's addresses (RFC 8305).
 	attemptDelay = 250 * time.Millisecond
 )
 
-// addressBook decides where to dial one server: which of its URLs, and which IP address of that URL's host.
+// AddressBook decides where to dial one server: which of its URLs, and which IP address of that URL's host.
 // The address that answered last is first, and the one that was tried or lost last is last.
-type addressBook struct {
+type AddressBook struct {
 	// lookUp and dial are those of the system, except in tests.
 	lookUp func(ctx context.Context, host string) ([]string, error)
-	dial   dialFunc
+	dial   DialFunc
 
 	// mutex guards the fields below. No other lock is taken while it is held.
 	mutex sync.Mutex
-	// urls starts with the configuredCount URLs of the options. The server's own list follows.
+	// urls starts with the configuredCount URLs of NewAddressBook. The server's own list follows.
 	urls            []string
 	configuredCount int
 	// ranks orders URLs and IP addresses, ascending. lastRank is the greatest absolute value.
@@ -55,9 +56,10 @@ func parseServerURL(serverURL string) (string, error) {
 	return strings.TrimRight(parsed.String(), "/"), nil
 }
 
-func newAddressBook(options Options) (*addressBook, error) {
-	book := &addressBook{lookUp: net.DefaultResolver.LookupHost, dial: tcp.Dial}
-	for _, text := range append([]string{options.ServerURL}, shuffle(options.FallbackURLs)...) {
+// NewAddressBook fails for a URL that is invalid, or would send the token in plain text.
+func NewAddressBook(firstURL string, fallbackURLs []string) (*AddressBook, error) {
+	book := &AddressBook{lookUp: net.DefaultResolver.LookupHost, dial: tcp.Dial}
+	for _, text := range append([]string{firstURL}, shuffle(fallbackURLs)...) {
 		serverURL, err := parseServerURL(text)
 		if err != nil {
 			return nil, err
@@ -75,8 +77,8 @@ func shuffle(urls []string) []string {
 	return urls
 }
 
-// setNodeURLs replaces the server's own list. It skips a URL that is invalid, or has another scheme than Options.ServerURL.
-func (b *addressBook) setNodeURLs(nodeURLs []string) {
+// SetNodeURLs replaces the server's own list. It skips a URL that is invalid, or has another scheme than the first.
+func (b *AddressBook) SetNodeURLs(nodeURLs []string) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.urls = b.urls[:b.configuredCount]
@@ -89,22 +91,25 @@ func (b *addressBook) setNodeURLs(nodeURLs []string) {
 	}
 }
 
-func (b *addressBook) listURLs() []string {
+// ListURLs returns the URLs in the order in which to dial them.
+func (b *AddressBook) ListURLs() []string {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.sortByRank(b.urls)
 }
 
 // sortByRank needs b.mutex.
-func (b *addressBook) sortByRank(addresses []string) []string {
+func (b *AddressBook) sortByRank(addresses []string) []string {
 	return slices.SortedStableFunc(slices.Values(addresses), func(x, y string) int { return cmp.Compare(b.ranks[x], b.ranks[y]) })
 }
 
-// prefer moves URLs or IP addresses to the front, and avoid to the back.
-func (b *addressBook) prefer(addresses ...string) { b.setRank(-1, addresses) }
-func (b *addressBook) avoid(addresses ...string)  { b.setRank(+1, addresses) }
+// Prefer moves URLs or IP addresses to the front.
+func (b *AddressBook) Prefer(addresses ...string) { b.setRank(-1, addresses) }
 
-func (b *addressBook) setRank(sign int, addresses []string) {
+// Avoid moves URLs or IP addresses to the back.
+func (b *AddressBook) Avoid(addresses ...string) { b.setRank(+1, addresses) }
+
+func (b *AddressBook) setRank(sign int, addresses []string) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.ranks == nil || len(b.ranks) > maxRankCount {
@@ -116,53 +121,54 @@ func (b *addressBook) setRank(sign int, addresses []string) {
 	}
 }
 
-// attempt is the result of one TCP connection attempt.
-type attempt struct {
-	socket  net.Conn
-	address string
-	// hasAlternative is true if the host has another address of the same family. One of each is one machine.
-	hasAlternative bool
-	err            error
+// Attempt is the result of one TCP connection attempt.
+type Attempt struct {
+	Socket  net.Conn
+	Address string
+	// HasAlternative is true if the host has another address of the same family. One of each is one machine.
+	HasAlternative bool
+	Err            error
 }
 
-// dialHost connects to the IP addresses of hostPort in their order, attemptDelay apart or as soon as one fails, and
+// DialHost connects to the IP addresses of hostPort in their order, attemptDelay apart or as soon as one fails, and
 // returns the first connection. The standard dialer would always begin with the same address, and wait for it.
-func (b *addressBook) dialHost(ctx context.Context, hostPort string) (result attempt) {
+func (b *AddressBook) DialHost(ctx context.Context, hostPort string) (result Attempt) {
 	addresses, err := b.resolveHost(ctx, hostPort)
 	if err != nil {
-		return attempt{err: err}
+		return Attempt{Err: err}
 	}
 	if len(addresses) == 1 {
-		result.socket, result.err = b.dial(ctx, "tcp", addresses[0])
+		result.Socket, result.Err = b.dial(ctx, "tcp", addresses[0])
 		return result
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan attempt, len(addresses))
+	results := make(chan Attempt, len(addresses))
 	for startedCount, endedCount := 0, 0; endedCount < startedCount || (startedCount < len(addresses) && ctx.Err() == nil); {
 		var nextStart <-chan time.Time
 		if startedCount < len(addresses) && ctx.Err() == nil {
 			go func(address string) {
 				socket, err := b.dial(ctx, "tcp", address)
-				results <- attempt{socket, address, hasAlternative(addresses, address), err}
+				results <- Attempt{socket, address, hasAlternative(addresses, address), err}
 			}(addresses[startedCount])
 			startedCount, nextStart = startedCount+1, time.After(attemptDelay)
 		}
 		select {
 		case <-nextStart:
 		case ended := <-results:
-			if endedCount++; result.socket == nil {
+			endedCount++
+			if result.Socket == nil {
 				result = ended
-			} else if ended.err == nil {
-				_ = ended.socket.Close()
+			} else if ended.Err == nil {
+				_ = ended.Socket.Close()
 			}
-			if ended.err == nil {
+			if ended.Err == nil {
 				cancel()
 			}
 		}
 	}
-	if result.socket == nil {
-		result.err = cmp.Or(result.err, context.Cause(ctx))
+	if result.Socket == nil {
+		result.Err = cmp.Or(result.Err, context.Cause(ctx))
 	}
 	return result
 }
@@ -172,7 +178,7 @@ func hasAlternative(addresses []string, address string) bool {
 }
 
 // resolveHost returns the IP addresses of hostPort with its port, in their order.
-func (b *addressBook) resolveHost(ctx context.Context, hostPort string) ([]string, error) {
+func (b *AddressBook) resolveHost(ctx context.Context, hostPort string) ([]string, error) {
 	host, port, err := net.SplitHostPort(hostPort)
 	if err != nil {
 		return nil, err
