@@ -1,7 +1,7 @@
 # Why the known limits remain
 
 [docs/failures.md](../docs/failures.md#known-limits) lists the situations that break the text of a promise. The checker
-reports each as a violation, except the rejoin after a disk loss and the restart of a bare majority.
+excuses the rejoin after a disk loss, and does not time the restart of a bare majority.
 
 | Limit | Can a design avoid it? |
 | --- | --- |
@@ -13,6 +13,8 @@ reports each as a violation, except the rejoin after a disk loss and the restart
 | No resume mark in an overload | For browsers, not on one host name and port: a script controls nothing else of a TLS hello, and Chromium loses its session ticket with the first dial that times out. A mark is sent in clear, so it has to expire. Only Linux has release binaries. |
 | A long round trip after a late path | Not within P3's 10 s: a browser needs 6.5 round trips, and a server of version 0.1 needs a full renewal in that time. |
 | A bare majority restarts | Only by trusting a disk that may have been rolled back; see [several nodes](several-nodes.md). |
+| A device that does not read loses its node | No. It sees no silence, and its keep-alives reach nobody. |
+| A crash loop with a missing device | Only by a full renewal, which would extend the missing device's stay against P2; see [partial renewals](partial-renewals.md). |
 | A link under 64 kbit/s | Not below the rate of the events. A smaller first window would lower the 64 kbit/s, and add a round trip to more key bursts. |
 
 ## Cases that the manual omits
