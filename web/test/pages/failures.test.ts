@@ -48,6 +48,8 @@ test("a bad link says what is wrong and what to do, before the user enters a nam
     await context.test(name, async () => checkFinalNotice(await room.openLink(badLink), expected));
   }
   const page = await room.openLink(changeLink(link, { token: "x" }));
+  // `press` does not wait for its element to be visible.
+  await checkFinalNotice(page, refused);
   await page.getByText("Technical details").press("Enter");
   await page.getByText(/not a JWT/).waitFor();
   await checkLayout(page, "bad-link");
