@@ -57,6 +57,9 @@ func (e *Edge) Connect(core Core) *Link {
 	return link
 }
 
+// HasLink reports whether the keep-alives that the edge answers are passed to a core.
+func (e *Edge) HasLink() bool { return e.link.Load() != nil }
+
 // Close ends the link. Devices stay connected, and are told to repeat their unanswered requests because of cause.
 func (l *Link) Close(cause error) {
 	l.applyMutex.Lock()

@@ -30,6 +30,7 @@ const (
 
 var (
 	errCutOff   = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server is not ready: this node reaches no majority of its nodes")
+	errUnlinked = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server is not ready: this node cannot open a connection to its leader")
 	errDraining = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "this node is shutting down")
 	errNoLeader = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 200*time.Millisecond, "the server is not ready: its leader is changing")
 )
@@ -131,15 +132,29 @@ func (s *server) serveTerms(ctx context.Context, local *node.Node) error {
 func (s *server) watchMajority(ctx context.Context, local *node.Node) {
 	for connectedAt := s.Clock.Now(); s.Clock.Sleep(ctx, nodePollInterval) == nil; {
 		now := s.Clock.Now()
-		if !local.GetStatus().IsCutOff {
+		cause := s.checkLinked(local.GetStatus())
+		if cause == nil {
 			connectedAt = now
 		}
 		if now.Sub(connectedAt) >= cutOffTimeout {
-			s.edge.CloseConnections(errCutOff)
+			s.edge.CloseConnections(cause)
 		}
 		if current, err := s.peekRun(); err == nil {
 			current.leadership.SetUnreadyReason(describeError(current.engine.CheckReady()))
 		}
+	}
+}
+
+// checkLinked returns an error if the server may be firing leases while this node's edge cannot pass on keep-alives (P6).
+// The edge has its own connection to the leader, which can fail while those of Raft work.
+func (s *server) checkLinked(status node.Status) error {
+	switch {
+	case status.IsCutOff:
+		return errCutOff
+	case status.UnreadyReason == "" && !s.edge.HasLink():
+		return errUnlinked
+	default:
+		return nil
 	}
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,10 +30,11 @@ func (s *server) getNodeStatus() node.Status {
 
 // checkNodeReady is checkReady for a server of several nodes.
 func (s *server) checkNodeReady() error {
-	if reason := s.getNodeStatus().UnreadyReason; reason != "" {
-		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, reopenInterval, "node %s: %s", s.Config.Nodes.Address, reason)
+	status := s.getNodeStatus()
+	if status.UnreadyReason != "" {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, reopenInterval, "node %s: %s", s.Config.Nodes.Address, status.UnreadyReason)
 	}
-	return s.nodes.checkAccepting()
+	return cmp.Or(s.nodes.checkAccepting(), s.checkLinked(status))
 }
 
 func (s adminService) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {

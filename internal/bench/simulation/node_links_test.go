@@ -25,3 +25,24 @@ func TestReceiptWaitsForAMirrorWhoseLinkPassedThroughALostFollower(t *testing.T)
 		}
 	})
 }
+
+// P6: Raft's connections outlive a failover, and each edge needs a new one. An edge without it would answer keep-alives
+// that extend no lease.
+func TestEdgeThatCannotLinkToTheLeaderSendsItsDevicesAway(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		survivors := f.nodes[1:]
+		for _, node := range survivors {
+			node.isOutOfPorts.Store(true)
+		}
+		f.nodes[0].Crash()
+		time.Sleep(10 * time.Second)
+		f.requireMediaDuringRotations(limits.LeaseDelay, f.devices...)
+		f.requireSameMembership(f.devices...)
+		for _, node := range survivors {
+			isReady, isLeader := node.WaitUntilReady(time.Second) == nil, node.isLeader(f.Context())
+			if isReady != isLeader {
+				f.Errorf("node %s has isReady %v and isLeader %v, expected only the leader to be ready", node.Name, isReady, isLeader)
+			}
+		}
+	})
+}

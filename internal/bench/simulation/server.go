@@ -43,6 +43,8 @@ type Server struct {
 	copies     map[int]*vfs.MemFS
 	disk       diskConditions
 	wallOffset time.Duration
+	// isOutOfPorts fails the server's dials. Its open connections and its listeners still work.
+	isOutOfPorts atomic.Bool
 	// process is nil while the server is killed.
 	process atomic.Pointer[process]
 }
@@ -121,6 +123,9 @@ func (s *Server) Start() error {
 		Dial: func(dialContext context.Context, network, address string) (net.Conn, error) {
 			if err := ctx.Err(); err != nil {
 				return nil, err
+			}
+			if s.isOutOfPorts.Load() {
+				return nil, syscall.EADDRNOTAVAIL
 			}
 			return s.host.Dial(dialContext, network, address)
 		},
