@@ -89,7 +89,8 @@ func New(options Options) (*Client, error) {
 		options.Clock = clock.System{}
 	}
 	if options.IdentityKey == nil {
-		if _, options.IdentityKey, err = ed25519.GenerateKey(nil); err != nil {
+		_, options.IdentityKey, err = ed25519.GenerateKey(nil)
+		if err != nil {
 			return nil, fmt.Errorf("generate identity key: %w", err)
 		}
 	}

@@ -214,7 +214,7 @@ func (c *connection) runWriter() {
 			observe()
 		}
 		// After a failed write the reader still gets the server's last Error, and then fails too.
-		if c.socket.WriteBinary(frame) != nil {
+		if err := c.socket.WriteBinary(frame); err != nil {
 			return
 		}
 	}

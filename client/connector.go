@@ -146,7 +146,8 @@ func (c *connector) sleepUntil(now, at clock.Time) {
 // checkConnection sends the keep-alive and starts the dial that are due, and returns when to check again.
 func (c *connector) checkConnection(now clock.Time) clock.Time {
 	isSilent := c.active != nil && c.active.checkSilence(now)
-	if c.isSilent.Swap(isSilent) != isSilent {
+	wasSilent := c.isSilent.Swap(isSilent)
+	if wasSilent != isSilent {
 		c.timerAt, c.keepAliveAt = now, min(c.keepAliveAt, now.Add(limits.RedialInterval))
 	}
 	isHealthy := c.active != nil && !isSilent
@@ -158,7 +159,8 @@ func (c *connector) checkConnection(now clock.Time) clock.Time {
 			}
 		}
 		// Silence does not shorten the interval: its usual cause is an overloaded server or network.
-		if c.keepAliveAt = drawKeepAliveTime(now); isHealthy {
+		c.keepAliveAt = drawKeepAliveTime(now)
+		if isHealthy {
 			c.keepAliveAt = c.active.alignKeepAlive(c.keepAliveAt)
 		}
 	}
@@ -365,7 +367,8 @@ func (c *connector) activateConnection(opened *connection) bool {
 	opened.unansweredAt.Store(int64(now))
 	c.isSilent.Store(false)
 	// The call's Join extends the lease, so the first keep-alive can wait.
-	if c.active = opened; c.previous == nil {
+	c.active = opened
+	if c.previous == nil {
 		c.keepAliveAt = drawKeepAliveTime(now)
 	}
 	c.wakeBy(opened.getSilenceTime())
@@ -456,7 +459,8 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 	if ended == c.previous {
 		c.previous = nil
 	}
-	if wasActive = ended == c.active; wasActive {
+	wasActive = ended == c.active
+	if wasActive {
 		c.active, c.lastErr, c.timerAt = nil, cause, now
 		c.redialInterval, c.hasRedialPhase = time.Duration(ended.redialInterval.Load()), false
 		if c.ctx.Err() == nil {

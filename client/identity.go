@@ -133,7 +133,8 @@ func (c *Call) requestIdentities(now clock.Time) clock.Time {
 				delete(own.unresolved, id)
 			}
 		}
-		if own.identityRequestAt = now.Add(identityRetryInterval); len(request.Members) > 0 {
+		own.identityRequestAt = now.Add(identityRetryInterval)
+		if len(request.Members) > 0 {
 			c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_IdentityRequest{IdentityRequest: request}})
 		}
 	}
@@ -165,7 +166,8 @@ func (c *Call) FetchIdentityKey(ctx context.Context, id MembershipID) (ed25519.P
 	var key ed25519.PublicKey
 	var isPresent, isResolved bool
 	err := c.waitUntil(ctx, func() bool {
-		if _, isPresent = c.findEntry(id); isPresent {
+		_, isPresent = c.findEntry(id)
+		if isPresent {
 			key, isResolved = c.membership.resolveIdentity(id)
 			c.advance(c.readClock())
 		}

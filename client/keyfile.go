@@ -20,7 +20,8 @@ const maxKeyFileSize = 4096
 func LoadOrCreateIdentityKey(path string) (ed25519.PrivateKey, error) {
 	key, err := loadIdentityKey(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = createIdentityKey(path); err == nil {
+		err = createIdentityKey(path)
+		if err == nil {
 			key, err = loadIdentityKey(path)
 		}
 	}

@@ -175,7 +175,8 @@ func (c *Call) observeBundle(bundle keyring.Bundle) {
 
 func (c *Call) observeSenderKey() {
 	if index, _ := c.membership.ring.GetSenderIndex(); index != 0 && index != c.membership.observedIndex {
-		if c.membership.observedIndex = index; c.observer.SenderKeyChanged != nil {
+		c.membership.observedIndex = index
+		if c.observer.SenderKeyChanged != nil {
 			c.observer.SenderKeyChanged(index)
 		}
 	}

@@ -38,7 +38,8 @@ func (t *profileTable) setSpan(handle uint32, span profileSpan) {
 		span = profileSpan{}
 	}
 	page := t.pages[handle/spansPerPage]
-	if page[handle%spansPerPage] = span; page == (spanPage{}) {
+	page[handle%spansPerPage] = span
+	if page == (spanPage{}) {
 		delete(t.pages, handle/spansPerPage)
 	} else {
 		t.pages[handle/spansPerPage] = page

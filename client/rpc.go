@@ -97,7 +97,8 @@ func (a *authorizedClient) sendRequest(request *http.Request, serverURL string) 
 	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
 	copied := request.Clone(ctx)
 	var err error
-	if copied.URL, err = url.Parse(serverURL + request.URL.RequestURI()); err == nil && request.GetBody != nil {
+	copied.URL, err = url.Parse(serverURL + request.URL.RequestURI())
+	if err == nil && request.GetBody != nil {
 		copied.Body, err = request.GetBody()
 	}
 	if err != nil {

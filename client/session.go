@@ -239,7 +239,8 @@ func (c *Call) applyError(refusal *ServerError, now clock.Time) error {
 	if c.isSynchronized {
 		return nil // The error is about a key message, whose recipients will ask again.
 	}
-	if c.lastRefusal = refusal; refusal.Code == pb.ErrorCode_ERROR_CODE_FORBIDDEN || (!refusal.isRetryable() && !c.hasJoined()) {
+	c.lastRefusal = refusal
+	if refusal.Code == pb.ErrorCode_ERROR_CODE_FORBIDDEN || (!refusal.isRetryable() && !c.hasJoined()) {
 		c.endCall(refusal)
 	}
 	return nil
@@ -270,12 +271,14 @@ func (c *Call) applyReply(reply *pb.Reply, now clock.Time) {
 	case requestJoin:
 		c.finishJoin(receipt, err)
 	case requestUpdate:
-		if c.update.isDone, c.update.receipt, c.update.err = true, receipt, err; err == nil {
+		c.update.isDone, c.update.receipt, c.update.err = true, receipt, err
+		if err == nil {
 			c.entry = c.update.entry
 		}
 		c.update = nil
 	case requestLeave:
-		if c.leave.isDone, c.leave.receipt, c.leave.err = true, receipt, err; err == nil && c.observer.LeaveAcknowledged != nil {
+		c.leave.isDone, c.leave.receipt, c.leave.err = true, receipt, err
+		if err == nil && c.observer.LeaveAcknowledged != nil {
 			c.observer.LeaveAcknowledged(receipt)
 		}
 		c.lastReason = pb.LeaveReason_LEAVE_REASON_HANG_UP
@@ -288,8 +291,10 @@ func (c *Call) finishJoin(receipt Receipt, err error) {
 		c.endCall(err)
 		return
 	}
-	if c.request.isJoined = true; c.membership.receipt == nil {
-		if c.membership.receipt = &receipt; c.observer.JoinAcknowledged != nil {
+	c.request.isJoined = true
+	if c.membership.receipt == nil {
+		c.membership.receipt = &receipt
+		if c.observer.JoinAcknowledged != nil {
 			c.observer.JoinAcknowledged(receipt)
 		}
 	}

@@ -83,7 +83,8 @@ func (c *runCommand) buildOptions() (runner.Options, error) {
 	if c.Rollcall == "" {
 		c.Rollcall = filepath.Join(filepath.Dir(self), "rollcall")
 	}
-	if options.ServerExecutable, err = exec.LookPath(c.Rollcall); err != nil {
+	options.ServerExecutable, err = exec.LookPath(c.Rollcall)
+	if err != nil {
 		return options, fmt.Errorf("find the server binary (run `make build`, or pass --rollcall): %w", err)
 	}
 	options.Previous = runner.Previous{Servers: c.PreviousServers, DeviceFraction: c.PreviousDevices}

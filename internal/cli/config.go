@@ -53,7 +53,8 @@ func checkDirectoryEntry(loaded config.Config, secrets *config.Secrets) error {
 	if err != nil {
 		return err
 	}
-	if _, err = listing.GetActiveServer(loaded.ServerName); err == nil {
+	_, err = listing.GetActiveServer(loaded.ServerName)
+	if err == nil {
 		_, err = listing.SelectSigningKey(loaded.ServerName, secrets.SigningKeys)
 	}
 	if err != nil {

@@ -162,7 +162,8 @@ func (f configFlag) issueToken(user string, lifetime time.Duration) (string, err
 		return "", err
 	}
 	localpart, serverName, _ := strings.Cut(strings.TrimPrefix(user, "@"), ":")
-	if serverName = cmp.Or(serverName, loaded.ServerName); serverName != loaded.ServerName {
+	serverName = cmp.Or(serverName, loaded.ServerName)
+	if serverName != loaded.ServerName {
 		return "", fmt.Errorf("user %q belongs to server %q, but %s configures server %q", user, serverName, f.Config, loaded.ServerName)
 	}
 	return auth.IssueToken(secrets, "@"+localpart+":"+serverName, time.Now().Add(lifetime))

@@ -40,7 +40,8 @@ func (c *historyCommand) Run(ctx context.Context, console *Console) error {
 				return fmt.Errorf("verify against directory version %d: %w", trusted.GetVersion(), err)
 			}
 		}
-		if request.PageToken = page.NextPageToken; len(request.PageToken) == 0 {
+		request.PageToken = page.NextPageToken
+		if len(request.PageToken) == 0 {
 			break
 		}
 	}

@@ -52,7 +52,8 @@ func (c *joinCommand) newDevice() (*client.Client, error) {
 	}
 	options.DeviceID = cmp.Or(c.Device, "terminal-"+strings.ToLower(rand.Text()[:6]))
 	if c.IdentityKey != "" {
-		if options.IdentityKey, err = client.LoadOrCreateIdentityKey(c.IdentityKey); err != nil {
+		options.IdentityKey, err = client.LoadOrCreateIdentityKey(c.IdentityKey)
+		if err != nil {
 			return nil, err
 		}
 	}

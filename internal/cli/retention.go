@@ -37,7 +37,8 @@ func (c *roomsCommand) Run(ctx context.Context, console *Console) error {
 			return err
 		}
 		rooms = append(rooms, page.Rooms...)
-		if request.PageToken = page.NextPageToken; len(request.PageToken) == 0 {
+		request.PageToken = page.NextPageToken
+		if len(request.PageToken) == 0 {
 			break
 		}
 	}
@@ -99,7 +100,8 @@ func (c *userExportCommand) Run(ctx context.Context, console *Console) error {
 			}
 		}
 		similarUserID = cmp.Or(similarUserID, page.SimilarUserId)
-		if request.PageToken = page.NextPageToken; len(request.PageToken) == 0 {
+		request.PageToken = page.NextPageToken
+		if len(request.PageToken) == 0 {
 			break
 		}
 	}

@@ -147,11 +147,13 @@ func (s setting) assign(text string) (err error) {
 	case *string:
 		*target = text
 	case *int:
-		if *target, err = strconv.Atoi(text); err != nil {
+		*target, err = strconv.Atoi(text)
+		if err != nil {
 			return fmt.Errorf("expected an integer, not %q", text)
 		}
 	case *bool:
-		if *target, err = strconv.ParseBool(text); err != nil {
+		*target, err = strconv.ParseBool(text)
+		if err != nil {
 			return fmt.Errorf("expected true or false, not %q", text)
 		}
 	case *[]string:
@@ -180,7 +182,8 @@ func (s setting) normalize(baseDirectory string) (err error) {
 	*text = strings.TrimSpace(*text)
 	isPath := strings.HasSuffix(s.key, "_file") || strings.HasSuffix(s.key, "_directory")
 	if isPath && *text != "" && !filepath.IsAbs(*text) {
-		if *text, err = filepath.Abs(filepath.Join(baseDirectory, *text)); err != nil {
+		*text, err = filepath.Abs(filepath.Join(baseDirectory, *text))
+		if err != nil {
 			return fmt.Errorf("%s: %w", s.key, err)
 		}
 	}

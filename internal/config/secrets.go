@@ -163,10 +163,12 @@ func parseSecrets(path string, text []byte) (*Secrets, error) {
 		return fail("signing_keys", errors.New("at least one key is required"))
 	}
 	var err error
-	if secrets.StorageSecret, err = decodeKey(file.StorageSecret); err != nil {
+	secrets.StorageSecret, err = decodeKey(file.StorageSecret)
+	if err != nil {
 		return fail("storage_secret", err)
 	}
-	if secrets.TokenKey, err = decodeKey(file.TokenKey); err != nil {
+	secrets.TokenKey, err = decodeKey(file.TokenKey)
+	if err != nil {
 		return fail("token_key", err)
 	}
 	if len(secrets.AdminToken) < minAdminTokenSize {

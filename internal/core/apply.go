@@ -85,7 +85,8 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 		return e.applyAwaited(r, writer, applied, source)
 	}
 	if writer != r.Own && !r.isWithinQuota(writer, applied) {
-		if e.applyAwaited(r, writer, applied, source) {
+		isAwaited := e.applyAwaited(r, writer, applied, source)
+		if isAwaited {
 			return true
 		}
 		e.options.Metrics.refusedEvents.WithLabelValues(writer.Peer.Name).Inc()

@@ -50,7 +50,8 @@ func (e *Engine) runRequest(ctx context.Context, queue lane, start func(finish f
 	results := make(chan error, 1)
 	var attempt func()
 	finish := func(err error) {
-		if !e.enqueueIfBusy(err, attempt) {
+		isEnqueued := e.enqueueIfBusy(err, attempt)
+		if !isEnqueued {
 			results <- err
 		}
 	}

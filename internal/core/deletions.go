@@ -65,7 +65,8 @@ func (e *Engine) hasEndedSinceScan(roomID string, stay *retention.Stay) bool {
 // DeleteStays implements retention.Engine. It loads no room.
 func (e *Engine) DeleteStays(ctx context.Context, batch retention.Batch) (kept []*retention.Stay, err error) {
 	err = e.await(ctx, func() error {
-		if kept = batch.Stays; e.loads[batch.RoomID] != nil || e.requireReady() != nil {
+		kept = batch.Stays
+		if e.loads[batch.RoomID] != nil || e.requireReady() != nil {
 			return e.requireReady()
 		}
 		e.applyWrites() // No later read may split the batch.
@@ -122,7 +123,8 @@ func (e *Engine) deleteStay(view originView, stay *retention.Stay, ranges map[*s
 	if view.isOwn {
 		deviceKey := call.ComputeDeviceKey(view.roomID, stay.UserID, stay.DeviceID)
 		expiry, err := e.options.Store.FindExpiry(deviceKey[:])
-		if e.checkStore(err); expiry != nil && (len(expiry.MembershipId) == 0 || bytes.Equal(expiry.MembershipId, stay.ID[:])) {
+		e.checkStore(err)
+		if expiry != nil && (len(expiry.MembershipId) == 0 || bytes.Equal(expiry.MembershipId, stay.ID[:])) {
 			e.getWrites().DeleteExpiry(deviceKey[:])
 		}
 	}

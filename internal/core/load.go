@@ -50,7 +50,8 @@ func (e *Engine) findRoom(roomID string) (*room, error) {
 		e.startLoad(roomID)
 		return nil, newBusyError(roomID)
 	}
-	if e.checkStore(err); control == nil {
+	e.checkStore(err)
+	if control == nil {
 		return nil, nil
 	}
 	e.getWrites().SetRoomActive(roomID, true)

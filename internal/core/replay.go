@@ -72,7 +72,8 @@ func (e *Engine) applyRecord(record replayedRecord) error {
 		if err != nil {
 			return err
 		}
-		if e.applyEvent(r, replayed, fromMirror) && e.recovery.HasReplayed() {
+		isNew := e.applyEvent(r, replayed, fromMirror)
+		if isNew && e.recovery.HasReplayed() {
 			e.replication.AskFormerServers(r.Room)
 		}
 	}

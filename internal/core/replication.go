@@ -76,7 +76,8 @@ func (e *Engine) confirmEntries() (hasConfirmed bool) {
 
 func (e *Engine) requestDeferredRoom(p *replication.Peer, roomID string) {
 	r, err := e.findRoom(roomID)
-	if !e.enqueueIfBusy(err, func() { e.requestDeferredRoom(p, roomID) }) {
+	isEnqueued := e.enqueueIfBusy(err, func() { e.requestDeferredRoom(p, roomID) })
+	if !isEnqueued {
 		e.replication.RequestDeferredRoom(p, r.getReplication(), roomID)
 	}
 }

@@ -34,7 +34,8 @@ func (e *Engine) checkRoomCount(userID string) error {
 	}
 	roomCount, err := e.getStore().CountJoinedRooms(userID)
 	e.roomCountBounds[userID] = roomCount
-	if e.checkStore(err); roomCount >= e.options.Limits.MaxRoomsPerUser {
+	e.checkStore(err)
+	if roomCount >= e.options.Limits.MaxRoomsPerUser {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "user %s is in %d rooms, which is max_rooms_per_user", userID, roomCount)
 	}
 	return nil

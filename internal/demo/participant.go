@@ -35,7 +35,8 @@ func joinCall(ctx context.Context, deployment *Deployment, name string, server *
 	if err != nil {
 		return nil, fmt.Errorf("join as %s: %w", name, err)
 	}
-	if p.connection, err = media.Dial(ctx, deployment.MediaURL, deployment.RoomID, server.HTTPClient); err != nil {
+	p.connection, err = media.Dial(ctx, deployment.MediaURL, deployment.RoomID, server.HTTPClient)
+	if err != nil {
 		p.call.Close()
 		return nil, err
 	}

@@ -80,7 +80,8 @@ func ParseSelfSigned(content []byte) (*Directory, error) {
 	}
 	servers := make([]Server, len(file.Servers))
 	for index, entry := range file.Servers {
-		if servers[index], err = decodeServer(entry); err != nil {
+		servers[index], err = decodeServer(entry)
+		if err != nil {
 			return nil, fmt.Errorf("%w: server %.80q: %w", ErrMalformed, entry.Name, err)
 		}
 	}
@@ -173,7 +174,8 @@ func decodeServer(entry fileServer) (Server, error) {
 		server.RetiredKeys = append(server.RetiredKeys, key)
 	}
 	var err error
-	if server.CurrentKey, err = ParsePublicKey(entry.CurrentKey); err != nil {
+	server.CurrentKey, err = ParsePublicKey(entry.CurrentKey)
+	if err != nil {
 		return Server{}, fmt.Errorf("current_key: %w", err)
 	}
 	return server, nil

@@ -39,7 +39,8 @@ func (n *Network) adoptConnection(c *connection, guard *socketGuard, verdict *pb
 	}
 	p := n.ensurePeer(c.peerHello.ServerName)
 	if verdict == nil {
-		if verdict = n.computeVerdict(p, c); verdict == nil {
+		verdict = n.computeVerdict(p, c)
+		if verdict == nil {
 			return errDuplicate
 		}
 		c.verdict = appendControl(nil, verdict)

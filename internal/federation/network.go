@@ -155,13 +155,15 @@ func (n *Network) Require(name string) (release func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	p := n.ensurePeer(name)
-	if p.requireCount++; p.requireCount == 1 {
+	p.requireCount++
+	if p.requireCount == 1 {
 		n.startDials(p, n.options.Clock.Now())
 	}
 	return sync.OnceFunc(func() {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		if p.requireCount--; p.requireCount == 0 && p.session == nil && errors.Is(p.directoryErr, directory.ErrUnknownServer) {
+		p.requireCount--
+		if p.requireCount == 0 && p.session == nil && errors.Is(p.directoryErr, directory.ErrUnknownServer) {
 			delete(n.peers, name) // Names come from users, so unlisted ones must not accumulate.
 		}
 	})
@@ -239,7 +241,8 @@ func (n *Network) refreshPeers() *directory.Directory {
 	}
 	for _, p := range n.peers {
 		_, p.directoryErr = current.GetActiveServer(p.name)
-		if p.isOwedDirectory = isChange; isChange {
+		p.isOwedDirectory = isChange
+		if isChange {
 			p.direct.lastStartedAt = 0 // The change may have removed the cause of a failure.
 		}
 	}

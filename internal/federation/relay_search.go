@@ -83,7 +83,8 @@ func (n *Network) searchRelays(now clock.Time) {
 	}
 	slices.Sort(targets)
 	hasChanged := !slices.Equal(targets, n.relayTargets)
-	if n.relayTargets = targets; len(targets) == 0 {
+	n.relayTargets = targets
+	if len(targets) == 0 {
 		return
 	}
 	query := &pb.LinkControl{RelayQueries: targets}

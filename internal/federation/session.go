@@ -86,7 +86,8 @@ func (s *session) Close(cause error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isClosed.Swap(true) {
+	wasClosed := s.isClosed.Swap(true)
+	if wasClosed {
 		return
 	}
 	s.closeCause = cause
@@ -143,7 +144,8 @@ func (s *session) migrateTo(c *connection) {
 func advanceConnection(direction **connection) {
 	previous := *direction
 	*direction = previous.successor
-	if previous.switchCount++; previous.switchCount == 2 {
+	previous.switchCount++
+	if previous.switchCount == 2 {
 		previous.Close()
 	}
 }
@@ -184,7 +186,8 @@ func (s *session) checkTimers(now clock.Time, isRequired, hasStalled bool) error
 	if hasStalled {
 		s.silenceStart = max(s.silenceStart, now.Add(-heartbeatInterval))
 	}
-	if s.isRequiredLocally = isRequired; isRequired {
+	s.isRequiredLocally = isRequired
+	if isRequired {
 		s.lastRequiredAt = now
 	}
 	if silence := s.getSilence(now); silence >= deadSilence {

@@ -197,7 +197,8 @@ func (s *session) appendLane(batch []byte, lane Lane, sizeLimit int, now clock.T
 			queue.begunCost += computeCost(len(message.payload))
 		}
 		batch = append(batch, chunk...)
-		if queue.sentSize += len(chunk); queue.sentSize == len(message.payload) {
+		queue.sentSize += len(chunk)
+		if queue.sentSize == len(message.payload) {
 			queue.removeHead()
 		}
 	}

@@ -37,7 +37,8 @@ func (p *peer) getStatus(now clock.Time) *pb.PeerStatus {
 	if s := p.getOpenSession(); s != nil {
 		state := s.getState(now)
 		status.Path, status.RoundTripMs = pb.PeerPath_PEER_PATH_DIRECT, state.roundTrip.Seconds()*1000
-		if status.RelayName = state.newest.relayName; status.RelayName != "" {
+		status.RelayName = state.newest.relayName
+		if status.RelayName != "" {
 			status.Path, status.LastError = pb.PeerPath_PEER_PATH_RELAYED, p.lastError
 		}
 	} else if p.requireCount > 0 {
@@ -81,7 +82,8 @@ func (n *Network) Diagnose(ctx context.Context, name string) []*pb.DiagnosisStep
 		}},
 		{"TCP connection", func() (_ string, err error) {
 			start := n.options.Clock.Now()
-			if socket, err = n.dialSocket(ctx, name); err != nil {
+			socket, err = n.dialSocket(ctx, name)
+			if err != nil {
 				return "", fmt.Errorf("connect to %s: %w", address, explainFailure(ctx, err))
 			}
 			guardSocket(ctx, socket) // The deferred cancel closes it.
@@ -108,7 +110,8 @@ func (n *Network) Diagnose(ctx context.Context, name string) []*pb.DiagnosisStep
 	}
 	for _, step := range steps {
 		detail, err := step.run()
-		if addStep(step.name, detail, err); err != nil {
+		addStep(step.name, detail, err)
+		if err != nil {
 			break
 		}
 	}

@@ -125,7 +125,8 @@ func (d *dag) attachRound() {
 				turnCount--
 			} else if next := d.readEvent(index); next != nil {
 				d.yieldToOwner()
-				if d.insertInTurn(next, index) {
+				isInserted := d.insertInTurn(next, index)
+				if isInserted {
 					inserted = append(inserted, next)
 				}
 			}
@@ -173,7 +174,8 @@ func (d *dag) readEvent(index waitingIndex) *event.Event {
 
 // attach adds an event to the graph, unless it lacks a parent. index is 0 unless the event is waiting.
 func (d *dag) attach(next *event.Event, index waitingIndex) {
-	if d.insertEvent(next, index) {
+	isInserted := d.insertEvent(next, index)
+	if isInserted {
 		d.finishAttachment(next, index)
 	}
 }

@@ -104,7 +104,8 @@ func (t *exclusionTable) ensureSet(source store.ProofSource) *proofSet {
 }
 
 func (t *exclusionTable) deleteSet(deleted *proofSet) {
-	if deleted.releasePages(); deleted.hasStoredLinks {
+	deleted.releasePages()
+	if deleted.hasStoredLinks {
 		t.graph.addWrite(func(writes *store.Batch) { writes.DeleteProofLinks(t.graph.hash, deleted.source) })
 	}
 	t.sets = slices.DeleteFunc(t.sets, func(set *proofSet) bool { return set == deleted })
@@ -133,7 +134,8 @@ func (t *exclusionTable) setProofCount(exclusion *event.Event, count int32) {
 		t.applied = &appliedExclusions{targets: room.NewExclusionIndex(t.graph.pages), proofCounts: make(map[event.ID]int32), unitCounts: make(map[string]int), relay: &relayLog{cursors: make(map[string]*relayCursor)}}
 		t.applied.relay.ids.Attach(t.graph.pages)
 	}
-	if t.applied.proofCounts[exclusion.ID] = count; delta == 0 {
+	t.applied.proofCounts[exclusion.ID] = count
+	if delta == 0 {
 		return
 	}
 	t.applied.unitCounts[exclusion.Stream.Origin] += delta * CountUnits(exclusion)
@@ -141,7 +143,10 @@ func (t *exclusionTable) setProofCount(exclusion *event.Event, count int32) {
 	t.graph.addExclusionChange()
 	if count > 0 {
 		t.applied.relay.ids.Append(exclusion.ID)
-	} else if delete(t.applied.proofCounts, exclusion.ID); len(t.applied.proofCounts) == 0 {
+		return
+	}
+	delete(t.applied.proofCounts, exclusion.ID)
+	if len(t.applied.proofCounts) == 0 {
 		t.releaseApplied()
 	}
 }
@@ -193,7 +198,8 @@ func (t *exclusionTable) restoreStoredProofs() {
 		g.recordFailure(err)
 		for _, row := range rows {
 			restored, err := event.Decode(row.Link.GetEvent())
-			if g.recordFailure(err); err == nil {
+			g.recordFailure(err)
+			if err == nil {
 				set := t.ensureSet(row.Source)
 				set.addEvent(restored, row.Link.IsExclusion, row.Link.AuthEventIds)
 				set.nodes.At(set.findNode(restored.ID, row.Link.IsExclusion)).isStored, set.hasStoredLinks = true, true

@@ -119,7 +119,8 @@ func (g *Graph) CanClose() bool { return !g.HasWork() && !g.hasJob() && g.snapsh
 // Close leaves the graph empty. It reports whether events wait, which stay charged because they stay stored.
 func (g *Graph) Close() (hasWaitingEvents bool) {
 	g.acquire()
-	if hasWaitingEvents = g.current.waiting != nil; hasWaitingEvents {
+	hasWaitingEvents = g.current.waiting != nil
+	if hasWaitingEvents {
 		g.pool.closedCharges[g.hash] = g.current.waiting.origins
 	}
 	g.releasePages()
@@ -171,7 +172,8 @@ func (g *Graph) findStored(id event.ID) *event.Event {
 		g.pool.options.FlushWrites()
 	}
 	found, err := g.pool.options.Store.FindControlEvent(g.hash, id)
-	if g.recordFailure(err); err != nil && g.isHeld {
+	g.recordFailure(err)
+	if err != nil && g.isHeld {
 		g.pool.options.Fail(err)
 	}
 	return found

@@ -113,7 +113,8 @@ func NewPool(options Options) *Pool {
 	if p.tuning == nil {
 		p.tuning = NewTuning()
 	}
-	if p.pages = p.tuning.Pages; p.pages == nil {
+	p.pages = p.tuning.Pages
+	if p.pages == nil {
 		p.pages = paged.NewCache(options.Store.GetPageFile(), idleSweepCount, maxPageCount)
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())

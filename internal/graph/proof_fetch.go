@@ -78,7 +78,8 @@ func (s *proofSet) requestProofs() {
 		}
 	}
 	if len(fetch.requested) > 0 {
-		if g.pool.messageCount++; s.source.IsRelayed {
+		g.pool.messageCount++
+		if s.source.IsRelayed {
 			fetch.timeoutAt = now.Add(relayTimeout)
 		}
 		fetch.requestID, request.RequestId, request.AttachedEventIds = g.pool.messageCount, g.pool.messageCount, fetch.attachedIDs

@@ -46,7 +46,8 @@ func (t *exclusionTable) runReviews(yield func()) {
 	for stepCount := 0; t.isReviewDue && stepCount < maxReviewStepCount && t.graph.isUsable(); stepCount++ {
 		t.isReviewDue = false
 		for _, set := range slices.Clone(t.sets) {
-			if set.advanceReview() {
+			hasAdvanced := set.advanceReview()
+			if hasAdvanced {
 				t.isReviewDue = true
 				yield()
 			}
@@ -94,7 +95,8 @@ func (s *proofSet) skipAttachedNode() bool {
 
 // advanceScan visits the next exclusion whose isAuthorized equals isApplied.
 func (s *proofSet) advanceScan(scan *proofScan, isApplied bool) {
-	if s.review.isAppliedNext = !isApplied; scan.next == scan.end {
+	s.review.isAppliedNext = !isApplied
+	if scan.next == scan.end {
 		*scan = proofScan{next: s.review.attachedCount, end: s.nodes.Len()}
 		s.review.epoch++
 	}
@@ -113,7 +115,8 @@ func (s *proofSet) visitNode(index proofIndex) {
 	visited := s.readEvent(index)
 	isAuthorized := s.permitsNode(index, visited, room.Authority{})
 	node := s.nodes.At(index)
-	if node.visitEpoch = s.review.epoch; isAuthorized || !s.isEligible(index, visited) {
+	node.visitEpoch = s.review.epoch
+	if isAuthorized || !s.isEligible(index, visited) {
 		s.setAuthorized(index, visited, isAuthorized)
 	} else {
 		node.isOnStack, node.caller, s.review.top = true, s.review.top, index
@@ -153,7 +156,8 @@ func (s *proofSet) advanceSearch() {
 	}
 	node := s.nodes.At(index)
 	node.isOnStack, s.review.top = false, node.caller
-	if s.setAuthorized(index, checked, isAuthorized); !isAuthorized {
+	s.setAuthorized(index, checked, isAuthorized)
+	if !isAuthorized {
 		s.disputeNode(index)
 	}
 }

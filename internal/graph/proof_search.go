@@ -51,7 +51,8 @@ func (s *proofSet) listUnprovenExclusions() (ids [][]byte) {
 			ids = append(ids, slices.Clone(node.id[:]))
 		}
 	}
-	if s.search.next = next % s.nodes.Len(); next == s.nodes.Len() {
+	s.search.next = next % s.nodes.Len()
+	if next == s.nodes.Len() {
 		s.search.passCount++
 	}
 	return ids

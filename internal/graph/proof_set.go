@@ -101,7 +101,8 @@ func (s *proofSet) addEvent(added *event.Event, isExclusion bool, authIDs [][]by
 	}
 	index := s.ensureNode(added.ID, isExclusion)
 	node := *s.nodes.At(index)
-	if node.hasEvent = true; isNew && !s.table.graph.current.isKnown(added.ID) {
+	node.hasEvent = true
+	if isNew && !s.table.graph.current.isKnown(added.ID) {
 		encoded, _ := proto.Marshal(stripSignedEvent(added)) // Fields of bytes cannot fail.
 		node.offset, node.size = s.events.Len(), uint32(len(encoded))
 		s.events.Append(encoded)
@@ -119,7 +120,8 @@ func (s *proofSet) addEvent(added *event.Event, isExclusion bool, authIDs [][]by
 		return
 	}
 	*s.nodes.At(index) = node
-	if s.scheduleReview(); isNew && node.isExclusion && !s.table.isRestoring {
+	s.scheduleReview()
+	if isNew && node.isExclusion && !s.table.isRestoring {
 		// Most exclusions need no proof, and so no review.
 		s.setAuthorized(index, added, s.permitsNode(index, added, room.Authority{}))
 	}

@@ -170,13 +170,15 @@ func (w *waitingSet) appendChild(children *waitingList, index waitingIndex) {
 // in the set. yield is called between two children, and may add ready events.
 func (w *waitingSet) releaseChildren(id event.ID, index waitingIndex, yield func()) {
 	next := w.missing[id].children.first
-	if delete(w.missing, id); index != 0 {
+	delete(w.missing, id)
+	if index != 0 {
 		next = w.events.At(index).children.first
 	}
 	for ; next != 0; w.cache.Trim() {
 		w.markReady(next)
 		child := w.events.At(next)
-		if next, child.next = child.next, 0; next != 0 {
+		next, child.next = child.next, 0
+		if next != 0 {
 			yield()
 		}
 	}
@@ -198,7 +200,8 @@ func (w *waitingSet) markAttached(index waitingIndex) {
 func (w *waitingSet) awaitParent(index waitingIndex, parentID event.ID, yield func()) {
 	parent := w.findEvent(parentID)
 	child := w.events.At(index)
-	if child.parentID = parentID; parent != 0 {
+	child.parentID = parentID
+	if parent != 0 {
 		w.appendChild(&w.events.At(parent).children, index)
 	} else {
 		missing, isKnown := w.missing[parentID]
@@ -214,10 +217,12 @@ func (w *waitingSet) awaitParent(index waitingIndex, parentID event.ID, yield fu
 		if child.originIndex != ancestor.originIndex {
 			gained |= getOriginBit(int(child.originIndex))
 		}
-		if gained &^= ancestor.dependents; gained == 0 {
+		gained &^= ancestor.dependents
+		if gained == 0 {
 			return
 		}
-		if ancestor.dependents |= gained; ancestor.isReady {
+		ancestor.dependents |= gained
+		if ancestor.isReady {
 			w.enqueueForDependents(parent, gained)
 			return // It passes its dependents on when it waits again.
 		}
@@ -238,7 +243,8 @@ func (w *waitingSet) listMissingParents(serverName string, countLimit int) [][]b
 	originIndex := w.findOrigin(serverName)
 	for id, missing := range w.missing {
 		if originIndex >= 0 && missing.dependents&getOriginBit(originIndex) != 0 {
-			if own = append(own, slices.Clone(id[:])); len(own) == countLimit {
+			own = append(own, slices.Clone(id[:]))
+			if len(own) == countLimit {
 				break
 			}
 		} else if missing.isRequired && len(others) < countLimit {

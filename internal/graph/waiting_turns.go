@@ -38,7 +38,8 @@ func (q *readyQueues) pushEntry(queue *readyQueue, index waitingIndex) {
 		number = q.entries.Append(readyEntry{}) + 1
 	}
 	entry := q.entries.At(number - 1)
-	if q.firstFree, *entry = entry.next, (readyEntry{index: index}); queue.first == 0 {
+	q.firstFree, *entry = entry.next, (readyEntry{index: index})
+	if queue.first == 0 {
 		queue.first = number
 	} else {
 		q.entries.At(queue.last - 1).next = number

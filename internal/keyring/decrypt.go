@@ -133,7 +133,8 @@ func (r *receiver) openWithNewCipher(now clock.Time, senderID *event.MembershipI
 	baseIndex, baseSecret := held.index, held.secret
 	if held.cipherSlot != 0 {
 		cached := &r.ciphers[held.cipherSlot]
-		if created.windows = cached.windows; cached.index < index {
+		created.windows = cached.windows
+		if cached.index < index {
 			baseIndex, baseSecret = cached.index, cached.secret
 		}
 	}

@@ -29,7 +29,8 @@ func (r *Ring) HandleRequest(request Request) {
 
 // expectReport records that the report with reportID confirms the key in lane for recipient.
 func (r *Ring) expectReport(recipient *member, lane int, reportID uint32) {
-	if recipient.reportIDs[lane] = reportID; !recipient.isUnreported {
+	recipient.reportIDs[lane] = reportID
+	if !recipient.isUnreported {
 		home := &r.origins[recipient.originIndex]
 		recipient.isUnreported, home.unreportedHandles = true, append(home.unreportedHandles, recipient.Handle)
 	}

@@ -110,7 +110,8 @@ func (r *Ring) Poll(now clock.Time) Effects {
 			r.advanceGenerations(now)
 			effects.Bundles = append(effects.Bundles, r.distributeKeys(now)...)
 		}
-		if effects.NeedsKeepAlive = now >= r.getKeepAliveTime(now); effects.NeedsKeepAlive {
+		effects.NeedsKeepAlive = now >= r.getKeepAliveTime(now)
+		if effects.NeedsKeepAlive {
 			r.keepAliveAskedAt, r.hasStaleJoiner = now, false
 		}
 		for _, at := range [...]clock.Time{r.getSwitchTime(now), r.getRotationTime(now), r.getKeepAliveTime(now), r.current.getValidUntil()} {

@@ -210,7 +210,8 @@ func (r *Ring) ApplyDelta(now clock.Time, delta Update) {
 	}
 	wasExpired := r.mayHaveExpired(now)
 	r.applyConfirmations(delta)
-	if r.inferRenewal(); wasExpired && !r.mayHaveExpired(now) {
+	r.inferRenewal()
+	if wasExpired && !r.mayHaveExpired(now) {
 		r.forgetDeliveries()
 	}
 	for _, handle := range movedHandles {
@@ -377,7 +378,8 @@ func (r *Ring) setSender(updated *member, isSender bool) {
 	}
 	updated.IsSender = isSender
 	if updated.ID == r.options.ID {
-		if r.isSender = isSender; !isSender {
+		r.isSender = isSender
+		if !isSender {
 			r.current, r.pending, r.generations = nil, nil, [laneCount]generation{}
 		}
 	}
@@ -389,7 +391,8 @@ func (r *Ring) SetBlocked(now clock.Time, handle uint32, isBlocked bool) {
 	if target == nil || target.IsBlocked == isBlocked || target.ID == r.options.ID {
 		return
 	}
-	if target.IsBlocked = isBlocked; isBlocked {
+	target.IsBlocked = isBlocked
+	if isBlocked {
 		r.forgetChecks(&target.ID)
 		r.freezeHolder(now, target, departure{cause: causeModerator, writtenAt: now})
 	} else {
@@ -407,7 +410,8 @@ func (r *Ring) removeMember(now clock.Time, slot int32, departed departure) {
 	if slot == r.ownSlot {
 		r.ownSlot = noSlot
 	}
-	if removed.expiresAt = now.Add(departedRetention); departed.cause == causeModerator {
+	removed.expiresAt = now.Add(departedRetention)
+	if departed.cause == causeModerator {
 		r.freeMember(slot)
 	} else {
 		r.firstExpiryAt = min(r.firstExpiryAt, removed.expiresAt)

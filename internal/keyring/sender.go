@@ -185,7 +185,8 @@ func (r *Ring) freezeHolder(now clock.Time, holder *member, departed departure) 
 }
 
 func (r *Ring) advanceGenerations(now clock.Time) {
-	if r.switchIfDue(now); now >= r.getRotationTime(now) {
+	r.switchIfDue(now)
+	if now >= r.getRotationTime(now) {
 		r.rotateGeneration(now)
 		r.switchIfDue(now)
 	}

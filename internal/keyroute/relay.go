@@ -350,7 +350,8 @@ func (r *Relay) finishPart(p part, unconfirmedPrefixes []uint64, now clock.Time)
 
 func (r *Relay) advanceReport(destination *source, report *mergedReport, unconfirmedPrefixes []uint64, now clock.Time) {
 	report.message.Targets = append(report.message.Targets, unconfirmedPrefixes...)
-	if report.pendingCount--; report.pendingCount == 0 {
+	report.pendingCount--
+	if report.pendingCount == 0 {
 		slices.Sort(report.message.Targets)
 		report.message.Targets = slices.Compact(report.message.Targets)
 		r.sendToServer(destination, report.message, now)

@@ -11,7 +11,8 @@ import (
 
 // Listen returns a listener on address and its media URL. Without a certificate it speaks plain HTTP.
 func Listen(address string, certificate *tls.Certificate) (listener net.Listener, mediaURL string, err error) {
-	if listener, err = net.Listen("tcp", address); err != nil {
+	listener, err = net.Listen("tcp", address)
+	if err != nil {
 		return nil, "", err
 	}
 	location := listener.Addr().String() + Path

@@ -89,7 +89,8 @@ func ListUserEvents(ctx context.Context, source *store.Store, userIDs []string, 
 			}
 			return true
 		})
-		if scannedCount += len(positions); scannedCount >= maxScannedCount || len(page.Events) >= maxListedCount {
+		scannedCount += len(positions)
+		if scannedCount >= maxScannedCount || len(page.Events) >= maxListedCount {
 			page.NextToken = bytes.Clone(room[:])
 		}
 		return page.NextToken == nil, err

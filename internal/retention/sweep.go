@@ -105,7 +105,8 @@ func scanStreams(ctx context.Context, source *store.Store, room store.RoomHash, 
 			hasMore = len(page) > 0
 			for index := 0; index < len(page) && hasMore && err == nil; index++ {
 				var decoded *event.Event
-				if decoded, err = event.Decode(page[index]); err == nil {
+				decoded, err = event.Decode(page[index])
+				if err == nil {
 					after, hasMore = decoded.Body.Sequence, visit(decoded)
 				}
 			}
@@ -125,7 +126,8 @@ func (s *sweep) run(ctx context.Context) error {
 		for origin, streams := range groupCallStreams(positions) {
 			for hasMore := s.expiredBeforeMs != 0 || s.erasures[origin] != nil; hasMore; {
 				var err error
-				if hasMore, err = s.sweepOrigin(ctx, room, origin, streams); err != nil {
+				hasMore, err = s.sweepOrigin(ctx, room, origin, streams)
+				if err != nil {
 					return false, err
 				}
 			}
@@ -186,7 +188,8 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 			return false, err
 		}
 	}
-	if template.Stays, template.IsAtomic = forked, true; areForksDeletable && len(forked) > 0 {
+	template.Stays, template.IsAtomic = forked, true
+	if areForksDeletable && len(forked) > 0 {
 		err = s.deleteBatch(ctx, template)
 	} else {
 		s.recordKept(origin, forked)
@@ -213,12 +216,14 @@ func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams 
 		key, stay := store.GetEventKey(scanned), staysByID[scanned.MembershipID]
 		if key.Stream == previousKey.Stream && key.Sequence == previousKey.Sequence && stay != previousStay {
 			for _, sibling := range []*Stay{stay, previousStay} {
-				if areForksDeletable = areForksDeletable && sibling != nil; sibling != nil {
+				areForksDeletable = areForksDeletable && sibling != nil
+				if sibling != nil {
 					sibling.isForked = true
 				}
 			}
 		}
-		if previousKey, previousStay = key, stay; stay == nil {
+		previousKey, previousStay = key, stay
+		if stay == nil {
 			return true
 		}
 		stay.Events, stay.isRecent = append(stay.Events, key), stay.isRecent || !stay.IsErased && !s.isExpired(scanned)

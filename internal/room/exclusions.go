@@ -59,13 +59,15 @@ func (x *ExclusionIndex) GetReason(userID string, id event.MembershipID) pb.Leav
 // CompactRuns does a bounded part of the merges that were too long for CountEvent, and reports whether more may remain.
 func (x *ExclusionIndex) CompactRuns() bool {
 	if x.merge == nil {
-		if x.merge = x.targets.startMerge(math.MaxUint32); x.merge == nil {
+		x.merge = x.targets.startMerge(math.MaxUint32)
+		if x.merge == nil {
 			return false
 		}
 	}
 	defer x.targets.cache.Trim()
 	for range maxQuickMergeLength / 16 {
-		if !x.targets.advanceMerge(x.merge) {
+		hasAdvanced := x.targets.advanceMerge(x.merge)
+		if !hasAdvanced {
 			x.merge = nil
 			break
 		}
@@ -75,7 +77,8 @@ func (x *ExclusionIndex) CompactRuns() bool {
 
 // ReleasePages frees the index's space in the page file. The index is unusable afterwards.
 func (x *ExclusionIndex) ReleasePages() {
-	if x.targets.Release(); x.merge != nil {
+	x.targets.Release()
+	if x.merge != nil {
 		x.merge.merged.Release()
 	}
 }

@@ -110,7 +110,8 @@ func (g *Graph) listAuthDifference(states []stateSet) []nodeIndex {
 			queue.push(index)
 			partialCount++
 		}
-		if masks[index] = previous | mask; previous != fullMask && previous|mask == fullMask {
+		masks[index] = previous | mask
+		if previous != fullMask && previous|mask == fullMask {
 			partialCount--
 		}
 	}

@@ -159,7 +159,8 @@ const stepsPerYield = 256
 
 // countStep belongs in each loop whose length is not bounded. It invalidates pointers into pages for writing.
 func (g *Graph) countStep() {
-	if g.stepCount++; g.stepCount%stepsPerYield == 0 {
+	g.stepCount++
+	if g.stepCount%stepsPerYield == 0 {
 		g.yieldToOwner()
 	}
 }
@@ -168,7 +169,8 @@ func (g *Graph) countStep() {
 func (g *Graph) GetStepCount() int { return g.stepCount }
 
 func (g *Graph) yieldToOwner() {
-	if g.cache.Trim(); g.Yield != nil {
+	g.cache.Trim()
+	if g.Yield != nil {
 		g.Yield()
 	}
 }
@@ -226,14 +228,16 @@ func (g *Graph) appendParents(parents []nodeIndex, child *event.Event) ([]nodeIn
 func (g *Graph) Load(addEvents func()) []Change {
 	g.isLoading, g.needsResolution = true, false
 	addEvents()
-	if g.isLoading = false; !g.needsResolution {
+	g.isLoading = false
+	if !g.needsResolution {
 		return nil
 	}
 	return g.resolveHeads()
 }
 
 func (g *Graph) resolveHeads() []Change {
-	if g.needsResolution = g.isLoading; g.isLoading || len(g.heads) == 0 {
+	g.needsResolution = g.isLoading
+	if g.isLoading || len(g.heads) == 0 {
 		return nil
 	}
 	g.hiddenHeads = g.listHiddenHeads()
@@ -291,7 +295,8 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 		appended.depth = max(appended.depth, g.nodes.At(parent).depth+1)
 		g.parents.Append(parent)
 	}
-	if appended.parentsEnd = g.parents.Len(); result.isRejected {
+	appended.parentsEnd = g.parents.Len()
+	if result.isRejected {
 		g.appendNode(node{id: id, kind: kindRejected, depth: appended.depth, parentsEnd: appended.parentsEnd, state: result.state})
 		return
 	}

@@ -47,7 +47,8 @@ func (h *surplusHeap) Swap(i, j int) {
 }
 
 func (h *surplusHeap) Push(index any) {
-	if h.length++; h.length > int(h.indexes.Len()) {
+	h.length++
+	if h.length > int(h.indexes.Len()) {
 		h.indexes.Grow(1)
 	}
 	*h.getElement(h.length - 1) = index.(nodeIndex)
@@ -106,7 +107,8 @@ func (g *Graph) selectOriginHeads(origin *originHeads, added nodeIndex) {
 		if g.getOrigin(head) != origin.name {
 			continue
 		}
-		if selectedCount++; head != added && (greatest == noNode || g.compareIDs(head, greatest) > 0) {
+		selectedCount++
+		if head != added && (greatest == noNode || g.compareIDs(head, greatest) > 0) {
 			greatest = head
 		}
 	}
@@ -129,7 +131,8 @@ func (g *Graph) selectOriginHeads(origin *originHeads, added nodeIndex) {
 	for ; selectedCount < g.maxOriginHeadCount && origin.surplus.skipToHead(); selectedCount++ {
 		heads = append(heads, heap.Pop(origin.surplus).(nodeIndex))
 	}
-	if g.heads = heads; !origin.surplus.skipToHead() {
+	g.heads = heads
+	if !origin.surplus.skipToHead() {
 		origin.surplus.indexes.Release()
 		origin.surplus = nil
 	}
@@ -176,7 +179,8 @@ func (g *Graph) markAncestors(isMarked []bool, events ...nodeIndex) {
 	for pending := slices.Clone(events); len(pending) > 0; {
 		g.countStep()
 		last := pending[len(pending)-1]
-		if pending = pending[:len(pending)-1]; !isMarked[last] {
+		pending = pending[:len(pending)-1]
+		if !isMarked[last] {
 			isMarked[last], pending = true, g.appendNodeParents(pending, last)
 		}
 	}

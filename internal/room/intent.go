@@ -19,7 +19,8 @@ func (g *Graph) BuildLevelChange(userID string, level int64) *pb.Event {
 func buildLevelChange(content *pb.PowerLevels, userID string, level int64) *pb.Event {
 	levels := powerLevels{content: content}
 	intent := getLevelIntent(levels.getStatedLevel(userID), level)
-	if levels.setUserLevel(userID, level); level == content.GetUsersDefault() {
+	levels.setUserLevel(userID, level)
+	if level == content.GetUsersDefault() {
 		delete(content.Users, userID)
 	}
 	return &pb.Event{Content: &pb.Event_PowerLevels{PowerLevels: content}, Intent: intent, IntentUserId: []byte(userID)}

@@ -69,7 +69,8 @@ func (g *Graph) orderByPower(events []nodeIndex) (powerEvents, otherEvents []nod
 		next := ready.pop()
 		powerEvents = append(powerEvents, next.index)
 		for _, position := range next.dependents {
-			if vertices[position].pendingCount--; vertices[position].pendingCount == 0 {
+			vertices[position].pendingCount--
+			if vertices[position].pendingCount == 0 {
 				ready.push(&vertices[position])
 			}
 		}

@@ -70,7 +70,8 @@ func (p powerLevels) getStatedLevel(userID string) int64 {
 
 // setUserLevel modifies p.content, which the caller must own.
 func (p *powerLevels) setUserLevel(userID string, level int64) {
-	if p.content = cmp.Or(p.content, &pb.PowerLevels{}); p.content.Users == nil {
+	p.content = cmp.Or(p.content, &pb.PowerLevels{})
+	if p.content.Users == nil {
 		p.content.Users = make(map[string]int64)
 	}
 	p.content.Users[userID] = level

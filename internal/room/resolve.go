@@ -107,7 +107,8 @@ func (g *Graph) replayEvents(events []nodeIndex) map[keyIndex]nodeIndex {
 			}
 			// An event is known to be valid under its own auth events.
 			if auth != replayed.auth {
-				if checked.content = g.readAuthContent(index); g.checkRules(&checked, auth) != nil {
+				checked.content = g.readAuthContent(index)
+				if g.checkRules(&checked, auth) != nil {
 					continue
 				}
 			}

@@ -160,7 +160,8 @@ func (g *Graph) countEvent(index nodeIndex, delta int) {
 }
 
 func addCount(counts map[string]int, key string, delta int) {
-	if counts[key] += delta; counts[key] == 0 {
+	counts[key] += delta
+	if counts[key] == 0 {
 		delete(counts, key)
 	}
 }

@@ -133,7 +133,8 @@ func (o *Origin) ApplyLeave(id event.MembershipID, reason pb.LeaveReason) {
 // ApplyCheckpoint withholds every entry that the origin does not list as live.
 func (o *Origin) ApplyCheckpoint(liveIDs map[event.MembershipID]bool) {
 	for id, entry := range o.entries {
-		if entry.isWithheld = !liveIDs[id]; entry.isWithheld {
+		entry.isWithheld = !liveIDs[id]
+		if entry.isWithheld {
 			o.hide(entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
 		}
 	}
@@ -268,7 +269,8 @@ func (o *Origin) addHidden(entry *Entry) {
 }
 
 func (o *Origin) removeHidden(entry *Entry) {
-	if delete(o.hidden, entry); len(o.hidden) == 0 {
+	delete(o.hidden, entry)
+	if len(o.hidden) == 0 {
 		o.hidden = nil
 	}
 }

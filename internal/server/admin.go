@@ -39,7 +39,8 @@ func (s *server) getStatus() *pb.GetStatusResponse {
 		response.Peers, response.Mirrors = current.network.ListPeers(), current.mirror.ListMirrors()
 		for _, peer := range response.Peers {
 			known := status.Peers[peer.ServerName]
-			if peer.SharedRoomCount = uint32(known.SharedRoomCount); known.SharedRoomCount > 0 {
+			peer.SharedRoomCount = uint32(known.SharedRoomCount)
+			if known.SharedRoomCount > 0 {
 				peer.RenewalAgeMs = proto.Float64(float64(known.RenewalAge) / float64(time.Millisecond))
 			}
 		}
@@ -48,7 +49,8 @@ func (s *server) getStatus() *pb.GetStatusResponse {
 		response.Nodes, err = s.getNodeStatus().Nodes, s.checkNodeReady()
 	}
 	response.Checks = s.runHealthChecks(current)
-	if response.IsReady = err == nil; err != nil {
+	response.IsReady = err == nil
+	if err != nil {
 		response.UnreadyReason = apierror.Encode(err).Message
 	}
 	return response

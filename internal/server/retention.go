@@ -96,7 +96,8 @@ func (s adminService) EraseUser(ctx context.Context, request *pb.EraseUserReques
 	var similarUserID string
 	stays := map[event.MembershipID]bool{}
 	for page, isFirst := (retention.UserEventPage{}), true; isFirst || page.NextToken != nil; isFirst = false {
-		if page, err = s.listUserEvents(ctx, userIDs, page.NextToken); err != nil {
+		page, err = s.listUserEvents(ctx, userIDs, page.NextToken)
+		if err != nil {
 			return nil, err
 		}
 		for _, listed := range page.Events {

@@ -104,7 +104,8 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	var err error
-	if s.nodes, err = s.startNodeListeners(groupContext, group); err != nil {
+	s.nodes, err = s.startNodeListeners(groupContext, group)
+	if err != nil {
 		return err
 	}
 	budgetOptions.Clock = s.Clock
@@ -208,7 +209,8 @@ func (s *server) supervise(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if s.stopIfDuplicate(ctx, err) {
+		isDuplicate := s.stopIfDuplicate(ctx, err)
+		if isDuplicate {
 			return nil
 		}
 		if startErr, ok := errors.AsType[startError](err); ok && (isFirst && !isDiskFull(err) || startErr.isPermanent) {

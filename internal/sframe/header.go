@@ -33,10 +33,12 @@ func ParseHeader(frame []byte) (header Header, size int, err error) {
 		return Header{}, 0, fmt.Errorf("%w: frame is empty", ErrMalformed)
 	}
 	rest := frame[1:]
-	if header.KeyID, rest, err = parseField(frame[0]>>4, rest); err != nil {
+	header.KeyID, rest, err = parseField(frame[0]>>4, rest)
+	if err != nil {
 		return Header{}, 0, fmt.Errorf("key ID: %w", err)
 	}
-	if header.Counter, rest, err = parseField(frame[0]&0xf, rest); err != nil {
+	header.Counter, rest, err = parseField(frame[0]&0xf, rest)
+	if err != nil {
 		return Header{}, 0, fmt.Errorf("counter: %w", err)
 	}
 	return header, len(frame) - len(rest), nil

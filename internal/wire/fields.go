@@ -9,7 +9,8 @@ import (
 // ExtendList appends an element and returns it. It reuses the one in the spare capacity of list, if there is one.
 func ExtendList[T any](list *[]*T) *T {
 	count := len(*list)
-	if *list = slices.Grow(*list, 1)[:count+1]; (*list)[count] == nil {
+	*list = slices.Grow(*list, 1)[:count+1]
+	if (*list)[count] == nil {
 		(*list)[count] = new(T)
 	}
 	return (*list)[count]

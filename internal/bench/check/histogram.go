@@ -68,7 +68,8 @@ func (h *Histogram) Summarize() Distribution {
 func (h *Histogram) GetQuantile(fraction float64) time.Duration {
 	rank := int64(math.Ceil(fraction * float64(h.countSamples())))
 	for _, bucket := range slices.Sorted(maps.Keys(h.Counts)) {
-		if rank -= h.Counts[bucket]; rank <= 0 {
+		rank -= h.Counts[bucket]
+		if rank <= 0 {
 			return min(time.Duration(bucket)*time.Microsecond, h.Max)
 		}
 	}

@@ -225,9 +225,11 @@ func (m *membership) getProtectedInterval(timeline *Timeline, now time.Duration)
 	// Only a device that is there by then learns whether its join survived a disk loss.
 	if loss, isFound := timeline.findDiskLoss(m.home, m.listedAtHomeAt); isFound && loss.start <= m.lapseEndedAt {
 		reachable := timeline.servers[m.home].reachableSettled
-		if start, _ = reachable.findFirst(start, never); !m.device.isOnline(m.lapseEndedAt, start) {
+		start, _ = reachable.findFirst(start, never)
+		if !m.device.isOnline(m.lapseEndedAt, start) {
 			// An interruption restarts the allowance.
-			if start, isFound = reachable.findFirst(max(start, m.device.resumedAt.load()+catchUpAllowance), m.device.stoppedAt.load()); !isFound {
+			start, isFound = reachable.findFirst(max(start, m.device.resumedAt.load()+catchUpAllowance), m.device.stoppedAt.load())
+			if !isFound {
 				start = never
 			}
 		}

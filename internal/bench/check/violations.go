@@ -86,7 +86,8 @@ func (l *violationLog) add(rule Rule, at time.Duration, subject *membership, for
 		l.counts = map[Rule]int64{}
 	}
 	l.seconds.getSecond(at).ViolationCount++
-	if l.counts[rule]++; l.counts[rule] <= maxExamplesPerRule {
+	l.counts[rule]++
+	if l.counts[rule] <= maxExamplesPerRule {
 		l.examples = append(l.examples, violation{rule, at, subject, fmt.Sprintf(format, arguments...)})
 	}
 }

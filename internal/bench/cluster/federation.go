@@ -103,7 +103,8 @@ func Launch(ctx context.Context, options Options) (*Federation, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = f.Prepare(); err == nil {
+	err = f.Prepare()
+	if err == nil {
 		err = f.Start(ctx)
 	}
 	if err != nil {
@@ -113,12 +114,14 @@ func Launch(ctx context.Context, options Options) (*Federation, error) {
 }
 
 func (f *Federation) deriveServers() (err error) {
-	if f.options.RootDirectory, err = filepath.Abs(f.options.RootDirectory); err != nil {
+	f.options.RootDirectory, err = filepath.Abs(f.options.RootDirectory)
+	if err != nil {
 		return err
 	}
 	f.CAFile = filepath.Join(f.options.RootDirectory, "ca.pem")
 	f.DirectoryAuthority = ed25519.NewKeyFromSeed(f.deriveKey("directory authority"))
-	if f.CertificateAuthority, err = f.IssueCertificate("Rollcall local federation"); err != nil {
+	f.CertificateAuthority, err = f.IssueCertificate("Rollcall local federation")
+	if err != nil {
 		return err
 	}
 	f.RootCAs.AddCert(f.CertificateAuthority.Certificate)

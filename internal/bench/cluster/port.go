@@ -34,7 +34,8 @@ func ReservePorts(host string, portCount int) (*PortReservation, error) {
 	start := rand.N(candidateCount)
 	for offset := range candidateCount {
 		reservation := &PortReservation{Port: minPort + (start+offset)%candidateCount}
-		if err = reservation.lockPorts(host, portCount); err == nil {
+		err = reservation.lockPorts(host, portCount)
+		if err == nil {
 			return reservation, nil
 		}
 		reservation.Close()

@@ -74,14 +74,17 @@ func (f *Federation) newNode(index int, name string, nodeIndex int, options Node
 	c.Federation.DirectoryFile = locate(c.Federation.DirectoryFile)
 	c.Federation.DirectoryAuthority = config.PublicKey(f.DirectoryAuthority.Public().(ed25519.PublicKey))
 	c.Federation.AddressOverrides = map[string]string{}
-	if s.DeviceAddress, c.Devices.ListenAddress, err = f.selectAddresses(options, options.DevicePort); err != nil {
+	s.DeviceAddress, c.Devices.ListenAddress, err = f.selectAddresses(options, options.DevicePort)
+	if err != nil {
 		return nil, err
 	}
-	if s.FederationAddress, c.Federation.ListenAddress, err = f.selectAddresses(options, options.FederationPort); err != nil {
+	s.FederationAddress, c.Federation.ListenAddress, err = f.selectAddresses(options, options.FederationPort)
+	if err != nil {
 		return nil, err
 	}
 	if hasOtherNodes {
-		if s.NodeAddress, c.Nodes.ListenAddress, err = f.selectAddresses(options, options.NodePort); err != nil {
+		s.NodeAddress, c.Nodes.ListenAddress, err = f.selectAddresses(options, options.NodePort)
+		if err != nil {
 			return nil, err
 		}
 		c.Nodes.Address, c.Nodes.AddressOverrides = s.NodeAddress, map[string]string{}
@@ -91,7 +94,8 @@ func (f *Federation) newNode(index int, name string, nodeIndex int, options Node
 		s.URL = "https://" + s.DeviceAddress
 		c.Devices.CertificateFile, c.Devices.PrivateKeyFile = locate("certificate.pem"), locate("certificate.key")
 		// A fault proxy on the local machine may stand in front of the listener.
-		if s.Certificate, err = f.IssueCertificate(processName, name, options.Host, "localhost", "127.0.0.1"); err != nil {
+		s.Certificate, err = f.IssueCertificate(processName, name, options.Host, "localhost", "127.0.0.1")
+		if err != nil {
 			return nil, err
 		}
 	}

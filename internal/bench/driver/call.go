@@ -88,7 +88,8 @@ func (c *call) prepare(ctx context.Context) (err error) {
 		if !c.isLocal[device.Slot] {
 			continue
 		}
-		if c.tokens[device.User], err = c.driver.Environment.IssueToken(c.Slots[device.Slot].Server, c.formatLocalpart(device.User)); err != nil {
+		c.tokens[device.User], err = c.driver.Environment.IssueToken(c.Slots[device.Slot].Server, c.formatLocalpart(device.User))
+		if err != nil {
 			return err
 		}
 	}

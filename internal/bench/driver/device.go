@@ -161,7 +161,8 @@ func (d *device) newObserver() *client.Observer {
 
 func (d *device) observeConnection() {
 	d.recordNow(record{kind: recordConnect})
-	if !d.hasConnected.Swap(true) {
+	hadConnected := d.hasConnected.Swap(true)
+	if !hadConnected {
 		d.measureJoinStage(func(group *GroupResult) *check.Histogram { return &group.JoinToConnection })
 	}
 }
@@ -173,7 +174,8 @@ func (d *device) observeJoinRequest(id client.MembershipID, _ bool) {
 	if id == d.membershipID {
 		return
 	}
-	if d.membershipID = id; d.hasKeyLog {
+	d.membershipID = id
+	if d.hasKeyLog {
 		d.keys = &keyLog{holder: id}
 	}
 	d.membershipCount.Add(1)
@@ -186,7 +188,8 @@ func (d *device) observeSnapshot(client.MembershipID, int) {
 
 func (d *device) observeJoinReceipt(receipt client.Receipt) {
 	d.recordNow(record{kind: recordJoinReceipt, receipt: convertReceipt(receipt)})
-	if !d.hasReceipt.Swap(true) {
+	hadReceipt := d.hasReceipt.Swap(true)
+	if !hadReceipt {
 		d.measureJoinStage(func(group *GroupResult) *check.Histogram { return &group.JoinToReceipt })
 	}
 }

@@ -159,7 +159,8 @@ func (c *call) readFinalState(ctx context.Context, server int) (state check.Fina
 		for _, event := range page.GetEvents() {
 			state.EventIDs = append(state.EventIDs, event.GetEventId())
 		}
-		if request.PageToken = page.GetNextPageToken(); len(request.PageToken) == 0 {
+		request.PageToken = page.GetNextPageToken()
+		if len(request.PageToken) == 0 {
 			slices.SortFunc(state.EventIDs, bytes.Compare)
 			return state, nil
 		}

@@ -74,7 +74,8 @@ func (d *Driver) startFrames() {
 			if loop == nil || !isShared || len(loop.blocks) == maxLoopBlockCount {
 				loop = &frameLoop{roundSchedule: schedule, driver: d}
 				loop.media = mediaPath{maxDelay: d.Plan.Scenario.Network.MediaDelay.ToDuration(), slots: map[int64][]travellingFrame{}, source: *rand.NewPCG(block.source.Uint64(), 0)}
-				if loops = append(loops, loop); isShared {
+				loops = append(loops, loop)
+				if isShared {
 					sharedLoops[schedule] = loop
 				}
 			}

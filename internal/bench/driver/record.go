@@ -230,7 +230,8 @@ func (c *callChecker) findReader(server int) (localpart string, isFound bool) {
 	defer c.mutex.Unlock()
 	for _, device := range c.call.script.Devices {
 		if user := c.users[device.User]; c.call.Slots[device.Slot].Server == server && user.hasJoined && !user.isBanned {
-			if localpart, isFound = c.call.formatLocalpart(device.User), true; user.isJoinMirrored {
+			localpart, isFound = c.call.formatLocalpart(device.User), true
+			if user.isJoinMirrored {
 				break
 			}
 		}

@@ -112,7 +112,8 @@ func (c *collector) addConnection(key connectionKey, connection net.Conn) (isAdd
 	if c.connections[key] != nil {
 		return false
 	}
-	if c.connections[key] = connection; len(c.connections) == 2*c.PartCount {
+	c.connections[key] = connection
+	if len(c.connections) == 2*c.PartCount {
 		close(c.allConnected)
 	}
 	return true

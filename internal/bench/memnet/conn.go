@@ -100,7 +100,8 @@ func (p *pipe) readArrived(buffer []byte) (size int) {
 		head := &p.segments[0]
 		count := copy(buffer[size:], head.data)
 		size += count
-		if head.data = head.data[count:]; len(head.data) == 0 {
+		head.data = head.data[count:]
+		if len(head.data) == 0 {
 			head.data, p.segments = nil, p.segments[1:]
 		}
 	}
@@ -226,7 +227,8 @@ func (c *conn) Write(data []byte) (size int, _ error) {
 			return size, newOpError("write", c.remote, syscall.EPIPE)
 		}
 		count := p.writeAvailable(data[size:])
-		if size += count; size == len(data) {
+		size += count
+		if size == len(data) {
 			return size, nil
 		}
 		if count == 0 {

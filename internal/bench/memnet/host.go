@@ -66,7 +66,8 @@ func (h *Host) Listen(_, localAddress string) (net.Listener, error) {
 	}
 	h.network.mutex.Lock()
 	defer h.network.mutex.Unlock()
-	if local.host = h.name; local.port == 0 {
+	local.host = h.name
+	if local.port == 0 {
 		local = h.allocateAddress()
 	}
 	switch {
@@ -139,7 +140,8 @@ func (h *Host) sleepUntil(ctx context.Context, instant time.Time) error {
 
 func (h *Host) allocateAddress() address {
 	for {
-		if h.lastPort++; h.lastPort > 65535 {
+		h.lastPort++
+		if h.lastPort > 65535 {
 			h.lastPort = firstEphemeralPort
 		}
 		if h.listeners[h.lastPort] == nil {
@@ -210,7 +212,8 @@ func (h *Host) PowerOn() {
 	h.network.mutex.Lock()
 	defer h.network.mutex.Unlock()
 	for _, c := range h.lostConns {
-		if c.inbound.isResetOnWrite = true; len(c.inbound.segments) > 0 {
+		c.inbound.isResetOnWrite = true
+		if len(c.inbound.segments) > 0 {
 			c.outbound.endStream(syscall.ECONNRESET)
 		}
 	}

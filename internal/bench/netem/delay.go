@@ -140,7 +140,8 @@ func (l *delayLine) removeFirstChunk() (next chunk, hasNext bool) {
 	l.inFlightSize -= len(l.chunks[0].data)
 	l.hasCapacity.Broadcast()
 	l.chunks[0] = chunk{}
-	if l.chunks = l.chunks[1:]; len(l.chunks) == 0 {
+	l.chunks = l.chunks[1:]
+	if len(l.chunks) == 0 {
 		l.chunks = nil
 		return chunk{}, false
 	}

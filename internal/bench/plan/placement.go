@@ -93,7 +93,8 @@ func (p *placer) drawDistinctServers(serverCount int) []int {
 	candidates := slices.Clone(p.servers)
 	for len(servers) < serverCount {
 		var server int
-		if server, candidates = p.drawFreeServer(candidates); len(candidates) == 0 {
+		server, candidates = p.drawFreeServer(candidates)
+		if len(candidates) == 0 {
 			break
 		}
 		servers = append(servers, server)

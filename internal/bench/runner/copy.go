@@ -26,7 +26,8 @@ func copyLiveDatabase(source, destination string) error {
 		if err := errors.Join(os.RemoveAll(destination), os.MkdirAll(destination, 0o700)); err != nil {
 			return err
 		}
-		if err = tryCopyingDatabase(source, destination); err == nil {
+		err = tryCopyingDatabase(source, destination)
+		if err == nil {
 			return nil
 		}
 	}

@@ -41,7 +41,8 @@ func planHeapSizes(workers []*shard, availableSize int64) []int64 {
 	}
 	scale := min(1, float64(availableSize/100*maxReservedPercent)/float64(max(totalSize, 1)))
 	for index, size := range sizes {
-		if sizes[index] = int64(float64(size) * scale); sizes[index] < minReservedHeapSize {
+		sizes[index] = int64(float64(size) * scale)
+		if sizes[index] < minReservedHeapSize {
 			sizes[index] = 0
 		}
 	}

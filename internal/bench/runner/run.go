@@ -88,7 +88,8 @@ func (r *run) runAmongHosts() (*report.Result, error) {
 			r.Hosts.Start.Format(time.RFC3339))
 	}
 	var err error
-	if r.listener, err = listenOnHostPort(r.Hosts); err != nil {
+	r.listener, err = listenOnHostPort(r.Hosts)
+	if err != nil {
 		return nil, err
 	}
 	result, err := r.runLocalShare()
@@ -189,7 +190,8 @@ func (r *run) sampleUsage() error {
 			return err
 		}
 		sampleProcess := func(meter *usageMeter, pid int) {
-			if meter.takeSample(pid, at); at >= measureFrom {
+			meter.takeSample(pid, at)
+			if at >= measureFrom {
 				meter.startMeasuring()
 			}
 		}

@@ -41,7 +41,8 @@ func (r *run) loadPlan() error {
 	if r.Seed != nil {
 		s.Seed = *r.Seed
 	}
-	if r.plan, err = plan.New(s); err != nil {
+	r.plan, err = plan.New(s)
+	if err != nil {
 		return fmt.Errorf("%s: %w", r.ScenarioPath, err)
 	}
 	if r.ProfileFor > 0 && (r.OutputDirectory == "" || r.ProfileAt < 0 || r.ProfileAt+r.ProfileFor > s.Duration.ToDuration()) {
@@ -61,7 +62,8 @@ func (r *run) loadPlan() error {
 
 func (r *run) loadHosts() (err error) {
 	s := r.plan.Scenario
-	if r.Hosts, err = r.Hosts.normalize(s.Servers); err != nil {
+	r.Hosts, err = r.Hosts.normalize(s.Servers)
+	if err != nil {
 		return err
 	}
 	if path := r.Hosts.ExternalFaultsPath; path != "" {
@@ -69,7 +71,8 @@ func (r *run) loadHosts() (err error) {
 		if err != nil {
 			return err
 		}
-		if r.externalFaults, err = scenario.ParseFaults(content, s.Servers); err != nil {
+		r.externalFaults, err = scenario.ParseFaults(content, s.Servers)
+		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
@@ -100,7 +103,8 @@ func (r *run) deriveFederation() (err error) {
 			})
 		}
 	}
-	if r.federation, err = cluster.New(r.federationOptions); err != nil {
+	r.federation, err = cluster.New(r.federationOptions)
+	if err != nil {
 		return err
 	}
 	r.cleanups = append(r.cleanups, r.federation.Close)
@@ -150,7 +154,8 @@ func (r *run) openDirectories() (err error) {
 		}
 	}
 	if r.DataDirectory == "" {
-		if r.DataDirectory, err = os.MkdirTemp("", "rollcall-bench-"); err != nil {
+		r.DataDirectory, err = os.MkdirTemp("", "rollcall-bench-")
+		if err != nil {
 			return err
 		}
 		r.cleanups = append(r.cleanups, func() error { return os.RemoveAll(r.DataDirectory) })

@@ -51,7 +51,8 @@ func GenerateScenario(seed int64, profile Profile) *scenario.Scenario {
 	}
 	for range 1 + g.IntN(8) {
 		earlierCount := len(g.Faults)
-		if g.addFault(); profile == SeveralNodes && g.mayLoseMajority(g.Faults[:earlierCount], g.Faults[earlierCount:]) {
+		g.addFault()
+		if profile == SeveralNodes && g.mayLoseMajority(g.Faults[:earlierCount], g.Faults[earlierCount:]) {
 			g.Faults = g.Faults[:earlierCount]
 		}
 	}

@@ -39,7 +39,8 @@ type membership struct {
 
 // recordKeepAlive extends the lease, unless the membership is unresumed (resume.go).
 func (member *membership) recordKeepAlive(writtenAt clock.Time) {
-	if member.keepAliveAt = max(member.keepAliveAt, writtenAt); !member.isUnresumed {
+	member.keepAliveAt = max(member.keepAliveAt, writtenAt)
+	if !member.isUnresumed {
 		member.lease.Extend(member.keepAliveAt)
 	}
 }
@@ -79,7 +80,8 @@ func (m *Machine) RemoveMembership(id event.MembershipID, reason pb.LeaveReason)
 	m.leases.Remove(removed.lease)
 	m.removeAbsence(removed)
 	delete(m.memberships, removed.entry.ID)
-	if m.membershipsOf[userID] = slices.DeleteFunc(m.membershipsOf[userID], func(member *membership) bool { return member == removed }); len(m.membershipsOf[userID]) == 0 {
+	m.membershipsOf[userID] = slices.DeleteFunc(m.membershipsOf[userID], func(member *membership) bool { return member == removed })
+	if len(m.membershipsOf[userID]) == 0 {
 		delete(m.membershipsOf, userID)
 	}
 	if s := removed.session; s != nil {

@@ -113,7 +113,8 @@ func (t *Table) ApplyErasure(requested *pb.Erasure) bool {
 }
 
 func (t *Table) commitErasure(requested *pb.Erasure) {
-	if t.ApplyErasure(requested) {
+	isNew := t.ApplyErasure(requested)
+	if isNew {
 		record := t.options.Pipeline.GetLogRecord(proto.Size(requested))
 		record.Erasures = append(record.Erasures, requested)
 	}

@@ -139,7 +139,8 @@ func (r *receiver) verifyEvents(signed []*pb.SignedEvent) ([]*event.Event, error
 	roomID, lookupKey := r.current.Message.RoomId, r.Directory.Get().LookupKey
 	verifyChunk := func(start int) (err error) {
 		for index := start; index < min(start+eventChunkSize, len(signed)); index++ {
-			if events[index], err = event.Verify(signed[index], lookupKey); err != nil {
+			events[index], err = event.Verify(signed[index], lookupKey)
+			if err != nil {
 				return err
 			}
 			if events[index].RoomID != roomID {

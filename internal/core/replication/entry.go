@@ -144,7 +144,8 @@ func (m *Machine) admitGuest(guest *Origin, userID string) {
 	}
 	err := newNotResidentError(m.self.Name)
 	if r.IsResident() {
-		if err = r.history.AuthorizeJoin(userID); err == nil {
+		err = r.history.AuthorizeJoin(userID)
+		if err == nil {
 			guest.guestUntil = m.now.Add(guestDuration)
 			return
 		}

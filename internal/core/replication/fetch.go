@@ -69,7 +69,8 @@ func (m *Machine) collectOffers(sender *Origin, marks map[string][]stream.Mark, 
 				unmatchedCount--
 				continue
 			}
-			if hasSameEvents = false; r.isRefused(theirs.Stream) {
+			hasSameEvents = false
+			if r.isRefused(theirs.Stream) {
 				continue
 			}
 			delay := fetchDelay
@@ -141,7 +142,8 @@ func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
 			hasOffers = hasOffers || len(source.offers) > 0
 			continue
 		}
-		if source.dropMetOffers(); len(source.offers) == 0 {
+		source.dropMetOffers()
+		if len(source.offers) == 0 {
 			continue
 		}
 		request := &pb.HistoryRequest{AcceptsDeletions: true}

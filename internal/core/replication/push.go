@@ -191,7 +191,8 @@ func (m *Machine) readEvents(reader *Origin, cursors []stream.Mark, sizeLimit in
 
 // PushAbsences tells the room's servers of this server's new absences, ahead of the seal's renewals.
 func (m *Machine) PushAbsences(r *Room, absences *roster.Absences) {
-	if !m.SetAbsences(r.Own, absences) {
+	isNew := m.SetAbsences(r.Own, absences)
+	if !isNew {
 		return
 	}
 	frame := EncodeFrame(&pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_Absences{Absences: cmp.Or(absences.Encode(), &pb.Absences{})}})

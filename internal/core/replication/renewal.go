@@ -151,7 +151,8 @@ func (m *Machine) creditRenewal(p *Peer, kind RenewalKind, confirmedAt clock.Tim
 	p.awaitingRenewal = make(map[*Origin]struct{})
 	for o := range awaiting {
 		previous := o.Entries.GetConfirmedAt()
-		if !o.isCovered() || !o.Entries.Follow(m.now) {
+		isRenewed := o.isCovered() && o.Entries.Follow(m.now)
+		if !isRenewed {
 			m.scheduleAudit(o)
 			continue
 		}

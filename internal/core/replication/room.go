@@ -186,7 +186,8 @@ func (m *Machine) SetParticipant(o *Origin, isParticipant bool) {
 	if o.IsParticipant == isParticipant {
 		return
 	}
-	if o.IsParticipant = isParticipant; isParticipant {
+	o.IsParticipant = isParticipant
+	if isParticipant {
 		o.guestUntil = 0
 		o.Peer.sharedRoomCount++
 		m.RetainLink(o.Peer)

@@ -165,7 +165,8 @@ func (m *Machine) setAwaitingMarks(o *Origin, isAwaiting bool) {
 	if o.isAwaitingMarks == isAwaiting {
 		return
 	}
-	if o.isAwaitingMarks = isAwaiting; isAwaiting {
+	o.isAwaitingMarks = isAwaiting
+	if isAwaiting {
 		m.RetainLink(o.Peer)
 	} else {
 		m.ReleaseLink(o.Peer)

@@ -32,7 +32,8 @@ func (s *Service) checkAccess(userID, deviceID string) error {
 func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (*pb.Receipt, error) {
 	var result *pb.ModerationResult
 	receipt, err := s.commitRequest(ctx, func() (_ *event.Event, err error) {
-		if result, err = s.resolveAccessTarget(request); err != nil {
+		result, err = s.resolveAccessTarget(request)
+		if err != nil {
 			return nil, err
 		}
 		for _, userID := range result.UserIds {

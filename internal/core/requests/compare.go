@@ -64,7 +64,8 @@ func (s *Service) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb
 				RoomId: r.ID, Name: r.getState().GetName(), Servers: r.getState().ListServers(),
 				MemberCount: uint32(r.Roster.Len()), LocalMemberCount: uint32(r.Own.Entries.CountShown()),
 			}
-			if calls = append(calls, call); compare {
+			calls = append(calls, call)
+			if compare {
 				query := s.startRosterQuery(r)
 				call.Digests, queries = query.digests, append(queries, query)
 			}
@@ -120,7 +121,8 @@ func (s *Service) handleRosterReport(serverName string, report *pb.RosterReport)
 	for _, digest := range query.digests {
 		if digest.ServerName == serverName && !digest.HasAnswered {
 			digest.HasAnswered, digest.MemberCount, digest.Digest = true, report.MemberCount, binary.BigEndian.AppendUint64(nil, report.Digest)
-			if query.remainingCount--; query.remainingCount == 0 {
+			query.remainingCount--
+			if query.remainingCount == 0 {
 				close(query.answered)
 			}
 		}

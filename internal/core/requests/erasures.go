@@ -35,7 +35,8 @@ func (s *Service) GetErasure(ctx context.Context, userIDs []string) (response *p
 		for _, userID := range userIDs {
 			if erasure := s.options.Erasures.FindOwn(userID); erasure != nil {
 				servers = slices.Concat(servers, erasure.ConfirmedServers, erasure.UnconfirmedServers, []string{s.options.ServerName})
-				if unconfirmed = append(unconfirmed, erasure.UnconfirmedServers...); !erasure.IsDone {
+				unconfirmed = append(unconfirmed, erasure.UnconfirmedServers...)
+				if !erasure.IsDone {
 					unconfirmed = append(unconfirmed, s.options.ServerName)
 				}
 			}

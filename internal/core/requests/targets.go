@@ -43,7 +43,8 @@ func (s *Service) commitModeration(ctx context.Context, roomID, userID, typedID 
 	var result *pb.ModerationResult
 	receipt, err := s.commitControls(ctx, roomID, userID, func(r *Room, commit func(*pb.Event, error) error) (err error) {
 		isKnown := func(targetID string) bool { return slices.Contains(relations, r.getState().GetMembership(targetID)) }
-		if result, err = resolveTarget(typedID, isKnown, r.listCallUsers); err != nil {
+		result, err = resolveTarget(typedID, isKnown, r.listCallUsers)
+		if err != nil {
 			return commit(nil, err)
 		}
 		isTarget := func(entry *roster.Entry) bool { return slices.Contains(result.UserIds, entry.UserID) }

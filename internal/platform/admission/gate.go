@@ -80,7 +80,8 @@ func (g *Gate) Suspend() (resume func()) {
 func (g *Gate) update(change func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if change(); g.isSuspended || g.waiters.Len() == 0 {
+	change()
+	if g.isSuspended || g.waiters.Len() == 0 {
 		return
 	}
 	for ; g.freeCount > 0 && g.waiters.Len() > 0; g.freeCount-- {

@@ -41,7 +41,8 @@ func (p *Probe) waitForPoller() {
 	var token [1]byte
 	isWritten := false
 	_ = raw.Read(func(uintptr) (isDone bool) {
-		if isDone, isWritten = isWritten, true; !isDone {
+		isDone, isWritten = isWritten, true
+		if !isDone {
 			_, _ = p.writer.Write(token[:])
 		}
 		return isDone

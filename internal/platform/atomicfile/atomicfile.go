@@ -42,7 +42,8 @@ func installFile(path string, content io.Reader, mode fs.FileMode, install func(
 	defer os.Remove(temporary.Name())
 
 	_, err = io.Copy(temporary, content)
-	if err = errors.Join(err, temporary.Chmod(mode), copyOwner(path, temporary), temporary.Sync(), temporary.Close()); err == nil {
+	err = errors.Join(err, temporary.Chmod(mode), copyOwner(path, temporary), temporary.Sync(), temporary.Close())
+	if err == nil {
 		err = install(temporary.Name(), path)
 	}
 	if errors.Is(err, fs.ErrExist) {

@@ -24,7 +24,8 @@ func Run(ctx context.Context, options Options) {
 	heap := collector{policy: options.Garbage, hasGoal: !options.KeepsGCPercent}
 	defer heap.goroutines.Wait()
 	for heap.policy != nil && (clock.System{}).Sleep(ctx, pollInterval) == nil {
-		if heap.observeHeap(readHeap()) {
+		isCollectionDue := heap.observeHeap(readHeap())
+		if isCollectionDue {
 			heap.goroutines.Go(runtime.GC)
 		}
 	}

@@ -129,7 +129,8 @@ func (c *Cache) examineFirstPage() {
 	if next.table.entries == nil {
 		return // The array was released.
 	}
-	if !next.table.evictUnusedPage(next.pageIndex) {
+	isEvicted := next.table.evictUnusedPage(next.pageIndex)
+	if !isEvicted {
 		c.enqueuePage(next.table, next.pageIndex)
 	}
 }

@@ -45,10 +45,12 @@ func (t *IndexTable) Find(hash uint32, isMatch func(index uint32) bool) (uint32,
 // Insert adds an index that the table does not have. It uses a few pages, whatever the size of the table.
 func (t *IndexTable) Insert(hash, index uint32) {
 	inserted := indexSlot{hash: hash, position: index + 1}
-	if storeSlot(t.slots, inserted) < t.copiedCount {
+	slotIndex := storeSlot(t.slots, inserted)
+	if slotIndex < t.copiedCount {
 		storeSlot(t.doubled, inserted)
 	}
-	if t.usedCount++; t.usedCount > t.slots.Len()/4*3 {
+	t.usedCount++
+	if t.usedCount > t.slots.Len()/4*3 {
 		t.advanceDoubling()
 	}
 }
@@ -57,7 +59,8 @@ func (t *IndexTable) Insert(hash, index uint32) {
 func (t *IndexTable) advanceDoubling() {
 	switch {
 	case t.doubled == nil:
-		if t.doubled = newSlots(); t.cache != nil {
+		t.doubled = newSlots()
+		if t.cache != nil {
 			t.doubled.Attach(t.cache)
 		}
 	case t.doubled.Len() < 2*t.slots.Len():
@@ -90,13 +93,15 @@ func storeSlot(slots *Array[uint32, indexSlot], stored indexSlot) uint32 {
 
 func (t *IndexTable) Attach(cache *Cache) {
 	t.cache = cache
-	if t.slots.Attach(cache); t.doubled != nil {
+	t.slots.Attach(cache)
+	if t.doubled != nil {
 		t.doubled.Attach(cache)
 	}
 }
 
 func (t *IndexTable) Release() {
-	if t.slots.Release(); t.doubled != nil {
+	t.slots.Release()
+	if t.doubled != nil {
 		t.doubled.Release()
 	}
 }

@@ -165,10 +165,12 @@ func (t *pageTable) evictUnusedPage(pageIndex uint32) bool {
 	if !group.hasExtent {
 		group.firstSlot, group.hasExtent = t.cache.slots.allocateSlots(groupPageCount+1), true
 	}
-	if !t.cache.evictUnusedEntry(&group.entries[offset], func() uint32 { return group.firstSlot + offset }) {
+	isEvicted := t.cache.evictUnusedEntry(&group.entries[offset], func() uint32 { return group.firstSlot + offset })
+	if !isEvicted {
 		return false
 	}
-	if group.residentCount--; group.residentCount == 0 {
+	group.residentCount--
+	if group.residentCount == 0 {
 		t.cache.evictGroup(group)
 	}
 	return true

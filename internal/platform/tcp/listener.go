@@ -46,7 +46,8 @@ func (l *Listener) acquireSlot() bool {
 
 // Accept implements net.Listener.
 func (l *Listener) Accept() (net.Conn, error) {
-	if !l.acquireSlot() {
+	isAcquired := l.acquireSlot()
+	if !isAcquired {
 		return nil, net.ErrClosed
 	}
 	socket, err := l.Listener.Accept()
