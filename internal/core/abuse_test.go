@@ -264,7 +264,7 @@ func TestModerationAppliesWhileItsParentIsWithheld(t *testing.T) {
 
 		must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@banned:m", requests.ActionBan, ""))
 		must(a.engine.RemoveFromCall(ctx, roomID, "@owner:a", "@removed:m", ""))
-		// Less than probeDelay, so no parent has been fetched yet.
+		// Less than parentFetchDelay, so no parent has been fetched yet.
 		time.Sleep(2 * linkDelay)
 		f.expectRoster(roomID, abm[:2], "@u:a", "@u:b", "@u:m")
 	})

@@ -68,7 +68,7 @@ func (e *Engine) advanceRevocations(r *room) (isWaiting bool) {
 	r.awaitingRevocation = slices.DeleteFunc(r.awaitingRevocation, func(origin string) bool { return !e.options.Directory.IsActive(origin) })
 	if len(r.awaitingRevocation) < previousCount {
 		for _, remote := range r.ListRemoteOrigins() {
-			e.replication.ScheduleProbe(remote)
+			e.replication.ScheduleParentFetch(remote)
 		}
 	}
 	return len(r.awaitingRevocation) > 0

@@ -17,8 +17,8 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 	switch effect := effect.(type) {
 	case call.MarkDirty:
 		e.markDirty(e.rooms[effect.Room.ID])
-	case call.EnterRoom:
-		e.withResidentRoom(effect.RoomID, effect.UserID, func(r *room, err error) { e.calls.HandleEntry(effect.Join, r.getCall(), err) })
+	case call.BootstrapRoom:
+		e.withResidentRoom(effect.RoomID, effect.UserID, func(r *room, err error) { e.calls.HandleBootstrap(effect.Join, r.getCall(), err) })
 	case call.JoinRoom:
 		_, err := e.joinRoom(e.rooms[effect.Room.ID], effect.UserID)
 		e.calls.HandleRoomJoin(effect.Join, err)

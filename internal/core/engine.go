@@ -110,7 +110,7 @@ type Engine struct {
 	waiting map[string][]func()
 	// timedRooms may have work for a later tick.
 	timedRooms map[*room]struct{}
-	// joiningRooms have an entry that waits for replication.Machine.ConfirmEntry.
+	// joiningRooms have a bootstrap that waits for replication.Machine.ConfirmBootstrap.
 	joiningRooms map[*room]struct{}
 
 	replication *replication.Machine

@@ -2,8 +2,8 @@ package core
 
 import "github.com/rollcall/rollcall/internal/event"
 
-// leaveFilterProbeCount is how many bytes of a membership ID, which is a hash, each select a bit.
-const leaveFilterProbeCount = 2
+// leaveFilterHashCount is how many bytes of a membership ID, which is a hash, each select a bit.
+const leaveFilterHashCount = 2
 
 // leaveFilter is a Bloom filter of a room's tombstones, which saves most joins a read of the store.
 // Its zero value, that of a room loaded from the store, excludes nothing.
@@ -14,13 +14,13 @@ type leaveFilter struct {
 }
 
 func (f *leaveFilter) addLeave(id event.MembershipID) {
-	for _, index := range id[:leaveFilterProbeCount] {
+	for _, index := range id[:leaveFilterHashCount] {
 		f.bits[index/8] |= 1 << (index % 8)
 	}
 }
 
 func (f *leaveFilter) mayContain(id event.MembershipID) bool {
-	for _, index := range id[:leaveFilterProbeCount] {
+	for _, index := range id[:leaveFilterHashCount] {
 		if f.bits[index/8]&(1<<(index%8)) == 0 {
 			return !f.isComplete
 		}

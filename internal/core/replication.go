@@ -26,7 +26,7 @@ func (e *Engine) executeReplication(ready *replication.Ready) {
 	for _, charge := range ready.Charges {
 		e.ensurePeer(charge.Peer.Name).quota.ChargeWork(charge.EventCount)
 	}
-	for _, result := range ready.Entries {
+	for _, result := range ready.Bootstraps {
 		r := e.rooms[result.Room.ID]
 		if result.Err == nil {
 			e.joiningRooms[r] = struct{}{}
@@ -58,7 +58,7 @@ func (e *Engine) withResidentRoom(roomID, userID string, resume residentRequest)
 	case r.IsJoining() && r.control.IsBusy():
 		resume(r, r.checkIdle())
 	default:
-		e.replication.EnterRoom(r.Room, userID, resume)
+		e.replication.BootstrapRoom(r.Room, userID, resume)
 	}
 }
 
@@ -67,7 +67,7 @@ func (e *Engine) confirmEntries() (hasConfirmed bool) {
 	for r := range e.joiningRooms {
 		if !r.control.IsBusy() {
 			delete(e.joiningRooms, r)
-			e.replication.ConfirmEntry(r.Room)
+			e.replication.ConfirmBootstrap(r.Room)
 			hasConfirmed = true
 		}
 	}
@@ -133,10 +133,10 @@ func (h roomHistory) ListMissingParents(serverName string, countLimit int) [][]b
 	return h.room.control.ListMissingParents(serverName, countLimit)
 }
 
-// GetEntryProgress waits for more than the marks, which do not cover a suspended origin. Its events are fetched by ID when
+// GetBootstrapProgress waits for more than the marks, which do not cover a suspended origin. Its events are fetched by ID when
 // they are parents. One may be withheld, and any origin's events may be slow to attach. So with isOverdue it is enough
 // that the graph has every moderation event and authorises userID.
-func (h roomHistory) GetEntryProgress(userID string, isOverdue bool) replication.EntryProgress {
+func (h roomHistory) GetBootstrapProgress(userID string, isOverdue bool) replication.BootstrapProgress {
 	r := h.room
 	isIncomplete := r.control.HasWork() || (r.control.Usage.HasSuspension() && r.control.HasMissingParents())
 	switch {

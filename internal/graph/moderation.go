@@ -6,7 +6,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// An entrant and a restored server may serve a room before its history is attached. The resolved state can then
+// A bootstrapping server and a restored one may serve a room before its history is attached. The resolved state can then
 // be of any age, and must not admit a user whom a moderator has excluded since (P4).
 
 // isModerationKind reports whether body can restrict who is in the room or its call, or who may do that.

@@ -11,8 +11,8 @@ import (
 // Effect is work for the owner.
 type Effect interface{ isEffect() }
 
-// EnterRoom asks for a current copy of a room. The owner answers with HandleEntry, in this turn or a later one.
-type EnterRoom struct {
+// BootstrapRoom asks for a current copy of a room. The owner answers with HandleBootstrap, in this turn or a later one.
+type BootstrapRoom struct {
 	Join           *Join
 	RoomID, UserID string
 }
@@ -68,14 +68,14 @@ const (
 	JoinShed
 )
 
-func (EnterRoom) isEffect()    {}
-func (JoinRoom) isEffect()     {}
-func (*Commit) isEffect()      {}
-func (Record) isEffect()       {}
-func (Acknowledge) isEffect()  {}
-func (MarkDirty) isEffect()    {}
-func (PushAbsences) isEffect() {}
-func (Notice) isEffect()       {}
+func (BootstrapRoom) isEffect() {}
+func (JoinRoom) isEffect()      {}
+func (*Commit) isEffect()       {}
+func (Record) isEffect()        {}
+func (Acknowledge) isEffect()   {}
+func (MarkDirty) isEffect()     {}
+func (PushAbsences) isEffect()  {}
+func (Notice) isEffect()        {}
 
 // HandleCommit takes the result of a Commit. It fails if the server owes the event, and must then not renew again.
 func (m *Machine) HandleCommit(commit *Commit, eventID event.ID, err error) error {

@@ -21,7 +21,7 @@ type Join struct {
 	requestID uint32
 	// message is nil from joinAttached on.
 	message *pb.Join
-	// room is set from joinEntered on.
+	// room is set from joinBootstrapped on.
 	room *Room
 	// previousID is the membership that a rejoin continues.
 	id, previousID event.MembershipID
@@ -73,7 +73,7 @@ func (m *Machine) handleJoin(s *session, requestID uint32, message *pb.Join, wri
 // advanceJoin takes the first of the queue, which may have ended since.
 func (m *Machine) advanceJoin(j *Join) {
 	switch existing := m.memberships[j.id]; {
-	case j.state != joinQueued && j.state != joinEntered:
+	case j.state != joinQueued && j.state != joinBootstrapped:
 	case existing != nil:
 		// It is a resume, or a retry on another connection has created the membership.
 		m.bindSession(existing, j)
@@ -107,19 +107,19 @@ func (m *Machine) startJoin(j *Join) {
 		m.failJoin(j, err)
 		return
 	}
-	m.setState(j, joinEntering)
-	m.addEffect(EnterRoom{Join: j, RoomID: message.RoomId, UserID: s.userID})
+	m.setState(j, joinBootstrapping)
+	m.addEffect(BootstrapRoom{Join: j, RoomID: message.RoomId, UserID: s.userID})
 }
 
-// HandleEntry takes the result of EnterRoom. r is ignored with an error.
-func (m *Machine) HandleEntry(j *Join, r *Room, err error) {
+// HandleBootstrap takes the result of BootstrapRoom. r is ignored with an error.
+func (m *Machine) HandleBootstrap(j *Join, r *Room, err error) {
 	switch {
-	case j.state != joinEntering:
+	case j.state != joinBootstrapping:
 	case err != nil:
 		m.failJoin(j, err)
 	default:
 		j.room = r
-		m.setState(j, joinEntered)
+		m.setState(j, joinBootstrapped)
 	}
 }
 

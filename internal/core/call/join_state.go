@@ -11,7 +11,7 @@ import (
 
 // joinState is the progress of a Join. A join that creates a membership passes through
 //
-//	queued -> entering -> entered -> committing -> bound -> attached
+//	queued -> bootstrapping -> bootstrapped -> committing -> bound -> attached
 //
 // One whose membership exists goes from the queue to bound. One that cannot go on yet is parked, and later queued
 // again, or bound if recovery returns its membership. A join can end in any state.
@@ -24,10 +24,10 @@ const (
 	joinParked
 	// joinRetained will get no answer, or has been refused. Its keep-alives still count if recovery returns its membership (P6).
 	joinRetained
-	// joinEntering waits for HandleEntry.
-	joinEntering
-	// joinEntered has a current room, and waits in Machine.queue for its last checks.
-	joinEntered
+	// joinBootstrapping waits for HandleBootstrap.
+	joinBootstrapping
+	// joinBootstrapped has a current room, and waits in Machine.queue for its last checks.
+	joinBootstrapped
 	// joinCommitting waits for HandleRoomJoin, and then for HandleCommit.
 	joinCommitting
 	// joinBound has a membership, and waits for the seal at which its entry is shown.
@@ -53,7 +53,7 @@ func (m *Machine) setState(j *Join, state joinState) {
 	}
 	j.state = state
 	switch state {
-	case joinQueued, joinEntered:
+	case joinQueued, joinBootstrapped:
 		m.queue = append(m.queue, j)
 	case joinParked, joinRetained:
 		if replaced := m.parked[j.id]; replaced != nil {

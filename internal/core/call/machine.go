@@ -78,7 +78,7 @@ type Machine struct {
 	roomUpdates  []*pb.RoomUpdate
 	sessionCount uint64
 
-	// queue has the joins in the states joinQueued and joinEntered, in order.
+	// queue has the joins in the states joinQueued and joinBootstrapped, in order.
 	queue []*Join
 	// parked has the joins in the states joinParked and joinRetained, at most one for each membership.
 	parked map[event.MembershipID]*Join

@@ -33,7 +33,7 @@ func TestMembershipMovesIsReplacedAndExpires(t *testing.T) {
 func TestJoinsThatWaitTogetherAreAdmittedOneAtATimeAndInOrder(t *testing.T) {
 	for _, isBusy := range []bool{false, true} {
 		s := newTranscript(t, 2)
-		if s.isEntering = !isBusy; isBusy {
+		if s.isBootstrapping = !isBusy; isBusy {
 			s.busyError = ErrBusy
 		}
 		for number := range uint64(4) {
@@ -128,7 +128,7 @@ func TestIndexesFollowTheJoinStatesUnderRandomInputs(t *testing.T) {
 				s.ResumeJoins("")
 			case 6:
 				s.finishEntry()
-				s.isEntering = random.IntN(2) == 0
+				s.isBootstrapping = random.IntN(2) == 0
 			case 7:
 				if id := event.ComputeMembershipID(roomID, formatUserID(number), "phone", newPublicKey(key)); !s.HasMembership(id) && s.leaves[id] == 0 {
 					s.recoverEntry(number, key)
@@ -151,7 +151,7 @@ func TestIndexesFollowTheJoinStatesUnderRandomInputs(t *testing.T) {
 		}
 	}
 	// The three other states end within their turn.
-	if len(stateCounts) != 6 || stateCounts[joinQueued]+stateCounts[joinEntered]+stateCounts[joinCommitting] > 0 {
+	if len(stateCounts) != 6 || stateCounts[joinQueued]+stateCounts[joinBootstrapped]+stateCounts[joinCommitting] > 0 {
 		t.Errorf("the states between two turns are %v, expected all but the queued and the committing ones", stateCounts)
 	}
 }

@@ -28,9 +28,9 @@ type transcript struct {
 
 	// readyError and busyError are nil unless the server is unready, or the room is busy.
 	readyError, busyError error
-	// entering has the joins that wait for the room while isEntering is set.
-	isEntering bool
-	entering   []*Join
+	// bootstrapping has the joins that wait for the room while isBootstrapping is set.
+	isBootstrapping bool
+	bootstrapping   []*Join
 }
 
 func newTranscript(t testing.TB, maxCallSize int) *transcript {
@@ -113,9 +113,9 @@ func (s *transcript) executeEffects() {
 	for effects := s.Ready(); len(effects) > 0; effects = s.Ready() {
 		for _, effect := range effects {
 			switch effect := effect.(type) {
-			case EnterRoom:
-				s.entering = append(s.entering, effect.Join)
-				if !s.isEntering {
+			case BootstrapRoom:
+				s.bootstrapping = append(s.bootstrapping, effect.Join)
+				if !s.isBootstrapping {
 					s.finishEntry()
 				}
 			case JoinRoom:
@@ -131,10 +131,10 @@ func (s *transcript) executeEffects() {
 }
 
 func (s *transcript) finishEntry() {
-	for _, j := range s.entering {
-		s.HandleEntry(j, s.room, nil)
+	for _, j := range s.bootstrapping {
+		s.HandleBootstrap(j, s.room, nil)
 	}
-	s.entering, s.isEntering = nil, false
+	s.bootstrapping, s.isBootstrapping = nil, false
 }
 
 func (s *transcript) applyEvent(body *pb.Event) {

@@ -31,7 +31,7 @@ func (r *receiver) handleEvents(batch *pb.EventBatch) error {
 	if index := slices.IndexFunc(events, func(candidate *event.Event) bool { return candidate.Body.GetCreate() != nil }); index >= 0 {
 		create := events[index]
 		events = slices.Insert(slices.Delete(events, index, index+1), 0, create)
-		// Only a room that this server is entering, or once wrote to, is worth its disk.
+		// Only a room that this server is bootstrapping, or once wrote to, is worth its disk.
 		if slices.ContainsFunc(events, func(candidate *event.Event) bool { return candidate.Stream.Origin == r.ServerName }) {
 			if err := r.addInput(OwnRoom{}); err != nil {
 				return err

@@ -1,5 +1,5 @@
 // Package replication is the state machine that keeps a server's rooms in step with its peers: stream positions,
-// pushes, summaries, fetches, renewals, and the entry into a room.
+// pushes, summaries, fetches, renewals, and the bootstrap of a room.
 //
 // It does no I/O, reads no clock and starts no goroutine. The owner calls [Machine.SetTime], passes verified messages and
 // ticks to the methods, and executes the effects that [Machine.Ready] returns. It reads events and control graphs only through [History].

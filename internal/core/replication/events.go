@@ -97,25 +97,25 @@ func (m *Machine) HandleEvents(sender *Origin, events []*event.Event, isFetched 
 			continue
 		}
 		isSendersOwn := received.Stream.Origin == sender.Peer.Name
-		isEntrant := isSendersOwn && !sender.IsParticipant && m.MayRead(sender)
+		isGuest := isSendersOwn && !sender.IsParticipant && m.MayRead(sender)
 		isAllowed := !isSendersOwn || !sender.isOutsider() || sender.isWithinOutsiderQuota(received)
 		// Before the mirrors are replayed, a push only raises the mark, and is fetched afterwards.
 		isNew := apply(received, isAllowed && m.hasReplayed)
 		hasNewEvent = hasNewEvent || isNew
-		if isNew && isEntrant && received.Stream.Class == event.ClassControl {
-			// Passing an entrant's join on introduces it to those who are entering at the same time.
+		if isNew && isGuest && received.Stream.Class == event.ClassControl {
+			// Passing a guest's join on introduces it to the servers that bootstrap at the same time.
 			m.PushEvent(r, received)
 		}
 		if isSendersOwn && !isFetched && sender.hasStated {
 			m.raiseStatedMark(sender, received)
 		}
 	}
-	// Without a new event, another probe would only bring the same answer again.
+	// Without a new event, another fetch would only bring the same answer again.
 	if hasNewEvent && (r.history.HasMissingParents() || r.history.IsResolving()) {
-		m.ScheduleProbe(sender)
+		m.ScheduleParentFetch(sender)
 	}
 	m.advanceForwardedRenewals(r)
-	m.checkEntry(r)
+	m.checkBootstrap(r)
 }
 
 // raiseStatedMark records that the sender's renewals now speak for a pushed event. If the event was
@@ -165,7 +165,7 @@ func (m *Machine) ApplyCheckpoint(sender *Origin, marks []stream.Mark, liveIDs m
 // isOutsider reports whether nothing shows that a server may write to the room. Its join may still be
 // waiting for a parent. While this server waits for a resident's graph, its own shows nothing either way.
 func (o *Origin) isOutsider() bool {
-	return !o.wasAdmitted() && (o.Room.entry == nil || o.Room.entry.phase != entryFetching)
+	return !o.wasAdmitted() && (o.Room.bootstrap == nil || o.Room.bootstrap.phase != bootstrapFetching)
 }
 
 // isWithinOutsiderQuota admits an outsider's first small events, one for each sequence number.

@@ -47,8 +47,8 @@ type History interface {
 	// IsStateIncomplete reports whether the resolved state may lack an event that this server has acknowledged or
 	// replayed. HandleGraphChange follows.
 	IsStateIncomplete() bool
-	// GetEntryProgress is called once the store has the resident's control events.
-	GetEntryProgress(userID string, isOverdue bool) EntryProgress
+	// GetBootstrapProgress is called once the store has the resident's control events.
+	GetBootstrapProgress(userID string, isOverdue bool) BootstrapProgress
 }
 
 // Ready is the effects of the inputs since the last call of Machine.Ready. Frames are taken separately, at a seal.
@@ -61,8 +61,8 @@ type Ready struct {
 	LinkChanges []*Peer
 	// Charges delay each peer's next messages by the work that it has caused.
 	Charges []Charge
-	// Entries has the results of EnterRoom.
-	Entries []EntryResult
+	// Bootstraps has the results of BootstrapRoom.
+	Bootstraps []BootstrapResult
 	// HasLostRoom is set if a peer has events of this server in a room that the disk lacks.
 	HasLostRoom bool
 	// DisagreementCount counts the summaries with the same events and another roster.
@@ -146,9 +146,9 @@ func (m *Machine) Tick() {
 	m.ExpireOrigins()
 	hashBudget := maxHashCostPerTick
 	for r := range m.timedRooms {
-		isHashing, isEntering, isProbing := m.advanceDigests(r, &hashBudget), m.advanceEntry(r), m.advanceProbe(r)
+		isHashing, isBootstrapping, isAwaitingParents := m.advanceDigests(r, &hashBudget), m.advanceBootstrap(r), m.advanceParentFetch(r)
 		isFetching, isForwarding := m.advanceFetch(r), m.advanceForwardedRenewals(r)
-		if !isHashing && !isEntering && !isProbing && !isFetching && !isForwarding {
+		if !isHashing && !isBootstrapping && !isAwaitingParents && !isFetching && !isForwarding {
 			delete(m.timedRooms, r)
 		}
 	}

@@ -57,7 +57,7 @@ func TestUnansweredFetchMovesToTheNextPeer(t *testing.T) {
 
 func TestEntryAnnouncesFetchesJoinsAndIsConfirmed(t *testing.T) {
 	s := newTranscript(t)
-	s.EnterRoom(s.room, "@u:a", "first")
+	s.BootstrapRoom(s.room, "@u:a", "first")
 	s.advanceTime(tickInterval)
 	s.expectLines("to b: announcement", "to c: announcement")
 	s.HandleOffer(s.EnsurePeer("b"), &pb.RoomOffer{RoomHash: []byte("hash"), IsResident: true, Proof: ComputeOfferProof("b", roomID)})
@@ -68,32 +68,32 @@ func TestEntryAnnouncesFetchesJoinsAndIsConfirmed(t *testing.T) {
 	s.receiveEvents("b", newEvent("b", 1))
 	s.SetParticipant(s.room.FindOrigin("b"), true)
 	s.receiveSummary("b", &pb.RoomSummary{IsAnswer: true}, newEvent("b", 1))
-	s.advanceTime(2 * EntryTimeout)
+	s.advanceTime(2 * BootstrapTimeout)
 	s.expectLines()
 	s.progress = GraphComplete
 	s.HandleGraphChange(s.room)
-	s.expectLines("entry of [first]: <nil>")
+	s.expectLines("bootstrap of [first]: <nil>")
 
 	s.commitEvent(1)
 	s.SetParticipant(s.room.Own, true)
-	s.ConfirmEntry(s.room)
+	s.ConfirmBootstrap(s.room)
 	s.expectLines("to b: events a1, summary a=1 b=1 request @u:a, renewal")
 	s.receiveSummary("b", &pb.RoomSummary{IsAnswer: true}, newEvent("a", 1), newEvent("b", 1))
-	if s.room.entry != nil || s.EnsurePeer("c").NeedsLink() || !s.EnsurePeer("b").NeedsLink() {
-		t.Error("expected the entry to have ended, and a link to server b only")
+	if s.room.bootstrap != nil || s.EnsurePeer("c").NeedsLink() || !s.EnsurePeer("b").NeedsLink() {
+		t.Error("expected the bootstrap to have ended, and a link to server b only")
 	}
 }
 
 func TestEntryFailsOnceEveryServerIsAbsent(t *testing.T) {
 	s := newTranscript(t)
-	s.EnterRoom(s.room, "@u:a", "first")
+	s.BootstrapRoom(s.room, "@u:a", "first")
 	s.advanceTime(tickInterval)
 	s.expectLines("to b: announcement", "to c: announcement")
 	for _, name := range []string{"b", "c"} {
 		s.HandleOffer(s.EnsurePeer(name), &pb.RoomOffer{RoomHash: []byte("hash")})
 	}
 	s.advanceTime(tickInterval)
-	s.expectLines("entry of [first]: no server of the federation is in room " + roomID)
+	s.expectLines("bootstrap of [first]: no server of the federation is in room " + roomID)
 }
 
 func TestOutsiderIsSentNoEventAndLeavesNoMarks(t *testing.T) {

@@ -34,7 +34,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 		if !remote.Peer.isLinked {
 			continue
 		}
-		mayRead, enteringUserID := m.MayRead(remote), r.entry.getUserFor(remote)
+		mayRead, enteringUserID := m.MayRead(remote), r.bootstrap.getUserFor(remote)
 		if !remote.isPushing && (mayRead || enteringUserID != "") {
 			remote.isPushing, remote.needsSummary = true, true
 			remote.needsAnswer = remote.needsAnswer || remote.request == nil || len(remote.offers) > 0

@@ -23,11 +23,11 @@ type Room struct {
 	// hash names the room in an announcement.
 	hash    []byte
 	history History
-	// entry is set while this server is entering the room.
-	entry *roomEntry
-	fetch historyFetch
-	// compareAt and probeAt are timers of summary.go, and zero when unset.
-	compareAt, probeAt clock.Time
+	// bootstrap is set while this server is bootstrapping the room.
+	bootstrap *bootstrap
+	fetch     historyFetch
+	// compareAt and parentFetchAt are timers of summary.go, and zero when unset.
+	compareAt, parentFetchAt clock.Time
 	// hashingIndex is the index in Origins at which advanceDigests stopped.
 	hashingIndex int
 	// hasWaitingGuest is set if an origin may have a waitingUserID.
@@ -65,16 +65,16 @@ type exchange struct {
 	stated    []stream.Mark
 	// request is the peer's summary that we have yet to answer.
 	request *summaryRequest
-	// guestUntil lets a server that is entering read the room before its join arrives.
+	// guestUntil lets a bootstrapping server read the room before its join arrives.
 	guestUntil clock.Time
-	// waitingUserID is the user of an entering server whose admission waits for the resolved state.
+	// waitingUserID is the user of a bootstrapping server whose admission waits for the resolved state.
 	waitingUserID string
 	// needsSummary and needsAnswer have the next seal send a summary, which asks for an answer.
 	needsSummary, needsAnswer bool
 	// hasAskedForMarks is set once the request for isAwaitingMarks has gone out.
 	hasAskedForMarks bool
-	// isProbeDue is set when the peer sent an event with a missing parent.
-	isProbeDue bool
+	// isParentFetchDue is set when the peer sent an event with a missing parent.
+	isParentFetchDue bool
 	// offers is the events that the peer has and we lack, to be fetched from offersDueAt on.
 	offers      []historyOffer
 	offersDueAt clock.Time

@@ -15,8 +15,8 @@ const (
 	// comparisonInterval is how long after a third server's event a room is compared with its other
 	// servers, on average. With fetchDelay and two round trips it stays well inside the 10 s of P3.
 	comparisonInterval = 2 * time.Second
-	// probeDelay is how long a missing parent may take to arrive from its own origin.
-	probeDelay = 100 * time.Millisecond
+	// parentFetchDelay is how long a missing parent may take to arrive from its own origin.
+	parentFetchDelay = 100 * time.Millisecond
 	// MaxMarkCount bounds the marks of one message.
 	MaxMarkCount = 1 << 16
 	// maxDeferredRoomCount bounds peer.deferredRooms.
@@ -83,7 +83,7 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 	if summary.IsAnswer {
 		m.requestMissingParents(sender)
 	}
-	m.observeEntrySummary(sender, marks, summary.IsAnswer)
+	m.observeBootstrapSummary(sender, marks, summary.IsAnswer)
 }
 
 // handleRequest queues the answer. The request of a server that is not in the room is kept, since
@@ -177,7 +177,7 @@ func (m *Machine) setAwaitingMarks(o *Origin, isAwaiting bool) {
 func (m *Machine) HandleRefusal(sender *Origin, refusal *pb.Error, refusedUserID string) {
 	sender.hasStated, sender.stated = false, nil
 	m.detachOrigin(sender)
-	m.observeEntryRefusal(sender, refusal, refusedUserID)
+	m.observeBootstrapRefusal(sender, refusal, refusedUserID)
 }
 
 // scheduleComparison follows a new event that this server did not just write. Its origin may have
@@ -214,27 +214,27 @@ func (m *Machine) compareRoom(r *Room) {
 	m.MarkDirty(r)
 }
 
-// ScheduleProbe asks sender for the parents of its events, unless they arrive by themselves first.
-func (m *Machine) ScheduleProbe(sender *Origin) {
-	sender.isProbeDue = true
-	if r := sender.Room; r.probeAt == 0 {
-		r.probeAt = m.now.Add(probeDelay)
+// ScheduleParentFetch asks sender for the parents of its events, unless they arrive by themselves first.
+func (m *Machine) ScheduleParentFetch(sender *Origin) {
+	sender.isParentFetchDue = true
+	if r := sender.Room; r.parentFetchAt == 0 {
+		r.parentFetchAt = m.now.Add(parentFetchDelay)
 		m.markTimed(r)
 	}
 }
 
-func (m *Machine) advanceProbe(r *Room) bool {
-	if r.probeAt != 0 && m.now >= r.probeAt {
-		r.probeAt = 0
+func (m *Machine) advanceParentFetch(r *Room) bool {
+	if r.parentFetchAt != 0 && m.now >= r.parentFetchAt {
+		r.parentFetchAt = 0
 		for _, remote := range r.ListRemoteOrigins() {
-			if remote.isProbeDue && r.history.HasMissingParents() {
+			if remote.isParentFetchDue && r.history.HasMissingParents() {
 				remote.needsAnswer = true
 				m.MarkDirty(r)
 			}
-			remote.isProbeDue = false
+			remote.isParentFetchDue = false
 		}
 	}
-	return r.probeAt != 0
+	return r.parentFetchAt != 0
 }
 
 // Marks find a missing parent only if its origin is honest. One that signs two events under one

@@ -36,7 +36,7 @@ type transcript struct {
 	// The remaining fields are the History.
 	events    []*event.Event
 	isCreated bool
-	progress  EntryProgress
+	progress  BootstrapProgress
 	joinError error
 }
 
@@ -64,13 +64,13 @@ func (s *transcript) IsCreated() bool                                { return s.
 func (s *transcript) WasAdmitted(name string) bool {
 	return s.room.FindOrigin(name) != nil && s.room.FindOrigin(name).IsParticipant
 }
-func (*transcript) IsSuspended(string) bool                       { return false }
-func (s *transcript) AuthorizeJoin(string) error                  { return s.joinError }
-func (*transcript) HasMissingParents() bool                       { return false }
-func (*transcript) ListMissingParents(string, int) [][]byte       { return nil }
-func (s *transcript) IsStateIncomplete() bool                     { return s.progress == GraphBusy }
-func (*transcript) IsResolving() bool                             { return false }
-func (s *transcript) GetEntryProgress(string, bool) EntryProgress { return s.progress }
+func (*transcript) IsSuspended(string) bool                               { return false }
+func (s *transcript) AuthorizeJoin(string) error                          { return s.joinError }
+func (*transcript) HasMissingParents() bool                               { return false }
+func (*transcript) ListMissingParents(string, int) [][]byte               { return nil }
+func (s *transcript) IsStateIncomplete() bool                             { return s.progress == GraphBusy }
+func (*transcript) IsResolving() bool                                     { return false }
+func (s *transcript) GetBootstrapProgress(string, bool) BootstrapProgress { return s.progress }
 
 func (s *transcript) ReadStream(read event.Stream, after uint64, _ int) (events []*pb.SignedEvent, size int) {
 	for _, stored := range s.events {
@@ -138,8 +138,8 @@ func (s *transcript) advanceTime(duration time.Duration) {
 
 // seal omits the renewals that follow no message.
 func (s *transcript) seal() {
-	for _, result := range cmp.Or(s.Ready(), &Ready{}).Entries {
-		s.lines = append(s.lines, fmt.Sprintf("entry of %v: %v", result.Requests, result.Err))
+	for _, result := range cmp.Or(s.Ready(), &Ready{}).Bootstraps {
+		s.lines = append(s.lines, fmt.Sprintf("bootstrap of %v: %v", result.Requests, result.Err))
 	}
 	s.StartComparisons()
 	for _, dirty := range s.ListDirtyRooms() {

@@ -107,7 +107,7 @@ func (s *Service) CreateRoom(ctx context.Context, userID, name string, joinRule 
 	return roomID, receipt, err
 }
 
-// JoinRoom makes userID a member, after entering the room if this server is not in it.
+// JoinRoom makes userID a member, after bootstrapping the room if this server is not in it.
 func (s *Service) JoinRoom(ctx context.Context, roomID, userID string) (*pb.Receipt, error) {
 	if err := event.ValidateRoomID(roomID); err != nil {
 		return nil, apierror.WrapInvalidArgument(err)

@@ -39,7 +39,7 @@ func TestEntrantWaitsForParentsOfASuspendedOrigin(t *testing.T) {
 		roomID, b := f.suspendCreator(), f.servers["b"]
 		b.join("u", roomID)
 		synctest.Wait()
-		for deadline := time.Now().Add(replication.EntryTimeout); !inspectRoom(b, roomID, (*room).isCreated) && time.Now().Before(deadline); {
+		for deadline := time.Now().Add(replication.BootstrapTimeout); !inspectRoom(b, roomID, (*room).isCreated) && time.Now().Before(deadline); {
 			time.Sleep(time.Millisecond)
 		}
 		if count := b.countMembers(roomID); count != 0 {
@@ -57,7 +57,7 @@ func TestWithheldParentDelaysAnEntryAtMostUntilItsTimeout(t *testing.T) {
 		roomID := f.suspendCreator()
 		must(0, f.injectEvents("b", "a", roomID, f.servers["a"].newForger(roomID).signJoins(1, event.ID{1})...))
 		f.servers["b"].join("u", roomID)
-		time.Sleep(replication.EntryTimeout + time.Second)
+		time.Sleep(replication.BootstrapTimeout + time.Second)
 		f.expectRoster(roomID, abm[:2], "@u:a", "@u:b")
 	})
 }

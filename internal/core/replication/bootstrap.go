@@ -1,0 +1,353 @@
+package replication
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// AnnounceDelay is how long the known servers of a room have to answer before it is announced.
+	AnnounceDelay = time.Second
+	// announceInterval repeats the announcement of a server that has joined but is unconfirmed.
+	announceInterval = 2 * time.Second
+	// BootstrapTimeout fails the requests that wait for a bootstrap.
+	BootstrapTimeout = 6 * time.Second
+	// bootstrapRetryDelay is the hint after BootstrapTimeout.
+	bootstrapRetryDelay = 500 * time.Millisecond
+	// guestDuration is how long a resident pushes to a bootstrapping server whose join has not arrived.
+	guestDuration = 30 * time.Second
+)
+
+// bootstrapPhase is the progress of a bootstrap.
+type bootstrapPhase uint8
+
+const (
+	// bootstrapFetching waits for a resident's control graph. Only this phase has waiters.
+	bootstrapFetching bootstrapPhase = iota
+	// bootstrapJoining waits for the owner to commit and attach the waiters' joins.
+	bootstrapJoining
+	// bootstrapConfirming waits for any server to confirm a join, because a resident that dies halfway would
+	// leave two bootstrapping servers unaware of each other.
+	bootstrapConfirming
+)
+
+// BootstrapProgress says whether the control graph of a bootstrapping server can admit users.
+type BootstrapProgress uint8
+
+// The values of BootstrapProgress.
+const (
+	GraphIncomplete BootstrapProgress = iota
+	// GraphBusy lacks only the end of a resolution, and so delays the timeout.
+	GraphBusy
+	GraphComplete
+)
+
+// BootstrapResult answers calls of BootstrapRoom. Without Err, the owner commits their joins and then calls ConfirmBootstrap.
+type BootstrapResult struct {
+	Room     *Room
+	Requests []any
+	Err      error
+}
+
+// bootstrap is this server's fetch of a room that it is not in, up to the confirmation of its first join.
+type bootstrap struct {
+	phase   bootstrapPhase
+	waiters []bootstrapWaiter
+	// userID is the user on whose behalf servers are asked.
+	userID  string
+	servers map[*Peer]*bootstrapServer
+	// target is the marks of the first answer, or nil.
+	target     map[string][]stream.Mark
+	announceAt clock.Time
+	// isAnnouncing is set once every server of the directory is in servers.
+	isAnnouncing bool
+}
+
+type bootstrapWaiter struct {
+	userID    string
+	timeoutAt clock.Time
+	request   any
+}
+
+// bootstrapServer is a server that the bootstrap retains a link to.
+type bootstrapServer struct {
+	// isAsked has the server sent a summary with the entering user.
+	isAsked bool
+	// announcedEpoch is the linkEpoch of the link that carried the announcement, or 0.
+	announcedEpoch uint32
+	isAbsent       bool
+}
+
+// getUserFor returns the user to name in summaries to remote, or "". The bootstrap may be nil.
+func (state *bootstrap) getUserFor(remote *Origin) string {
+	if state == nil || state.servers[remote.Peer] == nil || !state.servers[remote.Peer].isAsked {
+		return ""
+	}
+	return state.userID
+}
+
+// IsJoining reports whether a bootstrap has admitted users whose joins are not attached yet. BootstrapRoom must wait for that.
+func (r *Room) IsJoining() bool { return r.bootstrap != nil && r.bootstrap.phase == bootstrapJoining }
+
+// BootstrapRoom fetches a room of which the server is no resident, on behalf of userID. A BootstrapResult returns request.
+func (m *Machine) BootstrapRoom(r *Room, userID string, request any) {
+	if r.bootstrap != nil && r.bootstrap.phase != bootstrapFetching {
+		m.endBootstrap(r)
+	}
+	if r.bootstrap == nil {
+		r.bootstrap = &bootstrap{userID: userID, servers: make(map[*Peer]*bootstrapServer), announceAt: m.now.Add(AnnounceDelay)}
+		if creator := event.GetServerName(r.ID); m.options.Directory.IsActive(creator) {
+			m.EnsureOrigin(r, creator)
+		}
+		for _, remote := range r.ListRemoteOrigins() {
+			if name := remote.Peer.Name; (remote.IsParticipant || name == event.GetServerName(r.ID)) && m.options.Directory.IsActive(name) {
+				m.askServer(r, remote.Peer)
+			}
+		}
+		if len(r.bootstrap.servers) == 0 {
+			r.bootstrap.announceAt = m.now
+		}
+		m.markTimed(r)
+	}
+	r.bootstrap.waiters = append(r.bootstrap.waiters, bootstrapWaiter{userID: userID, timeoutAt: m.now.Add(BootstrapTimeout), request: request})
+}
+
+func (m *Machine) ensureBootstrapServer(r *Room, p *Peer) *bootstrapServer {
+	if r.bootstrap.servers[p] == nil {
+		r.bootstrap.servers[p] = &bootstrapServer{}
+		m.RetainLink(p)
+	}
+	return r.bootstrap.servers[p]
+}
+
+func (m *Machine) askServer(r *Room, p *Peer) {
+	server := m.ensureBootstrapServer(r, p)
+	server.isAsked, server.isAbsent = true, false
+	m.EnsureOrigin(r, p.Name).needsAnswer = true
+	m.MarkDirty(r)
+}
+
+// admitGuest lets a server read the room if the user that it names may join.
+func (m *Machine) admitGuest(guest *Origin, userID string) {
+	r := guest.Room
+	if r.history.IsStateIncomplete() {
+		guest.waitingUserID, r.hasWaitingGuest = userID, true
+		return
+	}
+	err := newNotResidentError(m.self.Name)
+	if r.IsResident() {
+		err = r.history.AuthorizeJoin(userID)
+		if err == nil {
+			guest.guestUntil = m.now.Add(guestDuration)
+			return
+		}
+	}
+	guest.request, guest.isPushing, guest.guestUntil = nil, false, 0
+	m.sendRefusal(guest.Peer, r.ID, userID, err)
+}
+
+// HandleGraphChange follows each job of the room's control graph.
+func (m *Machine) HandleGraphChange(r *Room) {
+	if r.hasWaitingGuest {
+		r.hasWaitingGuest = false
+		for _, guest := range r.ListRemoteOrigins() {
+			if userID := guest.waitingUserID; userID != "" {
+				guest.waitingUserID = ""
+				m.admitGuest(guest, userID)
+			}
+		}
+	}
+	m.checkBootstrap(r)
+	m.MarkDirty(r)
+}
+
+func (m *Machine) observeBootstrapSummary(sender *Origin, marks map[string][]stream.Mark, isAnswer bool) {
+	r := sender.Room
+	switch {
+	case r.bootstrap == nil || r.bootstrap.phase == bootstrapJoining:
+	case r.bootstrap.phase == bootstrapConfirming:
+		lacksOwnEvent := func(position *stream.Position) bool {
+			return position.Stream.Class == event.ClassControl && stream.FindMark(marks[m.self.Name], position.Stream).Complete < position.Complete
+		}
+		if sender.IsParticipant && !slices.ContainsFunc(r.Own.Streams, lacksOwnEvent) {
+			m.endBootstrap(r)
+		}
+	case isAnswer && r.bootstrap.getUserFor(sender) != "":
+		r.bootstrap.target = marks
+		m.checkBootstrap(r)
+	}
+}
+
+// checkBootstrap answers the waiters once the control graph has reached the resident's marks.
+func (m *Machine) checkBootstrap(r *Room) BootstrapProgress {
+	state := r.bootstrap
+	if state == nil || state.target == nil {
+		return GraphIncomplete
+	}
+	for _, marks := range state.target {
+		for _, mark := range marks {
+			if mark.Stream.Class == event.ClassControl && r.GetMark(mark.Stream).Complete < mark.Complete && !r.isRefused(mark.Stream) {
+				return GraphIncomplete
+			}
+		}
+	}
+	progress := r.history.GetBootstrapProgress(state.userID, m.now >= state.waiters[0].timeoutAt)
+	if progress == GraphComplete {
+		state.phase, state.target = bootstrapJoining, nil
+		m.answerWaiters(r, nil, func(bootstrapWaiter) bool { return true })
+	}
+	return progress
+}
+
+// ConfirmBootstrap reports that the joins of a BootstrapResult are in the resolved state, or have failed.
+func (m *Machine) ConfirmBootstrap(r *Room) {
+	if !r.IsJoining() {
+		return
+	}
+	if !r.Own.IsParticipant || r.countParticipants() == 1 {
+		m.endBootstrap(r) // Nobody joined, or there is nobody to confirm it.
+		return
+	}
+	r.bootstrap.phase, r.bootstrap.announceAt = bootstrapConfirming, m.now.Add(announceInterval)
+	for p, server := range r.bootstrap.servers {
+		if server.isAsked {
+			m.askServer(r, p)
+		}
+	}
+}
+
+func (m *Machine) answerWaiters(r *Room, err error, isSelected func(bootstrapWaiter) bool) {
+	result, effects := BootstrapResult{Room: r, Err: err}, m.getEffects()
+	r.bootstrap.waiters = slices.DeleteFunc(r.bootstrap.waiters, func(waiter bootstrapWaiter) bool {
+		if !isSelected(waiter) {
+			return false
+		}
+		result.Requests = append(result.Requests, waiter.request)
+		return true
+	})
+	effects.Bootstraps = append(effects.Bootstraps, result)
+}
+
+// failWaiters fails the selected waiters, and reports whether any remain. If none does, the bootstrap ends.
+func (m *Machine) failWaiters(r *Room, err error, isSelected func(bootstrapWaiter) bool) bool {
+	m.answerWaiters(r, err, isSelected)
+	if len(r.bootstrap.waiters) == 0 {
+		m.endBootstrap(r)
+	}
+	return r.bootstrap != nil
+}
+
+func (m *Machine) observeBootstrapRefusal(sender *Origin, refusal *pb.Error, refusedUserID string) {
+	r := sender.Room
+	if r.bootstrap.getUserFor(sender) == "" || r.bootstrap.phase != bootstrapFetching {
+		return
+	}
+	if refusal.GetCode() != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
+		*r.bootstrap.servers[sender.Peer] = bootstrapServer{isAbsent: true, announcedEpoch: sender.Peer.linkEpoch}
+		r.bootstrap.announceAt = m.now
+		return
+	}
+	// The bootstrap may have moved on to another user since the summary that this answers.
+	err := apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "server %s refused the entry: %.500s", sender.Peer.Name, refusal.Message).WithDenial(refusal.Denial)
+	if m.failWaiters(r, err, func(waiter bootstrapWaiter) bool { return waiter.userID == refusedUserID }) {
+		r.bootstrap.userID = r.bootstrap.waiters[0].userID
+		m.askServer(r, sender.Peer)
+	}
+}
+
+func (m *Machine) endBootstrap(r *Room) {
+	for p := range r.bootstrap.servers {
+		m.ReleaseLink(p)
+	}
+	r.bootstrap = nil
+	delete(m.searches, string(r.hash))
+}
+
+// advanceBootstrap runs the bootstrap's timers, and reports whether it goes on.
+func (m *Machine) advanceBootstrap(r *Room) bool {
+	progress := m.checkBootstrap(r)
+	state := r.bootstrap
+	if state == nil || state.phase == bootstrapJoining {
+		return state != nil
+	}
+	if state.phase == bootstrapConfirming && !r.Own.IsParticipant {
+		m.endBootstrap(r)
+		return false
+	}
+	if state.phase == bootstrapFetching && m.now >= state.waiters[0].timeoutAt && progress != GraphBusy {
+		err := apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, bootstrapRetryDelay, "no server of room %s answered within %v", r.ID, BootstrapTimeout)
+		if !m.failWaiters(r, err, func(waiter bootstrapWaiter) bool { return m.now >= waiter.timeoutAt }) {
+			return false
+		}
+	}
+	if m.now >= state.announceAt && state.target == nil {
+		m.startAnnouncing(r)
+	}
+	if !state.isAnnouncing {
+		return true
+	}
+	absentCount := 0
+	for p, server := range state.servers {
+		if server.isAbsent {
+			absentCount++
+		} else if p.isLinked && p.linkEpoch != server.announcedEpoch {
+			server.announcedEpoch = p.linkEpoch
+			m.SendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Announcement{Announcement: r.hash}})
+		}
+	}
+	if absentCount == len(state.servers) && state.phase == bootstrapFetching {
+		return m.failWaiters(r, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no server of the federation is in room %s", r.ID), func(bootstrapWaiter) bool { return true })
+	}
+	return true
+}
+
+// startAnnouncing begins a round in which every server of the directory is asked for the room.
+func (m *Machine) startAnnouncing(r *Room) {
+	r.bootstrap.isAnnouncing, r.bootstrap.announceAt = true, m.now.Add(announceInterval)
+	m.searches[string(r.hash)] = r
+	for _, name := range m.options.Directory.ListActive() {
+		if name != m.self.Name {
+			server := m.ensureBootstrapServer(r, m.EnsurePeer(name))
+			server.announcedEpoch, server.isAbsent = 0, false
+		}
+	}
+}
+
+// HandleAnnouncement answers a search. roomID is empty unless the store has a room with that hash.
+func (m *Machine) HandleAnnouncement(p *Peer, hash []byte, roomID string) {
+	offer := &pb.RoomOffer{RoomHash: hash, IsResident: roomID != ""}
+	if offer.IsResident {
+		offer.Proof = ComputeOfferProof(m.self.Name, roomID)
+	}
+	// A server that is still replaying its mirrors does not know that it lacks the room.
+	if offer.IsResident || m.hasReplayed {
+		m.SendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Offer{Offer: offer}})
+	}
+}
+
+// ComputeOfferProof shows that a server knows the room ID, which asking it for the room would reveal.
+func ComputeOfferProof(serverName, roomID string) []byte {
+	proof := sha256.Sum256([]byte("rollcall.v1 room offer" + roomID + "\x00" + serverName))
+	return proof[:]
+}
+
+// HandleOffer takes the answer to an announcement.
+func (m *Machine) HandleOffer(p *Peer, offer *pb.RoomOffer) {
+	r := m.searches[string(offer.RoomHash)]
+	if r == nil || r.bootstrap.servers[p] == nil {
+		return
+	}
+	if offer.IsResident && bytes.Equal(offer.Proof, ComputeOfferProof(p.Name, r.ID)) {
+		m.askServer(r, p)
+	} else {
+		r.bootstrap.servers[p].isAbsent = true
+	}
+}
