@@ -119,12 +119,12 @@ func (o *Origin) getAbsence(entry *Entry) Absence {
 	return o.absences.ByPrefix[entry.ID.GetPrefix()]
 }
 
-// markAbsentEntries applies the absences to the entries. It must precede the confirmation that they belong to.
-func (o *Origin) markAbsentEntries() {
-	if o.absences == nil && !o.hasMarkedEntries {
+// applyAbsences applies the absences to the entries. It must precede the confirmation that they belong to.
+func (o *Origin) applyAbsences() {
+	if o.absences == nil && !o.hasAppliedAbsences {
 		return
 	}
-	o.hasMarkedEntries = o.absences != nil
+	o.hasAppliedAbsences = o.absences != nil
 	for _, entry := range o.entries {
 		absence := o.getAbsence(entry)
 		// A hold confirms nobody, so it need not make an entry unconfirmed.

@@ -36,10 +36,10 @@ type Origin struct {
 	confirmedAt, renewedAt clock.Time
 	// forwardedAt is the latest second-hand renewal.
 	forwardedAt clock.Time
-	// absences is nil unless the renewals except an entry. hasMarkedEntries is set while an entry may be
+	// absences is nil unless the renewals except an entry. hasAppliedAbsences is set while an entry may be
 	// unconfirmed or unlisted.
-	absences         *Absences
-	hasMarkedEntries bool
+	absences           *Absences
+	hasAppliedAbsences bool
 }
 
 // GetConfirmedAt returns the last first-hand renewal that confirmed the origin, which keys rely on.
@@ -163,7 +163,7 @@ func (o *Origin) Follow(now clock.Time) bool {
 	if !o.isCovered {
 		o.isCovered, o.coveredAt = true, o.Source.ConfirmedAt
 	}
-	o.markAbsentEntries()
+	o.applyAbsences()
 	o.admit(func(entry *Entry) bool { return !o.IsAbsent(entry) || o.absences.Audience > AudienceNone })
 	return true
 }
@@ -185,7 +185,7 @@ func (o *Origin) Inherit(confirmedAt, renewedAt clock.Time, isUnconfirmedByID ma
 	o.confirmedAt, o.forwardedAt = max(o.confirmedAt, confirmedAt), max(o.forwardedAt, renewedAt)
 	o.admit(func(entry *Entry) bool {
 		isUnconfirmed, wasShown := isUnconfirmedByID[entry.ID]
-		entry.isUnconfirmed, o.hasMarkedEntries = isUnconfirmed, o.hasMarkedEntries || isUnconfirmed
+		entry.isUnconfirmed, o.hasAppliedAbsences = isUnconfirmed, o.hasAppliedAbsences || isUnconfirmed
 		return wasShown
 	})
 }

@@ -91,14 +91,14 @@ func Run(ctx context.Context, options Options) error {
 	s.secrets.Store(options.Secrets)
 	budgetOptions := budget.Options{MaxRate: s.Config.Limits.MaxPacketsPerSecond}
 	var deviceGateway *gateway.Gateway
-	// The probe waits for the operating system's poller, which another network does not use.
+	// The monitor waits for the operating system's poller, which another network does not use.
 	if s.Listen == nil {
-		probe, err := admission.NewProbe()
+		monitor, err := admission.NewBacklogMonitor()
 		if err != nil {
 			return err
 		}
-		defer probe.Close()
-		budgetOptions.WaitForBacklog = func() { s.waitForBacklog(probe, deviceGateway) }
+		defer monitor.Close()
+		budgetOptions.WaitForBacklog = func() { s.waitForBacklog(monitor, deviceGateway) }
 	}
 	if err := s.applyDefaults(); err != nil {
 		return err
@@ -271,8 +271,8 @@ func (s *server) OpenSession(userID, deviceID string, connection gateway.Connect
 }
 
 // waitForBacklog returns when the sockets, the goroutines and the core have handled what preceded the call.
-func (s *server) waitForBacklog(probe *admission.Probe, devices *gateway.Gateway) {
-	<-probe.Start()
+func (s *server) waitForBacklog(monitor *admission.BacklogMonitor, devices *gateway.Gateway) {
+	<-monitor.Start()
 	devices.WaitForFrames()
 	if current, err := s.peekRun(); err == nil {
 		current.engine.WaitForQueues()

@@ -152,9 +152,9 @@ func (d *Device) RecordFrameWithheld(now time.Duration) {
 	c.countFrame(now, &d.counters.frames.withheld, &d.counters.settledFrames.withheld, owed != nil)
 }
 
-// RecordProbe records an attempt, with the keys of the holder, that is not counted as a frame: a
+// RecordLockoutAttempt records an attempt, with the keys of the holder, that is not counted as a frame: a
 // departed membership's on a later frame, or a joiner's on an earlier one.
-func (c *Call) RecordProbe(holderID MembershipID, frame Frame, outcome Outcome) {
+func (c *Call) RecordLockoutAttempt(holderID MembershipID, frame Frame, outcome Outcome) {
 	if m, sender := c.findMembership(holderID), c.findMembership(frame.Sender); m != nil && sender != nil {
 		c.checkSecrecy(m, sender, frame, outcome)
 	}

@@ -103,7 +103,7 @@ func TestLockout(t *testing.T) {
 				h.leave(h.bob)
 				h.rotate(h.alice, newKeyIndex(2, 0), h.carol)
 				h.advanceTo(seconds)
-				h.RecordProbe(h.bob.id, h.alice.sendFrame(h.now, h.now, newKeyIndex(2, 0)), Decrypted)
+				h.RecordLockoutAttempt(h.bob.id, h.alice.sendFrame(h.now, h.now, newKeyIndex(2, 0)), Decrypted)
 			},
 		},
 	})
@@ -208,7 +208,7 @@ func TestConfidentiality(t *testing.T) {
 				h.advanceTo(30)
 				dave := h.join("dave", 1)
 				h.shareKey(h.alice, frame.KeyIndex, dave)
-				h.RecordProbe(dave.id, frame, Decrypted)
+				h.RecordLockoutAttempt(dave.id, frame, Decrypted)
 			},
 		},
 		{
@@ -222,7 +222,7 @@ func TestConfidentiality(t *testing.T) {
 			name: "real decryption", allowed: 22, forbidden: 22.001, expected: []Rule{RuleEarlierDecrypted},
 			script: func(h *history, seconds float64) {
 				dave, frame := joinAfterFrame(h, seconds)
-				h.RecordProbe(dave.id, frame, Decrypted)
+				h.RecordLockoutAttempt(dave.id, frame, Decrypted)
 			},
 		},
 	})

@@ -161,7 +161,7 @@ func (c *call) admitJoin(index int) bool {
 	c.recorder.addRecord(record{kind: recordJoinScheduled, subject: index, at: c.script.Steps[index].At})
 	ctx, cancel := context.WithTimeout(d.ctx, d.admissionDeadline-d.Clock.GetElapsed())
 	defer cancel()
-	return d.JoinGate.Wait(ctx) == nil
+	return d.JoinLimiter.Wait(ctx) == nil
 }
 
 func (c *call) playStep(index int) {

@@ -75,9 +75,9 @@ type Options struct {
 	// PreviousFraction of each call's devices run PreviousSDK.
 	PreviousSDK      SDK
 	PreviousFraction float64
-	// JoinGate, if set, keeps new devices from taking the CPU of running ones, which in a deployment have
+	// JoinLimiter, if set, keeps new devices from taking the CPU of running ones, which in a deployment have
 	// their own. A wait at it counts as schedule lag and as join latency.
-	JoinGate *admission.Gate
+	JoinLimiter *admission.Limiter
 	// Split, if set, applies to the only element of Calls.
 	Split *Split
 }
@@ -87,7 +87,7 @@ type Driver struct {
 	Options
 	duration, measureFrom time.Duration
 	lastFaultEnd          time.Duration
-	// admissionDeadline ends every wait at JoinGate.
+	// admissionDeadline ends every wait at JoinLimiter.
 	admissionDeadline time.Duration
 	calls             []*call
 	// watchers is set by Prepare, and keyed by server.

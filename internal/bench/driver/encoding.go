@@ -31,7 +31,7 @@ const (
 var fieldsByKind = [recordKindCount]fieldSet{
 	recordServerChange:   fieldMembership | fieldReason | fieldDelay,
 	recordServerSnapshot: fieldMemberships | fieldDelay,
-	recordProbe:          fieldMembership | fieldFrame,
+	recordLockoutAttempt: fieldMembership | fieldFrame,
 	recordBanReceipt:     fieldReceipt,
 	recordNodeLoss:       fieldDelay,
 	recordJoinRequest:    fieldMembership,

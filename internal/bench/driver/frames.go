@@ -169,7 +169,7 @@ func (c *call) sendFrame(sender *device, media *mediaPath, random *rand.Rand) {
 	media.addFrame(&travellingFrame{frame, sender, plaintext}, random)
 	if departed := c.selectDeparture(sentAt, random); departed != nil {
 		if outcome, hasTried := departed.tryFrame(frame); hasTried {
-			c.recordProbe(departed.holder, frame, outcome)
+			c.recordLockoutAttempt(departed.holder, frame, outcome)
 		}
 	}
 }

@@ -26,7 +26,7 @@ const (
 	recordServerChange
 	recordServerSnapshot
 	recordServerStreamBreak
-	recordProbe
+	recordLockoutAttempt
 
 	// The subject of these is a ban step.
 	recordBanScheduled
@@ -136,8 +136,8 @@ func (c *callChecker) addRecord(r record) {
 		c.RecordServerSnapshot(r.at, r.delay, r.subject, r.memberships)
 	case recordServerStreamBreak:
 		c.RecordServerStreamBreak(r.at, r.subject)
-	case recordProbe:
-		c.RecordProbe(r.membership, r.frame, r.outcome)
+	case recordLockoutAttempt:
+		c.RecordLockoutAttempt(r.membership, r.frame, r.outcome)
 	case recordBanScheduled:
 		c.updateUser(r.subject, func(user *userState) { user.isBanned = true })
 	case recordBanRequest:

@@ -77,8 +77,8 @@ type parentConnection struct {
 	schedule, externalSchedule *fault.Schedule
 	// started is closed once clock has its start.
 	started chan struct{}
-	// joinGate is set before the message with IsReady, and is nil in a proxy.
-	joinGate atomic.Pointer[admission.Gate]
+	// joinLimiter is set before the message with IsReady, and is nil in a proxy.
+	joinLimiter atomic.Pointer[admission.Limiter]
 
 	mutex   sync.Mutex // guards encoder
 	encoder *json.Encoder
@@ -137,7 +137,7 @@ func (p *parentConnection) readMessages(decoder *json.Decoder) error {
 		case target != nil:
 			p.schedule.NodeFaults[target.FaultIndex].SetTarget(target.NodeIndex)
 		case message.IsSuspended:
-			resumeJoins = p.joinGate.Load().Suspend()
+			resumeJoins = p.joinLimiter.Load().Suspend()
 		default:
 			resumeJoins()
 		}

@@ -27,16 +27,16 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	if err != nil {
 		return err
 	}
-	probe, err := admission.NewProbe()
+	monitor, err := admission.NewBacklogMonitor()
 	if err != nil {
 		return err
 	}
 	options := driver.Options{
-		JoinGate: admission.NewGate(joinPolicy, func() { <-probe.Start() }),
-		Plan:     wholePlan, Environment: environment, Clock: &parent.clock, Split: task.Split,
+		JoinLimiter: admission.NewLimiter(joinPolicy, func() { <-monitor.Start() }),
+		Plan:        wholePlan, Environment: environment, Clock: &parent.clock, Split: task.Split,
 		Schedule: parent.schedule, ExternalSchedule: parent.externalSchedule, PreviousSDK: PreviousSDK, PreviousFraction: task.PreviousFraction,
 	}
-	parent.joinGate.Store(options.JoinGate)
+	parent.joinLimiter.Store(options.JoinLimiter)
 	if task.isChecker() {
 		listenerFile := os.NewFile(listenerDescriptor, "listener")
 		task.Split.Listener, err = net.FileListener(listenerFile)
@@ -65,7 +65,7 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	<-parent.started
 	go func() {
 		for runclock.Sleep(ctx, progressInterval) == nil {
-			<-probe.Start()
+			<-monitor.Start()
 			parent.sendMessage(childMessage{Progress: new(callDriver.GetProgress())})
 		}
 	}()

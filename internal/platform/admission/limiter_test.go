@@ -16,11 +16,11 @@ const targetBacklog = 10 * time.Millisecond
 func listGroupSizes(t *testing.T, policy Policy, backlogs ...time.Duration) (sizes []int) {
 	synctest.Test(t, func(t *testing.T) {
 		passes := make(chan struct{})
-		gate := NewGate(policy, func() { <-passes })
+		limiter := NewLimiter(policy, func() { <-passes })
 		var admittedCount atomic.Int32
 		for range 1000 {
 			go func() {
-				if gate.Wait(t.Context()) == nil {
+				if limiter.Wait(t.Context()) == nil {
 					admittedCount.Add(1)
 				}
 			}()
@@ -51,21 +51,21 @@ func TestGroupSizeFollowsTheBacklog(t *testing.T) {
 	}
 }
 
-func TestSuspendedGateAdmitsNobodyUntilItResumes(t *testing.T) {
+func TestSuspendedLimiterAdmitsNobodyUntilItResumes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(Policy{MaxGroupSize: 1}, func() { <-t.Context().Done() })
-		resume := gate.Suspend()
+		limiter := NewLimiter(Policy{MaxGroupSize: 1}, func() { <-t.Context().Done() })
+		resume := limiter.Suspend()
 		waitBriefly := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			return gate.Wait(ctx)
+			return limiter.Wait(ctx)
 		}
 		if err := waitBriefly(); !errors.Is(err, context.DeadlineExceeded) {
-			t.Errorf("Wait returned %v while the gate was suspended, expected a timeout", err)
+			t.Errorf("Wait returned %v while the limiter was suspended, expected a timeout", err)
 		}
 		// There is no second group, so this also fails if the caller that gave up takes a turn.
 		if resume(); waitBriefly() != nil {
-			t.Error("Wait failed after the gate resumed")
+			t.Error("Wait failed after the limiter resumed")
 		}
 	})
 }
@@ -74,15 +74,15 @@ func TestOldestWaitersFillHalfOfWhatAPartialGroupAdmitted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		passes := make(chan struct{})
 		defer close(passes)
-		gate := NewGate(Policy{MaxGroupSize: 16, TargetBacklog: targetBacklog}, func() { <-passes })
+		limiter := NewLimiter(Policy{MaxGroupSize: 16, TargetBacklog: targetBacklog}, func() { <-passes })
 		const callerCount, firstGroupCount = 20, 4
 		var isAdmitted [callerCount]atomic.Bool
 		var resume func()
 		for index := range callerCount {
 			if index == firstGroupCount {
-				resume = gate.Suspend()
+				resume = limiter.Suspend()
 			}
-			go func() { isAdmitted[index].Store(gate.Wait(t.Context()) == nil) }()
+			go func() { isAdmitted[index].Store(limiter.Wait(t.Context()) == nil) }()
 			synctest.Wait()
 		}
 		time.Sleep(targetBacklog + 1)

@@ -11,24 +11,24 @@ import (
 	"time"
 )
 
-func newTestProbe(t *testing.T) *Probe {
+func newTestBacklogMonitor(t *testing.T) *BacklogMonitor {
 	t.Helper()
 	threadCount := runtime.GOMAXPROCS(1)
-	probe, err := NewProbe()
+	monitor, err := NewBacklogMonitor()
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
-		probe.Close()
+		monitor.Close()
 		runtime.GOMAXPROCS(threadCount)
 	})
-	return probe
+	return monitor
 }
 
 func TestInputThatHasArrivedGoesFirst(t *testing.T) {
 	// The poller reports up to 128 files at once, in no fixed order.
 	const readerCount, pollSize = 400, 128
-	probe := newTestProbe(t)
+	monitor := newTestBacklogMonitor(t)
 	var readCount atomic.Int32
 	var started sync.WaitGroup
 	var writers []*os.File
@@ -51,27 +51,27 @@ func TestInputThatHasArrivedGoesFirst(t *testing.T) {
 	for _, writer := range writers {
 		_, _ = writer.Write([]byte{0})
 	}
-	if <-probe.Start(); readCount.Load() < readerCount-pollSize {
+	if <-monitor.Start(); readCount.Load() < readerCount-pollSize {
 		t.Errorf("the pass ended after %d of %d reads", readCount.Load(), readerCount)
 	}
 }
 
 func TestNoSecondGroupIsAdmittedWhileTheProcessIsBehind(t *testing.T) {
-	probe := newTestProbe(t)
-	gate := NewGate(Policy{MaxGroupSize: 1, TargetBacklog: 2 * time.Millisecond}, func() { <-probe.Start() })
+	monitor := newTestBacklogMonitor(t)
+	limiter := NewLimiter(Policy{MaxGroupSize: 1, TargetBacklog: 2 * time.Millisecond}, func() { <-monitor.Start() })
 	busyContext, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	go func() {
 		for busyContext.Err() == nil {
 		}
 	}()
-	if err := gate.Wait(t.Context()); err != nil {
+	if err := limiter.Wait(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if err := gate.Wait(busyContext); busyContext.Err() == nil || err != nil && !errors.Is(err, context.DeadlineExceeded) {
+	if err := limiter.Wait(busyContext); busyContext.Err() == nil || err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("Wait returned %v while the only thread was busy", err)
 	}
-	if err := gate.Wait(t.Context()); err != nil {
+	if err := limiter.Wait(t.Context()); err != nil {
 		t.Errorf("Wait returned %v in an idle process", err)
 	}
 }

@@ -13,16 +13,16 @@ import (
 
 const gatedJoinCount = 3
 
-// playGatedJoins runs a scenario of 30 s whose joins are due at time 0, and are admitted from openAt on.
-func (f *fixture) playGatedJoins(openAt time.Duration) *driver.Result {
+// playLimiterdJoins runs a scenario of 30 s whose joins are due at time 0, and are admitted from openAt on.
+func (f *fixture) playLimiterdJoins(openAt time.Duration) *driver.Result {
 	s, err := scenario.Parse([]byte(`{"seed": 1, "duration_s": 30, "servers": {"count": 1},
 		"call_groups": [{"name": "gated", "count": 1, "devices": 3, "phases": [{"at_s": 0, "action": "join"}]}]}`))
 	f.requireNoError(err)
 	planned, err := plan.New(s)
 	f.requireNoError(err)
-	gate := admission.NewGate(admission.Policy{MaxGroupSize: 1}, func() {})
-	defer time.AfterFunc(openAt, gate.Suspend()).Stop()
-	calls, err := driver.New(driver.Options{Plan: planned, Calls: planned.Calls, Environment: f.Federation, Clock: &f.Clock, JoinGate: gate})
+	limiter := admission.NewLimiter(admission.Policy{MaxGroupSize: 1}, func() {})
+	defer time.AfterFunc(openAt, limiter.Suspend()).Stop()
+	calls, err := driver.New(driver.Options{Plan: planned, Calls: planned.Calls, Environment: f.Federation, Clock: &f.Clock, JoinLimiter: limiter})
 	f.requireNoError(err)
 	defer calls.Close()
 	f.Clock.SetStart(time.Now())
@@ -32,10 +32,10 @@ func (f *fixture) playGatedJoins(openAt time.Duration) *driver.Result {
 	return result
 }
 
-func TestWaitAtTheJoinGateCountsAsLatencyAndLag(t *testing.T) {
+func TestWaitAtTheJoinLimiterCountsAsLatencyAndLag(t *testing.T) {
 	simulate(t, Options{ServerCount: 1}, func(f *fixture) {
 		const delay = 12 * time.Second
-		result := f.playGatedJoins(delay)
+		result := f.playLimiterdJoins(delay)
 		for name, histogram := range map[string]*check.Histogram{"JoinToDecrypt": &result.MergeChecks().JoinToDecrypt, "ScheduleLag": &result.ScheduleLag} {
 			if summary := histogram.Summarize(); summary.Count != gatedJoinCount || summary.P50 < float64(delay.Milliseconds()) {
 				f.Errorf("%s is %+v, expected %d samples of at least %v", name, summary, gatedJoinCount, delay)
@@ -44,9 +44,9 @@ func TestWaitAtTheJoinGateCountsAsLatencyAndLag(t *testing.T) {
 	})
 }
 
-func TestJoinsThatTheGateNeverAdmitsAreIncomplete(t *testing.T) {
+func TestJoinsThatTheLimiterNeverAdmitsAreIncomplete(t *testing.T) {
 	simulate(t, Options{ServerCount: 1}, func(f *fixture) {
-		result := f.playGatedJoins(time.Hour)
+		result := f.playLimiterdJoins(time.Hour)
 		if count, lag := result.MergeChecks().IncompleteJoinCount, result.ScheduleLag.Summarize(); count != gatedJoinCount || lag.Count != gatedJoinCount {
 			f.Errorf("IncompleteJoinCount is %d and ScheduleLag has %d samples, expected %d of each", count, lag.Count, gatedJoinCount)
 		}

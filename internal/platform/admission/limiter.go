@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// Policy sets how many callers a Gate admits between two measurements of the backlog.
+// Policy sets how many callers a Limiter admits between two measurements of the backlog.
 type Policy struct {
 	MinGroupSize, MaxGroupSize int
 	// After a backlog above TargetBacklog, half as many callers are admitted. Any other adds a quarter to the group.
@@ -26,9 +26,9 @@ func (p Policy) resizeGroup(size, admittedCount int, backlog time.Duration) int 
 	return min(size+max(size/4, 1), p.MaxGroupSize)
 }
 
-// Gate admits callers in order, a group at a time. A group starts when the process has handled the input that
-// preceded the previous one, so an idle process adds no delay. A nil Gate admits everything at once.
-type Gate struct {
+// Limiter admits callers in order, a group at a time. A group starts when the process has handled the input that
+// preceded the previous one, so an idle process adds no delay. A nil Limiter admits everything at once.
+type Limiter struct {
 	policy         Policy
 	waitForBacklog func()
 
@@ -40,24 +40,24 @@ type Gate struct {
 	isMeasuring, isSuspended bool
 }
 
-// NewGate returns a Gate whose backlog is the duration of waitForBacklog.
-func NewGate(policy Policy, waitForBacklog func()) *Gate {
-	return &Gate{policy: policy, waitForBacklog: waitForBacklog, groupSize: policy.MaxGroupSize, freeCount: policy.MaxGroupSize}
+// NewLimiter returns a Limiter whose backlog is the duration of waitForBacklog.
+func NewLimiter(policy Policy, waitForBacklog func()) *Limiter {
+	return &Limiter{policy: policy, waitForBacklog: waitForBacklog, groupSize: policy.MaxGroupSize, freeCount: policy.MaxGroupSize}
 }
 
 // Wait returns when the caller is admitted, or the error of ctx if it still waits when that ends.
-func (g *Gate) Wait(ctx context.Context) error {
-	if g == nil {
+func (l *Limiter) Wait(ctx context.Context) error {
+	if l == nil {
 		return nil
 	}
 	admitted := make(chan struct{})
 	var waiter *list.Element
-	g.update(func() { waiter = g.waiters.PushBack(admitted) })
+	l.update(func() { waiter = l.waiters.PushBack(admitted) })
 	select {
 	case <-admitted:
 		return nil
 	case <-ctx.Done():
-		g.update(func() { g.waiters.Remove(waiter) })
+		l.update(func() { l.waiters.Remove(waiter) })
 	}
 	select {
 	case <-admitted:
@@ -68,37 +68,37 @@ func (g *Gate) Wait(ctx context.Context) error {
 }
 
 // Suspend makes later callers wait until resume is called.
-func (g *Gate) Suspend() (resume func()) {
-	if g == nil {
+func (l *Limiter) Suspend() (resume func()) {
+	if l == nil {
 		return func() {}
 	}
-	g.update(func() { g.isSuspended = true })
-	return func() { g.update(func() { g.isSuspended = false }) }
+	l.update(func() { l.isSuspended = true })
+	return func() { l.update(func() { l.isSuspended = false }) }
 }
 
-// update runs change under g.mutex, and then admits the waiters that fit the group.
-func (g *Gate) update(change func()) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+// update runs change under l.mutex, and then admits the waiters that fit the group.
+func (l *Limiter) update(change func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	change()
-	if g.isSuspended || g.waiters.Len() == 0 {
+	if l.isSuspended || l.waiters.Len() == 0 {
 		return
 	}
-	for ; g.freeCount > 0 && g.waiters.Len() > 0; g.freeCount-- {
-		close(g.waiters.Remove(g.waiters.Front()).(chan struct{}))
+	for ; l.freeCount > 0 && l.waiters.Len() > 0; l.freeCount-- {
+		close(l.waiters.Remove(l.waiters.Front()).(chan struct{}))
 	}
-	if !g.isMeasuring {
-		g.isMeasuring = true
-		go g.startNextGroup()
+	if !l.isMeasuring {
+		l.isMeasuring = true
+		go l.startNextGroup()
 	}
 }
 
-func (g *Gate) startNextGroup() {
+func (l *Limiter) startNextGroup() {
 	start := time.Now()
-	g.waitForBacklog()
+	l.waitForBacklog()
 	backlog := time.Since(start)
-	g.update(func() {
-		g.groupSize = g.policy.resizeGroup(g.groupSize, g.groupSize-g.freeCount, backlog)
-		g.freeCount, g.isMeasuring = g.groupSize, false
+	l.update(func() {
+		l.groupSize = l.policy.resizeGroup(l.groupSize, l.groupSize-l.freeCount, backlog)
+		l.freeCount, l.isMeasuring = l.groupSize, false
 	})
 }

@@ -15,14 +15,14 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/plan"
 )
 
-// A probe is a real decryption that must fail: by a departed membership on a later frame (P4), or
-// by a joiner on an earlier one (P7). The checker also follows every key by its index, so probes
+// A lockout attempt is a real decryption that must fail: by a departed membership on a later frame (P4), or
+// by a joiner on an earlier one (P7). The checker also follows every key by its index, so attempts
 // add only what indexes cannot show: that the keys behind two indexes really differ.
 const (
-	// A departed membership tries frames from probeDelay until probeTimeout after it departed. That
+	// A departed membership tries frames from lockoutAttemptDelay until lockoutAttemptTimeout after it departed. That
 	// begins just after the 15 s limit of a hang-up, and covers that of a lease that fires 30 s later.
-	probeDelay   = 16 * time.Second
-	probeTimeout = 60 * time.Second
+	lockoutAttemptDelay   = 16 * time.Second
+	lockoutAttemptTimeout = 60 * time.Second
 
 	// On its first attempt at each of crossGenerationSenderCount senders, a departed membership also ratchets
 	// its newest key crossGenerationStepCount times, whatever the frame's index says.
@@ -85,12 +85,12 @@ func (d *device) keepKey(key client.Key) {
 		log.mutex.Unlock()
 	}
 	if earlier.Data != nil {
-		d.call.recordProbe(holder, earlier, tryKey(key, earlier))
+		d.call.recordLockoutAttempt(holder, earlier, tryKey(key, earlier))
 	}
 }
 
-func (c *call) recordProbe(holder client.MembershipID, frame sentFrame, outcome check.Outcome) {
-	c.recorder.addRecord(record{kind: recordProbe, at: c.driver.Clock.GetElapsed(), membership: convertID(holder), frame: frame.record, outcome: outcome})
+func (c *call) recordLockoutAttempt(holder client.MembershipID, frame sentFrame, outcome check.Outcome) {
+	c.recorder.addRecord(record{kind: recordLockoutAttempt, at: c.driver.Clock.GetElapsed(), membership: convertID(holder), frame: frame.record, outcome: outcome})
 }
 
 func tryKey(key client.Key, frame sentFrame) check.Outcome {
@@ -158,14 +158,14 @@ func (d *device) retireKeyLog() {
 		return
 	}
 	log.hasDeparted, log.departedAt = true, c.driver.Clock.GetElapsed()
-	c.departures = append(slices.Delete(c.departures, 0, c.countDepartures(log.departedAt-probeTimeout)), log)
+	c.departures = append(slices.Delete(c.departures, 0, c.countDepartures(log.departedAt-lockoutAttemptTimeout)), log)
 }
 
 // selectDeparture returns a random departed membership that is due to try frames, or nil.
 func (c *call) selectDeparture(now time.Duration, random *rand.Rand) *keyLog {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	due := c.departures[c.countDepartures(now-probeTimeout):c.countDepartures(now-probeDelay)]
+	due := c.departures[c.countDepartures(now-lockoutAttemptTimeout):c.countDepartures(now-lockoutAttemptDelay)]
 	if len(due) == 0 {
 		return nil
 	}
