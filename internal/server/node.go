@@ -23,7 +23,9 @@ const (
 	nodePollInterval = 100 * time.Millisecond
 	// cutOffTimeout follows the second of silence after which a node counts as cut off. An election alone ends within it.
 	cutOffTimeout = time.Second
-	relinkDelay   = 50 * time.Millisecond
+	// unlinkedTimeout includes that second, in which a dead leader still counts as ready.
+	unlinkedTimeout = time.Second + cutOffTimeout
+	relinkDelay     = 50 * time.Millisecond
 	// drainDuration, twice over, and the transfer of the leadership fit in the 10 s that service managers allow by default.
 	drainDuration = 3 * time.Second
 )
@@ -127,17 +129,23 @@ func (s *server) serveTerms(ctx context.Context, local *node.Node) error {
 	}
 }
 
-// watchMajority sends the devices to other nodes while this one is cut off. It still accepts them first, so that their resumes count
-// if no other node is up either.
+// watchMajority sends the devices to other nodes while this one is cut off or unlinked. It still accepts them first, so that
+// their resumes count if no other node is up either.
 func (s *server) watchMajority(ctx context.Context, local *node.Node) {
-	for connectedAt := s.Clock.Now(); s.Clock.Sleep(ctx, nodePollInterval) == nil; {
-		now := s.Clock.Now()
-		cause := s.checkLinked(local.GetStatus())
-		if cause == nil {
+	connectedAt, linkedAt, term := s.Clock.Now(), s.Clock.Now(), uint64(0)
+	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
+		now, status := s.Clock.Now(), local.GetStatus()
+		if !status.IsCutOff {
 			connectedAt = now
 		}
-		if now.Sub(connectedAt) >= cutOffTimeout {
-			s.edge.CloseConnections(cause)
+		if !s.isUnlinked(status) || status.Term != term {
+			linkedAt, term = now, status.Term
+		}
+		switch {
+		case now.Sub(connectedAt) >= cutOffTimeout:
+			s.edge.CloseConnections(errCutOff)
+		case now.Sub(linkedAt) >= unlinkedTimeout:
+			s.edge.CloseConnections(errUnlinked)
 		}
 		if current, err := s.peekRun(); err == nil {
 			current.leadership.SetUnreadyReason(describeError(current.engine.CheckReady()))
@@ -145,17 +153,10 @@ func (s *server) watchMajority(ctx context.Context, local *node.Node) {
 	}
 }
 
-// checkLinked returns an error if the server may be firing leases while this node's edge cannot pass on keep-alives (P6).
+// isUnlinked reports whether the leader is ready, and so fires leases, while the edge cannot pass it keep-alives (P6).
 // The edge has its own connection to the leader, which can fail while those of Raft work.
-func (s *server) checkLinked(status node.Status) error {
-	switch {
-	case status.IsCutOff:
-		return errCutOff
-	case status.UnreadyReason == "" && !s.edge.HasLink():
-		return errUnlinked
-	default:
-		return nil
-	}
+func (s *server) isUnlinked(status node.Status) bool {
+	return status.UnreadyReason == "" && !s.edge.HasLink()
 }
 
 func describeError(err error) string {

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +33,10 @@ func (s *server) checkNodeReady() error {
 	if status.UnreadyReason != "" {
 		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, reopenInterval, "node %s: %s", s.Config.Nodes.Address, status.UnreadyReason)
 	}
-	return cmp.Or(s.nodes.checkAccepting(), s.checkLinked(status))
+	if s.isUnlinked(status) {
+		return errUnlinked
+	}
+	return s.nodes.checkAccepting()
 }
 
 func (s adminService) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {

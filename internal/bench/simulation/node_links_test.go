@@ -1,6 +1,9 @@
 package simulation
 
 import (
+	"fmt"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,4 +48,30 @@ func TestEdgeThatCannotLinkToTheLeaderSendsItsDevicesAway(t *testing.T) {
 			}
 		}
 	})
+}
+
+// P8: a crash ends the edges' links at once, a second before the other nodes stop counting that leader as ready.
+func TestFailoverClosesNoConnectionOfAnotherNode(t *testing.T) {
+	t.Parallel()
+	for offset := time.Duration(0); offset < 100*time.Millisecond; offset += 20 * time.Millisecond {
+		t.Run(offset.String(), func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) {
+				var connectionCount atomic.Int64
+				countConnection := func(opened net.Conn) net.Conn {
+					connectionCount.Add(1)
+					return opened
+				}
+				for _, nodeIndex := range []int{1, 2} {
+					f.startDevice(deviceOptions{nodeIndex: nodeIndex, id: fmt.Sprint("observer", nodeIndex), wrapConnection: countConnection}).waitJoined()
+				}
+				time.Sleep(offset)
+				connectionCount.Store(0)
+				f.nodes[0].Crash()
+				time.Sleep(2 * maxFailoverDuration)
+				if count := connectionCount.Load(); count > 0 {
+					f.Errorf("the devices of the followers opened %d connections, expected 0", count)
+				}
+			})
+		})
+	}
 }
