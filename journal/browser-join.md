@@ -46,7 +46,31 @@ The longest tasks are decoding the snapshot, applying it and the first poll, eac
 A call of 50 gets no worker, and became about 10 ms slower on loopback, or 55 ms when throttled. The probable cause is that its agreements and its keys are now separate jobs.
 
 The first full series, at a load average of 70 to 110, gave 609, 688 and 614 ms against 788, 758 and 741 ms for 2,000 senders.
-[The manual](../docs/performance.md#joining-from-a-browser) has the second, which was worse.
+The second, at 60 to 100, gave 752, 733 and 748 ms against 806, 812 and 859 ms. The third, at 51 to 61, gave 652, 681 and 652 ms against 830, 784 and 772 ms, and is in
+[the manual](../docs/performance.md#joining-from-a-browser). No series had an idle machine.
+
+## What remains
+
+A profile of the page's thread, as the mean of three joins of 2,000 senders, has no dominant cost:
+
+| Work | ms |
+| --- | --- |
+| Deriving frame keys | 74 |
+| Decrypting the first frames | 67 |
+| Garbage collection | 61 |
+| Membership IDs | 47 |
+| Messages to and from the worker | 36 |
+| Applying the snapshot | 30 |
+| Decoding server frames | 18 |
+
+By the table of libraries, a sender's WebCrypto calls sum to about 280 µs, so 2,000 take 560 ms, or 280 ms on each of two cores. The snapshot and keys take
+up to 100 ms to arrive. That leaves about 20 ms of the 400 ms target for everything else, so meeting it needs fewer WebCrypto calls for each sender.
+
+| Variant, at a load average of 54 to 68 | Join | Waiting frame |
+| --- | --- | --- |
+| Two cores, one worker (kept) | 708, 711, 721, 697, 794 | 23 to 38 |
+| Two cores, two workers, alternating with that | 674, 693, 723, 704, 724 | 41 to 61 |
+| Four cores, three workers | 432, 432, 460 | 27 to 46 |
 
 ## Throttling
 
