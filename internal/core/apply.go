@@ -166,7 +166,9 @@ func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *even
 	switch content := applied.Body.Content.(type) {
 	case *pb.Event_CallEntry:
 		// The tombstone makes a leave final in every order of arrival.
-		if (writer.Entries.Find(applied.MembershipID) != nil || e.findLeave(r, applied.MembershipID) == nil) && e.applyEntry(r, writer, applied, isHistory) {
+		isLive := writer.Entries.Find(applied.MembershipID) != nil || e.findLeave(r, applied.MembershipID) == nil
+		isApplied := isLive && e.applyEntry(r, writer, applied, isHistory)
+		if isApplied {
 			e.getWrites().PutLiveEntry(r.hash, applied)
 		}
 	case *pb.Event_CallLeave:

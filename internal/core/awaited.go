@@ -25,7 +25,8 @@ func (e *Engine) serveParents(r *room, reader *replication.Origin, asked *pb.Par
 // applyAwaited takes a control event out of order, if another origin waits for it, and reports whether it did. The
 // event is new once more when its stream reaches it.
 func (e *Engine) applyAwaited(r *room, writer *replication.Origin, awaited *event.Event, source eventSource) bool {
-	if !r.control.IsAwaited(awaited) || !e.admitAwaited(r, awaited, source) {
+	isAdmitted := r.control.IsAwaited(awaited) && e.admitAwaited(r, awaited, source)
+	if !isAdmitted {
 		return false
 	}
 	e.addControlEvent(r, awaited, source)

@@ -142,8 +142,11 @@ func (d *dag) attachRound() {
 
 // attachNext makes one attempt to attach a ready event, or starts the next origin's turn.
 func (d *dag) attachNext() {
-	if index := d.waiting.popReady(); index != 0 {
-		if next := d.readEvent(index); next != nil && d.insertInTurn(next, index) {
+	index := d.waiting.popReady()
+	if index != 0 {
+		next := d.readEvent(index)
+		isInserted := next != nil && d.insertInTurn(next, index)
+		if isInserted {
 			d.finishAttachment(next, index)
 		}
 	}

@@ -184,7 +184,8 @@ func (t *exclusionTable) runTimers() {
 	for _, set := range t.sets {
 		set.requestProofs()
 	}
-	if t.applied != nil && t.applied.relay.advance(t.graph.pool.options.Clock.Now()) {
+	hasAdvanced := t.applied != nil && t.applied.relay.advance(t.graph.pool.options.Clock.Now())
+	if hasAdvanced {
 		t.graph.update.IsRelayDue = true
 	}
 }

@@ -96,7 +96,9 @@ func (s *proofSet) addEvent(added *event.Event, isExclusion bool, authIDs [][]by
 	isNew, setsAuth := !previous.hasEvent, len(authIDs) > 0 && (!previous.hasAuth || previous.isDisputed)
 	// No node is deleted, so a replaced proof that adds nodes is charged again.
 	needsNode := func(id []byte) bool { return len(id) > 0 && s.findNode(event.ID(id), false) == 0 }
-	if (isNew || (previous.isDisputed && slices.ContainsFunc(authIDs, needsNode))) && !s.chargeEvent(added, isExclusion) {
+	needsCharge := isNew || (previous.isDisputed && slices.ContainsFunc(authIDs, needsNode))
+	isOverQuota := needsCharge && !s.chargeEvent(added, isExclusion)
+	if isOverQuota {
 		return
 	}
 	index := s.ensureNode(added.ID, isExclusion)

@@ -77,7 +77,8 @@ func (w *waitingSet) enqueueForDependents(index waitingIndex, dependents originM
 func (w *waitingSet) popReady() waitingIndex {
 	for queue := &w.origins[w.ready.originIndex].queue; queue.first != 0 && w.ready.turnCost < maxTurnCost; {
 		w.cache.Trim()
-		if index := w.ready.popEntry(queue); w.events.At(index).isReady {
+		index := w.ready.popEntry(queue)
+		if w.events.At(index).isReady {
 			w.events.At(index).isReady = false
 			w.ready.count--
 			return index

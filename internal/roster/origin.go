@@ -209,7 +209,8 @@ func (o *Origin) Expire(now clock.Time) {
 func (o *Origin) admit(isCovered func(*Entry) bool) {
 	for entry := range o.hidden {
 		if !entry.isWithheld && isCovered(entry) && o.roster.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
-			if o.roster.shownCount >= limits.MaxCallSize && !o.evictFromLargerOrigin() {
+			hasCapacity := o.roster.shownCount < limits.MaxCallSize || o.evictFromLargerOrigin()
+			if !hasCapacity {
 				return
 			}
 			o.removeHidden(entry)

@@ -75,7 +75,8 @@ func checkNodes(status node.Status) *pb.HealthCheck {
 		default:
 			healthyCount++
 		}
-		if hasLeader = hasLeader || listed.IsLeader; listed.IsVoter {
+		hasLeader = hasLeader || listed.IsLeader
+		if listed.IsVoter {
 			voterCount++
 		}
 	}

@@ -87,7 +87,8 @@ func (c *collector) admitConnection(connection net.Conn) {
 	_, err := io.ReadFull(connection, token)
 	_ = connection.SetReadDeadline(time.Time{})
 	key, isValid := c.identifyToken(token)
-	if err != nil || !isValid || !c.addConnection(key, connection) {
+	isAdded := err == nil && isValid && c.addConnection(key, connection)
+	if !isAdded {
 		connection.Close()
 	} else if key.purpose == purposeClock {
 		// The part reports a failure of this connection.

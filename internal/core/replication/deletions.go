@@ -123,7 +123,8 @@ func (m *Machine) HandleDeletions(sender *Origin, deletions []*stream.Deletion) 
 // entries and events of dropped in the same turn, so that the origin decides on each entry behind such a range.
 func (m *Machine) DropProvisionalRanges(o *Origin, marks []stream.Mark) (changed []*stream.Position, dropped []*event.Event) {
 	for _, position := range o.Streams {
-		if position.Deletion != nil && position.DropProvisionalRanges(stream.FindMark(marks, position.Stream)) {
+		hasDropped := position.Deletion != nil && position.DropProvisionalRanges(stream.FindMark(marks, position.Stream))
+		if hasDropped {
 			changed = append(changed, position)
 		}
 	}

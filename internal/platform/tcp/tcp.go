@@ -64,7 +64,8 @@ func newConn(socket net.Conn) *Conn {
 
 // Close implements net.Conn.
 func (c *Conn) Close() error {
-	if c.listener != nil && !c.isClosed.Swap(true) {
+	holdsSlot := c.listener != nil && !c.isClosed.Swap(true)
+	if holdsSlot {
 		ForbidEviction(c)
 		defer c.listener.slots.Release(1)
 	}
