@@ -79,7 +79,10 @@ Random schedules and the first run on real processes found these. Each has a tes
   takes a majority that may be lost for one that is. Schedules with such overlaps are therefore judged only by the rules that do not depend
   on when a server is up.
 - A device that has stopped reading cannot notice that its node is lost, and its keep-alives reach nobody. It loses its lease and rejoins. The checker counts
-  those keep-alives, and so fails about two of 1,000 random schedules.
+  those keep-alives.
+- 8 of the 2,000 schedules with seeds 20000 to 21999 fail. Seven report `wrongful_leave` (20216, 20576, 20603, 21290, 21577, 21812, 21832); they resemble
+  the previous item, but I did not confirm that for each. Seed 20634 reports `P8.join_late` and is not diagnosed.
+- Seed 1491 fails intermittently: a Join that was buffered in a paused node replaces a later Join, because the wall clock decides their order.
 - Followers do not preload rooms. The new leader reads them from its store.
 - An edge answers a keep-alive before the core has applied it. It does so with confirmations only while it has a link to the core, which ends 2 s
   after a cut, so a device overestimates its lease by at most one keep-alive, as on a single node.
