@@ -17,8 +17,12 @@ import (
 	"github.com/rollcall/rollcall/internal/store"
 )
 
-// maxStartDelay is how long a start waits for background loads.
-const maxStartDelay = time.Second
+const (
+	// maxStartDelay is how long a start waits for background loads.
+	maxStartDelay = time.Second
+	// maxLoadGroupSize is the rooms that share a task. While devices reconnect, each task costs a pass of the scheduler.
+	maxLoadGroupSize = 128
+)
 
 // roomLoad is the background load of a room.
 type roomLoad struct {
@@ -126,8 +130,8 @@ func (e *Engine) loadActiveRooms() error {
 	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, roomID := range roomIDs {
-		group.Go(func() error { return e.loadActiveRoom(roomID) })
+	for groupIDs := range slices.Chunk(roomIDs, min(len(roomIDs)/runtime.GOMAXPROCS(0)+1, maxLoadGroupSize)) {
+		group.Go(func() error { return e.loadRoomGroup(groupIDs) })
 	}
 	if err := cmp.Or(group.Wait(), e.awaitLoads(ctx)); err != nil {
 		// Unlike e.err, the store's error wraps its cause, by which the caller recognises a full disk.
@@ -136,17 +140,22 @@ func (e *Engine) loadActiveRooms() error {
 	return nil
 }
 
-// loadActiveRoom resolves a small room outside any turn. An error stops the engine.
-func (e *Engine) loadActiveRoom(roomID string) error {
-	control, stored, err := e.graphs.LoadInline(roomID)
+// loadRoomGroup resolves the small rooms outside any turn. An error stops the engine.
+func (e *Engine) loadRoomGroup(roomIDs []string) error {
+	controls, rooms, errs := make([]*graph.Graph, len(roomIDs)), make([]store.Room, len(roomIDs)), make([]error, len(roomIDs))
+	for index, roomID := range roomIDs {
+		controls[index], rooms[index], errs[index] = e.graphs.LoadInline(roomID)
+	}
 	return e.stage(func() error {
-		switch {
-		case control != nil:
-			e.addRoom(roomID, stored, control)
-		case errors.Is(err, graph.ErrNeedsJob):
-			e.startLoad(roomID).isPartOfStart = true
-		default:
-			e.checkStore(err)
+		for index, roomID := range roomIDs {
+			switch {
+			case controls[index] != nil:
+				e.addRoom(roomID, rooms[index], controls[index])
+			case errors.Is(errs[index], graph.ErrNeedsJob):
+				e.startLoad(roomID).isPartOfStart = true
+			default:
+				e.checkStore(errs[index])
+			}
 		}
 		return e.err
 	})

@@ -31,7 +31,7 @@ const (
 
 var (
 	errNotInCall    = apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "the connection has no membership; send Join and wait for the snapshot")
-	errNoCore       = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 200*time.Millisecond, "the server is not ready: this node has no link to the leader")
+	errNoCore       = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 500*time.Millisecond, "the server is not ready: this node has no link to the leader")
 	errRoomUnloaded = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server is loading the room again")
 )
 
