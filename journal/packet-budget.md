@@ -1,0 +1,62 @@
+# One packet budget under feedback
+
+## Problem
+
+Admission watched only the CPU, and a machine runs out of packets first. These are server 0's counters in `busy-hour-small` under a limit of 10,000 packets a second.
+They confirm the loop: losses cause redials, each redial a snapshot and key requests, and those more losses.
+
+| | Version 0.1, 5,300 joins | With the budget, 4,600 joins |
+| --- | --- | --- |
+| Packets; dropped | 3,647,000; 1,755,000 | 853,000; 8,500 |
+| Reconnections without a fault, all servers | 41,500 | 0 |
+| Key requests | 2,832,000 | 133 |
+| Frames to devices | 4,363,000 | 570,000 |
+| Frames lost between settled members | 181,000 | 0 |
+
+The 570,000 writes are 238,000 deltas, 191,000 with keys, 116,000 answers to keep-alives and 25,000 others. TCP's own acknowledgements add 192,000 packets.
+
+## Design
+
+One token bucket pays for writes and handshakes, in [strict priority with a minimum share](../docs/edge.md) for each class. It replaces four gates, the flush grid and the tracking of arriving
+connections. Since an [outbox](edge.md) holds state, a write that waits absorbs the later ones, so a low rate sheds work by itself.
+
+## Goodput
+
+![Completed against offered joins](goodput.svg)
+
+The ramp of `busy-hour-small` at half, one, two and four times its speed, under that limit, with one run each on a machine of 8 cores. Goodput is the ramp's joins divided by the time until 99% were complete. With the budget,
+every join that began after the ramp took under 1 s. Version 0.1 had slow joins until the end of the churn, even at half the speed.
+
+On separate machines, twice the arrival rate of `busy-hour` shed 871 joins, completed the last 6 s after the ramp, and broke no promise.
+
+## Feedback against a fixed ceiling
+
+One run each, with equal seeds in a row. The ceiling of 9,000 was chosen knowing the limit. Feedback stays on below it.
+
+| Scenario; limit | Dropped packets: feedback; ceiling | Join p99 of assemblies: feedback; ceiling |
+| --- | --- | --- |
+| `busy-hour-small`; 10,000 | 8,537; 801 | 418; 243 ms |
+| With the crash; 10,000 | 19,758; 7,570 | 8.2; 8.6 s |
+| `busy-hour-small`; 5,000, so the ceiling is wrong | 24,140; 23,100 | 19.1; 19.0 s |
+
+A correct ceiling avoids the probing, and its 200 ms for each loss. Few operators know their limit, and a virtual machine's varies, so feedback is the default and the ceiling a setting.
+
+## What each change gained
+
+Runs of one seed on a busy machine, so only large differences count. Without a limit, outboxes alone took server 0 from 2.3 to 1.05 million packets. The hard case was a crash of 3 s
+under a limit of 5,000, where 3,300 devices need 27,000 packets to return. Successive builds had 490,841, 258,666, 21,225, 11,261, 7,578 and under 20 violations. These changes were in them, not one at a time:
+
+| Guess | What happened | Now |
+| --- | --- | --- |
+| Work that reaches its deadline is written regardless. | It went in bursts, 40% were lost, and the losses lowered the rate further. | No deadlines. The minimum shares are paced. |
+| A socket's retransmission count shows the host's loss. | It includes the handshake's, and kept the rate at its floor long after a storm. | A sample is the difference over 300 ms after a write. |
+| Resumes deserve 60% of the rate. | A resume costs twice its handshake, so the total overshot. | 20%, and whatever higher classes leave. |
+| A device may redial every 3 s while its handshake waits. | The kernel answers each dial before the budget can, and those packets used up the limit. | 5.5 s. |
+| Refused devices can all dial within 1 s of a restart. | The same. | Frames state an interval, from the device count and the rate. |
+
+Two more came from separate machines:
+
+| Guess | What happened | Now |
+| --- | --- | --- |
+| Every measurement counts. | One that spanned a pause of 45 s had a mean near zero, so the rate fell to its floor. 7,500 devices were served after 5.2 s, and in `peak-faults` after 11 s. | It is ignored: 4.1 s, on fewer cores. |
+| A CPU backlog always calls for a lower rate. | A storm of resumes is such a backlog. By the server's log, the rate was low until 10 s after a restart. | Not while resumes or confirmations wait. |
