@@ -59,6 +59,11 @@ func (s *session) AdmitJoin(ctx context.Context, join *pb.Join) error {
 	if link := e.link.Load(); isMember || link == nil || !link.isSynchronized.Load() {
 		return nil
 	}
+	// A device that waited for its handshake has not been told of the overload yet.
+	hasWaited := !s.hasAskedToJoin.Swap(true) && time.Duration(join.AgeMs)*time.Millisecond > 2*maxJoinDelay
+	if hasWaited && e.overload.isOverloaded.Load() {
+		return e.shedOwnJoin()
+	}
 	ctx, cancel := context.WithTimeout(ctx, maxJoinDelay)
 	defer cancel()
 	if overloadedPeer != nil && !e.waitForPeer(ctx, overloadedPeer) {
@@ -68,6 +73,10 @@ func (s *session) AdmitJoin(ctx context.Context, join *pb.Join) error {
 		return nil
 	}
 	e.overload.overloadedAt.Store(int64(e.options.Clock.Now()))
+	return e.shedOwnJoin()
+}
+
+func (e *Edge) shedOwnJoin() error {
 	return e.shedJoin("server %s is overloaded: it has no %s for a new join", e.self.name, e.getShortage())
 }
 

@@ -60,6 +60,23 @@ func TestJoinIsPricedByItsCallAndShedWithAHint(t *testing.T) {
 	}
 }
 
+func TestJoinThatWaitedForItsConnectionIsToldOfAnOverloadOnce(t *testing.T) {
+	for _, isOverloaded := range []bool{false, true} {
+		runCall(t, 0, func(c *testCall) {
+			c.addDevice("a")
+			c.servers["a"].edge.overload.isOverloaded.Store(isOverloaded)
+			joiner := c.newDevice("a", true)
+			joiner.openSession()
+			join := joiner.newJoin(false)
+			join.AgeMs = 5000
+			first, second := joiner.session.AdmitJoin(c.Context(), join), joiner.session.AdmitJoin(c.Context(), join)
+			if (first != nil) != isOverloaded || second != nil {
+				c.Errorf("the attempts returned %v and %v with isOverloaded %t", first, second, isOverloaded)
+			}
+		})
+	}
+}
+
 func TestOverloadedPeerSlowsOnlyTheRoomsThatItShares(t *testing.T) {
 	for _, isShared := range []bool{false, true} {
 		runCall(t, 0, func(c *testCall) {

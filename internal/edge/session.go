@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -41,6 +42,7 @@ type session struct {
 	number           uint64
 	userID, deviceID string
 	connection       gateway.Connection
+	hasAskedToJoin   atomic.Bool
 
 	// mutex guards the fields below, and orders the writes to connection.
 	mutex sync.Mutex
