@@ -17,10 +17,15 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [graph-loading](graph-loading.md) | A long fork loads in linear time |
 | | [flat-memory](flat-memory.md) | Idle pages of a graph move to disk |
 | | [commit-pipeline](commit-pipeline.md) | One mutex, and effects held back until the fsync |
+| | [event-loop](event-loop.md) | One event loop, with pure state machines |
+| | [graph-jobs](graph-jobs.md) | Large graphs are resolved by jobs |
+| | [stale-requests](stale-requests.md) | An old request never overrides a later decision |
+| | [retention](retention.md) | Expiry and erasure of attendance |
 | Keys | [key-bundles](key-bundles.md) | Bundles, not one message for each recipient |
 | | [key-repair](key-repair.md) | Only unconfirmed keys are repeated; reports wait for slow devices |
 | | [key-rotation](key-rotation.md) | Rotation by deadline, not by a fixed window |
 | | [sdk-memory](sdk-memory.md) | Key state for four million pairs |
+| | [late-frames](late-frames.md) | Replay windows and key retention by time |
 | Failures | [mirror-wait](mirror-wait.md) | An acknowledgement waits for one mirror |
 | | [mirror-recovery](mirror-recovery.md) | When a restore may end |
 | | [lost-leaves](lost-leaves.md) | Which memberships go on when a disk may have lost their leaves |
@@ -32,8 +37,18 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [overload](overload.md) | New work waits behind open connections |
 | | [resume-mark](resume-mark.md) | The server issues the mark that gives a returning device priority |
 | | [lock-convoys](lock-convoys.md) | Devices share a hold of the engine's mutex |
+| | [packet-budget](packet-budget.md) | One packet budget under feedback |
+| | [partial-renewals](partial-renewals.md) | Recovery for each membership |
+| | [several-nodes](several-nodes.md) | A server of several nodes |
+| | [duplicate-servers](duplicate-servers.md) | Two copies of one server |
+| | [known-limits](known-limits.md) | Why the known limits remain |
 | Interfaces | [device-connections](device-connections.md) | The cost of an idle connection |
+| | [edge](edge.md) | Outboxes that hold state, and resume by difference |
+| | [device-sessions](device-sessions.md) | Round trips, silence and failover in the SDKs |
 | | [browser-client](browser-client.md) | The TypeScript SDK and the pages |
+| | [browser-join](browser-join.md) | Joining a large call from a browser |
+| | [webrtc-transform](webrtc-transform.md) | Encrypting WebRTC media |
+| | [pages](pages.md) | The pages, as new users try them |
 | | [tokens](tokens.md), [directory-exchange](directory-exchange.md) | Who a user is, and who a server is |
 | | [local-federations](local-federations.md) | The demo's and the tests' server processes |
 | Speed | [baseline](baseline.md) | The commit that speed work is compared with |

@@ -1,5 +1,7 @@
 # New work waits behind open connections
 
+The [packet budget](packet-budget.md) has replaced the gates of this entry.
+
 ## Problem
 
 A federation that ran out of CPU did not recover when the load stopped. With 79,000 devices joining in 45 s on a machine that other work

@@ -60,3 +60,21 @@ Two more came from separate machines:
 | --- | --- | --- |
 | Every measurement counts. | One that spanned a pause of 45 s had a mean near zero, so the rate fell to its floor. 7,500 devices were served after 5.2 s, and in `peak-faults` after 11 s. | It is ignored: 4.1 s, on fewer cores. |
 | A CPU backlog always calls for a lower rate. | A storm of resumes is such a backlog. By the server's log, the rate was low until 10 s after a restart. | Not while resumes or confirmations wait. |
+| A joiner can wait for its handshake untold. | After a crash, some waited 7 s and were then admitted to a saturated server, so their keys missed P5's 10 s. | Such a join is shed once, with a hint. |
+
+## Not solved: a server that stays short of CPU time
+
+`busy-hour` on separate machines, with server 0 under a CPU quota and 2 threads. Without one it averages 1.44 cores. Neither quota can carry its 17,700 devices, so thousands
+of joins stay incomplete in every run. One run each, with different seeds.
+
+| Quota | Variant | Most devices | Wrongful leaves | Frames lost between settled members | Slowest replication |
+| --- | --- | --- | --- | --- | --- |
+| 0.36 cores | 8 threads, and no backoff of first dials | 2,010 | The run did not finish | | |
+| 0.36 cores | The SDK backs off between unanswered first dials (kept) | 6,396 | 202 | 79,120 | 17 s |
+| 0.75 cores | The same | 11,569 | 0 | 9,350 | 1.9 s |
+| 0.75 cores | Joins also wait while a tenth of the recent measurements were busy | 10,357 | 920 | 85,473 | 2.3 s |
+| 0.75 cores | The same, and a twelfth as many handshakes meanwhile | 8,932 | 0 | 24,607 | |
+
+The server admits joins until it is full, and a later rotation then takes too long. I expected a reserve to cure that. Instead the joiners that it held back used the reserve: each keeps its
+connection, its keep-alives and its retries, and one that has no connection yet costs an accept every 10 s. The reserve also prolonged the shedding after a restart from 10 to 19 s. Not kept.
+Closing a shed join's connection when the shortage is CPU time, as version 0.1 did, has not been tried with the budget. Until then, `limits.max_device_count` is the protection.

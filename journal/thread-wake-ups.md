@@ -1,5 +1,7 @@
 # Threads that follow the load, and cheaper messages
 
+Threads no longer follow the load: on separate machines that [cost most of the latency](edge.md#threads).
+
 ## Problem
 
 With 79,000 settled devices, a keep-alive and its answer cost about 130 µs on the largest server. The scheduler and the runtime's monitor thread were 30% of all server time.
