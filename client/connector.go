@@ -452,8 +452,12 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 		}
 		// An overloaded server pays for each accept, so waiting joiners must dial less as they become more.
 		if waited := now.Sub(ended.startedAt); !c.hasConnected && ended.isReached && waited > limits.HandshakeSpacing {
+			// P5: one such dial is no evidence of an overload, since the restart of a paused server ends it too.
+			isRepeated := c.queuedDuration > 0
 			c.queuedDuration += waited
-			c.dialAt = max(c.dialAt, now.Add(rand.N(min(2*c.queuedDuration, maxFirstDialBackoff))))
+			if isRepeated {
+				c.dialAt = max(c.dialAt, now.Add(rand.N(min(2*c.queuedDuration, maxFirstDialBackoff))))
+			}
 		}
 	}
 	if ended == c.previous {

@@ -75,6 +75,10 @@ of joins stay incomplete in every run. One run each, with different seeds.
 | 0.75 cores | Joins also wait while a tenth of the recent measurements were busy | 10,357 | 920 | 85,473 | 2.3 s |
 | 0.75 cores | The same, and a twelfth as many handshakes meanwhile | 8,932 | 0 | 24,607 | |
 
+That backoff first began after one dial. Simulation seed 7230005 then restarted a paused server, which ended a dial of 14 s, and the join waited for
+up to 28 s beside an idle server (P5). It now begins after the second, which costs each waiting joiner at most one more accept, and the TypeScript SDK no
+longer counts its own timeouts. The table was measured before that change.
+
 The server admits joins until it is full, and a later rotation then takes too long. I expected a reserve to cure that. Instead the joiners that it held back used the reserve: each keeps its
 connection, its keep-alives and its retries, and one that has no connection yet costs an accept every 10 s. The reserve also prolonged the shedding after a restart from 10 to 19 s. Not kept.
 Closing a shed join's connection when the shortage is CPU time, as version 0.1 did, has not been tried with the budget. Until then, `limits.max_device_count` is the protection.

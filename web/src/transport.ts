@@ -52,6 +52,8 @@ export interface TransportListener {
   handleSignOut(error: SignedOutError): void;
 }
 
+class DialTimeoutError extends Error {}
+
 interface Dial {
   /** Counts the dials since the last frame. */
   readonly index: number;
@@ -257,7 +259,9 @@ export class Transport implements ConnectionListener {
       serverUrl,
       startedAt: clock.getTime(),
       abortController: new AbortController(),
-      timeoutTimer: new Timer(clock, () => this.#failDial(dial, new Error("the connection attempt timed out"))),
+      timeoutTimer: new Timer(clock, () =>
+        this.#failDial(dial, new DialTimeoutError("the connection attempt timed out")),
+      ),
       probe: "skipped",
     };
     this.#dials.add(dial);
@@ -309,7 +313,7 @@ export class Transport implements ConnectionListener {
     if (dial.serverUrl !== dial.nodeUrl) void this.#runDial(dial.index, dial.nodeUrl, dial.nodeUrl);
     else {
       this.#spreadRedial(dial);
-      this.#backOffFirstDial(dial);
+      if (!(error instanceof DialTimeoutError)) this.#backOffFirstDial(dial);
       this.#handleFailure(error);
     }
   }
@@ -323,13 +327,17 @@ export class Transport implements ConnectionListener {
     this.#hasRedialPhase = true;
   }
 
-  /** An overloaded server pays for each accept, so joiners dial less often the longer they have waited. */
+  /**
+   * An overloaded server pays for each accept, so joiners dial less often the longer they have waited. P5: a timeout
+   * or a single late failure is no evidence of an overload, since an outage causes them too.
+   */
   #backOffFirstDial(failed: Dial): void {
     const duration = this.options.clock.getTime() - failed.startedAt;
     const hasConnected = this.#activeUrl !== "";
     if (hasConnected || duration <= maxUnqueuedDialDuration) return;
+    const isRepeated = this.#queuedDuration > 0;
     this.#queuedDuration += duration;
-    this.delayRedial(Math.random() * Math.min(2 * this.#queuedDuration, maxFirstDialBackoff));
+    if (isRepeated) this.delayRedial(Math.random() * Math.min(2 * this.#queuedDuration, maxFirstDialBackoff));
   }
 
   #cancelDials(): void {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -43,5 +44,20 @@ func TestResumeAfterASlowHandshakeGetsAFullLease(t *testing.T) {
 		if actual := b.listRoster(); len(actual) != 2 {
 			f.Errorf("the roster is %v one second before the end of the lease of device a, expected a and b", actual)
 		}
+	})
+}
+
+// P5: the restart ends first dials that have waited for long, as an overloaded server does.
+func TestJoinsDuringAPauseThatEndsInARestartCompleteInTime(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		f.requireNoError(f.Servers[serverA].Pause())
+		var joiners []*device
+		for index := range 20 {
+			joiners = append(joiners, f.startDevice(deviceOptions{id: fmt.Sprint("joiner", index)}))
+		}
+		time.Sleep(13 * time.Second)
+		f.Servers[serverA].Crash()
+		f.requireNoError(f.Servers[serverA].Start())
+		f.waitUntil(10*time.Second, f.verifyCall(joiners...))
 	})
 }

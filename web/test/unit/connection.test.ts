@@ -289,11 +289,15 @@ async function listFirstDialTimes(context: TestContext, dialDuration: number, fa
   return dialTimes;
 }
 
-test("first dials that get no answer back off by up to twice their total duration, and at most 60 s", async (context) => {
-  assert.deepEqual(await listFirstDialTimes(context, 6 * second), [0, 12, 30, 54, 84, 120]);
-  assert.deepEqual(await listFirstDialTimes(context, 60 * second), [0, 30, 75, 120]);
-  const overlappingTimes = await listFirstDialTimes(context, 60 * second, ["https://b.example"]);
-  assert.deepEqual(overlappingTimes.slice(0, 6), [0, 3, 6, 9, 12, 57]);
+test("first dials that the server ends late back off from the second on, by up to twice their total duration and at most 60 s", async (context) => {
+  const dialTimes = await listFirstDialTimes(context, 6 * second);
+  assert.deepEqual(dialTimes.map(Math.floor), [0, 6, 24, 48, 78, 114]);
+  const overlappingTimes = await listFirstDialTimes(context, 6 * second, ["https://b.example"]);
+  assert.deepEqual(overlappingTimes.slice(0, 4), [0, 3, 6, 30]);
+});
+
+test("first dials that time out do not back off, so that a join completes soon after an outage", async (context) => {
+  assert.equal((await listFirstDialTimes(context, 60 * second)).length, 10);
 });
 
 test("first dials that fail quickly do not back off", async (context) => {
