@@ -116,7 +116,7 @@ func playHost(c *controller, demand, capacity float64, duration time.Duration) (
 }
 
 func TestRateSettlesNearTheCapacityAndRecoversWithinTenSeconds(t *testing.T) {
-	for _, capacity := range []float64{3000, 10_000, 50_000, 400_000} {
+	for _, capacity := range []float64{300, 600, 3000, 10_000, 50_000, 400_000} {
 		c := newController(0)
 		playHost(&c, 3*capacity, capacity, 20*time.Second)
 		if delivered, lost := playHost(&c, 3*capacity, capacity, time.Minute); delivered < 0.85 || lost > 0.03 {

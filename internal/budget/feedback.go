@@ -28,8 +28,8 @@ const (
 	// A longer measurement spans a pause.
 	maxMeasurementDuration = limits.LinkTimeout
 
-	// Rates are in packets a second.
-	minRate     = 1000
+	// Rates are in packets a second. A host that carries less than minRate keeps losing packets, its links' included.
+	minRate     = 200
 	initialRate = 5000
 	maxRate     = 2_000_000
 	// initialRatePerDevice lets a restarted server take its devices back in about 3 s.
