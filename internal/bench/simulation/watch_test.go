@@ -44,3 +44,26 @@ func TestWatchAddsNoDepartedMemberAfterASlowCommit(t *testing.T) {
 		}
 	})
 }
+
+// The watched server reads the first response, and releases it long after a member has left.
+func TestFirstWatchResponseHasNoDepartedMemberAfterASlowCommit(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		f.join(serverA, "a")
+		leaver := f.join(serverB, "leaver")
+		time.Sleep(2 * time.Second)
+		f.Servers[serverA].SetSyncDelay(2 * limits.RosterFreshness)
+		f.join(serverB, "b")
+		defer time.AfterFunc(time.Second, func() { leaver.hangUp(); f.Servers[serverA].SetSyncDelay(0) }).Stop()
+		endpoint := f.GetEndpoint(serverA)
+		admin := rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: endpoint.AdminToken}, endpoint.URL)
+		startedAt := time.Now()
+		stream, err := admin.WatchRosters(f.Context(), &pb.WatchRostersRequest{})
+		f.requireNoError(err)
+		defer stream.Close()
+		if stream.Receive() {
+			f.Errorf("the stream began after %v with %d members, expected UNAVAILABLE", time.Since(startedAt), len(stream.Msg().Changes))
+		} else if refusal := getRefusal(stream.Err()); refusal.GetCode() != pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+			f.Errorf("the stream ended with %v, expected UNAVAILABLE", stream.Err())
+		}
+	})
+}

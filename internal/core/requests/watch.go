@@ -6,6 +6,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -61,6 +62,7 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 	}
 	response := &pb.WatchRostersResponse{}
 	var released <-chan struct{}
+	var readAt clock.Time
 	err := s.host.RunWithRosters(ctx, w.isWatching, func() {
 		for r := range s.host.ListRooms() {
 			if w.isWatching(r.ID) {
@@ -72,7 +74,7 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 				s.appendStoredMembers(response, roomID)
 			}
 		}
-		s.watchers[w], released = struct{}{}, s.options.Pipeline.GetReleased()
+		s.watchers[w], released, readAt = struct{}{}, s.options.Pipeline.GetReleased(), s.host.GetTime()
 	})
 	if err != nil {
 		return err
@@ -82,6 +84,9 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 	}()
 	if err := s.host.Wait(ctx, released); err != nil {
 		return err
+	}
+	if isOutdatedAt(readAt, s.options.Clock.Now()) {
+		return errLateCommit
 	}
 	for {
 		if err := send(response); err != nil {
@@ -99,6 +104,10 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 		}
 	}
 }
+
+// isOutdatedAt reports whether a member that was on a roster at readAt must not be added to a stream at now. P3: it may
+// have left during a pause or a slow commit. The next stream begins with the present roster.
+func isOutdatedAt(readAt, now clock.Time) bool { return now.Sub(readAt) >= limits.LinkTimeout }
 
 func (s *Service) newRosterChange(roomID string, entry *roster.Entry, reason pb.LeaveReason) *pb.RosterChange {
 	return &pb.RosterChange{RoomId: roomID, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), LeaveReason: reason, ChangedAtUs: int64(s.host.GetTime())}
@@ -151,8 +160,7 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 	sealedAt, isOutdated := s.host.GetTime(), false
 	s.options.Pipeline.AddEffect(func() {
 		now := s.options.Clock.Now()
-		// P3: an added member may have left during a pause or a slow commit. The next stream begins with the present roster.
-		isLate := now.Sub(sealedAt) >= limits.LinkTimeout
+		isLate := isOutdatedAt(sealedAt, now)
 		for _, change := range encoded {
 			change.ChangedAtUs = int64(now)
 			isOutdated = isOutdated || isLate && change.LeaveReason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
