@@ -74,3 +74,11 @@ Simulation seed 5400077, with a device round trip of 300 ms, paused a server for
 released them, and `WatchRosters` added members that had left 16 s before. An fsync of 10 s does the same. Dating a change at its seal would only
 have hidden this from the checker, while an SFU admits whoever the stream adds. A stream now ends with `UNAVAILABLE` if an addition is released 3 s or
 more after its seal, and the next stream begins after the catch-up. Devices still get the late addition, with the confirmation of its seal.
+
+The first response of a stream lacked that check. Multi-disk seed 7310890 paused a server for 75 s between reading and releasing it, and it now has the same one.
+
+## A forwarded renewal of an earlier run
+
+A ledger took the renewal of any incarnation that was new to it for the latest. In multi-disk seed 7310346, a restarted server thus replaced the renewal of the
+origin's second run with one of its first, from a server that had been cut off. It forwarded that back, so the other server expired the members 21 s before it did (P3).
+Between incarnations, the credited time now decides.

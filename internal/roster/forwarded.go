@@ -53,6 +53,8 @@ func encodeRenewalStatement(renewal *pb.SignedRenewal) []byte {
 type Ledger struct {
 	// Latest is the renewal to forward, or nil.
 	Latest *pb.SignedRenewal
+	// latestAt is the time that Latest was credited with.
+	latestAt clock.Time
 	// anchors has one element for each incarnation, the most recently added last.
 	anchors []anchor
 }
@@ -68,19 +70,24 @@ type anchor struct {
 func (l *Ledger) RecordFirstHand(renewal *pb.SignedRenewal, issuedAt clock.Time) {
 	if isWellFormed(renewal) {
 		known := l.ensureAnchor(renewal, issuedAt)
-		known.number, known.issuedAt, l.Latest = renewal.Number, issuedAt, renewal
+		known.number, known.issuedAt, l.Latest, l.latestAt = renewal.Number, issuedAt, renewal, issuedAt
 	}
 }
 
 // CreditForwarded returns the time to credit for a verified renewal that a forwarder dates claimedAt.
 func (l *Ledger) CreditForwarded(renewal *pb.SignedRenewal, claimedAt clock.Time) clock.Time {
-	anchorCount := len(l.anchors)
 	known := l.ensureAnchor(renewal, claimedAt)
-	if len(l.anchors) != anchorCount || (slices.Equal(l.Latest.GetIncarnation(), renewal.Incarnation) && renewal.Number > l.Latest.Number) {
-		l.Latest = renewal
-	}
 	elapsed := time.Duration(int64(renewal.Number)-int64(known.number)) * time.Second
-	return min(claimedAt, known.issuedAt.Add(elapsed+elapsed.Abs()/1000+ledgerSlack))
+	creditedAt := min(claimedAt, known.issuedAt.Add(elapsed+elapsed.Abs()/1000+ledgerSlack))
+	// Incarnations have no order, and one that is new to the ledger may be an earlier one.
+	isLater := l.Latest == nil || creditedAt > l.latestAt
+	if slices.Equal(l.Latest.GetIncarnation(), renewal.Incarnation) {
+		isLater = renewal.Number > l.Latest.Number
+	}
+	if isLater {
+		l.Latest, l.latestAt = renewal, creditedAt
+	}
+	return creditedAt
 }
 
 func (l *Ledger) ensureAnchor(renewal *pb.SignedRenewal, issuedAt clock.Time) *anchor {

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -219,5 +221,30 @@ func TestRefusalOfABannedEntrantFailsNoOtherUser(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		c := f.startDevice(deviceOptions{server: serverC, id: "c"}).waitJoined()
 		f.waitUntil(10*time.Second, f.verifyCall(b, c))
+	})
+}
+
+// P3: server C forwards a renewal of A's first run to B, which has restarted and knows only A's second run.
+func TestRenewalOfAnEarlierRunDisplacesNoLaterOne(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b, c := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverC, "c")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b, c))
+		f.cutServer(serverC)
+		f.Servers[serverB].CutPower()
+		f.restartServer(serverA, nil)
+		f.requireNoError(f.Servers[serverB].Start())
+		time.Sleep(20 * time.Second)
+		f.Servers[serverA].CutPower()
+		time.Sleep(4 * time.Second)
+		f.Network.HealAll()
+		time.Sleep(5 * time.Second)
+		f.requireThroughout(20*time.Second, func() error {
+			for _, reader := range []*device{b, c} {
+				if roster, err := f.readRoster(reader); !slices.Contains(roster, "a") {
+					return errors.Join(err, fmt.Errorf("the roster of server %d is %v, expected device a until 35 s after its server stopped", reader.server, roster))
+				}
+			}
+			return nil
+		})
 	})
 }
