@@ -40,3 +40,27 @@ have to understand payloads.
 | Recovery ends without the listed records | `TestRollbackReplaysTailAndLaterIncarnations` |
 | An incomplete copy ends a restore | `TestRestoreWaitsForTheMirrorThatWasNotWiped` |
 | A rolled-back mirror keeps its marks | `TestRestoreDoesNotRelyOnRolledBackMirror` |
+
+## Details that the manual omits
+
+- A mirror that lists records and serves none for 10 s is not waited for, unless the disk is lost. A lone server accepts a restored backup after 2 s.
+- A copy is complete once its owner has filled it. A mirror that finds its own disk rolled back does not call it complete until the owner fills it again.
+- A segment's header names its predecessor, and start times order the branches of a rollback.
+- The evidence of a loss, and the flag that a database needs a restore, survive restarts until the server has been ready. Only `rollcall init` creates a database without that flag.
+- Records that a receipt waits for are pushed at once, but at most every 10 ms, and all others every 250 ms.
+- A compaction uses at most half of a link. A mirror at its quota is emptied and refilled instead, one at a time.
+
+## Figures of the store at version 0.1
+
+On a shared 32-core AMD EPYC machine, with a load average of 17 to 47.
+
+| Figure | Result | Command |
+| --- | --- | --- |
+| Key deliveries per CPU-second, full rotation of 2,000 senders on 25 servers | 1.13 to 1.19 million | `go test -run '^$' -bench 'Rotation/bundles$' -benchtime 1x -count 3 -cpu 4 ./internal/keyroute` |
+| Restore of 300,000 records of 500 bytes over a 40 ms round trip | 2.6 s | `go test -run '^$' -bench Restore -benchtime 3x ./internal/federation/mirror` |
+| Reopening with a nearly full log, at 30,000 and 300,000 records | 0.11 to 0.31 s | `go test -run '^$' -bench AfterCrash -benchtime 1x -count 3 ./internal/store` |
+| A synced 500-byte commit, with 1 and 32 writers | 1.4 ms and 0.19 ms each | `go test -run '^$' -bench ApplyAndSync ./internal/store` |
+
+The rotation figure includes decoding client frames, encoding and decoding peer messages, reports,
+garbage collection and checking every key. It excludes TLS, WebSocket framing and system calls. The
+restore figure uses in-memory disks and excludes the engine's work for each record.

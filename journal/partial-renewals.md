@@ -82,3 +82,15 @@ The first response of a stream lacked that check. Multi-disk seed 7310890 paused
 A ledger took the renewal of any incarnation that was new to it for the latest. In multi-disk seed 7310346, a restarted server thus replaced the renewal of the
 origin's second run with one of its first, from a server that had been cut off. It forwarded that back, so the other server expired the members 21 s before it did (P3).
 Between incarnations, the credited time now decides.
+
+## What each reader sees of an absent membership
+
+| An absent membership | After a stall | After a start |
+| --- | --- | --- |
+| Keys | Gets them | Gets none, since the disk may have lost its leave. Its call's local members wait for it, for up to 5 s from the start or until one has had no confirmation for 11 s. So a short crash rotates no key |
+| Other servers | Show it until 35 s after the last full renewal, so a crash loop extends nobody's stay | The same |
+| The home server's API | The same | The same, if another server of the room returns that renewal, shows that membership and has no lost event to return. Otherwise a read of the roster waits until 3 s after the start, and then omits it |
+| The home server's devices | Keep it as long as other servers do, and for at least 9 s | The same |
+
+A device that has had no answer for 16 s rejoins if the server has [evidence of a disk loss](../docs/failures.md#a-leave-or-a-ban-is-lost-with-a-disk).
+The resume of a membership that the disk lacks waits for a late mirror until 8 s after the start.
