@@ -56,8 +56,16 @@ func (s *session) AdmitJoin(ctx context.Context, join *pb.Join) error {
 		price, isMember, overloadedPeer = r.priceJoin(event.ComputeMembershipID(join.RoomId, s.userID, s.deviceID, join.PublicKey), join.IsSender)
 	}
 	// P6: a device that lost its connection before the snapshot repeats its Join, and a hint can outlast its lease.
-	if link := e.link.Load(); isMember || link == nil || !link.isSynchronized.Load() {
+	if isMember {
 		return nil
+	}
+	// Without the rosters any joiner may be a member, so it gets the shortest hint. The core would hold it behind every resume.
+	if link := e.link.Load(); link == nil || !link.isSynchronized.Load() {
+		if !e.overload.isOverloaded.Load() {
+			return nil
+		}
+		e.metrics.shedJoins.Inc()
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minRetryDelay, "server %s is overloaded: its devices are resuming", e.self.name)
 	}
 	// A device that waited for its handshake has not been told of the overload yet.
 	hasWaited := !s.hasAskedToJoin.Swap(true) && time.Duration(join.AgeMs)*time.Millisecond > 2*maxJoinDelay

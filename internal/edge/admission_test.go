@@ -77,6 +77,21 @@ func TestJoinThatWaitedForItsConnectionIsToldOfAnOverloadOnce(t *testing.T) {
 	}
 }
 
+func TestJoinBeforeTheRostersGetsTheShortestHintInAnOverload(t *testing.T) {
+	for _, isOverloaded := range []bool{false, true} {
+		runCall(t, 0, func(c *testCall) {
+			c.addDevice("a")
+			own := c.servers["a"].edge
+			own.overload.isOverloaded.Store(isOverloaded)
+			own.link.Load().isSynchronized.Store(false)
+			refusals := c.admitJoins(100)
+			if (len(refusals) == 100) != isOverloaded || (isOverloaded && int64(refusals[99].RetryAfterMs) != minRetryDelay.Milliseconds()) {
+				c.Errorf("the refusals are %v with isOverloaded %t", refusals, isOverloaded)
+			}
+		})
+	}
+}
+
 func TestOverloadedPeerSlowsOnlyTheRoomsThatItShares(t *testing.T) {
 	for _, isShared := range []bool{false, true} {
 		runCall(t, 0, func(c *testCall) {
