@@ -70,7 +70,7 @@ func appendTime(list *pb.KeepAliveTimes, id event.MembershipID, writtenAt clock.
 func (k *KeepAlives) listTimes() *pb.KeepAliveTimes {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	list := &pb.KeepAliveTimes{IsComplete: true}
+	list := &pb.KeepAliveTimes{IsComplete: true, RenewedAtUs: int64(k.completeAt)}
 	for id, writtenAt := range k.times {
 		appendTime(list, id, writtenAt)
 	}
