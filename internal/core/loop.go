@@ -111,7 +111,7 @@ func (e *Engine) executeEffects() {
 			}
 		} else if ready := e.replication.Ready(); ready != nil {
 			e.executeReplication(ready)
-		} else if !e.confirmEntries() {
+		} else if !e.confirmBootstraps() {
 			return
 		}
 	}

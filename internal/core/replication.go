@@ -62,8 +62,8 @@ func (e *Engine) withResidentRoom(roomID, userID string, resume residentRequest)
 	}
 }
 
-// confirmEntries follows the joins that entries have admitted. It reports whether it confirmed any.
-func (e *Engine) confirmEntries() (hasConfirmed bool) {
+// confirmBootstraps follows the joins that entries have admitted. It reports whether it confirmed any.
+func (e *Engine) confirmBootstraps() (hasConfirmed bool) {
 	for r := range e.joiningRooms {
 		if !r.control.IsBusy() {
 			delete(e.joiningRooms, r)
