@@ -62,7 +62,7 @@ func (e *Engine) withResidentRoom(roomID, userID string, resume residentRequest)
 	}
 }
 
-// confirmBootstraps follows the joins that entries have admitted. It reports whether it confirmed any.
+// confirmBootstraps follows the joins that bootstraps have admitted. It reports whether it confirmed any.
 func (e *Engine) confirmBootstraps() (hasConfirmed bool) {
 	for r := range e.joiningRooms {
 		if !r.control.IsBusy() {
