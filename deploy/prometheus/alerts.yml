@@ -1,5 +1,5 @@
 # Alert rules for Rollcall. They expect the job name "rollcall" and a scrape every 15 s.
-# P1 to P7 are the promises in docs/promises.md; docs/monitoring.md says what to do about each alert.
+# P1 to P8 are the promises in docs/promises.md; docs/monitoring.md says what to do about each alert.
 groups:
   - name: rollcall
     rules:
