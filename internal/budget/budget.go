@@ -42,6 +42,8 @@ const (
 	MaxPace = time.Second
 	// maxJoinPace admits a join only if writes would then wait less. The rest of MaxPace is left to rotations and resumes.
 	maxJoinPace = MaxPace / 2
+	// maxJoinWait is the wait of writes from which joins lose their minimum share too. P5: a join takes three writes in turn.
+	maxJoinWait = 2 * MaxPace
 	// burstDuration is the size of the bucket, and maxDebtDuration how far it can be overdrawn.
 	burstDuration   = 20 * time.Millisecond
 	maxDebtDuration = 200 * time.Millisecond
@@ -167,7 +169,8 @@ func (b *Budget) refill(now clock.Time) {
 // takeTurn charges for the first task of class, if that may run now.
 func (b *Budget) takeTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
 	if class == Join {
-		isTurn = now < b.busyAt && len(b.queues[Resume].tasks) == 0 && (b.hasRoomForJoin(first.cost, now) || b.takeGuaranteedTurn(class, first, now))
+		isTurn = now < b.busyAt && len(b.queues[Resume].tasks) == 0 && b.getLongestWait(now) < maxJoinWait &&
+			(b.hasRoomForJoin(first.cost, now) || b.takeGuaranteedTurn(class, first, now))
 		if isTurn {
 			b.admittedCost += first.cost
 		}
@@ -208,14 +211,16 @@ func (b *Budget) hasRoomForJoin(price float64, now clock.Time) bool {
 	return allowance > 0 && (b.admittedCost == 0 || b.admittedCost+price <= allowance)
 }
 
-// getPace returns how long the oldest resume, key or update has waited.
-func (b *Budget) getPace(now clock.Time) (pace time.Duration) {
+func (b *Budget) getPace(now clock.Time) time.Duration { return min(b.getLongestWait(now), MaxPace) }
+
+// getLongestWait returns how long the oldest resume, key or update has waited.
+func (b *Budget) getLongestWait(now clock.Time) (wait time.Duration) {
 	for _, class := range [...]Class{Resume, Key, Update} {
 		if tasks := b.queues[class].tasks; len(tasks) > 0 {
-			pace = max(pace, now.Sub(tasks[0].queuedAt))
+			wait = max(wait, now.Sub(tasks[0].queuedAt))
 		}
 	}
-	return min(pace, MaxPace)
+	return wait
 }
 
 // dispatchTasks runs the tasks whose turn it is. One call at most is running or scheduled.

@@ -79,6 +79,23 @@ func TestNoClassStarves(t *testing.T) {
 	})
 }
 
+func TestJoinWaitsWhileWritesWaitTooLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate, backlog = 1000, 4 * time.Second
+		b := New(Options{MaxRate: rate, Clock: clock.NewRuntime()})
+		for range rate * int(backlog.Seconds()) {
+			b.Submit(Update, 1, taskFunc(func() {}), b.options.Clock.Now())
+		}
+		start := time.Now()
+		time.Sleep(maxJoinWait)
+		_ = b.Wait(t.Context(), Join, 1)
+		if elapsed := time.Since(start); elapsed < backlog*9/10 {
+			t.Errorf("the join passed after %v, expected the end of a backlog of %v", elapsed, backlog)
+		}
+		time.Sleep(backlog)
+	})
+}
+
 func TestWaiterThatGaveUpCostsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecorder(1000)

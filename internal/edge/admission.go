@@ -20,6 +20,8 @@ const (
 	pricePerDevice = 2
 	// maxJoinDelay is how long a join waits before it is shed. An SDK dials again after 2.5 s without an answer.
 	maxJoinDelay = time.Second
+	// maxUnansweredJoinCount is the joins and resumes in the core behind which an overloaded edge queues no new join.
+	maxUnansweredJoinCount = 256
 	// A retry costs one packet, and the hints spread them by retrySpacing. maxRetryDelay, with the SDK's jitter,
 	// brings every joiner back within 10 s of the end of an overload.
 	retrySpacing  = 2 * time.Millisecond
@@ -46,6 +48,8 @@ type overloadState struct {
 	isOverloaded         atomic.Bool
 	// overloadedAt and retryAt are of type clock.Time: the last sign of overload, and the last retry that was suggested.
 	overloadedAt, retryAt atomic.Int64
+	// unansweredJoinCount includes resumes. Their writes are still to come, so the pace does not show them.
+	unansweredJoinCount atomic.Int64
 }
 
 // AdmitJoin implements gateway.Session.
@@ -69,7 +73,7 @@ func (s *session) AdmitJoin(ctx context.Context, join *pb.Join) error {
 	}
 	// A device that waited for its handshake has not been told of the overload yet.
 	hasWaited := !s.hasAskedToJoin.Swap(true) && time.Duration(join.AgeMs)*time.Millisecond > 2*maxJoinDelay
-	if hasWaited && e.overload.isOverloaded.Load() {
+	if e.overload.isOverloaded.Load() && (hasWaited || e.overload.unansweredJoinCount.Load() > maxUnansweredJoinCount) {
 		return e.shedOwnJoin()
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxJoinDelay)

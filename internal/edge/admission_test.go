@@ -92,6 +92,27 @@ func TestJoinBeforeTheRostersGetsTheShortestHintInAnOverload(t *testing.T) {
 	}
 }
 
+func TestOverloadedEdgeQueuesNoJoinBehindUnansweredOnes(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		c.addDevice("a")
+		state := &c.servers["a"].edge.overload
+		state.isOverloaded.Store(true)
+		var waiting []*session
+		for range maxUnansweredJoinCount + 1 {
+			resumer := c.newDevice("a", true)
+			resumer.openSession()
+			open := resumer.session
+			open.setJoining(true)
+			waiting = append(waiting, open)
+		}
+		shedCount := len(c.admitJoins(1))
+		waiting[0].Close()
+		if laterShedCount := len(c.admitJoins(1)); shedCount != 1 || laterShedCount != 0 {
+			c.Errorf("%d joins were shed above the limit and %d at it, expected 1 and 0", shedCount, laterShedCount)
+		}
+	})
+}
+
 func TestOverloadedPeerSlowsOnlyTheRoomsThatItShares(t *testing.T) {
 	for _, isShared := range []bool{false, true} {
 		runCall(t, 0, func(c *testCall) {

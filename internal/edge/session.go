@@ -87,6 +87,19 @@ func (s *session) createResume() *pb.Join {
 	return resume
 }
 
+// setJoining needs s.mutex.
+func (s *session) setJoining(isJoining bool) {
+	switch {
+	case isJoining == s.isJoining || s.isClosed:
+	case isJoining:
+		s.isJoining = true
+		s.edge.overload.unansweredJoinCount.Add(1)
+	default:
+		s.isJoining = false
+		s.edge.overload.unansweredJoinCount.Add(-1)
+	}
+}
+
 func (s *session) sendRequest(link *Link, request *pb.ClientMessage, writtenAt clock.Time) {
 	link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(writtenAt)})
 }
@@ -193,7 +206,8 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		return errNoCore
 	}
 	if request.GetJoin() != nil {
-		s.join, s.isJoining, s.joinedAt, s.keepAliveAt = request, true, writtenAt, max(s.keepAliveAt, writtenAt)
+		s.join, s.joinedAt, s.keepAliveAt = request, writtenAt, max(s.keepAliveAt, writtenAt)
+		s.setJoining(true)
 		// A core that has not attached the session yet sends no Detachment.
 		if s.isReattaching && s.outbox != nil {
 			s.outbox.room.detachSession(s, s.outbox)
@@ -246,7 +260,7 @@ func (s *session) applyOutput(output *pb.SessionOutput) {
 func (s *session) applyReply(reply *pb.Reply) {
 	s.mutex.Lock()
 	s.pendingRequestIDs = slices.DeleteFunc(s.pendingRequestIDs, func(id uint32) bool { return id == reply.RequestId })
-	s.isJoining = s.isJoining && reply.RequestId != s.join.RequestId
+	s.setJoining(s.isJoining && reply.RequestId != s.join.RequestId)
 	isOwnRequest := s.isReattaching && reply.RequestId == 0
 	s.isReattaching = s.isReattaching && !isOwnRequest
 	s.mutex.Unlock()
@@ -288,7 +302,8 @@ func (s *session) attachOutbox(attachment *pb.Attachment) {
 	join := s.join.GetJoin()
 	// A device drops keys between a Join and its answer, so only a new connection resumes by difference.
 	s.outbox = r.attachSession(s, event.MembershipID(attachment.MembershipId), join, !s.hasAttached, now)
-	s.attachedJoin, s.isJoining, s.hasAttached, s.leadingSize = join, false, true, len(s.messages)
+	s.attachedJoin, s.hasAttached, s.leadingSize = join, true, len(s.messages)
+	s.setJoining(false)
 	s.mutex.Unlock()
 	if join.IsResume {
 		// The Reply follows within microseconds if the join is mirrored already, and can share the write.
@@ -322,6 +337,7 @@ func (s *session) Close() {
 	if len(s.messages) > 0 {
 		s.connection.Write(gateway.Frame{Messages: s.messages})
 	}
+	s.setJoining(false)
 	s.isClosed, s.messages = true, nil
 	if s.outbox != nil {
 		if s.edge.link.Load() == nil {
