@@ -119,3 +119,14 @@ The one failure did not recur, and its cause is not proven. The link between the
 while the budget probes above the limit, and its segments were seen to wait up to 2.5 s.
 
 The first crash run lost 15 memberships. memnet could not be peeked at, so no resume mark gave priority; with marks none was lost.
+
+## Open failures at fd31541
+
+Of 4,500 new schedules, five fail. The low-threshold and multi-disk ones, 900 each, pass.
+
+| Test and seed | Violation | State |
+| --- | --- | --- |
+| `TestRandomSchedules` 7530460, in 6 of 6 runs | `P5.join_incomplete` | The server loses power 14 ms after a join begins, and is back in 1 s. Probably the first dial has its TCP connection, and so runs alone for 15 s. Not traced. |
+| `TestRandomSchedules` 7520409 at a device round trip of 300 ms, in 6 of 6 runs | P3, P4 and P6 | A lease fires on an isolated server, a rollback loses the leave, and the device resumes 4 s later. It resembles the known limit of a leave that is lost without a trace, but the checker does not excuse it. Not traced. |
+| `TestOverlappingNodeSchedules` 7550147, in 1 of 6 runs | `P3.final_heads_differ`, `P3.final_rosters_differ` | A paused server of three nodes loses two of them. It ends with one head more than its peers. Not diagnosed. |
+| `TestNodeSchedules` 7540119 and 7540354 | `wrongful_leave` | In each, the device stalls within 2.4 s of its node's loss, and cannot dial another. See [several nodes](several-nodes.md). |
