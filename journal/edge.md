@@ -52,3 +52,5 @@ machines whose host took up to a third of their CPU time.
 - **"Every key request deserves an answer."** After a pause of 45 s, the sockets held thousands whose devices had asked again since. Those over 10 s old are dropped.
 - **"A hop into the event loop is free."** It costs its caller a pass of the scheduler, which takes milliseconds while devices reconnect. A restore made one hop for each record, and took
   6.3 s for 32,000. A new leader made one for each room, and took 40 s for 12,500 on 4 cores. Both now work in groups.
+- **"A hang-up can wait 950 ms."** A sender takes 500 ms without a removal for the end of a wave of leaves, so `leave-storm` rotated in the middle: 1.27 million deliveries
+  instead of 249,500. Senders now get removals within 350 ms: 397,000 and 448,000.

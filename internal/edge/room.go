@@ -191,6 +191,7 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 	delete(r.byID, id)
 	delete(r.byHandle, removed.handle)
 	removed.origin.memberCount--
+	news.hasRemoval = true
 	if event.IsByModerator(removal.Reason) {
 		removal.ArrivedAtUs, news.isCritical = int64(now), true
 	}

@@ -47,7 +47,7 @@ func TestUrgencyFollowsNeedInALargeCall(t *testing.T) {
 		"a listener joins": {func(c *testCall, _ *testDevice) {
 			c.publish(&pb.RoomUpdate{Entries: []*pb.RoomEntry{c.newDevice("b", false).entry}})
 		}, 0, idleDelay},
-		"a member hangs up":  {func(c *testCall, present *testDevice) { c.removeDevice(present, hangUp) }, idleDelay, idleDelay},
+		"a member hangs up":  {func(c *testCall, present *testDevice) { c.removeDevice(present, hangUp) }, removalDelay, idleDelay},
 		"a member is banned": {func(c *testCall, present *testDevice) { c.removeDevice(present, ban) }, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -55,8 +55,9 @@ func TestUrgencyFollowsNeedInALargeCall(t *testing.T) {
 				listeners, sender := c.addDevices("a", maxSmallCallSize+2, false), c.addDevice("a")
 				count := len(sender.getView().members)
 				test.change(c, listeners[1])
-				for _, elapsed := range []time.Duration{0, idleDelay} {
-					time.Sleep(elapsed)
+				start := time.Now()
+				for _, elapsed := range []time.Duration{0, removalDelay, idleDelay} {
+					time.Sleep(time.Until(start.Add(elapsed)))
 					synctest.Wait()
 					for d, delay := range map[*testDevice]time.Duration{sender: test.senderDelay, listeners[0]: test.listenerDelay} {
 						if isTold := len(d.getView().members) != count; isTold != (elapsed >= delay) {

@@ -14,6 +14,7 @@ import (
 //	a new member; a join's keys; a completed report      at once, or in the room's next round
 //	a moderator's removal; an overdue confirmation      the same, ahead of other writes
 //	rotated keys and key requests                       with the room's next batch
+//	another removal, for a sender                       within removalDelay
 //	anything else                                       within idleDelay
 const (
 	// roundIntervalPerMember bounds a call to 62,500 urgent writes a second. A join crosses one interval.
@@ -36,6 +37,8 @@ const (
 	maxBanBatchDelay  = 200 * time.Millisecond
 	idleDelay         = 950 * time.Millisecond
 	askSpacingPerPace = 8
+	// A sender takes 500 ms without a removal for the end of a wave of leaves, and rotates.
+	removalDelay = 350 * time.Millisecond
 	// maxSmallCallSize is the call in which every change is urgent, because its senders rotate at once.
 	maxSmallCallSize = 128
 
@@ -48,15 +51,15 @@ type schedule struct {
 	wakeAt    clock.Time
 	stopTimer func()
 	// urgentAt is the next urgent round, and lastUrgentAt the previous one.
-	urgentAt, lastUrgentAt clock.Time
-	batchAt, idleAt        clock.Time
+	urgentAt, lastUrgentAt     clock.Time
+	batchAt, removalAt, idleAt clock.Time
 	// moderatedAt is the last rosterNews with isCritical.
 	moderatedAt clock.Time
 }
 
 // rosterNews says who needs an update.
 type rosterNews struct {
-	hasChange bool
+	hasChange, hasRemoval bool
 	// hasRecipient: a member is owed keys. hasSender: its own key is about to follow.
 	hasRecipient, hasSender bool
 	hasConfirmation         bool
@@ -101,10 +104,15 @@ func (r *room) reserveBatchTime(now clock.Time) clock.Time {
 }
 
 func (r *room) reserveIdleTime(now clock.Time) clock.Time {
-	if r.idleAt <= now {
-		r.idleAt = now.Add(idleDelay)
+	return reserveSharedTime(&r.idleAt, idleDelay, now)
+}
+
+// reserveSharedTime returns sharedAt, which it sets delay ahead if it has passed.
+func reserveSharedTime(sharedAt *clock.Time, delay time.Duration, now clock.Time) clock.Time {
+	if *sharedAt <= now {
+		*sharedAt = now.Add(delay)
 	}
-	return r.idleAt
+	return *sharedAt
 }
 
 func (r *room) scheduleNews(news rosterNews, now clock.Time) {
@@ -124,9 +132,12 @@ func (r *room) scheduleNews(news rosterNews, now clock.Time) {
 		if own.isSender && (news.isCritical || news.hasConfirmation) {
 			class = budget.Confirmation
 		}
-		if isUrgentForAll || (own.isSender && (news.hasRecipient || news.hasConfirmation)) {
+		switch {
+		case isUrgentForAll || (own.isSender && (news.hasRecipient || news.hasConfirmation)):
 			own.writeBy(r.reserveUrgentTime(earliest), class, now)
-		} else {
+		case own.isSender && news.hasRemoval:
+			own.writeBy(reserveSharedTime(&r.removalAt, removalDelay, now), class, now)
+		default:
 			own.writeBy(r.reserveIdleTime(now), class, now)
 		}
 	}
