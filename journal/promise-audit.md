@@ -450,3 +450,37 @@ The reviewer's scenario at peak load has 200,000 devices, with pauses, kills, cu
 
 - The examples of P3 and P5 follow the rollback of a server with 16,000 devices, which was ready after 10.5 s.
 - One is of P6. Its device vanished 14 ms after it began to write its resume, and the server removed it when the grace period ended. Whether the resume arrived is not traced.
+
+## Tenth review: the edge, the packet budget and nodes
+
+By a model that wrote none of that code, and did not read the checker. Nobody has reviewed its fixes.
+
+### Method
+
+A recorder outside the repository ran real processes, each node in its own network namespace, with nftables for cuts and packet limits. A run had 600 to 2,500 devices
+of the Go SDK in calls of 2 to about 400, with round trips of 60 to 300 ms, hang-ups, crashes, outages, bans and erasures. Every frame went to every
+receiver, a third each after 20 ms, a random delay and 4.9 s. Servers and nodes were killed, terminated, paused, wiped, rolled back, isolated and cut one way.
+
+Its 28 rules follow the text of P1 to P8 and of erasure, and each reported a falsified record. One was relaxed after a report: under a packet limit, a join counts from its last request, because an overloaded
+server also delays a joiner's handshake, without a hint. Not checked: the fsync, `is_mirrored`, expiry by age, bandwidth caps, the TypeScript SDK, version 0.1, and the loss of a majority.
+
+### Fixed
+
+| Promise | Bug | Fix |
+| --- | --- | --- |
+| P3, P5, P6 | An edge answers keep-alives itself, and sent its devices away only if Raft was cut off. When it could open no connection to a new leader, 72 live devices lost their leases. | It sends them away after 2 s without a link to a ready leader, and fails `/readyz`: 0. |
+| P5, P8 | That fix first waited 1 s, and a dead leader counts as ready for as long. A crash then disconnected the followers' devices, and 801 decryptions failed under a packet limit. | Its own timeout, which restarts in each term: 0. |
+| P1 to P6 | The budget never fell below 1,000 packets a second. Under a limit of 600, 47% of the packets were lost, links stalled, and bans took over 20 s. | A floor of 200: 4% lost, and no violation. A small server whose own devices lose packets can now be throttled further. |
+
+### Open
+
+The last check ran 15 schedules at fbb2c0e, with 21,791 memberships and 147 million decryptions. Twelve passed. No run broke P1, P4 or P7. Thirteen other schedules had passed at fd31541.
+
+| Promise | Schedule | Result | Cause, from the logs and the code |
+| --- | --- | --- | --- |
+| P2, P6, P8 | A leader pauses for 1 s, and two failovers follow within 15 s. | Silent devices stayed for up to 46 s. One was removed 12.4 s after its last keep-alive. | The pause begins a grace period, in which renewals are partial. The next leader finds no full renewal of the last 5 s, drops the keep-alive times, and begins another. |
+| P3, P5, P8 | A node is lost while three share 2,500 packets a second for about 800 devices. | Its devices settled after up to 12 s, and once after 17 s, with a second fault. Two of seven schedules failed, and none of five with that limit on each node. | Resumes get 20% of the budget while keys wait. Putting them ahead of keys passed one of the two schedules, and was not kept. |
+| P5 | The nodes can open no connection to each other, and the leader crashes. | One decryption failed, in one of four runs. | The device spent 4 s on the unlinked edge, and the key came 0.26 s late. |
+
+A cut of 1 s between a follower and the leader closes most of that follower's connections, which costs that storm of resumes for nothing. The edge links again while the leader still holds its old
+stream, and `hasNewerConnectionThan` appears to prefer the old sessions, whose keep-alives were dated by another echo.
