@@ -52,6 +52,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [tokens](tokens.md), [directory-exchange](directory-exchange.md) | Who a user is, and who a server is |
 | | [local-federations](local-federations.md) | The demo's and the tests' server processes |
 | Speed | [baseline](baseline.md) | The commit that speed work is compared with |
+| | [earlier-measurements](earlier-measurements.md) | Figures of version 0.1 and before |
 | | [server-speed](server-speed.md) | Queues, timers and wake-ups in the server |
 | | [thread-wake-ups](thread-wake-ups.md) | Threads that follow the load, and cheaper messages |
 | | [generator-speed](generator-speed.md), [load-generator](load-generator.md) | The SDK's cost, and the generator's layout |

@@ -37,7 +37,7 @@ The loop had three parts:
 | With nice, the 50 ms bound and the SDK's poll (kept) | 117,000 | 188,000 at 150 s, with about 100 dialling |
 
 On a quiet machine, alternately and three times each: a5ba353 reached 139,000 to 177,000 devices and never finished its final comparison. def5057 reached
-199,000 to 203,000 and finished, with 49,000 to 265,000 violations. [Performance](../docs/performance.md#on-one-machine) has the runs after the hall's worker got a larger heap.
+199,000 to 203,000 and finished, with 49,000 to 265,000 violations. [Performance](earlier-measurements.md#on-one-machine) has the runs after the hall's worker got a larger heap.
 
 ## Wrong guesses
 

@@ -82,3 +82,22 @@ longer counts its own timeouts. The table was measured before that change.
 The server admits joins until it is full, and a later rotation then takes too long. I expected a reserve to cure that. Instead the joiners that it held back used the reserve: each keeps its
 connection, its keep-alives and its retries, and one that has no connection yet costs an accept every 10 s. The reserve also prolonged the shedding after a restart from 10 to 19 s. Not kept.
 Closing a shed join's connection when the shortage is CPU time, as version 0.1 did, has not been tried with the budget. Until then, `limits.max_device_count` is the protection.
+
+These runs backed off from the first unanswered dial. The SDKs now back off from the second.
+
+## Not solved: the last keys of `peak-faults`
+
+Every run on separate machines, in order. Each row adds to the one above.
+
+| Build | Violations | Where |
+| --- | --- | --- |
+| The first budget | 2 million | The resumes after server 0's crash took 45 s. |
+| No deadlines, and a redial interval | 14 million | The host of two servers took over half of their CPU time from 156 s on. |
+| A pause and waiting resumes leave the rate alone | 131 | The wiped server was ready after 7.5 s. |
+| Replay and load in groups, with the CPU reserve | 3,647 | Joins that server 0 admitted 7 s late. |
+| No reserve; a join that waited is shed once | 2,584 | The same, and keys after the pause. |
+| A join before the rosters is shed | 3,064 | Joins admitted behind 17,000 unanswered resumes, while the pace was still zero. |
+| No join passes unanswered resumes, or writes that have waited 2 s | 62 | Keys at 138 to 139 s after the crash, and at 205 to 214 s after the pause. |
+
+The keys after the pause are not traced. A device's requests back off to 8 s during the pause, and `requestUnconfirmedKeys` does not reset that, so one lost
+repair would explain the tail. The edge may also confirm a key that it drops because its sender came back under a new handle.
