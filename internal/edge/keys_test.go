@@ -87,6 +87,24 @@ func TestReportWaitsForASlowRecipientAndConfirmsOnlyAcknowledgedKeys(t *testing.
 	}
 }
 
+func TestKeyThatFollowsItsSendersRemovalIsNotConfirmed(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		sender, recipient := c.addDevice("a"), c.addDevice("b")
+		time.Sleep(joinDuration)
+		recipient.setBlocked(true)
+		sender.sendBundle(1, 1, recipient)
+		time.Sleep(100 * time.Millisecond)
+		recipient.server.applyUpdate(&pb.RoomUpdate{Removals: []*pb.RoomRemoval{{MembershipId: sender.id[:], Removal: &pb.Removal{Reason: pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED}}}})
+		recipient.server.applyUpdate(&pb.RoomUpdate{Entries: []*pb.RoomEntry{sender.entry}})
+		recipient.setBlocked(false)
+		time.Sleep(2 * time.Second)
+		recipient.send(&pb.ClientMessage{Body: &pb.ClientMessage_KeyRequest{KeyRequest: &pb.KeyRequest{Members: recipient.listHandles(sender), IsConditional: true}}})
+		if view := sender.waitForView(2 * time.Second); len(view.reports) > 0 || len(view.requests) != 1 {
+			c.Errorf("the sender has the reports %v and the requests %v, expected only one request", view.reports, view.requests)
+		}
+	})
+}
+
 func TestAbsentRecipientIsUnconfirmedAndGetsTheKeyWhenItAttaches(t *testing.T) {
 	for _, serverName := range []string{"a", "b"} {
 		runCall(t, 0, func(c *testCall) {

@@ -44,7 +44,7 @@ type reportQueue struct {
 type pendingReport struct {
 	sequence            uint64
 	senderID            event.MembershipID
-	home                *origin
+	sender              *member
 	reportID            uint32
 	isUrgent            bool
 	unconfirmedPrefixes []uint64
@@ -80,7 +80,7 @@ func (q *reportQueue) markUnconfirmed(prefix, oldestSequence uint64) {
 func (r *room) awaitAcknowledgements(sender *member, bundle *pb.KeyRouteMessage, absentPrefixes []uint64, now clock.Time) {
 	q := &r.reports
 	q.pending = append(q.pending, pendingReport{
-		sequence: q.sequence, senderID: event.MembershipID(bundle.MembershipId), home: sender.origin,
+		sequence: q.sequence, senderID: event.MembershipID(bundle.MembershipId), sender: sender,
 		reportID: bundle.ReportId, isUrgent: !bundle.CanDeferReport, unconfirmedPrefixes: absentPrefixes,
 	})
 	if !bundle.CanDeferReport {
@@ -136,7 +136,11 @@ func (r *room) sendReports(now clock.Time) (nextAt clock.Time) {
 }
 
 func (r *room) sendReport(report pendingReport, abandoned []*outbox, now clock.Time) {
-	prefixes := report.unconfirmedPrefixes
+	// A device acknowledges and drops a key that follows its sender's removal. P5: that sender may return.
+	if report.sender.isRemoved {
+		return
+	}
+	home, prefixes := report.sender.origin, report.unconfirmedPrefixes
 	for _, own := range abandoned {
 		if own.getOldestKeys().sequence <= report.sequence {
 			prefixes = append(prefixes, own.id.GetPrefix())
@@ -145,13 +149,13 @@ func (r *room) sendReport(report pendingReport, abandoned []*outbox, now clock.T
 	if len(prefixes) > len(report.unconfirmedPrefixes) {
 		r.edge.metrics.reportTimeouts.Inc()
 	}
-	if r.edge.isOnlyEdgeOf(report.home.server) {
-		r.receiveReport(report.senderID, report.home, report.reportID, prefixes, now)
+	if r.edge.isOnlyEdgeOf(home.server) {
+		r.receiveReport(report.senderID, home, report.reportID, prefixes, now)
 		return
 	}
 	slices.Sort(prefixes)
 	message := &pb.KeyRouteMessage{Kind: kindReport, RoomId: r.id, MembershipId: report.senderID[:], ReportId: report.reportID, Targets: slices.Compact(prefixes)}
-	r.edge.sendToServer(report.home.server, message, !report.isUrgent && !r.edge.allowPromptReport(now))
+	r.edge.sendToServer(home.server, message, !report.isUrgent && !r.edge.allowPromptReport(now))
 }
 
 func (e *Edge) allowPromptReport(now clock.Time) bool {
