@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
@@ -37,8 +38,7 @@ const (
 	maxBanBatchDelay  = 200 * time.Millisecond
 	idleDelay         = 950 * time.Millisecond
 	askSpacingPerPace = 8
-	// A sender takes 500 ms without a removal for the end of a wave of leaves, and rotates.
-	removalDelay = 350 * time.Millisecond
+	removalDelay      = limits.DrainQuietTime - 150*time.Millisecond
 	// maxSmallCallSize is the call in which every change is urgent, because its senders rotate at once.
 	maxSmallCallSize = 128
 

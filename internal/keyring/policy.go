@@ -31,13 +31,12 @@ const (
 	rotationPeriod = 9 * time.Second
 
 	// A call is draining once drainCount holders of a generation, and a tenth of the roster's size,
-	// have left. It rotates when no holder has left for drainQuietTime, or drainLead before
+	// have left. It rotates when no holder has left for limits.DrainQuietTime, or drainLead before
 	// valid_until, because an earlier generation would be frozen at once. That saves each device one key
 	// per sender, so a call of up to maxSmallCallSize senders keeps the whole rotationLead instead.
-	drainCount     = 100
-	drainQuietTime = 500 * time.Millisecond
-	drainLead      = 2750 * time.Millisecond
-	drainJitter    = 500 * time.Millisecond
+	drainCount  = 100
+	drainLead   = 2750 * time.Millisecond
+	drainJitter = 500 * time.Millisecond
 
 	// maxSmallCallSize is the largest roster that rotates as soon as a holder leaves.
 	maxSmallCallSize = 128
@@ -123,7 +122,7 @@ func (r *Ring) getBatchEndTime(frozen *generation) clock.Time {
 	at := min(max(earliest, frozen.createdAt.Add(rotationPeriod)), frozen.frozenUntil.Add(-rotationLead-frozen.scaleJitter(narrowJitter)))
 	if r.senderCount > maxSmallCallSize && frozen.departedCount >= max(drainCount, r.GetMemberCount()/10) {
 		jitter := frozen.scaleJitter(drainJitter)
-		at = min(max(at, frozen.lastDepartureAt.Add(drainQuietTime+jitter)), frozen.frozenUntil.Add(-drainLead-jitter))
+		at = min(max(at, frozen.lastDepartureAt.Add(limits.DrainQuietTime+jitter)), frozen.frozenUntil.Add(-drainLead-jitter))
 	}
 	return at
 }

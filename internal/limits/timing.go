@@ -38,6 +38,10 @@ const (
 	// so that they need not ask for it.
 	SilentOriginAge = 3 * time.Second
 
+	// DrainQuietTime is the time without a removal that a sender takes for the end of a wave of leaves. A server
+	// must write removals to senders more often than that.
+	DrainQuietTime = 500 * time.Millisecond
+
 	// RemovalBackdating is how long before its arrival a moderator's removal counts as confirmed.
 	// P4: a ban takes up to 5 s to arrive while the banned device's server keeps renewing.
 	RemovalBackdating = 5 * time.Second

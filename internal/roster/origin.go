@@ -22,8 +22,6 @@ type Source struct {
 // Origin is one server's entries in one roster.
 type Origin struct {
 	Source *Source
-	// Handle names the origin to devices.
-	Handle uint32
 
 	roster  *Roster
 	entries map[event.MembershipID]*Entry

@@ -10,7 +10,6 @@ package roster
 
 import (
 	"iter"
-	"math"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -25,10 +24,10 @@ type Entry struct {
 	Content *pb.CallEntry
 	EventID event.ID
 	Origin  *Origin
-	// Handle is non-zero from the Change that added the entry to the Change that removed it.
-	Handle uint32
 
 	isShown bool
+	// isPublished is set from the Change that added the entry to the Change that removed it.
+	isPublished bool
 	// isWithheld is set while a checkpoint says that the entry has left, but its leave is unfetched.
 	isWithheld bool
 	// isDirty is set while the entry is in Roster.dirtyEntries, and isUpdated if Content changed since.
@@ -50,22 +49,11 @@ func (e *Entry) IsListed() bool { return e.isShown && !e.isUnlisted }
 // WasListed returns IsListed as of the last TakeChanges.
 func (e *Entry) WasListed() bool { return e.wasListed }
 
-// UnconfirmedOrigin is the origin handle of unconfirmed entries. No confirmation ever names it.
-const UnconfirmedOrigin = math.MaxUint32
-
 // IsUnconfirmed reports whether the confirmations of the entry's origin leave it out.
 func (e *Entry) IsUnconfirmed() bool { return e.isUnconfirmed }
 
-// GetOriginHandle returns the handle whose confirmations apply to the entry.
-func (e *Entry) GetOriginHandle() uint32 {
-	if e.isUnconfirmed {
-		return UnconfirmedOrigin
-	}
-	return e.Origin.Handle
-}
-
 func (e *Entry) markUpdated() {
-	if e.Handle != 0 {
+	if e.isPublished {
 		e.isUpdated = true
 		e.Origin.roster.markDirty(e)
 	}
@@ -79,7 +67,6 @@ type Roster struct {
 	getExclusion ExclusionRule
 	origins      []*Origin
 	dirtyEntries []*Entry
-	lastHandle   uint32
 	shownCount   int
 	digest       uint64
 }
@@ -89,7 +76,7 @@ func New(getExclusion ExclusionRule) *Roster { return &Roster{getExclusion: getE
 
 // AddOrigin returns the part of the roster that one more server writes.
 func (r *Roster) AddOrigin(source *Source) *Origin {
-	origin := &Origin{Source: source, Handle: uint32(len(r.origins) + 1), roster: r}
+	origin := &Origin{Source: source, roster: r}
 	r.origins = append(r.origins, origin)
 	return origin
 }
@@ -117,7 +104,7 @@ func (r *Roster) ListEntries() iter.Seq[*Entry] {
 func (r *Roster) ListPublished() iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
 		for entry := range r.ListEntries() {
-			if entry.Handle != 0 && !yield(entry) {
+			if entry.isPublished && !yield(entry) {
 				return
 			}
 		}
@@ -135,8 +122,7 @@ func (r *Roster) HideExcluded() {
 
 // Change is the net effect on one entry since the previous TakeChanges.
 type Change struct {
-	Entry  *Entry
-	Handle uint32
+	Entry *Entry
 	// IsUpdate distinguishes new content from a new member.
 	IsUpdate bool
 	// IsListingChange marks a change of Entry.IsListed.
@@ -149,24 +135,22 @@ type Change struct {
 // IsRemoval reports whether the entry left the roster.
 func (c Change) IsRemoval() bool { return c.LeaveReason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED }
 
-// TakeChanges returns the changes since the previous call, and assigns and revokes handles.
+// TakeChanges returns the changes since the previous call.
 func (r *Roster) TakeChanges() []Change {
 	var changes []Change
 	for _, entry := range r.dirtyEntries {
-		change := Change{Entry: entry, Handle: entry.Handle, IsListingChange: entry.IsListed() != entry.wasListed}
+		change := Change{Entry: entry, IsListingChange: entry.IsListed() != entry.wasListed}
 		switch {
-		case entry.isShown && entry.Handle == 0:
-			r.lastHandle++
-			entry.Handle, change.Handle = r.lastHandle, r.lastHandle
+		case entry.isShown && !entry.isPublished:
 			changes = append(changes, change)
 		case entry.isShown && entry.isUpdated:
 			change.IsUpdate = true
 			changes = append(changes, change)
-		case !entry.isShown && entry.Handle != 0:
-			change.LeaveReason, change.ConfirmedAt, entry.Handle = entry.hiddenReason, entry.hiddenConfirmedAt, 0
+		case !entry.isShown && entry.isPublished:
+			change.LeaveReason, change.ConfirmedAt = entry.hiddenReason, entry.hiddenConfirmedAt
 			changes = append(changes, change)
 		}
-		entry.isDirty, entry.isUpdated, entry.wasListed = false, false, entry.IsListed()
+		entry.isDirty, entry.isUpdated, entry.wasListed, entry.isPublished = false, false, entry.IsListed(), entry.isShown
 	}
 	r.dirtyEntries = nil
 	return changes

@@ -111,7 +111,7 @@ func TestRemovalCarriesTheLastRenewalBeforeTheLeave(t *testing.T) {
 	}
 	origin.Source.ConfirmedAt += 1000
 	origin.Follow(origin.Source.ConfirmedAt)
-	expected := Change{Entry: added[0].Entry, Handle: added[0].Handle, IsListingChange: true, LeaveReason: pb.LeaveReason_LEAVE_REASON_HANG_UP, ConfirmedAt: clock.Epoch}
+	expected := Change{Entry: added[0].Entry, IsListingChange: true, LeaveReason: pb.LeaveReason_LEAVE_REASON_HANG_UP, ConfirmedAt: clock.Epoch}
 	if changes := roster.TakeChanges(); len(changes) != 1 || changes[0] != expected || roster.GetDigest() != 0 {
 		t.Errorf("changes are %+v, expected only %+v", changes, expected)
 	}
