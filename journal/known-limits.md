@@ -14,7 +14,6 @@ excuses the rejoin after a disk loss, and does not time the restart of a bare ma
 | A long round trip after a late path | Not within P3's 10 s: a browser needs 6.5 round trips, and a server of version 0.1 needs a full renewal in that time. |
 | A bare majority restarts | Only by trusting a disk that may have been rolled back; see [several nodes](several-nodes.md). |
 | A device that does not read loses its node | No. It sees no silence, and its keep-alives reach nobody. |
-| An earlier join in a paused node | Not solved. The wall clock decides the order of the two joins. |
 | A crash loop with a missing device | Only by a full renewal, which would extend the missing device's stay against P2; see [partial renewals](partial-renewals.md). |
 | A link under 64 kbit/s | Not below the rate of the events. A smaller first window would lower the 64 kbit/s, and add a round trip to more key bursts. |
 

@@ -82,7 +82,6 @@ Random schedules and the first run on real processes found these. Each has a tes
   those keep-alives.
 - 8 of the 2,000 schedules with seeds 20000 to 21999 fail. Seven report `wrongful_leave` (20216, 20576, 20603, 21290, 21577, 21812, 21832); they resemble
   the previous item, but I did not confirm that for each. Seed 20634 reports `P8.join_late` and is not diagnosed.
-- Seed 1491 fails intermittently: a Join that was buffered in a paused node replaces a later Join, because the wall clock decides their order.
 - Seed 7340462 failed in about one of ten runs with `P2.silent_member_kept`. A complete list of keep-alive times had no renewal date, so a follower that
   linked again just before its leader stepped down began a grace period, and a leave took 30.02 s. The list now has that date. A leader that
   cannot continue the leases for another reason still begins one.

@@ -40,3 +40,7 @@ released join and leave code. A join pays three more point reads of absent keys;
 - After a restart, a delayed `Join` that precedes the newer membership's resume replaces it, since decision times are in memory.
   That resume is then told to rejoin, which reverses it. Making the `Join` wait would delay every page that reloads during an outage.
 - An edge that resumed a membership at a new leader first repeated the old `age_ms`, which made an old decision look new.
+- The upper bound of a decision was its arrival less its age. A `Join` that waited in a paused node then overlapped the join of the restarted
+  app, and a wall clock that had stepped back let it win (node seed 1491). A device decides before it dials, so the date of its frame is an
+  upper bound too. Two ideas lost by argument. Capping the bounds' width at 1 s misorders a tab that reads late. Making the device restate a
+  delayed `Join` does not help when the delayed one is admitted first.

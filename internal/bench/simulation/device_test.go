@@ -40,6 +40,8 @@ type deviceOptions struct {
 	filterFrame func(*pb.ServerFrame) bool
 	// wrapConnection, if set, replaces each connection of the device.
 	wrapConnection func(net.Conn) net.Conn
+	// onJoinSent, if set, runs before each Join is written.
+	onJoinSent func()
 }
 
 // device is an SDK instance that a test scripts.
@@ -86,6 +88,11 @@ func (f *fixture) startDevice(options deviceOptions) *device {
 	d.Call, err = sdk.StartJoin(f.roomID, client.JoinOptions{IsSender: !d.isListener, Observer: &client.Observer{
 		KeyReceived:   func(key client.Key) { appendLocked(&d.mutex, &d.observed.keys, key) },
 		RosterChanged: func(change client.RosterChange) { appendLocked(&d.mutex, &d.observed.changes, change) },
+		JoinSent: func(client.MembershipID, bool) {
+			if d.onJoinSent != nil {
+				d.onJoinSent()
+			}
+		},
 		MembershipEnded: func(_ client.MembershipID, reason pb.LeaveReason) {
 			appendLocked(&d.mutex, &d.observed.endReasons, reason)
 		},

@@ -392,6 +392,18 @@ func TestUnheardResumeDoesNotReplaceALaterJoin(t *testing.T) {
 	simulateScenario(t, GenerateScenario(10165, SeveralNodes))
 }
 
+// The first instance of the device is gone when its node reads its Join, and the wall clock has stepped back since.
+func TestJoinThatAPausedNodeHeldDoesNotReplaceALaterJoin(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		first := f.startDevice(deviceOptions{nodeIndex: 1, id: "restarted", onJoinSent: f.nodes[1].host.Pause})
+		time.Sleep(100 * time.Millisecond)
+		first.host.PowerOff()
+		second := f.startDevice(deviceOptions{nodeIndex: 2, id: first.id, hostName: "second-instance", wallOffset: -5 * time.Minute}).waitJoined()
+		f.requireNoError(f.nodes[1].Resume())
+		f.requireThroughout(5*time.Second, second.verifyResumed)
+	})
+}
+
 // These rules hold whenever the servers were up.
 var timelessRules = []check.Rule{
 	check.RuleEventNotDurable, check.RuleMemberReturned, check.RuleUnknownMember, check.RuleEventMissing, check.RuleFinalRostersDiffer, check.RuleFinalHeadsDiffer,

@@ -24,7 +24,7 @@ import (
 
 // decisionTime is when a user asked to join.
 type decisionTime struct {
-	// earliest and latest bound it on the server's clock. They differ by a round trip, or by a stall.
+	// earliest and latest bound it on the server's clock. They differ by a round trip, or by a delay while the device ran.
 	earliest, latest clock.Time
 	// wallTimeUs is pb.Join.DecidedAtUs.
 	wallTimeUs int64
@@ -39,7 +39,9 @@ func computeDecisionTime(join *pb.Join, writtenAt, now clock.Time) decisionTime 
 		return unknownDecisionTime
 	}
 	age := time.Duration(cmp.Or(join.AgeMs, join.UnconfirmedMs)) * time.Millisecond
-	return decisionTime{earliest: writtenAt.Add(-age), latest: now.Add(-age), wallTimeUs: join.DecidedAtUs}
+	// The Join may have waited in a buffer, so writtenAt bounds the decision too. That is exact for a device that decides
+	// before it dials, and early by one latency for a lobby.
+	return decisionTime{earliest: writtenAt.Add(-age), latest: min(now.Add(-age), writtenAt), wallTimeUs: join.DecidedAtUs}
 }
 
 // isBefore orders two decisions of one device. The device's wall clock can step, so it counts only where the bounds overlap.
