@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ type Device struct {
 	attachedAt, detachedAt   atomicTime
 	interruptedAt, resumedAt atomicTime
 	stoppedAt                atomicTime
+	// earlierInterruptions are those before the last, or nil. A stored set never changes.
+	earlierInterruptions atomic.Pointer[intervalSet]
 	// lastKeyAt is when it last received a key. It is set before that receipt is applied.
 	lastKeyAt atomicTime
 
@@ -35,8 +38,6 @@ type Device struct {
 	nodeLostAt time.Duration
 	// wasShed is set once an overloaded server has deferred its join.
 	wasShed bool
-	// earlierInterruptions are those before the last.
-	earlierInterruptions intervalSet
 	// scheduledAt is the scheduled time of a join that is not requested yet, or never.
 	scheduledAt time.Duration
 	// startedAt is when it began to connect, or never.
@@ -89,7 +90,9 @@ func (d *Device) RecordInterruption(now time.Duration) {
 	d.changeAttachment(now, func() {
 		if d.resumedAt.load() != never {
 			d.checkRejoin(now)
-			d.earlierInterruptions.add(d.interruptedAt.load(), d.resumedAt.load())
+			earlier := slices.Clone(d.listEarlierInterruptions())
+			earlier.add(d.interruptedAt.load(), d.resumedAt.load())
+			d.earlierInterruptions.Store(&earlier)
 			d.interruptedAt.store(now)
 			d.resumedAt.store(never)
 		}
@@ -131,15 +134,22 @@ func (d *Device) isOnline(start, end time.Duration) bool {
 	return end < d.stoppedAt.load() && (end < d.interruptedAt.load() || start >= d.resumedAt.load())
 }
 
-// wasInterrupted reports whether any interruption overlaps start to end. It needs Call.mutex.
+func (d *Device) listEarlierInterruptions() intervalSet {
+	if earlier := d.earlierInterruptions.Load(); earlier != nil {
+		return *earlier
+	}
+	return nil
+}
+
+// wasInterrupted reports whether any interruption overlaps start to end.
 func (d *Device) wasInterrupted(start, end time.Duration) bool {
-	_, isFound := d.earlierInterruptions.findFirst(start, end)
+	_, isFound := d.listEarlierInterruptions().findFirst(start, end)
 	return isFound || (d.interruptedAt.load() <= end && start < d.resumedAt.load())
 }
 
 // findNextInterruption returns when the first interruption after start begins, or never. It needs Call.mutex.
 func (d *Device) findNextInterruption(start time.Duration) time.Duration {
-	if at, isFound := d.earlierInterruptions.findFirst(start, never); isFound {
+	if at, isFound := d.listEarlierInterruptions().findFirst(start, never); isFound {
 		return at
 	}
 	if at := d.interruptedAt.load(); at >= start {

@@ -57,7 +57,7 @@ func (c *Call) isPeerAvailable(joiner, peer *membership, now time.Duration) bool
 			return false
 		}
 	}
-	return peer.device.isOnline(joiner.requestedAt, min(now, peer.device.stoppedAt.load()-1))
+	return !peer.device.wasInterrupted(joiner.requestedAt, min(now, peer.device.stoppedAt.load()-1))
 }
 
 // recordRosterProgress notes that m is on the joiner's roster.

@@ -137,3 +137,28 @@ func TestSecondsDateJoinsAndViolations(t *testing.T) {
 		t.Errorf("second 20 is %+v and second 22 is %+v, expected a join of 2.5 s from one to the other, and a violation", offered, completed)
 	}
 }
+
+// The pair with carol is still open when her lease fires, and the join is measured after her next interruption.
+func TestJoinDoesNotWaitForAPeerThatWasInterruptedEarlier(t *testing.T) {
+	for wasInterrupted, expectedSeconds := range map[bool]float64{true: 0.5, false: 15} {
+		h := newHistory(t)
+		h.advanceTo(14)
+		h.carol.silence()
+		if wasInterrupted {
+			h.carol.RecordInterruption(h.now)
+		}
+		h.advanceTo(20)
+		dave := h.join("dave", 0)
+		h.advanceTo(20.5)
+		for _, peer := range []*participant{h.alice, h.bob} {
+			h.shareKey(dave, newKeyIndex(1, 0), peer)
+			h.shareKey(peer, newKeyIndex(1, 0), dave)
+		}
+		h.advanceTo(35)
+		h.expireLease(h.carol)
+		h.carol.RecordResumption(h.now)
+		h.advanceTo(36)
+		h.carol.RecordInterruption(h.now)
+		expectSamples(t, "JoinToDecrypt", h.finish().JoinToDecrypt, 1, expectedSeconds)
+	}
+}

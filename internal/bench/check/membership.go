@@ -186,7 +186,7 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 			continue
 		}
 		deadline := min(downtime.end+resumeLimit, now)
-		if timeline.isIsolatedAt(m.home, deadline) || !m.device.isOnline(deadline, deadline) || m.device.earlierInterruptions.contains(deadline) {
+		if timeline.isIsolatedAt(m.home, deadline) || !m.device.isOnline(deadline, deadline) || m.device.listEarlierInterruptions().contains(deadline) {
 			if wasKilled {
 				return min(downtime.start, m.device.stoppedAt.load())
 			}
