@@ -18,9 +18,11 @@ type NodeFault struct {
 	IsFollower bool
 }
 
+func (f NodeFault) endsProcess() bool { return f.Kind == Kill || f.Kind == Wipe || f.Kind == Rollback }
+
 // getRecoveryEnd returns when the node must vote again, if its server has a leader meanwhile.
 func (f NodeFault) getRecoveryEnd() time.Duration {
-	if f.Kind == Kill || f.Kind == Wipe || f.Kind == Rollback {
+	if f.endsProcess() {
 		return f.End + catchUpAllowance
 	}
 	return f.End
@@ -126,6 +128,14 @@ func (d *Device) RecordNodeLoss(now, lostAt time.Duration) {
 	d.changeAttachment(now, func() {
 		d.nodeLostAt = max(d.nodeLostAt, lostAt)
 		d.attachedAt.storeMax(lostAt)
+	})
+}
+
+// isBoundToLostNode reports whether the device's connection leads to a lost node, while an interruption keeps it from
+// dialling another. No node can tell it from a device that vanished, which P2 removes. It needs Call.mutex.
+func (d *Device) isBoundToLostNode(now time.Duration) bool {
+	return d.connectedAt <= d.nodeLostAt && d.wasInterrupted(now, now) && slices.ContainsFunc(d.call.timeline.nodeFaults, func(f NodeFault) bool {
+		return f.Server == d.home && f.Start == d.nodeLostAt && (f.endsProcess() || f.End-f.Start >= connectedRoundTripMax)
 	})
 }
 

@@ -75,6 +75,45 @@ func TestLossOfANodeCostsNoMembership(t *testing.T) {
 	expectRules(t, h.finish(), "P8.wrongful_leave")
 }
 
+func TestKeepAlivesToALostNodeCountWhileTheDeviceCanDial(t *testing.T) {
+	const noStall = 1000
+	wrongful := []Rule{"P8.wrongful_leave"}
+	for name, test := range map[string]struct {
+		fault                   NodeFault
+		wasOnNode, hasRedialled bool
+		stalledAt, expiredAt    float64
+		expected                []Rule
+	}{
+		"stall before the loss":           {newNodeFault(Kill, 21, 50), true, false, 10, 35, nil},
+		"stall before the loss, too soon": {newNodeFault(Kill, 21, 50), true, false, 10, 34.999, wrongful},
+		"stall after the loss":            {newNodeFault(Pause, 21, 50), true, false, 25, 39, nil},
+		"stall after the loss, too soon":  {newNodeFault(Pause, 21, 50), true, false, 25, 38.999, wrongful},
+		"no stall":                        {newNodeFault(Kill, 21, 50), true, false, noStall, 45, wrongful},
+		"stall on another node":           {newNodeFault(Kill, 21, 50), false, false, 10, 45, wrongful},
+		"stall after a redial":            {newNodeFault(Kill, 21, 50), true, true, 25, 45, wrongful},
+		"short kill":                      {newNodeFault(Kill, 21, 21.1), true, false, 10, 45, nil},
+		"pause as short as a delay":       {newNodeFault(Pause, 21, 21.999), true, false, 10, 45, []Rule{RuleWrongfulLeave}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistoryWith(t, TimelineOptions{NodeFaults: []NodeFault{test.fault}})
+			for second := 1.0; second < test.expiredAt; second++ {
+				h.advanceTo(second)
+				switch {
+				case second == test.stalledAt:
+					h.carol.RecordInterruption(h.now)
+				case h.now == test.fault.Start && test.wasOnNode:
+					h.carol.RecordNodeLoss(h.now, h.now)
+				case h.now == test.fault.Start+time.Second && test.hasRedialled:
+					h.carol.RecordConnect(h.now)
+				}
+			}
+			h.advanceTo(test.expiredAt)
+			h.expireLease(h.carol)
+			expectRules(t, h.finish(), test.expected...)
+		})
+	}
+}
+
 func TestJoinDuringTheLossOfANodeIncludesItsConnection(t *testing.T) {
 	for completedAt, expected := range map[float64][]Rule{30: nil, 30.001: {RuleJoinLate}} {
 		h := newNodeHistory(t)
