@@ -2,6 +2,7 @@ package driver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -41,11 +43,12 @@ func (d *Driver) finishCalls(ctx context.Context) error {
 				return err
 			}
 		}
+		silentSince := findEarliestRunningSilence(now, slices.Concat(d.Schedule.ListOutages(), d.ExternalSchedule.ListOutages()))
 		var mutex sync.Mutex
 		var unsettled []*call
 		err := forEachCall(ctx, unfinished, func(c *call, ctx context.Context) error {
 			states, err := c.readFinalStates(ctx)
-			mayRetry := lateRoundCount == 0 || lateRoundCount <= extraComparisonCount && c.hasSilentDevice(now-leaseFiringLimit)
+			mayRetry := lateRoundCount == 0 || lateRoundCount <= extraComparisonCount && c.hasSilentDevice(silentSince)
 			if mayRetry && (err != nil || !areEqual(states) || c.checker.IsFinalReadOutdated()) {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -65,6 +68,18 @@ func (d *Driver) finishCalls(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// findEarliestRunningSilence returns the earliest time at which a device can have fallen silent whose lease has not fired by now.
+// A server that is down fires no lease, and has a grace period afterwards.
+func findEarliestRunningSilence(now time.Duration, outages []fault.Interval) time.Duration {
+	since := now - leaseFiringLimit
+	for _, outage := range slices.SortedFunc(slices.Values(outages), func(a, b fault.Interval) int { return cmp.Compare(b.End, a.End) }) {
+		if outage.End >= since {
+			since = min(since, outage.Start-leaseFiringLimit)
+		}
+	}
+	return since
 }
 
 // hasSilentDevice reports whether a device has vanished or crashed since a time.

@@ -56,6 +56,21 @@ func (s *Schedule) addFault(f Interval) {
 	}
 }
 
+// ListOutages returns the intervals in which any server is stopped or lacks a node.
+func (s *Schedule) ListOutages() (outages []Interval) {
+	for _, f := range s.Faults {
+		if slices.Contains([]scenario.FaultKind{scenario.FaultKill, scenario.FaultPause, scenario.FaultWipe, scenario.FaultRollback}, f.Kind) {
+			outages = append(outages, f)
+		}
+	}
+	for _, f := range s.NodeFaults {
+		if f.RemovesNode() {
+			outages = append(outages, f.Interval)
+		}
+	}
+	return outages
+}
+
 // ListIsolations returns the intervals in which server's devices cannot reach any of its nodes.
 func (s *Schedule) ListIsolations(server int) []Interval {
 	return slices.DeleteFunc(slices.Clone(s.Faults), func(f Interval) bool {
