@@ -24,6 +24,7 @@ import (
 	"github.com/rollcall/rollcall/internal/commit"
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/erasure"
+	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
@@ -72,6 +73,8 @@ type Options struct {
 	GetLastKeepAlive func(event.MembershipID) (clock.Time, bool)
 	// GetPublishedRoom, which needs GetLastKeepAlive, returns what the previous leader showed of other servers in a room, or nil.
 	GetPublishedRoom func(roomID string) *pb.RoomUpdate
+	// Preloaded, unless it is zero, has rooms of Store that need no load.
+	Preloaded preload.Rooms
 	// RequireLink keeps a link to peer up until release is called. It must not block.
 	RequireLink func(peer string) (release func())
 	// GraphTuning is nil outside tests and the simulation.

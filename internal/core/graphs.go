@@ -11,14 +11,19 @@ import (
 )
 
 func (e *Engine) newGraphPool() *graph.Pool {
-	return graph.NewPool(graph.Options{
+	options := graph.Options{
 		ServerName: e.options.ServerName, Store: e.options.Store, Clock: e.options.Clock, Tuning: e.options.GraphTuning,
 		Observe: e.observeGraph, FlushWrites: e.applyWrites, Fail: e.checkStore,
 		RunTurn: func(change func()) {
 			_ = e.update(func() error { change(); return nil }) // A stopped engine needs no result.
 		},
 		IsLinked: func(serverName string) bool { return e.peers[serverName] != nil && e.peers[serverName].link != nil },
-	})
+	}
+	if pool := e.options.Preloaded.Pool; pool != nil {
+		pool.SetOptions(options)
+		return pool
+	}
+	return graph.NewPool(options)
 }
 
 // getState returns the resolved state, which is valid until the end of the turn.

@@ -49,7 +49,9 @@ func (e *Engine) findRoom(roomID string) (*room, error) {
 		return nil, newBusyError(roomID)
 	}
 	e.applyWrites()
-	control, stored, err := e.graphs.LoadInline(roomID)
+	reader := e.options.Store.NewRoomReader()
+	defer reader.Close()
+	control, stored, err := e.graphs.LoadInline(reader, roomID)
 	if errors.Is(err, graph.ErrNeedsJob) {
 		e.startLoad(roomID)
 		return nil, newBusyError(roomID)
@@ -126,6 +128,7 @@ func (e *Engine) loadActiveRooms() error {
 	if err != nil {
 		return err
 	}
+	defer clear(e.options.Preloaded.ByID)
 	ctx, cancel := context.WithTimeout(context.Background(), maxStartDelay)
 	defer cancel()
 	var group errgroup.Group
@@ -143,8 +146,14 @@ func (e *Engine) loadActiveRooms() error {
 // loadRoomGroup resolves the small rooms outside any turn. An error stops the engine.
 func (e *Engine) loadRoomGroup(roomIDs []string) error {
 	controls, rooms, errs := make([]*graph.Graph, len(roomIDs)), make([]store.Room, len(roomIDs)), make([]error, len(roomIDs))
+	reader := e.options.Store.NewRoomReader()
+	defer reader.Close()
 	for index, roomID := range roomIDs {
-		controls[index], rooms[index], errs[index] = e.graphs.LoadInline(roomID)
+		preloaded := e.options.Preloaded.ByID[roomID]
+		controls[index], rooms[index] = preloaded.Graph, preloaded.Stored
+		if preloaded.Graph == nil {
+			controls[index], rooms[index], errs[index] = e.graphs.LoadInline(reader, roomID)
+		}
 	}
 	return e.stage(func() error {
 		for index, roomID := range roomIDs {

@@ -181,6 +181,9 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 			open.applyOutput(output)
 		}
 	}
+	if previous := clock.Time(e.self.confirmedAt.Load()); batch.IsComplete && previous != 0 {
+		e.options.Logger.Info("confirmations have resumed", "gap", e.options.Clock.Now().Sub(previous).Round(time.Millisecond))
+	}
 	for _, renewal := range batch.Renewals {
 		renewed := e.ensureServer(renewal.ServerName)
 		renewed.confirmedAt.Store(max(renewed.confirmedAt.Load(), int64(convertTime(clock.Time(renewal.ConfirmedAtUs)))))

@@ -233,3 +233,9 @@ func measureAllocatedSize(run func()) uint64 {
 	runtime.ReadMemStats(&after)
 	return after.TotalAlloc - before.TotalAlloc
 }
+
+func (o *testOwner) loadInline(roomID string) (*Graph, store.Room, error) {
+	reader := o.store.NewRoomReader()
+	defer reader.Close()
+	return o.LoadInline(reader, roomID)
+}

@@ -123,12 +123,13 @@ func (g *Graph) Close() (hasWaitingEvents bool) {
 	if hasWaitingEvents {
 		g.pool.closedCharges[g.hash] = g.current.waiting.origins
 	}
-	g.releasePages()
+	g.Discard()
 	g.current, g.exclusions, g.isClosed = newDAG(g), &exclusionTable{graph: g}, true
 	return hasWaitingEvents
 }
 
-func (g *Graph) releasePages() {
+// Discard frees a graph that was never opened. It needs no turn.
+func (g *Graph) Discard() {
 	g.current.releasePages()
 	g.exclusions.releasePages()
 	g.pages.Close()

@@ -27,8 +27,8 @@ var ErrNeedsJob = errors.New("the room is too large for an inline load")
 // LoadInline returns a room's graph and its other rows, or a nil graph if the store has none of its events. It needs no
 // turn, and the caller must call Open. A room with a backlog or stored proofs fails with ErrNeedsJob too, because their
 // size does not bound the time of their replay.
-func (p *Pool) LoadInline(roomID string) (*Graph, store.Room, error) {
-	stored, err := p.options.Store.ReadRoom(store.HashRoomID(roomID), p.tuning.MaxInlineLoadSize)
+func (p *Pool) LoadInline(reader store.RoomReader, roomID string) (*Graph, store.Room, error) {
+	stored, err := reader.ReadRoom(store.HashRoomID(roomID), p.tuning.MaxInlineLoadSize)
 	if errors.Is(err, store.ErrRoomTooLarge) || stored.HasProofLinks || stored.HasBacklog {
 		return nil, store.Room{}, ErrNeedsJob
 	}
@@ -54,6 +54,7 @@ func (g *Graph) loadStoredRoom(stored store.Room) {
 	} else {
 		g.recordFailure(ErrNeedsJob)
 	}
+	d.findStored = g.findStored // It frees the events while the graph waits for Open.
 }
 
 // StartLoad builds a room's graph in a job, and calls finish in a turn. The room's rows must not change until then.
@@ -81,7 +82,7 @@ func (p *Pool) buildGraph(roomID string, load func(*Graph)) (built *Graph, err e
 	g := p.newGraph(roomID)
 	defer func() {
 		if err = cmp.Or(paged.ConvertPanic(recover()), g.err, p.ctx.Err()); err != nil {
-			g.releasePages()
+			g.Discard()
 			built = nil
 		}
 	}()

@@ -54,7 +54,7 @@ func TestSmallRoomWithSlowEventsNeedsAJob(t *testing.T) {
 	const mergeCount = 1500
 	o, h := newTestOwner(t, nil), newMergeHistory(mergeCount)
 	h.storeEvents(o.store)
-	if _, _, err := o.LoadInline(h.roomID); !errors.Is(err, ErrNeedsJob) {
+	if _, _, err := o.loadInline(h.roomID); !errors.Is(err, ErrNeedsJob) {
 		t.Errorf("LoadInline returned %v, expected ErrNeedsJob", err)
 	}
 	if count := o.countMembers(o.loadByJob(h.roomID)); count != mergeCount+2 {
@@ -108,7 +108,7 @@ func TestUnreadablePageFailsALoad(t *testing.T) {
 	o := newTestOwner(t, func(tuning *Tuning, file paged.File) { tuning.Pages = paged.NewCache(unreadablePageFile{file}, 1, 0) })
 	h := newForkedHistory(10)
 	h.storeEvents(o.store)
-	_, _, inlineErr := o.LoadInline(h.roomID)
+	_, _, inlineErr := o.loadInline(h.roomID)
 	if g := o.loadByJob(h.roomID); g != nil || !errors.Is(o.err, syscall.EIO) || !errors.Is(inlineErr, syscall.EIO) {
 		t.Errorf("the job failed with %v and LoadInline with %v, expected EIO", o.err, inlineErr)
 	}

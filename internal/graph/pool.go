@@ -121,6 +121,9 @@ func NewPool(options Options) *Pool {
 	return p
 }
 
+// SetOptions gives a Pool that has only loaded graphs to an owner. It keeps the Tuning and the page file.
+func (p *Pool) SetOptions(options Options) { p.options = options }
+
 // Close returns once each job has finished its present event. It must follow the last turn.
 func (p *Pool) Close() {
 	p.cancel()

@@ -11,7 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/edgelink"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/store"
@@ -99,25 +101,22 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 		}
 		return err
 	})
-	group.Go(func() error { return s.serveTerms(ctx, local) })
+	group.Go(func() error { return s.serveTerms(ctx, local, opened) })
 	group.Go(func() error { s.watchMajority(ctx, local); return nil })
 	return group.Wait()
 }
 
-// serveTerms runs the core while this node leads, and links the edge to the leader's otherwise.
-func (s *server) serveTerms(ctx context.Context, local *node.Node) error {
+// serveTerms runs the core while this node leads, and follows the leader otherwise.
+func (s *server) serveTerms(ctx context.Context, local *node.Node, opened *store.Store) error {
 	for {
-		leader, err := local.AwaitLeader(ctx)
-		if err != nil {
-			return nil //nolint:nilerr // Node.Run has the cause.
+		loader := preload.Start(graph.Options{ServerName: s.Config.ServerName, Store: opened, Clock: s.Clock, Tuning: s.GraphTuning})
+		leader := s.followLeaders(ctx, local)
+		startedAt, preloaded := s.Clock.Now(), loader.Stop()
+		if leader == nil {
+			preloaded.Pool.Close()
+			return nil // Node.Run has the cause.
 		}
-		if leader.Leadership == nil {
-			err := edgelink.Follow(leader.Context, s.getEdgeLinkOptions(), leader.Address)
-			s.Logger.Debug("the link to the leader has ended", "leader", leader.Address, "error", err)
-			_ = s.Clock.Sleep(leader.Context, relinkDelay) // The next leader needs no delay.
-			continue
-		}
-		err = s.executeRun(leader.Context, &run{store: leader.Leadership.Store, leadership: leader.Leadership}, s.Clock.Now())
+		err := s.executeRun(leader.Context, &run{store: leader.Leadership.Store, leadership: leader.Leadership, preloaded: preloaded}, startedAt)
 		s.setRun(nil, errNoLeader)
 		if failure := leader.Leadership.Store.Close(); failure != nil {
 			return failure
@@ -126,6 +125,22 @@ func (s *server) serveTerms(ctx context.Context, local *node.Node) error {
 			return err
 		}
 		<-leader.Context.Done()
+	}
+}
+
+// followLeaders links the edge to the core of each leader until this node leads. It returns nil if ctx ends or the node stops first.
+func (s *server) followLeaders(ctx context.Context, local *node.Node) *node.Leader {
+	for {
+		leader, err := local.AwaitLeader(ctx)
+		if err != nil {
+			return nil
+		}
+		if leader.Leadership != nil {
+			return leader
+		}
+		err = edgelink.Follow(leader.Context, s.getEdgeLinkOptions(), leader.Address)
+		s.Logger.Debug("the link to the leader has ended", "leader", leader.Address, "error", err)
+		_ = s.Clock.Sleep(leader.Context, relinkDelay) // The next leader needs no delay.
 	}
 }
 

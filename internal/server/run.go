@@ -14,6 +14,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/core"
+	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
@@ -31,6 +32,7 @@ type run struct {
 	mirror *mirror.Mirror
 	// leadership is nil for a server of one node.
 	leadership *node.Leadership
+	preloaded  preload.Rooms
 	// handleKeys passes a payload of a peer's key lane to the edges.
 	handleKeys func(serverName string, payload []byte, writtenAt clock.Time) error
 	network    *federation.Network
@@ -198,6 +200,7 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 		GraphTuning:      s.GraphTuning,
 		GetLastKeepAlive: getLastKeepAlive,
 		GetPublishedRoom: getPublishedRoom,
+		Preloaded:        r.preloaded,
 		RequireLink:      r.network.Require,
 		Limits: core.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,

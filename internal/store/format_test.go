@@ -24,7 +24,9 @@ func TestShortPositionRowsOpenWithStaleDigests(t *testing.T) {
 	requireNoError(t, s.Close())
 
 	s = openTestStore(t, fileSystem)
-	stored, err := s.ReadRoom(room, 1<<20)
+	reader := s.NewRoomReader()
+	defer reader.Close()
+	stored, err := reader.ReadRoom(room, 1<<20)
 	if requireNoError(t, err); len(stored.Positions) != 1 || *stored.Positions[0] != expected {
 		t.Errorf("positions are %+v, expected %+v", stored.Positions, expected)
 	}

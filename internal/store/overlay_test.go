@@ -37,6 +37,8 @@ func TestOverlayEqualsDirectWrites(t *testing.T) {
 		defer database.Close()
 		defer direct.Close()
 		view, overlay := database.NewOverlay(nil)
+		reader := view.NewRoomReader()
+		defer reader.Close()
 		keys := rapid.StringMatching(`k[a-d]{1,2}`)
 		var taken [][]byte
 		var committedRows []string
@@ -81,8 +83,10 @@ func TestOverlayEqualsDirectWrites(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				key := keys.Draw(t, "key")
-				if actual, expected := listRowsBetween(t, view, key, "l"), listRowsBetween(t, direct, key, "l"); !slices.Equal(actual, expected) {
-					t.Fatalf("the view has %q, expected %q", actual, expected)
+				for name, s := range map[string]*Store{"view": view, "reader": reader.view} {
+					if actual, expected := listRowsBetween(t, s, key, "l"), listRowsBetween(t, direct, key, "l"); !slices.Equal(actual, expected) {
+						t.Fatalf("the %s has %q, expected %q", name, actual, expected)
+					}
 				}
 				actual, _ := view.getRow([]byte(key))
 				if expected, _ := direct.getRow([]byte(key)); !bytes.Equal(actual, expected) || (actual == nil) != (expected == nil) {

@@ -75,8 +75,25 @@ func decodePosition(streamKey, value []byte) (*stream.Position, error) {
 	}, nil
 }
 
+// RoomReader keeps its iterators from one room to the next, so that rooms in ascending order of their hashes need few seeks.
+// It may miss writes that follow its first read. It is not safe for concurrent use, and must be closed before its store.
+type RoomReader struct{ view *Store }
+
+// NewRoomReader returns a RoomReader that has read nothing.
+func (s *Store) NewRoomReader() RoomReader {
+	return RoomReader{&Store{db: s.db, overlay: s.overlay, iterators: map[byte]*rowIterator{}}}
+}
+
+// Close releases the iterators.
+func (r RoomReader) Close() {
+	for _, iterator := range r.view.iterators {
+		_ = iterator.Close() // An iterator that has failed is not kept.
+	}
+}
+
 // ReadRoom returns a room whose control events, live entries and proof links have at most sizeLimit bytes.
-func (s *Store) ReadRoom(room RoomHash, sizeLimit int) (Room, error) {
+func (r RoomReader) ReadRoom(room RoomHash, sizeLimit int) (Room, error) {
+	s := r.view
 	stored, err := s.readPositionsAndEntries(room, &sizeLimit)
 	if err != nil || len(stored.Positions) == 0 {
 		return Room{}, err

@@ -38,29 +38,47 @@ func (s *Store) scanRows(prefix, start []byte, visit func(key, value []byte) (bo
 	return s.scanRange(start, end, visit)
 }
 
-// openRange returns an iterator over the database, and the writes of the overlay at the same instant.
-func (s *Store) openRange(start, end []byte) (iterator *pebble.Iterator, pending pendingWrites, err error) {
-	bounds := &pebble.IterOptions{LowerBound: start, UpperBound: end}
-	if s.overlay == nil {
-		iterator, err = s.db.NewIter(bounds)
+// rowIterator has the entries that the overlay had released when it was opened, and perhaps later ones.
+type rowIterator struct {
+	*pebble.Iterator
+	releasedCount uint64
+}
+
+// openRange returns an iterator over the database, and the writes of the overlay at the same instant. It reuses or closes
+// previous, which may be nil.
+func (s *Store) openRange(start, end []byte, previous *rowIterator) (iterator *rowIterator, pending pendingWrites, err error) {
+	if iterator = previous; iterator == nil {
+		iterator, err = s.openIterator(start, end)
+	} else {
+		iterator.SetBounds(start, end)
+	}
+	if s.overlay == nil || err != nil {
 		return iterator, pending, err
 	}
 	// The iterator must have every entry that the overlay has released. Opening it outside the mutex lets a new leader load its
 	// rooms in parallel, and it is rarely too old.
-	releasedCount := s.overlay.releasedCount.Load()
-	iterator, err = s.db.NewIter(bounds)
 	s.overlay.mutex.Lock()
 	defer s.overlay.mutex.Unlock()
-	if err == nil && s.overlay.releasedCount.Load() != releasedCount {
-		_ = iterator.Close() // It has read nothing.
-		iterator, err = s.db.NewIter(bounds)
+	if s.overlay.releasedCount.Load() != iterator.releasedCount {
+		_ = iterator.Close() // Each scan has returned its own error.
+		iterator, err = s.openIterator(start, end)
 	}
 	return iterator, s.overlay.listWrites(start, end), err
 }
 
+func (s *Store) openIterator(start, end []byte) (opened *rowIterator, err error) {
+	opened = &rowIterator{}
+	if s.overlay != nil {
+		opened.releasedCount = s.overlay.releasedCount.Load()
+	}
+	opened.Iterator, err = s.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	return opened, err
+}
+
 // scanRange visits the rows from the key start up to but excluding end, until visit returns false.
 func (s *Store) scanRange(start, end []byte, visit func(key, value []byte) (bool, error)) error {
-	iterator, pending, err := s.openRange(start, end)
+	iterator, pending, err := s.openRange(start, end, s.iterators[start[0]])
+	delete(s.iterators, start[0])
 	if err != nil {
 		return err
 	}
@@ -85,13 +103,17 @@ func (s *Store) scanRange(start, end []byte, visit func(key, value []byte) (bool
 			err = fmt.Errorf("decode key %x: %w", key, err)
 		}
 	}
-	return errors.Join(err, iterator.Close())
+	if s.iterators == nil || iterator.Error() != nil {
+		return errors.Join(err, iterator.Close())
+	}
+	s.iterators[start[0]] = iterator
+	return err
 }
 
 // findLastKey returns the greatest key from start up to but excluding end, or nil. It may be the key of a row that
 // a write in the overlay deletes.
 func (s *Store) findLastKey(start, end []byte) (lastKey []byte, _ error) {
-	iterator, pending, err := s.openRange(start, end)
+	iterator, pending, err := s.openRange(start, end, nil)
 	if err != nil {
 		return nil, err
 	}

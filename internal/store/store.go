@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -66,6 +67,9 @@ type Store struct {
 	recycling *logRecycling
 	// overlay is nil unless the store is the result of NewOverlay.
 	overlay *Overlay
+	watch   atomic.Pointer[RoomWatch]
+	// iterators is nil outside a RoomReader.
+	iterators map[byte]*rowIterator
 
 	// mutex guards isClosed, and orders operations.Add before the operations.Wait of Close.
 	mutex      sync.Mutex
@@ -166,7 +170,11 @@ func (s *Store) Apply(batch *Batch) error {
 	if s.overlay != nil {
 		return s.runWrite(func() error { return s.overlay.addBatch(batch.batch) })
 	}
-	return s.runWrite(func() error { return s.db.Apply(batch.batch, pebble.NoSync) })
+	// Pebble takes the content out of a large batch, and then no longer changes it.
+	encoded := batch.batch.Repr()
+	err := s.runWrite(func() error { return s.db.Apply(batch.batch, pebble.NoSync) })
+	s.watch.Load().recordBatch(encoded)
+	return err
 }
 
 // Sync makes every batch that was applied before the call durable. Concurrent calls share an fsync.

@@ -31,8 +31,8 @@ type Export struct{ iterator *pebble.Iterator }
 
 // StartExport returns the shared rows as they are now.
 func (s *Store) StartExport() (*Export, error) {
-	iterator, _, err := s.openRange([]byte(sharedStart), []byte(sharedEnd))
-	return &Export{iterator}, err
+	iterator, _, err := s.openRange([]byte(sharedStart), []byte(sharedEnd), nil)
+	return &Export{iterator.Iterator}, err
 }
 
 // WriteRows writes the input of StageImport.
@@ -146,6 +146,7 @@ func (i *Import) Install() error {
 	return i.store.runWrite(func() error {
 		shared := pebble.KeyRange{Start: []byte(sharedStart), End: []byte(sharedEnd)}
 		_, err := i.store.db.IngestAndExcise(context.Background(), i.paths, nil, nil, shared)
+		i.store.watch.Load().markUnknown()
 		return err
 	})
 }
