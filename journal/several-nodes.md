@@ -63,6 +63,8 @@ Random schedules and the first run on real processes found these. Each has a tes
 - **"A device whose resume is refused will try again."** One that reached an edge between two leaders and then fell silent got its leave 9 s later. The edge
   now passes such resumes on. That fix then threw out users who had restarted their app meanwhile, because the old resume's age made its
   decision look recent. The edge now adds the time for which it held it.
+- **"A refused resume is repeated, unless the device falls silent."** One that stopped reading missed the refusal, and went on sending keep-alives on a
+  session without a membership (seed 9300717). An edge now holds a `Join` for the next leader, which also spares the device a retry.
 - **"An edge knows whether it is alone."** Between two leaders it had no link, took itself for the only edge, and would have reported the other
   edges' members as absent. I saw this in the code; it is now a setting.
 - **"After the guard's timeout, a replay of the mirrors is all that is needed."** That election breaks Raft's premise that a leader has every
@@ -78,10 +80,8 @@ Random schedules and the first run on real processes found these. Each has a tes
 - A bare majority that restarts waits 8 s for the other nodes, then for an election and the mirrors: up to 14 s. The checker expects 10 s, and
   takes a majority that may be lost for one that is. Schedules with such overlaps are therefore judged only by the rules that do not depend
   on when a server is up.
-- A device that has stopped reading cannot notice that its node is lost, and its keep-alives reach nobody. It loses its lease and rejoins. The checker counts
-  those keep-alives.
-- 8 of the 2,000 schedules with seeds 20000 to 21999 fail. Seven report `wrongful_leave` (20216, 20576, 20603, 21290, 21577, 21812, 21832); they resemble
-  the previous item, but I did not confirm that for each. Seed 20634 reports `P8.join_late` and is not diagnosed.
+- A device that has stopped reading cannot dial another node when its own is lost, and its keep-alives reach nobody. It loses its lease and rejoins.
+  To the other nodes it is a device that vanished, which P2 removes. Only a second, idle connection for every device could tell them apart, at twice the sockets.
 - Seed 7340462 failed in about one of ten runs with `P2.silent_member_kept`. A complete list of keep-alive times had no renewal date, so a follower that
   linked again just before its leader stepped down began a grace period, and a leave took 30.02 s. The list now has that date. A leader that
   cannot continue the leases for another reason still begins one.

@@ -120,13 +120,14 @@ while the budget probes above the limit, and its segments were seen to wait up t
 
 The first crash run lost 15 memberships. memnet could not be peeked at, so no resume mark gave priority; with marks none was lost.
 
-## Open failures at fd31541
+## Node faults
 
-Of 4,500 new schedules, five fail. The low-threshold and multi-disk ones, 900 each, pass.
+At fd31541, 8 of 2,000 node schedules failed, and 5 of 4,500 of all kinds. Most had one cause.
 
-| Test and seed | Violation | State |
+| Seeds | Cause | Change |
 | --- | --- | --- |
-| `TestRandomSchedules` 7530460, in 6 of 6 runs | `P5.join_incomplete` | The server loses power 14 ms after a join begins, and is back in 1 s. Probably the first dial has its TCP connection, and so runs alone for 15 s. Not traced. |
-| `TestRandomSchedules` 7520409 at a device round trip of 300 ms, in 6 of 6 runs | P3, P4 and P6 | A lease fires on an isolated server, a rollback loses the leave, and the device resumes 4 s later. It resembles the known limit of a leave that is lost without a trace, but the checker does not excuse it. Not traced. |
-| `TestOverlappingNodeSchedules` 7550147, in 1 of 6 runs | `P3.final_heads_differ`, `P3.final_rosters_differ` | A paused server of three nodes loses two of them. It ends with one head more than its peers. Not diagnosed. |
-| `TestNodeSchedules` 7540119 and 7540354 | `wrongful_leave` | In each, the device stalls within 2.4 s of its node's loss, and cannot dial another. See [several nodes](several-nodes.md). |
+| 20216, 20576, 20603, 21290, 21577, 21812, 21832, 7540119, 7540354 | A stalled device wrote keep-alives to a lost node, and could not dial another. No node can tell it from one that vanished. | Checker: those keep-alives are a gap, like those to a killed server. They still count while the device can dial. |
+| 10216, 20634 | A joiner's peer was offline until its lease fired. The checker leaves such a pair out, but saw only the peer's last interruption. | Checker: it sees all of them. |
+| 7550147 | A pause postponed a lease until under 40 ms before the only final read, so the leave was in flight. It looked like lasting divergence. | Driver: the extra reads for a lease that may fire now allow for outages. |
+| 1491 | A `Join` waited in a paused node, and replaced that of the restarted app. | Product: a [tighter bound](stale-requests.md) on its decision. |
+| 9300717 | A device stalled just after a resume that an edge refused between two leaders. | Product: the edge holds the `Join`. |

@@ -60,7 +60,8 @@ func (e *Edge) Connect(core Core) *Link {
 // HasLink reports whether the keep-alives that the edge answers are passed to a core.
 func (e *Edge) HasLink() bool { return e.link.Load() != nil }
 
-// Close ends the link. Devices stay connected, and are told to repeat their unanswered requests because of cause.
+// Close ends the link. Devices stay connected, and are told to repeat their unanswered requests because of cause,
+// except the Joins that the next link takes over.
 func (l *Link) Close(cause error) {
 	l.applyMutex.Lock()
 	defer l.applyMutex.Unlock()

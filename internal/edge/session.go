@@ -74,8 +74,17 @@ func (s *session) ensureLink() *Link {
 	s.isReattaching = s.outbox != nil
 	if s.isReattaching {
 		link.sendResume(s.number, s.createResume(), s.keepAliveAt)
+	} else if s.hasTransferableJoin() {
+		s.sendRequest(link, s.join, s.joinedAt)
+		link.sendKeepAlive(s.number, s.keepAliveAt)
 	}
 	return link
+}
+
+// hasTransferableJoin reports whether the last Join goes to the next leader if this one is lost. P6: a device that stops
+// reading would miss a refusal, and its keep-alives count only once a core has its Join. It needs s.mutex.
+func (s *session) hasTransferableJoin() bool {
+	return s.isJoining && s.outbox == nil && s.edge.options.HasOtherEdges
 }
 
 // createResume returns the Join that the attached device would have written with its last keep-alive.
@@ -201,8 +210,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	link := s.ensureLink()
-	if link == nil {
-		s.rememberResume(request.GetJoin(), writtenAt)
+	if link == nil && (request.GetJoin() == nil || s.outbox != nil || !s.edge.options.HasOtherEdges) {
 		return errNoCore
 	}
 	if request.GetJoin() != nil {
@@ -218,7 +226,9 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		s.pendingRequestIDs = s.pendingRequestIDs[1:]
 	}
 	s.pendingRequestIDs = append(s.pendingRequestIDs, request.RequestId)
-	s.sendRequest(link, request, writtenAt)
+	if link != nil {
+		s.sendRequest(link, request, writtenAt)
+	}
 	return nil
 }
 
@@ -279,8 +289,9 @@ func (s *session) failRequests(cause error) {
 	s.mutex.Lock()
 	requestIDs := s.pendingRequestIDs
 	s.pendingRequestIDs = nil
-	if s.isJoining {
-		s.rememberResume(s.join.GetJoin(), s.joinedAt)
+	if s.hasTransferableJoin() {
+		requestIDs = slices.DeleteFunc(requestIDs, func(id uint32) bool { return id == s.join.RequestId })
+		s.pendingRequestIDs = []uint32{s.join.RequestId}
 	}
 	s.mutex.Unlock()
 	if _, isReportable := errors.AsType[*apierror.Error](cause); !isReportable {
@@ -336,6 +347,9 @@ func (s *session) Close() {
 	}
 	if len(s.messages) > 0 {
 		s.connection.Write(gateway.Frame{Messages: s.messages})
+	}
+	if s.hasTransferableJoin() && s.ensureLink() == nil {
+		s.rememberResume(s.join.GetJoin(), s.joinedAt)
 	}
 	s.setJoining(false)
 	s.isClosed, s.messages = true, nil
