@@ -88,10 +88,10 @@ func (e requestHost) FindRoom(roomID string) (*requests.Room, error) {
 	return r.newRequestRoom(), nil
 }
 
-func (e requestHost) ListRooms() iter.Seq[*requests.Room] {
+func (e requestHost) ListRooms(isSelected func(roomID string) bool) iter.Seq[*requests.Room] {
 	return func(yield func(*requests.Room) bool) {
-		for _, r := range e.rooms {
-			if !yield(r.newRequestRoom()) {
+		for roomID, r := range e.rooms {
+			if isSelected(roomID) && !yield(r.newRequestRoom()) {
 				return
 			}
 		}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -27,6 +28,14 @@ type Leader struct {
 	// Context ends with its term.
 	Context   context.Context
 	Transport http.RoundTripper
+}
+
+// NewForwardingProtocols returns those of Leader.Transport. HTTP/2 needs one connection for all requests, and only the device
+// listener's connections count towards the limit on open files.
+func NewForwardingProtocols() *http.Protocols {
+	protocols := &http.Protocols{}
+	protocols.SetUnencryptedHTTP2(true) // The connection between the nodes has TLS.
+	return protocols
 }
 
 type forwardedKey struct{}
@@ -73,6 +82,8 @@ func (g *Gateway) serveForwardedRequests(ctx context.Context, handler http.Handl
 			handler.ServeHTTP(writer, request)
 		}),
 		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, forwardedKey{}, true) },
+		Protocols:         NewForwardingProtocols(),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: math.MaxInt32},
 		ReadHeaderTimeout: helloTimeout,
 		// The other node closes an idle connection first, so that no request crosses the close.
 		IdleTimeout: 2 * idleTimeout,

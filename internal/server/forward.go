@@ -19,9 +19,10 @@ const (
 	// failoverTimeout is how long a request or a peer's connection waits for a leader.
 	failoverTimeout = 4 * time.Second
 	// maxForwardedPeerCount bounds the connections of other servers, which only the leader authenticates.
-	maxForwardedPeerCount  = 4096
-	maxIdleConnectionCount = 64
-	idleConnectionTimeout  = 30 * time.Second
+	maxForwardedPeerCount = 4096
+	idleConnectionTimeout = 30 * time.Second
+	// pingTimeout is the silence on the connection for API requests before a ping, and then before its close.
+	pingTimeout = 2 * time.Second
 )
 
 // forwardPeers passes the connections of other servers to the leader's run, until ctx ends. It closes listener.
@@ -69,7 +70,7 @@ func (n *nodeState) spliceToLeader(leader *node.Leader, socket net.Conn) {
 	copies.Wait()
 }
 
-// forwardingRoute has the connections to one leader.
+// forwardingRoute has the connection to one leader.
 type forwardingRoute struct {
 	leader *node.Leader
 	gateway.Leader
@@ -115,7 +116,9 @@ func (n *nodeState) getRoute(leader *node.Leader) *gateway.Leader {
 			DialContext: func(context.Context, string, string) (net.Conn, error) {
 				return n.links.Dial(leader.Context, leader.Address, link.PurposeAPI)
 			},
-			MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: idleConnectionTimeout, DisableCompression: true,
+			Protocols: gateway.NewForwardingProtocols(), MaxConnsPerHost: 1,
+			HTTP2:           &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+			IdleConnTimeout: idleConnectionTimeout, DisableCompression: true,
 		}
 		context.AfterFunc(leader.Context, transport.CloseIdleConnections)
 		route = &forwardingRoute{leader, gateway.Leader{Context: leader.Context, Transport: transport}}

@@ -145,6 +145,9 @@ func Run(ctx context.Context, options Options) error {
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
 	if sockets, isTCP := listener.(*tcp.Listener); isTCP {
 		limitConnections(sockets)
+		if s.nodes != nil {
+			sockets.RefuseExcess()
+		}
 	}
 	group.Go(func() error {
 		defer stop()

@@ -51,7 +51,7 @@ func (s *Service) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb
 			return err
 		}
 		var rooms []*Room
-		for r := range s.host.ListRooms() {
+		for r := range s.host.ListRooms(func(string) bool { return true }) {
 			if r.Roster.Len() > 0 {
 				rooms = append(rooms, r)
 			}

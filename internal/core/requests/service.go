@@ -41,7 +41,7 @@ type Host interface {
 	CheckStore(err error)
 	// FindRoom loads a room if needed. It returns nil for an unknown room, or with a busy error.
 	FindRoom(roomID string) (*Room, error)
-	ListRooms() iter.Seq[*Room]
+	ListRooms(isSelected func(roomID string) bool) iter.Seq[*Room]
 	// ListLoadingRooms returns the IDs of the rooms that ListRooms omits until a job has loaded them.
 	ListLoadingRooms() iter.Seq[string]
 	// CreateRoom commits the create event of a new room.

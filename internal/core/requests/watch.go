@@ -64,10 +64,8 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 	var released <-chan struct{}
 	var readAt clock.Time
 	err := s.host.RunWithRosters(ctx, w.isWatching, func() {
-		for r := range s.host.ListRooms() {
-			if w.isWatching(r.ID) {
-				s.appendRoster(response, r)
-			}
+		for r := range s.host.ListRooms(w.isWatching) {
+			s.appendRoster(response, r)
 		}
 		for roomID := range s.host.ListLoadingRooms() {
 			if w.isWatching(roomID) {

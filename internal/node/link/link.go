@@ -113,10 +113,14 @@ func (e *Endpoint) verifyConnection(state tls.ConnectionState) error {
 	return nil
 }
 
-// connection closes its socket with no TLS alert, whose write could block.
-type connection struct{ *tls.Conn }
+// connection closes its socket with no TLS alert, whose write could block. It hides the TLS state, with which net/http
+// would insist on negotiating HTTP/2 by ALPN.
+type connection struct {
+	net.Conn
+	socket net.Conn
+}
 
-func (c connection) Close() error { return c.NetConn().Close() }
+func (c connection) Close() error { return c.socket.Close() }
 
 // Dial connects to the node at address. The connection outlives ctx.
 func (e *Endpoint) Dial(ctx context.Context, address string, purpose Purpose) (net.Conn, error) {
@@ -128,12 +132,12 @@ func (e *Endpoint) Dial(ctx context.Context, address string, purpose Purpose) (n
 	}
 	config := e.config.Clone()
 	config.NextProtos = []string{string(purpose)}
-	dialed := connection{tls.Client(socket, config)}
+	dialed := tls.Client(socket, config)
 	if err := dialed.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, fmt.Errorf("node %s: %w", address, err)
 	}
-	return dialed, nil
+	return connection{dialed, socket}, nil
 }
 
 // Serve authenticates the connections of listener and passes each to a listener of its purpose, until ctx ends. It closes listener.
@@ -175,12 +179,12 @@ func AcceptConnections(ctx context.Context, listener net.Listener, maxCallCount 
 func (e *Endpoint) deliverSocket(ctx context.Context, socket net.Conn) bool {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	accepted := connection{tls.Server(socket, e.config)}
+	accepted := tls.Server(socket, e.config)
 	if accepted.HandshakeContext(ctx) != nil {
 		return false // The dialer reports the cause.
 	}
 	select {
-	case e.accepted[Purpose(accepted.ConnectionState().NegotiatedProtocol)] <- accepted:
+	case e.accepted[Purpose(accepted.ConnectionState().NegotiatedProtocol)] <- connection{accepted, socket}:
 		return true
 	case <-ctx.Done():
 		return false

@@ -16,6 +16,8 @@ type Listener struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	evictions evictionSet
+	// refusesExcess is set by RefuseExcess.
+	refusesExcess bool
 }
 
 // NewListener wraps a TCP listener.
@@ -32,6 +34,10 @@ func (l *Listener) SetLimit(connectionCount int) {
 	l.slots = semaphore.NewWeighted(int64(connectionCount))
 }
 
+// RefuseExcess makes Accept close a connection that exceeds the limit instead of waiting, so that its client turns to
+// another address at once. It must precede Accept.
+func (l *Listener) RefuseExcess() { l.refusesExcess = true }
+
 // acquireSlot reports false if the listener closes first.
 func (l *Listener) acquireSlot() bool {
 	isAcquired := l.slots.TryAcquire(1)
@@ -46,6 +52,20 @@ func (l *Listener) acquireSlot() bool {
 
 // Accept implements net.Listener.
 func (l *Listener) Accept() (net.Conn, error) {
+	accept := l.acceptAfterWait
+	if l.refusesExcess {
+		accept = l.acceptWithinLimit
+	}
+	socket, err := accept()
+	if err != nil {
+		return nil, err
+	}
+	accepted := newConn(socket)
+	accepted.listener = l
+	return accepted, nil
+}
+
+func (l *Listener) acceptAfterWait() (net.Conn, error) {
 	isAcquired := l.acquireSlot()
 	if !isAcquired {
 		return nil, net.ErrClosed
@@ -53,11 +73,23 @@ func (l *Listener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
 	if err != nil {
 		l.slots.Release(1)
-		return nil, err
 	}
-	accepted := newConn(socket)
-	accepted.listener = l
-	return accepted, nil
+	return socket, err
+}
+
+func (l *Listener) acceptWithinLimit() (net.Conn, error) {
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil || l.slots.TryAcquire(1) {
+			return socket, err
+		}
+		l.evictions.evictConnections()
+		isAcquired := l.slots.TryAcquire(1)
+		if isAcquired {
+			return socket, nil
+		}
+		_ = socket.Close() // Nothing was read or written.
+	}
 }
 
 // Close implements net.Listener.

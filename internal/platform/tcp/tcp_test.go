@@ -108,3 +108,24 @@ func TestAcceptWaitsAtTheLimit(t *testing.T) {
 		t.Errorf("Accept at the limit returned %v, expected it to wait for Close", err)
 	}
 }
+
+func TestRefuseExcessClosesAConnectionAboveTheLimit(t *testing.T) {
+	listener := listen(t)
+	listener.SetLimit(1)
+	listener.RefuseExcess()
+	_, first := connect(t, listener)
+	AllowEviction(first, 0, func() {})
+	_, second := connect(t, listener)
+
+	refused, acceptErrors := dial(t, listener), make(chan error)
+	go func() { _, err := listener.Accept(); acceptErrors <- err }()
+	_ = refused.SetReadDeadline(time.Now().Add(10 * time.Second))
+	if _, err := refused.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("Read on a connection above the limit returned %v, expected EOF", err)
+	}
+	second.Close()
+	dial(t, listener)
+	if err := <-acceptErrors; err != nil {
+		t.Errorf("Accept below the limit returned %v", err)
+	}
+}
