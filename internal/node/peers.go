@@ -198,7 +198,7 @@ func (n *Node) readMessages(accepted net.Conn) {
 		n.post(func() error {
 			p := n.ensurePeer(message.Address)
 			if p != nil && replacesStream {
-				p.accepted = accepted
+				n.replaceAcceptedStream(p, accepted)
 			}
 			if p != nil && p.accepted == accepted {
 				n.handleMessage(p, message, decoded)
@@ -208,6 +208,15 @@ func (n *Node) readMessages(accepted net.Conn) {
 			return nil
 		})
 	}
+}
+
+// replaceAcceptedStream also dials p again, unless that is recent. A node that dials again has found this one silent, and its
+// new stream would keep checkPeers from noticing.
+func (n *Node) replaceAcceptedStream(p *peer, accepted net.Conn) {
+	if p.accepted != nil && p.closeStream != nil && n.now.Sub(p.dialedAt) > silenceTimeout {
+		p.closeStream()
+	}
+	p.accepted = accepted
 }
 
 func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.Message) {

@@ -126,7 +126,7 @@ func (c connection) Close() error { return c.socket.Close() }
 func (e *Endpoint) Dial(ctx context.Context, address string, purpose Purpose) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	socket, err := e.options.Dial(ctx, "tcp", cmp.Or(e.options.AddressOverrides[address], address))
+	socket, err := e.connectSocket(ctx, cmp.Or(e.options.AddressOverrides[address], address))
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", address, err)
 	}
