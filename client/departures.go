@@ -6,6 +6,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/keyring"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -50,8 +51,9 @@ func (c *Call) omitLeavers(entries []keyring.Member, members []*pb.Member) ([]ke
 	return entries, members
 }
 
-// recordConfirmations keeps the time from which a resume counts its unconfirmed_ms.
-func (m *membership) recordConfirmations(update keyring.Update) {
+// recordConfirmations keeps the times from which a resume counts its unconfirmed_ms and its lease_age_ms.
+func (m *membership) recordConfirmations(update keyring.Update, keepAliveAt clock.Time) {
+	m.leaseStartedAt = max(m.leaseStartedAt, keepAliveAt)
 	if len(update.Confirmations) > 0 {
 		m.confirmedAt = max(m.confirmedAt, update.WrittenAt)
 	}

@@ -166,7 +166,7 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 		c.publishEntry(entry, snapshot.Members[index])
 	}
 	own.ring.ApplySnapshot(now, update)
-	own.recordConfirmations(update)
+	own.recordConfirmations(update, dating.ConvertTime(clock.Time(snapshot.KeepAliveAtUs)))
 	own.profiles, own.hasSnapshot = profiles, true
 	own.replicaID, own.rosterCounter = snapshot.Version.GetReplicaId(), snapshot.Version.GetCounter()
 	c.finishSynchronization()
@@ -234,7 +234,7 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 		own.profiles.setProfile(delta.Members[index])
 	}
 	own.ring.ApplyDelta(now, update)
-	own.recordConfirmations(update)
+	own.recordConfirmations(update, dating.ConvertTime(clock.Time(delta.KeepAliveAtUs)))
 	own.rosterCounter = cmp.Or(delta.Counter, own.rosterCounter)
 	return nil
 }

@@ -40,6 +40,8 @@ type membership struct {
 	serverName       string
 	// confirmedAt dates the last snapshot or delta with a confirmation, and at first the key pair.
 	confirmedAt clock.Time
+	// leaseStartedAt is the last keep-alive that the server has applied, or zero if it has dated none.
+	leaseStartedAt clock.Time
 	// replicaID and rosterCounter are the version of the roster. They are zero if a resume needs a snapshot.
 	replicaID, rosterCounter uint64
 
@@ -368,7 +370,7 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey,
 			AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1), DecidedAtUs: c.decidedAtUs,
 			RosterVersion:    &pb.RosterVersion{ReplicaId: own.replicaID, Counter: own.rosterCounter},
-			DepartedPrefixes: own.departedPrefixes, UnconfirmedMs: encodeAge(now.Sub(own.confirmedAt)),
+			DepartedPrefixes: own.departedPrefixes, UnconfirmedMs: encodeAge(now.Sub(own.confirmedAt)), LeaseAgeMs: own.encodeLeaseAge(now),
 		}}
 	case c.update != nil:
 		c.request.kind, message.Body = requestUpdate, &pb.ClientMessage_Update{Update: c.update.entry}
@@ -379,6 +381,13 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 	message.RequestId = c.request.id
 	c.connection.enqueue(message)
 	return never
+}
+
+func (m *membership) encodeLeaseAge(now clock.Time) uint32 {
+	if m.leaseStartedAt == 0 {
+		return 0
+	}
+	return encodeAge(now.Sub(m.leaseStartedAt) + time.Millisecond) // The age is rounded up.
 }
 
 func encodeAge(age time.Duration) uint32 {

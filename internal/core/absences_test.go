@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -73,9 +71,9 @@ func TestSuccessorWithACompleteLogContinuesTheLeases(t *testing.T) {
 		roomID, devices := f.startCall(abc[:2])
 		a, keepAliveAt := f.servers["a"], f.clock.Now()
 		a.crash()
-		a.getLastKeepAlive = func(event.MembershipID) (clock.Time, bool) { return keepAliveAt, true }
+		a.inheritedLeases = &pb.LeaseUpdate{AsOfUs: int64(keepAliveAt)}
 		a.start()
-		time.Sleep(limits.LeaseDelay - time.Second)
+		time.Sleep(limits.LeaseDelay + limits.LossCredit - time.Second)
 		f.expectRoster(roomID, abc[:2], "@u:a", "@u:b")
 		if age := f.clock.Now().Sub(devices[1].getView().oldestConfirmation); age > limits.KeyFreshness {
 			f.t.Errorf("the successor's confirmation is %v old", age)

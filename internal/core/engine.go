@@ -68,10 +68,11 @@ type Options struct {
 	Directory     *directory.Holder
 	Store         *store.Store
 	Mirror        Mirror
-	// GetLastKeepAlive is set if the store is known to have every event of the earlier runs, as after a
-	// failover. It returns the last keep-alive of a membership, if that is known.
-	GetLastKeepAlive func(event.MembershipID) (clock.Time, bool)
-	// GetPublishedRoom, which needs GetLastKeepAlive, returns what the previous leader showed of other servers in a room, or nil.
+	// HasOtherNodes is set if another node takes over when this one stalls.
+	HasOtherNodes bool
+	// InheritedLeases is the previous leader's after a failover, and otherwise nil. The store must then have every event of the earlier runs.
+	InheritedLeases *pb.LeaseUpdate
+	// GetPublishedRoom, which needs InheritedLeases, returns what the previous leader showed of other servers in a room, or nil.
 	GetPublishedRoom func(roomID string) *pb.RoomUpdate
 	// Preloaded, unless it is zero, has rooms of Store that need no load.
 	Preloaded preload.Rooms
@@ -142,7 +143,7 @@ func New(options Options) (*Engine, error) {
 		options:      options,
 		stopped:      make(chan struct{}),
 		now:          options.Clock.Now(),
-		recovery:     recovery.New(recovery.Options{StartedAt: options.StartedAt, IsLogComplete: options.GetLastKeepAlive != nil}),
+		recovery:     recovery.New(recovery.Options{StartedAt: options.StartedAt, Inherited: decodeTimeline(options.InheritedLeases)}),
 		rooms:        make(map[string]*room),
 		timedRooms:   make(map[*room]struct{}),
 		joiningRooms: make(map[*room]struct{}),
@@ -158,9 +159,10 @@ func New(options Options) (*Engine, error) {
 	e.pipeline = e.newPipeline()
 	e.graphs = e.newGraphPool()
 	e.calls = call.New(call.Options{
-		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, GetLastKeepAlive: options.GetLastKeepAlive,
+		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, InheritedLeases: options.InheritedLeases,
 		Host: callHost{e}, Recovery: e.recovery,
 	})
+	e.options.InheritedLeases = nil // It has an element for each membership.
 	e.replication = replication.New(replication.Options{
 		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
 		GetSigningKey: options.GetSigningKey, Directory: options.Directory,

@@ -60,8 +60,8 @@ type testServer struct {
 	limits     Limits
 	// retentionPeriod is nil unless the server runs a retention.Worker.
 	retentionPeriod *time.Duration
-	// getLastKeepAlive is the option of that name.
-	getLastKeepAlive func(event.MembershipID) (clock.Time, bool)
+	// inheritedLeases is the option of that name.
+	inheritedLeases *pb.LeaseUpdate
 	// clock replaces the federation's clock for the engine, if it is set.
 	clock clock.Clock
 	// tuning is that of the running engine. Tests change it in a turn.
@@ -128,7 +128,7 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 		GraphTuning: s.tuning,
 		ServerName:  s.name, Incarnation: incarnation, StartedAt: f.clock.Now(), Directory: f.holder, Store: opened,
 		GetSigningKey: func() ed25519.PrivateKey { return s.key },
-		Mirror:        absentMirror{}, GetLastKeepAlive: s.getLastKeepAlive,
+		Mirror:        absentMirror{}, InheritedLeases: s.inheritedLeases,
 		RequireLink: func(string) func() { return func() {} },
 		Limits:      s.limits, Clock: cmp.Or[clock.Clock](s.clock, f.clock), Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
 	}))

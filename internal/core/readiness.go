@@ -71,8 +71,32 @@ func (e *Engine) signalReadiness() {
 func (e *Engine) detectStall(gap time.Duration) {
 	if gap >= limits.StallThreshold && e.recovery.GetPhase() != recovery.Loading {
 		e.options.Logger.Warn("the process was stalled", "duration", gap)
-		e.stepRecovery(recovery.Stalled{Duration: gap})
+		if e.options.HasOtherNodes && gap < limits.MaxLeaderStall {
+			e.calls.RecordNodeLoss()
+		} else {
+			e.stepRecovery(recovery.Stalled{Duration: gap})
+		}
 		e.replication.ExpireOrigins()
+	}
+}
+
+// newLeaseUpdate returns one that has only the timeline of the recovery.
+func (e *Engine) newLeaseUpdate() *pb.LeaseUpdate {
+	timeline := e.recovery.GetTimeline()
+	return &pb.LeaseUpdate{
+		AsOfUs: int64(e.now), StartedAtUs: int64(timeline.StartedAt), RenewedAtUs: int64(timeline.RenewedAt),
+		GraceStartedAtUs: int64(timeline.GraceStartedAt), GraceDurationUs: int64(timeline.GraceEndsAt - timeline.GraceStartedAt),
+	}
+}
+
+// decodeTimeline returns nil for nil.
+func decodeTimeline(update *pb.LeaseUpdate) *recovery.Timeline {
+	if update == nil {
+		return nil
+	}
+	return &recovery.Timeline{
+		StartedAt: clock.Time(update.StartedAtUs), RenewedAt: clock.Time(update.RenewedAtUs),
+		GraceStartedAt: clock.Time(update.GraceStartedAtUs), GraceEndsAt: clock.Time(update.GraceStartedAtUs + update.GraceDurationUs),
 	}
 }
 

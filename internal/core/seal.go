@@ -17,7 +17,7 @@ func (e *Engine) seal() {
 	e.replication.StartComparisons()
 	e.visitDirtyRooms(e.sealRoom)
 	e.replication.ClearDirtyRooms()
-	for _, taken := range e.calls.TakeBatches(e.replication.ListRenewals) {
+	for _, taken := range e.calls.TakeBatches(e.replication.ListRenewals, e.newLeaseUpdate) {
 		link := e.edges[taken.Edge]
 		e.pipeline.AddEffect(func() { link.send(taken.Batch) })
 	}

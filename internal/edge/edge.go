@@ -46,6 +46,7 @@ type Edge struct {
 	link     atomic.Pointer[Link]
 	overload overloadState
 	unheard  unheardResumes
+	leases   leaseReplica
 	// promptReportAt is the clock.Time up to which prompt reports are spent.
 	promptReportAt atomic.Int64
 

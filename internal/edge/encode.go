@@ -15,10 +15,10 @@ import (
 const (
 	snapshotField, deltaField protowire.Number = 3, 4
 
-	snapshotMembersField, snapshotConfirmationsField, snapshotVersionField protowire.Number = 1, 2, 3
+	snapshotMembersField, snapshotConfirmationsField, snapshotVersionField, snapshotKeepAliveField protowire.Number = 1, 2, 3, 4
 
 	deltaRemovalsField, deltaMembersField, deltaConfirmationsField protowire.Number = 1, 2, 3
-	deltaCounterField, deltaIsResumeField                          protowire.Number = 4, 5
+	deltaCounterField, deltaIsResumeField, deltaKeepAliveField     protowire.Number = 4, 5, 6
 )
 
 func encodeMember(encoded *member, userID string) []byte {
@@ -58,15 +58,16 @@ func (r *room) appendConfirmations(body []byte, field protowire.Number, version 
 	return body
 }
 
-func (r *room) appendSnapshot(frame *frameBuffer, hasVersions bool) {
+func (r *room) appendSnapshot(frame *frameBuffer, own *outbox) {
 	body := frame.scratch[:0]
 	for _, listed := range r.byHandle {
 		body = wire.AppendBytes(body, snapshotMembersField, listed.encoded)
 	}
 	body = r.appendConfirmations(body, snapshotConfirmationsField, 0)
-	if hasVersions {
+	if own.hasVersions {
 		body = wire.AppendBytes(body, snapshotVersionField, marshalMessage(&pb.RosterVersion{ReplicaId: r.replicaID, Counter: r.version}))
 	}
+	body = wire.AppendVarint(body, snapshotKeepAliveField, own.takeKeepAliveTime(true))
 	frame.appendBody(snapshotField, body)
 	frame.scratch, frame.kind = body, writeSnapshot
 }
@@ -88,7 +89,7 @@ func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirm
 	if hasMovedMember && !own.hasVersions {
 		// Only a snapshot tells such a device of a member's new origin.
 		frame.appendBody(deltaField, body)
-		r.appendSnapshot(frame, false)
+		r.appendSnapshot(frame, own)
 		return
 	}
 	for _, logged := range changes {
@@ -101,7 +102,7 @@ func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirm
 		confirmedVersion = 0
 	}
 	body = r.appendConfirmations(body, deltaConfirmationsField, confirmedVersion)
-	if len(body) == 0 && confirmedVersion != 0 && len(changes) == 0 {
+	if len(body) == 0 && confirmedVersion != 0 && len(changes) == 0 && (!own.hasVersions || !own.lease.isLagging()) {
 		return
 	}
 	if own.hasVersions {
@@ -111,6 +112,7 @@ func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirm
 	if own.isResuming {
 		body, frame.kind = wire.AppendVarint(body, deltaIsResumeField, 1), writeResume
 	}
+	body = wire.AppendVarint(body, deltaKeepAliveField, own.takeKeepAliveTime(own.isResuming))
 	frame.appendBody(deltaField, body)
 	frame.scratch = body
 }

@@ -21,8 +21,9 @@ const (
 // outbox is what one local membership has yet to receive. It outlives the membership's connections, so that a
 // resume costs the rest of the call nothing. The room's mutex guards it.
 type outbox struct {
-	room *room
-	id   event.MembershipID
+	room  *room
+	id    event.MembershipID
+	lease *replicatedLease
 	// index is that in room.outboxes.
 	index int
 	// session is nil while the device is disconnected.
@@ -73,6 +74,8 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 		own = &outbox{room: r, id: id, index: len(r.outboxes), createdAt: now, dueAt: never, class: budget.Update}
 		r.outboxes, r.outboxesByPrefix[id.GetPrefix()] = append(r.outboxes, own), own
 	}
+	own.lease = r.edge.leases.findLease(id)
+	own.lease.outbox.Store(own)
 	if listed := r.byID[id]; listed != nil {
 		own.isSender = listed.isSender
 	}
@@ -116,6 +119,7 @@ func (r *room) removeOutbox(removed *outbox, now clock.Time) {
 	if prefix := removed.id.GetPrefix(); r.outboxesByPrefix[prefix] == removed {
 		delete(r.outboxesByPrefix, prefix)
 	}
+	removed.lease.outbox.CompareAndSwap(removed, nil)
 	removed.discardKeys(now)
 	r.trimChanges(now)
 }
@@ -194,9 +198,9 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	}
 	switch {
 	case own.version < r.oldestVersion:
-		r.appendSnapshot(frame, own.hasVersions)
+		r.appendSnapshot(frame, own)
 	case s.needsConfirmations && r.edge.link.Load() == nil:
-		// A device takes a confirmation as proof of its lease, and no core applies this keep-alive.
+		// A device of version 0.1 takes a confirmation as proof of its lease, and no core applies this keep-alive.
 		r.appendDifference(frame, own, false)
 		frame.appendBody(deltaField, nil)
 	default:

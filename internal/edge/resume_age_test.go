@@ -22,7 +22,7 @@ func TestResumeAtANewCoreKeepsTheTimeOfTheUsersDecision(t *testing.T) {
 			if err := open.HandleMessage(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: join}}, source.Now()); err != nil {
 				t.Fatal(err)
 			}
-			open.outbox, open.attachedJoin = &outbox{}, join
+			open.outbox, open.attachedJoin = &outbox{room: &room{}, lease: &replicatedLease{}}, join
 			time.Sleep(time.Minute)
 			open.handleKeepAlive(source.Now())
 

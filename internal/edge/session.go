@@ -91,9 +91,13 @@ func (s *session) hasTransferableJoin() bool {
 func (s *session) createResume() *pb.Join {
 	resume := proto.CloneOf(s.attachedJoin)
 	unconfirmedDuration := s.keepAliveAt.Sub(clock.Time(s.edge.self.confirmedAt.Load()))
-	resume.IsResume, resume.UnconfirmedMs = true, uint32(min(max(unconfirmedDuration.Milliseconds(), 0), math.MaxUint32))
+	resume.IsResume, resume.UnconfirmedMs, resume.LeaseAgeMs = true, encodeAge(unconfirmedDuration), max(encodeAge(s.keepAliveAt.Sub(s.outbox.getLeaseStartTime())), 1)
 	advanceAge(resume, s.keepAliveAt.Sub(s.joinedAt))
 	return resume
+}
+
+func encodeAge(age time.Duration) uint32 {
+	return uint32(min(max(age.Milliseconds(), 0), math.MaxUint32))
 }
 
 // setJoining needs s.mutex.

@@ -2,7 +2,6 @@ package edgelink
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/node/link"
@@ -14,9 +13,10 @@ import (
 type Options struct {
 	ServerName string
 	Edge       *edge.Edge
-	KeepAlives *KeepAlives
-	Links      *link.Endpoint
-	Clock      clock.Clock
+	// EdgeID is random, and constant while the process runs.
+	EdgeID uint64
+	Links  *link.Endpoint
+	Clock  clock.Clock
 }
 
 // Follow links the edge to the core of the leader at address, until that link fails or ctx ends. The devices stay connected afterwards.
@@ -26,9 +26,8 @@ func Follow(ctx context.Context, options Options, address string) error {
 	if err != nil {
 		return err
 	}
-	s, stop := startStream(ctx, dialed, options.Clock, openedAt, (*stream).sendHeartbeat)
+	s, stop := startStream(ctx, dialed, options.Clock, openedAt, &pb.EdgeLinkMessage{EdgeId: options.EdgeID})
 	defer stop()
-	s.sendHeartbeat()
 	// The leader answers when its core has loaded.
 	message, dating, err := s.readMessage()
 	if err != nil {
@@ -48,10 +47,6 @@ func Follow(ctx context.Context, options Options, address string) error {
 		case *pb.EdgeLinkMessage_Keys:
 			// The edge counts a message that a server had no right to send.
 			_ = local.HandleKeys(body.Keys.ServerName, body.Keys.Payload, dating.ConvertTime(clock.Time(body.Keys.WrittenAtUs)))
-		case *pb.EdgeLinkMessage_KeepAlives:
-			if err := options.KeepAlives.applyTimes(body.KeepAlives, dating); err != nil {
-				return fmt.Errorf("the leader broke the protocol: %w", err)
-			}
 		}
 	}
 	return err

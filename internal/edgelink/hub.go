@@ -29,36 +29,33 @@ type Core struct {
 	SendKeys func(serverName string, payload []byte)
 }
 
-// Hub joins every edge to the core of one term. It reads the batches that pass, and so knows each membership's edge
-// and keep-alives without a turn at the core. It is safe for concurrent use.
+// Hub joins every edge to the core of one term. It reads the batches that pass, and so routes each membership's keys to its edge
+// without a turn at the core. It is safe for concurrent use.
 type Hub struct {
 	options Options
 	core    Core
 	relay   *keyroute.Relay
 	local   *edge.Link
 
-	// mutex guards the fields below, and the sessions and renewedAtUs of each hubEdge.
-	mutex sync.Mutex
-	// unsent has the keep-alives since the last heartbeat.
-	unsent *pb.KeepAliveTimes
-	// edges has the linked ones, this node's included.
-	edges map[*hubEdge]struct{}
+	mutex sync.Mutex // guards streams
+	// streams has the latest stream of each linked follower, by its edge ID.
+	streams map[uint64]*followerStream
+}
+
+type followerStream struct {
+	// openedAt is on the follower's clock.
+	openedAt clock.Time
+	cancel   context.CancelFunc
+	// detached is closed when the core and the relay no longer have the stream's sessions.
+	detached chan struct{}
 }
 
 type hubEdge struct {
-	hub       *Hub
-	core      CoreLink
-	keys      *keyroute.RelayEdge
-	sessions  map[uint64]*hubSession
-	sendTimes func(*pb.KeepAliveTimes)
-	// renewedAtUs is the server's last full renewal that the core has sent the edge.
-	renewedAtUs int64
-}
+	core CoreLink
+	keys *keyroute.RelayEdge
 
-type hubSession struct {
-	// id is set while the session is attached.
-	id          event.MembershipID
-	keepAliveAt clock.Time
+	mutex        sync.Mutex // guards openSessions
+	openSessions map[uint64]bool
 }
 
 // KeepTime is the conversion between two users of one clock.
@@ -66,21 +63,16 @@ func KeepTime(at clock.Time) clock.Time { return at }
 
 // NewHub links this node's edge to a core that has not started yet.
 func NewHub(options Options, core Core) *Hub {
-	h := &Hub{options: options, core: core, unsent: &pb.KeepAliveTimes{}, edges: map[*hubEdge]struct{}{}}
+	h := &Hub{options: options, core: core, streams: map[uint64]*followerStream{}}
 	h.relay = keyroute.NewRelay(options.ServerName, options.Clock, core.SendKeys)
 	attached := h.attachEdge(
 		func(batch *pb.CoreBatch) {
 			h.relay.ApplyRooms(batch)
-			h.recordJoins(batch)
 			h.local.ApplyBatch(batch, KeepTime)
 		},
 		// The edge counts a message that a server had no right to send.
 		func(serverName string, payload []byte, writtenAt clock.Time) {
 			_ = h.local.HandleKeys(serverName, payload, writtenAt)
-		},
-		func(list *pb.KeepAliveTimes) {
-			now := options.Clock.Now()
-			_ = options.KeepAlives.applyTimes(list, clock.Dating{WrittenAt: now, PeerSentAt: now}) // appendTime made the list.
 		})
 	h.local = options.Edge.Connect(edge.Core{
 		SendBatch: func(batch *pb.EdgeBatch) { _ = attached.applyBatch(batch, KeepTime) }, // The core reports that it has stopped.
@@ -97,11 +89,6 @@ func (h *Hub) Run(ctx context.Context) {
 	var timers sync.WaitGroup
 	defer timers.Wait()
 	timers.Go(func() {
-		for h.options.Clock.Sleep(ctx, heartbeatInterval) == nil {
-			h.sendKeepAlives()
-		}
-	})
-	timers.Go(func() {
 		for h.options.Clock.Sleep(ctx, relaySweepInterval) == nil {
 			h.relay.ExpireParts()
 		}
@@ -115,28 +102,25 @@ func (h *Hub) HandleKeys(serverName string, payload []byte, writtenAt clock.Time
 }
 
 func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
-	s, stop := startStream(ctx, accepted, h.options.Clock, 0, func(*stream) {})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s, stop := startStream(ctx, accepted, h.options.Clock, 0, nil)
 	defer stop()
-	// The first message is a heartbeat, whose time the answers echo. It may predate this call, so only echoes date the others.
-	if _, _, err := s.readMessage(); err != nil {
+	// The answers echo the time of the first message. It may predate this call, so only echoes date the others.
+	first, dating, err := s.readMessage()
+	if err != nil {
 		return
 	}
-	attached := h.attachEdge(
-		func(batch *pb.CoreBatch) {
-			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_CoreBatch{CoreBatch: batch}})
-		},
-		s.sendKeys,
-		func(list *pb.KeepAliveTimes) {
-			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_KeepAlives{KeepAlives: list}})
-		})
-	defer func() {
-		attached.creditLostKeepAlives()
-		attached.core.Close()
-		attached.keys.Close()
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		delete(h.edges, attached)
-	}()
+	opened := &followerStream{openedAt: dating.PeerSentAt, cancel: cancel, detached: make(chan struct{})}
+	if !h.replaceStream(first.EdgeId, opened) {
+		return
+	}
+	defer h.removeStream(first.EdgeId, opened)
+	attached := h.attachEdge(func(batch *pb.CoreBatch) {
+		s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_CoreBatch{CoreBatch: batch}})
+	}, s.sendKeys)
+	defer attached.keys.Close()
+	defer attached.core.Close()
 	for {
 		message, dating, err := s.readMessage()
 		switch body := message.GetBody().(type) {
@@ -151,109 +135,63 @@ func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
 	}
 }
 
-// attachEdge takes three functions that must not block.
-func (h *Hub) attachEdge(sendBatch func(*pb.CoreBatch), sendKeys func(string, []byte, clock.Time), sendTimes func(*pb.KeepAliveTimes)) *hubEdge {
-	attached := &hubEdge{hub: h, keys: h.relay.AddEdge(sendKeys), sessions: map[uint64]*hubSession{}, sendTimes: sendTimes}
+// replaceStream ends the edge's earlier stream, whose close a cut may have lost. Its sessions would otherwise compete with their
+// own resumes. It reports false if the edge has a later stream than opened.
+func (h *Hub) replaceStream(edgeID uint64, opened *followerStream) bool {
 	h.mutex.Lock()
-	sendTimes(h.options.KeepAlives.listTimes())
-	h.edges[attached] = struct{}{}
+	previous := h.streams[edgeID]
+	isLatest := previous == nil || previous.openedAt < opened.openedAt
+	if isLatest {
+		h.streams[edgeID] = opened
+	}
 	h.mutex.Unlock()
+	if isLatest && previous != nil {
+		previous.cancel()
+		<-previous.detached
+	}
+	return isLatest
+}
+
+func (h *Hub) removeStream(edgeID uint64, removed *followerStream) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.streams[edgeID] == removed {
+		delete(h.streams, edgeID)
+	}
+	close(removed.detached)
+}
+
+// attachEdge takes two functions that must not block.
+func (h *Hub) attachEdge(sendBatch func(*pb.CoreBatch), sendKeys func(string, []byte, clock.Time)) *hubEdge {
+	attached := &hubEdge{keys: h.relay.AddEdge(sendKeys), openSessions: map[uint64]bool{}}
 	attached.core = h.core.AttachEdge(func(batch *pb.CoreBatch) {
 		sendBatch(batch)
-		attached.recordBatch(batch)
+		attached.routeAttachedMembers(batch)
 	})
 	return attached
 }
 
 func (e *hubEdge) applyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) error {
-	h := e.hub
-	h.mutex.Lock()
+	e.mutex.Lock()
 	for _, input := range batch.Inputs {
-		if input.GetOpen() != nil {
-			e.sessions[input.Session] = &hubSession{}
-		} else if input.GetRequest().GetJoin() != nil {
-			e.recordKeepAlive(input.Session, convertTime(clock.Time(input.WrittenAtUs)))
+		switch input.Body.(type) {
+		case *pb.SessionInput_Open:
+			e.openSessions[input.Session] = true
+		case *pb.SessionInput_Close:
+			delete(e.openSessions, input.Session)
 		}
 	}
-	for index := range min(len(batch.KeepAliveSessions), len(batch.KeepAliveTimesUs)) {
-		e.recordKeepAlive(batch.KeepAliveSessions[index], convertTime(clock.Time(batch.KeepAliveTimesUs[index])))
-	}
-	for _, input := range batch.Inputs {
-		if input.GetClose() != nil {
-			delete(e.sessions, input.Session)
-		}
-	}
-	h.mutex.Unlock()
+	e.mutex.Unlock()
 	return e.core.ApplyBatch(batch, convertTime)
 }
 
-// recordKeepAlive needs the hub's mutex.
-func (e *hubEdge) recordKeepAlive(number uint64, writtenAt clock.Time) {
-	if session := e.sessions[number]; session != nil {
-		session.keepAliveAt = max(session.keepAliveAt, writtenAt)
-		if session.id != (event.MembershipID{}) {
-			appendTime(e.hub.unsent, session.id, session.keepAliveAt)
-		}
-	}
-}
-
-func (e *hubEdge) recordBatch(batch *pb.CoreBatch) {
-	e.hub.mutex.Lock()
-	defer e.hub.mutex.Unlock()
-	for _, renewal := range batch.Renewals {
-		if renewal.ServerName == e.hub.options.ServerName {
-			e.renewedAtUs = renewal.RenewedAtUs
-		}
-	}
+// routeAttachedMembers ignores a closed session, so that the relay holds its keys for the device's next edge.
+func (e *hubEdge) routeAttachedMembers(batch *pb.CoreBatch) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	for _, output := range batch.Outputs {
-		session, attachment := e.sessions[output.Session], output.GetAttachment()
-		switch {
-		case session == nil:
-		case attachment != nil:
-			session.id = event.MembershipID(attachment.MembershipId)
-			e.keys.AttachMember(attachment.RoomId, session.id)
-			e.recordKeepAlive(output.Session, 0)
-		case output.GetDetachment() != nil:
-			session.id = event.MembershipID{}
+		if attachment := output.GetAttachment(); attachment != nil && e.openSessions[output.Session] {
+			e.keys.AttachMember(attachment.RoomId, event.MembershipID(attachment.MembershipId))
 		}
 	}
-}
-
-// recordJoins gives a time to each new membership, whose session may close before it is attached.
-func (h *Hub) recordJoins(batch *pb.CoreBatch) {
-	if batch.IsComplete {
-		return
-	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for _, update := range batch.Rooms {
-		for _, entry := range update.Entries {
-			if id := event.MembershipID(entry.MembershipId); entry.ServerName == h.options.ServerName && !h.options.KeepAlives.isKnown(id) {
-				appendTime(h.unsent, id, h.options.Clock.Now())
-			}
-		}
-	}
-}
-
-// creditLostKeepAlives extends the leases of a lost edge's devices by lossCredit. The other nodes are not told, since the next
-// leader adds it too.
-func (e *hubEdge) creditLostKeepAlives() {
-	batch := &pb.EdgeBatch{}
-	e.hub.mutex.Lock()
-	for number, session := range e.sessions {
-		batch.KeepAliveSessions, batch.KeepAliveTimesUs = append(batch.KeepAliveSessions, number), append(batch.KeepAliveTimesUs, int64(session.keepAliveAt.Add(lossCredit)))
-	}
-	e.hub.mutex.Unlock()
-	_ = e.core.ApplyBatch(batch, KeepTime) // A core that has stopped has no leases.
-}
-
-// sendKeepAlives is the leader's heartbeat.
-func (h *Hub) sendKeepAlives() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for attached := range h.edges {
-		h.unsent.RenewedAtUs = attached.renewedAtUs
-		attached.sendTimes(h.unsent)
-	}
-	h.unsent.MembershipIds, h.unsent.TimesUs = h.unsent.MembershipIds[:0], h.unsent.TimesUs[:0]
 }

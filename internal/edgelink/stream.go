@@ -1,8 +1,7 @@
 // Package edgelink joins the edges of all nodes to the core, which runs on the leader.
 //
 // The leader's Hub has its own edge, and a stream to each other node's, whose end is Follow. A stream carries the messages of
-// edge.proto and the key payloads in one order, dated by echo. It also gives every node the leases (KeepAlives), so the
-// next leader needs no grace period.
+// edge.proto and the key payloads in one order, dated by echo.
 package edgelink
 
 import (
@@ -18,7 +17,6 @@ import (
 )
 
 const (
-	// heartbeatInterval is also how long a keep-alive waits on the leader before the other nodes are told of it.
 	heartbeatInterval = 100 * time.Millisecond
 	// streamTimeout ends a silent stream.
 	streamTimeout = 2 * time.Second
@@ -35,11 +33,14 @@ type stream struct {
 	echo  clock.Echo
 }
 
-// startStream calls sendHeartbeat periodically. stop closes connection, as does the end of ctx.
-func startStream(ctx context.Context, connection net.Conn, timeSource clock.Clock, openedAt clock.Time, sendHeartbeat func(*stream)) (_ *stream, stop func()) {
+// startStream sends first, unless it is nil, and then heartbeats. stop closes connection, as does the end of ctx.
+func startStream(ctx context.Context, connection net.Conn, timeSource clock.Clock, openedAt clock.Time, first *pb.EdgeLinkMessage) (_ *stream, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &stream{clock: timeSource, reader: link.NewReader(link.WithTimeout(connection, streamTimeout)), writer: link.NewWriter(cancel), echo: clock.NewEcho(openedAt)}
 	closeConnection := link.CloseWhenDone(ctx, connection)
+	if first != nil {
+		s.sendMessage(first)
+	}
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() {
 		defer cancel()
@@ -47,7 +48,7 @@ func startStream(ctx context.Context, connection net.Conn, timeSource clock.Cloc
 	})
 	goroutines.Go(func() {
 		for timeSource.Sleep(ctx, heartbeatInterval) == nil {
-			sendHeartbeat(s)
+			s.sendMessage(&pb.EdgeLinkMessage{})
 		}
 	})
 	return s, func() {
@@ -64,8 +65,6 @@ func (s *stream) sendMessage(message *pb.EdgeLinkMessage) {
 	message.Stamp = s.echo.CreateStamp(s.clock.Now())
 	s.writer.Send(message)
 }
-
-func (s *stream) sendHeartbeat() { s.sendMessage(&pb.EdgeLinkMessage{}) }
 
 func (s *stream) sendKeys(serverName string, payload []byte, writtenAt clock.Time) {
 	s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_Keys{Keys: &pb.KeyPayload{ServerName: serverName, Payload: payload, WrittenAtUs: int64(writtenAt)}}})

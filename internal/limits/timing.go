@@ -12,6 +12,17 @@ const (
 	// P2: 20 s + 5 s for replication < 30 s. P6: 20 s > a keep-alive gap of 15 s.
 	LeaseDelay = 20 * time.Second
 
+	// LossCredit is added, once, to each lease that runs when a node is lost. A device sends keep-alives to that node for up to 8 s
+	// after the last that arrived. P6: 20 s + 3.5 s - 8 s > 15 s. P2: 20 s + 3.5 s + 5 s for replication < 30 s.
+	LossCredit = 3500 * time.Millisecond
+
+	// MaxHandoverAge is the longest gap between two leaders across which leases continue. P6: 15 s + 5 s <= LeaseDelay.
+	MaxHandoverAge = 5 * time.Second
+
+	// MaxLeaderStall is the longest election timeout. A leader that keeps its term through a longer stall had no running
+	// majority. A shorter stall counts as the loss of one node, and begins no grace period (P8).
+	MaxLeaderStall = 2 * time.Second
+
 	// RenewalInterval is the longest time between two renewals of a healthy server.
 	RenewalInterval = time.Second
 
@@ -68,10 +79,6 @@ const (
 
 	// MaxListingDelay is how long after a start the API waits for returning devices, instead of omitting them.
 	MaxListingDelay = 3 * time.Second
-
-	// MaxUnconfirmedDuration is how long after a device's last confirmation its lease is still running.
-	// The confirmation may follow the last keep-alive by one interval.
-	MaxUnconfirmedDuration = LeaseDelay - KeepAliveInterval
 
 	// LostJoinTimeout is how long after a start a resume waits for a mirror or a peer that answers late.
 	// P6: six round trips of under 1 s. P5: the rejoin begins within 10 s.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -41,8 +42,8 @@ var (
 
 // nodeState is what a process keeps as one node of several.
 type nodeState struct {
-	links      *link.Endpoint
-	keepAlives edgelink.KeepAlives
+	links  *link.Endpoint
+	edgeID uint64
 	// current is nil while the store is closed.
 	current    atomic.Pointer[node.Node]
 	isDraining atomic.Bool
@@ -68,14 +69,14 @@ func (s *server) startNodeListeners(ctx context.Context, group *errgroup.Group) 
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), nodeListener.Close())
 	}
-	state := &nodeState{links: links}
+	state := &nodeState{links: links, edgeID: rand.Uint64()}
 	group.Go(func() error { links.Serve(ctx, nodeListener); return nil })
 	group.Go(func() error { state.forwardPeers(ctx, peerListener); return nil })
 	return state, nil
 }
 
 func (s *server) getEdgeLinkOptions() edgelink.Options {
-	return edgelink.Options{ServerName: s.Config.ServerName, Edge: s.edge, KeepAlives: &s.nodes.keepAlives, Links: s.nodes.links, Clock: s.Clock}
+	return edgelink.Options{ServerName: s.Config.ServerName, Edge: s.edge, EdgeID: s.nodes.edgeID, Links: s.nodes.links, Clock: s.Clock}
 }
 
 // executeNode takes part in the server's nodes until ctx ends or the store fails.

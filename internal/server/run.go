@@ -15,7 +15,6 @@ import (
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/core"
 	"github.com/rollcall/rollcall/internal/core/preload"
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/node"
@@ -181,12 +180,13 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 	if err != nil {
 		return err
 	}
-	var getLastKeepAlive func(event.MembershipID) (clock.Time, bool)
+	var inheritedLeases *pb.LeaseUpdate
 	var getPublishedRoom func(roomID string) *pb.RoomUpdate
-	if isFailover && s.nodes.keepAlives.IsCurrent(startedAt) {
-		getLastKeepAlive, getPublishedRoom = s.nodes.keepAlives.GetLast, s.edge.DescribeRoom
-	} else if s.nodes != nil {
-		s.nodes.keepAlives.Clear()
+	if isFailover {
+		inheritedLeases = s.edge.DescribeLeases()
+	}
+	if inheritedLeases != nil {
+		getPublishedRoom = s.edge.DescribeRoom
 	}
 	bounds := s.Config.Limits
 	r.engine, err = core.New(core.Options{
@@ -198,7 +198,8 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 		Store:            r.store,
 		Mirror:           r.mirror,
 		GraphTuning:      s.GraphTuning,
-		GetLastKeepAlive: getLastKeepAlive,
+		HasOtherNodes:    r.leadership != nil,
+		InheritedLeases:  inheritedLeases,
 		GetPublishedRoom: getPublishedRoom,
 		Preloaded:        r.preloaded,
 		RequireLink:      r.network.Require,

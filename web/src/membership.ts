@@ -60,6 +60,8 @@ export class Membership {
   #attachment: { readonly connection: Connection } | undefined;
   /** Dates the last snapshot or delta with a confirmation, and at first the key pair. */
   #confirmedAt: number;
+  /** The last keep-alive that the server has applied, or zero if it has dated none. */
+  #leaseStartedAt = 0;
   #isStopped = false;
   #wakeAt = Infinity;
   readonly #wakeTimer: Timer;
@@ -99,6 +101,11 @@ export class Membership {
   /** Returns the `unconfirmedMs` of a Join. */
   getUnconfirmedMs(): number {
     return encodeAge(this.options.clock.getTime() - this.#confirmedAt);
+  }
+
+  /** Returns the `leaseAgeMs` of a Join, rounded up. It is zero if the server has dated no keep-alive. */
+  getLeaseAgeMs(): number {
+    return this.#leaseStartedAt && encodeAge(this.options.clock.getTime() - this.#leaseStartedAt + millisecond);
   }
 
   /** Invalidates the handles. It must precede each Join. */
@@ -220,12 +227,13 @@ export class Membership {
 
   /** Applies a delta to the roster, and returns it in the ring's form. */
   #applyToRoster(
-    { removals, confirmations }: Pick<RosterDelta, "removals" | "confirmations">,
+    { removals, confirmations, keepAliveAtUs }: Pick<RosterDelta, "removals" | "confirmations" | "keepAliveAtUs">,
     members: IdentifiedMember[],
     { writtenAt, convertTime }: FrameDates,
   ): RosterUpdate {
     for (const { handle, reason } of removals) this.roster.removeMember(handle, reason);
     if (confirmations.length > 0) this.#confirmedAt = Math.max(this.#confirmedAt, writtenAt);
+    this.#leaseStartedAt = Math.max(this.#leaseStartedAt, convertTime(keepAliveAtUs));
     return {
       writtenAt,
       removals: removals.map(({ handle, reason, confirmedAtUs, arrivedAtUs }) => ({

@@ -318,6 +318,7 @@ export class Session implements TransportListener {
         rosterVersion: membership.rosterVersion,
         departedPrefixes,
         unconfirmedMs: membership.getUnconfirmedMs(),
+        leaseAgeMs: membership.getLeaseAgeMs(),
       };
       return { case: "join", value: { roomId: this.roomId, ...membership.credentials, ...this.entry, ...history } };
     };

@@ -81,12 +81,13 @@ func (d *FrameDecoder) decodeRoster(encoded wire.Fields) *pb.ServerMessage {
 			body.Version = new(pb.RosterVersion)
 			isDecoded = isDecoded && proto.Unmarshal(version, body.Version) == nil
 		}
+		body.KeepAliveAtUs = int64(snapshot.ReadVarint(4))
 		decoded.message.Body, isDecoded = &pb.ServerMessage_Snapshot{Snapshot: body}, isDecoded && len(snapshot) == 0
 	} else if delta := encoded.ReadBytes(4); delta != nil {
 		isDecoded = d.decodeRemovals(&delta, 1) && d.decodeMembers(&delta, 2) && d.decodeConfirmations(&delta, 3)
 		decoded.delta = pb.RosterDelta{
 			Removals: d.removals[removalStart:], Members: d.members[memberStart:], Confirmations: d.confirmations[confirmationStart:],
-			Counter: delta.ReadVarint(4), IsResume: delta.ReadVarint(5) != 0,
+			Counter: delta.ReadVarint(4), IsResume: delta.ReadVarint(5) != 0, KeepAliveAtUs: int64(delta.ReadVarint(6)),
 		}
 		isDecoded = isDecoded && len(delta) == 0
 		decoded.deltaBody.Delta, decoded.message.Body = &decoded.delta, &decoded.deltaBody

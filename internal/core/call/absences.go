@@ -24,9 +24,7 @@ type roomAbsences struct {
 func (m *Machine) FireLeases() {
 	m.DecideResumes()
 	for due, ok := m.leases.PopDue(m.now); ok; due, ok = m.leases.PopDue(m.now) {
-		// P8: a failover is no outage, so a lease that the previous leader handed on gets no grace.
-		if m.options.GetLastKeepAlive != nil && due.keepAliveAt != 0 && m.recovery.GetGraceStartTime() == m.options.StartedAt {
-			m.expireMembership(due)
+		if m.applyLossCredit(due) {
 			continue
 		}
 		if m.absences[due.room] == nil {

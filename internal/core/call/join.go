@@ -26,9 +26,13 @@ type Join struct {
 	// previousID is the membership that a rejoin continues.
 	id, previousID event.MembershipID
 	decidedAt      decisionTime
-	// confirmedAt is a lower bound of when the device got its last confirmation.
-	confirmedAt clock.Time
+	// confirmedAt is a lower bound of when the device got its last confirmation, and leaseStartedAt of the last keep-alive
+	// that the server had applied.
+	confirmedAt, leaseStartedAt clock.Time
 }
+
+// isFromEdge reports whether j is an edge's resume at a new core, which no device has sent.
+func (j *Join) isFromEdge() bool { return j.requestID == 0 }
 
 func (j *Join) newEntry() *pb.CallEntry {
 	return &pb.CallEntry{
@@ -59,12 +63,17 @@ func (m *Machine) handleJoin(s *session, requestID uint32, message *pb.Join, wri
 	}
 	j.decidedAt = computeDecisionTime(message, writtenAt, m.now)
 	j.confirmedAt = writtenAt.Add(-time.Duration(message.UnconfirmedMs) * time.Millisecond)
+	j.leaseStartedAt = writtenAt.Add(-time.Duration(message.LeaseAgeMs) * time.Millisecond)
+	if message.LeaseAgeMs == 0 {
+		// Version 0.1 dates no keep-alive. A confirmation follows the last one by up to one interval.
+		j.leaseStartedAt = j.confirmedAt.Add(-limits.KeepAliveInterval)
+	}
 	if s.membership != nil && s.membership.room.ID != message.RoomId {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.ID)
 	}
 	m.endJoin(s)
 	s.join = j
-	s.recordKeepAlive(writtenAt)
+	m.recordKeepAlive(s, writtenAt)
 	m.recordDepartures(s.userID, message)
 	m.setState(j, joinQueued)
 	return nil
@@ -205,9 +214,9 @@ func (m *Machine) finishJoin(j *Join, err error) {
 }
 
 // hasNewerConnectionThan compares two joins of one membership. The edges reopen their sessions for a new leader in
-// any order, so the number of one that its edge has resumed, with request ID 0, says nothing.
+// any order, so the number of one that its edge has resumed says nothing.
 func (j *Join) hasNewerConnectionThan(other *Join) bool {
-	if j.requestID == 0 || other.requestID == 0 {
+	if j.isFromEdge() || other.isFromEdge() {
 		return j.session.keepAliveAt > other.session.keepAliveAt
 	}
 	return j.session.number > other.session.number

@@ -27,9 +27,8 @@ type Options struct {
 	Limits     Limits
 	Host       Host
 	Recovery   Recovery
-	// GetLastKeepAlive is set if the store is known to have every event of the earlier runs, as after a
-	// failover. It returns the last keep-alive of a membership, if that is known.
-	GetLastKeepAlive func(event.MembershipID) (clock.Time, bool)
+	// InheritedLeases is the previous leader's after a failover, and otherwise nil.
+	InheritedLeases *pb.LeaseUpdate
 }
 
 // Host answers for the server as a whole. If the store fails, it returns zero values.
@@ -58,7 +57,7 @@ type Recovery interface {
 	HasLostEvents() bool
 	HasDecidedMemberships() bool
 	MayRecoverLostEvents(now clock.Time) bool
-	IsLeaseProven(confirmedAt clock.Time) bool
+	IsLeaseProven(keepAliveAt clock.Time) bool
 	GetGraceStartTime() clock.Time
 	GetGraceEndTime() clock.Time
 	GetHoldEndTime() clock.Time
@@ -86,6 +85,7 @@ type Machine struct {
 	memberships   map[event.MembershipID]*membership
 	membershipsOf map[string][]*membership
 	leases        lease.Table[*membership]
+	leaseReplication
 	// absences has the rooms with a membership that holds no running lease.
 	absences map[*Room]*roomAbsences
 	// awaitingLogStatus has the resumed memberships that wait for evidence of a disk loss.
@@ -103,7 +103,7 @@ type Machine struct {
 
 // New returns a Machine without rooms or edges.
 func New(options Options) *Machine {
-	return &Machine{
+	m := &Machine{
 		options: options, host: options.Host, recovery: options.Recovery,
 		rooms:               make(map[string]*Room),
 		edges:               make(map[*Edge]struct{}),
@@ -115,6 +115,9 @@ func New(options Options) *Machine {
 		loadReports:         make(map[string]map[departureReport]bool),
 		unjoinedLeaveCounts: make(map[string]int),
 	}
+	m.inheritLeases(options.InheritedLeases)
+	m.options.InheritedLeases = nil // It has an element for each membership.
+	return m
 }
 
 // SetTime dates the following inputs.

@@ -31,18 +31,12 @@ type membership struct {
 	isAwaitingLogStatus bool
 	// keepAliveAt is the latest keep-alive on any connection.
 	keepAliveAt clock.Time
+	// isLeaseChanged is set while the membership is in Machine.changedLeases.
+	isLeaseChanged bool
 	// decidedAt is the latest Join.decidedAt of the membership in this run.
 	decidedAt decisionTime
 	// countedGraceStart names the last grace period that a resume of the membership extended.
 	countedGraceStart clock.Time
-}
-
-// recordKeepAlive extends the lease, unless the membership is unresumed (resume.go).
-func (member *membership) recordKeepAlive(writtenAt clock.Time) {
-	member.keepAliveAt = max(member.keepAliveAt, writtenAt)
-	if !member.isUnresumed {
-		member.lease.Extend(member.keepAliveAt)
-	}
 }
 
 // HasMembership reports whether an entry of this server is live.
@@ -52,10 +46,9 @@ func (m *Machine) HasMembership(id event.MembershipID) bool { return m.membershi
 // It starts with an overdue lease. A join extends it at once; an entry from the disk, a
 // mirror or a peer keeps it until the device resumes, or else gets its leave.
 func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
-	added := &membership{room: r, entry: entry, decidedAt: unknownDecisionTime, isUnresumed: m.options.GetLastKeepAlive == nil}
-	if !added.isUnresumed {
-		added.keepAliveAt, _ = m.options.GetLastKeepAlive(entry.ID)
-	}
+	added := &membership{room: r, entry: entry, decidedAt: unknownDecisionTime, keepAliveAt: m.takeInheritedKeepAlive(entry.ID)}
+	added.isUnresumed = added.keepAliveAt == 0
+	m.markLeaseChanged(added)
 	added.lease = m.leases.Add(added, added.keepAliveAt)
 	m.memberships[entry.ID] = added
 	m.membershipsOf[entry.UserID] = append(m.membershipsOf[entry.UserID], added)
@@ -78,6 +71,7 @@ func (m *Machine) RemoveMembership(id event.MembershipID, reason pb.LeaveReason)
 	}
 	userID := removed.entry.UserID
 	m.leases.Remove(removed.lease)
+	m.markLeaseChanged(removed)
 	m.removeAbsence(removed)
 	delete(m.memberships, removed.entry.ID)
 	m.membershipsOf[userID] = slices.DeleteFunc(m.membershipsOf[userID], func(member *membership) bool { return member == removed })

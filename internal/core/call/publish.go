@@ -61,23 +61,27 @@ type EdgeBatch struct {
 
 // TakeBatches ends a seal. listRenewals returns the renewals that the edges lack, or all with isComplete. They go out only
 // while the server serves, when every dirty room has been published: an origin that an edge holds for following must be
-// covered by them.
-func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRenewal) (batches []EdgeBatch) {
+// covered by them. newLeaseUpdate returns an update without leases.
+func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRenewal, newLeaseUpdate func() *pb.LeaseUpdate) (batches []EdgeBatch) {
 	var renewals []*pb.ServerRenewal
+	var leases *pb.LeaseUpdate
 	isServing := m.recovery.IsServing()
 	if isServing {
-		renewals = listRenewals(false)
+		renewals, leases = listRenewals(false), newLeaseUpdate()
+		leases.Leases = m.takeChangedLeases()
 	}
 	for edge := range m.edges {
 		batch := &pb.CoreBatch{Outputs: edge.outputs, DeviceCount: uint32(len(m.memberships)/len(m.edges) + 1)}
 		switch {
 		case edge.isSynchronized:
-			batch.Rooms, batch.Renewals = m.roomUpdates, renewals
+			batch.Rooms, batch.Renewals, batch.Leases = m.roomUpdates, renewals, leases
 		case isServing:
 			batch.Rooms, batch.Renewals, batch.IsComplete = m.listRooms(), listRenewals(true), true
+			batch.Leases = newLeaseUpdate()
+			batch.Leases.Leases = m.listLeases()
 		}
 		edge.outputs, edge.isSynchronized = nil, edge.isSynchronized || isServing
-		if len(batch.Rooms)+len(batch.Outputs)+len(batch.Renewals) > 0 || !isServing {
+		if len(batch.Rooms)+len(batch.Outputs)+len(batch.Renewals)+len(batch.Leases.GetLeases()) > 0 || !isServing {
 			batches = append(batches, EdgeBatch{edge, batch})
 		}
 	}

@@ -18,11 +18,11 @@ func (member *membership) isAdmitted() bool {
 
 // recordResume counts j as a keep-alive of member, and confirms member if its lease cannot have fired.
 func (m *Machine) recordResume(member *membership, j *Join) {
-	member.recordKeepAlive(j.session.keepAliveAt)
+	m.extendLease(member, j.session.keepAliveAt)
 	isJoin := member.isNew && member.isUnresumed
 	if startedAt := m.recovery.GetGraceStartTime(); member.countedGraceStart != startedAt {
 		member.countedGraceStart = startedAt
-		if !isJoin {
+		if !isJoin && !j.isFromEdge() {
 			m.addEffect(Resumed)
 		}
 	}
@@ -35,7 +35,7 @@ func (m *Machine) recordResume(member *membership, j *Join) {
 		member.room.holdEndsAt = min(cmp.Or(member.room.holdEndsAt, endsAt), endsAt)
 	}
 	switch {
-	case isJoin || m.recovery.IsLeaseProven(j.confirmedAt) || m.isLogIntact():
+	case isJoin || m.recovery.IsLeaseProven(j.leaseStartedAt) || m.isLogIntact():
 		m.confirmMembership(member)
 	case !member.isAwaitingLogStatus:
 		member.isAwaitingLogStatus = true
@@ -68,7 +68,7 @@ func (m *Machine) DecideResumes() {
 
 func (m *Machine) confirmMembership(member *membership) {
 	member.isUnresumed = false
-	member.recordKeepAlive(member.keepAliveAt)
+	m.extendLease(member, member.keepAliveAt)
 	m.markDirty(member.room)
 }
 

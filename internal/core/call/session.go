@@ -52,6 +52,7 @@ func (m *Machine) RemoveEdge(removed *Edge) {
 		m.closeSession(removed, number)
 	}
 	delete(m.edges, removed)
+	m.RecordNodeLoss()
 }
 
 // IsOverloaded reports whether an edge sheds joins.
@@ -83,7 +84,7 @@ func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(
 	edge.isOverloaded = batch.IsOverloaded
 	for index, number := range batch.KeepAliveSessions {
 		if s := edge.sessions[number]; s != nil {
-			s.recordKeepAlive(convertTime(clock.Time(batch.KeepAliveTimesUs[index])))
+			m.recordKeepAlive(s, convertTime(clock.Time(batch.KeepAliveTimesUs[index])))
 		}
 	}
 	// P6: a connection's last keep-alive counts.
@@ -124,10 +125,10 @@ func (m *Machine) handleRequest(s *session, request *pb.ClientMessage, writtenAt
 	}
 }
 
-func (s *session) recordKeepAlive(writtenAt clock.Time) {
+func (m *Machine) recordKeepAlive(s *session, writtenAt clock.Time) {
 	s.keepAliveAt = max(s.keepAliveAt, writtenAt)
 	if s.membership != nil {
-		s.membership.recordKeepAlive(s.keepAliveAt)
+		m.extendLease(s.membership, s.keepAliveAt)
 	}
 }
 

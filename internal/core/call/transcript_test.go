@@ -167,7 +167,7 @@ func (s *transcript) seal() {
 	s.room.own.Follow(s.now)
 	s.PublishRoom(s.room, s.room.roster.TakeChanges(), nil)
 	s.executeEffects()
-	for _, taken := range s.TakeBatches(func(bool) []*pb.ServerRenewal { return nil }) {
+	for _, taken := range s.TakeBatches(func(bool) []*pb.ServerRenewal { return nil }, func() *pb.LeaseUpdate { return &pb.LeaseUpdate{} }) {
 		for _, output := range taken.Batch.Outputs {
 			s.lines = append(s.lines, fmt.Sprintf("to %d: %s", output.Session, formatOutput(output)))
 		}

@@ -23,7 +23,7 @@ func (m *Machine) GetLogStatus(now clock.Time, mirrored LogStatus) LogStatus {
 	switch {
 	case m.hasLostEvents || mirrored == LogTruncated:
 		return LogTruncated
-	case m.options.IsLogComplete:
+	case m.isInherited:
 		return LogIntact
 	case !m.hasCaughtUp:
 		// A peer may have events that the mirrors missed.
@@ -40,11 +40,11 @@ func (m *Machine) HasLostEvents() bool { return m.hasLostEvents }
 
 // MayRecoverLostEvents reports whether a mirror or a peer that answers late is still waited for.
 func (m *Machine) MayRecoverLostEvents(now clock.Time) bool {
-	return !m.options.IsLogComplete && now.Sub(m.options.StartedAt) < limits.LostJoinTimeout
+	return now.Sub(m.startedAt) < limits.LostJoinTimeout
 }
 
-// IsLeaseProven reports whether a device whose last confirmation was at confirmedAt still had a running lease
-// when this run started. No lost part of the log can then have fired it.
-func (m *Machine) IsLeaseProven(confirmedAt clock.Time) bool {
-	return m.options.StartedAt.Sub(confirmedAt) < limits.MaxUnconfirmedDuration
+// IsLeaseProven reports whether a lease that was extended at keepAliveAt was still running when the server started. No
+// lost part of the log can then have fired it.
+func (m *Machine) IsLeaseProven(keepAliveAt clock.Time) bool {
+	return m.startedAt.Sub(keepAliveAt) < limits.LeaseDelay
 }

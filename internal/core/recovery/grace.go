@@ -10,7 +10,7 @@ import (
 // server, an absent membership's TTL counts from the last full renewal.
 
 func (m *Machine) startGrace(now clock.Time) {
-	m.graceStartedAt, m.graceEndsAt = now, max(m.graceEndsAt, now.Add(limits.GracePeriod))
+	m.graceStartedAt, m.graceEndsAt, m.graceCredit = now, max(m.graceEndsAt, now.Add(limits.GracePeriod)), 0
 }
 
 // extendGrace lets a storm of resumes finish. Each is authenticated and counts once, so no flood extends the period.
@@ -24,10 +24,10 @@ func (m *Machine) extendGrace(now clock.Time) {
 func (m *Machine) GetGraceStartTime() clock.Time { return m.graceStartedAt }
 
 // GetGraceEndTime returns when the absent memberships get their leaves, if every peer applies partial renewals.
-func (m *Machine) GetGraceEndTime() clock.Time { return m.graceEndsAt }
+func (m *Machine) GetGraceEndTime() clock.Time { return m.graceEndsAt.Add(m.graceCredit) }
 
 // GetHoldEndTime returns until when a call may wait for its unresumed devices, before it goes on without them.
-func (m *Machine) GetHoldEndTime() clock.Time { return m.options.StartedAt.Add(limits.ResumeGrace) }
+func (m *Machine) GetHoldEndTime() clock.Time { return m.startedAt.Add(limits.ResumeGrace) }
 
 // GetAudience returns who is shown this server's own absent entries. The API lists them exactly as other
 // servers do. An unresumed one may have left, so it needs isCorroborated too: another server of the room is known to
@@ -52,5 +52,5 @@ func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, isCorrobor
 // although their entries may well be unexpired.
 func (m *Machine) IsListingIncomplete(now clock.Time, isCorroborated bool) bool {
 	hasExpired := m.returnedAt != 0 && now >= m.returnedAt.Add(limits.EntryTTL)
-	return now.Sub(m.options.StartedAt) < limits.MaxListingDelay && !hasExpired && m.GetAudience(now, roster.Unresumed, isCorroborated) != roster.AudienceAll
+	return now.Sub(m.startedAt) < limits.MaxListingDelay && !hasExpired && m.GetAudience(now, roster.Unresumed, isCorroborated) != roster.AudienceAll
 }

@@ -74,14 +74,23 @@ type Ready struct {
 type Options struct {
 	// StartedAt is when devices could first reach the server.
 	StartedAt clock.Time
-	// IsLogComplete is set if the store is known to have every event of the earlier runs.
-	IsLogComplete bool
+	// Inherited is set after a failover, which continues the previous leader's recovery. The store then has every event of the earlier runs.
+	Inherited *Timeline
+}
+
+// Timeline is the times of a recovery that outlive a leader.
+type Timeline struct {
+	// StartedAt is the server's start, and RenewedAt its last full renewal or zero.
+	StartedAt, RenewedAt        clock.Time
+	GraceStartedAt, GraceEndsAt clock.Time
 }
 
 // Machine is the recovery of one run.
 type Machine struct {
-	options Options
-	phase   Phase
+	// startedAt is the server's start, which a failover does not change.
+	startedAt   clock.Time
+	isInherited bool
+	phase       Phase
 	// catchUpDeadline is when to stop waiting for peers, or zero when the server waits for none.
 	catchUpDeadline clock.Time
 	// hasCaughtUp concerns the whole run, so no stall clears it.
@@ -90,14 +99,27 @@ type Machine struct {
 	// returnedAt is the last full renewal of the earlier runs, and renewedAt that of this run. Zero means unknown.
 	returnedAt, renewedAt       clock.Time
 	graceStartedAt, graceEndsAt clock.Time
-	ready                       Ready
+	// graceCredit delays the end of an inherited grace period. It is not passed on, so failovers do not add up.
+	graceCredit time.Duration
+	ready       Ready
 }
 
 // New returns a Machine in the phase Loading.
 func New(options Options) *Machine {
-	m := &Machine{options: options}
+	if inherited := options.Inherited; inherited != nil {
+		return &Machine{
+			startedAt: inherited.StartedAt, isInherited: true, returnedAt: inherited.RenewedAt,
+			graceStartedAt: inherited.GraceStartedAt, graceEndsAt: inherited.GraceEndsAt, graceCredit: limits.LossCredit,
+		}
+	}
+	m := &Machine{startedAt: options.StartedAt}
 	m.startGrace(options.StartedAt)
 	return m
+}
+
+// GetTimeline returns what the next leader inherits.
+func (m *Machine) GetTimeline() Timeline {
+	return Timeline{StartedAt: m.startedAt, RenewedAt: max(m.returnedAt, m.renewedAt), GraceStartedAt: m.graceStartedAt, GraceEndsAt: m.graceEndsAt}
 }
 
 // Step applies input at the time now.
@@ -106,7 +128,9 @@ func (m *Machine) Step(now clock.Time, input Input) {
 	case Loaded:
 		m.phase = Replaying
 		// Devices get no answer during a slow load.
-		m.graceEndsAt = max(m.graceEndsAt, now.Add(limits.ResumeGrace))
+		if !m.isInherited {
+			m.graceEndsAt = max(m.graceEndsAt, now.Add(limits.ResumeGrace))
+		}
 	case Replayed:
 		m.startCatchUp(now)
 	case PeerStatus:
@@ -121,7 +145,7 @@ func (m *Machine) Step(now clock.Time, input Input) {
 	case Resumed:
 		m.extendGrace(now)
 	case ReturnedRenewal:
-		m.returnedAt = max(m.returnedAt, min(input.RenewedAt, m.options.StartedAt), 1)
+		m.returnedAt = max(m.returnedAt, min(input.RenewedAt, m.startedAt), 1)
 	case LostEvent:
 		m.ready.MustRecordLoss = m.ready.MustRecordLoss || (!m.hasLostEvents && !m.HasDecidedMemberships())
 		m.hasLostEvents = true
@@ -172,7 +196,7 @@ func (m *Machine) HasCaughtUp() bool { return m.hasCaughtUp }
 
 // IsRenewing reports whether the server has all its own events that it can get, so that it fires leases and renews.
 func (m *Machine) IsRenewing() bool {
-	return m.hasCaughtUp || (m.options.IsLogComplete && m.HasReplayed())
+	return m.hasCaughtUp || (m.isInherited && m.HasReplayed())
 }
 
 // IsServing reports whether the server shows rosters and accepts joins.

@@ -64,7 +64,7 @@ func TestLostRoomMakesTheFirstCatchUpTakeItsFullTime(t *testing.T) {
 }
 
 func TestCompleteLogRenewsBeforeTheCatchUp(t *testing.T) {
-	m := New(Options{StartedAt: clock.Epoch, IsLogComplete: true})
+	m := New(Options{StartedAt: clock.Epoch, Inherited: &Timeline{}})
 	m.Step(clock.Epoch, Loaded{})
 	m.Step(clock.Epoch, Replayed{})
 	m.Step(clock.Epoch, Renewed{IsFull: true})

@@ -351,8 +351,7 @@ type Join struct {
 	// its disk has lost their leaves.
 	DepartedPrefixes []uint64 `protobuf:"fixed64,9,rep,packed,name=departed_prefixes,json=departedPrefixes,proto3" json:"departed_prefixes,omitempty"`
 	// The age of the membership's last snapshot or delta with a confirmation, or of its key pair if it
-	// has had none. A server that may have lost leaves with its disk ends the membership if that was
-	// 16 s or more before its start, because the lease may have fired.
+	// has had none. Without `lease_age_ms`, the server assumes that the lease began 4 s before that.
 	UnconfirmedMs uint32 `protobuf:"varint,10,opt,name=unconfirmed_ms,json=unconfirmedMs,proto3" json:"unconfirmed_ms,omitempty"`
 	// The time since the application asked to join, at least 1. It runs on through resumes and rejoins.
 	// A Join that is older than the device's live membership ends with REPLACED instead of replacing it.
@@ -366,6 +365,9 @@ type Join struct {
 	// The version of the device's roster, or an empty one if it has none. Setting it also says that the
 	// device applies a change of a member's origin from a delta. Without it, no message has a version.
 	RosterVersion *RosterVersion `protobuf:"bytes,15,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	// The age of the membership's latest `keep_alive_at_us`, at least 1, or zero if it has had none. A server that has lost
+	// events with its disk ends the membership if that was 20 s or more before its start, because the lease may have fired.
+	LeaseAgeMs    uint32 `protobuf:"varint,16,opt,name=lease_age_ms,json=leaseAgeMs,proto3" json:"lease_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +498,13 @@ func (x *Join) GetRosterVersion() *RosterVersion {
 		return x.RosterVersion
 	}
 	return nil
+}
+
+func (x *Join) GetLeaseAgeMs() uint32 {
+	if x != nil {
+		return x.LeaseAgeMs
+	}
+	return 0
 }
 
 // Update changes the membership's entry.
@@ -1597,6 +1606,8 @@ type RosterSnapshot struct {
 	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	Confirmations []*Confirmation        `protobuf:"bytes,2,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	Version       *RosterVersion         `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	// As in RosterDelta.
+	KeepAliveAtUs int64 `protobuf:"varint,4,opt,name=keep_alive_at_us,json=keepAliveAtUs,proto3" json:"keep_alive_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1652,6 +1663,13 @@ func (x *RosterSnapshot) GetVersion() *RosterVersion {
 	return nil
 }
 
+func (x *RosterSnapshot) GetKeepAliveAtUs() int64 {
+	if x != nil {
+		return x.KeepAliveAtUs
+	}
+	return 0
+}
+
 // RosterDelta is applied in field order: removals, then members, then confirmations.
 type RosterDelta struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1663,7 +1681,10 @@ type RosterDelta struct {
 	Counter uint64 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
 	// Answers a resume in place of a snapshot. The delta starts from the Join's roster_version, all handles
 	// stay valid, and every key that the device has not acknowledged follows.
-	IsResume      bool `protobuf:"varint,5,opt,name=is_resume,json=isResume,proto3" json:"is_resume,omitempty"`
+	IsResume bool `protobuf:"varint,5,opt,name=is_resume,json=isResume,proto3" json:"is_resume,omitempty"`
+	// The membership's last keep-alive or Join that the server has applied, on the server's clock. The lease lasts at least
+	// 20 s from then. It is usually the one before the keep-alive that this delta answers. Zero if it has not changed.
+	KeepAliveAtUs int64 `protobuf:"varint,6,opt,name=keep_alive_at_us,json=keepAliveAtUs,proto3" json:"keep_alive_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1731,6 +1752,13 @@ func (x *RosterDelta) GetIsResume() bool {
 		return x.IsResume
 	}
 	return false
+}
+
+func (x *RosterDelta) GetKeepAliveAtUs() int64 {
+	if x != nil {
+		return x.KeepAliveAtUs
+	}
+	return 0
 }
 
 type Removal struct {
@@ -2062,7 +2090,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x04body\":\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
-	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\x94\x04\n" +
+	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\xb6\x04\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -2079,7 +2107,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x06age_ms\x18\v \x01(\rR\x05ageMs\x12.\n" +
 	"\x13previous_public_key\x18\f \x01(\fR\x11previousPublicKey\x12\"\n" +
 	"\rdecided_at_us\x18\r \x01(\x03R\vdecidedAtUs\x12A\n" +
-	"\x0eroster_version\x18\x0f \x01(\v2\x1a.rollcall.v1.RosterVersionR\rrosterVersion\"P\n" +
+	"\x0eroster_version\x18\x0f \x01(\v2\x1a.rollcall.v1.RosterVersionR\rrosterVersion\x12 \n" +
+	"\flease_age_ms\x18\x10 \x01(\rR\n" +
+	"leaseAgeMs\"P\n" +
 	"\x06Update\x12\x1b\n" +
 	"\tis_sender\x18\x01 \x01(\bR\bisSender\x12)\n" +
 	"\x10application_data\x18\x02 \x01(\fR\x0fapplicationData\"?\n" +
@@ -2160,17 +2190,19 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\rRosterVersion\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12\x18\n" +
-	"\acounter\x18\x02 \x01(\x04R\acounter\"\xb6\x01\n" +
+	"\acounter\x18\x02 \x01(\x04R\acounter\"\xdf\x01\n" +
 	"\x0eRosterSnapshot\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.rollcall.v1.MemberR\amembers\x12?\n" +
 	"\rconfirmations\x18\x02 \x03(\v2\x19.rollcall.v1.ConfirmationR\rconfirmations\x124\n" +
-	"\aversion\x18\x03 \x01(\v2\x1a.rollcall.v1.RosterVersionR\aversion\"\xe6\x01\n" +
+	"\aversion\x18\x03 \x01(\v2\x1a.rollcall.v1.RosterVersionR\aversion\x12'\n" +
+	"\x10keep_alive_at_us\x18\x04 \x01(\x03R\rkeepAliveAtUs\"\x8f\x02\n" +
 	"\vRosterDelta\x120\n" +
 	"\bremovals\x18\x01 \x03(\v2\x14.rollcall.v1.RemovalR\bremovals\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.rollcall.v1.MemberR\amembers\x12?\n" +
 	"\rconfirmations\x18\x03 \x03(\v2\x19.rollcall.v1.ConfirmationR\rconfirmations\x12\x18\n" +
 	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x1b\n" +
-	"\tis_resume\x18\x05 \x01(\bR\bisResume\"\x9f\x01\n" +
+	"\tis_resume\x18\x05 \x01(\bR\bisResume\x12'\n" +
+	"\x10keep_alive_at_us\x18\x06 \x01(\x03R\rkeepAliveAtUs\"\x9f\x01\n" +
 	"\aRemoval\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\rR\x06handle\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12&\n" +

@@ -310,7 +310,9 @@ type CoreBatch struct {
 	// `rooms` has every member of every room. The edge removes all others.
 	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// This edge's share of the server's memberships, connected or not. Zero means no news.
-	DeviceCount   uint32 `protobuf:"varint,6,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	DeviceCount uint32 `protobuf:"varint,6,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	// Applied first. With `is_complete` it lists every lease.
+	Leases        *LeaseUpdate `protobuf:"bytes,7,opt,name=leases,proto3" json:"leases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,163 @@ func (x *CoreBatch) GetDeviceCount() uint32 {
 	return 0
 }
 
+func (x *CoreBatch) GetLeases() *LeaseUpdate {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+// LeaseUpdate keeps each edge's replica of the server's leases current. The next leader continues from its edge's replica.
+type LeaseUpdate struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Leases []*Lease               `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	// The seal up to which the replica is complete.
+	AsOfUs int64 `protobuf:"varint,2,opt,name=as_of_us,json=asOfUs,proto3" json:"as_of_us,omitempty"`
+	// The server's start. A failover is none.
+	StartedAtUs int64 `protobuf:"varint,3,opt,name=started_at_us,json=startedAtUs,proto3" json:"started_at_us,omitempty"`
+	// The last grace period, which may be over.
+	GraceStartedAtUs int64 `protobuf:"varint,4,opt,name=grace_started_at_us,json=graceStartedAtUs,proto3" json:"grace_started_at_us,omitempty"`
+	GraceDurationUs  int64 `protobuf:"varint,5,opt,name=grace_duration_us,json=graceDurationUs,proto3" json:"grace_duration_us,omitempty"`
+	// The server's last full renewal, or zero if it is unknown.
+	RenewedAtUs   int64 `protobuf:"varint,6,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseUpdate) Reset() {
+	*x = LeaseUpdate{}
+	mi := &file_rollcall_v1_edge_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseUpdate) ProtoMessage() {}
+
+func (x *LeaseUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_edge_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseUpdate.ProtoReflect.Descriptor instead.
+func (*LeaseUpdate) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LeaseUpdate) GetLeases() []*Lease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *LeaseUpdate) GetAsOfUs() int64 {
+	if x != nil {
+		return x.AsOfUs
+	}
+	return 0
+}
+
+func (x *LeaseUpdate) GetStartedAtUs() int64 {
+	if x != nil {
+		return x.StartedAtUs
+	}
+	return 0
+}
+
+func (x *LeaseUpdate) GetGraceStartedAtUs() int64 {
+	if x != nil {
+		return x.GraceStartedAtUs
+	}
+	return 0
+}
+
+func (x *LeaseUpdate) GetGraceDurationUs() int64 {
+	if x != nil {
+		return x.GraceDurationUs
+	}
+	return 0
+}
+
+func (x *LeaseUpdate) GetRenewedAtUs() int64 {
+	if x != nil {
+		return x.RenewedAtUs
+	}
+	return 0
+}
+
+type Lease struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MembershipId []byte                 `protobuf:"bytes,1,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
+	// The last keep-alive that the core has applied. Zero if the membership has not resumed since the server's start.
+	KeepAliveAtUs int64 `protobuf:"varint,2,opt,name=keep_alive_at_us,json=keepAliveAtUs,proto3" json:"keep_alive_at_us,omitempty"`
+	HasEnded      bool  `protobuf:"varint,3,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lease) Reset() {
+	*x = Lease{}
+	mi := &file_rollcall_v1_edge_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lease) ProtoMessage() {}
+
+func (x *Lease) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_edge_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lease.ProtoReflect.Descriptor instead.
+func (*Lease) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Lease) GetMembershipId() []byte {
+	if x != nil {
+		return x.MembershipId
+	}
+	return nil
+}
+
+func (x *Lease) GetKeepAliveAtUs() int64 {
+	if x != nil {
+		return x.KeepAliveAtUs
+	}
+	return 0
+}
+
+func (x *Lease) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
 type RoomUpdate struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RoomId   string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
@@ -395,7 +554,7 @@ type RoomUpdate struct {
 
 func (x *RoomUpdate) Reset() {
 	*x = RoomUpdate{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[5]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +566,7 @@ func (x *RoomUpdate) String() string {
 func (*RoomUpdate) ProtoMessage() {}
 
 func (x *RoomUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[5]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +579,7 @@ func (x *RoomUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomUpdate.ProtoReflect.Descriptor instead.
 func (*RoomUpdate) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RoomUpdate) GetRoomId() string {
@@ -469,7 +628,7 @@ type RoomRemoval struct {
 
 func (x *RoomRemoval) Reset() {
 	*x = RoomRemoval{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[6]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +640,7 @@ func (x *RoomRemoval) String() string {
 func (*RoomRemoval) ProtoMessage() {}
 
 func (x *RoomRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[6]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +653,7 @@ func (x *RoomRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomRemoval.ProtoReflect.Descriptor instead.
 func (*RoomRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoomRemoval) GetMembershipId() []byte {
@@ -525,7 +684,7 @@ type RoomEntry struct {
 
 func (x *RoomEntry) Reset() {
 	*x = RoomEntry{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[7]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +696,7 @@ func (x *RoomEntry) String() string {
 func (*RoomEntry) ProtoMessage() {}
 
 func (x *RoomEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[7]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +709,7 @@ func (x *RoomEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomEntry.ProtoReflect.Descriptor instead.
 func (*RoomEntry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RoomEntry) GetMembershipId() []byte {
@@ -609,7 +768,7 @@ type RoomOrigin struct {
 
 func (x *RoomOrigin) Reset() {
 	*x = RoomOrigin{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[8]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +780,7 @@ func (x *RoomOrigin) String() string {
 func (*RoomOrigin) ProtoMessage() {}
 
 func (x *RoomOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[8]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +793,7 @@ func (x *RoomOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomOrigin.ProtoReflect.Descriptor instead.
 func (*RoomOrigin) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RoomOrigin) GetServerName() string {
@@ -702,7 +861,7 @@ type ServerRenewal struct {
 
 func (x *ServerRenewal) Reset() {
 	*x = ServerRenewal{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +873,7 @@ func (x *ServerRenewal) String() string {
 func (*ServerRenewal) ProtoMessage() {}
 
 func (x *ServerRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +886,7 @@ func (x *ServerRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerRenewal.ProtoReflect.Descriptor instead.
 func (*ServerRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServerRenewal) GetServerName() string {
@@ -781,7 +940,7 @@ type SessionOutput struct {
 
 func (x *SessionOutput) Reset() {
 	*x = SessionOutput{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +952,7 @@ func (x *SessionOutput) String() string {
 func (*SessionOutput) ProtoMessage() {}
 
 func (x *SessionOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +965,7 @@ func (x *SessionOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOutput.ProtoReflect.Descriptor instead.
 func (*SessionOutput) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SessionOutput) GetSession() uint64 {
@@ -902,7 +1061,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1073,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1086,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Attachment) GetRoomId() string {
@@ -959,7 +1118,7 @@ type Detachment struct {
 
 func (x *Detachment) Reset() {
 	*x = Detachment{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1130,7 @@ func (x *Detachment) String() string {
 func (*Detachment) ProtoMessage() {}
 
 func (x *Detachment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1143,7 @@ func (x *Detachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
 func (*Detachment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
@@ -1007,14 +1166,26 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\vSessionOpen\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\x0e\n" +
-	"\fSessionClose\"\xec\x01\n" +
+	"\fSessionClose\"\x9e\x02\n" +
 	"\tCoreBatch\x12-\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x17.rollcall.v1.RoomUpdateR\x05rooms\x124\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1a.rollcall.v1.SessionOutputR\aoutputs\x126\n" +
 	"\brenewals\x18\x03 \x03(\v2\x1a.rollcall.v1.ServerRenewalR\brenewals\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12!\n" +
-	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\"\xe1\x01\n" +
+	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\x120\n" +
+	"\x06leases\x18\a \x01(\v2\x18.rollcall.v1.LeaseUpdateR\x06leases\"\xf6\x01\n" +
+	"\vLeaseUpdate\x12*\n" +
+	"\x06leases\x18\x01 \x03(\v2\x12.rollcall.v1.LeaseR\x06leases\x12\x18\n" +
+	"\bas_of_us\x18\x02 \x01(\x03R\x06asOfUs\x12\"\n" +
+	"\rstarted_at_us\x18\x03 \x01(\x03R\vstartedAtUs\x12-\n" +
+	"\x13grace_started_at_us\x18\x04 \x01(\x03R\x10graceStartedAtUs\x12*\n" +
+	"\x11grace_duration_us\x18\x05 \x01(\x03R\x0fgraceDurationUs\x12\"\n" +
+	"\rrenewed_at_us\x18\x06 \x01(\x03R\vrenewedAtUs\"r\n" +
+	"\x05Lease\x12#\n" +
+	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12'\n" +
+	"\x10keep_alive_at_us\x18\x02 \x01(\x03R\rkeepAliveAtUs\x12\x1b\n" +
+	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\xe1\x01\n" +
 	"\n" +
 	"RoomUpdate\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x124\n" +
@@ -1086,52 +1257,56 @@ func file_rollcall_v1_edge_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_edge_proto_rawDescData
 }
 
-var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*EdgeBatch)(nil),     // 0: rollcall.v1.EdgeBatch
 	(*SessionInput)(nil),  // 1: rollcall.v1.SessionInput
 	(*SessionOpen)(nil),   // 2: rollcall.v1.SessionOpen
 	(*SessionClose)(nil),  // 3: rollcall.v1.SessionClose
 	(*CoreBatch)(nil),     // 4: rollcall.v1.CoreBatch
-	(*RoomUpdate)(nil),    // 5: rollcall.v1.RoomUpdate
-	(*RoomRemoval)(nil),   // 6: rollcall.v1.RoomRemoval
-	(*RoomEntry)(nil),     // 7: rollcall.v1.RoomEntry
-	(*RoomOrigin)(nil),    // 8: rollcall.v1.RoomOrigin
-	(*ServerRenewal)(nil), // 9: rollcall.v1.ServerRenewal
-	(*SessionOutput)(nil), // 10: rollcall.v1.SessionOutput
-	(*Attachment)(nil),    // 11: rollcall.v1.Attachment
-	(*Detachment)(nil),    // 12: rollcall.v1.Detachment
-	(*ClientMessage)(nil), // 13: rollcall.v1.ClientMessage
-	(*Removal)(nil),       // 14: rollcall.v1.Removal
-	(*CallEntry)(nil),     // 15: rollcall.v1.CallEntry
-	(*SignedRenewal)(nil), // 16: rollcall.v1.SignedRenewal
-	(*ServerMessage)(nil), // 17: rollcall.v1.ServerMessage
-	(*Error)(nil),         // 18: rollcall.v1.Error
+	(*LeaseUpdate)(nil),   // 5: rollcall.v1.LeaseUpdate
+	(*Lease)(nil),         // 6: rollcall.v1.Lease
+	(*RoomUpdate)(nil),    // 7: rollcall.v1.RoomUpdate
+	(*RoomRemoval)(nil),   // 8: rollcall.v1.RoomRemoval
+	(*RoomEntry)(nil),     // 9: rollcall.v1.RoomEntry
+	(*RoomOrigin)(nil),    // 10: rollcall.v1.RoomOrigin
+	(*ServerRenewal)(nil), // 11: rollcall.v1.ServerRenewal
+	(*SessionOutput)(nil), // 12: rollcall.v1.SessionOutput
+	(*Attachment)(nil),    // 13: rollcall.v1.Attachment
+	(*Detachment)(nil),    // 14: rollcall.v1.Detachment
+	(*ClientMessage)(nil), // 15: rollcall.v1.ClientMessage
+	(*Removal)(nil),       // 16: rollcall.v1.Removal
+	(*CallEntry)(nil),     // 17: rollcall.v1.CallEntry
+	(*SignedRenewal)(nil), // 18: rollcall.v1.SignedRenewal
+	(*ServerMessage)(nil), // 19: rollcall.v1.ServerMessage
+	(*Error)(nil),         // 20: rollcall.v1.Error
 }
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
 	2,  // 1: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
-	13, // 2: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
+	15, // 2: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
 	3,  // 3: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
-	5,  // 4: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
-	10, // 5: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
-	9,  // 6: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
-	6,  // 7: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
-	7,  // 8: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
-	8,  // 9: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
-	14, // 10: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
-	15, // 11: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	16, // 12: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	16, // 13: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	11, // 14: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
-	12, // 15: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	17, // 16: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	18, // 17: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 4: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
+	12, // 5: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
+	11, // 6: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
+	5,  // 7: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
+	6,  // 8: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
+	8,  // 9: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
+	9,  // 10: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
+	10, // 11: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
+	16, // 12: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
+	17, // 13: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
+	18, // 14: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	18, // 15: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	13, // 16: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
+	14, // 17: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
+	19, // 18: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	20, // 19: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }
@@ -1148,7 +1323,7 @@ func file_rollcall_v1_edge_proto_init() {
 		(*SessionInput_Request)(nil),
 		(*SessionInput_Close)(nil),
 	}
-	file_rollcall_v1_edge_proto_msgTypes[10].OneofWrappers = []any{
+	file_rollcall_v1_edge_proto_msgTypes[12].OneofWrappers = []any{
 		(*SessionOutput_Attachment)(nil),
 		(*SessionOutput_Detachment)(nil),
 		(*SessionOutput_Message)(nil),
@@ -1160,7 +1335,7 @@ func file_rollcall_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_edge_proto_rawDesc), len(file_rollcall_v1_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -628,8 +628,9 @@ type EdgeLinkMessage struct {
 	//	*EdgeLinkMessage_EdgeBatch
 	//	*EdgeLinkMessage_CoreBatch
 	//	*EdgeLinkMessage_Keys
-	//	*EdgeLinkMessage_KeepAlives
-	Body          isEdgeLinkMessage_Body `protobuf_oneof:"body"`
+	Body isEdgeLinkMessage_Body `protobuf_oneof:"body"`
+	// Set in a follower's first message. It is random, and constant while the process runs.
+	EdgeId        uint64 `protobuf:"fixed64,6,opt,name=edge_id,json=edgeId,proto3" json:"edge_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,13 +706,11 @@ func (x *EdgeLinkMessage) GetKeys() *KeyPayload {
 	return nil
 }
 
-func (x *EdgeLinkMessage) GetKeepAlives() *KeepAliveTimes {
+func (x *EdgeLinkMessage) GetEdgeId() uint64 {
 	if x != nil {
-		if x, ok := x.Body.(*EdgeLinkMessage_KeepAlives); ok {
-			return x.KeepAlives
-		}
+		return x.EdgeId
 	}
-	return nil
+	return 0
 }
 
 type isEdgeLinkMessage_Body interface {
@@ -730,17 +729,11 @@ type EdgeLinkMessage_Keys struct {
 	Keys *KeyPayload `protobuf:"bytes,4,opt,name=keys,proto3,oneof"`
 }
 
-type EdgeLinkMessage_KeepAlives struct {
-	KeepAlives *KeepAliveTimes `protobuf:"bytes,5,opt,name=keep_alives,json=keepAlives,proto3,oneof"`
-}
-
 func (*EdgeLinkMessage_EdgeBatch) isEdgeLinkMessage_Body() {}
 
 func (*EdgeLinkMessage_CoreBatch) isEdgeLinkMessage_Body() {}
 
 func (*EdgeLinkMessage_Keys) isEdgeLinkMessage_Body() {}
-
-func (*EdgeLinkMessage_KeepAlives) isEdgeLinkMessage_Body() {}
 
 // KeyPayload is a payload of a key lane.
 type KeyPayload struct {
@@ -800,78 +793,6 @@ func (x *KeyPayload) GetPayload() []byte {
 func (x *KeyPayload) GetWrittenAtUs() int64 {
 	if x != nil {
 		return x.WrittenAtUs
-	}
-	return 0
-}
-
-// KeepAliveTimes lets the next leader continue the leases.
-type KeepAliveTimes struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The IDs, one after the other.
-	MembershipIds []byte  `protobuf:"bytes,1,opt,name=membership_ids,json=membershipIds,proto3" json:"membership_ids,omitempty"`
-	TimesUs       []int64 `protobuf:"varint,2,rep,packed,name=times_us,json=timesUs,proto3" json:"times_us,omitempty"`
-	// The list replaces all earlier ones.
-	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// The leader's last full renewal that this edge was sent. Every membership then had a running lease, and a time in these lists.
-	RenewedAtUs   int64 `protobuf:"varint,4,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeepAliveTimes) Reset() {
-	*x = KeepAliveTimes{}
-	mi := &file_rollcall_v1_node_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeepAliveTimes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeepAliveTimes) ProtoMessage() {}
-
-func (x *KeepAliveTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_node_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeepAliveTimes.ProtoReflect.Descriptor instead.
-func (*KeepAliveTimes) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *KeepAliveTimes) GetMembershipIds() []byte {
-	if x != nil {
-		return x.MembershipIds
-	}
-	return nil
-}
-
-func (x *KeepAliveTimes) GetTimesUs() []int64 {
-	if x != nil {
-		return x.TimesUs
-	}
-	return nil
-}
-
-func (x *KeepAliveTimes) GetIsComplete() bool {
-	if x != nil {
-		return x.IsComplete
-	}
-	return false
-}
-
-func (x *KeepAliveTimes) GetRenewedAtUs() int64 {
-	if x != nil {
-		return x.RenewedAtUs
 	}
 	return 0
 }
@@ -939,29 +860,22 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vGroupMember\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
-	"\bis_voter\x18\x03 \x01(\bR\aisVoter\"\xa4\x02\n" +
+	"\bis_voter\x18\x03 \x01(\bR\aisVoter\"\x83\x02\n" +
 	"\x0fEdgeLinkMessage\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x127\n" +
 	"\n" +
 	"edge_batch\x18\x02 \x01(\v2\x16.rollcall.v1.EdgeBatchH\x00R\tedgeBatch\x127\n" +
 	"\n" +
 	"core_batch\x18\x03 \x01(\v2\x16.rollcall.v1.CoreBatchH\x00R\tcoreBatch\x12-\n" +
-	"\x04keys\x18\x04 \x01(\v2\x17.rollcall.v1.KeyPayloadH\x00R\x04keys\x12>\n" +
-	"\vkeep_alives\x18\x05 \x01(\v2\x1b.rollcall.v1.KeepAliveTimesH\x00R\n" +
-	"keepAlivesB\x06\n" +
-	"\x04body\"k\n" +
+	"\x04keys\x18\x04 \x01(\v2\x17.rollcall.v1.KeyPayloadH\x00R\x04keys\x12\x17\n" +
+	"\aedge_id\x18\x06 \x01(\x06R\x06edgeIdB\x06\n" +
+	"\x04bodyJ\x04\b\x05\x10\x06\"k\n" +
 	"\n" +
 	"KeyPayload\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\"\n" +
-	"\rwritten_at_us\x18\x03 \x01(\x03R\vwrittenAtUs\"\x97\x01\n" +
-	"\x0eKeepAliveTimes\x12%\n" +
-	"\x0emembership_ids\x18\x01 \x01(\fR\rmembershipIds\x12\x19\n" +
-	"\btimes_us\x18\x02 \x03(\x03R\atimesUs\x12\x1f\n" +
-	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\x12\"\n" +
-	"\rrenewed_at_us\x18\x04 \x01(\x03R\vrenewedAtUsB\xa4\x01\n" +
+	"\rwritten_at_us\x18\x03 \x01(\x03R\vwrittenAtUsB\xa4\x01\n" +
 	"\x0fcom.rollcall.v1B\tNodeProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -976,7 +890,7 @@ func file_rollcall_v1_node_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_node_proto_rawDescData
 }
 
-var file_rollcall_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_rollcall_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_rollcall_v1_node_proto_goTypes = []any{
 	(*NodeMessage)(nil),     // 0: rollcall.v1.NodeMessage
 	(*LogPosition)(nil),     // 1: rollcall.v1.LogPosition
@@ -986,31 +900,29 @@ var file_rollcall_v1_node_proto_goTypes = []any{
 	(*GroupMember)(nil),     // 5: rollcall.v1.GroupMember
 	(*EdgeLinkMessage)(nil), // 6: rollcall.v1.EdgeLinkMessage
 	(*KeyPayload)(nil),      // 7: rollcall.v1.KeyPayload
-	(*KeepAliveTimes)(nil),  // 8: rollcall.v1.KeepAliveTimes
-	(*NodeStatus)(nil),      // 9: rollcall.v1.NodeStatus
-	(*Stamp)(nil),           // 10: rollcall.v1.Stamp
-	(*EdgeBatch)(nil),       // 11: rollcall.v1.EdgeBatch
-	(*CoreBatch)(nil),       // 12: rollcall.v1.CoreBatch
+	(*NodeStatus)(nil),      // 8: rollcall.v1.NodeStatus
+	(*Stamp)(nil),           // 9: rollcall.v1.Stamp
+	(*EdgeBatch)(nil),       // 10: rollcall.v1.EdgeBatch
+	(*CoreBatch)(nil),       // 11: rollcall.v1.CoreBatch
 }
 var file_rollcall_v1_node_proto_depIdxs = []int32{
 	2,  // 0: rollcall.v1.NodeMessage.report:type_name -> rollcall.v1.NodeReport
 	1,  // 1: rollcall.v1.NodeMessage.lost:type_name -> rollcall.v1.LogPosition
 	1,  // 2: rollcall.v1.NodeMessage.acknowledged:type_name -> rollcall.v1.LogPosition
 	1,  // 3: rollcall.v1.NodeReport.last_entry:type_name -> rollcall.v1.LogPosition
-	9,  // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
+	8,  // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
 	1,  // 5: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
 	1,  // 6: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
 	5,  // 7: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
-	10, // 8: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
-	11, // 9: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
-	12, // 10: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
+	9,  // 8: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
+	10, // 9: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
+	11, // 10: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
 	7,  // 11: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
-	8,  // 12: rollcall.v1.EdgeLinkMessage.keep_alives:type_name -> rollcall.v1.KeepAliveTimes
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_node_proto_init() }
@@ -1031,7 +943,6 @@ func file_rollcall_v1_node_proto_init() {
 		(*EdgeLinkMessage_EdgeBatch)(nil),
 		(*EdgeLinkMessage_CoreBatch)(nil),
 		(*EdgeLinkMessage_Keys)(nil),
-		(*EdgeLinkMessage_KeepAlives)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1039,7 +950,7 @@ func file_rollcall_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_node_proto_rawDesc), len(file_rollcall_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,3 +75,15 @@ test("only a confirmation restarts the unconfirmed time", async () => {
   clock.now += second;
   assert.equal(membership.getUnconfirmedMs(), 1_000);
 });
+
+test("the lease counts from the last keep-alive that the server dates", async () => {
+  const { clock, membership, getDates, applySnapshot } = await createFixture();
+  await applySnapshot();
+  assert.equal(membership.getLeaseAgeMs(), 0);
+  const keepAliveAtUs = BigInt(clock.now);
+  clock.now += 4 * second;
+  await membership.applyDelta(create(RosterDeltaSchema, { keepAliveAtUs }), getDates());
+  clock.now += second;
+  await membership.applyDelta(create(RosterDeltaSchema, { confirmations: [{ origin: 1 }] }), getDates());
+  assert.equal(membership.getLeaseAgeMs(), 5_001);
+});

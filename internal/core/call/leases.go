@@ -1,0 +1,100 @@
+package call
+
+import (
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Each seal tells every edge of the keep-alives that it has applied. An edge dates its replies by them, and the next
+// leader continues from them. See journal/lease-handover.md.
+
+// leaseReplication is the part of a Machine that passes leases to the edges and takes them from the previous leader.
+type leaseReplication struct {
+	// changedLeases has the memberships, ended ones included, of which the edges have yet to be told.
+	changedLeases []*membership
+	// inheritedKeepAlives has the previous leader's leases that no membership has taken yet. It was complete at inheritedAsOf,
+	// which is zero without a failover.
+	inheritedKeepAlives map[event.MembershipID]clock.Time
+	inheritedAsOf       clock.Time
+	// nodeLostAt is the last loss of a node. The leases that were running then get limits.LossCredit.
+	nodeLostAt clock.Time
+}
+
+func (m *Machine) inheritLeases(inherited *pb.LeaseUpdate) {
+	if inherited == nil {
+		return
+	}
+	m.inheritedKeepAlives = make(map[event.MembershipID]clock.Time, len(inherited.Leases))
+	for _, listed := range inherited.Leases {
+		m.inheritedKeepAlives[event.MembershipID(listed.MembershipId)] = clock.Time(listed.KeepAliveAtUs)
+	}
+	m.inheritedAsOf, m.nodeLostAt = clock.Time(inherited.AsOfUs), m.options.StartedAt
+}
+
+// takeInheritedKeepAlive returns zero for a membership that must resume.
+func (m *Machine) takeInheritedKeepAlive(id event.MembershipID) clock.Time {
+	keepAliveAt, isInherited := m.inheritedKeepAlives[id]
+	if !isInherited && !m.recovery.HasLostEvents() {
+		return m.inheritedAsOf // It joined after the last update that this node got.
+	}
+	delete(m.inheritedKeepAlives, id)
+	if len(m.inheritedKeepAlives) == 0 {
+		m.inheritedKeepAlives = nil // An emptied map keeps its capacity.
+	}
+	return keepAliveAt
+}
+
+// extendLease records a keep-alive. It has no effect on the lease while the membership is unresumed (resume.go).
+func (m *Machine) extendLease(member *membership, writtenAt clock.Time) {
+	member.keepAliveAt = max(member.keepAliveAt, writtenAt)
+	if !member.isUnresumed {
+		member.lease.Extend(member.keepAliveAt)
+		m.markLeaseChanged(member)
+	}
+}
+
+// RecordNodeLoss reports that keep-alives may have gone to a node that did not pass them on.
+func (m *Machine) RecordNodeLoss() { m.nodeLostAt = m.now }
+
+// applyLossCredit reports whether the credit has restored a lease that was due. It counts from the keep-alive, so
+// several losses do not add up.
+func (m *Machine) applyLossCredit(due *membership) bool {
+	if due.isUnresumed || due.keepAliveAt > m.nodeLostAt {
+		return false
+	}
+	due.lease.Extend(due.keepAliveAt.Add(limits.LossCredit))
+	return m.leases.Restore(due.lease, m.now)
+}
+
+func (m *Machine) markLeaseChanged(member *membership) {
+	if !member.isLeaseChanged {
+		member.isLeaseChanged, m.changedLeases = true, append(m.changedLeases, member)
+	}
+}
+
+func (m *Machine) takeChangedLeases() []*pb.Lease {
+	leases := make([]*pb.Lease, len(m.changedLeases))
+	for index, member := range m.changedLeases {
+		member.isLeaseChanged, leases[index] = false, m.describeLease(member)
+	}
+	m.changedLeases = nil
+	return leases
+}
+
+func (m *Machine) listLeases() []*pb.Lease {
+	leases := make([]*pb.Lease, 0, len(m.memberships))
+	for _, member := range m.memberships {
+		leases = append(leases, m.describeLease(member))
+	}
+	return leases
+}
+
+func (m *Machine) describeLease(member *membership) *pb.Lease {
+	described := &pb.Lease{MembershipId: member.entry.ID[:], HasEnded: m.memberships[member.entry.ID] != member}
+	if !member.isUnresumed {
+		described.KeepAliveAtUs = int64(member.keepAliveAt)
+	}
+	return described
+}

@@ -1,0 +1,133 @@
+package edge
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// maxLeaseLag is how far a device's date of its lease may trail the core's. A reply dates the keep-alive before the one that it
+	// answers, so only a late keep-alive exceeds this, and costs another write.
+	maxLeaseLag = limits.KeepAliveInterval + 500*time.Millisecond
+	// leaseWriteDelay lets that write merge with another.
+	leaseWriteDelay = 200 * time.Millisecond
+)
+
+// leaseReplica has the leases of all the server's memberships, on the edge's clock. It is safe for concurrent use.
+type leaseReplica struct {
+	mutex sync.Mutex // guards the fields below
+	byID  map[event.MembershipID]*replicatedLease
+	// timeline is the last LeaseUpdate without its leases, or nil.
+	timeline *pb.LeaseUpdate
+}
+
+// replicatedLease is shared by the replica and an outbox, so that neither takes the other's lock for a keep-alive.
+type replicatedLease struct {
+	// keepAliveAt is the clock.Time of Lease.keep_alive_at_us, and sentKeepAliveAt the latest that this edge has written to the device.
+	keepAliveAt, sentKeepAliveAt atomic.Int64
+	// outbox is nil unless the membership has one on this edge.
+	outbox atomic.Pointer[outbox]
+}
+
+func (l *replicatedLease) isLagging() bool {
+	return clock.Time(l.keepAliveAt.Load()).Sub(clock.Time(l.sentKeepAliveAt.Load())) > maxLeaseLag
+}
+
+// takeKeepAliveTime returns the keep_alive_at_us of a snapshot or a delta. It needs the room's mutex.
+func (o *outbox) takeKeepAliveTime(isResynchronizing bool) uint64 {
+	keepAliveAt, sentAt := o.lease.keepAliveAt.Load(), o.lease.sentKeepAliveAt.Load()
+	o.lease.sentKeepAliveAt.Store(max(keepAliveAt, sentAt))
+	if !o.hasVersions || (keepAliveAt <= sentAt && !isResynchronizing) {
+		return 0
+	}
+	return uint64(keepAliveAt)
+}
+
+// getLeaseStartTime returns the last keep-alive that any core has applied. It takes the room's mutex.
+func (o *outbox) getLeaseStartTime() clock.Time {
+	o.room.mutex.Lock()
+	defer o.room.mutex.Unlock()
+	return clock.Time(max(o.lease.keepAliveAt.Load(), o.lease.sentKeepAliveAt.Load()))
+}
+
+// findLease returns an empty lease for an unknown membership.
+func (r *leaseReplica) findLease(id event.MembershipID) *replicatedLease {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if found := r.byID[id]; found != nil {
+		return found
+	}
+	return &replicatedLease{}
+}
+
+// applyUpdate returns the outboxes whose leases are lagging. With isComplete, update lists every lease.
+func (r *leaseReplica) applyUpdate(update *pb.LeaseUpdate, isComplete bool, convertTime func(clock.Time) clock.Time) (lagging []*outbox) {
+	convert := func(coreTimeUs int64) int64 { return int64(convertTime(clock.Time(coreTimeUs))) }
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.byID
+	if isComplete || previous == nil {
+		r.byID = make(map[event.MembershipID]*replicatedLease, len(update.Leases))
+	}
+	for _, stated := range update.Leases {
+		id := event.MembershipID(stated.MembershipId)
+		if stated.HasEnded {
+			delete(r.byID, id)
+			continue
+		}
+		changed := previous[id]
+		if changed == nil {
+			changed = &replicatedLease{}
+		}
+		r.byID[id] = changed
+		changed.keepAliveAt.Store(convert(stated.KeepAliveAtUs))
+		if own := changed.outbox.Load(); own != nil && changed.isLagging() {
+			lagging = append(lagging, own)
+		}
+	}
+	r.timeline = &pb.LeaseUpdate{
+		AsOfUs: convert(update.AsOfUs), StartedAtUs: convert(update.StartedAtUs), RenewedAtUs: convert(update.RenewedAtUs),
+		GraceStartedAtUs: convert(update.GraceStartedAtUs), GraceDurationUs: update.GraceDurationUs,
+	}
+	return lagging
+}
+
+// applyLeases takes the LeaseUpdate of a batch, which may be nil.
+func (e *Edge) applyLeases(update *pb.LeaseUpdate, isComplete bool, convertTime func(clock.Time) clock.Time) {
+	if update == nil {
+		return
+	}
+	now := e.options.Clock.Now()
+	for _, own := range e.leases.applyUpdate(update, isComplete, convertTime) {
+		own.room.mutex.Lock()
+		if own.hasVersions {
+			own.writeBy(now.Add(leaseWriteDelay), budget.Update, now)
+		}
+		own.room.mutex.Unlock()
+	}
+}
+
+// DescribeLeases returns the complete replica, from which a new leader on this node continues. It returns nil if the
+// replica is older than limits.MaxHandoverAge, since the server has then been down.
+func (e *Edge) DescribeLeases() *pb.LeaseUpdate {
+	r := &e.leases
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if e.options.Clock.Now().Sub(clock.Time(r.timeline.GetAsOfUs())) > limits.MaxHandoverAge {
+		return nil
+	}
+	described := proto.CloneOf(r.timeline)
+	for id, listed := range r.byID {
+		described.Leases = append(described.Leases, &pb.Lease{MembershipId: id[:], KeepAliveAtUs: listed.keepAliveAt.Load()})
+	}
+	return described
+}

@@ -1,0 +1,102 @@
+package edge
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func (d *testDevice) applyLease(keepAliveAt clock.Time) {
+	leases := []*pb.Lease{{MembershipId: d.id[:], KeepAliveAtUs: int64(keepAliveAt)}}
+	d.server.applyBatch(&pb.CoreBatch{Leases: &pb.LeaseUpdate{Leases: leases, AsOfUs: int64(d.server.call.clock.Now())}})
+}
+
+// addLeasedDevice returns an attached device whose lease counts from now.
+func (c *testCall) addLeasedDevice(isReleasedSDK bool) *testDevice {
+	d := c.newDevice("a", false)
+	d.isReleasedSDK = isReleasedSDK
+	d.applyLease(c.clock.Now())
+	c.publish(&pb.RoomUpdate{Entries: []*pb.RoomEntry{d.entry}})
+	d.connect(false)
+	return d
+}
+
+func (v deviceView) getKeepAliveTime() (keepAliveAt clock.Time) {
+	for _, frame := range v.frames {
+		for _, message := range frame.Messages {
+			keepAliveAt = max(keepAliveAt, clock.Time(message.GetSnapshot().GetKeepAliveAtUs()), clock.Time(message.GetDelta().GetKeepAliveAtUs()))
+		}
+	}
+	return keepAliveAt
+}
+
+func TestReplyDatesTheLastAppliedKeepAliveInOneWrite(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		d, appliedAt := c.addLeasedDevice(false), c.clock.Now()
+		frameCount := len(d.waitForView(limits.KeepAliveInterval).frames)
+		for index, isApplied := range []bool{true, true, false, false, false} {
+			sentAt := c.clock.Now()
+			d.sendKeepAlive()
+			if actual := d.getView().getKeepAliveTime(); actual != appliedAt {
+				c.Errorf("reply %d dates %d, expected %d", index, actual, appliedAt)
+			}
+			if isApplied {
+				d.applyLease(sentAt)
+				appliedAt = sentAt
+			}
+			if count := len(d.waitForView(limits.KeepAliveInterval).frames) - frameCount; count != index+1 {
+				c.Errorf("%d keep-alives caused %d writes, expected one each", index+1, count)
+			}
+		}
+	})
+}
+
+func TestLateKeepAliveIsDatedOnceItIsApplied(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		current, released := c.addLeasedDevice(false), c.addLeasedDevice(true)
+		frameCount, sentAt := len(released.waitForView(2*limits.KeepAliveInterval).frames), c.clock.Now()
+		for _, d := range c.devices {
+			d.sendKeepAlive()
+			d.applyLease(sentAt)
+		}
+		if actual := current.waitForView(time.Second / 2).getKeepAliveTime(); actual != sentAt {
+			c.Errorf("the device has the date %d, expected %d", actual, sentAt)
+		}
+		if view := released.getView(); len(view.frames) != frameCount+1 || view.getKeepAliveTime() != 0 {
+			c.Errorf("a device of version 0.1 got %d writes and the date %d, expected 1 and none", len(view.frames)-frameCount, view.getKeepAliveTime())
+		}
+	})
+}
+
+func TestLeaseReplicaIsCompleteOrAbsent(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		a := c.servers["a"]
+		if described := a.edge.DescribeLeases(); described != nil {
+			c.Errorf("an edge without an update describes %v, expected nil", described)
+		}
+		ended, omitted, unresumed := c.addLeasedDevice(false), c.addLeasedDevice(false), c.addLeasedDevice(false)
+		requireLeaseCount := func(expected int) {
+			c.Helper()
+			if described := a.edge.DescribeLeases(); len(described.GetLeases()) != expected {
+				c.Fatalf("the replica is %v, expected %d leases", described, expected)
+			}
+		}
+		asOf := int64(c.clock.Now())
+		a.applyBatch(&pb.CoreBatch{Leases: &pb.LeaseUpdate{AsOfUs: asOf, Leases: []*pb.Lease{{MembershipId: ended.id[:], HasEnded: true}}}})
+		requireLeaseCount(2)
+		omitted.disconnect()
+		a.link.Close(errors.New("deposed"))
+		a.connectCore()
+		a.applyBatch(&pb.CoreBatch{IsComplete: true, Leases: &pb.LeaseUpdate{AsOfUs: asOf, Leases: []*pb.Lease{{MembershipId: unresumed.id[:]}}}})
+		requireLeaseCount(1)
+		if keepAliveAt := a.edge.DescribeLeases().Leases[0].KeepAliveAtUs; keepAliveAt != 0 {
+			c.Errorf("the unresumed membership has the keep-alive %d, expected 0", keepAliveAt)
+		}
+		time.Sleep(limits.MaxHandoverAge + time.Millisecond)
+		requireLeaseCount(0)
+	})
+}
