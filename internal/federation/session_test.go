@@ -271,3 +271,54 @@ func FuzzReadFrames(f *testing.F) {
 		}
 	})
 }
+
+// sendCallTraffic sends the keys of a large call that is filling: small messages all the time, and a
+// bundle of bundleSize every 400 ms. It returns the longest latency of a bundle after the first.
+func sendCallTraffic(t *testing.T, a, b *testServer, bundleSize int) (longest time.Duration) {
+	t.Helper()
+	link, count := a.getLink(b), len(b.listDeliveries(LaneKeys))
+	for round := range 10 {
+		for range 8 {
+			link.Send(LaneKeys, make([]byte, probeSpacing))
+			time.Sleep(50 * time.Millisecond)
+		}
+		link.Send(LaneKeys, make([]byte, bundleSize))
+		sentAt := time.Now()
+		for count += 9; len(b.listDeliveries(LaneKeys)) < count; {
+			time.Sleep(time.Millisecond)
+		}
+		if round > 0 {
+			longest = max(longest, time.Since(sentAt))
+		}
+	}
+	return longest
+}
+
+func TestRecurringBurstsWaitForNoAcknowledgement(t *testing.T) {
+	runFederation(t, 2, func(t *testing.T, f *testFederation) {
+		a, b := f.connectPair()
+		if latency := sendCallTraffic(t, a, b, 2*initialWindowSize); latency > roundTrip/2+5*time.Millisecond {
+			t.Errorf("a bundle took %v, expected half a round trip of %v", latency, roundTrip)
+		}
+	})
+}
+
+func TestBurstUnderANewCapDrainsInTimeOrReplacesTheLink(t *testing.T) {
+	for size := 24 << 10; size <= secondWindowSize; size += size / 4 {
+		t.Run(fmt.Sprint(size, " bytes"), func(t *testing.T) {
+			runFederation(t, 2, func(t *testing.T, f *testFederation) {
+				a, b := f.connectPair()
+				sendCallTraffic(t, a, b, 2*initialWindowSize)
+				time.Sleep(roundTrip)
+				f.SetConditions(a.name, b.name, memnet.Conditions{Latency: roundTrip / 2, BytesPerSecond: 8_000, BufferSize: 1 << 30})
+				a.getLink(b).Send(LaneKeys, make([]byte, size))
+				time.Sleep(time.Millisecond)
+				a.getLink(b).Send(LaneEvents, make([]byte, 300))
+				time.Sleep(congestedDelay + 3*tickInterval)
+				if a.sumMetric("link_closes_total", "congested") == 0 {
+					waitUntil(t, "the event", 5*time.Second-congestedDelay-3*tickInterval, func() bool { return len(b.listDeliveries(LaneEvents)) > 0 })
+				}
+			})
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -12,9 +13,11 @@ import (
 const (
 	// initialWindowSize is sent before the path's rate is known. P1: it drains in 4.1 s at 64 kbit/s.
 	initialWindowSize = 32 << 10
-	// secondWindowSize follows once most of an initial window has arrived with little delay.
-	secondWindowSize = 256 << 10
-	minWindowSize    = 8 << 10
+	// secondWindowSize follows once most of an initial window has arrived in one round trip with little delay. It
+	// stays for secondWindowLifetime, since each burst that exceeds the window delays a join by a round trip.
+	secondWindowSize     = 256 << 10
+	secondWindowLifetime = 2 * time.Second
+	minWindowSize        = 8 << 10
 	// maxWindowGain bounds the growth per round trip, because the burst allowance of a rate limiter
 	// looks like a fast path.
 	maxWindowGain = 4
@@ -36,10 +39,9 @@ const (
 	minTargetDelay = 300 * time.Millisecond
 	maxTargetDelay = time.Second
 
-	// A path that slows down under a large window holds events behind all of it. Past these bounds,
+	// A path that slows down under a large window holds events behind all of it. Past this delay,
 	// a new connection is faster than waiting.
-	congestedFlightSize = initialWindowSize + int64(laneCount)*laneReserve
-	congestedDelay      = 3 * time.Second
+	congestedDelay = 3 * time.Second
 	// acknowledgementTimeout bounds the probes that a peer leaves unanswered.
 	acknowledgementTimeout = time.Minute
 )
@@ -65,6 +67,8 @@ type probe struct {
 	sendDuration time.Duration
 	// isBaseline means that this link had too little in flight to have delayed the probe.
 	isBaseline bool
+	// exceedsInitialWindow means that a new connection would have had less in flight.
+	exceedsInitialWindow bool
 }
 
 // sendWindow bounds the bytes that the lanes below LaneEvents have between the two applications,
@@ -74,9 +78,11 @@ type sendWindow struct {
 	size int64
 	// floorSize is the least size while probes show little delay: a low rate then shows low demand, not
 	// low capacity.
-	floorSize    int64
-	sent, acked  laneSizes
-	unprobedSize int64
+	floorSize int64
+	// secondWindowUntil is when low demand ends secondWindowSize.
+	secondWindowUntil clock.Time
+	sent, acked       laneSizes
+	unprobedSize      int64
 
 	// probes await an acknowledgement. The first has the number ackedProbeCount+1.
 	probes                 []probe
@@ -95,7 +101,7 @@ type sendWindow struct {
 
 // forgetCapacity returns to the size that is safe on an unknown path.
 func (w *sendWindow) forgetCapacity() {
-	w.size, w.floorSize, w.isDraining = initialWindowSize, initialWindowSize, false
+	w.size, w.floorSize, w.secondWindowUntil, w.isDraining = initialWindowSize, initialWindowSize, 0, false
 }
 
 // beginBatch returns how many bytes the next write should carry. A quarter of the window keeps
@@ -132,6 +138,7 @@ func (w *sendWindow) endBatch(now clock.Time) int64 {
 	isDrained := w.isDraining && w.getWindowedFlightSize() <= minWindowSize
 	w.probes = append(w.probes, probe{
 		sentAt: now, sent: w.sent, ackedTotal: w.acked.computeTotal(), isBaseline: flightSize <= laneReserve || isDrained,
+		exceedsInitialWindow: w.size > initialWindowSize && w.getWindowedFlightSize() > initialWindowSize+laneReserve,
 	})
 	w.probes[len(w.probes)-1].sendDuration = now.Sub(w.probes[0].sentAt)
 	w.unprobedSize, w.lastProbeAt = 0, now
@@ -170,13 +177,17 @@ func (w *sendWindow) resize(deliveredSize int64, queueDelay time.Duration, now c
 		w.size = max(size, w.floorSize)
 		if deliveredSize < w.floorSize*3/4 {
 			w.size = w.floorSize // Traffic that fits it must not leave a larger window open for a new cap.
-		} else if gain == maxWindowGain && w.floorSize == initialWindowSize {
-			w.size = max(size, secondWindowSize)
+		}
+		if deliveredSize >= initialWindowSize*3/4 && gain == maxWindowGain && w.floorSize == initialWindowSize {
+			w.secondWindowUntil = now.Add(secondWindowLifetime)
+		}
+		if now < w.secondWindowUntil {
+			w.size = max(w.size, secondWindowSize)
 		}
 	case now.Sub(w.baselineAt) > max(baselineLifetime, baselineRoundTripCount*w.baseRoundTrip):
-		w.floorSize, w.isDraining = min(size, initialWindowSize), true
+		w.floorSize, w.secondWindowUntil, w.isDraining = min(size, initialWindowSize), 0, true
 	default:
-		w.size = size
+		w.size, w.secondWindowUntil = size, 0
 	}
 }
 
@@ -186,7 +197,7 @@ func (w *sendWindow) checkProgress(since, now clock.Time) error {
 		return nil
 	}
 	delay := now.Sub(max(w.probes[0].sentAt, since)) - w.baseRoundTrip
-	if delay > acknowledgementTimeout || delay > congestedDelay && w.getWindowedFlightSize() > congestedFlightSize {
+	if delay > acknowledgementTimeout || delay > congestedDelay && slices.ContainsFunc(w.probes, func(sent probe) bool { return sent.exceedsInitialWindow }) {
 		return fmt.Errorf("%w: %d bytes are in flight, the oldest for %v", errCongested, w.getFlightSize(), delay.Round(time.Millisecond))
 	}
 	return nil
