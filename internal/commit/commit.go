@@ -18,11 +18,9 @@ import (
 )
 
 const (
-	// MinSyncInterval makes a busy server's inputs share an fsync and a write to each link, however
-	// fast its disk is. journal/server-speed.md has the gain.
-	MinSyncInterval = 4 * time.Millisecond
-	// overloadSyncInterval replaces it while an edge is overloaded, which saves packets and CPU time.
-	overloadSyncInterval = 25 * time.Millisecond
+	// OverloadSyncInterval is the least time between two syncs while an edge is overloaded, which saves packets
+	// and CPU time. Otherwise a sync waits only for the previous one; see journal/join-latency.md.
+	OverloadSyncInterval = 25 * time.Millisecond
 	// maxLogRecordSize starts another mirror record, so that each fits in one link message.
 	maxLogRecordSize = 1 << 20
 	// MaxEventCount makes peers wait, and sheds joins, when the disk cannot keep up.
@@ -153,9 +151,8 @@ func (p *Pipeline) IsBehind(now clock.Time) bool {
 func (p *Pipeline) TakeBatch(now clock.Time, isOverloaded bool) *Batch {
 	sealed := p.open
 	p.open = &Batch{mirrorIndex: sealed.mirrorIndex, released: make(chan struct{})}
-	sealed.syncInterval = MinSyncInterval
 	if isOverloaded {
-		sealed.syncInterval = overloadSyncInterval
+		sealed.syncInterval = OverloadSyncInterval
 	}
 	if sealed.needsSync {
 		p.startedAt.Store(int64(now))
@@ -173,7 +170,7 @@ func (p *Pipeline) Wake() {
 
 // Run commits batches until ctx ends, which is no error, or until Seal or the store fails.
 func (p *Pipeline) Run(ctx context.Context) error {
-	pacer := &clock.Pacer{Clock: p.options.Clock, Interval: MinSyncInterval}
+	pacer := &clock.Pacer{Clock: p.options.Clock}
 	for {
 		select {
 		case <-ctx.Done():

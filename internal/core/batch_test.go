@@ -3,12 +3,14 @@ package core
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/rollcall/rollcall/internal/commit"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 func countObservations(t *testing.T, histogram prometheus.Metric) uint64 {
@@ -19,25 +21,31 @@ func countObservations(t *testing.T, histogram prometheus.Metric) uint64 {
 	return metric.GetHistogram().GetSampleCount()
 }
 
-func TestBusyServerSharesFsyncsAndIdleServerAddsNoDelay(t *testing.T) {
-	runFederation(t, abc[:1], func(f *testFederation) {
-		const intervalCount, joinsPerInterval = 10, 8
-		a, startedAt := f.servers["a"], time.Now()
-		roomID := a.createRoom()
-		if elapsed := time.Since(startedAt); elapsed != 0 {
-			t.Errorf("an idle server's commit took %v, expected 0", elapsed)
-		}
-		initialCount := countObservations(t, a.engine.options.Metrics.commitDuration)
-		var last *testDevice
-		for index := range intervalCount * joinsPerInterval {
-			last = a.join(fmt.Sprint("u", index), roomID)
-			time.Sleep(commit.MinSyncInterval / joinsPerInterval)
-		}
-		if count := len(last.getView().userIDs); count != intervalCount*joinsPerInterval {
-			t.Errorf("the roster has %d members, expected %d", count, intervalCount*joinsPerInterval)
-		}
-		if count := countObservations(t, a.engine.options.Metrics.commitDuration) - initialCount; count != intervalCount {
-			t.Errorf("the joins took %d fsyncs, expected %d", count, intervalCount)
-		}
-	})
+func TestOnlyAnOverloadedServerDelaysFsyncs(t *testing.T) {
+	const intervalCount, joinsPerInterval = 10, 8
+	for isOverloaded, expectedCount := range map[bool]uint64{false: intervalCount * joinsPerInterval, true: intervalCount + 1} {
+		t.Run(fmt.Sprint("isOverloaded=", isOverloaded), func(t *testing.T) {
+			runFederation(t, abc[:1], func(f *testFederation) {
+				a := f.servers["a"]
+				roomID := a.createRoom()
+				otherEdge := a.engine.AttachEdge(func(*pb.CoreBatch) {})
+				if err := otherEdge.ApplyBatch(&pb.EdgeBatch{IsOverloaded: isOverloaded}, nil); err != nil {
+					t.Fatal(err)
+				}
+				initialCount := countObservations(t, a.engine.options.Metrics.commitDuration)
+				var last *testDevice
+				for index := range intervalCount * joinsPerInterval {
+					last = a.join(fmt.Sprint("u", index), roomID)
+					time.Sleep(commit.OverloadSyncInterval / joinsPerInterval)
+				}
+				synctest.Wait()
+				if count := len(last.getView().userIDs); count != intervalCount*joinsPerInterval {
+					t.Errorf("the roster has %d members, expected %d", count, intervalCount*joinsPerInterval)
+				}
+				if count := countObservations(t, a.engine.options.Metrics.commitDuration) - initialCount; count != expectedCount {
+					t.Errorf("the joins took %d fsyncs, expected %d", count, expectedCount)
+				}
+			})
+		})
+	}
 }
