@@ -22,7 +22,9 @@ const (
 	roundIntervalPerMember = 16 * time.Microsecond
 	minRoundInterval       = time.Millisecond
 	maxRoundInterval       = 32 * time.Millisecond
-	// maxJoinerInterval replaces it for the keys that converge on one joiner.
+	// A join waits for the last write of a round, and each takes 25 to 50 µs. So several goroutines share a large round.
+	minWriterShare, maxWriterCount = 64, 4
+	// maxJoinerInterval replaces the round interval for the keys that converge on one joiner.
 	maxJoinerInterval = 4 * time.Millisecond
 	// joinDuration is how long the keys from and for a new member count as part of its join.
 	joinDuration = 2 * time.Second
@@ -194,6 +196,14 @@ func (r *room) runRound() {
 	r.wakeAt = never
 	r.wakeBy(nextAt, now)
 	r.mutex.Unlock()
+	writerCount := min(max(len(due)/minWriterShare, 1), maxWriterCount)
+	for index := 1; index < writerCount; index++ {
+		go requestWrites(due[index*len(due)/writerCount:(index+1)*len(due)/writerCount], now)
+	}
+	requestWrites(due[:len(due)/writerCount], now)
+}
+
+func requestWrites(due []dueWrite, now clock.Time) {
 	for _, write := range due {
 		write.session.requestWrite(write.class, now)
 	}
