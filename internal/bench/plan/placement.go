@@ -10,8 +10,14 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 )
 
-// maxServerSetDrawCount bounds the draws of one call's servers before the emptiest are taken.
-const maxServerSetDrawCount = 20
+const (
+	// maxServerSetDrawCount bounds the draws of one call's servers before the emptiest are taken.
+	maxServerSetDrawCount = 20
+	// maxExcessCount is how many devices a server may get beyond its share. It leaves a small scenario to chance.
+	maxExcessCount = 500
+	// excessWeight replaces the weight of a server beyond that, which a call then takes only if it has no other.
+	excessWeight = 1e-12
+)
 
 // placer assigns slots to servers by Zipf weight, within each server's capacity.
 type placer struct {
@@ -21,6 +27,9 @@ type placer struct {
 	weights      []float64
 	freeCounts   []int
 	redrawCounts []int
+	// shareCounts has the devices that each server still lacks of its share of the calls that draw their servers. It is nil
+	// if a share exceeds its server's capacity.
+	shareCounts []float64
 }
 
 func newPlacer(servers scenario.Servers, random *rand.Rand) *placer {
@@ -31,6 +40,38 @@ func newPlacer(servers scenario.Servers, random *rand.Rand) *placer {
 		p.freeCounts = append(p.freeCounts, servers.GetCapacity(server))
 	}
 	return p
+}
+
+// assignShares divides the devices of the calls that draw their servers by weight. Such a call draws by weight twice, for its
+// servers and for each device, which alone gives the first of 40 servers 29% more than its share at an exponent of 1.
+func (p *placer) assignShares(calls []*Call) {
+	deviceCount, totalWeight := 0, 0.0
+	for _, call := range calls {
+		if call.Group.Servers == nil {
+			deviceCount += len(call.Slots)
+		}
+	}
+	for _, weight := range p.weights {
+		totalWeight += weight
+	}
+	var shareCounts []float64
+	for server, weight := range p.weights {
+		shareCounts = append(shareCounts, float64(deviceCount)*weight/totalWeight)
+		if shareCounts[server] > float64(p.freeCounts[server]) {
+			return
+		}
+	}
+	p.shareCounts = shareCounts
+}
+
+// chargeShares follows the placement of a call that drew its servers.
+func (p *placer) chargeShares(deviceCounts map[int]int) {
+	for server, deviceCount := range deviceCounts {
+		p.shareCounts[server] -= float64(deviceCount)
+		if p.shareCounts[server] <= -maxExcessCount {
+			p.weights[server] = min(p.weights[server], excessWeight)
+		}
+	}
 }
 
 // placeCall sets call.Servers and the server of each slot.
@@ -55,6 +96,9 @@ func (p *placer) placeCall(call *Call) error {
 		server, candidates = p.drawFreeServer(candidates)
 		deviceCounts[server]++
 		p.freeCounts[server]--
+	}
+	if call.Group.Servers == nil && p.shareCounts != nil {
+		p.chargeShares(deviceCounts)
 	}
 	call.Slots = call.Slots[:0]
 	for _, server := range call.Servers {

@@ -55,6 +55,7 @@ func New(s *scenario.Scenario) (*Plan, error) {
 	}
 
 	placer := newPlacer(s.Servers, random)
+	placer.assignShares(p.Calls)
 	for _, call := range sortByConstraint(p.Calls) {
 		if err := placer.placeCall(call); err != nil {
 			return nil, fmt.Errorf("call group %q: %w", call.Group.Name, err)

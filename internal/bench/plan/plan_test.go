@@ -76,6 +76,22 @@ func TestDevicesFollowZipfWeights(t *testing.T) {
 	}
 }
 
+func TestDevicesOfSmallCallsFollowZipfWeights(t *testing.T) {
+	const meetings = `{"count": 30000, "devices": {"min": 2, "max": 50, "mean": 6.6}, "servers_per_call": {"min": 1, "max": 4}}`
+	deviceCounts := countDevicesByServer(buildPlan(t, 1, `"count": 40, "zipf_s": 1, "max_devices": 100000`, meetings))
+	const harmonicNumber = 4.2785
+	for server, deviceCount := range deviceCounts[:4] {
+		assertNear(t, "device count", deviceCount, 30000*6.6/harmonicNumber/float64(server+1), 0.06)
+	}
+}
+
+func TestShareLeavesACallItsServerCount(t *testing.T) {
+	p := buildPlan(t, 1, `"count": 3, "zipf_s": 2`, `{"count": 3000, "devices": 3, "servers_per_call": 3}`)
+	if deviceCounts := countDevicesByServer(p); !slices.Equal(deviceCounts, []int{3000, 3000, 3000}) {
+		t.Errorf("device counts are %v, expected 3000 each", deviceCounts)
+	}
+}
+
 func TestFullServersAreDrawnAgain(t *testing.T) {
 	const groups = `{"count": %d, "devices": 4, "servers_per_call": {"min": 1, "max": 3}}, {"count": 1, "devices": 60, "servers": [0]}`
 	p := buildPlan(t, 1, `"count": 4, "zipf_s": 2, "max_devices": 100`, fmt.Sprintf(groups, 80))
