@@ -16,11 +16,11 @@ type EdgeLink struct {
 	edge   *call.Edge
 }
 
-// AttachEdge starts the streams to an edge. send must not block or change the batch, and must be safe for concurrent use.
-func (e *Engine) AttachEdge(send func(*pb.CoreBatch)) *EdgeLink {
+// AttachEdge starts the streams to an edge. digests may be nil. send must not block or change the batch, and must be safe for concurrent use.
+func (e *Engine) AttachEdge(digests *pb.RosterDigests, send func(*pb.CoreBatch)) *EdgeLink {
 	link := &EdgeLink{engine: e, send: send}
 	_ = e.update(func() error { // A stopped engine sends nothing.
-		link.edge = e.calls.AddEdge()
+		link.edge = e.calls.AddEdge(digests)
 		e.edges[link.edge] = link
 		return nil
 	})

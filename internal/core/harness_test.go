@@ -171,7 +171,7 @@ func connectEdge(core *Engine, packets *budget.Budget, timeSource clock.Clock) *
 	created := edge.New(edge.Options{ServerName: core.options.ServerName, Budget: packets, Clock: timeSource, Logger: slog.New(slog.DiscardHandler)})
 	keepTime := func(at clock.Time) clock.Time { return at }
 	var link *edge.Link
-	coreLink := core.AttachEdge(func(batch *pb.CoreBatch) { link.ApplyBatch(batch, keepTime) })
+	coreLink := core.AttachEdge(nil, func(batch *pb.CoreBatch) { link.ApplyBatch(batch, keepTime) })
 	link = created.Connect(edge.Core{
 		SendBatch: func(batch *pb.EdgeBatch) { _ = coreLink.ApplyBatch(batch, keepTime) },
 		SendKeys:  func(string, []byte) bool { return false },

@@ -1,6 +1,11 @@
 package edge
 
 import (
+	"crypto/rand"
+	"encoding/binary"
+	"maps"
+
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -29,4 +34,24 @@ func (e *Edge) DescribeRoom(roomID string) *pb.RoomUpdate {
 		})
 	}
 	return described
+}
+
+// DigestRosters describes the replicas, which do not change until the next link's complete batch. The previous link must be closed.
+func (e *Edge) DigestRosters() *pb.RosterDigests {
+	e.mutex.RLock()
+	rooms := maps.Clone(e.rooms)
+	e.mutex.RUnlock()
+	var salt [8]byte
+	rand.Read(salt[:])
+	digests := &pb.RosterDigests{Salt: binary.BigEndian.Uint64(salt[:]), Sums: make(map[string]uint64, len(rooms))}
+	for roomID, r := range rooms {
+		var sum uint64
+		r.mutex.Lock()
+		for id, listed := range r.byID {
+			sum += wire.HashRosterEntry(digests.Salt, id[:], listed.content, listed.isUnconfirmed)
+		}
+		r.mutex.Unlock()
+		digests.Sums[roomID] = sum
+	}
+	return digests
 }

@@ -71,3 +71,17 @@ func TestOnlyTheLastJoinIsAttachedAndARepeatedOneGetsASnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestNewCoreWithTheSameEntriesKeepsTheMembers(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		d, a := c.addDevice("a"), c.servers["a"]
+		c.addDevice("b")
+		a.link.Close(errors.New("deposed"))
+		a.connectCore()
+		a.applyBatch(&pb.CoreBatch{IsComplete: true, Rooms: []*pb.RoomUpdate{{RoomId: testRoomID, HasSameEntries: true}}})
+		c.addDevice("b")
+		if view := d.waitForView(time.Second); view.snapshotCount != 1 || len(view.members) != 3 {
+			c.Errorf("the roster is %v after %d snapshots, expected 3 members after 1", view.listUsers(), view.snapshotCount)
+		}
+	})
+}

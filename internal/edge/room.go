@@ -121,7 +121,7 @@ func (r *room) ensureOrigin(serverName string) *origin {
 	return found
 }
 
-// applyUpdate makes one new version. With isComplete, update comes from a new core and lists every member.
+// applyUpdate makes one new version. With isComplete, update comes from a new core and describes every member.
 func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime func(clock.Time) clock.Time) {
 	now := r.edge.options.Clock.Now()
 	r.mutex.Lock()
@@ -212,7 +212,7 @@ func (r *room) removeOmittedMembers(update *pb.RoomUpdate) (hasRemoved bool) {
 	for _, o := range r.origins {
 		o.confirmedAt, o.isFollowing = o.getConfirmedAt(), false
 	}
-	if len(r.byID) == 0 {
+	if len(r.byID) == 0 || update.HasSameEntries {
 		return false
 	}
 	isListed := make(map[event.MembershipID]bool, len(update.Entries))

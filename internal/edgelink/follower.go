@@ -26,7 +26,7 @@ func Follow(ctx context.Context, options Options, address string) error {
 	if err != nil {
 		return err
 	}
-	s, stop := startStream(ctx, dialed, options.Clock, openedAt, &pb.EdgeLinkMessage{EdgeId: options.EdgeID})
+	s, stop := startStream(ctx, dialed, options.Clock, openedAt, &pb.EdgeLinkMessage{EdgeId: options.EdgeID, RosterDigests: options.Edge.DigestRosters()})
 	defer stop()
 	// The leader answers when its core has loaded.
 	message, dating, err := s.readMessage()

@@ -24,7 +24,7 @@ type CoreLink interface {
 
 // Core is what a Hub needs of the leader's run.
 type Core struct {
-	AttachEdge func(send func(*pb.CoreBatch)) CoreLink
+	AttachEdge func(digests *pb.RosterDigests, send func(*pb.CoreBatch)) CoreLink
 	// SendKeys queues payload on a peer's key lane without blocking.
 	SendKeys func(serverName string, payload []byte)
 }
@@ -65,7 +65,8 @@ func KeepTime(at clock.Time) clock.Time { return at }
 func NewHub(options Options, core Core) *Hub {
 	h := &Hub{options: options, core: core, streams: map[uint64]*followerStream{}}
 	h.relay = keyroute.NewRelay(options.ServerName, options.Clock, core.SendKeys)
-	attached := h.attachEdge(
+	// The relay needs every member, so this edge states no digests.
+	attached := h.attachEdge(nil,
 		func(batch *pb.CoreBatch) {
 			h.relay.ApplyRooms(batch)
 			h.local.ApplyBatch(batch, KeepTime)
@@ -116,7 +117,7 @@ func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
 		return
 	}
 	defer h.removeStream(first.EdgeId, opened)
-	attached := h.attachEdge(func(batch *pb.CoreBatch) {
+	attached := h.attachEdge(first.RosterDigests, func(batch *pb.CoreBatch) {
 		s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_CoreBatch{CoreBatch: batch}})
 	}, s.sendKeys)
 	defer attached.keys.Close()
@@ -162,9 +163,9 @@ func (h *Hub) removeStream(edgeID uint64, removed *followerStream) {
 }
 
 // attachEdge takes two functions that must not block.
-func (h *Hub) attachEdge(sendBatch func(*pb.CoreBatch), sendKeys func(string, []byte, clock.Time)) *hubEdge {
+func (h *Hub) attachEdge(digests *pb.RosterDigests, sendBatch func(*pb.CoreBatch), sendKeys func(string, []byte, clock.Time)) *hubEdge {
 	attached := &hubEdge{keys: h.relay.AddEdge(sendKeys), openSessions: map[uint64]bool{}}
-	attached.core = h.core.AttachEdge(func(batch *pb.CoreBatch) {
+	attached.core = h.core.AttachEdge(digests, func(batch *pb.CoreBatch) {
 		sendBatch(batch)
 		attached.routeAttachedMembers(batch)
 	})

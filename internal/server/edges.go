@@ -14,8 +14,10 @@ func (s *server) connectEdges(r *run) (serve func(ctx context.Context)) {
 		return s.connectOnlyEdge(r)
 	}
 	hub := edgelink.NewHub(s.getEdgeLinkOptions(), edgelink.Core{
-		AttachEdge: func(send func(*pb.CoreBatch)) edgelink.CoreLink { return r.engine.AttachEdge(send) },
-		SendKeys:   func(serverName string, payload []byte) { r.sendKeys(serverName, payload) },
+		AttachEdge: func(digests *pb.RosterDigests, send func(*pb.CoreBatch)) edgelink.CoreLink {
+			return r.engine.AttachEdge(digests, send)
+		},
+		SendKeys: func(serverName string, payload []byte) { r.sendKeys(serverName, payload) },
 	})
 	r.handleKeys = hub.HandleKeys
 	return hub.Run
@@ -24,7 +26,7 @@ func (s *server) connectEdges(r *run) (serve func(ctx context.Context)) {
 // connectOnlyEdge needs no relay for keys. No other core can take over, so every device is told why the run has ended.
 func (s *server) connectOnlyEdge(r *run) (serve func(ctx context.Context)) {
 	var local *edge.Link
-	core := r.engine.AttachEdge(func(batch *pb.CoreBatch) { local.ApplyBatch(batch, edgelink.KeepTime) })
+	core := r.engine.AttachEdge(nil, func(batch *pb.CoreBatch) { local.ApplyBatch(batch, edgelink.KeepTime) })
 	local = s.edge.Connect(edge.Core{
 		SendBatch: func(batch *pb.EdgeBatch) { _ = core.ApplyBatch(batch, edgelink.KeepTime) }, // Run reports that the engine has stopped.
 		SendKeys:  r.sendKeys,

@@ -5,12 +5,29 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // PublishRoom is part of the seal of a dirty room. It queues the changes of its roster and of its origins for the
 // edges, and answers the joins that wait for them.
 func (m *Machine) PublishRoom(r *Room, changes []roster.Change, origins []*pb.RoomOrigin) {
+	if m.hasSynchronizedEdge() {
+		m.queueRoomUpdate(r, changes, origins)
+	}
+	m.attachJoiners(r)
+}
+
+func (m *Machine) hasSynchronizedEdge() bool {
+	for edge := range m.edges {
+		if edge.isSynchronized {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*pb.RoomOrigin) {
 	update := &pb.RoomUpdate{RoomId: r.ID, Origins: origins}
 	for _, change := range changes {
 		if change.IsRemoval() {
@@ -23,7 +40,6 @@ func (m *Machine) PublishRoom(r *Room, changes []roster.Change, origins []*pb.Ro
 	if len(changes) > 0 || len(update.Origins) > 0 {
 		m.roomUpdates = append(m.roomUpdates, update)
 	}
-	m.attachJoiners(r)
 }
 
 func newRoomEntry(entry *roster.Entry) *pb.RoomEntry {
@@ -76,7 +92,8 @@ func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRen
 		case edge.isSynchronized:
 			batch.Rooms, batch.Renewals, batch.Leases = m.roomUpdates, renewals, leases
 		case isServing:
-			batch.Rooms, batch.Renewals, batch.IsComplete = m.listRooms(), listRenewals(true), true
+			batch.Rooms, batch.Renewals, batch.IsComplete = m.listRooms(edge.digests), listRenewals(true), true
+			edge.digests = nil
 			batch.Leases = newLeaseUpdate()
 			batch.Leases.Leases = m.listLeases()
 		}
@@ -89,15 +106,27 @@ func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRen
 	return batches
 }
 
-// listRooms returns all that has been published.
-func (m *Machine) listRooms() (updates []*pb.RoomUpdate) {
+// listRooms returns all that has been published, less the entries of the rooms that match digests.
+func (m *Machine) listRooms(digests *pb.RosterDigests) (updates []*pb.RoomUpdate) {
 	for _, r := range m.rooms {
-		update := &pb.RoomUpdate{RoomId: r.ID}
-		for entry := range r.roster.ListPublished() {
-			update.Entries = append(update.Entries, newRoomEntry(entry))
+		update := &pb.RoomUpdate{RoomId: r.ID, Origins: r.state.DescribeOrigins(), HasSameEntries: r.matchesDigest(digests)}
+		if !update.HasSameEntries {
+			for entry := range r.roster.ListPublished() {
+				update.Entries = append(update.Entries, newRoomEntry(entry))
+			}
 		}
-		update.Origins = r.state.DescribeOrigins()
 		updates = append(updates, update)
 	}
 	return updates
+}
+
+func (r *Room) matchesDigest(digests *pb.RosterDigests) bool {
+	sum, isReplicated := digests.GetSums()[r.ID]
+	if !isReplicated {
+		return false
+	}
+	for entry := range r.roster.ListPublished() {
+		sum -= wire.HashRosterEntry(digests.Salt, entry.ID[:], entry.Content, entry.IsUnconfirmed())
+	}
+	return sum == 0
 }

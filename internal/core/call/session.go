@@ -18,6 +18,8 @@ type Edge struct {
 	sessions map[uint64]*session
 	// outputs are those of the open batch.
 	outputs []*pb.SessionOutput
+	// digests describes the edge's replicas until isSynchronized is set.
+	digests *pb.RosterDigests
 	// isSynchronized is set once the edge has been sent every room.
 	isSynchronized bool
 	isOverloaded   bool
@@ -39,9 +41,9 @@ type session struct {
 	keepAliveAt clock.Time
 }
 
-// AddEdge starts the streams to an edge.
-func (m *Machine) AddEdge() *Edge {
-	added := &Edge{sessions: make(map[uint64]*session)}
+// AddEdge starts the streams to an edge. digests may be nil.
+func (m *Machine) AddEdge(digests *pb.RosterDigests) *Edge {
+	added := &Edge{sessions: make(map[uint64]*session), digests: digests}
 	m.edges[added] = struct{}{}
 	return added
 }

@@ -38,7 +38,7 @@ func newTranscript(t testing.TB, maxCallSize int) *transcript {
 	s.Machine = New(Options{ServerName: "a", Host: s, Recovery: s, Limits: Limits{MaxCallSize: maxCallSize, MaxDeviceCount: 100, MaxDevicesPerUser: 8}})
 	s.SetTime(clock.Epoch)
 	members := roster.New(s.GetExclusion)
-	s.edge, s.room = s.AddEdge(), s.AddRoom(roomID, members, members.AddOrigin(&s.source), s)
+	s.edge, s.room = s.AddEdge(nil), s.AddRoom(roomID, members, members.AddOrigin(&s.source), s)
 	return s
 }
 

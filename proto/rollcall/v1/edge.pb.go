@@ -547,9 +547,11 @@ type RoomUpdate struct {
 	Entries []*RoomEntry  `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	Origins []*RoomOrigin `protobuf:"bytes,4,rep,name=origins,proto3" json:"origins,omitempty"`
 	// The core has dropped the room from memory.
-	IsUnloaded    bool `protobuf:"varint,5,opt,name=is_unloaded,json=isUnloaded,proto3" json:"is_unloaded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnloaded bool `protobuf:"varint,5,opt,name=is_unloaded,json=isUnloaded,proto3" json:"is_unloaded,omitempty"`
+	// In a complete batch: the members are those of the edge's RosterDigests, and `entries` is empty.
+	HasSameEntries bool `protobuf:"varint,6,opt,name=has_same_entries,json=hasSameEntries,proto3" json:"has_same_entries,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RoomUpdate) Reset() {
@@ -617,6 +619,68 @@ func (x *RoomUpdate) GetIsUnloaded() bool {
 	return false
 }
 
+func (x *RoomUpdate) GetHasSameEntries() bool {
+	if x != nil {
+		return x.HasSameEntries
+	}
+	return false
+}
+
+// RosterDigests describes the replicas of an edge that has no link, so that the next core lists only the rooms that differ.
+type RosterDigests struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, so that no server can choose members whose digests collide.
+	Salt uint64 `protobuf:"fixed64,1,opt,name=salt,proto3" json:"salt,omitempty"`
+	// By room ID, the sum of the hashes of its members.
+	Sums          map[string]uint64 `protobuf:"bytes,2,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterDigests) Reset() {
+	*x = RosterDigests{}
+	mi := &file_rollcall_v1_edge_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterDigests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterDigests) ProtoMessage() {}
+
+func (x *RosterDigests) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_edge_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterDigests.ProtoReflect.Descriptor instead.
+func (*RosterDigests) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RosterDigests) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+func (x *RosterDigests) GetSums() map[string]uint64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
 type RoomRemoval struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	MembershipId []byte                 `protobuf:"bytes,1,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
@@ -628,7 +692,7 @@ type RoomRemoval struct {
 
 func (x *RoomRemoval) Reset() {
 	*x = RoomRemoval{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[8]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +704,7 @@ func (x *RoomRemoval) String() string {
 func (*RoomRemoval) ProtoMessage() {}
 
 func (x *RoomRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[8]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +717,7 @@ func (x *RoomRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomRemoval.ProtoReflect.Descriptor instead.
 func (*RoomRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RoomRemoval) GetMembershipId() []byte {
@@ -684,7 +748,7 @@ type RoomEntry struct {
 
 func (x *RoomEntry) Reset() {
 	*x = RoomEntry{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +760,7 @@ func (x *RoomEntry) String() string {
 func (*RoomEntry) ProtoMessage() {}
 
 func (x *RoomEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +773,7 @@ func (x *RoomEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomEntry.ProtoReflect.Descriptor instead.
 func (*RoomEntry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RoomEntry) GetMembershipId() []byte {
@@ -768,7 +832,7 @@ type RoomOrigin struct {
 
 func (x *RoomOrigin) Reset() {
 	*x = RoomOrigin{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +844,7 @@ func (x *RoomOrigin) String() string {
 func (*RoomOrigin) ProtoMessage() {}
 
 func (x *RoomOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +857,7 @@ func (x *RoomOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomOrigin.ProtoReflect.Descriptor instead.
 func (*RoomOrigin) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RoomOrigin) GetServerName() string {
@@ -861,7 +925,7 @@ type ServerRenewal struct {
 
 func (x *ServerRenewal) Reset() {
 	*x = ServerRenewal{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +937,7 @@ func (x *ServerRenewal) String() string {
 func (*ServerRenewal) ProtoMessage() {}
 
 func (x *ServerRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +950,7 @@ func (x *ServerRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerRenewal.ProtoReflect.Descriptor instead.
 func (*ServerRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ServerRenewal) GetServerName() string {
@@ -940,7 +1004,7 @@ type SessionOutput struct {
 
 func (x *SessionOutput) Reset() {
 	*x = SessionOutput{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1016,7 @@ func (x *SessionOutput) String() string {
 func (*SessionOutput) ProtoMessage() {}
 
 func (x *SessionOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1029,7 @@ func (x *SessionOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOutput.ProtoReflect.Descriptor instead.
 func (*SessionOutput) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SessionOutput) GetSession() uint64 {
@@ -1061,7 +1125,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1137,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1150,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Attachment) GetRoomId() string {
@@ -1118,7 +1182,7 @@ type Detachment struct {
 
 func (x *Detachment) Reset() {
 	*x = Detachment{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1194,7 @@ func (x *Detachment) String() string {
 func (*Detachment) ProtoMessage() {}
 
 func (x *Detachment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1207,7 @@ func (x *Detachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
 func (*Detachment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{15}
 }
 
 var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
@@ -1185,7 +1249,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x05Lease\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12'\n" +
 	"\x10keep_alive_at_us\x18\x02 \x01(\x03R\rkeepAliveAtUs\x12\x1b\n" +
-	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\xe1\x01\n" +
+	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\x8b\x02\n" +
 	"\n" +
 	"RoomUpdate\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x124\n" +
@@ -1193,7 +1257,14 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\aentries\x18\x03 \x03(\v2\x16.rollcall.v1.RoomEntryR\aentries\x121\n" +
 	"\aorigins\x18\x04 \x03(\v2\x17.rollcall.v1.RoomOriginR\aorigins\x12\x1f\n" +
 	"\vis_unloaded\x18\x05 \x01(\bR\n" +
-	"isUnloaded\"b\n" +
+	"isUnloaded\x12(\n" +
+	"\x10has_same_entries\x18\x06 \x01(\bR\x0ehasSameEntries\"\x96\x01\n" +
+	"\rRosterDigests\x12\x12\n" +
+	"\x04salt\x18\x01 \x01(\x06R\x04salt\x128\n" +
+	"\x04sums\x18\x02 \x03(\v2$.rollcall.v1.RosterDigests.SumsEntryR\x04sums\x1a7\n" +
+	"\tSumsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"b\n" +
 	"\vRoomRemoval\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12.\n" +
 	"\aremoval\x18\x02 \x01(\v2\x14.rollcall.v1.RemovalR\aremoval\"\xc3\x01\n" +
@@ -1257,7 +1328,7 @@ func file_rollcall_v1_edge_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_edge_proto_rawDescData
 }
 
-var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*EdgeBatch)(nil),     // 0: rollcall.v1.EdgeBatch
 	(*SessionInput)(nil),  // 1: rollcall.v1.SessionInput
@@ -1267,46 +1338,49 @@ var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*LeaseUpdate)(nil),   // 5: rollcall.v1.LeaseUpdate
 	(*Lease)(nil),         // 6: rollcall.v1.Lease
 	(*RoomUpdate)(nil),    // 7: rollcall.v1.RoomUpdate
-	(*RoomRemoval)(nil),   // 8: rollcall.v1.RoomRemoval
-	(*RoomEntry)(nil),     // 9: rollcall.v1.RoomEntry
-	(*RoomOrigin)(nil),    // 10: rollcall.v1.RoomOrigin
-	(*ServerRenewal)(nil), // 11: rollcall.v1.ServerRenewal
-	(*SessionOutput)(nil), // 12: rollcall.v1.SessionOutput
-	(*Attachment)(nil),    // 13: rollcall.v1.Attachment
-	(*Detachment)(nil),    // 14: rollcall.v1.Detachment
-	(*ClientMessage)(nil), // 15: rollcall.v1.ClientMessage
-	(*Removal)(nil),       // 16: rollcall.v1.Removal
-	(*CallEntry)(nil),     // 17: rollcall.v1.CallEntry
-	(*SignedRenewal)(nil), // 18: rollcall.v1.SignedRenewal
-	(*ServerMessage)(nil), // 19: rollcall.v1.ServerMessage
-	(*Error)(nil),         // 20: rollcall.v1.Error
+	(*RosterDigests)(nil), // 8: rollcall.v1.RosterDigests
+	(*RoomRemoval)(nil),   // 9: rollcall.v1.RoomRemoval
+	(*RoomEntry)(nil),     // 10: rollcall.v1.RoomEntry
+	(*RoomOrigin)(nil),    // 11: rollcall.v1.RoomOrigin
+	(*ServerRenewal)(nil), // 12: rollcall.v1.ServerRenewal
+	(*SessionOutput)(nil), // 13: rollcall.v1.SessionOutput
+	(*Attachment)(nil),    // 14: rollcall.v1.Attachment
+	(*Detachment)(nil),    // 15: rollcall.v1.Detachment
+	nil,                   // 16: rollcall.v1.RosterDigests.SumsEntry
+	(*ClientMessage)(nil), // 17: rollcall.v1.ClientMessage
+	(*Removal)(nil),       // 18: rollcall.v1.Removal
+	(*CallEntry)(nil),     // 19: rollcall.v1.CallEntry
+	(*SignedRenewal)(nil), // 20: rollcall.v1.SignedRenewal
+	(*ServerMessage)(nil), // 21: rollcall.v1.ServerMessage
+	(*Error)(nil),         // 22: rollcall.v1.Error
 }
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
 	2,  // 1: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
-	15, // 2: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
+	17, // 2: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
 	3,  // 3: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
 	7,  // 4: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
-	12, // 5: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
-	11, // 6: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
+	13, // 5: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
+	12, // 6: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
 	5,  // 7: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
 	6,  // 8: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
-	8,  // 9: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
-	9,  // 10: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
-	10, // 11: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
-	16, // 12: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
-	17, // 13: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	18, // 14: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	18, // 15: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	13, // 16: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
-	14, // 17: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	19, // 18: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	20, // 19: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	9,  // 9: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
+	10, // 10: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
+	11, // 11: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
+	16, // 12: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
+	18, // 13: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
+	19, // 14: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
+	20, // 15: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	20, // 16: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	14, // 17: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
+	15, // 18: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
+	21, // 19: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	22, // 20: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }
@@ -1323,7 +1397,7 @@ func file_rollcall_v1_edge_proto_init() {
 		(*SessionInput_Request)(nil),
 		(*SessionInput_Close)(nil),
 	}
-	file_rollcall_v1_edge_proto_msgTypes[12].OneofWrappers = []any{
+	file_rollcall_v1_edge_proto_msgTypes[13].OneofWrappers = []any{
 		(*SessionOutput_Attachment)(nil),
 		(*SessionOutput_Detachment)(nil),
 		(*SessionOutput_Message)(nil),
@@ -1335,7 +1409,7 @@ func file_rollcall_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_edge_proto_rawDesc), len(file_rollcall_v1_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -630,7 +630,9 @@ type EdgeLinkMessage struct {
 	//	*EdgeLinkMessage_Keys
 	Body isEdgeLinkMessage_Body `protobuf_oneof:"body"`
 	// Set in a follower's first message. It is random, and constant while the process runs.
-	EdgeId        uint64 `protobuf:"fixed64,6,opt,name=edge_id,json=edgeId,proto3" json:"edge_id,omitempty"`
+	EdgeId uint64 `protobuf:"fixed64,6,opt,name=edge_id,json=edgeId,proto3" json:"edge_id,omitempty"`
+	// Set in a follower's first message.
+	RosterDigests *RosterDigests `protobuf:"bytes,7,opt,name=roster_digests,json=rosterDigests,proto3" json:"roster_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +713,13 @@ func (x *EdgeLinkMessage) GetEdgeId() uint64 {
 		return x.EdgeId
 	}
 	return 0
+}
+
+func (x *EdgeLinkMessage) GetRosterDigests() *RosterDigests {
+	if x != nil {
+		return x.RosterDigests
+	}
+	return nil
 }
 
 type isEdgeLinkMessage_Body interface {
@@ -860,7 +869,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vGroupMember\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
-	"\bis_voter\x18\x03 \x01(\bR\aisVoter\"\x83\x02\n" +
+	"\bis_voter\x18\x03 \x01(\bR\aisVoter\"\xc6\x02\n" +
 	"\x0fEdgeLinkMessage\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x127\n" +
 	"\n" +
@@ -868,7 +877,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"core_batch\x18\x03 \x01(\v2\x16.rollcall.v1.CoreBatchH\x00R\tcoreBatch\x12-\n" +
 	"\x04keys\x18\x04 \x01(\v2\x17.rollcall.v1.KeyPayloadH\x00R\x04keys\x12\x17\n" +
-	"\aedge_id\x18\x06 \x01(\x06R\x06edgeIdB\x06\n" +
+	"\aedge_id\x18\x06 \x01(\x06R\x06edgeId\x12A\n" +
+	"\x0eroster_digests\x18\a \x01(\v2\x1a.rollcall.v1.RosterDigestsR\rrosterDigestsB\x06\n" +
 	"\x04bodyJ\x04\b\x05\x10\x06\"k\n" +
 	"\n" +
 	"KeyPayload\x12\x1f\n" +
@@ -904,6 +914,7 @@ var file_rollcall_v1_node_proto_goTypes = []any{
 	(*Stamp)(nil),           // 9: rollcall.v1.Stamp
 	(*EdgeBatch)(nil),       // 10: rollcall.v1.EdgeBatch
 	(*CoreBatch)(nil),       // 11: rollcall.v1.CoreBatch
+	(*RosterDigests)(nil),   // 12: rollcall.v1.RosterDigests
 }
 var file_rollcall_v1_node_proto_depIdxs = []int32{
 	2,  // 0: rollcall.v1.NodeMessage.report:type_name -> rollcall.v1.NodeReport
@@ -918,11 +929,12 @@ var file_rollcall_v1_node_proto_depIdxs = []int32{
 	10, // 9: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
 	11, // 10: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
 	7,  // 11: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 12: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_node_proto_init() }

@@ -1,0 +1,23 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// HashRosterEntry returns a member's term of a sum in pb.RosterDigests. It covers all that can change during a membership.
+func HashRosterEntry(salt uint64, membershipID []byte, content *pb.CallEntry, isUnconfirmed bool) uint64 {
+	var flags byte
+	if content.IsSender {
+		flags |= 1
+	}
+	if isUnconfirmed {
+		flags |= 2
+	}
+	input := append(binary.BigEndian.AppendUint64(make([]byte, 0, 128), salt), membershipID...)
+	input = append(binary.AppendUvarint(input, uint64(content.Revision)), flags)
+	hash := sha256.Sum256(append(input, content.ApplicationData...))
+	return binary.BigEndian.Uint64(hash[:])
+}
