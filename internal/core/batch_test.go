@@ -28,7 +28,7 @@ func TestOnlyAnOverloadedServerDelaysFsyncs(t *testing.T) {
 			runFederation(t, abc[:1], func(f *testFederation) {
 				a := f.servers["a"]
 				roomID := a.createRoom()
-				otherEdge := a.engine.AttachEdge(func(*pb.CoreBatch) {})
+				otherEdge := a.engine.AttachEdge(nil, func(*pb.CoreBatch) {})
 				if err := otherEdge.ApplyBatch(&pb.EdgeBatch{IsOverloaded: isOverloaded}, nil); err != nil {
 					t.Fatal(err)
 				}

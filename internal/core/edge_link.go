@@ -19,11 +19,12 @@ type EdgeLink struct {
 // AttachEdge starts the streams to an edge. digests may be nil. send must not block or change the batch, and must be safe for concurrent use.
 func (e *Engine) AttachEdge(digests *pb.RosterDigests, send func(*pb.CoreBatch)) *EdgeLink {
 	link := &EdgeLink{engine: e, send: send}
-	_ = e.update(func() error { // A stopped engine sends nothing.
+	// It precedes a new leader's first seal, which is long, and which then serves every edge. A stopped engine sends nothing.
+	_ = e.submit(&task{lane: commitLane, needsCommit: true, change: func() error {
 		link.edge = e.calls.AddEdge(digests)
 		e.edges[link.edge] = link
 		return nil
-	})
+	}})
 	return link
 }
 

@@ -80,7 +80,7 @@ type EdgeBatch struct {
 // covered by them. newLeaseUpdate returns an update without leases.
 func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRenewal, newLeaseUpdate func() *pb.LeaseUpdate) (batches []EdgeBatch) {
 	var renewals []*pb.ServerRenewal
-	var leases *pb.LeaseUpdate
+	var leases, allLeases *pb.LeaseUpdate
 	isServing := m.recovery.IsServing()
 	if isServing {
 		renewals, leases = listRenewals(false), newLeaseUpdate()
@@ -92,10 +92,12 @@ func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRen
 		case edge.isSynchronized:
 			batch.Rooms, batch.Renewals, batch.Leases = m.roomUpdates, renewals, leases
 		case isServing:
-			batch.Rooms, batch.Renewals, batch.IsComplete = m.listRooms(edge.digests), listRenewals(true), true
+			if allLeases == nil {
+				allLeases = newLeaseUpdate()
+				allLeases.Leases = m.listLeases()
+			}
+			batch.Rooms, batch.Renewals, batch.Leases, batch.IsComplete = m.listRooms(edge.digests), listRenewals(true), allLeases, true
 			edge.digests = nil
-			batch.Leases = newLeaseUpdate()
-			batch.Leases.Leases = m.listLeases()
 		}
 		edge.outputs, edge.isSynchronized = nil, edge.isSynchronized || isServing
 		if len(batch.Rooms)+len(batch.Outputs)+len(batch.Renewals)+len(batch.Leases.GetLeases()) > 0 || !isServing {
