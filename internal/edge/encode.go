@@ -61,7 +61,7 @@ func (r *room) appendConfirmations(body []byte, field protowire.Number, version 
 func (r *room) appendSnapshot(frame *frameBuffer, own *outbox) {
 	body := frame.scratch[:0]
 	for _, listed := range r.byHandle {
-		body = wire.AppendBytes(body, snapshotMembersField, listed.encoded)
+		body = wire.AppendBytes(body, snapshotMembersField, listed.member.encoded)
 	}
 	body = r.appendConfirmations(body, snapshotConfirmationsField, 0)
 	if own.hasVersions {

@@ -75,12 +75,15 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 	for len(*parts) < len(r.origins) {
 		*parts = append(*parts, new(pb.KeyRouteMessage))
 	}
+	nextRowIndex := 0
 	for index, handle := range handles {
-		target := r.byHandle[handle]
-		if target == nil || (bundle == nil && !target.isSender) {
+		rowIndex, isPresent := r.byHandle.findIndex(handle, nextRowIndex)
+		if !isPresent || (bundle == nil && !r.byHandle[rowIndex].member.isSender) {
 			continue
 		}
-		part := (*parts)[target.origin.handle-1]
+		target := &r.byHandle[rowIndex]
+		nextRowIndex = rowIndex + 1
+		part := (*parts)[target.originHandle-1]
 		part.Targets = append(part.Targets, target.prefix)
 		if bundle != nil {
 			part.Ciphertexts = append(part.Ciphertexts, keyroute.GetCiphertext(bundle.Ciphertexts, index)...)

@@ -221,7 +221,7 @@ func (o *outbox) queueReport(reporter *origin, reportID uint32, unconfirmedPrefi
 	}
 	slices.Sort(unconfirmedPrefixes)
 	for _, listed := range o.room.byHandle {
-		if listed.origin != reporter {
+		if listed.originHandle != reporter.handle {
 			continue
 		}
 		if _, isUnconfirmed := slices.BinarySearch(unconfirmedPrefixes, listed.prefix); isUnconfirmed {

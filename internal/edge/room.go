@@ -35,7 +35,7 @@ type room struct {
 	changes                []change
 	byID                   map[event.MembershipID]*member
 	// byHandle names members as devices do. A handle is never reused.
-	byHandle   map[uint32]*member
+	byHandle   memberTable
 	lastHandle uint32
 	// origins is indexed by handle, less one. This server is the first.
 	origins []*origin
@@ -98,7 +98,7 @@ type change struct {
 func newRoom(e *Edge, roomID string) *room {
 	return &room{
 		edge: e, id: roomID, replicaID: rand.Uint64(), version: 1, oldestVersion: 1, origins: []*origin{{server: e.self, handle: 1}},
-		byID: map[event.MembershipID]*member{}, byHandle: map[uint32]*member{}, outboxesByPrefix: map[uint64]*outbox{},
+		byID: map[event.MembershipID]*member{}, outboxesByPrefix: map[uint64]*outbox{},
 		schedule: schedule{wakeAt: never, urgentAt: never},
 	}
 }
@@ -165,7 +165,8 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, news *rosterNews)
 		r.lastHandle++
 		changed = &member{origin: r.ensureOrigin(entry.ServerName), prefix: id.GetPrefix(), handle: r.lastHandle, addedVersion: r.version, addedAt: now}
 		changed.origin.memberCount++
-		r.byID[id], r.byHandle[changed.handle] = changed, changed
+		r.byID[id] = changed
+		r.byHandle.addMember(changed)
 		news.hasRecipient, news.hasSender = true, news.hasSender || entry.Content.IsSender
 	case changed.isUnconfirmed != entry.IsUnconfirmed:
 		changed.movedVersion = r.version
@@ -189,7 +190,7 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 		return
 	}
 	delete(r.byID, id)
-	delete(r.byHandle, removed.handle)
+	r.byHandle.removeMember(removed)
 	removed.origin.memberCount--
 	news.hasRemoval = true
 	if event.IsByModerator(removal.Reason) {

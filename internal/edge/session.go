@@ -244,7 +244,7 @@ func (s *session) handleIdentityRequest(request *pb.IdentityRequest) error {
 	list := &pb.IdentityList{}
 	err := s.withOutbox(func(own *outbox, _ clock.Time) error {
 		for _, handle := range slices.Compact(request.Members) {
-			if listed := own.room.byHandle[handle]; listed != nil {
+			if listed := own.room.byHandle.findMember(handle); listed != nil {
 				list.Identities = append(list.Identities, &pb.MemberIdentity{Handle: handle, IdentityKey: listed.content.IdentityKey, IdentitySignature: listed.content.IdentitySignature})
 			}
 		}
