@@ -72,6 +72,11 @@ func (s *server) startNodeListeners(ctx context.Context, group *errgroup.Group) 
 	state := &nodeState{links: links, edgeID: rand.Uint64()}
 	group.Go(func() error { links.Serve(ctx, nodeListener); return nil })
 	group.Go(func() error { state.forwardPeers(ctx, peerListener); return nil })
+	for _, address := range settings.Addresses {
+		if address != settings.Address {
+			group.Go(func() error { links.KeepSpare(ctx, address); return nil })
+		}
+	}
 	return state, nil
 }
 

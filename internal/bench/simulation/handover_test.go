@@ -237,3 +237,16 @@ func TestLateKeepAliveProvesItsLease(t *testing.T) {
 		f.requireSameMembership(members...)
 	})
 }
+
+// P3, P5: the two nodes first wait 8 s for the third.
+func TestBareMajorityServesWithinTheAllowance(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		for _, node := range f.nodes {
+			node.CutPower()
+		}
+		time.Sleep(limits.KeyValidity + 2*time.Second)
+		f.requireNoError(errors.Join(f.nodes[1].Start(), f.nodes[2].Start()))
+		f.waitUntil(10*time.Second, verifyDevices(f.devices...))
+		f.requireSameMembership(f.devices...)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
@@ -29,16 +30,34 @@ func TestReceiptWaitsForAMirrorWhoseLinkPassedThroughALostFollower(t *testing.T)
 	})
 }
 
-// P6: Raft's connections outlive a failover, and each edge needs a new one. An edge without it would answer keep-alives
-// that extend no lease.
+// P5, P8: Raft's connections outlive a failover, and each edge needs a new one.
+func TestFailoverNeedsNoDialBetweenNodes(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		for _, node := range f.nodes[1:] {
+			node.isOutOfPorts.Store(true)
+		}
+		f.nodes[0].Crash()
+		time.Sleep(2 * time.Second)
+		for _, node := range f.nodes[1:] {
+			f.requireNoError(node.WaitUntilReady(100 * time.Millisecond))
+		}
+		f.requireMediaDuringRotations(limits.LeaseDelay, f.devices...)
+	})
+}
+
+// P6: an edge without a link would answer keep-alives that extend no lease.
 func TestEdgeThatCannotLinkToTheLeaderSendsItsDevicesAway(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		survivors := f.nodes[1:]
 		for _, node := range survivors {
 			node.isOutOfPorts.Store(true)
 		}
+		// The spare connection answers too late.
+		f.Network.SetConditions(survivors[0].Name, survivors[1].Name, memnet.Conditions{Latency: 110 * time.Millisecond})
 		f.nodes[0].Crash()
-		time.Sleep(10 * time.Second)
+		time.Sleep(3 * time.Second)
+		f.Network.SetConditions(survivors[0].Name, survivors[1].Name, memnet.Conditions{Latency: time.Millisecond})
+		time.Sleep(7 * time.Second)
 		f.requireMediaDuringRotations(limits.LeaseDelay, f.devices...)
 		f.requireSameMembership(f.devices...)
 		for _, node := range survivors {

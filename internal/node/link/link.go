@@ -39,7 +39,7 @@ const (
 	PurposeAPI Purpose = "rollcall-node-api/1"
 )
 
-var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI}
+var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, purposeSpare}
 
 const (
 	// handshakeTimeout bounds a dial, and the wait of an accepted connection for its listener.
@@ -68,6 +68,8 @@ type Endpoint struct {
 	publicKey ed25519.PublicKey
 	config    *tls.Config
 	accepted  map[Purpose]chan net.Conn
+	// spares maps an address to the chan net.Conn on which KeepSpare offers its connection.
+	spares sync.Map
 }
 
 // New derives the credential.
@@ -124,6 +126,12 @@ func (c connection) Close() error { return c.socket.Close() }
 
 // Dial connects to the node at address. The connection outlives ctx.
 func (e *Endpoint) Dial(ctx context.Context, address string, purpose Purpose) (net.Conn, error) {
+	if purpose == PurposeEdge {
+		spare := e.claimSpare(address)
+		if spare != nil {
+			return spare, nil
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	socket, err := e.connectSocket(ctx, cmp.Or(e.options.AddressOverrides[address], address))
@@ -177,15 +185,25 @@ func AcceptConnections(ctx context.Context, listener net.Listener, maxCallCount 
 }
 
 func (e *Endpoint) deliverSocket(ctx context.Context, socket net.Conn) bool {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	accepted := tls.Server(socket, e.config)
-	if accepted.HandshakeContext(ctx) != nil {
+	if accepted.HandshakeContext(handshakeContext) != nil {
 		return false // The dialer reports the cause.
 	}
+	purpose := Purpose(accepted.ConnectionState().NegotiatedProtocol)
+	if purpose == purposeSpare {
+		isClaimed := awaitClaim(ctx, connection{accepted, socket})
+		if !isClaimed {
+			return false
+		}
+		purpose = PurposeEdge
+	}
 	select {
-	case e.accepted[Purpose(accepted.ConnectionState().NegotiatedProtocol)] <- connection{accepted, socket}:
+	case e.accepted[purpose] <- connection{accepted, socket}:
 		return true
+	case <-time.After(handshakeTimeout):
+		return false
 	case <-ctx.Done():
 		return false
 	}
