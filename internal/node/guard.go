@@ -138,20 +138,33 @@ func (n *Node) isFirstCandidate() bool {
 	if state != raft.StateFollower && state != raft.StatePreCandidate || hasRecentLeader || n.tickCount%heartbeatTickCount != 0 {
 		return false
 	}
-	for _, address := range n.listVoters() {
+	voters, heardCount := n.listVoters(), countTrue(n.guard.hasHeardLeader)
+	var rivals []*peer
+	for _, address := range voters {
 		if p := n.peers[address]; p != nil && n.isInGroup(p) && !p.report.IsStopping {
-			// A node that has just started lacks the leases.
-			order := comparePositions(p.report.LastEntry, n.log.getLastEntry())
-			if order == 0 && p.report.HasHeardLeader != n.guard.hasHeardLeader {
-				order = map[bool]int{true: 1, false: -1}[p.report.HasHeardLeader]
-			}
-			if p.report.HasLeader || cmp.Or(order, cmp.Compare(n.options.Address, address)) > 0 {
-				return false
-			}
+			rivals, heardCount = append(rivals, p), heardCount+countTrue(p.report.HasHeardLeader)
 		}
 	}
-	reportCount, majority := n.countReports(n.listVoters())
+	for _, p := range rivals {
+		// A node that has just started lacks the leases. Its longer log counts only if the others are no majority without it.
+		leaseOrder := countTrue(p.report.HasHeardLeader) - countTrue(n.guard.hasHeardLeader)
+		order := cmp.Or(comparePositions(p.report.LastEntry, n.log.getLastEntry()), leaseOrder)
+		if heardCount > len(voters)/2 {
+			order = cmp.Or(leaseOrder, order)
+		}
+		if p.report.HasLeader || cmp.Or(order, cmp.Compare(n.options.Address, p.address)) > 0 {
+			return false
+		}
+	}
+	reportCount, majority := n.countReports(voters)
 	return reportCount+1 >= majority
+}
+
+func countTrue(value bool) int {
+	if value {
+		return 1
+	}
+	return 0
 }
 
 func (g *guard) clearVerification() {

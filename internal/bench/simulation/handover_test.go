@@ -250,3 +250,20 @@ func TestBareMajorityServesWithinTheAllowance(t *testing.T) {
 		f.requireSameMembership(f.devices...)
 	})
 }
+
+// P2, P6: the former leader is back before the election with the longest log, but without the leases.
+func TestRestartedLeaderYieldsToANodeWithTheLeases(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		getStayDuration := f.startVanishingDevice(0, "vanished")
+		time.Sleep(time.Second)
+		for _, follower := range f.nodes[1:] {
+			f.Network.Cut(f.nodes[0].Name, follower.Name)
+		}
+		f.startDevice(deviceOptions{id: "joiner"})
+		time.Sleep(100 * time.Millisecond)
+		f.nodes[0].CutPower()
+		f.Network.HealAll()
+		f.requireNoError(f.nodes[0].Start())
+		f.requireStayWithinLimits("vanished", getStayDuration())
+	})
+}
