@@ -91,7 +91,7 @@ func (s *session) hasTransferableJoin() bool {
 func (s *session) createResume() *pb.Join {
 	resume := proto.CloneOf(s.attachedJoin)
 	unconfirmedDuration := s.keepAliveAt.Sub(clock.Time(s.edge.self.confirmedAt.Load()))
-	resume.IsResume, resume.UnconfirmedMs, resume.LeaseAgeMs = true, encodeAge(unconfirmedDuration), max(encodeAge(s.keepAliveAt.Sub(s.outbox.getLeaseStartTime())), 1)
+	resume.IsResume, resume.UnconfirmedMs, resume.LeaseAgeMs = true, encodeAge(unconfirmedDuration), max(encodeAge(s.keepAliveAt.Sub(s.outbox.getLeaseStartTime())+time.Millisecond), 1)
 	advanceAge(resume, s.keepAliveAt.Sub(s.joinedAt))
 	return resume
 }
