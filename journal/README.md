@@ -40,6 +40,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [packet-budget](packet-budget.md) | One packet budget under feedback |
 | | [partial-renewals](partial-renewals.md) | Recovery for each membership |
 | | [several-nodes](several-nodes.md) | A server of several nodes |
+| | [lease-handover](lease-handover.md) | Leases across a failover, and the links between nodes |
 | | [duplicate-servers](duplicate-servers.md) | Two copies of one server |
 | | [known-limits](known-limits.md) | Why the known limits remain |
 | Interfaces | [device-connections](device-connections.md) | The cost of an idle connection |

@@ -483,4 +483,5 @@ The last check ran 15 schedules at fbb2c0e, with 21,791 memberships and 147 mill
 | P5 | The nodes can open no connection to each other, and the leader crashes. | One decryption failed, in one of four runs. | The device spent 4 s on the unlinked edge, and the key came 0.26 s late. |
 
 A cut of 1 s between a follower and the leader closes most of that follower's connections, which costs that storm of resumes for nothing. The edge links again while the leader still holds its old
-stream, and `hasNewerConnectionThan` appears to prefer the old sessions, whose keep-alives were dated by another echo.
+stream, and `hasNewerConnectionThan` appears to prefer the old sessions, whose keep-alives were dated by another echo. The first and third rows and this
+were [fixed later](lease-handover.md).

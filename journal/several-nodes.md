@@ -16,7 +16,7 @@ also capped it at 18,000 devices here, while the busiest server of the first dep
 | Who adds a node? | The leader, for any node that holds the key file and reports. A new ID at a known address replaces the old one. | Commands for adding and replacing: a wiped node would wait for a person. |
 | What does a starting node trust? | Nothing, until a majority that excludes it has reported. It takes their term and the length of their longest log. | Dropping only votes, as first planned. A paused leader that wakes then gets its quorum from the rolled-back node, with no election at all. The model and `TestRolledBackNodeDoesNotReviveDeposedLeader` have this case. |
 | A rollback under a live leader? | Each append and heartbeat names the last entry that the follower acknowledged. One that lacks it says so, and is removed and added again. | A new ID at once: with a second node down, the group could then never elect. Without the check the library panics: "tocommit(8) is out of range". |
-| Who tells the nodes of keep-alives? | The leader, on the edge links, from the batches that pass it. | Each edge to each voter: a stream for every pair, and a restarted node would lack the silent devices, which are the ones that matter. |
+| Who tells the nodes of keep-alives? | The core, [with each commit](lease-handover.md). | Each edge to each voter: a stream for every pair, and a restarted node would lack the silent devices, which are the ones that matter. |
 | How do keys reach their edge? | A relay splits each bundle by edge, and holds the keys of a lost edge until its devices attach elsewhere. | Passing every payload to all edges and intersecting their reports: each edge would hold two thirds of the small bundles for 10 s, for recipients that never come. |
 
 The rejected options were reasoned about, not built.
@@ -77,14 +77,9 @@ Random schedules and the first run on real processes found these. Each has a tes
 
 ## Limits that remain
 
-- A bare majority that restarts waits 8 s for the other nodes, then for an election and the mirrors: up to 14 s. The checker expects 10 s, and
+- A bare majority that restarts waits 8 s for the other nodes, and then up to 4 s for [a server that is down](lease-handover.md#a-bare-majority-that-restarts). The checker expects 10 s, and
   takes a majority that may be lost for one that is. Schedules with such overlaps are therefore judged only by the rules that do not depend
   on when a server is up.
 - A device that has stopped reading cannot dial another node when its own is lost, and its keep-alives reach nobody. It loses its lease and rejoins.
   To the other nodes it is a device that vanished, which P2 removes. Only a second, idle connection for every device could tell them apart, at twice the sockets.
-- Seed 7340462 failed in about one of ten runs with `P2.silent_member_kept`. A complete list of keep-alive times had no renewal date, so a follower that
-  linked again just before its leader stepped down began a grace period, and a leave took 30.02 s. The list now has that date. A leader that
-  cannot continue the leases for another reason still begins one.
 - Followers do not preload rooms. The new leader reads them from its store.
-- An edge answers a keep-alive before the core has applied it. It does so with confirmations only while it has a link to the core, which ends 2 s
-  after a cut, so a device overestimates its lease by at most one keep-alive, as on a single node.
