@@ -17,7 +17,7 @@ func HashRosterEntry(salt uint64, membershipID []byte, content *pb.CallEntry, is
 		flags |= 2
 	}
 	input := append(binary.BigEndian.AppendUint64(make([]byte, 0, 128), salt), membershipID...)
-	input = append(binary.AppendUvarint(input, uint64(content.Revision)), flags)
+	input = append(binary.AppendUvarint(input, content.Revision), flags)
 	hash := sha256.Sum256(append(input, content.ApplicationData...))
 	return binary.BigEndian.Uint64(hash[:])
 }
