@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"testing"
+	"time"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -117,4 +118,27 @@ func TestGuestIsJudgedByACompleteState(t *testing.T) {
 	s.progress, s.joinError = GraphComplete, nil
 	s.HandleGraphChange(s.room)
 	s.expectLines("to b: events a1, summary a=1 answer, renewal")
+}
+
+func TestBacklogOfRenewalsVisitsTheRoomsOnceASecond(t *testing.T) {
+	s := newTranscript(t, "a", "b")
+	s.receiveSummary("b", &pb.RoomSummary{IsAnswer: true})
+	s.advanceTime(time.Minute)
+	const age, spacing = 3 * time.Second, 10 * time.Millisecond
+	visitCount := 0
+	for range 3 * time.Second / spacing {
+		s.SetTime(s.now.Add(spacing))
+		s.ExpireOrigins()
+		s.receiveOldRenewal("b", age)
+		visitCount += len(s.ListDirtyRooms())
+		s.seal()
+	}
+	confirmedAge := s.now.Sub(s.room.FindOrigin("b").Entries.GetConfirmedAt())
+	if visitCount != 3 || confirmedAge > age+time.Second {
+		t.Errorf("300 renewals in 3 s made %d visits and a confirmation of age %v, expected 3 and at most 4s", visitCount, confirmedAge)
+	}
+	s.receiveRenewal("b")
+	s.expectCovered("b", true)
+	s.advanceTime(outageThreshold + tickInterval)
+	s.expectCovered("b", false)
 }

@@ -22,8 +22,8 @@ type Peer struct {
 	incarnation, renewedIncarnation event.Incarnation
 	logIndex                        uint64
 	ledger                          roster.Ledger
-	// detachedAsOf is the ConfirmedAt at which an outage last detached all of origins.
-	detachedAsOf clock.Time
+	// detachedAt is when an outage detached all of origins. It is zero once a renewal has applied to them.
+	detachedAt clock.Time
 	// publishedConfirmedAt is the ConfirmedAt that the edges have.
 	publishedConfirmedAt clock.Time
 	publishedRenewal     *pb.SignedRenewal

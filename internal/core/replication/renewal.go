@@ -143,12 +143,12 @@ func (m *Machine) creditRenewal(p *Peer, kind RenewalKind, confirmedAt clock.Tim
 	if kind == FullRenewal {
 		p.RenewedAt = p.ConfirmedAt
 	}
-	if len(p.awaitingRenewal) == 0 || m.now.Sub(confirmedAt) > limits.RosterFreshness {
+	if age := m.now.Sub(confirmedAt); len(p.awaitingRenewal) == 0 || age > limits.RosterFreshness || m.isPartOfBacklog(p, age) {
 		return
 	}
 	// A new map, because ranging over one that was once large stays slow.
 	awaiting := p.awaitingRenewal
-	p.awaitingRenewal = make(map[*Origin]struct{})
+	p.awaitingRenewal, p.detachedAt = make(map[*Origin]struct{}), 0
 	for o := range awaiting {
 		previous := o.Entries.GetConfirmedAt()
 		isRenewed := o.isCovered() && o.Entries.Follow(m.now)
@@ -169,6 +169,12 @@ func (m *Machine) creditRenewal(p *Peer, kind RenewalKind, confirmedAt clock.Tim
 	m.detachSilentPeer(p)
 }
 
+// isPartOfBacklog lets renewals that are so old that an outage would follow them apply only once in a RenewalInterval. Each one
+// that applies attaches and detaches every shared room, which would keep the backlog from ever ending.
+func (m *Machine) isPartOfBacklog(p *Peer, age time.Duration) bool {
+	return age > outageThreshold-limits.RenewalInterval && m.now.Sub(p.detachedAt) < limits.RenewalInterval
+}
+
 // isCovered reports whether the renewals of an origin speak for exactly the events that we hold.
 func (o *Origin) isCovered() bool {
 	return o == o.Room.Own || (o.hasStated && o.Streams.IsCoveredBy(o.stated, o.Peer.incarnation))
@@ -187,8 +193,8 @@ func (m *Machine) detachOrigin(o *Origin) {
 }
 
 func (m *Machine) detachSilentPeer(p *Peer) {
-	if m.now.Sub(p.ConfirmedAt) > outageThreshold && p.detachedAsOf != p.ConfirmedAt {
-		p.detachedAsOf = p.ConfirmedAt
+	if m.now.Sub(p.ConfirmedAt) > outageThreshold && p.detachedAt == 0 {
+		p.detachedAt = m.now
 		for o := range p.origins {
 			m.detachOrigin(o)
 			m.awaitRenewal(o)

@@ -120,8 +120,10 @@ func (s *transcript) receiveSummary(sender string, summary *pb.RoomSummary, even
 	s.HandleSummary(s.EnsurePeer(sender), s.room, roomID, summary, marks, clock.Dating{})
 }
 
-func (s *transcript) receiveRenewal(sender string) {
-	renewal := &pb.Renewal{AsOfUs: int64(s.now), Incarnation: make([]byte, len(event.Incarnation{}))}
+func (s *transcript) receiveRenewal(sender string) { s.receiveOldRenewal(sender, 0) }
+
+func (s *transcript) receiveOldRenewal(sender string, age time.Duration) {
+	renewal := &pb.Renewal{AsOfUs: int64(s.now.Add(-age)), Incarnation: make([]byte, len(event.Incarnation{}))}
 	if err := s.HandleRenewal(s.EnsurePeer(sender), renewal, FullRenewal, clock.Dating{WrittenAt: s.now, PeerSentAt: s.now}); err != nil {
 		s.t.Fatal(err)
 	}
