@@ -10,6 +10,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/rollcall/rollcall/internal/commit"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -29,7 +30,7 @@ func TestOnlyAnOverloadedServerDelaysFsyncs(t *testing.T) {
 				a := f.servers["a"]
 				roomID := a.createRoom()
 				otherEdge := a.engine.AttachEdge(nil, func(*pb.CoreBatch) {})
-				if err := otherEdge.ApplyBatch(&pb.EdgeBatch{IsOverloaded: isOverloaded}, nil); err != nil {
+				if err := otherEdge.ApplyBatch(&pb.EdgeBatch{IsOverloaded: isOverloaded}, func(at clock.Time) clock.Time { return at }); err != nil {
 					t.Fatal(err)
 				}
 				initialCount := countObservations(t, a.engine.options.Metrics.commitDuration)

@@ -49,6 +49,7 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 	for start := 0; start <= len(inputs); {
 		remaining := inputs[start:]
 		runCount, _, err := e.submitGroup(group, len(remaining)+1, func(index int) error {
+			e.calls.ObserveInputDelay(l.edge, convertTime(clock.Time(batch.CreatedAtUs)))
 			if index < len(remaining) {
 				e.calls.HandleInput(l.edge, remaining[index], convertTime(clock.Time(remaining[index].WrittenAtUs)))
 			} else {

@@ -105,7 +105,7 @@ func (l *Link) waitForCapacity() {
 
 func (l *Link) ensureBatch() *pb.EdgeBatch {
 	if l.batch == nil {
-		l.batch = &pb.EdgeBatch{}
+		l.batch = &pb.EdgeBatch{CreatedAtUs: int64(l.edge.options.Clock.Now())}
 	}
 	return l.batch
 }

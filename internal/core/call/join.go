@@ -109,7 +109,7 @@ func (m *Machine) startJoin(j *Join) {
 		m.parkJoin(j)
 		return
 	}
-	if m.reportEnded(known, j) {
+	if m.shedIfBacklogged(j) || m.reportEnded(known, j) {
 		return
 	}
 	if err := cmp.Or(m.host.CheckAccess(s.userID, s.deviceID), m.host.CheckLoad()); err != nil {

@@ -164,3 +164,26 @@ func (s *transcript) checkIndexes(j *Join) {
 		s.t.Fatalf("the indexes disagree with a join in state %d after\n%s", j.state, strings.Join(s.lines, "\n"))
 	}
 }
+
+func TestNewJoinsAreShedWhileAnEdgesInputsStayLate(t *testing.T) {
+	s := newTranscript(t, 10)
+	s.ObserveInputDelay(s.edge, s.now.Add(-time.Minute))
+	s.sendJoin(1, 1, false)
+	s.expectLines("commit entry @u1:a key 1", "to 1: attached")
+
+	s.SetTime(s.now.Add(maxLateDuration))
+	s.ObserveInputDelay(s.edge, s.now.Add(-maxInputDelay))
+	rejoin := newJoin(1, 1, false)
+	rejoin.GetJoin().IsRejoin = true
+	s.sendJoin(2, 1, false)
+	s.sendRequest(3, rejoin)
+	s.sendJoin(11, 1, false)
+	s.expectLines("commit entry @u3:a key 1", "to 2: ERROR_CODE_UNAVAILABLE", "to 1: detached", "to 1: closed", "to 3: attached", "to 11: attached")
+	if !s.IsOverloaded() {
+		t.Error("IsOverloaded is false while joins are shed")
+	}
+
+	s.ObserveInputDelay(s.edge, s.now)
+	s.sendJoin(2, 1, false)
+	s.expectLines("commit entry @u2:a key 1", "to 2: attached")
+}

@@ -23,6 +23,9 @@ type Edge struct {
 	// isSynchronized is set once the edge has been sent every room.
 	isSynchronized bool
 	isOverloaded   bool
+	// lateSince is zero unless the edge's inputs have been late since then, and isBacklogged is set if that is too long (backlog.go).
+	lateSince    clock.Time
+	isBacklogged bool
 }
 
 // session is one connection of a device.
@@ -57,10 +60,10 @@ func (m *Machine) RemoveEdge(removed *Edge) {
 	m.RecordNodeLoss()
 }
 
-// IsOverloaded reports whether an edge sheds joins.
+// IsOverloaded reports whether the joins of any edge are shed.
 func (m *Machine) IsOverloaded() bool {
 	for edge := range m.edges {
-		if edge.isOverloaded {
+		if edge.isOverloaded || edge.isBacklogged {
 			return true
 		}
 	}

@@ -29,7 +29,9 @@ type EdgeBatch struct {
 	KeepAliveSessions []uint64 `protobuf:"varint,2,rep,packed,name=keep_alive_sessions,json=keepAliveSessions,proto3" json:"keep_alive_sessions,omitempty"`
 	KeepAliveTimesUs  []int64  `protobuf:"varint,3,rep,packed,name=keep_alive_times_us,json=keepAliveTimesUs,proto3" json:"keep_alive_times_us,omitempty"`
 	// The edge sheds joins.
-	IsOverloaded  bool `protobuf:"varint,4,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	IsOverloaded bool `protobuf:"varint,4,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// When the edge began to fill this batch.
+	CreatedAtUs   int64 `protobuf:"varint,5,opt,name=created_at_us,json=createdAtUs,proto3" json:"created_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *EdgeBatch) GetIsOverloaded() bool {
 		return x.IsOverloaded
 	}
 	return false
+}
+
+func (x *EdgeBatch) GetCreatedAtUs() int64 {
+	if x != nil {
+		return x.CreatedAtUs
+	}
+	return 0
 }
 
 // SessionInput is one step of a device's connection.
@@ -1214,12 +1223,13 @@ var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\xc2\x01\n" +
+	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\xe6\x01\n" +
 	"\tEdgeBatch\x121\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x19.rollcall.v1.SessionInputR\x06inputs\x12.\n" +
 	"\x13keep_alive_sessions\x18\x02 \x03(\x04R\x11keepAliveSessions\x12-\n" +
 	"\x13keep_alive_times_us\x18\x03 \x03(\x03R\x10keepAliveTimesUs\x12#\n" +
-	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"\xef\x01\n" +
+	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\"\n" +
+	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\"\xef\x01\n" +
 	"\fSessionInput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
 	"\x04open\x18\x02 \x01(\v2\x18.rollcall.v1.SessionOpenH\x00R\x04open\x126\n" +

@@ -1,0 +1,42 @@
+package call
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Several edges can admit more joins than one event loop takes, and their keep-alives and keys then wait behind those. A refusal
+// costs a small part of a join, so shedding from the head of the queue bounds its delay. See journal/failover-time.md.
+const (
+	// maxInputDelay is the wait for the event loop from which an input is late. It exceeds any round trip between two nodes.
+	maxInputDelay = time.Second
+	// maxLateDuration is how long an edge's inputs may all be late, as they are after a failover or a pause.
+	maxLateDuration = time.Second
+	// backlogRetryDelay is the hint of a shed join.
+	backlogRetryDelay = 2 * time.Second
+)
+
+// ObserveInputDelay precedes each step of an edge's batch, which has been waiting since createdAt.
+func (m *Machine) ObserveInputDelay(edge *Edge, createdAt clock.Time) {
+	if m.now.Sub(createdAt) < maxInputDelay {
+		edge.lateSince = 0
+	} else {
+		edge.lateSince = cmp.Or(edge.lateSince, m.now)
+	}
+	edge.isBacklogged = edge.lateSince != 0 && m.now.Sub(edge.lateSince) >= maxLateDuration
+}
+
+// shedIfBacklogged reports whether it has refused j. It never refuses a resume or an automatic rejoin.
+func (m *Machine) shedIfBacklogged(j *Join) bool {
+	if !j.session.edge.isBacklogged || j.message.IsResume || j.message.IsRejoin {
+		return false
+	}
+	m.addEffect(JoinShed)
+	m.failJoin(j, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, backlogRetryDelay,
+		"server %s is overloaded: its requests wait over %v for the event loop", m.options.ServerName, maxInputDelay))
+	return true
+}
