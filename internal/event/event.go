@@ -91,7 +91,7 @@ func (e *Event) VerifySignature(lookup KeyLookup) error {
 	if !ok {
 		return fmt.Errorf("%w: the directory has no key %08x of server %q", ErrBadSignature, e.Body.KeyId, e.Stream.Origin)
 	}
-	if !ed25519.Verify(key, encodeStatement(e.ID), e.Signed.GetSignature()) {
+	if !VerifyStatement(key, encodeStatement(e.ID), e.Signed.GetSignature()) {
 		return fmt.Errorf("%w: event %s of server %q", ErrBadSignature, e.ID, e.Stream.Origin)
 	}
 	return nil

@@ -36,7 +36,7 @@ func SignRenewal(origin string, incarnation event.Incarnation, uptime time.Durat
 // VerifyRenewal reports whether renewal is well formed and its origin signed it.
 func VerifyRenewal(renewal *pb.SignedRenewal, lookup event.KeyLookup) bool {
 	key, ok := lookup(renewal.GetOrigin(), renewal.GetKeyId())
-	return ok && isWellFormed(renewal) && ed25519.Verify(key, encodeRenewalStatement(renewal), renewal.Signature)
+	return ok && isWellFormed(renewal) && event.VerifyStatement(key, encodeRenewalStatement(renewal), renewal.Signature)
 }
 
 func isWellFormed(renewal *pb.SignedRenewal) bool {

@@ -14,7 +14,6 @@ import (
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
-	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -140,12 +139,8 @@ func (r *receiver) handleSummary(summary *pb.RoomSummary) error {
 			return true
 		}
 		isRepeated[forwarded.SignedRenewal.GetOrigin()] = true
-		key := string(wire.Encode(forwarded.SignedRenewal))
-		if _, isChecked := r.verifiedRenewals[key]; !isChecked && err == nil {
-			err = r.waitForQuota(1)
-			r.verifiedRenewals[key] = roster.VerifyRenewal(forwarded.SignedRenewal, r.Directory.Get().LookupKey)
-		}
-		return !r.verifiedRenewals[key]
+		err = cmp.Or(err, r.waitForQuota(1))
+		return err != nil || !roster.VerifyRenewal(forwarded.SignedRenewal, r.Directory.Get().LookupKey)
 	})
 	if err != nil {
 		return err

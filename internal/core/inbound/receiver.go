@@ -44,13 +44,11 @@ type receiver struct {
 	// current is the message that is being verified.
 	current Input
 	pending []Input
-	// verifiedRenewals is keyed by encoding, since many rooms forward the same renewal.
-	verifiedRenewals map[string]bool
 }
 
 // HandleFrames applies the messages of frames in order, up to the first that is invalid.
 func HandleFrames(options Options, frames []federation.Message) (err error) {
-	r := &receiver{Options: options, verifiedRenewals: make(map[string]bool)}
+	r := &receiver{Options: options}
 	for index := 0; index < len(frames) && err == nil; index++ {
 		err = r.handleFrame(frames[index])
 	}
