@@ -32,6 +32,11 @@ const (
 
 var errQueueFull = fmt.Errorf("more than %d bytes wait to be written to the server", maxQueueSize)
 
+// overloadRefusal is what a server means by ending a dial with its overload notice.
+var overloadRefusal = &pb.Error{
+	Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, RetryAfterMs: uint32(dialSpacing.Milliseconds()), Message: "the server is overloaded: it has not admitted the connection",
+}
+
 // connection is one WebSocket, from its dial on. One goroutine dials it, and then one reads it. Another
 // exists only while there is something to write.
 type connection struct {
@@ -88,6 +93,9 @@ func (c *connection) dial() error {
 	}
 	dialer := transport.Dialer{Dial: c.dialTCP, TLSConfig: options.TLSConfig, UsesProxy: options.Dial == nil}
 	stream, err := dialer.DialWebSocket(c.ctx, c.serverURL, c.owner.resumeMark.Load().GetText())
+	if transport.IsOverloadNotice(err) {
+		return decodeError(overloadRefusal)
+	}
 	if err != nil {
 		return err
 	}

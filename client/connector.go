@@ -42,9 +42,12 @@ const (
 	dialSpacing = limits.RedialInterval / 2
 	// connectTimeout is the longest round trip of a connected device. No dial is replaced sooner.
 	connectTimeout = time.Second
+	// firstDialSpacing replaces limits.HandshakeSpacing without a lease. An overloaded server ends a dial after 7 s.
+	// P5: a dial that a host has lost with its power is replaced in time.
+	firstDialSpacing = 8500 * time.Millisecond
 	// handshakeTimeout ends the oldest dial, which no later one replaces.
 	handshakeTimeout = 15 * time.Second
-	// maxFirstDialBackoff bounds the pause between the dials of a call that has never had a connection.
+	// maxFirstDialBackoff bounds the pause between the dials of a call that has no lease.
 	maxFirstDialBackoff = time.Minute
 )
 
@@ -93,8 +96,8 @@ type connector struct {
 	previous *connection
 	// dials are the handshakes in progress, oldest first: at most three.
 	dials []*connection
-	// hasConnected is false while there can be no lease to lose, so a slow handshake needs no second one to the same address.
-	hasConnected bool
+	// mayHaveLease is true from a connection on, unless its Join is shed. Without a lease to lose, dials can be rare.
+	mayHaveLease bool
 	// queuedDuration is how long the server has left this call's first dials without an answer.
 	queuedDuration time.Duration
 	// redialInterval is what the lost connection last stated, or zero. hasRedialPhase is set by the first refusal since.
@@ -178,8 +181,8 @@ func drawKeepAliveTime(now clock.Time) clock.Time {
 func (c *connector) checkDials(now clock.Time) clock.Time {
 	if count := len(c.dials); count > 0 && c.dials[count-1].isReached {
 		spacing := limits.HandshakeSpacing
-		if !c.hasConnected && !c.dials[count-1].hasAlternative {
-			spacing = handshakeTimeout
+		if !c.mayHaveLease && !c.dials[count-1].hasAlternative {
+			spacing = firstDialSpacing
 		}
 		if at := c.dials[count-1].startedAt.Add(spacing); now < at {
 			return at
@@ -274,6 +277,9 @@ var dnsLabelPattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
 // setResumeMark counts a text that is no DNS label as empty. It could add headers to a dial, or exceed the size of an ALPN name.
 func (c *connector) setResumeMark(mark *pb.ResumeMark) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.mayHaveLease = mark.GetText() != ""
 	if !dnsLabelPattern.MatchString(mark.GetText()) {
 		mark = nil
 	}
@@ -354,7 +360,7 @@ func (c *connector) activateConnection(opened *connection) bool {
 	c.dials = removeElement(c.dials, opened)
 	c.cancelDials()
 	replaced := c.active
-	c.hasConnected = true
+	c.mayHaveLease = true
 	if span := maxSilenceTimeout - silenceTimeout; replaced != nil {
 		opened.silenceBackoff = span - rand.N(span/2)
 	}
@@ -451,7 +457,7 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 			c.dialAt = max(c.dialAt, ended.startedAt.Add(c.drawRedialDelay(ended)))
 		}
 		// An overloaded server pays for each accept, so waiting joiners must dial less as they become more.
-		if waited := now.Sub(ended.startedAt); !c.hasConnected && ended.isReached && waited > limits.HandshakeSpacing {
+		if waited := now.Sub(ended.startedAt); !c.mayHaveLease && ended.isReached && waited > limits.HandshakeSpacing {
 			// P5: one such dial is no evidence of an overload, since the restart of a paused server ends it too.
 			isRepeated := c.queuedDuration > 0
 			c.queuedDuration += waited

@@ -2,13 +2,17 @@ package client
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -61,5 +65,54 @@ func TestMarkThatIsNoDNSLabelClearsThePreviousOne(t *testing.T) {
 			t.Errorf("the mark is %q, expected %q", actual, expected)
 		}
 		call.Close()
+	}
+}
+
+func TestOverloadNoticeIsARetryableRefusal(t *testing.T) {
+	for _, test := range []struct {
+		serverURL, answer string
+		isOverload        bool
+	}{
+		{"https://a.test", "\x15\x03\x03\x00\x02\x02\x5a", true},
+		{"https://a.test", "\x15\x03\x03\x00\x02\x02\x50", false},
+		{"http://a.test", "HTTP/1.1 429 Too Many Requests\r\n\r\n", true},
+		{"http://a.test", "HTTP/1.1 503 Service Unavailable\r\n\r\n", false},
+	} {
+		call := newOfflineCall(t)
+		dialled, accepted := net.Pipe()
+		call.client.options.Dial = func(context.Context, string, string) (net.Conn, error) { return dialled, nil }
+		go func() {
+			_, _ = accepted.Read(make([]byte, 4096))
+			_, _ = io.WriteString(accepted, test.answer)
+		}()
+		err := (&connection{owner: &call.connector, ctx: t.Context(), serverURL: test.serverURL}).dial()
+		refusal, isRefusal := errors.AsType[*ServerError](err)
+		if err == nil || (isRefusal && refusal.isRetryable()) != test.isOverload {
+			t.Errorf("the answer %q gave the error %v, expected isOverload %t", test.answer, err, test.isOverload)
+		}
+		call.Close()
+	}
+}
+
+func TestUnansweredDialIsRepeatedLaterWithoutALease(t *testing.T) {
+	for mark, expected := range map[string]time.Duration{"issued-mark": limits.HandshakeSpacing, "": firstDialSpacing} {
+		synctest.Test(t, func(t *testing.T) {
+			call := newOfflineCall(t)
+			defer call.Close()
+			dialTimes := make(chan time.Time, 2)
+			call.client.options.Dial = func(context.Context, string, string) (net.Conn, error) {
+				dialTimes <- time.Now()
+				dialled, _ := net.Pipe()
+				return dialled, nil
+			}
+			closed := call.connection
+			call.connector.activateConnection(closed)
+			call.connector.setResumeMark(&pb.ResumeMark{Text: mark})
+			call.connector.forgetConnection(closed, net.ErrClosed)
+			firstTime := <-dialTimes
+			if spacing := (<-dialTimes).Sub(firstTime); spacing != expected {
+				t.Errorf("the dials are %v apart with the mark %q, expected %v", spacing, mark, expected)
+			}
+		})
 	}
 }

@@ -38,6 +38,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [resume-mark](resume-mark.md) | The server issues the mark that gives a returning device priority |
 | | [lock-convoys](lock-convoys.md) | Devices share a hold of the engine's mutex |
 | | [packet-budget](packet-budget.md) | One packet budget under feedback |
+| | [cpu-reserve](cpu-reserve.md) | A reserve of CPU time for running calls |
 | | [partial-renewals](partial-renewals.md) | Recovery for each membership |
 | | [several-nodes](several-nodes.md) | A server of several nodes |
 | | [lease-handover](lease-handover.md) | Leases across a failover, and the links between nodes |

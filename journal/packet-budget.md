@@ -62,7 +62,7 @@ Two more came from separate machines:
 | A CPU backlog always calls for a lower rate. | A storm of resumes is such a backlog. By the server's log, the rate was low until 10 s after a restart. | Not while resumes or confirmations wait. |
 | A joiner can wait for its handshake untold. | After a crash, some waited 7 s and were then admitted to a saturated server, so their keys missed P5's 10 s. | Such a join is shed once, with a hint. |
 
-## Not solved: a server that stays short of CPU time
+## A server that stays short of CPU time
 
 `busy-hour` on separate machines, with server 0 under a CPU quota and 2 threads. Without one it averages 1.44 cores. Neither quota can carry its 17,700 devices, so thousands
 of joins stay incomplete in every run. One run each, with different seeds.
@@ -81,7 +81,7 @@ longer counts its own timeouts. The table was measured before that change.
 
 The server admits joins until it is full, and a later rotation then takes too long. I expected a reserve to cure that. Instead the joiners that it held back used the reserve: each keeps its
 connection, its keep-alives and its retries, and one that has no connection yet costs an accept every 10 s. The reserve also prolonged the shedding after a restart from 10 to 19 s. Not kept.
-Closing a shed join's connection when the shortage is CPU time, as version 0.1 did, has not been tried with the budget. Until then, `limits.max_device_count` is the protection.
+[A reserve by CPU usage](cpu-reserve.md) followed.
 
 These runs backed off from the first unanswered dial. The SDKs now back off from the second.
 

@@ -3,15 +3,18 @@
 // One token bucket pays for everything. Its rate falls when the host loses packets or lacks CPU time, and rises
 // otherwise (feedback.go). While tokens last, nothing waits. When they run out, work queues by Class. A queued write
 // sends whatever its device lacks by its turn, so a longer queue means fewer writes and not a growing backlog.
-// See journal/packet-budget.md.
+// New work also needs spare CPU time (reserve.go). See journal/packet-budget.md.
 package budget
 
 import (
 	"context"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/cpu"
 )
 
 // Class is the priority of work, highest first.
@@ -26,16 +29,20 @@ const (
 	Resume
 	// Update is any other write. At worst it goes with the answer to the device's next keep-alive.
 	Update
-	// Handshake is that of a connection whose purpose is not known yet.
+	// Request is the handshake of a connection that is no device's, such as a moderator's or a health check.
+	Request
+	// Handshake is that of any other connection.
 	Handshake
 	// Join is a new membership. It needs no tokens, but room in the queue of updates.
 	Join
 	classCount
 )
 
+func (c Class) isUnmarkedHandshake() bool { return c == Request || c == Handshake }
+
 // minShares keep each class from starving: at that part of the rate its tasks run without tokens. No task has a
 // deadline, because what exceeds the rate is lost, and TCP's timeouts are longer than any queue here.
-var minShares = [classCount]float64{Confirmation: 0.1, Key: 0.2, Resume: 0.2, Update: 0.02, Handshake: 0.05, Join: 0.05}
+var minShares = [classCount]float64{Confirmation: 0.1, Key: 0.2, Resume: 0.2, Update: 0.02, Request: 0.03, Handshake: 0.05, Join: 0.05}
 
 const (
 	// MaxPace is the longest wait of writes that a Status states.
@@ -49,6 +56,8 @@ const (
 	maxDebtDuration = 200 * time.Millisecond
 	// dispatchInterval is how often queued tasks are reconsidered.
 	dispatchInterval = 2 * time.Millisecond
+	// A dispatcher starts another after each dispatchGroupSize tasks, since one thread makes only 25,000 writes a second.
+	dispatchGroupSize = 32
 )
 
 // Task is work that waits for its turn. Run must not block.
@@ -72,28 +81,33 @@ type Options struct {
 	MaxRate int
 	// WaitForBacklog returns when the process has handled the input that preceded the call. It may be nil.
 	WaitForBacklog func()
-	Clock          clock.Clock
+	// ReadCPUUsage is called by Run. It may be nil.
+	ReadCPUUsage func() cpu.Usage
+	Clock        clock.Clock
 }
 
 // Budget is safe for concurrent use. It needs Run for its feedback.
 type Budget struct {
-	options Options
-	losses  lossSampler
+	options               Options
+	losses                lossSampler
+	unansweredResumeCount atomic.Int64
 
 	// mutex guards the fields below.
-	mutex       sync.Mutex
-	controller  controller
-	deviceCount int
-	tokens      float64
+	mutex                    sync.Mutex
+	controller               controller
+	cpu                      cpuAccount
+	deviceCount, absentCount int
+	tokens                   float64
 	// admittedCost is the price of recent joins, whose writes may not be queued yet. It drains at the rate.
 	admittedCost float64
 	refilledAt   clock.Time
 	// spentCount is the packets since the last measurement.
 	spentCount float64
 	// busyAt is the time from which the process counts as short of CPU time, unless a measurement moves it.
-	busyAt        clock.Time
-	queues        [classCount]queue
-	isDispatching bool
+	busyAt clock.Time
+	queues [classCount]queue
+	// dispatcherCount is the calls of dispatchTasks that are running or scheduled.
+	dispatcherCount int
 }
 
 // New returns a Budget.
@@ -127,9 +141,9 @@ func (b *Budget) Submit(class Class, cost int, task Task, now clock.Time) {
 	isTurn := len(b.queues[class].tasks) == 0 && b.takeTurn(class, queued, now)
 	if !isTurn {
 		b.queues[class].tasks = append(b.queues[class].tasks, queued)
-		if !b.isDispatching {
-			b.isDispatching = true
-			clock.AfterFunc(b.options.Clock, dispatchInterval, b.dispatchTasks)
+		if b.dispatcherCount == 0 {
+			b.dispatcherCount = 1
+			clock.AfterFunc(b.options.Clock, b.getDispatchInterval(), b.dispatchTasks)
 		}
 	}
 	b.mutex.Unlock()
@@ -169,16 +183,20 @@ func (b *Budget) refill(now clock.Time) {
 // takeTurn charges for the first task of class, if that may run now.
 func (b *Budget) takeTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
 	if class == Join {
-		isTurn = now < b.busyAt && len(b.queues[Resume].tasks) == 0 && b.getLongestWait(now) < maxJoinWait &&
+		isTurn = now < b.busyAt && b.cpu.hasBalance(0) && b.estimateResumeBacklog() < maxJoinPace && b.getLongestWait(now) < maxJoinWait &&
 			(b.hasRoomForJoin(first.cost, now) || b.takeGuaranteedTurn(class, first, now))
 		if isTurn {
 			b.admittedCost += first.cost
+			b.cpu.chargeAdmission()
 		}
 		return isTurn
 	}
 	isTurn = (b.tokens > 0 && !b.isOutranked(class, now)) || b.takeGuaranteedTurn(class, first, now)
 	if isTurn {
 		b.spend(first.cost)
+	}
+	if isTurn && class.isUnmarkedHandshake() {
+		b.cpu.chargeAdmission()
 	}
 	return isTurn
 }
@@ -187,6 +205,9 @@ func (b *Budget) takeTurn(class Class, first queuedTask, now clock.Time) (isTurn
 func (b *Budget) takeGuaranteedTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
 	own := &b.queues[class]
 	spacing := time.Duration(first.cost / (minShares[class] * b.controller.rate) * float64(time.Second))
+	if class.isUnmarkedHandshake() && b.isCPUExhausted() {
+		spacing = max(spacing, b.cpu.getAdmissionSpacing(minShares[class]))
+	}
 	// A task that has only just arrived waits for its spacing, so a short queue cannot bypass the budget.
 	turnAt := max(own.guaranteedAt, first.queuedAt).Add(spacing)
 	if now < turnAt {
@@ -202,12 +223,12 @@ func (b *Budget) isOutranked(class Class, now clock.Time) bool {
 			return true
 		}
 	}
-	return class == Handshake && now >= b.busyAt
+	return class.isUnmarkedHandshake() && (now >= b.busyAt || b.isCPUExhausted())
 }
 
 // hasRoomForJoin lets a join whose price exceeds the whole allowance pass once the earlier ones are paid.
 func (b *Budget) hasRoomForJoin(price float64, now clock.Time) bool {
-	allowance := b.controller.rate * (maxJoinPace - b.getPace(now)).Seconds()
+	allowance := b.controller.rate * (maxJoinPace - b.getPace(now) - b.estimateResumeBacklog()).Seconds()
 	return allowance > 0 && (b.admittedCost == 0 || b.admittedCost+price <= allowance)
 }
 
@@ -223,14 +244,38 @@ func (b *Budget) getLongestWait(now clock.Time) (wait time.Duration) {
 	return wait
 }
 
-// dispatchTasks runs the tasks whose turn it is. One call at most is running or scheduled.
+// getDispatchInterval saves wake-ups when CPU time is short: 500 a second cost a twentieth of a core.
+func (b *Budget) getDispatchInterval() time.Duration {
+	if b.isCPUExhausted() {
+		return burstDuration
+	}
+	return dispatchInterval
+}
+
+// dispatchTasks runs the tasks whose turn it is.
 func (b *Budget) dispatchTasks() {
+	runCount := 0
 	for task := b.takeTask(); task != nil; task = b.takeTask() {
 		task.Run()
+		runCount++
+		if runCount%dispatchGroupSize == 0 {
+			b.addDispatcher()
+		}
 	}
 }
 
-// takeTask returns nil after it has scheduled the next dispatch, if one is needed.
+// addDispatcher leaves half of the threads to the core, the links and the devices' input.
+func (b *Budget) addDispatcher() {
+	maxCount := (runtime.GOMAXPROCS(0) + 1) / 2
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.dispatcherCount < maxCount {
+		b.dispatcherCount++
+		go b.dispatchTasks()
+	}
+}
+
+// takeTask ends a dispatcher if it returns nil. The last one schedules the next dispatch, if one is needed.
 func (b *Budget) takeTask() Task {
 	now := b.options.Clock.Now()
 	b.mutex.Lock()
@@ -247,9 +292,10 @@ func (b *Budget) takeTask() Task {
 		}
 		isEmpty = isEmpty && len(waiting.tasks) == 0
 	}
-	b.isDispatching = !isEmpty
-	if b.isDispatching {
-		clock.AfterFunc(b.options.Clock, dispatchInterval, b.dispatchTasks)
+	if isEmpty || b.dispatcherCount > 1 {
+		b.dispatcherCount--
+	} else {
+		clock.AfterFunc(b.options.Clock, b.getDispatchInterval(), b.dispatchTasks)
 	}
 	return nil
 }
@@ -276,10 +322,12 @@ type Status struct {
 	Pace time.Duration
 	// WaitingJoinCount may include joins that have just given up.
 	WaitingJoinCount int
-	// DeviceCount is the argument of SetDeviceCount.
-	DeviceCount int
-	// Shortage is what last lowered the rate.
+	// RestartDuration is how long all devices would take to resume.
+	RestartDuration time.Duration
+	// Shortage is CPUShortage if IsCPUExhausted, and otherwise what last lowered the rate.
 	Shortage Shortage
+	// IsCPUExhausted is the result of Budget.IsCPUExhausted.
+	IsCPUExhausted bool
 }
 
 // GetStatus returns the present Status.
@@ -287,5 +335,12 @@ func (b *Budget) GetStatus() Status {
 	now := b.options.Clock.Now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return Status{DeviceCount: b.deviceCount, Rate: b.controller.rate, Pace: b.getPace(now), WaitingJoinCount: len(b.queues[Join].tasks), Shortage: b.controller.shortage}
+	status := Status{
+		Rate: b.controller.rate, Pace: b.getPace(now), WaitingJoinCount: len(b.queues[Join].tasks),
+		RestartDuration: b.estimateResumeDuration(b.deviceCount), Shortage: b.controller.shortage, IsCPUExhausted: b.isCPUExhausted(),
+	}
+	if status.IsCPUExhausted {
+		status.Shortage = CPUShortage
+	}
+	return status
 }

@@ -3,6 +3,7 @@ package budget
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -245,4 +246,43 @@ func TestLossCountsOnlyOverManyAccounts(t *testing.T) {
 			t.Errorf("%s: the loss share is %v, expected isLoss %t", name, share, test.isLoss)
 		}
 	}
+}
+
+func TestIsolatedShortageLeavesTheRateAlone(t *testing.T) {
+	for name, shortage := range map[string]measurement{"loss": {spentRate: 20_000, lossShare: 0.2}, "backlog": {spentRate: 20_000, isBusy: true}} {
+		c := newController(0)
+		playShortage := func() {
+			for range lossWindow / measurementInterval {
+				c.observeMeasurement(shortage)
+			}
+		}
+		for range 3 {
+			playHost(&c, 20_000, maxRate, 10*time.Second)
+			playShortage()
+		}
+		isolatedRate := c.rate
+		playHost(&c, 20_000, maxRate, time.Second)
+		playShortage()
+		if isolatedRate != maxRate || c.rate > 20_000 {
+			t.Errorf("%s: the rate is %v after isolated shortages and %v after a repeated one, expected %v and at most 20,000", name, isolatedRate, c.rate, maxRate)
+		}
+	}
+}
+
+func TestSlowTasksRunOnSeveralThreads(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	synctest.Test(t, func(t *testing.T) {
+		const taskCount, taskDuration = 4000, time.Millisecond
+		b := New(Options{Clock: clock.NewRuntime()})
+		b.Spend(initialRate * int(burstDuration.Milliseconds()) / 1000)
+		var doneCount atomic.Int32
+		for range taskCount {
+			b.Submit(Update, 1, taskFunc(func() { time.Sleep(taskDuration); doneCount.Add(1) }), b.options.Clock.Now())
+		}
+		time.Sleep(taskCount * taskDuration / 3)
+		if doneCount.Load() != taskCount {
+			t.Errorf("%d of %d tasks ran in a third of the time that one thread needs", doneCount.Load(), taskCount)
+		}
+		time.Sleep(taskCount * taskDuration)
+	})
 }

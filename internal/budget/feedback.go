@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/cpu"
 )
 
 // Shortage is a resource that the host has run out of.
@@ -32,13 +33,14 @@ const (
 	minRate     = 200
 	initialRate = 5000
 	maxRate     = 2_000_000
-	// initialRatePerDevice lets a restarted server take its devices back in about 3 s.
-	initialRatePerDevice = 2
 
 	// decreaseFactor applies to the rate that got through.
 	decreaseFactor = 0.85
 	// settlingCount measurements follow a decrease before its effect on losses can show.
 	settlingCount = int(lossDelay/measurementInterval) + 2
+	// A shortage after minQuietCount measurements without one is ignored for settlingCount, since a host that takes the
+	// CPU away once causes a backlog and retransmissions too. The rate's own probing meets a real limit sooner.
+	minQuietCount = 50
 	// The rate grows by baseGrowth in each measurement, and faster with the square of the time since the last
 	// decrease. It is back at the rate that failed after 3 s, and 16 times higher after 10 s.
 	baseGrowth        = 0.003
@@ -69,6 +71,8 @@ type controller struct {
 	recentRates [settlingCount]float64
 	// calmCount is the measurements since the last decrease.
 	calmCount int
+	// quietCount is the measurements since the last shortage, and ignoredCount those that are still to be ignored.
+	quietCount, ignoredCount int
 	// busyCount is the busy measurements in a row.
 	busyCount      int
 	decreaseCounts map[Shortage]int
@@ -87,7 +91,10 @@ func (c *controller) observeMeasurement(measured measurement) {
 	if !measured.isBusy {
 		c.busyCount = 0
 	}
+	c.observeShortage(measured.lossShare > 0 || c.busyCount >= minBusyCount)
 	switch {
+	case c.ignoredCount > 0:
+		c.ignoredCount--
 	case measured.lossShare > 0 && (c.calmCount > settlingCount || c.shortage != PacketShortage):
 		c.decreaseRate(PacketShortage, max(1-measured.lossShare, 0.5))
 	case c.busyCount >= minBusyCount && !measured.isUrgentWorkWaiting:
@@ -100,6 +107,17 @@ func (c *controller) observeMeasurement(measured measurement) {
 	default:
 		age := float64(c.calmCount) / accelerationCount
 		c.increaseRate(min(baseGrowth*(1+age*age), maxGrowth))
+	}
+}
+
+func (c *controller) observeShortage(isShort bool) {
+	switch {
+	case !isShort:
+		c.quietCount++
+	case c.quietCount >= minQuietCount:
+		c.quietCount, c.ignoredCount = 0, settlingCount
+	default:
+		c.quietCount = 0
 	}
 }
 
@@ -116,19 +134,6 @@ func (c *controller) decreaseRate(shortage Shortage, deliveredShare float64) {
 	c.decreaseCounts[shortage]++
 }
 
-// SetDeviceCount states the devices that hold a lease. The rate stays at one packet a second for each, below which
-// no promise holds anyway, and until the first shortage it allows for their resumes.
-func (b *Budget) SetDeviceCount(deviceCount int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.deviceCount = deviceCount
-	c := &b.controller
-	c.floor = max(float64(deviceCount), minRate)
-	if c.shortage == NoShortage {
-		c.rate = min(max(c.rate, initialRatePerDevice*float64(deviceCount)), c.ceiling)
-	}
-}
-
 // Run adapts the rate until ctx ends.
 func (b *Budget) Run(ctx context.Context) {
 	timeSource := b.options.Clock
@@ -140,8 +145,13 @@ func (b *Budget) Run(ctx context.Context) {
 		now := timeSource.Now()
 		elapsed := now.Sub(previousAt)
 		measured := measurement{lossShare: b.losses.measureLoss(now), isBusy: elapsed > measurementInterval+maxBacklog}
+		var usage cpu.Usage
+		if b.options.ReadCPUUsage != nil {
+			usage = b.options.ReadCPUUsage()
+		}
 		b.mutex.Lock()
 		b.refill(now)
+		b.cpu.observeUsage(usage, elapsed, max(elapsed-measurementInterval, b.getPace(now)))
 		measured.spentRate, b.spentCount = b.spentCount/elapsed.Seconds(), 0
 		measured.isUrgentWorkWaiting = len(b.queues[Confirmation].tasks)+len(b.queues[Resume].tasks) > 0
 		// The mean over a pause of the process says nothing about the host's capacity.

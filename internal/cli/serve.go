@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rollcall/rollcall/internal/platform/cpu"
 	"github.com/rollcall/rollcall/internal/platform/governor"
 	"github.com/rollcall/rollcall/internal/server"
 )
@@ -31,6 +32,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 	group.Go(func() error {
 		return server.Run(context.WithoutCancel(ctx), server.Options{
 			Config: loaded, Secrets: secrets, Version: console.getVersion(), Terminate: ctx.Done(), Logger: loaded.Log.NewLogger(console.Stderr),
+			ReadCPUUsage: new(cpu.Meter).ReadUsage,
 		})
 	})
 	return group.Wait()

@@ -167,7 +167,7 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 
 // connectEdge returns an edge of core that routes no keys, and whose budget delays nothing.
 func connectEdge(core *Engine, packets *budget.Budget, timeSource clock.Clock) *edge.Edge {
-	packets.SetDeviceCount(1 << 20)
+	packets.SetDeviceCount(1<<20, 0)
 	created := edge.New(edge.Options{ServerName: core.options.ServerName, Budget: packets, Clock: timeSource, Logger: slog.New(slog.DiscardHandler)})
 	keepTime := func(at clock.Time) clock.Time { return at }
 	var link *edge.Link

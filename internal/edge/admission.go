@@ -20,19 +20,14 @@ const (
 	pricePerDevice = 2
 	// maxJoinDelay is how long a join waits before it is shed. An SDK dials again after 2.5 s without an answer.
 	maxJoinDelay = time.Second
-	// maxUnansweredJoinCount is the joins and resumes in the core behind which an overloaded edge queues no new join.
-	maxUnansweredJoinCount = 256
-	// A retry costs one packet, and the hints spread them by retrySpacing. maxRetryDelay, with the SDK's jitter,
-	// brings every joiner back within 10 s of the end of an overload.
+	// The hints spread retries by retrySpacing, or so that their answers take retryShare of the rate. maxRetryDelay,
+	// with the SDK's jitter, brings every joiner back within 10 s of the end of an overload.
 	retrySpacing  = 2 * time.Millisecond
+	retryShare    = 0.02
 	minRetryDelay = time.Second
 	maxRetryDelay = 5 * time.Second
 	// peerJoinSpacing is the time between two joins to the rooms that an overloaded server shares.
 	peerJoinSpacing = 20 * time.Millisecond
-
-	// resumePacketCount is what a device's return costs, and maxResumeRate the resumes a second that one node is sent.
-	resumePacketCount = 8
-	maxResumeRate     = 6000
 
 	overloadCheckInterval = 250 * time.Millisecond
 	// overloadLinger is how long after the last shed join or late write the edge counts as overloaded.
@@ -48,8 +43,6 @@ type overloadState struct {
 	isOverloaded         atomic.Bool
 	// overloadedAt and retryAt are of type clock.Time: the last sign of overload, and the last retry that was suggested.
 	overloadedAt, retryAt atomic.Int64
-	// unansweredJoinCount includes resumes. Their writes are still to come, so the pace does not show them.
-	unansweredJoinCount atomic.Int64
 }
 
 // AdmitJoin implements gateway.Session.
@@ -63,19 +56,6 @@ func (s *session) AdmitJoin(ctx context.Context, join *pb.Join) error {
 	if isMember {
 		return nil
 	}
-	// Without the rosters any joiner may be a member, so it gets the shortest hint. The core would hold it behind every resume.
-	if link := e.link.Load(); link == nil || !link.isSynchronized.Load() {
-		if !e.overload.isOverloaded.Load() {
-			return nil
-		}
-		e.metrics.shedJoins.Inc()
-		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minRetryDelay, "server %s is overloaded: its devices are resuming", e.self.name)
-	}
-	// A device that waited for its handshake has not been told of the overload yet.
-	hasWaited := !s.hasAskedToJoin.Swap(true) && time.Duration(join.AgeMs)*time.Millisecond > 2*maxJoinDelay
-	if e.overload.isOverloaded.Load() && (hasWaited || e.overload.unansweredJoinCount.Load() > maxUnansweredJoinCount) {
-		return e.shedOwnJoin()
-	}
 	ctx, cancel := context.WithTimeout(ctx, maxJoinDelay)
 	defer cancel()
 	if overloadedPeer != nil && !e.waitForPeer(ctx, overloadedPeer) {
@@ -85,10 +65,6 @@ func (s *session) AdmitJoin(ctx context.Context, join *pb.Join) error {
 		return nil
 	}
 	e.overload.overloadedAt.Store(int64(e.options.Clock.Now()))
-	return e.shedOwnJoin()
-}
-
-func (e *Edge) shedOwnJoin() error {
 	return e.shedJoin("server %s is overloaded: it has no %s for a new join", e.self.name, e.getShortage())
 }
 
@@ -132,7 +108,12 @@ func reserveTurn(lastAt *atomic.Int64, now clock.Time, spacing, maxDelay time.Du
 
 func (e *Edge) shedJoin(format string, arguments ...any) error {
 	e.metrics.shedJoins.Inc()
-	delay, _ := reserveTurn(&e.overload.retryAt, e.options.Clock.Now(), retrySpacing, maxRetryDelay-minRetryDelay)
+	var delay time.Duration
+	// P6: without the rosters any joiner may be a member, so it gets the shortest hint.
+	if link := e.link.Load(); link != nil && link.isSynchronized.Load() {
+		spacing := max(retrySpacing, time.Duration(float64(time.Second)/(retryShare*e.options.Budget.GetStatus().Rate)))
+		delay, _ = reserveTurn(&e.overload.retryAt, e.options.Clock.Now(), spacing, maxRetryDelay-minRetryDelay)
+	}
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minRetryDelay+delay, format, arguments...)
 }
 
@@ -143,11 +124,10 @@ func (e *Edge) getShortage() budget.Shortage {
 // computeRedialInterval spreads the returns after a restart. The kernel answers a dial before the budget can, so only
 // the devices can keep a storm of them from being lost. It returns zero if their default is enough.
 func computeRedialInterval(status budget.Status) time.Duration {
-	interval := time.Duration(float64(status.DeviceCount) / min(status.Rate/resumePacketCount, maxResumeRate) * float64(time.Second))
-	if interval <= limits.RedialInterval {
+	if status.RestartDuration <= limits.RedialInterval {
 		return 0
 	}
-	return min(interval, limits.MaxRedialInterval)
+	return min(status.RestartDuration, limits.MaxRedialInterval)
 }
 
 // checkOverload publishes the pace, and logs the start and the end of an overload.
@@ -156,7 +136,7 @@ func (e *Edge) checkOverload() {
 	state.pace.Store(int64(status.Pace))
 	state.redialInterval.Store(int64(computeRedialInterval(status)))
 	e.keys.SetPace(status.Pace)
-	if status.Pace >= overloadPace {
+	if status.Pace >= overloadPace || status.IsCPUExhausted {
 		state.overloadedAt.Store(int64(now))
 	}
 	isOverloaded := now.Sub(clock.Time(state.overloadedAt.Load())) < overloadLinger

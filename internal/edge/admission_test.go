@@ -60,55 +60,40 @@ func TestJoinIsPricedByItsCallAndShedWithAHint(t *testing.T) {
 	}
 }
 
-func TestJoinThatWaitedForItsConnectionIsToldOfAnOverloadOnce(t *testing.T) {
-	for _, isOverloaded := range []bool{false, true} {
-		runCall(t, 0, func(c *testCall) {
+func TestJoinWaitsForAbsentDevicesWithTheShortestHintBeforeTheRosters(t *testing.T) {
+	const rate, joinCount = 1000, 50
+	for absentCount, isShed := range map[uint32]bool{3: false, 300: true} {
+		runCall(t, rate, func(c *testCall) {
 			c.addDevice("a")
-			c.servers["a"].edge.overload.isOverloaded.Store(isOverloaded)
-			joiner := c.newDevice("a", true)
-			joiner.openSession()
-			join := joiner.newJoin(false)
-			join.AgeMs = 5000
-			first, second := joiner.session.AdmitJoin(c.Context(), join), joiner.session.AdmitJoin(c.Context(), join)
-			if (first != nil) != isOverloaded || second != nil {
-				c.Errorf("the attempts returned %v and %v with isOverloaded %t", first, second, isOverloaded)
+			c.servers["a"].edge.link.Load().isSynchronized.Store(false)
+			c.servers["a"].applyBatch(&pb.CoreBatch{DeviceCount: 300, AbsentCount: absentCount})
+			refusals := c.admitJoins(joinCount)
+			if (len(refusals) == joinCount) != isShed || (isShed && int64(refusals[joinCount-1].RetryAfterMs) != minRetryDelay.Milliseconds()) {
+				c.Errorf("the refusals are %v with %d absent devices", refusals, absentCount)
 			}
 		})
 	}
 }
 
-func TestJoinBeforeTheRostersGetsTheShortestHintInAnOverload(t *testing.T) {
-	for _, isOverloaded := range []bool{false, true} {
-		runCall(t, 0, func(c *testCall) {
-			c.addDevice("a")
-			own := c.servers["a"].edge
-			own.overload.isOverloaded.Store(isOverloaded)
-			own.link.Load().isSynchronized.Store(false)
-			refusals := c.admitJoins(100)
-			if (len(refusals) == 100) != isOverloaded || (isOverloaded && int64(refusals[99].RetryAfterMs) != minRetryDelay.Milliseconds()) {
-				c.Errorf("the refusals are %v with isOverloaded %t", refusals, isOverloaded)
-			}
-		})
-	}
-}
-
-func TestOverloadedEdgeQueuesNoJoinBehindUnansweredOnes(t *testing.T) {
-	runCall(t, 0, func(c *testCall) {
+func TestJoinWaitsForUnansweredResumes(t *testing.T) {
+	const rate, resumeCount = 1000, 100
+	runCall(t, rate, func(c *testCall) {
 		c.addDevice("a")
-		state := &c.servers["a"].edge.overload
-		state.isOverloaded.Store(true)
 		var waiting []*session
-		for range maxUnansweredJoinCount + 1 {
+		for range resumeCount {
 			resumer := c.newDevice("a", true)
 			resumer.openSession()
 			open := resumer.session
+			open.join = &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: resumer.newJoin(true)}}
 			open.setJoining(true)
 			waiting = append(waiting, open)
 		}
 		shedCount := len(c.admitJoins(1))
-		waiting[0].Close()
+		for _, open := range waiting {
+			open.Close()
+		}
 		if laterShedCount := len(c.admitJoins(1)); shedCount != 1 || laterShedCount != 0 {
-			c.Errorf("%d joins were shed above the limit and %d at it, expected 1 and 0", shedCount, laterShedCount)
+			c.Errorf("%d joins were shed behind the resumes and %d after them, expected 1 and 0", shedCount, laterShedCount)
 		}
 	})
 }

@@ -58,7 +58,7 @@ func newTestCall(t testing.TB, timeSource clock.Clock, maxRate int) *testCall {
 	c := &testCall{TB: t, clock: timeSource, servers: map[string]*testServer{}}
 	for _, name := range []string{"a", "b"} {
 		packets := budget.New(budget.Options{Clock: c.clock, MaxRate: maxRate})
-		packets.SetDeviceCount(1 << 20)
+		packets.SetDeviceCount(1<<20, 0)
 		s := &testServer{call: c, name: name, edge: New(Options{ServerName: name, Budget: packets, Clock: c.clock, Logger: slog.New(slog.DiscardHandler)})}
 		c.servers[name] = s
 		s.connectCore()

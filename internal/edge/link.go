@@ -165,7 +165,7 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 		}
 	}
 	if batch.DeviceCount > 0 {
-		e.options.Budget.SetDeviceCount(int(batch.DeviceCount))
+		e.options.Budget.SetDeviceCount(int(batch.DeviceCount), int(batch.AbsentCount))
 	}
 	e.applyLeases(batch.Leases, batch.IsComplete, convertTime)
 	if batch.IsComplete {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -42,7 +41,6 @@ type session struct {
 	number           uint64
 	userID, deviceID string
 	connection       gateway.Connection
-	hasAskedToJoin   atomic.Bool
 
 	// mutex guards the fields below, and orders the writes to connection.
 	mutex sync.Mutex
@@ -51,8 +49,8 @@ type session struct {
 	// outbox is set from an Attachment to the next Detachment. attachedJoin is the Join that the Attachment answered.
 	outbox       *outbox
 	attachedJoin *pb.Join
-	// isJoining is set from a Join to the core's answer.
-	isJoining bool
+	// isJoining is set from a Join to the core's answer, and isResuming with it if that Join is a resume.
+	isJoining, isResuming bool
 	// join is the last Join, and pendingRequestIDs the requests that the core has yet to answer.
 	join              *pb.ClientMessage
 	pendingRequestIDs []uint32
@@ -102,14 +100,14 @@ func encodeAge(age time.Duration) uint32 {
 
 // setJoining needs s.mutex.
 func (s *session) setJoining(isJoining bool) {
+	wasResuming := s.isResuming
+	s.isJoining = isJoining && !s.isClosed
+	s.isResuming = s.isJoining && s.join.GetJoin().GetIsResume()
 	switch {
-	case isJoining == s.isJoining || s.isClosed:
-	case isJoining:
-		s.isJoining = true
-		s.edge.overload.unansweredJoinCount.Add(1)
-	default:
-		s.isJoining = false
-		s.edge.overload.unansweredJoinCount.Add(-1)
+	case s.isResuming && !wasResuming:
+		s.edge.options.Budget.AddUnansweredResumes(1)
+	case wasResuming && !s.isResuming:
+		s.edge.options.Budget.AddUnansweredResumes(-1)
 	}
 }
 

@@ -3,10 +3,14 @@ package gateway
 import (
 	"context"
 	"runtime"
+	"time"
 )
 
 // Goroutines have no priorities. After a restart or a pause thousands of devices are runnable at once, and each step
 // of the core and of the federation's links would wait for them all. So devices queue here, and not in the scheduler.
+
+// readinessInterval is how often a starting server is checked.
+const readinessInterval = 50 * time.Millisecond
 
 // semaphore admits its waiters in order.
 type semaphore chan struct{}
@@ -14,6 +18,8 @@ type semaphore chan struct{}
 // cpuQueues has one semaphore for each kind of work, so that none waits for another.
 type cpuQueues struct {
 	frames, markedHandshakes, unmarkedHandshakes semaphore
+	// keyExchanges is held while a handshake computes.
+	keyExchanges semaphore
 }
 
 func newCPUQueues() cpuQueues {
@@ -22,18 +28,22 @@ func newCPUQueues() cpuQueues {
 		frames:             make(semaphore, 2*threadCount),
 		markedHandshakes:   make(semaphore, threadCount),
 		unmarkedHandshakes: make(semaphore, (threadCount+1)/2),
+		keyExchanges:       make(semaphore, threadCount),
 	}
 }
 
 func (s semaphore) acquire() { s <- struct{}{} }
 func (s semaphore) release() { <-s }
 
-// waitForIdleThread returns when the goroutines that were runnable before the caller's turn have run.
-func (s semaphore) waitForIdleThread(ctx context.Context) error {
+// waitForIdleThread returns when the goroutines that were runnable before the caller's turn have run, and the
+// key exchanges that were waiting have begun.
+func (s semaphore) waitForIdleThread(ctx context.Context, keyExchanges semaphore) error {
 	select {
 	case s <- struct{}{}:
 		defer s.release()
 		runtime.Gosched()
+		keyExchanges.acquire()
+		keyExchanges.release()
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -44,4 +54,16 @@ func (s semaphore) waitForIdleThread(ctx context.Context) error {
 func (g *Gateway) WaitForFrames() {
 	g.cpu.frames.acquire()
 	g.cpu.frames.release()
+}
+
+// reserveThreadsUntilReady leaves key exchanges a quarter of the threads, so that loading and catching up, which take
+// many passes of the scheduler, do not wait for them. Afterwards an early resume is worth more than a short pass.
+func (g *Gateway) reserveThreadsUntilReady(ctx context.Context) {
+	for range cap(g.cpu.keyExchanges) * 3 / 4 {
+		g.cpu.keyExchanges.acquire()
+		defer g.cpu.keyExchanges.release()
+	}
+	for ctx.Err() == nil && g.options.CheckReady() != nil {
+		_ = g.options.Clock.Sleep(ctx, readinessInterval) // Its error ends the loop.
+	}
 }

@@ -118,9 +118,12 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	serve := server.Serve
 	if g.certificate != nil {
-		server.TLSConfig = g.certificate.newTLSConfig(newHandshakeGate())
+		server.TLSConfig = g.certificate.newTLSConfig(newHandshakeGate(g.cpu.keyExchanges))
 		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
 		g.tasks.Go(func() { g.certificate.run(ctx) })
+		if g.options.CheckReady != nil {
+			g.tasks.Go(func() { g.reserveThreadsUntilReady(ctx) })
+		}
 	}
 	g.tasks.Go(func() {
 		for g.options.Clock.Sleep(ctx, idleTimeout) == nil {

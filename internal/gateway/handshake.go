@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
+	"sync"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/tcp"
@@ -23,20 +25,42 @@ var errAbandoned = errors.New("the client closed the connection before the key e
 type handshakeGate struct {
 	// slots bounds the handshakes in progress, each of which has a stack of tens of KiB.
 	slots chan struct{}
+	// keyExchanges bounds those that are runnable.
+	keyExchanges semaphore
 }
 
-func newHandshakeGate() handshakeGate {
-	return handshakeGate{slots: make(chan struct{}, maxHandshakeCount)}
+func newHandshakeGate(keyExchanges semaphore) handshakeGate {
+	return handshakeGate{slots: make(chan struct{}, maxHandshakeCount), keyExchanges: keyExchanges}
 }
 
 // admitHandshake is a tls.Config.GetConfigForClient, which runs before the key exchange.
 func (g handshakeGate) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	// The context ends with the handshake, and at shutdown.
 	err := g.holdSlot(hello.Context())
+	if err == nil {
+		err = g.holdThread(hello.Context(), hello.Conn)
+	}
 	if err == nil && tcp.IsClosedByPeer(hello.Conn) {
 		err = errAbandoned
 	}
 	return nil, err
+}
+
+// holdThread takes a turn of keyExchanges until the server's answer, before which it never waits for the client.
+func (g handshakeGate) holdThread(ctx context.Context, socket net.Conn) error {
+	raw, isTCP := socket.(*tcp.Conn)
+	if !isTCP {
+		return nil
+	}
+	select {
+	case g.keyExchanges <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	release := sync.OnceFunc(g.keyExchanges.release)
+	raw.CallBeforeWrite(release)
+	context.AfterFunc(ctx, release)
+	return nil
 }
 
 // holdSlot takes a slot until ctx ends or maxHandshakeSlotTime passes.

@@ -9,12 +9,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
 
 func TestHandshakeSlotIsFreedByCompletionOrTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate, start := newHandshakeGate(), time.Now()
+		gate, start := newHandshakeGate(make(semaphore, 1)), time.Now()
 		hold := func(ctx context.Context) {
 			checkNoError(t, gate.holdSlot(ctx))
 		}
@@ -52,8 +53,44 @@ func TestAbandonedConnectionGetsNoKeyExchange(t *testing.T) {
 	for !tcp.IsClosedByPeer(accepted) {
 		time.Sleep(time.Millisecond)
 	}
-	err = tls.Server(accepted, &tls.Config{GetConfigForClient: newHandshakeGate().admitHandshake}).HandshakeContext(t.Context())
+	err = tls.Server(accepted, &tls.Config{GetConfigForClient: newHandshakeGate(make(semaphore, 1)).admitHandshake}).HandshakeContext(t.Context())
 	if !errors.Is(err, errAbandoned) {
 		t.Errorf("the handshake ended with %v, expected %v", err, errAbandoned)
 	}
+}
+
+func TestHandshakeHoldsAThreadOnlyUntilTheServersAnswer(t *testing.T) {
+	listener, err := tcp.Listen("127.0.0.1:0")
+	checkNoError(t, err)
+	defer listener.Close()
+	socket, err := tcp.Dial(t.Context(), "tcp", listener.Addr().String())
+	checkNoError(t, err)
+	defer socket.Close()
+	gate := newHandshakeGate(make(semaphore, 1))
+	checkNoError(t, gate.holdThread(t.Context(), socket))
+	heldCount := len(gate.keyExchanges)
+	_, err = socket.Write([]byte{0})
+	checkNoError(t, err)
+	if heldCount != 1 || len(gate.keyExchanges) != 0 {
+		t.Errorf("%d threads are held before the answer and %d after it, expected 1 and 0", heldCount, len(gate.keyExchanges))
+	}
+}
+
+func TestMostThreadsAreReservedUntilTheServerIsReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		readyAt := time.Now().Add(time.Second)
+		g := &Gateway{cpu: cpuQueues{keyExchanges: make(semaphore, 8)}, options: Options{Clock: clock.NewRuntime(), CheckReady: func() error {
+			if time.Now().Before(readyAt) {
+				return errStopping
+			}
+			return nil
+		}}}
+		go g.reserveThreadsUntilReady(t.Context())
+		for _, expected := range []int{6, 0} {
+			time.Sleep(700 * time.Millisecond)
+			if count := len(g.cpu.keyExchanges); count != expected {
+				t.Errorf("%d threads are reserved %v after readiness, expected %d", count, time.Since(readyAt), expected)
+			}
+		}
+	})
 }

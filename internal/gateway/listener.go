@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
+	"io"
 	"net"
 	"time"
 
@@ -16,12 +19,22 @@ const (
 	acceptPacketCount = 2
 	// handshakePacketCount is what TLS and the upgrade then cost the server.
 	handshakePacketCount = 4
+	// maxUnmarkedWait leaves a joiner time for its Join, so that it is in its call or told of an overload within 10 s.
+	maxUnmarkedWait = 7 * time.Second
+	// overloadAlert is the fatal TLS alert user_canceled, which tells of an overload without the cost of a handshake.
+	overloadAlert = "\x15\x03\x03\x00\x02\x02\x5a"
+	// overloadResponse replaces it without TLS. A proxy uses status 503 for a server that is down.
+	overloadResponse = "HTTP/1.1 429 Too Many Requests\r\nRetry-After: 1\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+	tlsHandshakeType = 22
+	// maxFirstInputSize holds a browser's TLS hello or request.
+	maxFirstInputSize = 4096
 )
 
 // Budget is the part of budget.Budget that paces handshakes.
 type Budget interface {
 	Wait(ctx context.Context, class budget.Class, cost int) error
 	Spend(packetCount int)
+	IsCPUExhausted() bool
 	ObserveWrite(account string, socket budget.Socket, now clock.Time)
 }
 
@@ -80,7 +93,7 @@ func (l *gatedListener) waitForAdmission(socket net.Conn) error {
 	ctx, cancel := context.WithDeadline(l.ctx, deadline)
 	defer cancel()
 	tcp.AllowEviction(socket, silentEvictionDelay, cancel)
-	account, hasMark, err := l.peekMark(socket, deadline)
+	first, err := l.peekInput(socket, deadline)
 	if err != nil {
 		return err
 	}
@@ -88,26 +101,45 @@ func (l *gatedListener) waitForAdmission(socket net.Conn) error {
 	if l.isAbandoned(socket) {
 		return errAbandoned
 	}
-	if hasMark && l.marks.admitConnection(account, l.options.Clock.Now()) {
+	if first.hasMark && l.marks.admitConnection(first.account, l.options.Clock.Now()) {
 		l.metrics.markedConnections.Inc()
 		tcp.AllowEviction(socket, markedEvictionDelay, func() {})
 		err := l.waitForBudget(ctx, socket, budget.Resume, l.cpu.markedHandshakes)
 		// After a restart, handshakes are the only writes whose losses can be seen.
 		if counted, hasCounters := socket.(budget.Socket); hasCounters && err == nil {
-			l.options.Budget.ObserveWrite(string(account[:]), counted, l.options.Clock.Now())
+			l.options.Budget.ObserveWrite(string(first.account[:]), counted, l.options.Clock.Now())
 		}
 		return err
 	}
 	tcp.AllowEviction(socket, 0, cancel)
 	defer tcp.AllowEviction(socket, admittedEvictionDelay, func() {})
-	return l.waitForBudget(ctx, socket, budget.Handshake, l.cpu.unmarkedHandshakes)
+	ctx, cancelWait := context.WithTimeout(ctx, maxUnmarkedWait)
+	defer cancelWait()
+	err = l.waitForBudget(ctx, socket, first.unmarkedClass, l.cpu.unmarkedHandshakes)
+	if errors.Is(err, context.DeadlineExceeded) {
+		l.sendOverloadNotice(socket)
+	}
+	return err
+}
+
+// sendOverloadNotice first reads the input, because a close with unread input is a reset, which can discard the notice.
+func (l *gatedListener) sendOverloadNotice(socket net.Conn) {
+	notice := overloadResponse
+	if l.options.Config.Devices.HasTLS() {
+		notice = overloadAlert
+	}
+	l.options.Budget.Spend(1)
+	// After any of these errors, the client sees only the close.
+	_ = socket.SetDeadline(time.Now().Add(closeTimeout))
+	_, _ = socket.Read(make([]byte, maxFirstInputSize))
+	_, _ = io.WriteString(socket, notice)
 }
 
 // waitForBudget gives the turn of a dial that its device has given up to the next one.
 func (l *gatedListener) waitForBudget(ctx context.Context, socket net.Conn, class budget.Class, cpu semaphore) error {
 	err := l.options.Budget.Wait(ctx, class, handshakePacketCount)
 	if err == nil {
-		err = cpu.waitForIdleThread(ctx)
+		err = cpu.waitForIdleThread(ctx, l.cpu.keyExchanges)
 	}
 	// A wait has ended the delay of acknowledgements.
 	tcp.DelayAcknowledgements(socket)
@@ -123,18 +155,41 @@ func (l *gatedListener) isAbandoned(socket net.Conn) bool {
 	return l.options.Config.Devices.HasTLS() && tcp.IsClosedByPeer(socket)
 }
 
-// peekMark waits for the first bytes of socket, and returns the account of the valid mark in them.
-func (l *gatedListener) peekMark(socket net.Conn, deadline time.Time) (account accountDigest, hasMark bool, err error) {
+// firstInput is what the first bytes of a connection show.
+type firstInput struct {
+	// account is that of a valid mark.
+	account       accountDigest
+	hasMark       bool
+	unmarkedClass budget.Class
+}
+
+// peekInput waits for the first bytes of socket.
+func (l *gatedListener) peekInput(socket net.Conn, deadline time.Time) (first firstInput, err error) {
+	first.unmarkedClass = budget.Handshake
 	inspect := func(input []byte) bool {
-		account, hasMark = l.marks.verifyMark(input, l.options.Clock.WallTime())
-		return hasMark || !isPartialTLSRecord(input)
+		first.account, first.hasMark = l.marks.verifyMark(input, l.options.Clock.WallTime())
+		first.unmarkedClass = classifyUnmarked(input)
+		return first.hasMark || !isPartialTLSRecord(input)
 	}
 	if peeker, canPeek := socket.(inputPeeker); canPeek {
 		err = peeker.PeekInput(deadline, inspect)
 	} else {
 		err = tcp.PeekInput(socket, deadline, inspect)
 	}
-	return account, hasMark, err
+	return first, err
+}
+
+// classifyUnmarked keeps API requests and health checks out of the joiners' queue. The TLS hello of a browser's or
+// the SDK's WebSocket offers HTTP/1.1 without HTTP/2. A wrong guess or a lie selects only the queue.
+func classifyUnmarked(input []byte) budget.Class {
+	isRequest := !bytes.Contains(input, []byte(devicePath))
+	if len(input) > 0 && input[0] == tlsHandshakeType {
+		isRequest = bytes.Contains(input, []byte("\x02h2")) || !bytes.Contains(input, []byte("\x08http/1.1"))
+	}
+	if isRequest {
+		return budget.Request
+	}
+	return budget.Handshake
 }
 
 // inputPeeker is a connection of a network without sockets that has its own tcp.PeekInput.
@@ -145,8 +200,8 @@ type inputPeeker interface {
 // isPartialTLSRecord reports whether input ends inside its first handshake record. A browser's hello spans two
 // packets, and the server name can be in either.
 func isPartialTLSRecord(input []byte) bool {
-	const handshakeType, lengthOffset, headerSize = 22, 3, 5
-	return len(input) > 0 && input[0] == handshakeType &&
+	const lengthOffset, headerSize = 3, 5
+	return len(input) > 0 && input[0] == tlsHandshakeType &&
 		(len(input) < headerSize || len(input) < headerSize+int(binary.BigEndian.Uint16(input[lengthOffset:])))
 }
 

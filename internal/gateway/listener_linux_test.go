@@ -101,7 +101,7 @@ func TestMarkedConnectionPassesUnauthenticatedOnesThatHoldEveryDescriptor(t *tes
 	}{
 		"silent":             {},
 		"partial TLS hello":  {input: createTLSHello(t, &tls.Config{ServerName: "a.example"})[:100]},
-		"waiting for budget": {input: formatHealthRequest(""), packets: holdClass(budget.Handshake, nil)},
+		"waiting for budget": {input: formatHealthRequest(""), packets: holdClass(budget.Request, nil)},
 		"partial request":    {input: "GET /"},
 		"idle after request": {input: formatHealthRequest("")},
 	} {
@@ -182,8 +182,10 @@ func TestClassIsSelectedByMark(t *testing.T) {
 		return h.issueMark()
 	}
 	carriers := map[string]func(mark string) string{
-		"query":       formatHealthRequest,
-		"server name": func(mark string) string { return createTLSHello(t, &tls.Config{ServerName: mark + ".a.example"}) },
+		"query": func(mark string) string { return "GET " + devicePath + "?" + mark + " HTTP/1.1\r\n" },
+		"server name": func(mark string) string {
+			return createTLSHello(t, &tls.Config{ServerName: mark + ".a.example", NextProtos: []string{"http/1.1"}})
+		},
 		"ALPN": func(mark string) string {
 			return createTLSHello(t, &tls.Config{ServerName: "a.example", NextProtos: []string{"http/1.1", mark}})
 		},
@@ -206,6 +208,18 @@ func TestClassIsSelectedByMark(t *testing.T) {
 	}
 }
 
+func TestRequestsDoNotWaitAmongJoiners(t *testing.T) {
+	h, selected := startClassRecorder(t)
+	for _, input := range []string{
+		formatHealthRequest(""),
+		createTLSHello(t, &tls.Config{ServerName: "a.example"}),
+		createTLSHello(t, &tls.Config{ServerName: "a.example", NextProtos: []string{"h2", "http/1.1"}}),
+	} {
+		h.sendInput(input)
+		checkSelectedClass(t, selected, budget.Request)
+	}
+}
+
 func TestMarkIsFoundInALaterPacketOfATLSHello(t *testing.T) {
 	h, selected := startClassRecorder(t)
 	hello := createTLSHello(t, &tls.Config{ServerName: h.issueMark() + ".a.example"})
@@ -219,7 +233,7 @@ func TestMarkIsFoundInALaterPacketOfATLSHello(t *testing.T) {
 }
 
 func TestShutdownClosesSilentAndWaitingConnections(t *testing.T) {
-	h := startTCPHarness(t, 100, holdClass(budget.Handshake, nil))
+	h := startTCPHarness(t, 100, holdClass(budget.Request, nil))
 	sockets := map[string]net.Conn{"silent": h.sendInput(""), "waiting": h.sendInput("GET /")}
 	// The marked connection is the last in the accept queue.
 	checkResponse(t, h.sendInput(formatHealthRequest(h.issueMark())))

@@ -17,10 +17,12 @@ import (
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
+const devicePath = "/v1/device"
+
 // newRouter returns the handler of every path. WebSockets outlive their request, and end with ctx.
 func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	router := http.NewServeMux()
-	router.HandleFunc("/v1/device", func(writer http.ResponseWriter, request *http.Request) {
+	router.HandleFunc(devicePath, func(writer http.ResponseWriter, request *http.Request) {
 		g.acceptWebSocket(ctx, writer, request)
 	})
 

@@ -36,6 +36,7 @@ import (
 	"github.com/rollcall/rollcall/internal/pages"
 	"github.com/rollcall/rollcall/internal/platform/admission"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/cpu"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -50,7 +51,9 @@ type Options struct {
 	Version string
 	// Terminate, when closed, ends Run as the end of its context does, but one of several nodes first hands its work to the others.
 	Terminate <-chan struct{}
-	Logger    *slog.Logger
+	// ReadCPUUsage keeps a reserve of CPU time for running calls. It is nil if the server shares its process.
+	ReadCPUUsage func() cpu.Usage
+	Logger       *slog.Logger
 
 	Clock clock.Clock
 	// FS holds the store.
@@ -89,7 +92,7 @@ func Run(ctx context.Context, options Options) error {
 	group, groupContext := errgroup.WithContext(servingContext)
 	s := &server{Options: options, loaded: make(chan struct{})}
 	s.secrets.Store(options.Secrets)
-	budgetOptions := budget.Options{MaxRate: s.Config.Limits.MaxPacketsPerSecond}
+	budgetOptions := budget.Options{MaxRate: s.Config.Limits.MaxPacketsPerSecond, ReadCPUUsage: s.ReadCPUUsage}
 	var deviceGateway *gateway.Gateway
 	// The monitor waits for the operating system's poller, which another network does not use.
 	if s.Listen == nil {

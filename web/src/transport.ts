@@ -83,7 +83,7 @@ export class Transport implements ConnectionListener {
   #earliestDialTime = 0;
   /** True from the first connection on, unless its Join is shed. */
   #mayHaveLease = false;
-  /** How long the dials before the first connection have gone without an answer. */
+  /** How long the dials without a lease have gone without an answer. */
   #queuedDuration = 0;
   #markQuery = "";
   #markSubdomain = "";
@@ -333,8 +333,7 @@ export class Transport implements ConnectionListener {
    */
   #backOffFirstDial(failed: Dial): void {
     const duration = this.options.clock.getTime() - failed.startedAt;
-    const hasConnected = this.#activeUrl !== "";
-    if (hasConnected || duration <= maxUnqueuedDialDuration) return;
+    if (this.#mayHaveLease || duration <= maxUnqueuedDialDuration) return;
     const isRepeated = this.#queuedDuration > 0;
     this.#queuedDuration += duration;
     if (isRepeated) this.delayRedial(Math.random() * Math.min(2 * this.#queuedDuration, maxFirstDialBackoff));

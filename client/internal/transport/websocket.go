@@ -8,6 +8,7 @@ import (
 	"crypto/sha1" //nolint:gosec // RFC 6455 prescribes it for the handshake, where it protects nothing.
 	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -55,9 +56,10 @@ func (d Dialer) DialWebSocket(ctx context.Context, serverURL, resumeMark string)
 	if err != nil {
 		return nil, err
 	}
-	var protocols []string
+	// The server tells a device from an API client by this list.
+	protocols := []string{"http/1.1"}
 	if resumeMark != "" {
-		target.RawQuery, protocols = resumeMark, []string{"http/1.1", resumeMark}
+		target.RawQuery, protocols = resumeMark, append(protocols, resumeMark)
 	}
 	if d.UsesProxy {
 		if proxy, err := http.ProxyFromEnvironment(&http.Request{URL: target}); err != nil {
@@ -88,6 +90,15 @@ func (d Dialer) DialWebSocket(ctx context.Context, serverURL, resumeMark string)
 		}{unread, stream}, nil
 	}
 	return stream, nil
+}
+
+// IsOverloadNotice reports whether a dial ended with status 429, or with the TLS alert user_canceled, whose type
+// crypto/tls does not export.
+func IsOverloadNotice(err error) bool {
+	const userCanceled = tls.AlertError(90)
+	failure, isFailure := errors.AsType[*net.OpError](err)
+	return errors.Is(err, ws.StatusError(http.StatusTooManyRequests)) ||
+		(isFailure && failure.Op == "remote error" && failure.Err.Error() == userCanceled.Error())
 }
 
 // prepareTLSConfig returns a copy of config that names the server and offers only protocols.

@@ -87,7 +87,7 @@ func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRen
 		leases.Leases = m.takeChangedLeases()
 	}
 	for edge := range m.edges {
-		batch := &pb.CoreBatch{Outputs: edge.outputs, DeviceCount: uint32(len(m.memberships)/len(m.edges) + 1)}
+		batch := &pb.CoreBatch{Outputs: edge.outputs, DeviceCount: uint32(len(m.memberships)/len(m.edges) + 1), AbsentCount: uint32(m.CountAbsentMemberships() / len(m.edges))}
 		switch {
 		case edge.isSynchronized:
 			batch.Rooms, batch.Renewals, batch.Leases = m.roomUpdates, renewals, leases

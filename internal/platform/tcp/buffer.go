@@ -20,6 +20,8 @@ type outputBuffer struct {
 	isEnabled bool
 	// unsent is nil while empty.
 	unsent *[]byte
+	// beforeWrite may be nil.
+	beforeWrite func()
 }
 
 // BufferWrites makes each later Write return at once. Its data is sent by TryFlush or Flush, which one goroutine at a time may call.
@@ -29,10 +31,21 @@ func (c *Conn) BufferWrites() {
 	c.buffer.isEnabled = true
 }
 
+// CallBeforeWrite has the next Write call notify, which must not block.
+func (c *Conn) CallBeforeWrite(notify func()) {
+	c.buffer.mutex.Lock()
+	defer c.buffer.mutex.Unlock()
+	c.buffer.beforeWrite = notify
+}
+
 // Write implements net.Conn.
 func (c *Conn) Write(data []byte) (int, error) {
 	b := &c.buffer
 	b.mutex.Lock()
+	if b.beforeWrite != nil {
+		b.beforeWrite()
+		b.beforeWrite = nil
+	}
 	if !b.isEnabled {
 		b.mutex.Unlock()
 		return c.writeAll(data)

@@ -321,7 +321,9 @@ type CoreBatch struct {
 	// This edge's share of the server's memberships, connected or not. Zero means no news.
 	DeviceCount uint32 `protobuf:"varint,6,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
 	// Applied first. With `is_complete` it lists every lease.
-	Leases        *LeaseUpdate `protobuf:"bytes,7,opt,name=leases,proto3" json:"leases,omitempty"`
+	Leases *LeaseUpdate `protobuf:"bytes,7,opt,name=leases,proto3" json:"leases,omitempty"`
+	// The part of `device_count` that has yet to resume after a restart or a stall.
+	AbsentCount   uint32 `protobuf:"varint,8,opt,name=absent_count,json=absentCount,proto3" json:"absent_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *CoreBatch) GetLeases() *LeaseUpdate {
 		return x.Leases
 	}
 	return nil
+}
+
+func (x *CoreBatch) GetAbsentCount() uint32 {
+	if x != nil {
+		return x.AbsentCount
+	}
+	return 0
 }
 
 // LeaseUpdate keeps each edge's replica of the server's leases current. The next leader continues from its edge's replica.
@@ -1240,7 +1249,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\vSessionOpen\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\x0e\n" +
-	"\fSessionClose\"\x9e\x02\n" +
+	"\fSessionClose\"\xc1\x02\n" +
 	"\tCoreBatch\x12-\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x17.rollcall.v1.RoomUpdateR\x05rooms\x124\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1a.rollcall.v1.SessionOutputR\aoutputs\x126\n" +
@@ -1248,7 +1257,8 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12!\n" +
 	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\x120\n" +
-	"\x06leases\x18\a \x01(\v2\x18.rollcall.v1.LeaseUpdateR\x06leases\"\xf6\x01\n" +
+	"\x06leases\x18\a \x01(\v2\x18.rollcall.v1.LeaseUpdateR\x06leases\x12!\n" +
+	"\fabsent_count\x18\b \x01(\rR\vabsentCount\"\xf6\x01\n" +
 	"\vLeaseUpdate\x12*\n" +
 	"\x06leases\x18\x01 \x03(\v2\x12.rollcall.v1.LeaseR\x06leases\x12\x18\n" +
 	"\bas_of_us\x18\x02 \x01(\x03R\x06asOfUs\x12\"\n" +

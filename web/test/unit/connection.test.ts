@@ -259,6 +259,19 @@ test("the dials of a shed join have no resume mark, and do not overlap", async (
   );
 });
 
+test("the dials of a shed join back off as first dials do", async (context) => {
+  context.mock.method(Math, "random", () => 0.5);
+  const { clock, sockets, shedJoin } = await startShedJoin();
+  await shedJoin();
+  await clock.advance(60.1 * second);
+  for (const index of [1, 2]) {
+    await clock.advance(7 * second);
+    sockets[index]?.dispatchEvent(new Event("close"));
+    await clock.advance(second);
+  }
+  assert.equal(sockets.length, 3);
+});
+
 for (const order of ["before", "after"]) {
   test(`a hang-up ${order} a join is shed does not wait for the hint`, async () => {
     const { call, clock, sockets, shedJoin } = await startShedJoin();

@@ -1,0 +1,71 @@
+package budget
+
+import (
+	"time"
+
+	"github.com/rollcall/rollcall/internal/platform/cpu"
+)
+
+// A backlog shows a lack of CPU time only when none is left, and a member cannot be shed. So new work stops earlier:
+// when the process has used more than maxCPUShare of its capacity, and input has begun to wait.
+// See journal/cpu-reserve.md.
+const (
+	// maxCPUShare leaves the rest to rotations, garbage collections and the joiners that wait.
+	maxCPUShare = 0.7
+	// A process that keeps up spends most of its time on waking threads, and saves that under load. So a measurement
+	// whose input and writes waited less than minCountedDelay counts as maxPromptShare at most.
+	minCountedDelay = 10 * time.Millisecond
+	maxPromptShare  = 0.5
+	// These three are in seconds of the whole capacity. maxCPUCredit lets a restart or a burst of joins use all of it for 10 s.
+	maxCPUCredit = 3.0
+	maxCPUDebt   = 2.0
+	// handshakeCPUMargin stops handshakes before joins, since the handshake of a join that is then shed is wasted.
+	handshakeCPUMargin = 0.2
+	// admissionCPUTime is what a handshake or a join counts until the next measurement has its real cost.
+	admissionCPUTime = time.Millisecond
+)
+
+// cpuAccount is a token bucket of CPU time. It is pure, and allows everything until it has a capacity.
+type cpuAccount struct {
+	usage cpu.Usage
+	// balance and admittedTime are in seconds of one core. admittedTime counts from the last measurement.
+	balance, admittedTime float64
+}
+
+func (a *cpuAccount) observeUsage(usage cpu.Usage, elapsed, delay time.Duration) {
+	if a.usage.Capacity == 0 {
+		a.balance = maxCPUCredit * usage.Capacity
+	} else {
+		available, used := usage.Capacity*elapsed.Seconds(), (usage.Time - a.usage.Time).Seconds()
+		if delay < minCountedDelay {
+			used = min(used, maxPromptShare*available)
+		}
+		a.balance += maxCPUShare*available - used
+		a.balance = min(max(a.balance, -maxCPUDebt*usage.Capacity), maxCPUCredit*usage.Capacity)
+	}
+	a.usage, a.admittedTime = usage, 0
+}
+
+func (a *cpuAccount) chargeAdmission() { a.admittedTime += admissionCPUTime.Seconds() }
+
+// hasBalance reports whether more than margin seconds of the whole capacity are left.
+func (a *cpuAccount) hasBalance(margin float64) bool {
+	return a.usage.Capacity == 0 || a.balance-a.admittedTime > margin*a.usage.Capacity
+}
+
+// getAdmissionSpacing returns the time between two admissions that use share of the capacity, which must be known.
+func (a *cpuAccount) getAdmissionSpacing(share float64) time.Duration {
+	return time.Duration(float64(admissionCPUTime) / (share * a.usage.Capacity))
+}
+
+// IsCPUExhausted reports whether unmarked handshakes get only their minimum share, for lack of CPU time.
+func (b *Budget) IsCPUExhausted() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.isCPUExhausted()
+}
+
+// isCPUExhausted is false while many devices are to resume, because some of them have no mark (P6).
+func (b *Budget) isCPUExhausted() bool {
+	return !b.cpu.hasBalance(handshakeCPUMargin) && b.estimateResumeDuration(b.absentCount) < maxJoinPace
+}

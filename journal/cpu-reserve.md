@@ -1,0 +1,42 @@
+# A reserve of CPU time
+
+## Problem
+
+A server on a quarter of the CPU time that it needs admitted joins until it was full, and then lost frames and memberships; [packet-budget](packet-budget.md) has those runs.
+A backlog shows the shortage only when nothing is left, and the budget hid it further by merging writes, so joins went on until keep-alives alone filled the CPU.
+
+## Decision
+
+Joins and unmarked handshakes are paid from a token bucket of CPU time, which earns 70% of the capacity and is charged the process's whole usage. The capacity is read, from `GOMAXPROCS`
+and the control group. Learning it would mean probing with joins, and a probe that succeeds too well cannot be undone.
+
+Joiners wait before TLS, where they are cheapest. Handshakes stop a little before joins do, and a join that is shed anyway loses its connection. After 7 s a waiting connection gets a
+TLS alert, which tells the device of the overload for one write. A handshake for each arrival would have cost half of the quota.
+
+## Options
+
+Server 0 ran with 2 threads under a quota with a period of 20 ms, on a machine whose load average was 30 to 100. `busy-hour-small` needs 0.30 cores. One run each, all with seed 502.
+Under a quota that stays, every run has incomplete joins. Devices are server 0's at 150 s, near the end of the churn.
+
+| Scenario; quota | Variant | Devices | Frames lost between settled members | Slowest replication |
+| --- | --- | --- | --- | --- |
+| `busy-hour-small`; 0.08 | The backlog alone | about 1,400 | 37 | 1.7 s |
+| | All usage counts | 95 | 0 | 0.8 s |
+| | Usage above 50% counts only while input waits 20 ms, and the budget polls every 20 ms | 730 | 0 | 1.0 s |
+| Half of `busy-hour`; 0.18 | All usage counts, with that polling | 525 at 100 s | 0 | 0.8 s |
+| | The same with the condition of 20 ms | 2,500 | 0 | 1.2 s |
+
+The condition is kept, at 10 ms. With the quota lifted at 90 s, the backlog alone (0.14 cores) failed for 33 joiners that hung up untold, and the reserve (0.08 cores) passed.
+
+## Wrong guesses
+
+- **Usage is proportional to load.** With 104 devices the server used 0.07 cores, and with 1,350 it used 0.08. A process that keeps up pays a wake-up for each message, and one that is behind does not.
+  A threshold on usage alone therefore threw away nine tenths of the capacity.
+- **A queue of handshakes is free.** The budget polled it 500 times a second, and each waiting joiner's accept, notice and close cost 150 to 250 µs every 18 s. Together that was most of the quota.
+- **Closing a shed join's connection is the cure.** A new handshake costs as much as 40 s of its keep-alives and retries. Closing only bounds the connected joiners.
+
+## What remains
+
+The reserve follows the present load. After the churn ended, the server of 0.18 cores went on to 4,300 quiet devices, which it could neither rotate nor restart in time. Other processes on its cores are seen only as a backlog.
+
+Holding a joiner's one connection for minutes would remove the accepts and the SDK's backoff. A browser cannot tell that from a dead path, so it was not built.
