@@ -131,3 +131,18 @@ At fd31541, 8 of 2,000 node schedules failed, and 5 of 4,500 of all kinds. Most 
 | 7550147 | A pause postponed a lease until under 40 ms before the only final read, so the leave was in flight. It looked like lasting divergence. | Driver: the extra reads for a lease that may fire now allow for outages. |
 | 1491 | A `Join` waited in a paused node, and replaced that of the restarted app. | Product: a [tighter bound](stale-requests.md) on its decision. |
 | 9300717 | A device stalled just after a resume that an edge refused between two leaders. | Product: the edge holds the `Join`. |
+
+Devices that act just as a fault begins or ends are rare in these schedules, so `TestCoincidentSchedules` adds such actions to every fault.
+
+## A rollback that leaves no trace
+
+Seed 7520409, at a device round trip of 300 ms, breaks P3, P4 and P6. A device's last keep-alive is at 61 s. Its server writes nothing from 72.8 s, is isolated
+at 79.3 s, fires the lease at 81.2 s, and is rolled back to 72.8 s. No mirror or peer has anything that the disk lacks, so the device resumes. That is the
+first row of [what no design can do](lost-leaves.md#what-no-design-can-do), and the checker rightly reports it.
+
+This one schedule could be told from a power loss, because the peers had renewals until the gap was 18 s. With the isolation 4 s earlier it could not.
+
+| Option, none built | Covers | Cost |
+| --- | --- | --- |
+| The resume states its last written keep-alive, and a renewal 15 s after that ends the membership | Cuts that begin in a lease's last 5 s | A field in both SDKs. The last confirmation will not do: P6 protects a device that only stopped reading. |
+| A log record every few seconds while there are calls | Every copy that is older than the cut by that much | A quiet call writes nothing today. A server with joins or leaves has such records anyway. |

@@ -34,6 +34,8 @@ const (
 	// OverlappingNodes lets the faults of nodes overlap in any way. A bare majority may then wait for the other nodes, so
 	// the checker cannot know when such a server is up.
 	OverlappingNodes Profile = "overlapping-nodes"
+	// CoincidentActions is SeveralNodes with devices that act just as each fault begins or ends.
+	CoincidentActions Profile = "coincident-actions"
 )
 
 // GenerateScenario returns the random scenario of seed: a few calls on 3 to 6 servers, in which
@@ -46,17 +48,20 @@ func GenerateScenario(seed int64, profile Profile) *scenario.Scenario {
 	g.diskVictim = g.IntN(g.Servers.Count)
 	g.addCallGroup("wide", 1, g.Servers.Count+g.IntN(6), g.Servers.Count)
 	g.addCallGroup("small", 2, 3+g.IntN(2), 1)
-	if profile == SeveralNodes || profile == OverlappingNodes {
+	if profile == SeveralNodes || profile == OverlappingNodes || profile == CoincidentActions {
 		g.Servers.NodeCounts = selectOne(g, []int{3}, []int{3}, []int{3, 3}, []int{5})
 	}
 	for range 1 + g.IntN(8) {
 		earlierCount := len(g.Faults)
 		g.addFault()
-		if profile == SeveralNodes && g.mayLoseMajority(g.Faults[:earlierCount], g.Faults[earlierCount:]) {
+		if (profile == SeveralNodes || profile == CoincidentActions) && g.mayLoseMajority(g.Faults[:earlierCount], g.Faults[earlierCount:]) {
 			g.Faults = g.Faults[:earlierCount]
 		}
 	}
 	slices.SortStableFunc(g.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	if profile == CoincidentActions {
+		g.addCoincidentPhases()
+	}
 	return &g.Scenario
 }
 
@@ -90,6 +95,22 @@ func (g *generator) addCallGroup(name string, callCount, deviceCount, leastServe
 	}
 	slices.SortStableFunc(group.Phases, func(a, b scenario.Phase) int { return cmp.Compare(a.At, b.At) })
 	g.CallGroups = append(g.CallGroups, group)
+}
+
+// addCoincidentPhases gives each call group two actions within a failover's time of each fault's start or end.
+func (g *generator) addCoincidentPhases() {
+	for index := range g.CallGroups {
+		group := &g.CallGroups[index]
+		for _, fault := range slices.Concat(g.Faults, g.Faults) {
+			phase := g.drawPhase()
+			phase.At = max(0, selectOne(g, fault.At, fault.At, fault.At+fault.For)+g.drawSeconds(-0.1, selectOne[scenario.Seconds](g, 0, 1.5, 4)))
+			if phase.Action != scenario.ActionChurn && phase.At < g.Duration-5 {
+				phase.Over, phase.Fraction = selectOne[scenario.Seconds](g, 0, 0.5), max(phase.Fraction, 0.3)
+				group.Phases = append(group.Phases, phase)
+			}
+		}
+		slices.SortStableFunc(group.Phases, func(a, b scenario.Phase) int { return cmp.Compare(a.At, b.At) })
+	}
 }
 
 func (g *generator) drawPhase() scenario.Phase {

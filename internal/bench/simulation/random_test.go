@@ -21,6 +21,8 @@ func TestMultiDiskSchedules(t *testing.T) { simulateSeeds(t, MultiDisk, Options{
 
 func TestNodeSchedules(t *testing.T) { simulateSeeds(t, SeveralNodes, Options{}) }
 
+func TestCoincidentSchedules(t *testing.T) { simulateSeeds(t, CoincidentActions, Options{}) }
+
 func TestLowThresholdSchedules(t *testing.T) {
 	simulateSeeds(t, SingleDisk, Options{HasLowThresholds: true})
 }
