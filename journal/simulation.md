@@ -146,3 +146,9 @@ This one schedule could be told from a power loss, because the peers had renewal
 | --- | --- | --- |
 | The resume states its last written keep-alive, and a renewal 15 s after that ends the membership | Cuts that begin in a lease's last 5 s | A field in both SDKs. The last confirmation will not do: P6 protects a device that only stopped reading. |
 | A log record every few seconds while there are calls | Every copy that is older than the cut by that much | A quiet call writes nothing today. A server with joins or leaves has such records anyway. |
+
+## A forwarded renewal with an old date
+
+In seed 9450558, two servers woke from a pause after an origin had died. One passed on the origin's last renewal, which it had just learnt, with its room's
+date, which was 18 s older. The other had never heard the origin, tied that renewal's number to that date, and so capped the true dates of all other
+forwarders. Its roster lost the members 15 s before theirs. The ledger now ties an unknown incarnation to the time of arrival, which a forwarder could always claim.

@@ -59,7 +59,7 @@ type Ledger struct {
 	anchors []anchor
 }
 
-// anchor says that an incarnation issued renewal number at the local time issuedAt.
+// anchor says that an incarnation had issued renewal number by the local time issuedAt.
 type anchor struct {
 	incarnation event.Incarnation
 	number      uint64
@@ -75,8 +75,9 @@ func (l *Ledger) RecordFirstHand(renewal *pb.SignedRenewal, issuedAt clock.Time)
 }
 
 // CreditForwarded returns the time to credit for a verified renewal that a forwarder dates claimedAt.
-func (l *Ledger) CreditForwarded(renewal *pb.SignedRenewal, claimedAt clock.Time) clock.Time {
-	known := l.ensureAnchor(renewal, claimedAt)
+// That is the date of one room, and can be far older than the renewal, so only now bounds an unknown incarnation.
+func (l *Ledger) CreditForwarded(renewal *pb.SignedRenewal, claimedAt, now clock.Time) clock.Time {
+	known := l.ensureAnchor(renewal, now)
 	elapsed := time.Duration(int64(renewal.Number)-int64(known.number)) * time.Second
 	creditedAt := min(claimedAt, known.issuedAt.Add(elapsed+elapsed.Abs()/1000+ledgerSlack))
 	// Incarnations have no order, and one that is new to the ledger may be an earlier one.

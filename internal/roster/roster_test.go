@@ -117,6 +117,20 @@ func TestRemovalCarriesTheLastRenewalBeforeTheLeave(t *testing.T) {
 	}
 }
 
+// P3: the first forwarder has the latest renewal, but has not applied it to its room yet.
+func TestOldDateOfOneForwarderDoesNotCapTheOthers(t *testing.T) {
+	renewal := SignRenewal("a", event.Incarnation{1}, 20*time.Second, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	issuedAt, now := clock.Epoch.Add(20*time.Second), clock.Epoch.Add(25*time.Second)
+	var ledger Ledger
+	ledger.CreditForwarded(renewal, clock.Epoch, now)
+	if credited := ledger.CreditForwarded(renewal, issuedAt, now); credited != issuedAt {
+		t.Errorf("the renewal is credited at %d, expected %d", credited, issuedAt)
+	}
+	if later := now.Add(time.Minute); ledger.CreditForwarded(renewal, later, later).Sub(now) > ledgerSlack {
+		t.Error("a repeated renewal is credited long after its first arrival")
+	}
+}
+
 func TestLedgerCreditsEachNumberOnce(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	lookup := func(string, uint32) (ed25519.PublicKey, bool) { return key.Public().(ed25519.PublicKey), true }
@@ -124,10 +138,10 @@ func TestLedgerCreditsEachNumberOnce(t *testing.T) {
 	var ledger Ledger
 	ledger.RecordFirstHand(first, clock.Epoch)
 	claimedAt := clock.Epoch.Add(time.Minute)
-	if credited := ledger.CreditForwarded(first, claimedAt); credited.Sub(clock.Epoch) > ledgerSlack {
+	if credited := ledger.CreditForwarded(first, claimedAt, claimedAt); credited.Sub(clock.Epoch) > ledgerSlack {
 		t.Errorf("a repeated renewal is credited %v after its issue", credited.Sub(clock.Epoch))
 	}
-	if credited := ledger.CreditForwarded(later, claimedAt); credited != claimedAt || ledger.Latest != later || !VerifyRenewal(later, lookup) {
+	if credited := ledger.CreditForwarded(later, claimedAt, claimedAt); credited != claimedAt || ledger.Latest != later || !VerifyRenewal(later, lookup) {
 		t.Errorf("a later renewal is credited at %d, expected %d", credited, claimedAt)
 	}
 	if later.Number++; VerifyRenewal(later, lookup) {

@@ -73,7 +73,7 @@ func (m *Machine) handleForwardedRenewal(forwarder *Origin, renewal *pb.Forwarde
 	o := m.EnsureOrigin(r, name)
 	o.forwarded = &forwardedRenewal{
 		dueAt:     forwarder.Peer.linkedAt.Add(forwardingDelay),
-		renewedAt: o.Peer.ledger.CreditForwarded(renewal.SignedRenewal, dating.ConvertTime(clock.Time(renewal.ConfirmedAtUs))),
+		renewedAt: o.Peer.ledger.CreditForwarded(renewal.SignedRenewal, dating.ConvertTime(clock.Time(renewal.ConfirmedAtUs)), m.now),
 		prefixes:  make(map[uint64]bool, len(renewal.MembershipPrefixes)),
 		marks:     marks[name],
 	}

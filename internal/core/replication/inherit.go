@@ -16,7 +16,7 @@ func (m *Machine) InheritRoom(r *Room, published *pb.RoomUpdate) {
 	for _, dated := range published.GetOrigins() {
 		if o := r.FindOrigin(dated.ServerName); o != nil && o != r.Own && !o.Entries.IsCovered() {
 			if dated.SignedRenewal != nil && o.Peer.ledger.Latest == nil {
-				o.Peer.ledger.RecordFirstHand(dated.SignedRenewal, clock.Time(dated.RenewedAtUs))
+				o.Peer.ledger.CreditForwarded(dated.SignedRenewal, clock.Time(dated.RenewedAtUs), m.now)
 			}
 			m.detachOrigin(o)
 			o.Entries.Inherit(clock.Time(dated.ConfirmedAtUs), clock.Time(dated.RenewedAtUs), isUnconfirmedByID, m.now)
