@@ -102,11 +102,19 @@ func selectSubprotocol(request *http.Request) string {
 	return ""
 }
 
-// run is the reader goroutine.
+// run starts the reader.
 func (c *connection) run(ctx context.Context) {
-	defer c.gateway.finishTask(c)
 	r := &reader{connection: c, webSocket: webSocketReader{input: bufio.NewReaderSize(c.socket, readBufferSize)}}
-	err := r.serve(ctx)
+	r.registration = c.gateway.poller.Register(c.raw, func() { r.serve(ctx) })
+	_ = c.socket.SetReadDeadline(time.Now().Add(helloTimeout)) // It fails on a closed socket, as the next read does.
+	r.serve(ctx)
+}
+
+// finishReading closes the connection because of err.
+func (r *reader) finishReading(err error) {
+	c := r.connection
+	defer c.gateway.finishTask(c)
+	r.registration.Detach()
 	r.closeSession()
 
 	_, isRefusal := errors.AsType[*apierror.Error](err)

@@ -52,6 +52,7 @@ func (s semaphore) waitForIdleThread(ctx context.Context, keyExchanges semaphore
 
 // WaitForFrames returns when the frames that wait for the CPU have had their turn.
 func (g *Gateway) WaitForFrames() {
+	g.poller.WaitForBacklog()
 	g.cpu.frames.acquire()
 	g.cpu.frames.release()
 }

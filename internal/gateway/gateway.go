@@ -2,7 +2,7 @@
 // checks, metrics and pages. Whatever it passes on is authenticated, decoded and within the size
 // and rate limits. It knows nothing of rooms or leases.
 //
-// An idle WebSocket costs one goroutine, blocked in a read, and holds no frame buffer.
+// An idle WebSocket holds no frame buffer, and on Linux no goroutine.
 package gateway
 
 import (
@@ -21,6 +21,7 @@ import (
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
@@ -57,6 +58,7 @@ type Gateway struct {
 	accounts *accountTable
 	marks    *markAuthority
 	cpu      cpuQueues
+	poller   tcp.Poller
 	// certificate is nil for plain HTTP.
 	certificate *certificateReloader
 
@@ -150,6 +152,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		_ = server.Close() // Its only errors are those of the listener, which is closed already.
 	}
 	g.tasks.Wait()
+	g.poller.Close()
 	return err
 }
 

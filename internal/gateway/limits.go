@@ -15,6 +15,9 @@ const (
 	// closeTimeout is how long a closing connection has to take its last frames.
 	closeTimeout = time.Second
 
+	// maxSmallFrameSize holds the keys for a few joiners. Routing them takes about as long as a keep-alive.
+	maxSmallFrameSize = 2 << 10
+
 	maxHeaderSize       = 2 * auth.MaxTokenSize
 	maxHelloFrameSize   = 2 * auth.MaxTokenSize
 	maxRoomRequestSize  = 64 << 10

@@ -27,7 +27,7 @@ type tcpHarness struct {
 	address string
 }
 
-func startTCPHarness(t *testing.T, connectionLimit int, packets Budget) tcpHarness {
+func startTCPHarness(t *testing.T, connectionLimit int, packets Budget, changes ...func(*Options)) tcpHarness {
 	listener, err := tcp.Listen("127.0.0.1:0")
 	checkNoError(t, err)
 	listener.(*tcp.Listener).SetLimit(connectionLimit)
@@ -35,6 +35,9 @@ func startTCPHarness(t *testing.T, connectionLimit int, packets Budget) tcpHarne
 	options := newTestOptions(h.secrets, clock.System{})
 	if packets != nil {
 		options.Budget = packets
+	}
+	for _, change := range changes {
+		change(&options)
 	}
 	h.gateway, err = New(options)
 	checkNoError(t, err)

@@ -23,13 +23,15 @@ const welcomeDelay = 200 * time.Millisecond
 // errClosing ends the reader of a connection that something else began to close.
 var errClosing = errors.New("the connection is closing")
 
-// reader is the state of a connection that only its reader goroutine touches.
+// reader is the state of a connection that only its reader touches, on one goroutine at a time.
 type reader struct {
 	*connection
 	webSocket webSocketReader
 	// frame holds the fragments read so far, and is nil between frames.
 	frame *inboundFrame
 	input allowance
+	// registration is nil if the connection keeps its goroutine.
+	registration *tcp.Registration
 
 	// userID is set while the connection counts against its account, and session once Hello succeeded.
 	userID     string
@@ -39,30 +41,39 @@ type reader struct {
 	markSentAt clock.Time
 }
 
-// serve processes input until it must stop, and returns the cause.
-func (r *reader) serve(ctx context.Context) error {
-	if err := r.socket.SetReadDeadline(time.Now().Add(helloTimeout)); err != nil {
+// serve processes input until there is none or the connection has closed. It delays the other connections of a
+// poller's worker only by one small frame without a request, and detaches for anything else.
+func (r *reader) serve(ctx context.Context) {
+	for count := 0; !r.registration.Park(r.webSocket.peekInput); count++ {
+		if count > 0 {
+			r.registration.Detach()
+		}
+		if err := r.handleInput(ctx); err != nil {
+			r.finishReading(err)
+			return
+		}
+	}
+}
+
+// handleInput waits for one fragment or control frame, and processes it.
+func (r *reader) handleInput(ctx context.Context) error {
+	if r.closing.Load() != nil {
+		return errClosing
+	}
+	header, err := r.webSocket.readHeader(r.frame != nil)
+	if err != nil {
 		return err
 	}
-	for r.closing.Load() == nil {
-		header, err := r.webSocket.readHeader(r.frame != nil)
-		if err != nil {
-			return err
-		}
-		messageCount := 0
-		if header.OpCode.IsControl() {
-			err = r.handleControl(header)
-		} else {
-			messageCount, err = r.handleFragment(ctx, header)
-		}
-		if err != nil {
-			return err
-		}
-		if err := r.throttle(ctx, time.Duration(max(messageCount, 1))*messageCost+time.Duration(header.Length)*byteCost); err != nil {
-			return err
-		}
+	messageCount := 0
+	if header.OpCode.IsControl() {
+		err = r.handleControl(header)
+	} else {
+		messageCount, err = r.handleFragment(ctx, header)
 	}
-	return errClosing
+	if err != nil {
+		return err
+	}
+	return r.throttle(ctx, time.Duration(max(messageCount, 1))*messageCost+time.Duration(header.Length)*byteCost)
 }
 
 func (r *reader) getTimeout() time.Duration {
@@ -79,6 +90,7 @@ func (r *reader) throttle(ctx context.Context, cost time.Duration) error {
 	if r.input, overdraft = r.input.spend(r.gateway.options.Clock.Now(), cost, inputBurst); overdraft == 0 {
 		return nil
 	}
+	r.registration.Detach()
 	r.gateway.metrics.throttledSeconds.Add(overdraft.Seconds())
 	if r.gateway.options.Clock.Sleep(ctx, overdraft) != nil {
 		return errStopping
@@ -112,6 +124,9 @@ func (r *reader) handleFragment(ctx context.Context, header ws.Header) (messageC
 		return 0, newTooLargeError("the first frame is larger than %d bytes", maxHelloFrameSize)
 	} else if header.Length > limits.MaxClientFrameSize-size {
 		return 0, newTooLargeError("the frame is larger than %d bytes", limits.MaxClientFrameSize)
+	}
+	if int64(r.frame.Len())+header.Length > maxSmallFrameSize {
+		r.registration.Detach()
 	}
 	if err := r.webSocket.readPayload(header, &r.frame.Buffer); err != nil || !header.Fin {
 		return 0, err
@@ -148,7 +163,9 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 		messages = messages[1:]
 	}
 	// A request can wait for admission or for the core, and is rare.
-	if !slices.ContainsFunc(messages, isRequest) {
+	if slices.ContainsFunc(messages, isRequest) {
+		r.registration.Detach()
+	} else {
 		r.gateway.cpu.frames.acquire()
 		defer r.gateway.cpu.frames.release()
 	}

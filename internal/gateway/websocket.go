@@ -25,6 +25,12 @@ type webSocketReader struct {
 	payload io.LimitedReader
 }
 
+// peekInput returns nil once readHeader has something to read.
+func (r *webSocketReader) peekInput() error {
+	_, err := r.input.Peek(1)
+	return err
+}
+
 // readHeader waits for the header of the next fragment or control frame, and validates it.
 func (r *webSocketReader) readHeader(isFragmented bool) (ws.Header, error) {
 	header, err := ws.ReadHeaderBuffer(r.input, r.headerBuffer[:])

@@ -72,12 +72,3 @@ func DelayAcknowledgements(socket any) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // A failure only costs those packets.
 	})
 }
-
-// controlSocket calls control with the descriptor of owner, if it has an open one.
-func controlSocket(owner any, control func(descriptor uintptr)) {
-	if socket, isSocket := owner.(syscall.Conn); isSocket {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(control)
-		}
-	}
-}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"syscall"
 )
 
 // Listen listens on address.
@@ -44,6 +45,8 @@ type Conn struct {
 	// listener is nil for a dialled connection.
 	listener *Listener
 	isClosed atomic.Bool
+	// registration is nil unless a Poller has the connection.
+	registration atomic.Pointer[Registration]
 	// isEvictionForbidden is guarded by the mutex of listener.evictions.
 	isEvictionForbidden bool
 }
@@ -69,5 +72,19 @@ func (c *Conn) Close() error {
 		ForbidEviction(c)
 		defer c.listener.slots.Release(1)
 	}
-	return c.TCPConn.Close()
+	err := c.TCPConn.Close()
+	if r := c.registration.Load(); r != nil {
+		r.worker.removeConnection(r)
+		r.wakeReader()
+	}
+	return err
+}
+
+// controlSocket calls control with the descriptor of owner, if it has an open one.
+func controlSocket(owner any, control func(descriptor uintptr)) {
+	if socket, isSocket := owner.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(control)
+		}
+	}
 }

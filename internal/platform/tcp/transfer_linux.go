@@ -31,14 +31,12 @@ func (c *transfers) initialize(socket *net.TCPConn) {
 	c.raw, _ = socket.SyscallConn() // It fails only for a nil connection.
 	c.input.systemCall, c.input.attempt = syscall.SYS_RECVFROM, c.input.callSystem
 	c.output.systemCall, c.output.attempt = syscall.SYS_SENDTO, c.output.callSystem
-	c.output.attemptOnce = c.output.callSystemOnce
+	c.input.attemptOnce, c.output.attemptOnce = c.input.callSystemOnce, c.output.callSystemOnce
 }
 
-// callSystemOnce counts a socket that is not ready as a transfer of nothing.
+// callSystemOnce leaves EAGAIN in errno if the socket is not ready.
 func (t *transfer) callSystemOnce(descriptor uintptr) bool {
-	if !t.callSystem(descriptor) {
-		t.size, t.errno = 0, 0
-	}
+	t.callSystem(descriptor)
 	return true
 }
 
@@ -50,7 +48,12 @@ func (t *transfer) callSystem(descriptor uintptr) bool {
 	return t.errno != syscall.EAGAIN
 }
 
-func (c *Conn) Read(buffer []byte) (int, error) {
+func (c *Conn) waitAndRead(buffer []byte) (int, error) { return c.readWith(c.input.attempt, buffer) }
+
+// tryRead fails with errNoInput if a read would block.
+func (c *Conn) tryRead(buffer []byte) (int, error) { return c.readWith(c.input.attemptOnce, buffer) }
+
+func (c *Conn) readWith(attempt func(uintptr) bool, buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
@@ -58,11 +61,14 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.buffer = buffer
-	size, err := c.finishTransfer(t, "read", c.raw.Read(t.attempt))
-	if size == 0 && err == nil {
-		err = io.EOF
+	size, err := c.finishTransfer(t, "read", c.raw.Read(attempt))
+	switch {
+	case size > 0 || err != nil:
+		return size, err
+	case t.errno == syscall.EAGAIN:
+		return 0, errNoInput
 	}
-	return size, err
+	return 0, io.EOF
 }
 
 // tryWrite writes what the socket takes at once.
@@ -92,12 +98,14 @@ func (c *Conn) writeAll(buffer []byte) (writtenSize int, _ error) {
 	return writtenSize, nil
 }
 
-// finishTransfer returns the result of t. waitErr is a deadline or a close.
+// finishTransfer returns the result of t, which is nothing if the socket was not ready. waitErr is a deadline or a close.
 func (c *Conn) finishTransfer(t *transfer, operation string, waitErr error) (int, error) {
 	t.buffer = nil
 	switch {
 	case waitErr != nil:
 		return 0, waitErr
+	case t.errno == syscall.EAGAIN:
+		return 0, nil
 	case t.errno != 0:
 		return 0, &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: t.errno}
 	}

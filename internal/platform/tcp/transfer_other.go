@@ -13,3 +13,15 @@ func (transfers) initialize(*net.TCPConn) {}
 func (*Conn) tryWrite([]byte) (int, error) { return 0, nil }
 
 func (c *Conn) writeAll(buffer []byte) (int, error) { return c.TCPConn.Write(buffer) }
+
+func (c *Conn) waitAndRead(buffer []byte) (int, error) { return c.TCPConn.Read(buffer) }
+
+// tryRead fails with errNoInput if a read would block.
+func (c *Conn) tryRead(buffer []byte) (int, error) {
+	isOpen := false
+	controlSocket(c, func(uintptr) { isOpen = true })
+	if isOpen && !HasInput(c) {
+		return 0, errNoInput
+	}
+	return c.TCPConn.Read(buffer)
+}

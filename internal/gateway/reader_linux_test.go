@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// heldJoinBackend admits no join until the gateway stops.
+type heldJoinBackend struct{ Backend }
+
+type heldJoinSession struct{ Session }
+
+func (b heldJoinBackend) OpenSession(userID, deviceID string, connection Connection) (Session, error) {
+	session, err := b.Backend.OpenSession(userID, deviceID, connection)
+	return heldJoinSession{session}, err
+}
+
+func (heldJoinSession) AdmitJoin(ctx context.Context, _ *pb.Join) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestBlockedReadersLeaveThePollerToOtherDevices(t *testing.T) {
+	for name, block := range map[string]func(*device){
+		"join": func(d *device) { d.send(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: &pb.Join{}}}) },
+		"partial frame": func(d *device) {
+			writer, err := d.conn.Writer(d.Context(), websocket.MessageBinary)
+			checkNoError(d, err)
+			_, err = writer.Write(make([]byte, 10_000))
+			checkNoError(d, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startTCPHarness(t, 1000, nil, func(options *Options) { options.Backend = heldJoinBackend{options.Backend} })
+			var devices []*device
+			// Connections take turns at the workers, of which there are fewer than threads.
+			for index := range runtime.GOMAXPROCS(0) + 1 {
+				d := h.dial(binarySubprotocol)
+				d.send(newHello(h.issueToken(fmt.Sprint("user", index), time.Hour), "phone"))
+				d.receiveMessage()
+				d.checkKeepAlive()
+				devices = append(devices, d)
+			}
+			defer time.AfterFunc(time.Minute, func() { _ = devices[0].conn.CloseNow() }).Stop()
+			for _, d := range devices[1:] {
+				block(d)
+				devices[0].checkKeepAlive()
+				devices[0].checkKeepAlive()
+			}
+		})
+	}
+}

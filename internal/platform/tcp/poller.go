@@ -1,0 +1,165 @@
+package tcp
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Poller reads idle connections on a few long-lived goroutines, called workers. A goroutine for each connection would
+// cost a stack, and 0.5 ms in each garbage collection as soon as it allocates; see journal/idle-connections.md.
+//
+// A connection's reader is ordinary blocking code. It returns when Registration.Park succeeds, and a worker calls
+// it again when there is input. Before it blocks, it takes over that goroutine with Registration.Detach.
+//
+// The zero Poller is ready, and has no goroutine or descriptor until it has a connection.
+type Poller struct {
+	mutex   sync.Mutex // guards the fields below
+	workers []*worker
+	// addedCount spreads the connections over the workers.
+	addedCount int
+}
+
+// There is a worker for every two threads, since a burst wakes them all. Each has two descriptors.
+const maxWorkerCount = 32
+
+// errNoInput is temporary, so TLS keeps its state.
+var errNoInput = os.ErrDeadlineExceeded
+
+// The states of a Registration.
+const (
+	stateReading = iota
+	// stateNotified is stateReading with an event that the reader may have missed.
+	stateNotified
+	stateParked
+)
+
+// Registration is a connection of a Poller. Only the reader may call its methods, and they accept a nil receiver.
+type Registration struct {
+	worker      *worker
+	descriptor  int
+	read        func()
+	state       atomic.Int32
+	hasDeadline atomic.Bool
+	// isProbing makes a Read that would block fail with errNoInput.
+	isProbing bool
+	// isOnWorker is set while the reader runs on the worker's goroutine, and points to a variable of that goroutine.
+	isOnWorker *bool
+}
+
+// Register returns nil if c cannot be polled, and then its reader is never parked. The caller is the reader, until it
+// parks. read must continue it.
+func (p *Poller) Register(c *Conn, read func()) *Registration {
+	if c == nil {
+		return nil
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.workers) < min((runtime.GOMAXPROCS(0)+1)/2, maxWorkerCount) {
+		if started := startWorker(); started != nil {
+			p.workers = append(p.workers, started)
+		}
+	}
+	if len(p.workers) == 0 {
+		return nil
+	}
+	added := &Registration{worker: p.workers[p.addedCount%len(p.workers)], read: read}
+	p.addedCount++
+	if !added.worker.addConnection(c, added) {
+		return nil
+	}
+	c.registration.Store(added)
+	return added
+}
+
+// WaitForBacklog returns when the workers have read the input that preceded the call.
+func (p *Poller) WaitForBacklog() {
+	p.mutex.Lock()
+	workers := p.workers
+	p.mutex.Unlock()
+	var markers sync.WaitGroup
+	for _, running := range workers {
+		running.addMarker(&markers)
+	}
+	markers.Wait()
+}
+
+// Close ends the workers. Every connection must be closed.
+func (p *Poller) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, running := range p.workers {
+		running.close()
+	}
+	p.workers = nil
+}
+
+// Park reports whether the connection has no input, and then the reader must return at once. peek must try to read
+// one byte through all buffers without consuming it. A connection with a read deadline is not parked.
+func (r *Registration) Park(peek func() error) (isParked bool) {
+	for r != nil {
+		r.state.Store(stateReading)
+		if r.hasDeadline.Load() {
+			break
+		}
+		r.isProbing = true
+		err := peek()
+		r.isProbing = false
+		if !errors.Is(err, errNoInput) {
+			break
+		}
+		isOnWorker := r.isOnWorker
+		r.isOnWorker = nil
+		if r.state.CompareAndSwap(stateReading, stateParked) {
+			return true
+		}
+		r.isOnWorker = isOnWorker
+	}
+	return false
+}
+
+// Detach lets the reader block until it parks: if it is on the worker's goroutine, another one replaces that.
+// A Read detaches by itself.
+func (r *Registration) Detach() {
+	if r != nil && r.isOnWorker != nil {
+		*r.isOnWorker, r.isOnWorker = false, nil
+		go r.worker.run()
+	}
+}
+
+// notify reports whether the caller must continue the reader.
+func (r *Registration) notify() (wasParked bool) {
+	return r.state.Swap(stateNotified) == stateParked
+}
+
+// wakeReader has the reader see a change that is no event of the socket.
+func (r *Registration) wakeReader() {
+	if r != nil && r.notify() {
+		go r.read()
+	}
+}
+
+// Read implements net.Conn.
+func (c *Conn) Read(buffer []byte) (int, error) {
+	if r := c.registration.Load(); r != nil && (r.isProbing || r.isOnWorker != nil) {
+		size, err := c.tryRead(buffer)
+		if r.isProbing || !errors.Is(err, errNoInput) {
+			return size, err
+		}
+		r.Detach()
+	}
+	return c.waitAndRead(buffer)
+}
+
+// SetReadDeadline implements net.Conn.
+func (c *Conn) SetReadDeadline(deadline time.Time) error {
+	err := c.TCPConn.SetReadDeadline(deadline)
+	if r := c.registration.Load(); r != nil {
+		r.hasDeadline.Store(!deadline.IsZero())
+		r.wakeReader()
+	}
+	return err
+}
