@@ -38,7 +38,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 	return group.Wait()
 }
 
-// newGarbagePolicy allows under half of Go's default garbage, because most of a large heap is idle connections,
+// newGarbagePolicy allows half of Go's default garbage, because most of a large heap is idle connections,
 // which stay live. It allows more in a small heap, and while all devices reconnect after the start.
 func newGarbagePolicy() governor.GarbagePolicy {
 	const minGarbageSize, reconnectionDuration = 80 << 20, 10 * time.Second
@@ -47,6 +47,6 @@ func newGarbagePolicy() governor.GarbagePolicy {
 		if time.Since(startedAt) < reconnectionDuration {
 			return max(liveSize*3/4, minGarbageSize)
 		}
-		return max(liveSize*3/8, minGarbageSize)
+		return max(liveSize/2, minGarbageSize)
 	}
 }

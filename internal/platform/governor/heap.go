@@ -10,8 +10,8 @@ const (
 	// minHeapSize is the least size by which the runtime scales its heap goal.
 	minHeapSize = 4 << 20
 	// goalPercent is the runtime's limit on garbage, as a share of the policy's. The runtime starts a
-	// collection by itself at 70% of its limit or later.
-	goalPercent = 150
+	// collection by itself at 70% of its limit or later, and one of the governor's would then follow it at once.
+	goalPercent = 200
 )
 
 // GarbagePolicy returns how many bytes are allocated between two collections.
