@@ -60,7 +60,7 @@ func (o *outbox) routeRequest(request *pb.KeyRequest, now clock.Time) error {
 
 // route splits bundle or request, of which the other is nil, by the home servers of handles.
 func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRequest, now clock.Time) error {
-	r, author := o.room, o.room.byID[o.id]
+	r, author := o.room, o.findMember()
 	switch {
 	case author == nil:
 		return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "only a member of the call can send or request keys")

@@ -28,6 +28,8 @@ type outbox struct {
 	index int
 	// session is nil while the device is disconnected.
 	session *session
+	// member caches the result of findMember, which each frame needs.
+	member *member
 	// isSender repeats the member's, so that a round need not look it up.
 	isSender bool
 	// activeAt is the attachment, or the latest keep-alive or acknowledgement.
@@ -125,7 +127,15 @@ func (r *room) removeOutbox(removed *outbox, now clock.Time) {
 }
 
 // isServing reports whether s may see the call. A core that has not attached s sends no Detachment with its removal.
-func (o *outbox) isServing(s *session) bool { return o.session == s && o.room.byID[o.id] != nil }
+func (o *outbox) isServing(s *session) bool { return o.session == s && o.findMember() != nil }
+
+// findMember returns nil while the membership is not in the roster.
+func (o *outbox) findMember() *member {
+	if o.member == nil || o.member.isRemoved {
+		o.member = o.room.byID[o.id]
+	}
+	return o.member
+}
 
 // queueKey appends one record of the bundle with the room's present sequence.
 func (o *outbox) queueKey(header *recordHeader, ciphertext []byte, now clock.Time) {

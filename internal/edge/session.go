@@ -216,6 +216,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		return errNoCore
 	}
 	if request.GetJoin() != nil {
+		s.understandsPace = request.GetJoin().GetRosterVersion() != nil
 		s.join, s.joinedAt, s.keepAliveAt = request, writtenAt, max(s.keepAliveAt, writtenAt)
 		s.setJoining(true)
 		// A core that has not attached the session yet sends no Detachment.

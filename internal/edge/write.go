@@ -32,6 +32,8 @@ type sessionOutput struct {
 	// needsConfirmations is set by a keep-alive, and confirmedAt is when the last one was answered.
 	needsConfirmations bool
 	confirmedAt        clock.Time
+	// understandsPace is set by a Join with a roster version.
+	understandsPace bool
 	// keyCount is the key records written to the connection.
 	keyCount uint64
 	// writeTasks is indexed by budget.Class.
@@ -163,7 +165,7 @@ func (s *session) writeFrame(now clock.Time) (packetCount int) {
 	}
 	packetCount = s.countPackets(size)
 	// A released SDK decodes a frame with unknown fields more slowly.
-	if state := &s.edge.overload; s.join.GetJoin().GetRosterVersion() != nil {
+	if state := &s.edge.overload; s.understandsPace {
 		frame.Pace, frame.RedialInterval = time.Duration(state.pace.Load()), time.Duration(state.redialInterval.Load())
 	}
 	s.edge.metrics.countWrite(frame.kind, packetCount)

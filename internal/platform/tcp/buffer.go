@@ -90,5 +90,7 @@ func (c *Conn) Flush() error {
 		return nil
 	}
 	_, err := c.writeAll(*unsent)
+	*unsent = (*unsent)[:0]
+	outputBuffers.Put(unsent)
 	return err
 }
