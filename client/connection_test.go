@@ -199,6 +199,34 @@ func TestCallFailsOverToAnotherURLFirst(t *testing.T) {
 	}
 }
 
+// P8: a server of five nodes may lose two, and the kernel of a paused one accepts connections.
+func TestTwoLostNodesOfFiveDelayADeviceByUnderTenSeconds(t *testing.T) {
+	runWithFederation(t, func(t *testing.T, f *testFederation) {
+		var pausedDialCount atomic.Int64
+		connected := make(chan string, 100)
+		options := f.newNodeOptions("alice", func(ctx context.Context, port string) (net.Conn, error) {
+			if pausedDialCount.Add(-1) >= 0 {
+				socket, _ := net.Pipe()
+				return socket, nil
+			}
+			connected <- port
+			return f.dialNode(ctx, port)
+		})
+		options.FallbackURLs = append(options.FallbackURLs, "https://server0.test:4", "https://server0.test:5")
+		pausedDialCount.Store(2)
+		startedAt := time.Now()
+		f.joinWith(options, client.JoinOptions{})
+		requireEqual(t, "whether the join took 10 s", time.Since(startedAt) >= 10*time.Second, false)
+
+		// The device has just been answered, so it notices the loss as late as it can.
+		pausedDialCount.Store(1)
+		f.network.Cut("path"+<-connected, "server0.test")
+		startedAt = time.Now()
+		<-connected
+		requireEqual(t, "whether the redial left under 1.5 s to resume", time.Since(startedAt) > 8500*time.Millisecond, false)
+	})
+}
+
 func TestJoinsAndRequestsSkipAFailedURL(t *testing.T) {
 	for name, dialFailedNode := range map[string]func(context.Context) (net.Conn, error){
 		"refused":    func(context.Context) (net.Conn, error) { return nil, errors.New("refused") },

@@ -45,6 +45,10 @@ const (
 	// firstDialSpacing replaces limits.HandshakeSpacing without a lease. An overloaded server ends a dial after 7 s.
 	// P5: a dial that a host has lost with its power is replaced in time.
 	firstDialSpacing = 8500 * time.Millisecond
+	// secondLossSpacing replaces limits.HandshakeSpacing once, for a server of twoLossNodeCount or more nodes. P8: it may
+	// have lost two, and the kernel of a paused one accepts connections. A device needs 6.5 s to notice the first.
+	secondLossSpacing = 1500 * time.Millisecond
+	twoLossNodeCount  = 5
 	// handshakeTimeout ends the oldest dial, which no later one replaces.
 	handshakeTimeout = 15 * time.Second
 	// maxFirstDialBackoff bounds the pause between the dials of a call that has no lease.
@@ -96,6 +100,8 @@ type connector struct {
 	previous *connection
 	// dials are the handshakes in progress, oldest first: at most three.
 	dials []*connection
+	// reachedDialCount counts the dials that got a TCP connection since the call last had a responsive connection.
+	reachedDialCount int
 	// mayHaveLease is true from a connection on, unless its Join is shed. Without a lease to lose, dials can be rare.
 	mayHaveLease bool
 	// queuedDuration is how long the server has left this call's first dials without an answer.
@@ -180,11 +186,7 @@ func drawKeepAliveTime(now clock.Time) clock.Time {
 
 func (c *connector) checkDials(now clock.Time) clock.Time {
 	if count := len(c.dials); count > 0 && c.dials[count-1].isReached {
-		spacing := limits.HandshakeSpacing
-		if !c.mayHaveLease && !c.dials[count-1].hasAlternative {
-			spacing = firstDialSpacing
-		}
-		if at := c.dials[count-1].startedAt.Add(spacing); now < at {
+		if at := c.dials[count-1].startedAt.Add(c.getHandshakeSpacing(c.dials[count-1])); now < at {
 			return at
 		}
 	}
@@ -210,6 +212,19 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	return c.dialAt
 }
 
+// getHandshakeSpacing returns how long the newest dial runs alone once it has its TCP connection.
+func (c *connector) getHandshakeSpacing(newest *connection) time.Duration {
+	// A device whose connection was reset has time for the longer wait, and dials together with thousands of others.
+	wasReset := c.mayHaveLease && c.active == nil
+	switch {
+	case c.reachedDialCount == 1 && !wasReset && len(c.addresses.ListURLs()) >= twoLossNodeCount:
+		return secondLossSpacing
+	case !c.mayHaveLease && !newest.hasAlternative:
+		return firstDialSpacing
+	}
+	return limits.HandshakeSpacing
+}
+
 // recordTCPConnection cancels the dials that have none yet, each of which would cost another handshake.
 func (c *connector) recordTCPConnection(reached *connection, ipAddress string, hasAlternative bool) {
 	c.mutex.Lock()
@@ -218,6 +233,7 @@ func (c *connector) recordTCPConnection(reached *connection, ipAddress string, h
 		return
 	}
 	reached.isReached, reached.ipAddress, reached.hasAlternative = true, ipAddress, reached.hasAlternative || hasAlternative
+	c.reachedDialCount++
 	c.addresses.Avoid(ipAddress)
 	for _, dialled := range c.dials {
 		if !dialled.isReached {
@@ -235,7 +251,7 @@ func (c *connector) cancelDials() {
 	for _, dialled := range c.dials {
 		dialled.close(errSuperseded)
 	}
-	c.dials = nil
+	c.dials, c.reachedDialCount = nil, 0
 }
 
 // checkTimer runs the call's timer on its own goroutine, since that waits for the call's lock.

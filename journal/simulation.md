@@ -131,6 +131,7 @@ At fd31541, 8 of 2,000 node schedules failed, and 5 of 4,500 of all kinds. Most 
 | 7550147 | A pause postponed a lease until under 40 ms before the only final read, so the leave was in flight. It looked like lasting divergence. | Driver: the extra reads for a lease that may fire now allow for outages. |
 | 1491 | A `Join` waited in a paused node, and replaced that of the restarted app. | Product: a [tighter bound](stale-requests.md) on its decision. |
 | 9300717 | A device stalled just after a resume that an edge refused between two leaders. | Product: the edge holds the `Join`. |
+| 9440143, at a device round trip of 300 ms | Two of five nodes were lost. A device noticed its own after 6.5 s, dialled the paused one, whose kernel accepted, and waited 5.5 s more. | Product: the Go SDK dials a third after 1.5 s. The TypeScript SDK already overlaps its dials. |
 
 Devices that act just as a fault begins or ends are rare in these schedules, so `TestCoincidentSchedules` adds such actions to every fault.
 
@@ -152,3 +153,9 @@ This one schedule could be told from a power loss, because the peers had renewal
 In seed 9450558, two servers woke from a pause after an origin had died. One passed on the origin's last renewal, which it had just learnt, with its room's
 date, which was 18 s older. The other had never heard the origin, tied that renewal's number to that date, and so capped the true dates of all other
 forwarders. Its roster lost the members 15 s before theirs. The ledger now ties an unknown incarnation to the time of arrival, which a forwarder could always claim.
+
+## A restore at 64 kbit/s
+
+In multi-disk seed 9430947, a wiped server shows a member 0.35 s after its allowance, when the cap ends. Its only reachable mirror is also the server that it mirrors, so 28 KB of
+refill precede 17 KB of its own log and 22 KB of the room's events, at 8 KB a second. This is the known limit of a link with too little bandwidth for its events.
+Restoring first would save 3.4 s here. It was not built: the refill is the other server's only copy, and any log of twice the size misses the 10 s in either order.
