@@ -29,7 +29,7 @@ func (d *Device) RecordDisconnect(now time.Duration) {
 			return
 		}
 		d.droppedAt = min(d.droppedAt, now)
-		if m != nil && m.joinAcknowledgedAt.load() <= now && now > d.nodeLostAt+catchUpAllowance {
+		if m != nil && m.joinAcknowledgedAt.load() <= now && now > d.nodeLostAt.load()+catchUpAllowance {
 			d.call.report.UnplannedReconnectionCount++
 		}
 	})

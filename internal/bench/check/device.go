@@ -17,6 +17,8 @@ type Device struct {
 	attachedAt, detachedAt   atomicTime
 	interruptedAt, resumedAt atomicTime
 	stoppedAt                atomicTime
+	// nodeLostAt is when it last lost the node to which it was connected.
+	nodeLostAt atomicTime
 	// earlierInterruptions are those before the last, or nil. A stored set never changes.
 	earlierInterruptions atomic.Pointer[intervalSet]
 	// lastKeyAt is when it last received a key. It is set before that receipt is applied.
@@ -34,8 +36,6 @@ type Device struct {
 	connectedAt              time.Duration
 	// droppedAt is since when it has had no connection although nothing caused that, or never.
 	droppedAt time.Duration
-	// nodeLostAt is when it last lost the node to which it was connected.
-	nodeLostAt time.Duration
 	// wasShed is set once an overloaded server has deferred its join.
 	wasShed bool
 	// scheduledAt is the scheduled time of a join that is not requested yet, or never.
@@ -62,8 +62,8 @@ func (c *Call) AddDevice(userID, deviceID string, homeServer int) *Device {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	d := c.deviceSlab.allocate()
-	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never, startedAt: never, droppedAt: never, nodeLostAt: always}
-	for _, unset := range []*atomicTime{&d.attachedAt, &d.detachedAt, &d.interruptedAt, &d.resumedAt} {
+	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never, startedAt: never, droppedAt: never}
+	for _, unset := range []*atomicTime{&d.attachedAt, &d.detachedAt, &d.interruptedAt, &d.resumedAt, &d.nodeLostAt} {
 		unset.store(always)
 	}
 	d.stoppedAt.store(never)

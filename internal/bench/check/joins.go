@@ -24,6 +24,8 @@ type joinProgress struct {
 	// outbound is the peers' ability to decrypt the joiner, and inbound the reverse.
 	outbound, inbound joinDirection
 	excludedPairCount int64
+	// owedCompletedAt is when the last pair was complete whose peer P8 did not exempt then.
+	owedCompletedAt time.Duration
 }
 
 type joinDirection struct {
@@ -36,6 +38,14 @@ type joinDirection struct {
 
 func newJoinProgress(scheduledAt time.Duration, peers []*membership) *joinProgress {
 	return &joinProgress{scheduledAt: scheduledAt, peers: peers, selfListedAt: never}
+}
+
+// completePair needs p.mutex.
+func (p *joinProgress) completePair(direction *joinDirection, peer *membership, at time.Duration) {
+	direction.completedAt = max(direction.completedAt, at)
+	if lostAt := peer.device.nodeLostAt.load(); at < lostAt || at > lostAt+catchUpAllowance {
+		p.owedCompletedAt = max(p.owedCompletedAt, at)
+	}
 }
 
 // isPeer reports whether m was present at the joiner's request.
@@ -98,14 +108,14 @@ func findPairProgress(sender, receiver *membership) (joiner, peer *membership, p
 
 // recordPairDecryption makes a join last until a real decryption succeeds, if one has failed although the key had arrived.
 func (c *Call) recordPairDecryption(now time.Duration, sender, receiver *membership, isDecrypted bool) {
-	_, _, progress, direction := findPairProgress(sender, receiver)
+	_, peer, progress, direction := findPairProgress(sender, receiver)
 	if progress == nil {
 		return
 	}
 	progress.mutex.Lock()
 	defer progress.mutex.Unlock()
 	if direction.isFailing {
-		direction.completedAt = max(direction.completedAt, now)
+		progress.completePair(direction, peer, now)
 	}
 	direction.isFailing = !isDecrypted
 }
@@ -120,7 +130,7 @@ func (c *Call) recordPairProgress(now time.Duration, sender, receiver *membershi
 	defer progress.mutex.Unlock()
 	direction.closed.add(peer.index)
 	if completedAt := min(now, peer.endedAt.load()); c.isPeerAvailable(joiner, peer, completedAt) {
-		direction.completedAt = max(direction.completedAt, completedAt)
+		progress.completePair(direction, peer, completedAt)
 	} else {
 		progress.excludedPairCount++
 	}
@@ -137,7 +147,7 @@ func (c *Call) closePairs(joiner *membership, progress *joinProgress, end time.D
 		case !c.isPeerAvailable(joiner, peer, min(end, peerEndedAt)):
 			progress.excludedPairCount++
 		case peerEndedAt <= end:
-			direction.completedAt = max(direction.completedAt, peerEndedAt)
+			progress.completePair(direction, peer, peerEndedAt)
 		default:
 			isComplete = false
 			if joiner.isSettled(c.timeline, end-1) && c.isOwed(joiner, peer, end-1) && !c.isCapped(joiner, peer, end-1) {
@@ -172,6 +182,7 @@ func (c *Call) measureJoin(joiner *membership, now time.Duration) {
 	roster := max(progress.selfListedAt, progress.rosterAt) - start
 	outbound := max(progress.selfListedAt, progress.outbound.completedAt) - start
 	inbound := max(progress.selfListedAt, progress.inbound.completedAt) - start
+	owedCompletedAt := max(progress.selfListedAt, progress.owedCompletedAt)
 	progress.mutex.Unlock()
 
 	c.mutex.Lock()
@@ -180,7 +191,7 @@ func (c *Call) measureJoin(joiner *membership, now time.Duration) {
 	switch {
 	case isComplete:
 		sample.completedAt = start + max(outbound, inbound)
-		c.checkJoinDuringNodeLoss(joiner, sample.completedAt)
+		c.checkJoinDuringNodeLoss(joiner, owedCompletedAt)
 	case progress.isRefused.Load(): // RecordJoinRefusal has judged it.
 	case !hasRoster:
 		joiner.device.checkMissingRoster(joiner, start, end, joiner.endedAt.load() == never)

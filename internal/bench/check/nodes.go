@@ -126,7 +126,7 @@ func (c *Call) isLargeAndDraining(at time.Duration) bool {
 // then to be settled again, however often it reconnects.
 func (d *Device) RecordNodeLoss(now, lostAt time.Duration) {
 	d.changeAttachment(now, func() {
-		d.nodeLostAt = max(d.nodeLostAt, lostAt)
+		d.nodeLostAt.storeMax(lostAt)
 		d.attachedAt.storeMax(lostAt)
 	})
 }
@@ -134,8 +134,9 @@ func (d *Device) RecordNodeLoss(now, lostAt time.Duration) {
 // isBoundToLostNode reports whether the device's connection leads to a lost node, while an interruption keeps it from
 // dialling another. No node can tell it from a device that vanished, which P2 removes. It needs Call.mutex.
 func (d *Device) isBoundToLostNode(now time.Duration) bool {
-	return d.connectedAt <= d.nodeLostAt && d.wasInterrupted(now, now) && slices.ContainsFunc(d.call.timeline.nodeFaults, func(f NodeFault) bool {
-		return f.Server == d.home && f.Start == d.nodeLostAt && (f.endsProcess() || f.End-f.Start >= connectedRoundTripMax)
+	lostAt := d.nodeLostAt.load()
+	return d.connectedAt <= lostAt && d.wasInterrupted(now, now) && slices.ContainsFunc(d.call.timeline.nodeFaults, func(f NodeFault) bool {
+		return f.Server == d.home && f.Start == lostAt && (f.endsProcess() || f.End-f.Start >= connectedRoundTripMax)
 	})
 }
 

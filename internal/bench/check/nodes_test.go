@@ -126,6 +126,40 @@ func TestJoinDuringTheLossOfANodeIncludesItsConnection(t *testing.T) {
 	}
 }
 
+// The join begins at 20 s, while server 2 lacks one node, and carol loses hers at 23 s.
+func TestJoinWaitsOnlyForAPeerThatLosesItsNodeMeanwhile(t *testing.T) {
+	for _, test := range []struct {
+		bobAt, carolAt float64
+		isCarolOnNode  bool
+		isLate         bool
+	}{
+		{30, 33, true, false},
+		{30, 33.001, true, true},
+		{30.001, 33, true, true},
+		{30, 30.001, false, true},
+	} {
+		faults := []NodeFault{newNodeFault(Pause, 20, 50), newNodeFault(Kill, 23, 50)}
+		faults[0].NodeCount, faults[1].NodeCount = 5, 5
+		h := newHistoryWith(t, TimelineOptions{NodeFaults: faults})
+		h.advanceTo(20)
+		dave := h.join("dave", 0)
+		exchangeKeys := func(seconds float64, peer *participant) {
+			h.advanceTo(seconds)
+			h.shareKey(dave, newKeyIndex(1, 0), peer)
+			h.shareKey(peer, newKeyIndex(1, 0), dave)
+		}
+		exchangeKeys(23, h.alice)
+		if test.isCarolOnNode {
+			h.carol.RecordNodeLoss(h.now, h.now)
+		}
+		exchangeKeys(test.bobAt, h.bob)
+		exchangeKeys(test.carolAt, h.carol)
+		if report := h.finish(); (report.ViolationsByRule[RuleJoinLate] == 1) != test.isLate {
+			t.Errorf("%+v: the violations are %v", test, report.ViolationsByRule)
+		}
+	}
+}
+
 func TestOnlyALargeDrainingCallMayMissFramesInAFailover(t *testing.T) {
 	for _, test := range []struct {
 		senderCount int
