@@ -38,14 +38,16 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 	return group.Wait()
 }
 
-// newGarbagePolicy allows half of Go's default garbage, because most of a large heap is idle connections,
-// which stay live. It allows more in a small heap, and while all devices reconnect after the start.
+// newGarbagePolicy allows half of Go's default garbage, because most of a large heap is idle connections, which stay
+// live. It allows more in a small heap, and while collections follow each other closely, as in a recovery.
 func newGarbagePolicy() governor.GarbagePolicy {
-	const minGarbageSize, reconnectionDuration = 80 << 20, 10 * time.Second
-	startedAt := time.Now()
+	const minGarbageSize, minCollectionInterval = 80 << 20, 3 * time.Second
+	collectedAt := time.Now()
 	return func(liveSize int64) int64 {
-		if time.Since(startedAt) < reconnectionDuration {
-			return max(liveSize*3/4, minGarbageSize)
+		interval := time.Since(collectedAt)
+		collectedAt = collectedAt.Add(interval)
+		if interval < minCollectionInterval {
+			return max(liveSize, minGarbageSize)
 		}
 		return max(liveSize/2, minGarbageSize)
 	}
