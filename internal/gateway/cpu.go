@@ -7,7 +7,8 @@ import (
 )
 
 // Goroutines have no priorities. After a restart or a pause thousands of devices are runnable at once, and each step
-// of the core and of the federation's links would wait for them all. So devices queue here, and not in the scheduler.
+// of the core and of the federation's links would wait for them all. So devices queue in the poller or here, and not in
+// the scheduler.
 
 // readinessInterval is how often a starting server is checked.
 const readinessInterval = 50 * time.Millisecond

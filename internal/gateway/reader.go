@@ -42,10 +42,10 @@ type reader struct {
 }
 
 // serve processes input until there is none or the connection has closed. It delays the other connections of a
-// poller's worker only by one small frame without a request, and detaches for anything else.
+// poller's worker only by a turn of small frames without a request, and detaches for anything else.
 func (r *reader) serve(ctx context.Context) {
 	for count := 0; !r.registration.Park(r.webSocket.peekInput); count++ {
-		if count > 0 {
+		if count == maxTurnFrameCount {
 			r.registration.Detach()
 		}
 		if err := r.handleInput(ctx); err != nil {
@@ -165,7 +165,7 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 	// A request can wait for admission or for the core, and is rare.
 	if slices.ContainsFunc(messages, isRequest) {
 		r.registration.Detach()
-	} else {
+	} else if !r.registration.IsOnWorker() {
 		r.gateway.cpu.frames.acquire()
 		defer r.gateway.cpu.frames.release()
 	}
@@ -187,6 +187,7 @@ func isRequest(message *pb.ClientMessage) bool {
 }
 
 func (r *reader) openSession(ctx context.Context, hello *pb.Hello, isPipelined bool) error {
+	r.registration.Detach() // The token may need a key of its issuer.
 	options := &r.gateway.options
 	identity, err := options.Authenticator.AuthenticateUser(ctx, hello.GetToken())
 	if err != nil {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"runtime"
@@ -56,4 +57,32 @@ func TestBlockedReadersLeaveThePollerToOtherDevices(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWorkerReadsBufferedFramesWithoutQueueing(t *testing.T) {
+	const frameCount = 20
+	h := startTCPHarness(t, 10, nil)
+	d := h.dial(binarySubprotocol)
+	d.send(newHello(h.issueToken("alice", time.Hour), "phone"))
+	d.receiveMessage()
+	// The reader has the goroutine of Hello until it parks.
+	for countReaders() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	for range cap(h.gateway.cpu.frames) {
+		h.gateway.cpu.frames.acquire()
+		defer h.gateway.cpu.frames.release()
+	}
+	defer time.AfterFunc(time.Minute, func() { _ = d.conn.CloseNow() }).Stop()
+	for range frameCount {
+		d.send(newKeepAlive())
+	}
+	for range frameCount {
+		d.receiveMessage()
+	}
+}
+
+func countReaders() int {
+	stacks := make([]byte, 1<<20)
+	return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("(*reader).serve"))
 }

@@ -2,10 +2,10 @@ package tcp
 
 import (
 	"errors"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -27,7 +27,7 @@ type Poller struct {
 const maxWorkerCount = 32
 
 // errNoInput is temporary, so TLS keeps its state.
-var errNoInput = os.ErrDeadlineExceeded
+const errNoInput = syscall.EAGAIN
 
 // The states of a Registration.
 const (
@@ -39,11 +39,13 @@ const (
 
 // Registration is a connection of a Poller. Only the reader may call its methods, and they accept a nil receiver.
 type Registration struct {
-	worker      *worker
-	descriptor  int
-	read        func()
-	state       atomic.Int32
-	hasDeadline atomic.Bool
+	worker     *worker
+	descriptor int
+	read       func()
+	state      atomic.Int32
+	// deadline is nil while reads have none.
+	deadline      atomic.Pointer[time.Time]
+	deadlineTimer atomic.Pointer[time.Timer]
 	// isProbing makes a Read that would block fail with errNoInput.
 	isProbing bool
 	// isOnWorker is set while the reader runs on the worker's goroutine, and points to a variable of that goroutine.
@@ -98,11 +100,11 @@ func (p *Poller) Close() {
 }
 
 // Park reports whether the connection has no input, and then the reader must return at once. peek must try to read
-// one byte through all buffers without consuming it. A connection with a read deadline is not parked.
+// one byte through all buffers without consuming it.
 func (r *Registration) Park(peek func() error) (isParked bool) {
 	for r != nil {
 		r.state.Store(stateReading)
-		if r.hasDeadline.Load() {
+		if deadline := r.deadline.Load(); deadline != nil && time.Until(*deadline) <= 0 {
 			break
 		}
 		r.isProbing = true
@@ -121,10 +123,13 @@ func (r *Registration) Park(peek func() error) (isParked bool) {
 	return false
 }
 
+// IsOnWorker reports whether the reader delays the worker's other connections.
+func (r *Registration) IsOnWorker() bool { return r != nil && r.isOnWorker != nil }
+
 // Detach lets the reader block until it parks: if it is on the worker's goroutine, another one replaces that.
 // A Read detaches by itself.
 func (r *Registration) Detach() {
-	if r != nil && r.isOnWorker != nil {
+	if r.IsOnWorker() {
 		*r.isOnWorker, r.isOnWorker = false, nil
 		go r.worker.run()
 	}
@@ -137,7 +142,7 @@ func (r *Registration) notify() (wasParked bool) {
 
 // wakeReader has the reader see a change that is no event of the socket.
 func (r *Registration) wakeReader() {
-	if r != nil && r.notify() {
+	if r.notify() {
 		go r.read()
 	}
 }
@@ -158,8 +163,21 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
 	err := c.TCPConn.SetReadDeadline(deadline)
 	if r := c.registration.Load(); r != nil {
-		r.hasDeadline.Store(!deadline.IsZero())
-		r.wakeReader()
+		r.setDeadline(deadline)
 	}
 	return err
+}
+
+func (r *Registration) setDeadline(deadline time.Time) {
+	var timer *time.Timer
+	if deadline.IsZero() {
+		r.deadline.Store(nil)
+	} else {
+		r.deadline.Store(&deadline)
+		timer = time.AfterFunc(time.Until(deadline), r.wakeReader)
+	}
+	previous := r.deadlineTimer.Swap(timer)
+	if previous != nil {
+		previous.Stop()
+	}
 }
