@@ -27,6 +27,21 @@ unencrypted frames.
 | Require `encodedInsertableStreams: true` | Chosen. Late senders and receivers, a replaced transform and a renegotiation to H.264 all decode, and a sender without a transform sends nothing. The attach functions need the connection to check it. |
 | Call `createEncodedStreams`, which throws when it is late | It detects the case, but otherwise claims the frames, and an offerer's receiver would still be late. |
 
+## Replay windows
+
+Each attachment first kept its replay windows inside its decryptors. `setSender` from A to B and back therefore reset A's windows, and `close()`
+kept the keys, because dropping them would have reset the windows too.
+
+| Option | Result |
+| --- | --- |
+| Keep the decryptors of every earlier sender | It keeps their keys, and an SFU that controls the signalling replays to a new receiver instead. |
+| Windows apart from the keys, shared by all receivers of a call | Chosen. It matches `call.decrypt`, and a withdrawn key is dropped at once. One track can no longer feed two receivers of a call. |
+
+## Padding in the tests
+
+Chromium sends padding while it sends no frame, so the test of an expired key ignores packets with RTP's padding bit. Such a packet may also carry a
+payload, so the test counts the receiver's payload bytes as well. The tests of a refused codec and of a missing worker require 0 for both counts.
+
 ## Results
 
 `webrtc.test.ts` in Chromium 156, 27 s with a join and a leave, 148 of 7,340 packets lost. The plain connection ran at the same time.

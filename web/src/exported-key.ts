@@ -6,6 +6,7 @@ import { FrameError } from "./errors.js";
 import { encodeMembershipId, type MembershipId } from "./identity.js";
 import { getGeneration, getTrack, type KeyIndex, MediaKey } from "./keyring/media-key.js";
 import { ReceivedGeneration } from "./keyring/received-keys.js";
+import type { WindowsByTrack } from "./keyring/replay-window.js";
 import { decodeHeader, tagSize } from "./sframe.js";
 
 /** An SFrame base key. It is plain data, so `postMessage` can carry it. */
@@ -112,8 +113,9 @@ export class FrameDecryptor {
   readonly #metadata: Bytes;
   #isValid: () => boolean;
 
-  constructor(key: ExportedKey) {
-    this.#generation = new ReceivedGeneration(new MediaKey(key.index, Promise.resolve(key.secret)));
+  /** Decryptors of one generation that get the same `windows`, an initially empty Map, accept each frame once in total. */
+  constructor(key: ExportedKey, windows?: WindowsByTrack) {
+    this.#generation = new ReceivedGeneration(new MediaKey(key.index, Promise.resolve(key.secret)), windows);
     this.#metadata = encodeMembershipId(key.sender);
     this.#isValid = createValidityCheck(key);
   }

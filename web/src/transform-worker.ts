@@ -1,7 +1,8 @@
 // Encrypts and decrypts the encoded frames of a page's RTP senders and receivers. A frame that fails is dropped.
 
+import { CallWindows } from "./webrtc/call-windows.js";
 import { FrameTransform } from "./webrtc/frame-transform.js";
-import type { TransformOptions } from "./webrtc/messages.js";
+import type { CallEndMessage, TransformOptions } from "./webrtc/messages.js";
 
 type EncodedFrame = RTCEncodedAudioFrame | RTCEncodedVideoFrame;
 
@@ -14,9 +15,15 @@ interface Transformer {
   sendKeyFrameRequest?(): Promise<unknown>;
 }
 
+const windowsByCall = new Map<number, CallWindows>();
+
+addEventListener("message", ({ data }: MessageEvent<CallEndMessage>) => windowsByCall.delete(data.callId));
+
 addEventListener("rtctransform", (event) => {
   const { transformer } = event as Event & { transformer: Transformer };
-  const transform = new FrameTransform(transformer.options);
+  const windows = windowsByCall.get(transformer.options.callId) ?? new CallWindows();
+  windowsByCall.set(transformer.options.callId, windows);
+  const transform = new FrameTransform(transformer.options, windows);
   const isSender = transformer.options.direction === "encrypt";
   let hasDroppedFrame = false;
   const stream = new TransformStream<EncodedFrame, EncodedFrame>({

@@ -6,7 +6,7 @@ import { convertToError, FrameError } from "./errors.js";
 import type { MembershipId } from "./identity.js";
 import { trackCount } from "./keyring/media-key.js";
 import { findLayout } from "./webrtc/codecs.js";
-import type { PageMessage, TransformOptions, WorkerMessage } from "./webrtc/messages.js";
+import type { CallEndMessage, PageMessage, TransformOptions, WorkerMessage } from "./webrtc/messages.js";
 
 declare global {
   interface RTCConfiguration {
@@ -21,7 +21,7 @@ export interface AttachOptions {
 }
 
 export interface SenderAttachment {
-  /** Withdraws the keys. The transform stays, and drops every later frame. */
+  /** Erases the keys in the worker. The transform stays, and drops every later frame. */
   close(): void;
 }
 
@@ -32,6 +32,20 @@ export interface ReceiverAttachment extends SenderAttachment {
 
 let worker: Worker | undefined;
 const usedTracks = new WeakMap<Call, Set<number>>();
+const callIds = new WeakMap<Call, number>();
+let callCount = 0;
+
+/** Returns the ID under which the worker keeps the replay windows of `call`, until the call ends. */
+function getCallId(call: Call): number {
+  const knownId = callIds.get(call);
+  if (knownId !== undefined) return knownId;
+  const callId = callCount++;
+  callIds.set(call, callId);
+  call.on("state", ({ phase }) => {
+    if (phase === "ended") worker?.postMessage({ callId } satisfies CallEndMessage);
+  });
+  return callId;
+}
 
 /** The page's end of one transform. */
 class Attachment {
@@ -43,6 +57,7 @@ class Attachment {
   readonly #onError: (error: Error) => void;
 
   constructor(
+    call: Call,
     connection: RTCPeerConnection,
     private readonly target: RTCRtpSender | RTCRtpReceiver,
     direction: TransformOptions["direction"],
@@ -68,7 +83,8 @@ class Attachment {
     this.cleanups.push(() => used.removeEventListener("error", handleFailure));
 
     const { port1, port2 } = new MessageChannel();
-    target.transform = new RTCRtpScriptTransform(used, { direction, port: port2 } satisfies TransformOptions, [port2]);
+    const options: TransformOptions = { direction, callId: getCallId(call), port: port2 };
+    target.transform = new RTCRtpScriptTransform(used, options, [port2]);
     port1.onmessage = ({ data: message }: MessageEvent<WorkerMessage>) => {
       if (message.type === "codecRequest") this.#answerCodecRequest(message.payloadType);
       else onMissingKey?.(message.data);
@@ -108,7 +124,7 @@ export function attachSender(
   let track = trackCount - 1;
   while (tracks.has(track)) track--;
   if (track === 0) throw new RangeError(`the call has ${tracks.size} attached senders, which is the limit`);
-  const attachment = new Attachment(connection, rtpSender, "encrypt", options);
+  const attachment = new Attachment(call, connection, rtpSender, "encrypt", options);
   usedTracks.set(call, tracks.add(track));
   const exportKey = () =>
     call.exportSenderKey(track).catch((error: unknown) => {
@@ -134,9 +150,9 @@ export function attachReceiver(
   sender: MembershipId,
   options: AttachOptions = {},
 ): ReceiverAttachment {
-  // That fails, and so makes the call ask for the key.
+  // `data` is only the start of a frame, so decrypting it fails. The attempt makes the call request the missing key.
   const requestKey = (data: Uint8Array<ArrayBuffer>) => void call.decrypt({ sender, data }).catch(() => undefined);
-  const attachment = new Attachment(connection, rtpReceiver, "decrypt", options, requestKey);
+  const attachment = new Attachment(call, connection, rtpReceiver, "decrypt", options, requestKey);
   let device = call.getMember(sender);
   const setSender = (id: MembershipId) => {
     device = call.getMember(id) ?? (id === sender ? device : undefined);

@@ -3,7 +3,7 @@ import { second } from "../clock.js";
 import { FrameError } from "../errors.js";
 import type { Header } from "../sframe.js";
 import { getGeneration, getTrack, type KeyIndex, type MediaKey } from "./media-key.js";
-import { reorderRetention, ReplayWindow } from "./replay-window.js";
+import { reorderRetention, ReplayWindow, type WindowsByTrack } from "./replay-window.js";
 
 /** A sender uses a superseded generation for at most 14 s, and its last frame takes up to 5 s. */
 const supersededRetention = 20 * second;
@@ -14,12 +14,16 @@ const maxGenerationCount = 1_024;
 export class ReceivedGeneration {
   readonly number: number;
   expiresAt = Infinity;
-  readonly #windowsByTrack = new Map<number, ReplayWindow>();
+  readonly #windowsByTrack: WindowsByTrack;
   /** At `dueAt`, the steps below `index` expire. */
   #advance: { readonly index: KeyIndex; readonly dueAt: number } | undefined;
 
   /** `key` is the earliest step that is held. */
-  constructor(public key: MediaKey) {
+  constructor(
+    public key: MediaKey,
+    windowsByTrack: WindowsByTrack = new Map(),
+  ) {
+    this.#windowsByTrack = windowsByTrack;
     this.number = getGeneration(key.index);
   }
 

@@ -12,6 +12,9 @@ interface Gap {
   readonly expiresAt: number;
 }
 
+/** The replay windows of one key generation. */
+export type WindowsByTrack = Map<number, ReplayWindow>;
+
 /**
  * Accepts each counter of one track at most once. It stores what is missing, so its reach is a time,
  * whatever the frame rate and however far the counter jumps.

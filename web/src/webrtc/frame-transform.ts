@@ -5,6 +5,7 @@ import { FrameError } from "../errors.js";
 import { Deferred } from "../events.js";
 import { type ExportedKey, FrameDecryptor, FrameEncryptor, parseFrameHeader } from "../exported-key.js";
 import { getGeneration } from "../keyring/media-key.js";
+import type { CallWindows } from "./call-windows.js";
 import { findLayout, type FrameLayout } from "./codecs.js";
 import type { PageMessage, TransformOptions, WorkerMessage } from "./messages.js";
 
@@ -24,11 +25,13 @@ export class FrameTransform {
   #reportedAtMs = -Infinity;
   #encryptor: FrameEncryptor | undefined;
   #sender: string | undefined;
-  /** A decryptor outlives a withdrawal of its key, so that the key's return does not reset its replay window. */
-  readonly #decryptors = new Map<number, FrameDecryptor>();
-  #usableGenerations = new Set<number>();
+  /** The keys of `#sender`, by generation. */
+  #decryptors = new Map<number, FrameDecryptor>();
 
-  constructor(private readonly options: TransformOptions) {
+  constructor(
+    private readonly options: TransformOptions,
+    private readonly windows: CallWindows,
+  ) {
     options.port.onmessage = ({ data }: MessageEvent<PageMessage>) => this.#handleMessage(data);
   }
 
@@ -59,8 +62,7 @@ export class FrameTransform {
 
   async #decryptPayload(ciphertext: Bytes, header: Bytes): Promise<Bytes> {
     const generation = getGeneration(parseFrameHeader(ciphertext).keyIndex);
-    const findDecryptor = () =>
-      this.#usableGenerations.has(generation) ? this.#decryptors.get(generation) : undefined;
+    const findDecryptor = () => this.#decryptors.get(generation);
     if (!findDecryptor() && performance.now() >= this.#reportedAtMs + reportIntervalMs) {
       this.#reportedAtMs = performance.now();
       this.#postMessage({ type: "missingKey", data: ciphertext.slice(0, maxSframeHeaderSize) });
@@ -107,19 +109,20 @@ export class FrameTransform {
     this.#wakeFrame?.();
   }
 
+  /** Replaces all keys, so a key that `keys` omits is erased. */
   #setReceiverKeys(keys: readonly ExportedKey[]): void {
-    this.#usableGenerations = new Set(keys.map(({ index }) => getGeneration(index)));
-    if (!keys[0]) return;
-    const oldestGeneration = Math.min(...this.#usableGenerations);
-    for (const generation of this.#decryptors.keys()) {
-      if (generation < oldestGeneration || keys[0].sender !== this.#sender) this.#decryptors.delete(generation);
-    }
-    this.#sender = keys[0].sender;
+    const sender = keys[0]?.sender;
+    const previousDecryptors = sender === this.#sender ? this.#decryptors : undefined;
+    this.#sender = sender;
+    this.#decryptors = new Map();
     for (const key of keys) {
-      const decryptor = this.#decryptors.get(getGeneration(key.index));
-      if (decryptor) decryptor.updateValidity(key);
-      else this.#decryptors.set(getGeneration(key.index), new FrameDecryptor(key));
+      const generation = getGeneration(key.index);
+      const decryptor =
+        previousDecryptors?.get(generation) ?? new FrameDecryptor(key, this.windows.getWindows(key.sender, generation));
+      decryptor.updateValidity(key);
+      this.#decryptors.set(generation, decryptor);
     }
+    if (sender) this.windows.pruneGenerations(sender, Math.min(...this.#decryptors.keys()));
   }
 
   #postMessage(message: WorkerMessage): void {

@@ -6,7 +6,14 @@ import type { Codec } from "./codecs.js";
 
 export interface TransformOptions {
   readonly direction: "encrypt" | "decrypt";
+  /** Identifies the Call within the page. Transforms with the same `callId` share their replay windows. */
+  readonly callId: number;
   readonly port: MessagePort;
+}
+
+/** The only message to the worker itself, and not to a port. It frees the replay windows of a call that has ended. */
+export interface CallEndMessage {
+  readonly callId: number;
 }
 
 export type PageMessage =

@@ -13,6 +13,8 @@ import {
 export interface TrackCounts {
   frameCount: number;
   keyFrameCount: number;
+  /** The RTP payload bytes sent or received, which exclude headers and padding. */
+  payloadSize: number;
   /** Audio only: the frames that were due, concealed ones included, and the root mean square of the signal. */
   dueCount: number;
   level: number;
@@ -129,7 +131,7 @@ const peer = {
   /** Returns what each track has encoded or decoded, in the order of the offer. */
   async readCounts(name: string): Promise<TrackCounts[]> {
     const transceivers = connections.get(name)?.getTransceivers() ?? [];
-    const counts = transceivers.map(() => ({ frameCount: 0, keyFrameCount: 0, dueCount: 0, level: 0 }));
+    const counts = transceivers.map(() => ({ frameCount: 0, keyFrameCount: 0, payloadSize: 0, dueCount: 0, level: 0 }));
     (await connections.get(name)?.getStats())?.forEach((report: Record<string, number | undefined> & RTCStats) => {
       if (report.type !== "inbound-rtp" && report.type !== "outbound-rtp") return;
       const { totalSamplesReceived = 0, concealedSamples = 0, totalAudioEnergy = 0, totalSamplesDuration = 0 } = report;
@@ -137,6 +139,7 @@ const peer = {
         frameCount:
           report.framesDecoded ?? report.framesEncoded ?? (totalSamplesReceived - concealedSamples) / samplesPerFrame,
         keyFrameCount: report.keyFramesDecoded ?? report.keyFramesEncoded ?? 0,
+        payloadSize: report.bytesReceived ?? report.bytesSent ?? NaN,
         dueCount: totalSamplesReceived / samplesPerFrame,
         level: Math.sqrt(totalAudioEnergy / (totalSamplesDuration || 1)),
       };

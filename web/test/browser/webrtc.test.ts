@@ -74,6 +74,12 @@ const readErrors = ({ page }: Device) => callPeer(page, "getErrors");
 const closeDevices = (...devices: Device[]) =>
   Promise.all(devices.map(({ page }) => callPeer(page, "leaveCall").then(() => page.close())));
 
+/** Returns how much media has left the sender, as the relay and the receiver count it. A padded packet can carry some. */
+async function readMediaVolume(link: Link) {
+  const payloadSize = (await link.readReceived()).reduce((sum, counts) => sum + counts.payloadSize, 0);
+  return { packetCount: link.relay.framePacketCount, payloadSize };
+}
+
 async function waitForFrames(link: Link, trackCount = mimeTypes.length): Promise<void> {
   const start = await readFrameCounts(link);
   await waitUntil("10 more frames on each track", 10_000, async () => {
@@ -138,9 +144,10 @@ test("the worker stops at the end of its key's validity while the page is stalle
   await sleep(2_000);
   await waitForFrames(link, 1);
   await sleep(12_500);
-  const packetCount = link.relay.framePacketCount;
+  const volume = await readMediaVolume(link);
+  assert.ok(volume.packetCount > 0 && volume.payloadSize > 0);
   await sleep(1_000);
-  assert.equal(link.relay.framePacketCount, packetCount);
+  assert.deepEqual(await readMediaVolume(link), volume);
   await Promise.all(stalls);
 
   for (const { page, id } of [source, stalledTarget]) {
@@ -188,7 +195,7 @@ test("an unsupported codec is refused by name, and none of its frames is sent", 
     "cannot encrypt or decrypt audio/PCMU: expected Opus, VP8, VP9 or H.264",
     "cannot encrypt or decrypt video/AV1: expected Opus, VP8, VP9 or H.264",
   ]);
-  assert.deepEqual((await readFrameCounts(link)).filter(Boolean), []);
+  assert.deepEqual(await readMediaVolume(link), { packetCount: 0, payloadSize: 0 });
   await closeDevices(source, target);
 });
 
@@ -207,5 +214,5 @@ test("without its worker, a sender reports that and sends nothing in the clear",
   const link = await connectDevices(source, target, { types: ["audio/opus", "video/VP8"], decrypts: false });
   await waitUntil("30 encoded frames", 10_000, async () => ((await link.readSent())[1]?.frameCount ?? 0) > 30);
   assert.deepEqual(new Set(await readErrors(source)), new Set(["transform-worker.js failed, so no frame passes"]));
-  assert.deepEqual((await readFrameCounts(link)).filter(Boolean), []);
+  assert.deepEqual(await readMediaVolume(link), { packetCount: 0, payloadSize: 0 });
 });

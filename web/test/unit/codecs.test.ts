@@ -1,9 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import fc from "fast-check";
 import { type Bytes, concatBytes, decodeHex, encodeHex } from "../../src/bytes.js";
 import { FrameError } from "../../src/errors.js";
 import type { ExportedSenderKey } from "../../src/exported-key.js";
+import { CallWindows } from "../../src/webrtc/call-windows.js";
 import { type Codec, isCodecSupported } from "../../src/webrtc/codecs.js";
 import { FrameTransform } from "../../src/webrtc/frame-transform.js";
 import { escapePayload, splitAccessUnit, unescapePayload } from "../../src/webrtc/h264.js";
@@ -24,7 +28,7 @@ function createKey(sender = "00".repeat(32)): ExportedSenderKey {
 }
 
 /** Returns a transform, and plays its page. */
-function createTransform(direction: "encrypt" | "decrypt", codec: Codec) {
+function createTransform(direction: "encrypt" | "decrypt", codec: Codec, windows = new CallWindows()) {
   const reports: WorkerMessage[] = [];
   const sendMessage = (data: PageMessage) => port.onmessage?.({ data });
   const port = {
@@ -32,7 +36,7 @@ function createTransform(direction: "encrypt" | "decrypt", codec: Codec) {
     postMessage: (message: WorkerMessage) =>
       message.type === "codecRequest" ? sendMessage({ type: "codec", codec }) : reports.push(message),
   };
-  const transform = new FrameTransform({ direction, port: port as unknown as MessagePort });
+  const transform = new FrameTransform({ direction, callId: 0, port: port as unknown as MessagePort }, windows);
   sendMessage(
     direction === "encrypt" ? { type: "senderKey", key: createKey() } : { type: "receiverKeys", keys: [createKey()] },
   );
@@ -109,11 +113,43 @@ test("a frame waits for its key and reports it, and a returning key does not rev
   for (const expected of [frame, undefined]) {
     receiver.sendMessage({ type: "receiverKeys", keys: [] });
     const result = receiver.transformFrame(encrypted);
-    await new Promise((resolve) => setImmediate(resolve));
+    await setImmediate();
     receiver.sendMessage({ type: "receiverKeys", keys: [createKey()] });
     assert.deepEqual(await result, expected);
   }
   assert.equal(receiver.reports[0]?.type, "missingKey");
+});
+
+test("a frame is a replay after a switch to another sender and back, and at another receiver of the call", async () => {
+  const codec = { mimeType: "audio/opus" };
+  const [sender, windows] = [createTransform("encrypt", codec), new CallWindows()];
+  const receiver = createTransform("decrypt", codec, windows);
+  const encrypted = await sender.transformFrame(Uint8Array.of(1));
+  assert.ok(await receiver.transformFrame(encrypted));
+  for (const key of [createKey("11".repeat(32)), createKey()])
+    receiver.sendMessage({ type: "receiverKeys", keys: [key] });
+  for (const target of [receiver, createTransform("decrypt", codec, windows)]) {
+    assert.equal(await target.transformFrame(encrypted), undefined);
+    assert.ok(await target.transformFrame(await sender.transformFrame(Uint8Array.of(2))));
+  }
+});
+
+test("a receiver keeps no reference to a withdrawn key", async () => {
+  const receiver = createTransform("decrypt", { mimeType: "audio/opus" });
+  const secret = new WeakRef(new Uint8Array(32));
+  receiver.sendMessage({
+    type: "receiverKeys",
+    keys: [{ ...createKey("11".repeat(32)), secret: secret.deref() as Bytes }],
+  });
+  setFlagsFromString("--expose-gc");
+  const isSecretReachable = async () => {
+    await setImmediate();
+    (runInNewContext("gc") as () => void)();
+    return secret.deref() !== undefined;
+  };
+  assert.ok(await isSecretReachable());
+  receiver.sendMessage({ type: "receiverKeys", keys: [] });
+  assert.ok(!(await isSecretReachable()));
 });
 
 test("a sender whose key is withdrawn during a frame drops it", async () => {
