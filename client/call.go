@@ -39,14 +39,15 @@ type Call struct {
 	startedAt clock.Time
 	// decidedAtUs is startedAt in Unix time.
 	decidedAtUs int64
-	// wasWelcomed is true once the server has accepted a token. tokenRefusedAt is its first refusal since the last time, or zero.
+	// wasWelcomed is true once the server has accepted a token. tokenRefusedAt is when it first refused one since
+	// it last accepted one, or zero.
 	wasWelcomed    bool
 	tokenRefusedAt clock.Time
 	// entry is what the next Join states: the options, or the last acknowledged Update.
 	entry *pb.Update
 	// membership points to membershipStorage. It is nil until the user ID is known, and after Close.
 	membership *membership
-	// leftPrefixes names the last memberships whose leaves the device saw.
+	// leftPrefixes has the ID prefixes of the last memberships whose leaves the device saw; see omitLeavers.
 	leftPrefixes []uint64
 	// connection is the newest one. Frames of any other are ignored.
 	connection *connection
@@ -68,7 +69,8 @@ type Call struct {
 	// changed is closed at the next change that waitUntil may wait for. It is nil without waiters.
 	changed  chan struct{}
 	watchers []*rosterWatcher
-	// membershipStorage is inside the Call, so that a frame touches few pages; see journal/generator-speed.md.
+	// membershipStorage embeds the membership in the Call, so that encrypting or decrypting a frame touches fewer
+	// memory pages; see journal/generator-speed.md.
 	membershipStorage membership
 }
 
@@ -107,7 +109,7 @@ func (c *Call) abandon() {
 	})
 }
 
-// StartJoin is Join without the wait. The call keeps trying until it is refused, left or closed.
+// StartJoin is like Join, but returns without waiting. The call keeps trying until it is refused, left or closed.
 func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	entry, err := newEntry(options.IsSender, options.ApplicationData)
 	if err := cmp.Or(event.ValidateRoomID(roomID), err); err != nil {
@@ -124,7 +126,7 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	c.mutex.Lock()
 	c.calls = append(c.calls, call)
 	c.mutex.Unlock()
-	// The dial runs while the key pair is made.
+	// Start the dial first, so that it overlaps the generation of the key pair.
 	call.connector.runChecks()
 	if userID := c.GetUserID(); userID != "" {
 		call.startMembership(userID)
@@ -176,7 +178,8 @@ func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte
 	update := &operation{entry: entry}
 	c.update = update
 	c.advance(c.readClock())
-	// The Reply can overtake the delta, and Encrypt follows the roster.
+	// Encrypt checks the own roster entry, and the Reply can arrive before the delta that updates it. Wait for
+	// both.
 	if err := c.waitUntil(ctx, func() bool {
 		return update.isDone && (update.err != nil || c.entry != entry || (c.membership != nil && c.membership.ring.IsSender() == isSender))
 	}); err != nil {
@@ -279,7 +282,8 @@ func (c *Call) computeState(now clock.Time) State {
 	return state
 }
 
-// isEqual compares errors by their text, because each failed dial returns a new one.
+// isEqual reports whether two states are equal. It compares errors by their text, because each failed dial returns
+// a new value.
 func (s State) isEqual(other State) bool {
 	isSameErr := (s.Err == nil) == (other.Err == nil) && (s.Err == nil || s.Err.Error() == other.Err.Error())
 	return s.Phase == other.Phase && s.IsMuted == other.IsMuted && s.Reason == other.Reason && isSameErr
@@ -318,7 +322,7 @@ func (c *Call) notifyWaiters() {
 	}
 }
 
-// endCall stops the goroutines without waiting for them. The first cause stands.
+// endCall ends the call with cause, unless it has ended already. It stops the goroutines without waiting for them.
 func (c *Call) endCall(cause error) {
 	if c.endErr != nil {
 		return

@@ -25,7 +25,7 @@ const (
 	// maxQueueSize bounds the bytes that wait to be written. It holds the current and the pending key
 	// for limits.MaxCallSize members twice over.
 	maxQueueSize = 2 * limits.MaxClientFrameSize
-	// A frame takes further messages up to these bounds, which are below the server's.
+	// Queued messages are combined into one frame up to these limits, which are below the server's.
 	maxBatchSize         = 256 << 10
 	maxBatchMessageCount = 1024
 )
@@ -58,7 +58,8 @@ type connection struct {
 	isWelcomed atomic.Bool
 	// unansweredAt is when the oldest keep-alive was queued that no received byte has followed, or zero.
 	unansweredAt atomic.Int64
-	// isHandlingFrame is set while the reader is away from the socket, which must not count as silence.
+	// isHandlingFrame is set while the reader goroutine processes a frame. It is not reading then, so that time
+	// must not count as silence.
 	isHandlingFrame atomic.Bool
 	// pace and redialInterval are the time.Duration values that the last frame stated.
 	pace, redialInterval atomic.Int64
@@ -72,7 +73,8 @@ type connection struct {
 	queuedSize int
 	// isKeepAliveDue puts a keep-alive into the next frame, however long the queue is.
 	isKeepAliveDue bool
-	// If hasAcknowledgement, installedKeyCount goes with the next frame, which isAcknowledgementDue makes necessary.
+	// If hasAcknowledgement is set, the next frame reports installedKeyCount. isAcknowledgementDue means that the
+	// server has asked for that report, so a frame must be written even if nothing else is queued.
 	installedKeyCount    uint64
 	hasAcknowledgement   bool
 	isAcknowledgementDue bool
@@ -143,7 +145,8 @@ func decodePace(frame *pb.ServerFrame) time.Duration {
 	return min(time.Duration(frame.PaceMs)*time.Millisecond, maxPace)
 }
 
-// progressConn counts each read as an answer. It is below TLS, because one record takes seconds on a slow link.
+// progressConn treats any received byte as a sign that the connection is alive. It wraps the socket below TLS,
+// because one TLS record can take seconds to arrive on a slow link.
 type progressConn struct {
 	net.Conn
 	owner *connection
@@ -172,14 +175,15 @@ func (c *connection) enqueue(message *pb.ClientMessage) {
 	c.queue, c.queuedSize = append(c.queue, queuedMessage{encoded, message.GetJoin() != nil}), c.queuedSize+len(encoded)
 }
 
-// acknowledgeKeys reports that the first keyCount keys are installed.
+// acknowledgeKeys reports with the next frame that the first keyCount key records are installed. isDue makes the
+// next flush write a frame for that.
 func (c *connection) acknowledgeKeys(keyCount uint64, isDue bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.installedKeyCount, c.hasAcknowledgement, c.isAcknowledgementDue = keyCount, true, c.isAcknowledgementDue || isDue
 }
 
-// hasOutput needs c.mutex.
+// hasOutput reports whether a frame must be written. The caller must hold c.mutex.
 func (c *connection) hasOutput() bool {
 	return c.isKeepAliveDue || c.isAcknowledgementDue || len(c.queue) > 0
 }
@@ -192,7 +196,7 @@ func (c *connection) queueKeepAlive(now clock.Time) {
 	c.isKeepAliveDue = true
 }
 
-// alignKeepAlive returns the last time up to at that is a multiple of keepAliveGrid on the server.
+// alignKeepAlive rounds at down to a time at which the server's clock is a multiple of keepAliveGrid.
 func (c *connection) alignKeepAlive(at clock.Time) clock.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -221,7 +225,7 @@ func (c *connection) runWriter() {
 		if observe := c.owner.observer.Load().KeepAliveSent; extendsLease && observe != nil {
 			observe()
 		}
-		// After a failed write the reader still gets the server's last Error, and then fails too.
+		// Do not close the connection here. The reader can still get the server's last Error, and then fails too.
 		if err := c.socket.WriteBinary(frame); err != nil {
 			return
 		}
@@ -268,8 +272,8 @@ func (c *connection) getSilenceTime() clock.Time {
 	return unansweredAt.Add(min(timeout, maxSilenceTimeout))
 }
 
-// checkSilence reports whether an answer is overdue. One that waits in the socket is not: it is then this
-// process that is late, and another connection would only add to its work.
+// checkSilence reports whether the answer to a keep-alive is overdue. It is not if unread data waits in the
+// socket: this process is then the one that is late, and another connection would only add to its work.
 func (c *connection) checkSilence(now clock.Time) bool {
 	if now >= c.getSilenceTime() && tcp.HasInput(c.raw) {
 		c.unansweredAt.Store(0)

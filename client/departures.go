@@ -10,9 +10,10 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// recordDeparture keeps a removal, in case a server loses it with its disk.
+// recordDeparture remembers that a member was removed, in case a server loses that leave with its disk.
 func (c *Call) recordDeparture(removed Member, reason pb.LeaveReason) {
-	// Other servers answer for their own members.
+	// A resume reports only the members of the home server, since it cannot record the leave of another server's
+	// member.
 	isLocal := event.GetServerName(removed.UserID) == c.membership.serverName
 	if isLocal {
 		c.membership.departedPrefixes = appendDeparture(c.membership.departedPrefixes, removed.ID)
@@ -22,7 +23,8 @@ func (c *Call) recordDeparture(removed Member, reason pb.LeaveReason) {
 	}
 }
 
-// appendDeparture keeps the last limits.MaxDepartureCount prefixes. It overwrites no element.
+// appendDeparture appends the prefix of id, and keeps the last limits.MaxDepartureCount prefixes. It overwrites no
+// element, so earlier results stay valid.
 func appendDeparture(prefixes []uint64, id MembershipID) []uint64 {
 	return append(prefixes[max(len(prefixes)+1-limits.MaxDepartureCount, 0):], id.GetPrefix())
 }
@@ -59,8 +61,8 @@ func (m *membership) recordConfirmations(update keyring.Update, keepAliveAt cloc
 	}
 }
 
-// forgetDeparture runs when a member is added. A snapshot may have lacked it only because a mirror
-// had yet to return its join.
+// forgetDeparture stops reporting id as departed, because the member was added again. A snapshot can omit a member
+// only because the server has not yet restored its join from a mirror.
 func (m *membership) forgetDeparture(id MembershipID) {
 	if index := slices.Index(m.departedPrefixes, id.GetPrefix()); index >= 0 {
 		m.departedPrefixes = slices.Concat(m.departedPrefixes[:index], m.departedPrefixes[index+1:])

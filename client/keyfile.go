@@ -51,7 +51,8 @@ func loadIdentityKey(path string) (ed25519.PrivateKey, error) {
 	return keypem.Parse(content)
 }
 
-// createIdentityKey accepts an existing file, so that two processes that start together use one key.
+// createIdentityKey writes a new key to path. An existing file is not an error, so that two processes that start
+// together use one key.
 func createIdentityKey(path string) error {
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {

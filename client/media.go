@@ -57,7 +57,7 @@ type Track = keyring.Track
 // Encrypt returns plaintext as a frame that only current members can decrypt. It does no I/O.
 func (c *Call) Encrypt(plaintext []byte) (Frame, error) { return c.EncryptTrack(0, plaintext) }
 
-// EncryptTrack is Encrypt, which uses track 0, on any track.
+// EncryptTrack is like Encrypt, but uses track instead of track 0.
 func (c *Call) EncryptTrack(track Track, plaintext []byte) (Frame, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -83,8 +83,8 @@ func (c *Call) ExportSenderKey() (key Key, firstCounter uint64, err error) {
 	return c.ExportTrackKey(0)
 }
 
-// ExportTrackKey is ExportSenderKey, which uses track 0, on any track. Engines that encrypt at the same
-// time need a track each.
+// ExportTrackKey is like ExportSenderKey, but uses track instead of track 0. Engines that encrypt at the same time
+// need a track each.
 func (c *Call) ExportTrackKey(track Track) (key Key, firstCounter uint64, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -153,8 +153,9 @@ func (c *Call) pollKeys(now clock.Time) clock.Time {
 	return effects.WakeAt
 }
 
-// sendWithHandles drops message unless its handles are valid on the connection. The next snapshot
-// makes up for it.
+// sendWithHandles sends a message that names members by their handles. Handles are valid only once the connection
+// has delivered a roster, so before that it drops message. The ring repeats what was dropped when the roster
+// arrives.
 func (c *Call) sendWithHandles(message *pb.ClientMessage) {
 	if c.isSynchronized {
 		c.connection.enqueue(message)
@@ -184,7 +185,7 @@ func (c *Call) observeSenderKey() {
 
 const (
 	maxWorkerCount = 4
-	// minWorkerShare is the number of key agreements that pays for a goroutine.
+	// minWorkerShare is the least number of key agreements for which it is worth starting a goroutine.
 	minWorkerShare = 16
 )
 

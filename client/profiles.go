@@ -46,7 +46,7 @@ func (t *profileTable) setSpan(handle uint32, span profileSpan) {
 	}
 }
 
-// reserve sizes an empty table for members.
+// reserve allocates an empty table with capacity for members.
 func (t *profileTable) reserve(members []*pb.Member) {
 	size := 0
 	for _, member := range members {
@@ -55,7 +55,7 @@ func (t *profileTable) reserve(members []*pb.Member) {
 	t.pages, t.data = make(map[uint32]spanPage, len(members)/spansPerPage), make([]byte, 0, size)
 }
 
-// setProfile needs a reserved table and a member whose sizes are within their limits.
+// setProfile stores the text of member, whose sizes must be within their limits. reserve must have been called.
 func (t *profileTable) setProfile(member *pb.Member) {
 	t.deleteProfile(member.Handle)
 	t.setSpan(member.Handle, profileSpan{uint32(len(t.data)), uint16(len(member.UserId)), uint16(len(member.DeviceId)), uint16(len(member.ApplicationData))})
@@ -71,7 +71,7 @@ func (t *profileTable) getProfile(handle uint32) (userID, deviceID string, appli
 	return names[:span.userIDSize], names[span.userIDSize:], applicationData
 }
 
-// getApplicationData returns a part of the table's array.
+// getApplicationData returns a member's application data. The result shares the table's memory.
 func (t *profileTable) getApplicationData(handle uint32) []byte {
 	span := t.getSpan(handle)
 	return t.data[span.offset:][span.userIDSize+span.deviceIDSize : span.getSize()]

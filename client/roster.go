@@ -65,7 +65,7 @@ func (m *membership) describeMember(entry keyring.Member) Member {
 
 type rosterWatcher struct {
 	queue []RosterChange
-	// needsRoster replaces queue by the whole roster when the consumer is next ready.
+	// needsRoster means that the consumer gets the whole roster next, instead of the changes in queue.
 	needsRoster bool
 }
 

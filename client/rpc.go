@@ -69,7 +69,8 @@ type authorizedClient struct {
 	options   Options
 }
 
-// Do goes on to the next URL only if the request had no connection, so no request is executed twice.
+// Do sends request to the server's URLs in order. It tries the next one only if the request never had a
+// connection, so no request is executed twice.
 func (a *authorizedClient) Do(request *http.Request) (response *http.Response, err error) {
 	token, err := a.options.Token(request.Context())
 	if err != nil {
@@ -119,7 +120,8 @@ func (a *authorizedClient) dialTCP(ctx context.Context, network, address string)
 		return a.options.Dial(ctx, network, address)
 	}
 	result := a.addresses.DialHost(ctx, address)
-	// net/http does not tell whether the connection fails later, so the next one starts with another address.
+	// net/http does not report it if this connection fails later. In case it does, the next dial starts with
+	// another address.
 	a.addresses.Avoid(result.Address)
 	return result.Socket, result.Err
 }

@@ -35,12 +35,15 @@ type membership struct {
 	identities        map[MembershipID]ed25519.PublicKey
 	unresolved        map[MembershipID]struct{}
 	identityRequestAt clock.Time
-	// departedPrefixes is reported by each resume. Its elements are never overwritten.
+	// departedPrefixes has the ID prefixes of the home server's last removed members, which each resume reports.
+	// Its elements are never overwritten.
 	departedPrefixes []uint64
 	serverName       string
-	// confirmedAt dates the last snapshot or delta with a confirmation, and at first the key pair.
+	// confirmedAt is when the server wrote the last snapshot or delta with a confirmation. Until the first one, it
+	// is when the key pair was generated.
 	confirmedAt clock.Time
-	// leaseStartedAt is the last keep-alive that the server has applied, or zero if it has dated none.
+	// leaseStartedAt is when the device wrote the last keep-alive that the server has applied, or zero if the
+	// server has not reported one.
 	leaseStartedAt clock.Time
 	// replicaID and rosterCounter are the version of the roster. They are zero if a resume needs a snapshot.
 	replicaID, rosterCounter uint64
@@ -71,7 +74,7 @@ type request struct {
 	retryAt  clock.Time
 }
 
-// startMembership overwrites the previous membership.
+// startMembership replaces the membership with a new one, which has a new key pair.
 func (c *Call) startMembership(userID string) {
 	fillRandom := func(secret []byte) { _, _ = rand.Read(secret) } // rand.Read never fails.
 	options := keyring.Options{RoomID: c.roomID, FillRandom: fillRandom, RunBatch: runBatch}
@@ -86,7 +89,7 @@ func (c *Call) startMembership(userID string) {
 	}
 }
 
-// forgetVersion accepts a nil membership.
+// forgetVersion makes the next resume request a snapshot instead of a delta. m may be nil.
 func (m *membership) forgetVersion() {
 	if m != nil {
 		m.replicaID, m.rosterCounter = 0, 0
@@ -101,13 +104,14 @@ func (c *Call) handleConnect(opened *connection) {
 	}
 	c.connection, c.isSynchronized, c.keyCount, c.request = opened, false, 0, request{id: c.request.id}
 	now := c.readClock()
-	// P6: opened may have been dialled before a hint, which must not delay a resume.
+	// opened may have been dialled before the server sent a retry hint. That hint must not delay a resume (P6).
 	c.connector.cancelRetryHint(now)
 	c.advance(now)
 }
 
-// handleDialError gives up on a first join if the certificate of the server's only URL is wrong, which a retry
-// does not change. A running call outlasts a botched certificate renewal instead.
+// handleDialError ends the call if the user is signed out. It also ends a first join if the certificate of the
+// server's only URL is invalid, which a retry does not change. A running call keeps dialling instead, so that it
+// survives a faulty certificate renewal.
 func (c *Call) handleDialError(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -229,7 +233,8 @@ func (c *Call) applyError(refusal *ServerError, now clock.Time) error {
 		c.connector.postponeDial(now.Add(refusal.RetryAfter))
 		return refusal
 	case pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, pb.ErrorCode_ERROR_CODE_TOKEN_EXPIRED:
-		// A running call redials, since the TokenSource may have a better token by then, until its lease has fired.
+		// A running call redials until its lease has expired, because the TokenSource may return a valid token by
+		// then.
 		c.tokenRefusedAt = cmp.Or(c.tokenRefusedAt, now)
 		if !c.hasJoined() || now.Sub(c.tokenRefusedAt) >= limits.LeaseDelay {
 			c.endCall(refusal)
@@ -324,8 +329,8 @@ func (c *Call) applyMembershipEnded(ended *pb.MembershipEnded) {
 	c.membership.previousPublicKey, c.request = previousPublicKey, request{id: c.request.id}
 }
 
-// advance ends the handling of every input. It sends what the new state calls for, sets the timer
-// and publishes the state.
+// advance must be called after each input. It sends the messages that the new state needs, sets the timer and
+// publishes the state.
 func (c *Call) advance(now clock.Time) {
 	if c.endErr != nil {
 		return

@@ -2,8 +2,8 @@ package client
 
 import "runtime"
 
-// The frame sizes that make growStack select a stack of the next power of two, which is what writing,
-// reading and a TLS handshake need.
+// These are the sizes to pass to growStack. Each makes the runtime choose a stack of the next power of two, which
+// suffices for writing, reading or a TLS handshake.
 const (
 	writerStackSize = 2 << 10
 	readerStackSize = 4 << 10

@@ -19,7 +19,8 @@ const (
 	ScopeRoster  Scope = "roster"
 )
 
-// DeriveToken returns the token of scope. It follows from the admin token, so no key file needs an entry for it.
+// DeriveToken returns the token of scope. It is derived from the admin token, so the key file needs no entry for
+// it.
 func DeriveToken(secrets *config.Secrets, scope Scope) string {
 	if scope == ScopeAdmin {
 		return secrets.AdminToken

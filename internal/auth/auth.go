@@ -116,12 +116,16 @@ var acceptedAlgorithms = []jose.SignatureAlgorithm{
 	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512,
 }
 
-// claimSet has a token's claims undecoded, so that one which the server does not use can have any JSON type.
+// claimSet holds a token's claims as raw JSON, so that a claim that the server does not use can have any type.
 type claimSet map[string]json.RawMessage
 
 // decodeClaim leaves target unchanged if the claim is absent or null.
 func (c claimSet) decodeClaim(name, expectedType string, target any) error {
-	if value, isPresent := c[name]; isPresent && string(value) != "null" && json.Unmarshal(value, target) != nil {
+	value, isPresent := c[name]
+	if !isPresent || string(value) == "null" {
+		return nil
+	}
+	if err := json.Unmarshal(value, target); err != nil {
 		return refuseToken("the token's %q claim is %.80s, expected %s", name, value, expectedType)
 	}
 	return nil

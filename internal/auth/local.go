@@ -15,8 +15,7 @@ import (
 // localAlgorithm signs this server's own tokens. Only their issuer verifies them, so a MAC is enough.
 const localAlgorithm = jose.HS256
 
-// IssueToken returns a token for userID that is valid until expiresAt, on the server that userID
-// names and that has secrets.
+// IssueToken returns a token for userID that is valid until expiresAt. secrets must be those of the user's server.
 func IssueToken(secrets *config.Secrets, userID string, expiresAt time.Time) (string, error) {
 	if err := event.ValidateUserID(userID); err != nil {
 		return "", err

@@ -30,7 +30,8 @@ func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSON
 	if name == "" {
 		return Identity{}, refuseToken("the token has no %q claim with a string value", settings.UserClaim)
 	}
-	// At many providers anyone can enter any address. Some encode the boolean as a string.
+	// Many providers let a user enter any address, so only a verified one identifies the user. Some providers
+	// encode the boolean as a string.
 	if settings.UserClaim == "email" && !slices.Contains([]string{`true`, `"true"`}, string(claims["email_verified"])) {
 		return Identity{}, refuseToken(`the token's "email_verified" claim is not true`)
 	}
@@ -60,7 +61,7 @@ type ProviderStatus struct {
 	Failure error
 }
 
-// GetProviderStatus must not be called without an OIDC provider.
+// GetProviderStatus returns the outcome of the latest fetches. It must not be called without an OIDC provider.
 func (a *Authenticator) GetProviderStatus() ProviderStatus {
 	cache := a.provider.cache.Load()
 	return ProviderStatus{KeyCount: len(cache.keys), Failure: cache.failure}

@@ -30,7 +30,8 @@ const (
 	// maxRefreshWait is how long a token that verifies under an old key waits for that fetch. It is
 	// far below limits.ResumeGrace, so a provider that hangs costs no device its membership.
 	maxRefreshWait = 500 * time.Millisecond
-	// monitorInterval and monitorRetryInterval follow a fetch of MonitorProvider that succeeded, and one that failed.
+	// MonitorProvider waits monitorInterval after a fetch that succeeded, and monitorRetryInterval after one that
+	// failed.
 	monitorInterval      = 30 * time.Second
 	monitorRetryInterval = 5 * time.Second
 	fetchTimeout         = 5 * time.Second
@@ -49,7 +50,7 @@ type provider struct {
 	cache   atomic.Pointer[keyCache]
 }
 
-// keyCache is immutable.
+// keyCache is the provider's keys and the outcome of the last fetch. It is immutable.
 type keyCache struct {
 	// keys and fetchedAt are from the last fetch that succeeded.
 	keys      []jose.JSONWebKey
@@ -101,7 +102,7 @@ func (p *provider) findKey(ctx context.Context, verify func(jose.JSONWebKey) boo
 	}
 }
 
-// startFetch joins the running fetch, if there is one. The result's value is a *keyCache.
+// startFetch starts a fetch of the keys, or joins the one that is running. The result's value is a *keyCache.
 func (p *provider) startFetch(previous *keyCache) <-chan singleflight.Result {
 	return p.fetches.DoChan("", func() (any, error) { return p.refreshKeys(previous), nil })
 }
@@ -150,7 +151,8 @@ func (p *provider) fetchKeys(ctx context.Context) ([]jose.JSONWebKey, error) {
 	for _, encoded := range keySet.Keys {
 		// RFC 7517, section 5: a key of an unknown type does not invalidate the set.
 		var key jose.JSONWebKey
-		if key.UnmarshalJSON(encoded) == nil && key.IsPublic() && (key.Use == "" || key.Use == "sig") {
+		err := key.UnmarshalJSON(encoded)
+		if err == nil && key.IsPublic() && (key.Use == "" || key.Use == "sig") {
 			keys = append(keys, key)
 		}
 	}

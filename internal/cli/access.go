@@ -21,7 +21,7 @@ type tokenCommand struct {
 	Roster   bool          `xor:"scope" help:"Print the token that only watches rosters, for an SFU."`
 }
 
-// getScope returns "" for a user's token.
+// getScope returns the scope that the flags select, or "" for a user's token.
 func (c *tokenCommand) getScope() auth.Scope {
 	switch {
 	case c.Admin:

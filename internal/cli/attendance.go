@@ -85,7 +85,8 @@ func (r *attendanceRecord) addEvent(signed *pb.SignedEvent) error {
 
 func (r *attendanceRecord) getEventCount() int { return len(r.predecessors) }
 
-// countMissingPredecessors counts the gaps in the streams. A missing end of a stream leaves no gap.
+// countMissingPredecessors counts the gaps in the streams. It cannot detect events that are missing from the end
+// of a stream.
 func (r *attendanceRecord) countMissingPredecessors() int {
 	count := 0
 	for _, predecessor := range r.predecessors {

@@ -59,7 +59,8 @@ type backupReader struct {
 
 func (r *backupReader) Read(buffer []byte) (int, error) {
 	for len(r.pending) == 0 {
-		if !r.stream.Receive() {
+		hasChunk := r.stream.Receive()
+		if !hasChunk {
 			return 0, cmp.Or(r.stream.Err(), io.EOF)
 		}
 		r.pending = r.stream.Msg().Chunk

@@ -109,11 +109,12 @@ func (c *clusterCommand) Run(ctx context.Context, console *Console) (err error) 
 		return err
 	}
 
-	// The rest of the federation keeps running without a server, which is worth trying by hand.
+	// A server that exits is reported and the others keep running, so that a user can kill one to see the effect.
 	var watchers sync.WaitGroup
 	for _, server := range deployment.Federation.ListLocalNodes() {
 		watchers.Go(func() {
-			if state, _ := server.Wait(ctx); ctx.Err() == nil {
+			state, _ := server.Wait(ctx)
+			if ctx.Err() == nil {
 				console.printNotice("%s has exited (%s). To start it again: %s", server.Process.Name, state, terminal.FormatCommand(server.Command...))
 			}
 		})

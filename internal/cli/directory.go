@@ -58,7 +58,7 @@ func (f authorityFlags) editDirectory(console *Console, edit directoryEdit) erro
 	return nil
 }
 
-// readDirectory verifies the file under authority or, if that is nil, under the one that it names.
+// readAuthorityKey reads the directory authority's private key from the file at path.
 func readAuthorityKey(path string) (ed25519.PrivateKey, error) {
 	content, err := config.ReadSecretFile(path)
 	if err != nil {

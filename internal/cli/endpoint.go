@@ -103,7 +103,8 @@ func (f serverFlags) loadTLSConfig() (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the system's certificates: %w", err)
 	}
-	if !roots.AppendCertsFromPEM(content) {
+	hasCertificate := roots.AppendCertsFromPEM(content)
+	if !hasCertificate {
 		return nil, fmt.Errorf("--ca-file: %s has no PEM certificate", f.CAFile)
 	}
 	return &tls.Config{RootCAs: roots}, nil

@@ -104,7 +104,8 @@ func formatAddress(host string, port uint16) string {
 	return net.JoinHostPort(host, strconv.Itoa(int(port)))
 }
 
-// buildConfig keeps the paths of created files relative, so that the directory can move.
+// buildConfig returns the new server's configuration. Its paths are relative, so that the server's files can be
+// moved together.
 func (c *initCommand) buildConfig() config.Config {
 	created := config.NewDefault()
 	created.ServerName = c.Name
@@ -125,7 +126,7 @@ func (c *initCommand) buildConfig() config.Config {
 func (c *initCommand) checkInputs(created config.Config, entry directory.Server) error {
 	newPaths := []string{c.resolvePath(configFileName), c.resolvePath(created.KeyFile), c.resolvePath(created.DataDirectory)}
 	if c.isNewFederation() {
-		// Any key validates in place of the authority's, which does not exist yet.
+		// The authority's key does not exist yet, so the server's own key substitutes for it during validation.
 		created.Federation.DirectoryAuthority = config.PublicKey(entry.CurrentKey)
 		newPaths = append(newPaths, c.resolvePath(authorityKeyFileName), c.resolvePath(created.Federation.DirectoryFile))
 	}

@@ -124,8 +124,9 @@ func describeMember(member client.Member) string {
 	return description
 }
 
-// receiveFrames reports a sender whose frames do not decrypt once, and stops waiting for its keys
-// until one does, so that it neither fills the terminal nor delays the other senders.
+// receiveFrames prints the received messages. If a sender's frames do not decrypt, it reports that once, and does
+// not wait for that sender's keys again until a frame decrypts. Such a sender thus neither fills the terminal nor
+// delays the others.
 func (p *terminalParticipant) receiveFrames(ctx context.Context, emit emitFunc) error {
 	isFailing := map[client.MembershipID]bool{}
 	for {

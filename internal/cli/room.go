@@ -67,7 +67,7 @@ func (c *Console) checkReceipt(response receiptResponse, err error) error {
 	return nil
 }
 
-// reportRemoval is checkReceipt for a change that ends memberships. It prints their number.
+// reportRemoval is like checkReceipt, and also prints the number of memberships that the change ended.
 func (c *Console) reportRemoval(response receiptResponse, err error) error {
 	if result := response.GetReceipt().GetModeration(); result != nil {
 		c.printLine("Memberships ended for %s: %d.", cmp.Or(strings.Join(result.UserIds, " and "), "everyone"), result.EndedMembershipCount)

@@ -51,8 +51,9 @@ type Devices struct {
 	CertificateFile string `toml:"certificate_file" comment:"PEM certificate chain and private key, read again when they change. Without them the\nlistener speaks plain HTTP, which needs a loopback listen_address or is_behind_proxy."`
 	PrivateKeyFile  string `toml:"private_key_file"`
 	IsBehindProxy   bool   `toml:"is_behind_proxy" comment:"Set only if a reverse proxy terminates TLS and nothing else can reach listen_address."`
-	// HasWildcardDomain lets returning browsers pass the joiners on a busy server that ends TLS itself. It is off by
-	// default because it needs a DNS record and a certificate from the operator. See journal/resume-mark.md.
+	// HasWildcardDomain gives reconnecting browsers priority over new joiners on a busy server that terminates TLS
+	// itself. It is off by default because it needs a DNS record and a certificate from the operator. See
+	// journal/resume-mark.md.
 	HasWildcardDomain bool `toml:"has_wildcard_domain" comment:"Set if DNS and the certificate cover *.HOST, where HOST is the name that devices dial.\nBrowsers that reconnect then pass new joiners on a busy server."`
 }
 

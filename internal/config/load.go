@@ -83,7 +83,7 @@ func listSettings(prefix string, table reflect.Value) []setting {
 	return settings
 }
 
-// describeType completes "expected ...".
+// describeType returns the setting's type as it is named after "expected" in an error message.
 func (s setting) describeType() string {
 	switch s.value.Interface().(type) {
 	case slog.Level:
@@ -141,7 +141,7 @@ func applyEnvironment(settings []setting, environment []string) (map[string]stri
 func (s setting) assign(text string) (err error) {
 	switch target := s.value.Addr().Interface().(type) {
 	case encoding.TextUnmarshaler:
-		if target.UnmarshalText([]byte(text)) != nil {
+		if err := target.UnmarshalText([]byte(text)); err != nil {
 			return fmt.Errorf("expected %s, not %q", s.describeType(), text)
 		}
 	case *string:

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// maxNodeCount is five voters and two that are about to replace others.
+// maxNodeCount allows for five voting nodes, and two more that are about to replace some of them.
 const maxNodeCount = 7
 
 // IsEnabled reports whether the server has several nodes.

@@ -13,8 +13,9 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 )
 
-// decodeTOML decodes text over the defaults in target, a pointer to a struct. Unlike TOML it lets a table appear again, as
-// it does when a block from the docs is appended to the file of init. The later block may replace only default values.
+// decodeTOML decodes text over the defaults in target, a pointer to a struct. Unlike standard TOML it allows a
+// table to repeat, which happens when an operator appends a block from the docs to the file that `rollcall init`
+// wrote. The later block may replace only default values.
 func decodeTOML(path string, text []byte, target any) error {
 	settings := listSettings("", reflect.ValueOf(target).Elem())
 	formatValues := func() (values []string) {
@@ -41,7 +42,8 @@ func decodeTOML(path string, text []byte, target any) error {
 	return nil
 }
 
-// splitAtRepeatedTables returns parts in which no table repeats. Leading line feeds keep their line numbers.
+// splitAtRepeatedTables splits text into parts in which no table repeats. Each part is padded with leading line
+// feeds, so that errors have the original line numbers.
 func splitAtRepeatedTables(text []byte) (parts [][]byte) {
 	lines, tables, startIndex := bytes.SplitAfter(text, []byte("\n")), map[string]bool{}, 0
 	addPart := func(endIndex int) {
@@ -125,7 +127,7 @@ type expression struct {
 	isTable    bool
 }
 
-// listExpressions ends at the first syntax error.
+// listExpressions yields the table headers and assignments of text, up to the first syntax error.
 func listExpressions(text []byte) iter.Seq[expression] {
 	return func(yield func(expression) bool) {
 		var parser unstable.Parser

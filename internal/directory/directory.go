@@ -152,7 +152,8 @@ func (d *Directory) findIndex(name string) (int, bool) {
 	return slices.BinarySearchFunc(d.servers, name, func(server Server, name string) int { return strings.Compare(server.Name, name) })
 }
 
-// newUnsigned sorts and validates servers, of which it takes ownership.
+// newUnsigned returns a directory without a signature. It takes ownership of servers, and sorts and validates
+// them.
 func newUnsigned(version uint64, authority ed25519.PublicKey, servers []Server) (*Directory, error) {
 	if version == 0 {
 		return nil, fmt.Errorf("%w: version must be at least 1", ErrMalformed)

@@ -68,7 +68,7 @@ func (h *Holder) RetrySave() {
 	}
 }
 
-// saveCurrent needs installSemaphore.
+// saveCurrent persists the current directory and records the outcome. The caller must hold installSemaphore.
 func (h *Holder) saveCurrent() {
 	if h.persist == nil {
 		return

@@ -12,19 +12,20 @@ import (
 // maxIdleCipherCount is how many ciphers stay cached although no frame has used them lately.
 const maxIdleCipherCount = 64
 
-// cachedCipher belongs to the newest step of a held key under which a frame authenticated. It has all
-// that the next such frame needs, so that Decrypt reads neither the member nor its keys.
+// cachedCipher is the cipher for the newest ratchet step of a held key under which a frame has authenticated. It
+// has everything needed to decrypt the next such frame, so that Decrypt need not look up the member or its keys.
 type cachedCipher struct {
 	senderID event.MembershipID
 	index    Index
-	// checkedUntil is when the sender, one of its keys or a ratchet step expires, as of Ring.decryptWithChecks.
+	// checkedUntil is when decryptWithChecks must run again, because the sender, one of its keys or a ratchet step
+	// expires.
 	checkedUntil clock.Time
 	cipher       sframe.Cipher
 	// windows move to receiver.idleWindows when the cipher is dropped.
 	windows trackTable[replayWindow]
 	usedAt  clock.Time
 	owner   keyReference
-	// secret is that of index, and saves the next step one ratchet.
+	// secret is the base key of index. Deriving the next step from it takes one ratchet operation.
 	secret [32]byte
 }
 
@@ -32,7 +33,8 @@ type cachedCipher struct {
 // the sender is blocked or removed, gets a key, or has a cipher dropped or moved.
 func (r *receiver) forgetChecks(senderID *event.MembershipID) { r.checkedSlots[senderID[0]] = 0 }
 
-// dropCipher moves the last cipher into slot, unless that is zero.
+// dropCipher removes the cached cipher in slot by moving the last one into its position. It does nothing if slot
+// is zero.
 func (r *receiver) dropCipher(slot int32) {
 	if slot == 0 {
 		return
@@ -77,7 +79,8 @@ func (r *Ring) decryptWithChecks(now clock.Time, senderID *event.MembershipID, h
 	r.pruneKeys(now, source)
 	reference := r.findKey(source, index)
 	held := &r.keys[reference]
-	// Frames often overtake a first key, so only retryMissingKeys requests that.
+	// A sender's first frames often arrive before its first key, so that key is requested only after a timeout, by
+	// retryMissingKeys.
 	if reference == 0 && index.GetGeneration() > source.droppedGeneration && !r.isKeyMissing(source) {
 		r.requestKeys(now, source)
 	}

@@ -2,17 +2,17 @@ package keyring
 
 import "slices"
 
-// delivery is what the ring knows about the arrival of its keys at one member. Both fields are
-// indexed by lane, and refer to the generation in member.heldGenerations.
+// delivery records which of the ring's own keys have arrived at one member. Both fields are indexed by generation
+// slot, and refer to the generation in member.heldGenerations.
 type delivery struct {
 	// reportIDs has the report that will confirm the key, or zero.
-	reportIDs   [laneCount]uint32
-	isConfirmed [laneCount]bool
+	reportIDs   [generationSlotCount]uint32
+	isConfirmed [generationSlotCount]bool
 }
 
 // isDeliveredTo reports whether holder has acknowledged the generation.
 func (g *generation) isDeliveredTo(holder *member) bool {
-	return g.isHeldBy(holder) && holder.isConfirmed[g.lane]
+	return g.isHeldBy(holder) && holder.isConfirmed[g.generationSlot]
 }
 
 // HandleRequest answers a KeyRequest with the current and pending keys, for roster members only.
@@ -27,9 +27,10 @@ func (r *Ring) HandleRequest(request Request) {
 	}
 }
 
-// expectReport records that the report with reportID confirms the key in lane for recipient.
-func (r *Ring) expectReport(recipient *member, lane int, reportID uint32) {
-	recipient.reportIDs[lane] = reportID
+// expectReport records that the delivery report with reportID will confirm that recipient has the key in
+// generationSlot.
+func (r *Ring) expectReport(recipient *member, generationSlot int, reportID uint32) {
+	recipient.reportIDs[generationSlot] = reportID
 	if !recipient.isUnreported {
 		home := &r.origins[recipient.originIndex]
 		recipient.isUnreported, home.unreportedHandles = true, append(home.unreportedHandles, recipient.Handle)
@@ -61,25 +62,26 @@ func (r *Ring) HandleReport(reportID uint32, origins, unconfirmedHandles []uint3
 				return true
 			}
 			recipient.applyReport(reportID, true)
-			recipient.isUnreported = recipient.reportIDs != [laneCount]uint32{}
+			recipient.isUnreported = recipient.reportIDs != [generationSlotCount]uint32{}
 			return !recipient.isUnreported
 		})
 	}
 }
 
 func (d *delivery) applyReport(reportID uint32, isConfirmed bool) {
-	for lane := range laneCount {
-		if d.reportIDs[lane] == reportID {
-			d.reportIDs[lane], d.isConfirmed[lane] = 0, isConfirmed
+	for generationSlot := range generationSlotCount {
+		if d.reportIDs[generationSlot] == reportID {
+			d.reportIDs[generationSlot], d.isConfirmed[generationSlot] = 0, isConfirmed
 		}
 	}
 }
 
-// isPendingDelivered reports whether a switch would interrupt nobody. A member without the current
-// key loses nothing by a switch, so neither joiners nor long-stale members delay it.
+// isPendingDelivered reports whether switching to the pending generation would interrupt no receiver. A member
+// without the current key loses nothing by the switch, so neither a joiner nor a long-unreachable member delays
+// it.
 func (r *Ring) isPendingDelivered() bool {
 	for index := range r.origins {
-		if r.origins[index].isReportAwaited && r.origins[index].holderCounts[r.current.lane] > 0 {
+		if r.origins[index].isReportAwaited && r.origins[index].holderCounts[r.current.generationSlot] > 0 {
 			return false
 		}
 	}

@@ -11,7 +11,8 @@ import (
 // inlineEntryCount is the size of the table inside a slotIndex.
 const inlineEntryCount = 32
 
-// The hashes are seeded, because servers choose the handles and members can search for an ID.
+// The hashes are seeded to prevent deliberate collisions: servers choose the handles, and a member can generate
+// key pairs until it has a suitable ID.
 var (
 	idSeed  = maphash.MakeSeed()
 	keySeed = rand.Uint64()
@@ -89,7 +90,7 @@ func (x *slotIndex) reserveEntries(count int) {
 	}
 }
 
-// removeSlot does nothing unless slot is under key.
+// removeSlot removes the entry that maps key to slot, if there is one.
 func (x *slotIndex) removeSlot(key uint32, slot int32) {
 	entries, mask := x.getEntries()
 	free := hashKey(key) & mask
@@ -98,7 +99,7 @@ func (x *slotIndex) removeSlot(key uint32, slot int32) {
 			return
 		}
 	}
-	// Each later entry whose probes pass the free position moves there.
+	// Backward-shift deletion: each later entry whose probe sequence passes the free position moves there.
 	for position := (free + 1) & mask; entries[position].slotPlusOne != 0; position = (position + 1) & mask {
 		if (position-hashKey(entries[position].key))&mask >= (position-free)&mask {
 			entries[free], free = entries[position], position

@@ -103,7 +103,8 @@ func (r *Ring) runAgreements(queue []*member) {
 	r.options.RunBatch(len(queue), func(index int) {
 		peer := queue[index]
 		var shared x25519.Key
-		if !x25519.Shared(&shared, (*x25519.Key)(&r.options.PrivateKey), (*x25519.Key)(&peer.PublicKey)) {
+		isValid := x25519.Shared(&shared, (*x25519.Key)(&r.options.PrivateKey), (*x25519.Key)(&peer.PublicKey))
+		if !isValid {
 			peer.agreement = agreementFailed
 			return
 		}
@@ -133,8 +134,8 @@ const (
 	directionReceive
 )
 
-// getPairwiseCipher keeps the cipher only in a large call, which rotates every few seconds. Expanding a key
-// costs more than using it; see journal/sdk-memory.md.
+// getPairwiseCipher returns the cipher for keys to or from peer. It is cached only in a large call, which rotates
+// every few seconds, because AES key expansion costs more than one encryption; see journal/sdk-memory.md.
 func (r *Ring) getPairwiseCipher(peer *member, towards direction) cipher.AEAD {
 	key := &peer.sendKey
 	if towards == directionReceive {

@@ -1,13 +1,18 @@
-// Package keyring holds the media keys of one membership: the generations that it sends with, the
-// keys that it has received, and the policy for when to rotate, ratchet, resend and stop.
+// Package keyring holds the media keys of one membership: the generations that it sends with, the keys that it has
+// received, and the policy for when to rotate, ratchet, resend and stop.
 //
-// A Ring is a single-threaded state machine. Time and randomness are inputs, and messages come out
-// of Poll. Its one safety rule: a generation encrypts only before its valid_until, which is the
-// oldest confirmation of any membership that the generation was ever encrypted for, plus
-// limits.KeyValidity. Everything else decides how early a successor is in place.
+// A generation is one random key and its ratchet steps. A sender encrypts with its current generation while it
+// distributes a pending one. The holders of a generation are the members for which it was ever encrypted. A
+// member's origin is its home server, and an origin's confirmation is the time up to which the device knows of
+// every leave there. An origin is fresh while that time is recent. A key is owed to a member while it still has to
+// be sent.
 //
-// README.md specifies the same rules for other implementations, which must reproduce the
-// transcripts in testdata.
+// A Ring is a single-threaded state machine. Time and randomness are inputs, and messages come out of Poll. It has
+// one safety rule: a generation encrypts only before its valid_until, which is the oldest confirmation of any
+// holder plus limits.KeyValidity. When a holder leaves, the generation is frozen: valid_until stops advancing.
+// Everything else only decides how early a successor is ready.
+//
+// README.md specifies the same rules for other implementations, which must reproduce the transcripts in testdata.
 package keyring
 
 import (

@@ -30,34 +30,36 @@ const (
 	narrowJitter   = time.Second
 	rotationPeriod = 9 * time.Second
 
-	// A call is draining once drainCount holders of a generation, and a tenth of the roster's size,
-	// have left. It rotates when no holder has left for limits.DrainQuietTime, or drainLead before
-	// valid_until, because an earlier generation would be frozen at once. That saves each device one key
-	// per sender, so a call of up to maxSmallCallSize senders keeps the whole rotationLead instead.
+	// A call is draining once drainCount holders of a generation, and a tenth of the roster's size, have left. It
+	// then delays its rotation until no holder has left for limits.DrainQuietTime, or until drainLead before
+	// valid_until, because the next leave would freeze an earlier generation at once. The delay saves each device
+	// one key for each sender. That is too little in a call of up to maxSmallCallSize senders, which keeps the
+	// whole rotationLead.
 	drainCount  = 100
 	drainLead   = 2750 * time.Millisecond
 	drainJitter = 500 * time.Millisecond
 
 	// maxSmallCallSize is the largest roster that rotates as soon as a holder leaves.
 	maxSmallCallSize = 128
-	// A small call's generation lives for leaveCost for each pair of a member and a sender, counting at
-	// least minLeaveSenderCount senders. So a device that joins and leaves in a loop causes at most
-	// 2,000 deliveries a second by rotation, unless valid_until forces more.
+	// In a small call, a generation lives for at least leaveCost × members × senders, where senders is at least
+	// minLeaveSenderCount. A device that joins and leaves in a loop thus causes at most 2,000 key deliveries a
+	// second, unless valid_until forces more.
 	leaveCost           = 500 * time.Microsecond
 	minLeaveSenderCount = 20
-	// minRotationSpacing is the least life of a generation that a removal ends early.
+	// minRotationSpacing is the least lifetime of a generation that is replaced early because of a removal.
 	minRotationSpacing = 250 * time.Millisecond
 	// maxReportedCallSize is the largest roster that asks for urgent delivery reports on every rotation.
 	maxReportedCallSize = 1024
 
-	// Two rotations for a moderator are deliveryCost apart for each pair of a member and a sender. Counting at
-	// least minSenderCount senders protects the uplink of a lone broadcaster.
+	// Rotations that follow moderators' removals are at least deliveryCost × members × senders apart. senders is
+	// at least minSenderCount, which protects the uplink of a single sender in a large call.
 	deliveryCost        = 4 * time.Microsecond
 	minSenderCount      = 100
 	maxModerationJitter = 2 * time.Second
 
-	// replacementSpacing is the least life of a pending generation. A superseded one is used for at
-	// most limits.KeyValidity, so it has at most 7 successors meanwhile. Receivers of version 0.1 hold 8.
+	// replacementSpacing is the least lifetime of a pending generation. A superseded generation stays in use for
+	// at most limits.KeyValidity, so it has at most 7 successors meanwhile. That fits receivers of version 0.1,
+	// which hold 8 generations.
 	replacementSpacing = 2 * time.Second
 
 	// rotationStep is the ratchet step that freezes a generation. At most one step a second follows
@@ -71,7 +73,7 @@ const (
 	keepAliveSpacing = time.Second
 )
 
-// scaleJitter returns the generation's share of span.
+// scaleJitter returns a fraction of span. The fraction is random, and fixed for each generation.
 func (g *generation) scaleJitter(span time.Duration) time.Duration {
 	return time.Duration(span.Microseconds()*int64(g.jitter)>>16) * time.Microsecond
 }
@@ -80,7 +82,8 @@ func (g *generation) scaleJitter(span time.Duration) time.Duration {
 func (r *Ring) getRotationTime(now clock.Time) clock.Time {
 	switch {
 	case !r.getOwnOrigin().isFresh(now):
-		// A new generation would expire together with the old one, and could go to nobody.
+		// The own origin is stale, so a new generation would expire together with the old one, and no member could
+		// be sent it.
 		return Never
 	case r.current == nil:
 		return now
@@ -98,7 +101,8 @@ func (r *Ring) getSuccessorTime() clock.Time {
 		at = min(at, r.getBatchEndTime(newest))
 	}
 	spacing := r.countPairs(minSenderCount) * deliveryCost
-	// A pending generation with urgent reports is about to become current, and rotates then.
+	// A pending generation with urgent reports is about to become current. Its successor is drawn after that
+	// switch.
 	if newest.moderatedAt != 0 && (r.pending == nil || !newest.needsUrgentReports) {
 		at = min(at, max(newest.moderatedAt.Add(newest.scaleJitter(min(spacing/2, maxModerationJitter))), newest.createdAt.Add(max(spacing, minRotationSpacing))))
 	}
@@ -111,12 +115,14 @@ func (r *Ring) getSuccessorTime() clock.Time {
 	return at
 }
 
-// countPairs returns the deliveries of one rotation of every sender, as a factor for a duration.
+// countPairs returns members × senders, the number of key deliveries if every sender rotates once. It counts at
+// least leastSenderCount senders, and returns a Duration so that callers can multiply it by one.
 func (r *Ring) countPairs(leastSenderCount int) time.Duration {
 	return time.Duration(r.GetMemberCount() * max(r.senderCount, leastSenderCount))
 }
 
-// getBatchEndTime returns until when a frozen generation collects further leaves.
+// getBatchEndTime returns when a frozen generation is replaced. Until then, further leaves share that one
+// rotation.
 func (r *Ring) getBatchEndTime(frozen *generation) clock.Time {
 	earliest := frozen.frozenUntil.Add(-rotationLead - frozen.scaleJitter(wideJitter))
 	at := min(max(earliest, frozen.createdAt.Add(rotationPeriod)), frozen.frozenUntil.Add(-rotationLead-frozen.scaleJitter(narrowJitter)))
@@ -152,15 +158,16 @@ func (r *Ring) getSwitchTime(now clock.Time) clock.Time {
 		return now
 	}
 	if r.getOwnOrigin().isFresh(now) && !r.canReplacePending(now) {
-		// The pending generation needs a successor and cannot be replaced. Once it has had its time
-		// to arrive, it becomes current, so that the successor gets the same time.
+		// The pending generation needs a successor, but the current one would expire before a replacement arrived.
+		// So the pending one becomes current after deliveryTimeout, which gives its successor as long to arrive.
 		at = min(at, max(r.getSuccessorTime(), r.pending.createdAt.Add(deliveryTimeout)))
 	}
 	return at
 }
 
-// getKeepAliveTime returns when to ask for fresher confirmations. An origin that has been silent for
-// limits.KeyValidity holds no valid key, and the server pushes its return.
+// getKeepAliveTime returns when to send an extra keep-alive, whose reply has fresher confirmations. An origin that
+// has been silent for limits.KeyValidity is ignored: its members hold no valid key, and the server reports its
+// return unasked.
 func (r *Ring) getKeepAliveTime(now clock.Time) clock.Time {
 	at := Never
 	if r.hasStaleJoiner {

@@ -44,8 +44,8 @@ type receiver struct {
 	// keys is a pool of list nodes without pointers. Element 0 is unused.
 	keys    []heldKey
 	freeKey keyReference
-	// ciphers follows the senders that the application decrypts, and not the size of the call. Element
-	// 0 is unused.
+	// ciphers caches a cipher for each sender whose frames the application decrypts, so its size does not grow
+	// with the call. Element 0 is unused.
 	ciphers []cachedCipher
 	// idleWindows has the replay windows of the held keys whose ciphers were dropped.
 	idleWindows map[keyReference]trackTable[replayWindow]
@@ -144,7 +144,7 @@ func (r *Ring) pruneKeys(now clock.Time, source *member) {
 	r.dropKeys(source, link)
 }
 
-// dropKeys erases the list that link starts.
+// dropKeys erases the key that link refers to, and all older keys of source.
 func (r *Ring) dropKeys(source *member, link *keyReference) {
 	for *link != 0 {
 		dropped := *link

@@ -63,8 +63,8 @@ type gap struct {
 	expiresAt  clock.Time
 }
 
-// replayWindow accepts each sequence number of one track at most once. It stores what is missing, so
-// its reach is a time, whatever the frame rate and however far the counter jumps.
+// replayWindow accepts each sequence number of one track at most once. It stores the missing ranges instead of a
+// bitmap, so it tolerates reordering by a fixed time, whatever the frame rate and however far the counter jumps.
 type replayWindow struct {
 	// next is one more than the highest sequence number that authenticated.
 	next uint64
@@ -85,7 +85,7 @@ func (w replayWindow) isAcceptable(now clock.Time, sequence uint64) bool {
 	return index < len(w.gaps) && w.gaps[index].start <= sequence && now < w.gaps[index].expiresAt
 }
 
-// markSeen needs a sequence for which isAcceptable is true.
+// markSeen records that sequence has authenticated. isAcceptable must be true for it.
 func (w *replayWindow) markSeen(now clock.Time, sequence uint64) {
 	if sequence < w.next {
 		index := w.findGap(sequence)

@@ -24,8 +24,8 @@ const (
 	maxKeyArrivalTimeout = 7 * time.Second
 	delayRetention       = 10 * time.Second
 
-	// pacedWriteCount is how many of a server's paces a key may wait: for the write that makes its sender owe
-	// it, for the link, and for the write that delivers it.
+	// pacedWriteCount is the number of times that a busy server can delay a key by its pace: when it tells the
+	// sender of the new member, when it forwards the key to the peer, and when it writes the key to the recipient.
 	pacedWriteCount = 3
 )
 
@@ -59,7 +59,8 @@ func (r *requester) observeNewKey(now clock.Time, source *member) {
 	if source.newestKey == 0 && source.awaitedAt != 0 {
 		timeout := min(2*now.Sub(source.awaitedAt), maxKeyArrivalTimeout)
 		if source.requestCount > 0 {
-			// The key took more than a whole timeout, which restarted awaitedAt.
+			// The key was requested, so it took more than a whole timeout. The request reset awaitedAt, so the
+			// computed value is too small.
 			timeout = maxKeyArrivalTimeout
 		}
 		if timeout >= r.getKeyArrivalTimeout(now) {

@@ -49,8 +49,8 @@ type Update struct {
 type member struct {
 	Member
 	sendKey, receiveKey pairwiseKey
-	// heldGenerations has, for each lane, the number of the last generation encrypted for the member.
-	heldGenerations [laneCount]uint64
+	// heldGenerations has, for each generation slot, the number of the last generation encrypted for the member.
+	heldGenerations [generationSlotCount]uint64
 	delivery
 	// droppedGeneration is the highest generation of the member that the ring no longer accepts.
 	droppedGeneration uint64
@@ -80,14 +80,16 @@ type origin struct {
 	confirmedAt  clock.Time
 	linkEpoch    uint32
 	hasLinkEpoch bool
-	// isSilent is true if the server itself had no recent confirmation. It then pushes the next one.
+	// isSilent is true if the home server itself had no recent confirmation from this origin. It then sends the
+	// next one without waiting for a keep-alive.
 	isSilent    bool
 	memberCount int32
-	// holderCounts has, for each lane, how many roster members hold its generation, the ring's own
-	// membership excepted.
-	holderCounts [laneCount]int32
-	// owed is what all members get, and owedHandles are the members that get both keys, as soon as
-	// the origin is fresh. Nobody gets a key whose delivery is confirmed.
+	// holderCounts has, for each generation slot, how many of this origin's members hold that generation. The
+	// ring's own membership is not counted.
+	holderCounts [generationSlotCount]int32
+	// owed says which keys must be sent to all members of the origin, and owedHandles lists the members that need
+	// both keys in any case. They are sent as soon as the origin is fresh, except for keys whose delivery is
+	// confirmed.
 	owed        owedKeys
 	owedHandles []uint32
 	// unreportedHandles includes every member that has a report ID, so that a report need not scan the roster.
@@ -102,7 +104,8 @@ func (o *origin) isFresh(now clock.Time) bool { return now <= o.confirmedAt.Add(
 
 const noSlot = -1
 
-// maxUnreadyDuration is how long after a resume the home server may confirm without issuing renewals (P3).
+// maxUnreadyDuration is how long after a resume the home server may send its devices confirmations without yet
+// sending renewals to its peers (P3).
 const maxUnreadyDuration = 10 * time.Second
 
 type roster struct {
@@ -121,7 +124,7 @@ type roster struct {
 	// isSender and ownOriginIndex repeat the member in ownSlot, so that Encrypt and Poll need not read members.
 	isSender       bool
 	ownOriginIndex int32
-	// inlineOrigins is the array of origins in a call on few servers.
+	// inlineOrigins backs origins in a call on few servers, which saves an allocation.
 	inlineOrigins [4]origin
 	// slotsByHandle has the present members, and slotsByID, under hashID, the departed ones too.
 	slotsByHandle, slotsByID, originIndexes slotIndex
@@ -171,7 +174,7 @@ func (r *roster) findSlotByID(id *event.MembershipID) int32 {
 	return r.slotsByID.findSlot(hashID(id), func(slot int32) bool { return r.members[slot].ID == *id })
 }
 
-// getOwnOrigin needs an ownSlot.
+// getOwnOrigin returns the home server. The roster must contain the ring's own membership.
 func (r *roster) getOwnOrigin() *origin { return &r.origins[r.ownOriginIndex] }
 
 func (r *roster) ensureOrigin(handle uint32) int32 {
@@ -260,7 +263,8 @@ func (r *Ring) ApplySnapshot(now clock.Time, snapshot Update) {
 	r.hasSnapshot = true
 }
 
-// inferRenewal ignores the confirmations that a server in a crash loop can send.
+// inferRenewal updates renewedAt from the home server's confirmation. It ignores confirmations just after a
+// resume, because a server in a crash loop sends those without ever renewing.
 func (r *Ring) inferRenewal() {
 	if r.ownSlot != noSlot && (r.resumedAt == 0 || r.getOwnOrigin().confirmedAt >= r.resumedAt.Add(maxUnreadyDuration)) {
 		r.renewedAt = max(r.renewedAt, r.getOwnOrigin().confirmedAt)
@@ -339,7 +343,7 @@ func extendTable[T any](table []T) []T {
 	return append(table, *new(T))
 }
 
-// linkMember files a member under the handles in entry.
+// linkMember indexes the member in slot under the member and origin handles in entry.
 func (r *Ring) linkMember(slot int32, entry Member) {
 	linked := &r.members[slot]
 	linked.Handle, linked.awaitedAt, linked.requestableAt, linked.requestCount = entry.Handle, 0, 0, 0
@@ -350,7 +354,7 @@ func (r *Ring) linkMember(slot int32, entry Member) {
 // linkOrigin counts a member, and the generations that it holds, under an origin.
 func (r *Ring) linkOrigin(linked *member, originHandle uint32) {
 	linked.Origin, linked.originIndex = originHandle, r.ensureOrigin(originHandle)
-	linked.isOwed, linked.isUnreported, linked.reportIDs = false, false, [laneCount]uint32{}
+	linked.isOwed, linked.isUnreported, linked.reportIDs = false, false, [generationSlotCount]uint32{}
 	if linked.slot == r.ownSlot {
 		r.ownOriginIndex = linked.originIndex
 	}
@@ -358,7 +362,7 @@ func (r *Ring) linkOrigin(linked *member, originHandle uint32) {
 	home.memberCount++
 	for held := range r.listGenerations {
 		if held.isHeldBy(linked) {
-			home.holderCounts[held.lane]++
+			home.holderCounts[held.generationSlot]++
 		}
 	}
 }
@@ -380,7 +384,7 @@ func (r *Ring) setSender(updated *member, isSender bool) {
 	if updated.ID == r.options.ID {
 		r.isSender = isSender
 		if !isSender {
-			r.current, r.pending, r.generations = nil, nil, [laneCount]generation{}
+			r.current, r.pending, r.generations = nil, nil, [generationSlotCount]generation{}
 		}
 	}
 }
@@ -443,11 +447,12 @@ func (r *Ring) applyConfirmations(update Update) {
 	for extended := range r.listGenerations {
 		oldest := r.getOwnOrigin().confirmedAt
 		for index := range r.origins {
-			if r.origins[index].holderCounts[extended.lane] > 0 {
+			if r.origins[index].holderCounts[extended.generationSlot] > 0 {
 				oldest = min(oldest, r.origins[index].confirmedAt)
 			}
 		}
-		// A restarted home server may know less than it once stated, and that statement still holds.
+		// confirmedAt never decreases: a restarted home server may report an older confirmation, but its earlier
+		// one is still true.
 		extended.confirmedAt = max(extended.confirmedAt, oldest)
 	}
 }

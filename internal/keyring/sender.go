@@ -11,18 +11,18 @@ import (
 )
 
 const (
-	// laneCount is the number of generations that a sender has at once. A lane indexes the state
-	// that members and origins keep for one of them.
-	laneCount = 2
+	// generationSlotCount is the number of generations that a sender has at once: the current one and the pending
+	// one. A generation slot indexes the state that members and origins keep for one of them.
+	generationSlotCount = 2
 	// exportedCounterCount is the range of frame counters that each ExportSenderKey reserves.
 	exportedCounterCount = 1 << 32
 )
 
 // generation is one random key and its ratchet steps.
 type generation struct {
-	index  Index
-	secret [32]byte
-	lane   int
+	index          Index
+	secret         [32]byte
+	generationSlot int
 	// cipher is derived at the first frame of a step.
 	cipher    sframe.Cipher
 	hasCipher bool
@@ -47,7 +47,7 @@ type generation struct {
 	needsUrgentReports bool
 }
 
-// getValidUntil returns zero for a nil generation.
+// getValidUntil returns the time from which g must not encrypt, or zero if g is nil.
 func (g *generation) getValidUntil() clock.Time {
 	if g == nil {
 		return 0
@@ -56,7 +56,7 @@ func (g *generation) getValidUntil() clock.Time {
 }
 
 func (g *generation) isHeldBy(holder *member) bool {
-	return holder.heldGenerations[g.lane] == g.index.GetGeneration()
+	return holder.heldGenerations[g.generationSlot] == g.index.GetGeneration()
 }
 
 type sender struct {
@@ -67,8 +67,8 @@ type sender struct {
 	keepAliveAskedAt clock.Time
 	// hasStaleJoiner is true if a member was added under a stale confirmation since keepAliveAskedAt.
 	hasStaleJoiner bool
-	// generations is indexed by lane.
-	generations [laneCount]generation
+	// generations is indexed by generation slot.
+	generations [generationSlotCount]generation
 }
 
 func (s *sender) listGenerations(yield func(*generation) bool) {
@@ -135,8 +135,8 @@ func (r *Ring) reserveCounters(now clock.Time, track Track, count uint64) (used 
 	return used, firstCounter, nil
 }
 
-// useCurrent is the only way to a key for frames. It makes the deadline switch itself, so that no
-// frame depends on a timer firing in time.
+// useCurrent returns the generation to encrypt with. Every frame and every export gets its key here. It switches
+// to the pending generation itself when that is due, so that no frame depends on a timer firing in time.
 func (r *Ring) useCurrent(now clock.Time) (*generation, error) {
 	if now >= r.getDeadlineSwitchTime() {
 		r.switchToPending()
@@ -162,7 +162,7 @@ type departure struct {
 	confirmedAt, writtenAt clock.Time
 }
 
-// freezeHolder fixes the confirmation of a member for good in each generation that it holds.
+// freezeHolder freezes each generation that a departing member holds, at that member's last confirmation.
 func (r *Ring) freezeHolder(now clock.Time, holder *member, departed departure) {
 	home := &r.origins[holder.originIndex]
 	for held := range r.listGenerations {
@@ -179,9 +179,9 @@ func (r *Ring) freezeHolder(now clock.Time, holder *member, departed departure) 
 		held.frozenUntil = min(held.frozenUntil, confirmedAt.Add(limits.KeyValidity))
 		held.lastDepartureAt = now
 		held.departedCount++
-		home.holderCounts[held.lane]--
+		home.holderCounts[held.generationSlot]--
 	}
-	holder.heldGenerations = [laneCount]uint64{}
+	holder.heldGenerations = [generationSlotCount]uint64{}
 }
 
 func (r *Ring) advanceGenerations(now clock.Time) {
@@ -208,14 +208,14 @@ func (r *Ring) rotateGeneration(now clock.Time) {
 		createdAt: now, confirmedAt: r.getOwnOrigin().confirmedAt, frozenUntil: Never,
 	}
 	if r.current != nil {
-		created.lane = 1 - r.current.lane
+		created.generationSlot = 1 - r.current.generationSlot
 		created.needsUrgentReports = r.GetMemberCount() <= maxReportedCallSize || cmp.Or(r.pending, r.current).moderatedAt != 0
 		// Receivers drop a generation supersededRetention after they get a later one.
 		r.current.frozenUntil = min(r.current.frozenUntil, now.Add(limits.KeyValidity))
 	}
-	r.generations[created.lane], r.pending = created, &r.generations[created.lane]
+	r.generations[created.generationSlot], r.pending = created, &r.generations[created.generationSlot]
 	for index := range r.origins {
-		r.origins[index].holderCounts[created.lane] = 0
+		r.origins[index].holderCounts[created.generationSlot] = 0
 	}
 	r.oweToAllOrigins(owedPending)
 }
@@ -248,7 +248,7 @@ func (r *Ring) oweToAllOrigins(owed owedKeys) {
 }
 
 func (r *Ring) oweToMember(target *member) {
-	// Without a generation there is nothing to owe: the first one goes to all members.
+	// Before the first generation there is nothing to record, because that one is sent to all members.
 	if r.current != nil && !target.isOwed {
 		home := &r.origins[target.originIndex]
 		target.isOwed, home.owedHandles = true, append(home.owedHandles, target.Handle)
@@ -280,7 +280,8 @@ func (r *Ring) distributeKeys(now clock.Time) (bundles []Bundle) {
 	var pendingReportID uint32
 	if len(pendingRecipients) > 0 {
 		bundle := r.sealBundle(r.pending, pendingRecipients, needsReports)
-		if r.awaitReports(pendingRecipients, bundle.ReportID) && r.pending.needsUrgentReports {
+		isAwaited := r.awaitReports(pendingRecipients, bundle.ReportID)
+		if isAwaited && r.pending.needsUrgentReports {
 			bundle.CanDeferReport = false
 		}
 		bundles, pendingReportID = append(bundles, bundle), bundle.ReportID
@@ -289,11 +290,11 @@ func (r *Ring) distributeKeys(now clock.Time) (bundles []Bundle) {
 	return bundles
 }
 
-// awaitReports makes the switch wait for reportID from each origin that is served as a whole and has a
-// holder of the current generation. It reports whether there is one.
+// awaitReports makes the switch to the pending generation wait for reportID from each origin whose members all get
+// that key now, if one of them holds the current generation. It reports whether there is such an origin.
 func (r *Ring) awaitReports(recipients []*member, reportID uint32) (isAwaited bool) {
 	for _, recipient := range recipients {
-		if home := &r.origins[recipient.originIndex]; home.owed != owedNone && home.isReportAwaited && home.holderCounts[r.current.lane] > 0 {
+		if home := &r.origins[recipient.originIndex]; home.owed != owedNone && home.isReportAwaited && home.holderCounts[r.current.generationSlot] > 0 {
 			home.awaitedReportID, isAwaited = reportID, true
 		}
 	}
@@ -340,8 +341,9 @@ func (r *Ring) collectRecipients(now clock.Time) (recipients []*member) {
 	return slices.Compact(recipients)
 }
 
-// clearOwedOrigins marks the fresh origins as served. It ends the wait for those that awaitReports did
-// not give pendingReportID: a later joiner gets both keys together, and must not revive it.
+// clearOwedOrigins records that the fresh origins have been sent their keys. The switch stops waiting for those
+// that awaitReports did not assign pendingReportID. A later joiner there gets both keys together, and must not
+// make it wait again.
 func (r *Ring) clearOwedOrigins(now clock.Time, pendingReportID uint32) {
 	for index := range r.origins {
 		served := &r.origins[index]
@@ -370,8 +372,8 @@ func (r *Ring) ratchetForJoiners(now clock.Time, recipients []*member) {
 	}
 }
 
-// sealBundle is the only way for a key to leave the ring towards another member, and records each
-// recipient as a holder.
+// sealBundle encrypts a key for recipients, and records each as a holder. No key leaves the ring for another
+// member in any other way.
 func (r *Ring) sealBundle(sealed *generation, recipients []*member, needsReports bool) Bundle {
 	bundle := Bundle{
 		Index: sealed.index, CanDeferReport: true,
@@ -386,13 +388,13 @@ func (r *Ring) sealBundle(sealed *generation, recipients []*member, needsReports
 	for _, recipient := range recipients {
 		if !sealed.isHeldBy(recipient) {
 			home := &r.origins[recipient.originIndex]
-			recipient.heldGenerations[sealed.lane] = sealed.index.GetGeneration()
-			recipient.reportIDs[sealed.lane], recipient.isConfirmed[sealed.lane] = 0, false
-			home.holderCounts[sealed.lane]++
+			recipient.heldGenerations[sealed.generationSlot] = sealed.index.GetGeneration()
+			recipient.reportIDs[sealed.generationSlot], recipient.isConfirmed[sealed.generationSlot] = 0, false
+			home.holderCounts[sealed.generationSlot]++
 			sealed.confirmedAt = min(sealed.confirmedAt, home.confirmedAt)
 		}
 		if needsReports {
-			r.expectReport(recipient, sealed.lane, bundle.ReportID)
+			r.expectReport(recipient, sealed.generationSlot, bundle.ReportID)
 		}
 		bundle.Recipients = append(bundle.Recipients, recipient.Handle)
 		bundle.Ciphertexts = r.getPairwiseCipher(recipient, directionSend).Seal(bundle.Ciphertexts, nonce[:], sealed.secret[:], nil)

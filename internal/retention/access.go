@@ -13,7 +13,8 @@ import (
 
 const (
 	roomPageLength = 1000
-	// A page of a user's events ends with the room in which the scan reaches maxScannedCount events, or the page maxListedCount.
+	// A page of a user's events ends after the room in which maxScannedCount events have been scanned, or
+	// maxListedCount have been listed.
 	maxScannedCount, maxListedCount = 200_000, 1000
 	// initialEventCount is how many control events the creation of a room writes at most.
 	initialEventCount = 5

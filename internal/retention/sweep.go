@@ -1,6 +1,9 @@
-// Package retention finds the stays that are expired or erased, has the engine delete them, and then removes
-// them from the mirrored log and from the store's files. It reads the store outside the engine's mutex.
-// docs/retention.md has the operator's view, and docs/replication.md the protocol.
+// Package retention deletes stays that have expired or whose user is erased. A stay is the call events of one
+// membership: its join, its updates and its leave.
+//
+// A Worker runs cycles of three steps. The sweep scans the store, outside the core's event loop, and asks the core
+// to delete the stays that it finds. The compaction removes them from the mirrored log, and the purge from the
+// store's files. docs/retention.md has the operator's view, and docs/replication.md the protocol.
 package retention
 
 import (
@@ -19,7 +22,7 @@ const (
 	pageSize = 256 << 10
 	// maxPlanSize bounds the stays in memory. A room with more is scanned again.
 	maxPlanSize = 200_000
-	// batchSize bounds the stays that one hold of the engine's mutex deletes.
+	// batchSize bounds the stays that the core deletes in one turn of its event loop.
 	batchSize = 256
 )
 
@@ -30,7 +33,8 @@ type Stay struct {
 	Events           []store.EventKey
 	// HasJoin and HasLeave say what Events includes.
 	HasJoin, HasLeave bool
-	// WasLive is set if the stay was live before Events was read. If it has ended since, Events can lack its last ones.
+	// WasLive is set if the membership had not ended before Events was read. If it has ended since, Events may
+	// lack its last events.
 	WasLive bool
 	// IsErased is set if an erasure covers the stay. Otherwise all its events have expired.
 	IsErased bool
@@ -63,7 +67,7 @@ type sweep struct {
 	erasures map[string]map[UserHash]*pb.Erasure
 
 	deletedCount int
-	// unfinished has the erasures of which a stay is left.
+	// unfinished has the erasures that cover a stay which this sweep could not delete.
 	unfinished map[*pb.Erasure]bool
 }
 
@@ -99,7 +103,7 @@ func groupCallStreams(positions []*stream.Position) map[string][]event.Stream {
 // scanStreams visits the stored events of each stream in order. A false from visit ends that stream.
 func scanStreams(ctx context.Context, source *store.Store, room store.RoomHash, streams []event.Stream, visit func(*event.Event) bool) error {
 	for _, scanned := range streams {
-		// The first page is one event, since most scans end there.
+		// The first page has one event, because most scans stop at a stream's first event.
 		for after, sizeLimit, hasMore := uint64(0), 1, true; hasMore; sizeLimit = pageSize {
 			page, _, err := source.ReadStream(room, scanned, after, sizeLimit)
 			hasMore = len(page) > 0
@@ -162,7 +166,8 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 			staysByID[scanned.MembershipID] = &Stay{ID: scanned.MembershipID, UserID: scanned.Body.Sender, IsErased: isErased}
 			template.Stays = append(template.Stays, staysByID[scanned.MembershipID])
 		}
-		// An event from the future, by a wrong clock, says nothing about the next ones.
+		// The scan stops at the first unexpired event. An event dated in the future comes from a wrong clock, so
+		// expired ones may still follow it.
 		mayPrecedeMatch := s.erasures[origin] != nil || s.isExpired(scanned) || scanned.Body.CreatedAtMs > s.now.UnixMilli()
 		return mayPrecedeMatch && len(staysByID) < maxPlanSize
 	})
@@ -197,8 +202,9 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 	return len(staysByID) >= maxPlanSize && s.deletedCount > previousCount, err
 }
 
-// collectEvents reads every event of the origin, because a leave must never be deleted without one of its entries.
-// It reports whether the stays share sequence numbers only with each other.
+// collectEvents fills in the events of the stays. It reads every event of the origin, because a leave must never
+// be deleted while one of its entries remains. In a forked stream several events share a sequence number and can
+// only be deleted together, so it also reports whether all such events belong to staysByID.
 func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams []event.Stream, staysByID map[event.MembershipID]*Stay) (areForksDeletable bool, err error) {
 	stored, err := s.store.ReadRoomWithoutGraph(room)
 	if err != nil {

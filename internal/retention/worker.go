@@ -19,10 +19,11 @@ import (
 
 const (
 	pollInterval = time.Second
-	// Each cycle rewrites the log and the store, so the interval between two grows with the period.
+	// Each cycle rewrites the log and the store, so cycles run only cyclesPerPeriod times in a retention period,
+	// and at least once in maxCycleInterval.
 	cyclesPerPeriod  = 16
 	maxCycleInterval = 7 * 24 * time.Hour
-	// An erasure of which a stay was left is tried again after a delay that doubles up to maxRetryDelay.
+	// An erasure that could not delete all its stays is repeated after a delay that doubles up to maxRetryDelay.
 	minRetryDelay, maxRetryDelay = 2 * time.Second, time.Hour
 	// prologueRecordLength is how many deletions one record of a snapshot has.
 	prologueRecordLength = 64
@@ -30,9 +31,10 @@ const (
 
 // Engine is the part of the engine that decides and records deletions.
 type Engine interface {
-	// DeleteStays returns, once the rest is durably deleted, the stays that must be kept for now.
+	// DeleteStays deletes the stays of batch durably, and returns those that it must keep for now.
 	DeleteStays(ctx context.Context, batch Batch) (kept []*Stay, err error)
-	// ListPendingErasures fails unless the server is ready. A changed erasure is a new pointer.
+	// ListPendingErasures returns the erasures that are not done, and fails unless the server is ready. An erasure
+	// that has changed since an earlier call is returned as a new pointer.
 	ListPendingErasures() ([]*pb.Erasure, error)
 	// FinishErasures confirms those of erasures that have not changed since.
 	FinishErasures(erasures []*pb.Erasure) error
@@ -94,7 +96,8 @@ func (w *Worker) runCycle(ctx context.Context) error {
 	if s.expiredBeforeMs != 0 {
 		batch.PutSweepTime(s.now)
 	}
-	// An earlier run may have deleted an erasure's events, and crashed before this point.
+	// An erasure needs a purge even if this sweep deleted nothing, because an earlier run may have deleted its
+	// events and crashed before this point.
 	if s.deletedCount > 0 || len(s.erasures) > 0 && len(pending) > len(s.unfinished) {
 		batch.RequestPurge()
 	}
@@ -153,7 +156,8 @@ func (w *Worker) waitForPurge(ctx context.Context) error {
 	}
 }
 
-// compactLog starts the snapshot with the deletions, so that a replay skips the gaps that the filter leaves.
+// compactLog removes the deleted events from the mirrored log, if there are any. The new log begins with the
+// deleted ranges, so that a replay does not wait for the missing sequence numbers.
 func (w *Worker) compactLog(ctx context.Context) error {
 	if isNeeded, err := w.Store.NeedsLogCompaction(); !isNeeded {
 		return err
@@ -201,7 +205,8 @@ func (f logFilter) filterRecord(payload []byte) ([]byte, error) {
 		return decodeError == nil && f.deletions[roomStream{decoded.RoomID, decoded.Stream}].Contains(decoded.Body.Sequence)
 	})
 	record.Deletions = slices.DeleteFunc(record.Deletions, func(encoded *pb.StreamDeletion) bool {
-		// The prologue has it, unless a peer has restored it since.
+		// Drop a deletion that the prologue already contains. One that a peer has restored since the prologue was
+		// built must stay.
 		logged, decodeError := stream.DecodeDeletion(encoded)
 		err = errors.Join(err, decodeError)
 		return decodeError == nil && !slices.ContainsFunc(logged.Ranges, func(r stream.Range) bool {

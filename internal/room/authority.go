@@ -7,30 +7,33 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// The roles of the events that authorise an unattached event.
+// An event is unattached while it waits to be added to the graph, for example because a parent is missing. These
+// are the roles in which other events can authorise it.
 const (
 	// RolePromotion raises the level of the event's sender.
 	RolePromotion = iota
 	RoleJoinRules
 	RoleSenderMembership
-	// RoleTargetMembership is not read by PermitsExclusion.
+	// RoleTargetMembership is the membership of the event's target. PermitsExclusion does not read it.
 	RoleTargetMembership
 	// RoleDemotion lowers the level of the event's target.
 	RoleDemotion
 	AuthRoleCount
 )
 
-// Authority has, by role, the unattached events that change the resolved state. An element may be nil.
+// Authority lists, by role, unattached events that are applied on top of the resolved state to authorise another
+// unattached event, such as the join and the promotion of a ban's sender. An element may be nil.
 //
-// Each has only the effect that its signer stated. Power levels raise or lower the level of the one user
+// Each has only the effect that its signed intent states. Power levels raise or lower the level of the one user
 // that their intent names, and a LEAVE ends a ban only with INTENT_UNBAN.
 //
-// An element can only grant a permission. A replay stops at the first subset of the elements that permits an
-// event, and that subset depends on earlier replays, which differ between servers.
+// An element can grant a permission but never remove one. Otherwise servers could disagree: the replay of a proof
+// stops at the first subset of the elements that permits an event, and that subset depends on what the server has
+// replayed before.
 type Authority [AuthRoleCount]*pb.Event
 
-// ListAuthEvents returns the IDs of the events that authorise listed by role, and nil for a role that it does not
-// need. If the graph lacks listed, they are those of the resolved state. It trims the cache.
+// ListAuthEvents returns, by role, the IDs of the events that authorise listed, with nil for a role that it does
+// not need. If the graph lacks listed, they come from the resolved state. It may evict pages from the cache.
 func (g *Graph) ListAuthEvents(listed *event.Event) [][]byte {
 	described := describeBody(listed.Body)
 	var auth authEvents
@@ -58,7 +61,7 @@ func (g *Graph) ListAuthEvents(listed *event.Event) [][]byte {
 	return ids
 }
 
-// needsRank reports whether the effect of body needs a sender with a higher level than its target's.
+// needsRank reports whether body is permitted only if its sender has a higher power level than its target.
 func needsRank(body *pb.Event) bool {
 	return body.GetMember().GetMembership() >= membershipLeave || body.GetCallRemoval().GetUserId() != "" || body.Intent == pb.Intent_INTENT_DEMOTE
 }
@@ -82,7 +85,8 @@ func (g *Graph) PermitsEvent(body *pb.Event, authority Authority) bool {
 	return state.checkAction(&checked) == nil
 }
 
-// PermitsExclusion is PermitsEvent for the effect of a ban, kick or removal on the call.
+// PermitsExclusion is like PermitsEvent for a ban, kick or removal, but checks only whether it may exclude its
+// target from the call.
 func (g *Graph) PermitsExclusion(body *pb.Event, authority Authority) bool {
 	checked := describeBody(body)
 	if g.nodes.Len() == 0 || g.CheckVersion() != nil || checked.lacksLeaveIntent() {
@@ -118,7 +122,8 @@ func (g *Graph) overlayState(checked *action, authority Authority) *authState {
 	return state
 }
 
-// A membership permits every event that one of a lower rank permits. An absent membership has rank 0.
+// These ranks order memberships by what they permit: a membership permits every event that one of a lower rank
+// permits. A user without a membership has rank 0.
 var (
 	senderMembershipRanks = map[pb.RoomMembership]int{membershipBan: -1, membershipInvite: 1, membershipJoin: 2}
 	targetMembershipRanks = map[pb.RoomMembership]int{membershipBan: -2, membershipJoin: -1}
@@ -132,7 +137,7 @@ func selectMembership(ranks map[pb.RoomMembership]int, resolved, unattached pb.R
 	return resolved
 }
 
-// hasLevelIntent accepts a nil body.
+// hasLevelIntent reports whether body is a power levels event with intent for userID. body may be nil.
 func hasLevelIntent(body *pb.Event, intent pb.Intent, userID string) bool {
 	return body.GetPowerLevels() != nil && body.Intent == intent && string(body.IntentUserId) == userID
 }

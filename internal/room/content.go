@@ -28,7 +28,8 @@ const (
 	levelRowSize     = 2 * integerSize
 )
 
-// storeContent returns the value of node.content for action.content.
+// storeContent appends content, a value of action.content, to Graph.contents, and returns the value for
+// node.content.
 func (g *Graph) storeContent(content any) int64 {
 	offset := g.contents.Len()
 	switch content := content.(type) {
@@ -112,7 +113,7 @@ func (g *Graph) readText(index nodeIndex) string {
 	return ""
 }
 
-// readJoinRule returns UNSPECIFIED for noNode.
+// readJoinRule returns the join rule in an event, or UNSPECIFIED for noNode.
 func (g *Graph) readJoinRule(index nodeIndex) pb.JoinRule {
 	if offset, isPresent := g.findContent(index); isPresent {
 		return pb.JoinRule(g.readInteger(offset, 0))
@@ -126,7 +127,7 @@ func (g *Graph) readRemovedUser(index nodeIndex) string {
 	return g.readString(offset + (1+g.readInteger(offset, 0))*integerSize)
 }
 
-// readRemovedPrefixes returns nil for noNode.
+// readRemovedPrefixes returns the membership prefixes in an event of kindCallRemoval, or nil for noNode.
 func (g *Graph) readRemovedPrefixes(index nodeIndex) []uint64 {
 	offset, isPresent := g.findContent(index)
 	if !isPresent {
@@ -162,7 +163,7 @@ func (g *Graph) readScalarLevels(index nodeIndex) (content *pb.PowerLevels, user
 	return content, users, levelRows{users.offset + int64(users.rowCount)*levelRowSize, int(g.readInteger(offset, 1))}
 }
 
-// readPowerLevels returns nil for noNode.
+// readPowerLevels returns the power levels in an event, or nil for noNode.
 func (g *Graph) readPowerLevels(index nodeIndex) *pb.PowerLevels {
 	content, users, events := g.readScalarLevels(index)
 	if content != nil {
@@ -213,7 +214,8 @@ func (g *Graph) readRowNameOffset(rows levelRows, index int) int64 {
 	return g.readInteger(rows.offset, 2*index+1)
 }
 
-// compareRowName reads at most one byte more than name has, since a row's name can fill an event.
+// compareRowName compares name with the name of the row at index. It reads at most one byte more than name has,
+// because a row's name can be as large as an event.
 func (g *Graph) compareRowName(name string, rows levelRows, index int) int {
 	offset := g.readRowNameOffset(rows, index)
 	prefix := make([]byte, min(g.readInteger(offset, 0), int64(len(name)+1)))

@@ -14,7 +14,7 @@ type MemberEvent struct {
 	Sender, Reason string
 }
 
-// GetMemberEvent returns the zero value for a user without a membership.
+// GetMemberEvent returns the event that sets the membership of userID, or the zero value if there is none.
 func (g *Graph) GetMemberEvent(userID string) MemberEvent {
 	index := g.findCurrent(userID)
 	if index == noNode {
@@ -28,7 +28,7 @@ func (g *Graph) GetMemberEvent(userID string) MemberEvent {
 // only on the resolved state.
 func (g *Graph) GetCallEndDigest() uint64 { return g.callEndDigest }
 
-// toggleCallEnd runs when an event of kindCallRemoval enters or leaves the resolved state.
+// toggleCallEnd updates callEndDigest when an event of kindCallRemoval enters or leaves the resolved state.
 func (g *Graph) toggleCallEnd(index nodeIndex) {
 	if g.readRemovedUser(index) == "" {
 		g.callEndDigest ^= binary.BigEndian.Uint64(g.nodes.At(index).id[:])

@@ -15,12 +15,12 @@ const (
 	excludedMembership
 )
 
-// ExclusionIndex counts the targets of bans, kicks and removals that are in no graph. It tells users apart by
-// a hash of 64 bits with a random seed.
+// ExclusionIndex counts the targets of bans, kicks and removals that apply to a call but have not been added to a
+// Graph. It identifies users by a 64-bit hash with a random seed.
 type ExclusionIndex struct {
 	seed    maphash.Seed
 	targets removalIndex
-	// merge is the one that CompactRuns has not finished, or nil.
+	// merge is the merge that CompactRuns has started and not finished, or nil.
 	merge *runMerge
 }
 
@@ -29,7 +29,8 @@ func NewExclusionIndex(cache *paged.Cache) *ExclusionIndex {
 	return &ExclusionIndex{seed: maphash.MakeSeed(), targets: removalIndex{cache: cache}}
 }
 
-// CountEvent makes GetReason start (delta +1) or stop (-1) to apply body. It trims the cache.
+// CountEvent adds body to the index if delta is +1, and removes it if delta is -1. It may evict pages from the
+// cache.
 func (x *ExclusionIndex) CountEvent(body *pb.Event, delta int) {
 	if member := body.GetMember(); member != nil {
 		x.targets.addCounts(excludedUser, []uint64{maphash.String(x.seed, member.UserId)}, int32(delta))

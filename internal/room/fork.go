@@ -14,7 +14,8 @@ const maxBatchSize = 64
 type fork struct {
 	graph  *Graph
 	states []stateSet
-	// conflicted is sorted and not empty. It may omit joins that resolveStates represents by another.
+	// conflicted is the sorted, non-empty list of conflicted events. It may omit isolated joins, of which
+	// resolveStates replays one on behalf of all.
 	conflicted []nodeIndex
 }
 
@@ -37,7 +38,8 @@ func (f *fork) isUnconflicted(index nodeIndex) bool {
 // the auth difference.
 func (f *fork) listFullConflictedSet() []nodeIndex {
 	events := slices.Clone(f.conflicted)
-	// Both other parts are reached only through an auth event that is not itself conflicted.
+	// The subgraph and the auth difference are reachable only through an auth event that is not itself conflicted.
+	// boundary collects those auth events.
 	var boundary []nodeIndex
 	for _, index := range f.conflicted {
 		f.graph.countStep()
@@ -93,8 +95,8 @@ func (f *fork) listSubgraph(boundary []nodeIndex) []nodeIndex {
 	return subgraph
 }
 
-// listAuthDifference returns the events of no state that are in the auth chains of some, but not
-// all, of at most maxBatchSize states. It may also return conflicted events.
+// listAuthDifference returns the events that are in the auth chains of some but not all of states, and are in none
+// of the states themselves. It may also return conflicted events. There may be at most maxBatchSize states.
 func (g *Graph) listAuthDifference(states []stateSet) []nodeIndex {
 	// masks has a bit for each state whose auth chain is known to hold the event.
 	masks := map[nodeIndex]uint64{}
@@ -133,8 +135,8 @@ func (g *Graph) listAuthDifference(states []stateSet) []nodeIndex {
 		mark(index, mask)
 	}))
 	isUnconflicted := func(index nodeIndex) bool { return g.sets.contains(states[0], index) && !isConflicted[index] }
-	// The chain of the shared power levels holds their predecessors, which would otherwise be
-	// candidates far below the fork.
+	// If all states share their power levels, all auth chains contain the earlier power levels. Marking that now
+	// keeps the walk from descending far below the fork.
 	if powerLevels := g.lookup(states[0], powerLevelsKey); isUnconflicted(powerLevels) {
 		mark(powerLevels, fullMask)
 	}

@@ -1,9 +1,11 @@
-// Package room holds one room's control graph. It applies the auth rules of Matrix room version 12
-// and state resolution v2.1 to Rollcall's control events.
+// Package room holds one room's control graph: the hash-linked events that set its members, permissions and name.
+// It applies the auth rules of Matrix room version 12 and state resolution v2.1, and uses that specification's
+// terms, such as auth events, conflicted set and mainline. A head is an accepted event without an accepted
+// descendant, which Matrix calls a forward extremity.
 //
-// Every answer of a Graph is a pure function of the events added to it. An event is
-// authorised against the resolved state of its control parents, from which its auth events are
-// also computed. The room's state is the resolution of the states at the heads that heads.go selects.
+// Every answer of a Graph is a pure function of the events added to it. An event is authorised against the
+// resolved state of its control parents, from which its auth events are also computed. The room's state is the
+// resolution of the states at the heads that heads.go selects.
 //
 // A Graph does no I/O of its own, retains no part of an event's encoding, and is not safe for concurrent use.
 package room
@@ -33,9 +35,9 @@ type Result struct {
 	// Rejection is the auth rule that the event breaks at its parents, or nil. An accepted event
 	// can still lose in state resolution.
 	Rejection error
-	// Changes has one element for each key of the resolved state that changed. Beyond maxChangeCount it
-	// has one for each type, pair of memberships and server of a join, and each that starts or ends a join
-	// on LocalServer.
+	// Changes has one element for each key of the resolved state that changed, up to maxChangeCount. Further
+	// changes are summarised by one element for each combination of type, previous and current membership, and
+	// server of a join. A change that starts or ends a join on LocalServer is always listed.
 	Changes []Change
 }
 
@@ -53,9 +55,9 @@ type Change struct {
 type Graph struct {
 	// LocalServer affects only Result.Changes.
 	LocalServer string
-	// Yield is nil, or is called regularly while Add or Prepare does work in proportion to the graph. Until
-	// it returns, the owner may trim the cache and read the graph, in which each
-	// key has its previous or its next value. Yield must be nil during those calls.
+	// Yield is nil, or is called regularly while Add or Prepare does work in proportion to the graph, so that the
+	// owner can serve other requests. During the callback the owner may trim the cache and read the graph, in
+	// which each state key has either its previous or its next value. It must set Yield to nil while it does so.
 	Yield     func()
 	stepCount int
 
@@ -78,8 +80,8 @@ type Graph struct {
 	keyNames   paged.Strings
 	keysByName paged.IndexTable
 
-	// heads lists the accepted events that have no accepted descendant and are not surplus, in no
-	// particular order.
+	// heads lists, in no particular order, the heads that take part in the resolution. The others are surplus; see
+	// heads.go.
 	heads   []nodeIndex
 	origins []originHeads
 	// hiddenHeads is the result of listHiddenHeads at the last resolution.
@@ -100,11 +102,11 @@ type Graph struct {
 	joinedCounts  map[string]int
 	removals      removalIndex
 	callEndDigest uint64
-	// isLoading is set inside Load, where current is stale once needsResolution is set.
+	// isLoading is set during Load, which defers the resolution. needsResolution then means that current is stale.
 	isLoading, needsResolution bool
 
-	// totalCost counts the visits to nodes whose number is not bounded for each event. loadCost is the
-	// part of it that a load would repeat, since the last snapshot.
+	// totalCost counts the node visits of the operations that can take more than constant time for one event.
+	// loadCost is the part of it since the last snapshot that loading the graph would repeat.
 	totalCost, loadCost int64
 }
 
@@ -157,7 +159,8 @@ func (g *Graph) ReleasePages() {
 // stepsPerYield is the number of steps between two calls of Yield. A step reads a few pages at most.
 const stepsPerYield = 256
 
-// countStep belongs in each loop whose length is not bounded. It invalidates pointers into pages for writing.
+// countStep must be called in each loop whose length is not bounded. It may call Yield and evict pages, so a
+// pointer into a page must not be written through afterwards.
 func (g *Graph) countStep() {
 	g.stepCount++
 	if g.stepCount%stepsPerYield == 0 {
@@ -252,7 +255,7 @@ type outcome struct {
 	state stateSet
 }
 
-// insert is Add below the wire format.
+// insert implements Add for an event that has been decoded to an action and parent indexes.
 func (g *Graph) insert(id event.ID, createdAtMs int64, added action, parents []nodeIndex) Result {
 	if added.kind == kindCreate {
 		g.appendEvent(id, createdAtMs, &added, nil, outcome{})
@@ -269,7 +272,7 @@ func (g *Graph) insert(id event.ID, createdAtMs int64, added action, parents []n
 	return Result{Changes: g.resolveHeads()}
 }
 
-// computeOutcome authorises the event that is appended next. The error is its rejection.
+// computeOutcome authorises the event that is about to be appended. The error is the auth rule that it breaks.
 func (g *Graph) computeOutcome(added *action, parents []nodeIndex) (outcome, error) {
 	state := g.resolveEvents(parents)
 	auth, rejection := g.authorizeAt(added, parents, state)
@@ -282,7 +285,8 @@ func (g *Graph) computeOutcome(added *action, parents []nodeIndex) (outcome, err
 	return outcome{auth: auth, state: g.sets.freeze(g.sets.toggle(state, g.nodes.Len()))}, nil
 }
 
-// appendEvent updates everything but the resolved state. It invalidates pointers into pages.
+// appendEvent stores an event and updates everything except the resolved state. It invalidates pointers into
+// pages.
 func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, parents []nodeIndex, result outcome) {
 	g.cache.Trim()
 	appended := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership)}
@@ -329,7 +333,8 @@ func (g *Graph) linkNode(index nodeIndex) {
 	g.nodes.At(linked.auth[authSender]).isIsolatedJoin = false
 }
 
-// replaceHeads makes head a head instead of its parents, looking through rejected parents.
+// replaceHeads adds head to the heads and removes its parents. For a rejected parent, it removes that event's
+// parents in turn.
 func (g *Graph) replaceHeads(parents []nodeIndex, head nodeIndex) {
 	pending := append(make([]nodeIndex, 0, limits.MaxControlParentCount), parents...)
 	for i := 0; i < len(pending); i++ {
@@ -352,7 +357,8 @@ func (g *Graph) appendNodeParents(parents []nodeIndex, child nodeIndex) []nodeIn
 	return parents
 }
 
-// lookup returns the event of state that has key. It skips only events newer than the result.
+// lookup returns the event that state has for key, or noNode. It walks the key's events from the newest, so it
+// visits only those newer than the result.
 func (g *Graph) lookup(state stateSet, key keyIndex) nodeIndex {
 	index := g.keys.At(key).latest
 	for index != noNode && !g.sets.contains(state, index) {
@@ -377,7 +383,7 @@ func (g *Graph) appendNode(appended node) nodeIndex {
 	return index
 }
 
-// findKey returns noKey, which has no events, for an unknown name.
+// findKey returns the index of the state key name. For an unknown name it returns noKey, which has no events.
 func (g *Graph) findKey(name string) keyIndex {
 	index, _ := g.keysByName.Find(g.hashName(name), func(i uint32) bool { return g.getKeyName(keyIndex(i)) == name })
 	return keyIndex(index)

@@ -9,8 +9,9 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/paged"
 )
 
-// Each head slows every later event, so only some heads of an origin are resolved: those with the
-// lowest IDs. The others are surplus, and take their turn as the resolved ones get descendants.
+// Each head makes every later resolution slower, so only the MaxOriginHeadCount heads of an origin with the lowest
+// IDs take part in it. The origin's other heads are surplus. One is promoted whenever a selected head gets a
+// descendant.
 
 // MaxOriginHeadCount bounds the resolved heads of one origin. An honest origin has at most half as many. All
 // servers must use the same value.
@@ -19,13 +20,14 @@ const MaxOriginHeadCount = 64
 // originHeads is what the selection of heads knows of one server's accepted events.
 type originHeads struct {
 	name string
-	// deepest is the greatest by compareDepths.
+	// deepest is the origin's last event in the order of compareDepths.
 	deepest nodeIndex
 	// surplus is nil unless the origin has surplus heads.
 	surplus *surplusHeap
 }
 
-// surplusHeap has the lowest ID first. Elements after the first may have ceased to be heads.
+// surplusHeap is a min-heap of an origin's surplus heads, by event ID. Elements are removed lazily, so those after
+// the first may no longer be heads.
 type surplusHeap struct {
 	graph *Graph
 	// indexes has the heap in its first length elements.
@@ -84,7 +86,8 @@ func (g *Graph) findOrigin(serverName string) *originHeads {
 	return nil
 }
 
-// selectHeads follows the insertion of an accepted event into g.heads.
+// selectHeads updates the selection of heads after added, an accepted event of serverName, was inserted into
+// g.heads.
 func (g *Graph) selectHeads(serverName string, added nodeIndex) {
 	writer := g.findOrigin(serverName)
 	if writer == nil {
@@ -99,8 +102,8 @@ func (g *Graph) selectHeads(serverName string, added nodeIndex) {
 	}
 }
 
-// selectOriginHeads relies on the selection having been right before added, which can displace only
-// the selected head with the greatest ID.
+// selectOriginHeads moves heads between g.heads and the origin's surplus. The selection was correct before added,
+// so added can displace only the selected head with the greatest ID.
 func (g *Graph) selectOriginHeads(origin *originHeads, added nodeIndex) {
 	selectedCount, greatest := 0, noNode
 	for _, head := range g.heads {
@@ -119,7 +122,7 @@ func (g *Graph) selectOriginHeads(origin *originHeads, added nodeIndex) {
 		origin.surplus = &surplusHeap{graph: g}
 		origin.surplus.indexes.Attach(g.cache)
 	}
-	// A copy, because g.heads must not be empty at a Yield.
+	// Edit a copy, because the owner may read g.heads during a Yield, and it must not be empty then.
 	heads := slices.DeleteFunc(slices.Clone(g.heads), func(head nodeIndex) bool {
 		if head != greatest && (head != added || g.getOrigin(head) != origin.name) {
 			return false
@@ -132,7 +135,8 @@ func (g *Graph) selectOriginHeads(origin *originHeads, added nodeIndex) {
 		heads = append(heads, heap.Pop(origin.surplus).(nodeIndex))
 	}
 	g.heads = heads
-	if !origin.surplus.skipToHead() {
+	hasHead := origin.surplus.skipToHead()
+	if !hasHead {
 		origin.surplus.indexes.Release()
 		origin.surplus = nil
 	}
@@ -143,9 +147,10 @@ func (g *Graph) listResolvedHeads() []nodeIndex {
 	return append(slices.Clip(g.heads), g.hiddenHeads...)
 }
 
-// listHiddenHeads keeps a surplus head from hiding another origin's events, such as a ban. It returns
-// the deepest events that are ancestors of no resolved event, up to the head limit for each origin
-// without a surplus. While a surplus exists, it takes time in proportion to the graph.
+// listHiddenHeads finds the events, such as another origin's ban, that would be left out of the resolution because
+// all the heads that descend from them are surplus. It returns the deepest events that are ancestors of no
+// resolved event, up to the head limit for each origin without a surplus. While a surplus exists, it takes time in
+// proportion to the graph.
 func (g *Graph) listHiddenHeads() (hiddenHeads []nodeIndex) {
 	if !slices.ContainsFunc(g.origins, func(origin originHeads) bool { return origin.surplus != nil }) {
 		return nil
@@ -186,7 +191,7 @@ func (g *Graph) markAncestors(isMarked []bool, events ...nodeIndex) {
 	}
 }
 
-// findHolder returns the position of the first of heads whose state has an event, or -1.
+// findHolder returns the index in heads of the first one whose state contains the event held, or -1.
 func (g *Graph) findHolder(heads []nodeIndex, held nodeIndex) int {
 	return slices.IndexFunc(heads, func(head nodeIndex) bool { return g.sets.contains(g.nodes.At(head).state, held) })
 }

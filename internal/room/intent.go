@@ -6,16 +6,20 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// An accepted event's intent is the whole change that it makes at its parents, so a proof
-// can replay that change without them. State resolution does not check intents: under concurrent power levels
-// each event would differ from its intent, and a backdated one would drop every later demotion.
+// An intent is a signed summary of the change that an event makes, such as "promote this user". An event is
+// accepted only if that is its whole effect at its parents, so a ban's proof can apply the change without having
+// those parents.
+//
+// State resolution does not check intents. Under concurrent power levels each event would differ from its intent,
+// and a backdated event would then drop every later demotion.
 
 // BuildLevelChange returns the content and the intent of power levels that give userID level in the resolved state.
 func (g *Graph) BuildLevelChange(userID string, level int64) *pb.Event {
 	return buildLevelChange(g.GetPowerLevels(), userID, level)
 }
 
-// buildLevelChange takes ownership of content, which must not be nil.
+// buildLevelChange sets the level of userID in content, and returns it as an event with the matching intent. It
+// takes ownership of content, which must not be nil.
 func buildLevelChange(content *pb.PowerLevels, userID string, level int64) *pb.Event {
 	levels := powerLevels{content: content}
 	intent := getLevelIntent(levels.getStatedLevel(userID), level)
@@ -55,7 +59,8 @@ func (g *Graph) checkIntent(checked *action, auth authEvents) error {
 	return checked.requireIntent(expected)
 }
 
-// checkLevelIntent refuses any change of previous but that of one user's level in the stated direction.
+// checkLevelIntent accepts new power levels only if they differ from previous in one user's level, in the
+// direction that their intent states.
 func checkLevelIntent(checked *action, previous *pb.PowerLevels) error {
 	next, userID := checked.content.(*pb.PowerLevels), checked.intentUserID
 	if !maps.Equal(listNamedLevels(previous), listNamedLevels(next)) || !maps.Equal(previous.GetEvents(), next.Events) {

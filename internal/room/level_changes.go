@@ -2,14 +2,16 @@ package room
 
 import "hash/maphash"
 
-// Graph.levelChanges is a persistent binary trie of promotions and demotions, so that finding a user's last one
-// does not depend on the number of other users' changes. Each element is also the root of the version that
-// has it and the changes of the power levels before it.
+// Graph.levelChanges is a persistent binary trie of promotions and demotions, keyed by a hash of the user and the
+// direction. Finding a user's last change therefore does not depend on the number of other users' changes. Each
+// element is also the root of one version of the trie, which contains that change and those of the preceding power
+// levels.
 
 // levelChangeIndex is one more than an index into Graph.levelChanges, or 0 for none.
 type levelChangeIndex uint32
 
-// levelChange is the change that accepted power levels made to the level of the user of their intent.
+// levelChange is the change that an accepted power levels event made to the level of the user that its intent
+// names.
 type levelChange struct {
 	previousLevel, nextLevel int64
 	event                    nodeIndex
@@ -20,7 +22,7 @@ type levelChange struct {
 	branches [32]levelChangeIndex
 }
 
-// linkLevelChange returns a change that has only its hash, and its links into the version root.
+// linkLevelChange returns a new element for the version of the trie at root. Only its hash and its links are set.
 func (g *Graph) linkLevelChange(root levelChangeIndex, userID string, isPromotion bool) levelChange {
 	linked := levelChange{hash: uint32(maphash.String(g.seed, userID)) << 1, previous: root}
 	if isPromotion {
@@ -57,8 +59,8 @@ func (g *Graph) findPromotion(index nodeIndex, userID string) nodeIndex {
 	return g.findLevelChange(index, userID, true, func(previousLevel, nextLevel int64) bool { return previousLevel < nextLevel })
 }
 
-// findDemotion returns the last demotion that took userID below level, or noNode. A proof needs no further
-// demotion, of which the user can sign any number.
+// findDemotion returns the last demotion that took userID below level, or noNode. Later demotions are skipped: a
+// proof does not need them, and a user can demote itself any number of times.
 func (g *Graph) findDemotion(index nodeIndex, userID string, level int64) nodeIndex {
 	return g.findLevelChange(index, userID, false, func(previousLevel, nextLevel int64) bool { return previousLevel >= level && nextLevel < level })
 }

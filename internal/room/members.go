@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxMemberListSize bounds a MemberList. Each key counts as memberOverhead.
+	// maxMemberListSize bounds the bytes of a MemberList. Each state key adds memberOverhead bytes to its text.
 	maxMemberListSize = 32 << 20
 	memberOverhead    = 100
 	// MemberPageLength is the number of keys that one ReadMemberPage visits.

@@ -89,7 +89,8 @@ type node struct {
 	previousOfKey nodeIndex
 	// depth is the length of the longest path to the create event.
 	depth uint32
-	// parentsEnd ends the event's range of Graph.parents, which begins at that of the previous node.
+	// parentsEnd is the end of the event's range in Graph.parents. The range begins at the previous node's
+	// parentsEnd.
 	parentsEnd uint32
 	// content is one more than an offset in Graph.contents, or 0.
 	content               int64
@@ -121,7 +122,8 @@ type callRemoval struct {
 	prefixes []uint64
 }
 
-// formatRemovalKey is unambiguous because a user ID has no space.
+// formatRemovalKey returns the name of the state key for sender's removals of userID. It is unambiguous because a
+// user ID has no space.
 func formatRemovalKey(sender, userID string) string {
 	return TypeCallRemoval + " " + sender + " " + userID
 }

@@ -78,8 +78,8 @@ func (g *Graph) orderByPower(events []nodeIndex) (powerEvents, otherEvents []nod
 	return powerEvents, otherEvents
 }
 
-// mainline is the chain of power levels that ends in the resolved one. Indexes ascend along it, so
-// they serve as positions.
+// mainline is the chain of power levels events that ends in the resolved one. Node indexes ascend along it, so
+// they serve as mainline positions.
 type mainline struct {
 	graph *Graph
 	// cursor is the newest mainline event that is not in closest yet.

@@ -11,8 +11,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxForeignTimestamp is the greatest timestamp of another server that Prepare follows. It leaves
-// 2^62 increments before an overflow.
+// maxForeignTimestamp bounds the timestamps of other servers that Prepare raises a new event above. It leaves 2^62
+// increments before an overflow.
 const maxForeignTimestamp = math.MaxInt64 / 2
 
 // maxParentAttemptCount bounds the resolutions that one search for parents may run.
@@ -42,10 +42,11 @@ func (g *Graph) Authorize(body *pb.Event) error {
 // only from merging more heads than one event can name.
 func (g *Graph) Prepare(body *pb.Event) error { return g.prepare(body, true) }
 
-// ErrNeedsResolution is the error of PrepareQuickly that a call of Prepare ends, until the next Add.
+// ErrNeedsResolution means that PrepareQuickly needs a resolution that is not cached. After a call of Prepare it
+// is cached until the next Add.
 var ErrNeedsResolution = errors.New("choosing the parents needs a state resolution")
 
-// PrepareQuickly is Prepare without any work in proportion to the graph.
+// PrepareQuickly is like Prepare, but returns ErrNeedsResolution instead of doing work in proportion to the graph.
 func (g *Graph) PrepareQuickly(body *pb.Event) error { return g.prepare(body, false) }
 
 func (g *Graph) prepare(body *pb.Event, mayResolve bool) error {
@@ -92,9 +93,9 @@ func (g *Graph) authorizeCurrent(checked *action) (authEvents, error) {
 	}
 }
 
-// selectParents returns heads at which an event is valid, given that it is valid at all of them. A
-// subset can resolve against the event, so excess heads are removed in runs of halving length, and a
-// removal stands only if the event is still valid.
+// selectParents chooses the parents of an event that is valid in the resolution of all heads. If there are more
+// heads than an event can name, a subset may resolve to a state that rejects it. Excess heads are therefore
+// removed in groups of halving size, and a removal is undone if the event becomes invalid.
 func (g *Graph) selectParents(prepared *action, preferred []nodeIndex, mayResolve bool) ([]nodeIndex, error) {
 	parents, attemptCount := g.rankHeads(event.GetServerName(prepared.sender), preferred), 0
 	// The first parent keeps the server's events in one chain, so that it stays within the head limit.
@@ -153,10 +154,11 @@ func (g *Graph) releaseCandidates() {
 	g.candidates = nil
 }
 
-// rankHeads returns the resolved heads. If one event cannot name them all, it orders them: first the
-// deepest event of serverName or a head that holds it, so that its events form one chain; then its
-// heads, so that they never accumulate; then for each preferred event a head whose state holds it; and
-// then the others in an order set by their IDs.
+// rankHeads returns the resolved heads. If one event cannot name them all, it orders them by preference.
+//
+// First comes the deepest event of serverName, or a head whose state contains it, so that the server's events form
+// one chain. Its other heads follow, so that they never accumulate. Next comes, for each event in preferred, a
+// head whose state contains it. The rest follow in an order that their IDs determine.
 func (g *Graph) rankHeads(serverName string, preferred []nodeIndex) []nodeIndex {
 	heads := g.listResolvedHeads()
 	if len(heads) <= limits.MaxControlParentCount {

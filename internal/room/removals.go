@@ -11,7 +11,8 @@ import (
 // maxQuickMergeLength bounds the runs that addCounts merges, and so its time to about 10 ms.
 const maxQuickMergeLength = 1 << 17
 
-// removalDelta changes the count of a target, which is a membership prefix of a user, or with noKey of any user.
+// removalDelta is a change to the number of removals that name one target. A target is a membership prefix
+// together with its user, or with noKey if it applies to any user.
 type removalDelta struct {
 	prefix uint64
 	user   keyIndex
@@ -30,7 +31,8 @@ type removalRun = paged.Array[uint32, removalDelta]
 type removalIndex struct {
 	// runs each have more than twice the length of the next, once compacted. A count is the sum over all of them.
 	runs []*removalRun
-	// lockedCount is the number of runs up to the last one that is being merged.
+	// lockedCount is the number of leading runs that no new merge may use, because the last of them is being
+	// merged.
 	lockedCount int
 	// cache is nil until Attach.
 	cache *paged.Cache
@@ -47,7 +49,8 @@ func (x *removalIndex) contains(user keyIndex, prefix uint64) bool {
 	return total.delta > 0
 }
 
-// addCounts adds delta to the count of each distinct prefix. It reorders prefixes, and trims the cache.
+// addCounts adds delta to the count of each distinct prefix. It reorders prefixes, and may evict pages from the
+// cache.
 func (x *removalIndex) addCounts(user keyIndex, prefixes []uint64, delta int32) {
 	slices.Sort(prefixes)
 	run := x.createRun()
@@ -61,8 +64,8 @@ func (x *removalIndex) addCounts(user keyIndex, prefixes []uint64, delta int32) 
 	x.cache.Trim()
 }
 
-// compactRuns merges runs of at most maxLength. It calls countStep for each target, which may call
-// contains and addCounts.
+// compactRuns merges runs of at most maxLength targets. It calls countStep for each target, and countStep may in
+// turn call contains and addCounts.
 func (x *removalIndex) compactRuns(maxLength uint32, countStep func()) {
 	for merge := x.startMerge(maxLength); merge != nil; merge = x.startMerge(maxLength) {
 		for x.advanceMerge(merge) {

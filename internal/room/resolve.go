@@ -16,12 +16,12 @@ func (g *Graph) resolveEvents(events []nodeIndex) stateSet {
 	return g.resolveStates(states)
 }
 
-// resolveStates is state resolution v2.1. It starts from the union of the frozen states and removes
-// the conflicted events that lose. The caller owns the result.
+// resolveStates is state resolution v2.1. It starts from the union of the frozen states and removes the conflicted
+// events that lose. The caller owns the result.
 //
-// Most conflicted events are first joins under the power levels and join rules that all states
-// share. Such a join influences no other event, and its outcome depends only on the join rules that
-// the power events leave. One of them therefore represents all, and if nothing else is conflicted
+// Most conflicted events are isolated joins: a user's first join, under the power levels and join rules that all
+// states share. Such a join influences no other event, and its outcome depends only on the join rules that result
+// from the power events. So only one is replayed, and its outcome applies to all. If nothing else is conflicted,
 // they are all valid.
 func (g *Graph) resolveStates(states []stateSet) stateSet {
 	if len(states) == 1 {
@@ -64,7 +64,8 @@ func (g *Graph) resolveStates(states []stateSet) stateSet {
 	}
 	for key, winner := range winners {
 		g.countStep()
-		// An event of no state wins its key, unless that key is unconflicted.
+		// A winner that is in none of the states comes from the auth difference or the subgraph. It is added
+		// unless its key is unconflicted.
 		if !fork.isConflicted(winner) && !fork.isUnconflicted(g.lookup(states[0], key)) {
 			resolved = g.sets.toggle(resolved, winner)
 		}

@@ -33,7 +33,8 @@ const (
 
 	// replayCost is the cost of replaying one event, in units of one visit to a node.
 	replayCost = 32
-	// maxLoadCostPerEvent is about 50 µs. A room whose forks are short stays far below it.
+	// maxLoadCostPerEvent is the average load cost above which a snapshot is taken, about 50 µs for each event. A
+	// room whose forks are short stays far below it.
 	maxLoadCostPerEvent = 128 * replayCost
 )
 
@@ -57,7 +58,8 @@ type SnapshotEncoder struct {
 	nextBlock, blockCount stateSet
 }
 
-// StartSnapshot may also be called during a Yield, and so may the methods of its result.
+// StartSnapshot returns an encoder of the graph's present events. It and the encoder's methods may also be called
+// during a Yield.
 func (g *Graph) StartSnapshot() *SnapshotEncoder {
 	g.loadCost = 0
 	return &SnapshotEncoder{graph: g, nodeCount: g.nodes.Len(), blockCount: g.sets.blocks.Len()}
@@ -106,7 +108,9 @@ func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *even
 	positions := make([]blockPosition, g.sets.blocks.Len())
 	for encoded := range slices.Chunk(body[:nodesSize], snapshotNodeSize) {
 		id, result := decodeNode(encoded)
-		if found := findEvent(id); found == nil || !g.restoreNode(found, result) || !g.validateState(result.state, maxHeight, 0, positions) {
+		found := findEvent(id)
+		isRestored := found != nil && g.restoreNode(found, result) && g.validateState(result.state, maxHeight, 0, positions)
+		if !isRestored {
 			g.ReleasePages()
 			return nil, fmt.Errorf("%w: event %s is absent or inconsistent", errMalformedSnapshot, id)
 		}

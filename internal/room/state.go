@@ -10,7 +10,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxChangeCount is the number of changes of one event that are all reported.
+// maxChangeCount is the number of changes that Result.Changes lists individually.
 const maxChangeCount = 1 << 12
 
 // GetRoomID returns the argument of NewGraph.
@@ -114,7 +114,8 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 	return changes.elements
 }
 
-// compactRemovals follows the counting of a removal, which takes as long as many steps.
+// compactRemovals merges the runs of g.removals after a removal was counted. Counting one can take long, so it
+// yields first.
 func (g *Graph) compactRemovals() {
 	g.yieldToOwner()
 	g.removals.compactRuns(math.MaxUint32, g.countStep)
@@ -124,7 +125,7 @@ func (g *Graph) compactRemovals() {
 type changeList struct {
 	localServer string
 	elements    []Change
-	// isListed has the changes beyond maxChangeCount, with a server name in place of UserID.
+	// isListed has the summaries of the changes beyond maxChangeCount, in which a server name replaces UserID.
 	isListed map[Change]bool
 }
 

@@ -89,7 +89,8 @@ func (a *setArena) contains(set stateSet, index nodeIndex) bool {
 	return false
 }
 
-// toggle inserts or removes index. It consumes the mutable blocks of set.
+// toggle returns set with index inserted, or removed if it was present. It modifies the mutable blocks of set,
+// which is invalid afterwards.
 func (a *setArena) toggle(set stateSet, index nodeIndex) stateSet {
 	height := set.getHeight()
 	for index >= fanout*getSpan(height) {

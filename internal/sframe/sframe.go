@@ -65,8 +65,8 @@ func (s Suite) extractSecret(baseKey []byte) (secret hashBlock) {
 	return secret
 }
 
-// expandSecret is the first block of HKDF-Expand. Suite 5 copies the inputs, or they would be on the
-// heap for suite 4 too.
+// expandSecret returns the first block of HKDF-Expand. The branch for suite 5 clones its inputs, because otherwise
+// they would escape to the heap for suite 4 too.
 func (s Suite) expandSecret(secret *hashBlock, info []byte) (output hashBlock) {
 	if s == AES256GCMSHA512 {
 		return hashBlock(requireValue(hkdf.Expand(sha512.New, bytes.Clone(secret[:]), string(info), len(output))))
@@ -130,8 +130,8 @@ func (c Cipher) Open(destination, metadata, frame []byte) ([]byte, error) {
 	return plaintext, nil
 }
 
-// inputBuffer holds a nonce, a header and 32 bytes of metadata. On the stack it would escape through
-// cipher.AEAD.
+// inputBuffer holds a nonce, a header and 32 bytes of metadata. Buffers are pooled, because a local one would
+// escape to the heap through cipher.AEAD.
 type inputBuffer [nonceSize + MaxHeaderSize + 32]byte
 
 var inputBuffers = sync.Pool{New: func() any { return new(inputBuffer) }}

@@ -13,11 +13,13 @@ import (
 // Range is the sequence numbers from First to Last.
 type Range struct {
 	First, Last uint64
-	// IsProvisional is set if only a third server, or the origin's absence, says that the events can go.
+	// IsProvisional is set if the origin has not stated this deletion. This server then skips the range only on a
+	// third server's word, or because the origin is absent.
 	IsProvisional bool
 }
 
-// Anchor is a digest from which hashing continues. Its Sequence is zero if there is none.
+// Anchor is the stream's digest and tip at the sequence number Sequence. The digest cannot be recomputed over
+// deleted events, so hashing continues from here. Sequence is zero if there is no anchor.
 type Anchor struct {
 	Sequence       uint64
 	Digest         Digest
@@ -110,7 +112,7 @@ func (p *Position) skipDeleted() {
 	}
 }
 
-// AddDeletion adds ranges, and takes anchor unless the present one is later.
+// AddDeletion marks ranges as deleted. anchor replaces the current anchor, unless that one is later.
 func (p *Position) AddDeletion(ranges []Range, anchor Anchor) {
 	previous := p.Deletion.getAnchor()
 	if anchor.Sequence < previous.Sequence {
@@ -123,7 +125,7 @@ func (p *Position) AddDeletion(ranges []Range, anchor Anchor) {
 	p.skipDeleted()
 }
 
-// CreateAnchor returns the anchor for a deletion of events up to Complete. The digest must not be stale.
+// CreateAnchor returns the anchor to store when events up to Complete are deleted. IsDigestStale must be false.
 func (p *Position) CreateAnchor() Anchor {
 	if p.Hashed > p.Complete {
 		return p.Deletion.Anchor
@@ -131,7 +133,8 @@ func (p *Position) CreateAnchor() Anchor {
 	return Anchor{Sequence: p.Complete, Digest: p.Digest, Tip: p.Tip, TipCreatedAtMs: p.TipCreatedAtMs}
 }
 
-// ListNewRanges returns the ranges of offered beyond the sequence number after that d does not contain, with isProvisional.
+// ListNewRanges returns the ranges of offered that d does not contain, limited to sequence numbers above after.
+// Their IsProvisional is isProvisional.
 func (d *Deletion) ListNewRanges(offered *Deletion, after uint64, isProvisional bool) (added []Range) {
 	for _, r := range offered.listRangesAfter(after) {
 		if first := max(r.First, after+1); d.Skip(first-1) < r.Last {
@@ -141,8 +144,9 @@ func (d *Deletion) ListNewRanges(offered *Deletion, after uint64, isProvisional 
 	return added
 }
 
-// AnchorAtOrigin makes the origin's mark the anchor, or removes the anchor if that mark has no digest. With
-// deleted events, no exchange of the stored ones can make two digests equal.
+// AnchorAtOrigin adopts the digest in mark, which the origin sent, as the anchor. If mark has no digest, it
+// removes the anchor. Once events are deleted, exchanging the remaining ones cannot make two digests equal, so the
+// origin's digest decides.
 func (p *Position) AnchorAtOrigin(mark Mark) {
 	anchor := Anchor{Sequence: mark.Complete, Digest: mark.Digest}
 	if mark.Digest == (Digest{}) {
@@ -157,8 +161,8 @@ func (p *Position) AnchorAtOrigin(mark Mark) {
 	p.Digest, p.Hashed = anchor.Digest, anchor.Sequence
 }
 
-// DropProvisionalRanges moves p back before its first provisional range, so that the origin, which has
-// stated mark, serves that part again. It reports whether there was one.
+// DropProvisionalRanges forgets the provisional ranges and moves p back before the first of them, so that the
+// origin sends that part again. mark is the origin's own position. It reports whether there was such a range.
 func (p *Position) DropProvisionalRanges(mark Mark) bool {
 	isProvisional := func(r Range) bool { return r.IsProvisional }
 	ranges := p.Deletion.GetRanges()
@@ -173,7 +177,8 @@ func (p *Position) DropProvisionalRanges(mark Mark) bool {
 	return true
 }
 
-// Encode returns the stored form of d with a roomID, and without one the form for a peer, in which no range is provisional.
+// Encode returns the form of d for the store if roomID is set. Otherwise it returns the form for a peer, in which
+// no range is provisional.
 func (d *Deletion) Encode(roomID string) *pb.StreamDeletion {
 	encoded := &pb.StreamDeletion{
 		RoomId: roomID, Anchor: Mark{Stream: d.Stream, Complete: d.Anchor.Sequence, Digest: d.Anchor.Digest}.Encode(),

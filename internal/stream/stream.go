@@ -1,5 +1,9 @@
-// Package stream tracks how much of each event stream a server holds, and converts that to and from
-// the marks that servers exchange. It is pure and not safe for concurrent use.
+// Package stream tracks how much of each event stream a server holds. It is pure and not safe for concurrent use.
+//
+// A stream is the events of one class that one server, their origin, signed in one room during one run, numbered
+// from 1. A Position is this server's progress in a stream, and a Mark is the part of a Position that servers send
+// each other. A checkpoint is a list of an origin's live call entries, which lets a roster skip ahead of the
+// stored history.
 package stream
 
 import (
@@ -28,7 +32,7 @@ type Position struct {
 	Stream event.Stream
 	// Complete is the sequence number up to which every event is stored.
 	Complete uint64
-	// Applied is the sequence number that the roster reflects. Only a checkpoint takes it beyond
+	// Applied is the sequence number up to which the roster reflects the stream. Only a checkpoint takes it beyond
 	// Complete. It is not stored: after a restart the origin sends another checkpoint.
 	Applied uint64
 	// Highest is the greatest stored sequence number. An event beyond it is certainly new.
@@ -37,7 +41,7 @@ type Position struct {
 	Tip event.ID
 	// TipCreatedAtMs orders an origin's incarnations when a new one names its predecessor.
 	TipCreatedAtMs int64
-	// Digest covers the events up to Hashed, which exceeds Complete only by an Anchor.
+	// Digest covers the events up to Hashed. Hashed exceeds Complete only when Digest comes from an Anchor.
 	Digest Digest
 	Hashed uint64
 	// Deletion is nil unless the stream has deleted events or an anchor.
@@ -46,8 +50,8 @@ type Position struct {
 	checkpointDigest *Digest
 }
 
-// Record accounts for an event whose sequence number is at most Applied+1. It leaves the digest stale
-// if the store may have other events with that number.
+// Record updates p for a received event whose sequence number is at most Applied+1. isNew says that the store
+// lacked it. The digest becomes stale if the store may have other events with that number.
 func (p *Position) Record(recorded *event.Event, isNew bool) {
 	sequence := recorded.Body.Sequence
 	switch {
@@ -75,7 +79,7 @@ func (p *Position) RecordOutOfOrder(recorded *event.Event) {
 	}
 }
 
-// ApplyCheckpoint skips to the origin's mark.
+// ApplyCheckpoint advances Applied to mark, the origin's position at a checkpoint.
 func (p *Position) ApplyCheckpoint(mark Mark) {
 	if mark.Complete > p.Complete && mark.Complete >= p.Applied {
 		p.Applied, p.checkpointDigest = mark.Complete, &mark.Digest
@@ -85,7 +89,8 @@ func (p *Position) ApplyCheckpoint(mark Mark) {
 // IsDigestStale reports whether the digest needs ExtendDigest to reach Complete.
 func (p *Position) IsDigestStale() bool { return p.Hashed < p.Complete }
 
-// ExtendDigest takes the IDs of all events with the sequence number Hashed+1, and sorts them.
+// ExtendDigest adds the next sequence number, Hashed+1, to the digest. ids must be the IDs of all events with that
+// number, and is sorted in place.
 func (p *Position) ExtendDigest(ids ...event.ID) {
 	slices.SortFunc(ids, event.ID.Compare)
 	for _, id := range ids {
@@ -151,15 +156,16 @@ func (s Set) GetMark(stream event.Stream) Mark {
 	return Mark{Stream: stream}
 }
 
-// SelectStream returns the stream for the origin's next event, given the stream of its present run.
-// Once the set has ReuseThreshold streams of that class, a run continues one of them, which its random
-// incarnation selects. If a lost run continued the same one, the stream forks; see IsCoveredBy.
+// SelectStream returns the stream for this server's next event. That is normally current, the stream of its
+// present run. To bound the number of streams, a run instead continues an existing one, selected by its random
+// incarnation, once the set has ReuseThreshold of that class. If a run that was lost with a disk continued the
+// same one, the stream forks; see IsCoveredBy.
 func (s Set) SelectStream(current event.Stream) event.Stream {
 	if len(s) < ReuseThreshold || s.Find(current) != nil {
 		return current
 	}
 	candidates := slices.DeleteFunc(slices.Clone(s), func(position *Position) bool { return position.Stream.Class != current.Class })
-	// The other class can be far above the threshold, after rollbacks.
+	// Rollbacks can take the other class far above ReuseThreshold, so the total number of streams is checked too.
 	if len(candidates) == 0 || (len(candidates) < ReuseThreshold && len(s) < MaxStreamsPerOrigin/2) {
 		return current
 	}
@@ -206,11 +212,13 @@ func (s Set) HasApplied(marks []Mark) bool {
 	return true
 }
 
-// IsCoveredBy reports whether a renewal of the origin's incarnation current, which has stated marks,
-// covers the set. The set must have all that the origin stated. It must also have no other call event
-// in the streams of earlier incarnations, because an origin restored from an old disk holds no lease
-// for a join that it has forgotten. Such an origin may have continued one of those streams with
-// sequence numbers that it had already used, so there the digests must match too.
+// IsCoveredBy reports whether a renewal from the origin applies to the entries in the set. current is the origin's
+// incarnation, and stated has the positions that it has announced.
+//
+// The set must have every stated event. It must also have no further call event in the streams of earlier
+// incarnations, because an origin that was restored from an old disk holds no lease for a join that it has
+// forgotten. Such an origin may also have reused sequence numbers in one of those streams, so their digests must
+// match too.
 func (s Set) IsCoveredBy(stated []Mark, current event.Incarnation) bool {
 	for _, position := range s {
 		if position.Stream.Incarnation == current || position.Applied == 0 {
@@ -218,7 +226,8 @@ func (s Set) IsCoveredBy(stated []Mark, current event.Incarnation) bool {
 		}
 		mark := FindMark(stated, position.Stream)
 		if position.Applied > mark.Applied && position.Stream.Class == event.ClassControl {
-			// It needs no lease, and often arrives from a third server ahead of its push.
+			// A further control event is harmless, because it needs no lease. One often arrives from a third
+			// server before the origin's own copy.
 			continue
 		}
 		if position.Applied != mark.Applied || mark.Digest == (Digest{}) || position.getAppliedDigest() != mark.Digest {
@@ -233,7 +242,7 @@ func (s Set) ConflictsWith(marks []Mark) bool {
 	return slices.ContainsFunc(marks, func(mark Mark) bool { return s.GetMark(mark.Stream).ConflictsWith(mark) })
 }
 
-// Mark is a peer's statement of its Position.
+// Mark is a stream position as a server reports it to a peer. Its fields are those of Position.
 type Mark struct {
 	Stream            event.Stream
 	Complete, Applied uint64
@@ -241,7 +250,7 @@ type Mark struct {
 	Digest Digest
 }
 
-// Advance moves an origin's mark in its own stream to an event that it pushed.
+// Advance updates m, an origin's position in its own stream, for an event that the origin has sent.
 func (m *Mark) Advance(pushed *event.Event) {
 	sequence := pushed.Body.Sequence
 	switch {
@@ -288,7 +297,8 @@ func (m Mark) Encode() *pb.StreamMark {
 }
 
 const (
-	// ReuseThreshold is the number of streams of one class from which an origin adds no more.
+	// ReuseThreshold is the number of streams of one class at which an origin starts to reuse them; see
+	// SelectStream.
 	ReuseThreshold = 64
 	// MaxStreamsPerOrigin bounds the Set of an origin that ignores ReuseThreshold.
 	MaxStreamsPerOrigin = 2048

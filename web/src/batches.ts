@@ -1,4 +1,4 @@
-/** About 10 ms of the costliest work, which is the check of a signature for each item. */
+/** The costliest work is a signature check for each item, and this many take about 10 ms. */
 const batchSize = 64;
 
 function splitIntoBatches<Item>(items: readonly Item[]): Item[][] {
@@ -22,7 +22,7 @@ export async function mapInBatches<Item, Result>(
   return results;
 }
 
-/** Uses a message, because a background tab throttles timers. */
+/** Resolves in a later task. It uses a message instead of a timer, because a background tab throttles timers. */
 export function yieldToEventLoop(): Promise<void> {
   const { port1, port2 } = new MessageChannel();
   return new Promise((resolve) => {
@@ -34,7 +34,7 @@ export function yieldToEventLoop(): Promise<void> {
   });
 }
 
-/** After this long, a backlog of tasks lets the event loop run. */
+/** A TaskQueue with a backlog yields to the event loop after running for this long. */
 const maxSliceMs = 2;
 
 /** Runs asynchronous tasks one at a time, in order. A task that fails does not stop the later ones. */
@@ -52,7 +52,8 @@ export class TaskQueue {
 
   /** Returns a promise that resolves when `task` has finished or failed. */
   add(task: () => unknown): Promise<void> {
-    if (this.#length++ === 0) this.#sliceStartMs = performance.now();
+    if (this.#length === 0) this.#sliceStartMs = performance.now();
+    this.#length++;
     this.#tail = this.#tail
       .then(() => (performance.now() - this.#sliceStartMs < maxSliceMs ? task() : this.#startSlice().then(task)))
       .catch(this.onError)

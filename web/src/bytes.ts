@@ -28,7 +28,7 @@ export function decodeHex(text: string): Bytes {
   return bytes;
 }
 
-/** Letters have bit 6 set, and their low four bits count from 1. */
+/** Decodes one hexadecimal digit. Letters have bit 6 set, and their low four bits count from 1. */
 const decodeDigit = (code: number): number => (code & 15) + 9 * (code >> 6);
 
 /** Returns the low `size` bytes of `value`, big-endian. */
@@ -105,7 +105,7 @@ export class ScratchBuffer {
     return bytes;
   }
 
-  /** Returns the offset of `size` more bytes. */
+  /** Grows the contents by `size` bytes, and returns the offset of the new ones. */
   #extendBy(size: number): number {
     this.#size += size;
     if (this.#size > this.#bytes.length) {

@@ -78,7 +78,7 @@ export class Call {
   /** Adds a listener for later events, and returns a function that removes it. */
   on<Name extends keyof CallEvents>(name: Name, listener: (value: CallEvents[Name]) => void): () => void {
     const removeListener = this.#events.on(name, listener);
-    // The first key is older than most listeners, and nothing else would make them export it.
+    // The first key exists before most listeners are added, so they would otherwise never be told to export it.
     if (name === "senderKey" && this.#publishedKey) this.#events.emit("senderKey", undefined);
     return removeListener;
   }

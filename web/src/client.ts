@@ -49,7 +49,8 @@ export class Client {
       userId: options.userId ?? "",
       clock: options.clock ?? new SystemClock(),
       socketConstructor: options.WebSocket ?? WebSocket,
-      // Another class may have TLS settings that `fetch` lacks, and has no delay to avoid.
+      // The health check avoids Chromium's delay of new WebSockets. A custom class has no such delay, and may have TLS
+      // settings that `fetch` lacks.
       probeServer: options.WebSocket ? undefined : probeServer,
       getIdentityKey: () => (identityKey ??= generateIdentityKey()),
       findPin: (userId, deviceId) => this.#pins.get(formatPinKey(userId, deviceId)),
@@ -91,7 +92,7 @@ export class Client {
     }
   }
 
-  /** Is `join` without the wait, so listeners added at once see every event. */
+  /** Like `join`, but returns without waiting, so listeners that are added at once see every event. */
   startJoin(roomId: string, options: EntryOptions = {}): Call {
     const call = new Call(this.#device, roomId, options, this.#lobby);
     this.#lobby = undefined;

@@ -63,7 +63,7 @@ export class SystemClock implements Clock {
 
 let lastTimerId = 0;
 const workerTimers = new Map<number, () => void>();
-/** Undefined until the first timer, and null where there is none. */
+/** Undefined until the first timer, and null if the environment has no timer worker. */
 let timerWorker: Worker | null | undefined;
 
 /** Returns the one timer worker of this page. Node and workers are not throttled, and have none. */
@@ -73,7 +73,7 @@ function getTimerWorker(): Worker | null {
   if (typeof document === "undefined") return null;
   const warn = () => console.warn("rollcall: timer-worker.js did not load, so a background tab may drop out of calls");
   try {
-    // Bundlers recognise this exact form.
+    // Bundlers find a worker's file only in this exact form of `new Worker(new URL(...))`.
     timerWorker = new Worker(new URL("./timer-worker.js", import.meta.url), { type: "module" });
     timerWorker.onmessage = ({ data }: MessageEvent<number>) => workerTimers.get(data)?.();
     timerWorker.onerror = warn;

@@ -13,10 +13,10 @@ import {
 
 const subprotocol = "rollcall.v1.proto";
 const maxServerFrameSize = 32 << 20;
-/** A frame takes further messages up to these bounds, which are below the server's. */
+/** Queued messages are combined into one frame up to these limits, which are below the server's. */
 const maxBatchSize = 256 << 10;
 const maxBatchMessageCount = 1_024;
-/** P5: with this pace, a missing key is still requested within 10 s. */
+/** The cap on a server's stated write delay. With it, a missing key is still requested within 10 s (P5). */
 const maxPaceMs = 1_000;
 
 /** Returns how long the server now delays its writes. */

@@ -1,4 +1,5 @@
-// Dates messages by echo, so that clocks are never compared. See "Dating" in docs/protocol.md.
+// Computes when a message was written, from timestamps that each side echoes, so that the two clocks are never
+// compared. See "Dating" in docs/protocol.md.
 
 import type { Clock } from "./clock.js";
 
@@ -19,7 +20,10 @@ const getRateError = (interval: number) => Math.floor(interval / 1_000);
 /** The dating state of one connection. Create it before the dial begins. */
 export class Dating {
   readonly #openedAt: number;
-  /** Ages with the active time: a step of the wall clock must not move the bound forward. */
+  /**
+   * The last server timestamp. Its age is measured in active time, so that a step of the wall clock cannot move the
+   * bound forward.
+   */
   #sample: { serverTime: number; activeTime: number } | undefined;
 
   constructor(private readonly clock: Clock) {

@@ -65,7 +65,10 @@ export class FrameEncryptor {
     this.#counterLimit = key.firstCounter + reservedCounterCount;
   }
 
-  /** Takes a later export of the same track, and ignores an earlier one. The counter continues within a generation. */
+  /**
+   * Switches to a later export of the same track, and ignores an earlier one. The counter continues within a
+   * generation.
+   */
   updateKey(key: ExportedSenderKey): void {
     const { sender, index, firstCounter } = this.#exported;
     if (getTrack(key.firstCounter) !== getTrack(firstCounter)) {

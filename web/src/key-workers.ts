@@ -5,14 +5,14 @@ import { yieldToEventLoop } from "./batches.js";
 import { type PairwiseBatch, type PairwiseResult, runPairwiseBatch } from "./keyring/pairwise-cipher.js";
 
 const maxWorkerCount = 4;
-/** A worker has its next batch already when it finishes one. More would delay an urgent job. */
+/** With two batches in flight, a worker never waits for its next one. More would delay an urgent job. */
 const batchesPerWorker = 2;
 
 class KeyWorker {
   isReady = false;
   /** One for each batch in flight, oldest first. */
   readonly resolvers: ((results: PairwiseResult[] | null) => void)[] = [];
-  // Bundlers recognise this exact form.
+  // Bundlers find a worker's file only in this exact form of `new Worker(new URL(...))`.
   readonly #worker = new Worker(new URL("./key-worker.js", import.meta.url), { type: "module" });
 
   constructor() {
@@ -52,7 +52,9 @@ function warnOfFailure(): void {
   console.warn("rollcall: key-worker.js failed, so large calls are slower to join");
 }
 
-/** Starts the workers once, where there are any. Node runs WebCrypto on a thread pool by itself. */
+/**
+ * Starts the workers once, if the environment has `Worker`. Node needs none, since it runs WebCrypto on a thread pool.
+ */
 export function startKeyWorkers(): void {
   if (workers || typeof Worker === "undefined") return;
   workers = [];

@@ -58,9 +58,14 @@ export class Membership {
   rosterVersion = { replicaId: 0n, counter: 0n };
   /** The connection on which the ring's handles are valid. Each snapshot makes a new object. */
   #attachment: { readonly connection: Connection } | undefined;
-  /** Dates the last snapshot or delta with a confirmation, and at first the key pair. */
+  /**
+   * When the server wrote the last snapshot or delta with a confirmation. Until the first one, when the key pair was
+   * generated.
+   */
   #confirmedAt: number;
-  /** The last keep-alive that the server has applied, or zero if it has dated none. */
+  /**
+   * When the device wrote the last keep-alive that the server has applied, or zero if the server has not reported one.
+   */
   #leaseStartedAt = 0;
   #isStopped = false;
   #wakeAt = Infinity;
@@ -103,7 +108,9 @@ export class Membership {
     return encodeAge(this.options.clock.getTime() - this.#confirmedAt);
   }
 
-  /** Returns the `leaseAgeMs` of a Join, rounded up. It is zero if the server has dated no keep-alive. */
+  /**
+   * Returns the `leaseAgeMs` of a Join, rounded up. It is zero if the server has not reported an applied keep-alive.
+   */
   getLeaseAgeMs(): number {
     return this.#leaseStartedAt && encodeAge(this.options.clock.getTime() - this.#leaseStartedAt + millisecond);
   }
@@ -132,7 +139,7 @@ export class Membership {
     this.hasHadSnapshot = true;
     this.rosterVersion = { replicaId: snapshot.version?.replicaId ?? 0n, counter: snapshot.version?.counter ?? 0n };
     this.requestIdentities();
-    // The poll that follows takes as long again.
+    // In a large call, applying the snapshot and the poll that follows are each long, so they get separate tasks.
     if (members.length > smallCallSize) await yieldToEventLoop();
   }
 

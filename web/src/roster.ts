@@ -108,7 +108,8 @@ export class Roster {
     if (!record) {
       this.#recordsById.set(id, (record = { member, handle }));
       this.#changes.push({ kind: "added", member });
-      // A snapshot may have lacked the member only because a mirror had yet to return its join.
+      // The member is no longer reported as departed. A snapshot can omit one only because the server has not yet
+      // restored its join from a mirror.
       this.#departedIds.delete(id);
     } else if (record.member.isSender !== isSender || !areBytesEqual(record.member.applicationData, applicationData)) {
       this.#updateMember(record, member);
@@ -161,7 +162,8 @@ export class Roster {
     this.#unverifiedRecords.delete(record);
     record.identityFetch?.reject(new Error(`membership ${record.member.id} left the roster`));
     this.#changes.push({ kind: "removed", member: record.member, reason });
-    // Other servers answer for their own members.
+    // A resume reports only the members of the home server, since it cannot record the leave of another server's
+    // member.
     const own = this.getMember(this.ownId);
     const isLocal = own && getServerName(own) === getServerName(record.member);
     if (isLocal) addDeparture(this.#departedIds, record.member.id);

@@ -266,7 +266,8 @@ export class Session implements TransportListener {
     if (recordCount === 0 && !acknowledgeKeys) return undefined;
     const keyCount = (connection.keyRecordCount += recordCount);
     const receiver = this.membership?.isAttached(connection) ? this.membership.ring.receiver : undefined;
-    // The server repeats no key that is acknowledged, but a snapshot makes the ring ask.
+    // These keys are dropped but acknowledged, so the server will not repeat them. Resuming with a snapshot makes the
+    // ring request them.
     if (!receiver && recordCount > 0) this.membership?.forgetVersion();
     this.#queuedKeyCount += recordCount;
     const installation = receiver?.receiveKeys(keys, ({ sender }) => this.listener.handleKey(sender));

@@ -73,7 +73,7 @@ class Attachment {
         "the RTCPeerConnection needs encodedInsertableStreams: true, or its frames can bypass the encryption",
       );
     }
-    // Bundlers recognise this exact form.
+    // Bundlers find a worker's file only in this exact form of `new Worker(new URL(...))`.
     const used = (worker ??= new Worker(new URL("./transform-worker.js", import.meta.url), { type: "module" }));
     const handleFailure = () => {
       if (worker === used) worker = undefined;

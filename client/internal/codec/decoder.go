@@ -35,7 +35,7 @@ type rosterMessage struct {
 	delta     pb.RosterDelta
 }
 
-// frameDecoders keeps decoders out of idle connections.
+// frameDecoders is a pool, so that an idle connection holds no decoder.
 var frameDecoders = sync.Pool{New: func() any { return new(FrameDecoder) }}
 
 // TakeDecoder returns a decoder from a pool.

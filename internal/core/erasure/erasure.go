@@ -1,5 +1,6 @@
-// Package erasure keeps the erasures of users, and exchanges their requests and confirmations with the peers. Package
-// retention deletes their events.
+// Package erasure tracks erasures. An erasure is a server's request that every server delete the call events that
+// one of its users sent before a given time. The package stores them, sends this server's requests to its peers,
+// and collects their confirmations. Package retention does the deleting.
 package erasure
 
 import (
@@ -33,14 +34,16 @@ type Options struct {
 	Pipeline    *commit.Pipeline
 }
 
-// Table has every erasure for good, since a server that has not erased can send the events again. Its methods need a
-// turn of the core.
+// Table keeps every erasure permanently, because a server that has not erased the events can send them again. Its
+// methods must be called from the core's event loop.
 type Table struct {
 	options Options
 	byKey   map[erasureKey]*pb.Erasure
-	// pending has a copy of each erasure that is not done, which is replaced whenever its work starts again.
+	// pending has a copy of each erasure that is not done. The copy is replaced whenever the erasure must be
+	// repeated, so that FinishErasure can detect that by comparing pointers.
 	pending map[erasureKey]*pb.Erasure
-	// latestBeforeMs is by origin. It spares new events the lookup.
+	// latestBeforeMs is the greatest BeforeMs among the erasures of each origin. No erasure covers a later event,
+	// so ObserveEvent need not hash its sender.
 	latestBeforeMs map[string]int64
 	// deferred has the requests that arrived before MarkReplayed.
 	deferred    []*pb.Erasure
@@ -67,7 +70,8 @@ func (t *Table) EraseUser(userID string, untilMs int64) {
 	t.commitErasure(&pb.Erasure{Origin: t.options.ServerName, UserHash: userHash[:], BeforeMs: max(untilMs, t.FindOwn(userID).GetBeforeMs()) + 1})
 }
 
-// ListPending returns the erasures that are not done. A changed erasure is a new pointer.
+// ListPending returns the erasures that are not done. An erasure that has changed since an earlier call is
+// returned as a new pointer.
 func (t *Table) ListPending() []*pb.Erasure { return slices.Collect(maps.Values(t.pending)) }
 
 // FinishErasure confirms an erasure of ListPending, unless it has changed since.
@@ -80,7 +84,8 @@ func (t *Table) FinishErasure(finished *pb.Erasure) {
 	}
 }
 
-// addErasure keeps a link to each server that has not confirmed.
+// addErasure adds or replaces an erasure in memory, and keeps a link open to each server that has not confirmed
+// it.
 func (t *Table) addErasure(added *pb.Erasure) {
 	key := getErasureKey(added)
 	for _, name := range added.UnconfirmedServers {
@@ -120,7 +125,8 @@ func (t *Table) commitErasure(requested *pb.Erasure) {
 	}
 }
 
-// ObserveEvent follows the arrival of a call event, which an erasure may cover.
+// ObserveEvent must be called for each newly stored event. If an erasure covers the event, that erasure becomes
+// pending again.
 func (t *Table) ObserveEvent(stored *event.Event) {
 	if stored.Stream.Class != event.ClassCall || stored.Body.CreatedAtMs >= t.latestBeforeMs[stored.Stream.Origin] {
 		return
@@ -138,7 +144,7 @@ func (t *Table) sendRequest(p *replication.Peer, erasure *pb.Erasure) {
 	t.options.Replication.SendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_ErasureRequest{ErasureRequest: request}})
 }
 
-// RepeatRequests follows the start of a link.
+// RepeatRequests sends p every request that it has not confirmed. It must be called when the link to p comes up.
 func (t *Table) RepeatRequests(p *replication.Peer) {
 	for _, erasure := range t.byKey {
 		if slices.Contains(erasure.UnconfirmedServers, p.Name) {
@@ -160,7 +166,8 @@ func (t *Table) HandleRequest(p *replication.Peer, request *pb.Erasure) {
 	if t.hasReplayed {
 		t.commitErasure(erasure)
 	} else {
-		// Nothing may be logged before the mirrors are replayed.
+		// Applying the request appends to the mirrored log, which must wait until the log has been recovered from
+		// the mirrors.
 		t.deferred = append(t.deferred, erasure)
 	}
 	if known := t.byKey[getErasureKey(erasure)]; known.GetBeforeMs() >= request.BeforeMs {
@@ -168,7 +175,7 @@ func (t *Table) HandleRequest(p *replication.Peer, request *pb.Erasure) {
 	}
 }
 
-// MarkReplayed follows the replay of the mirrors.
+// MarkReplayed records that recovery from the mirrors has ended, and handles the requests that waited for it.
 func (t *Table) MarkReplayed() {
 	t.hasReplayed = true
 	for _, erasure := range t.deferred {

@@ -38,7 +38,8 @@ func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (
 		}
 		for _, userID := range result.UserIds {
 			previousCount := s.countPermittedMemberships(userID)
-			// The wall clock lets a rule outrank one that this server has forgotten with its disk.
+			// The revision is at least the wall clock time, so that the new rule also overrides one that was lost
+			// with the disk and is restored from a mirror later.
 			revision := max(s.accessRules[accessKey{userID, request.DeviceId}].GetRevision()+1, s.options.Clock.WallTime().UnixMilli())
 			rule := &pb.AccessRule{UserId: userID, DeviceId: request.DeviceId, IsDenied: request.IsDenied, Revision: revision}
 			s.applyAccessRule(rule)
@@ -51,7 +52,8 @@ func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (
 	return attachResult(receipt, result), err
 }
 
-// resolveAccessTarget seeks the target of a denial among the users in rooms, and that of its lifting among the denials.
+// resolveAccessTarget resolves the user ID in request. For a suspension or a revocation it searches the users who
+// are in a room, and for a reinstatement those who are denied access.
 func (s *Service) resolveAccessTarget(request *pb.SetAccessRequest) (*pb.ModerationResult, error) {
 	if request.DeviceId != "" {
 		if err := event.ValidateDeviceID(request.DeviceId); err != nil {
@@ -74,7 +76,8 @@ func (s *Service) resolveAccessTarget(request *pb.SetAccessRequest) (*pb.Moderat
 	return result, s.checkAccessTarget(result.UserIds[0], request)
 }
 
-// checkAccessTarget refuses another server's user, and the revocation of a device ID that is a live one in another case.
+// checkAccessTarget refuses a user of another server. It also refuses to revoke a device ID that differs only in
+// letter case from one that is in a call, which is probably a typing error.
 func (s *Service) checkAccessTarget(userID string, request *pb.SetAccessRequest) error {
 	if event.GetServerName(userID) != s.options.ServerName {
 		return apierror.WrapInvalidArgument(fmt.Errorf("user %s is not a user of server %s", userID, s.options.ServerName))
@@ -122,7 +125,8 @@ func (s *Service) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, 
 	return denials, err
 }
 
-// applyAccessRule has the next seal end the memberships that the rule denies.
+// applyAccessRule stores rule unless a later revision is known. The memberships that it denies end in the core's
+// current batch.
 func (s *Service) applyAccessRule(rule *pb.AccessRule) {
 	key := accessKey{rule.UserId, rule.DeviceId}
 	if rule.Revision <= s.accessRules[key].GetRevision() {

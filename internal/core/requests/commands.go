@@ -15,7 +15,8 @@ func (s *Service) commitRequest(ctx context.Context, change func() (*event.Event
 	return s.host.Write(ctx, func(finish func(*event.Event, error)) { finish(change()) })
 }
 
-// findMemberRoom is findJoinedRoom for a room whose resolved state has every acknowledged event.
+// findMemberRoom is like findJoinedRoom, but returns a busy error until the room's resolved state includes every
+// acknowledged event.
 func (s *Service) findMemberRoom(roomID, userID string) (*Room, error) {
 	r, err := s.findJoinedRoom(roomID, userID)
 	if err != nil {
@@ -24,8 +25,8 @@ func (s *Service) findMemberRoom(roomID, userID string) (*Room, error) {
 	return r, r.CheckIdle()
 }
 
-// findJoinedRoom returns a room that userID has joined, and from which no waiting ban or kick excludes it. Anyone
-// else gets the same error whether or not the room exists.
+// findJoinedRoom returns the room if userID has joined it, and no ban or kick of userID is waiting to be attached
+// to its graph. Any other user gets the same error whether or not the room exists.
 func (s *Service) findJoinedRoom(roomID, userID string) (*Room, error) {
 	if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(roomID)), s.host.CheckReady(), s.checkAccess(userID, "")); err != nil {
 		return nil, err
@@ -50,8 +51,8 @@ func (s *Service) commitControl(ctx context.Context, roomID, userID string, buil
 	return s.commitControls(ctx, roomID, userID, func(r *Room, commit func(*pb.Event, error) error) error { return commit(build(r)) })
 }
 
-// commitControls runs change, which passes commit each event of the member userID, or the reason to refuse it.
-// The receipt is that of the last event.
+// commitControls commits several control events on behalf of the member userID. change calls commit with each
+// event, or with the error that prevented building it. The receipt is that of the last event.
 func (s *Service) commitControls(ctx context.Context, roomID, userID string, change func(r *Room, commit func(*pb.Event, error) error) error) (*pb.Receipt, error) {
 	return s.commitRequest(ctx, func() (committed *event.Event, err error) {
 		r, err := s.findJoinedRoom(roomID, userID)
@@ -60,7 +61,8 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, cha
 		}
 		err = change(r, func(body *pb.Event, err error) error {
 			if err != nil {
-				// During a resolution, the state that change read may lack an acknowledged event.
+				// While the room's state is being resolved, err may be based on a stale state. The busy error
+				// makes the request run again afterwards.
 				return cmp.Or(r.CheckIdle(), err)
 			}
 			body.Sender = userID
@@ -136,12 +138,13 @@ var (
 	ActionUnban  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, intent: pb.Intent_INTENT_UNBAN}
 )
 
-// anyRelation has the memberships of every user whom a room knows.
+// anyRelation lists every membership that a user can have in a room's state.
 var anyRelation = []pb.RoomMembership{
 	pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, pb.RoomMembership_ROOM_MEMBERSHIP_BAN,
 }
 
-// ChangeMember applies action to the user typedID on behalf of userID.
+// ChangeMember applies action on behalf of userID. typedID is the target's user ID as the moderator typed it; see
+// resolveTarget.
 func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID string, action MemberAction, reason string) (*pb.Receipt, error) {
 	relations := anyRelation
 	if action == ActionUnban {
@@ -203,7 +206,9 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 	return attachResult(receipt, result), err
 }
 
-// buildRemoval returns an event that replaces the moderator's previous one, so it repeats what still awaits its leave.
+// buildRemoval returns an event that removes the matching devices from the call. In the room's state it replaces
+// this moderator's previous removal of targetID, so it also names the memberships that were removed earlier and
+// whose leaves have not arrived.
 func (r *Room) buildRemoval(targetID, deviceID string) (*pb.Event, error) {
 	removal := &pb.CallRemoval{UserId: targetID}
 	matchCount := 0

@@ -10,7 +10,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// EraseUser starts the erasure of the local users userIDs. newestEventMs dates the newest of their stored events.
+// EraseUser starts the erasure of the local users userIDs. newestEventMs is the timestamp of the newest of their
+// stored events.
 func (s *Service) EraseUser(ctx context.Context, userIDs []string, newestEventMs int64) (*pb.Receipt, error) {
 	return s.commitRequest(ctx, func() (*event.Event, error) {
 		for _, userID := range userIDs {

@@ -25,8 +25,8 @@ func (s *Service) readRoom(ctx context.Context, roomID, userID string, read func
 	})
 }
 
-// GetRoom returns a room's resolved state. Each page of members has a turn of its own, so a later page
-// can show a later state.
+// GetRoom returns a room's resolved state. It reads each page of members in a separate turn, so a later page can
+// show a later state.
 func (s *Service) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRoomResponse, error) {
 	var response *pb.GetRoomResponse
 	var state *roomgraph.Graph
@@ -37,7 +37,7 @@ func (s *Service) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRo
 			if err != nil {
 				return err
 			}
-			// The list starts again after a rebuild or a load, which number the keys anew.
+			// A rebuilt or reloaded graph numbers its state keys differently, so the listing starts again.
 			if r.getState() != state {
 				if err := r.CheckIdle(); err != nil {
 					return err
@@ -56,7 +56,7 @@ func (s *Service) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRo
 	return response, nil
 }
 
-// describeRoom omits the members.
+// describeRoom returns the settings and the call entries of r, without its member list.
 func (s *Service) describeRoom(r *Room) *pb.GetRoomResponse {
 	response := describeSettings(r)
 	response.Entries = s.listEntries(r, func(entry *roster.Entry) bool {

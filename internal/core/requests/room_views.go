@@ -28,7 +28,8 @@ func (s *Service) GetRoomView(ctx context.Context, roomID, userID string, view p
 	return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "view %d is unknown", view)
 }
 
-// getReadableRoom is GetRoom without the attendance that only a moderator reads: a join of the call also joins the room.
+// getReadableRoom is like GetRoom, but shows a non-moderator no member who has entered the room and is not in the
+// call now. Joining the call also joins the room, so that list would reveal past attendance.
 func (s *Service) getReadableRoom(ctx context.Context, roomID, userID string) (*pb.GetRoomResponse, error) {
 	response, err := s.GetRoom(ctx, roomID, userID)
 	if err != nil {
@@ -48,12 +49,13 @@ func (s *Service) getReadableRoom(ctx context.Context, roomID, userID string) (*
 	return response, nil
 }
 
-// hasEnteredRoom is false for an invite and a ban, which need no act of their user.
+// hasEnteredRoom reports whether member's state suggests that the user has been in the room. An invite or a ban
+// does not, because another user sets it.
 func hasEnteredRoom(member *pb.RoomMember) bool {
 	return member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE && member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_BAN
 }
 
-// describeSettings omits the members and the entries.
+// describeSettings returns the settings of r, without its member list and call entries.
 func describeSettings(r *Room) *pb.GetRoomResponse {
 	return &pb.GetRoomResponse{
 		Name:        r.getState().GetName(),

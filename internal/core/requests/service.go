@@ -1,5 +1,9 @@
-// Package requests executes the requests of the API in turns of the core: it resolves their targets, builds their
-// events and their responses, and keeps the state that only they need (access rules, watchers, roster queries).
+// Package requests executes the requests of the HTTP API. It resolves their targets, builds their events and
+// responses, and keeps the state that only they need: access rules, roster watchers and roster queries.
+//
+// That work runs in turns. A turn is the handling of one input by the core's event loop, which has exclusive
+// access to the core's state. A room that is being loaded or resolved in the background returns a busy error, and
+// the Host repeats the request once the room is idle.
 package requests
 
 import (
@@ -19,16 +23,19 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Host is the core. Its other methods may be called only from the functions that the first five run.
+// Host is the core, as requests see it. The first five methods may be called from any goroutine. The others may be
+// called only during a turn, that is, from a function passed to one of the first four.
 type Host interface {
-	// Write calls start in a turn of a ready server, and again after the room of a busy error has become idle. It returns
-	// the receipt of the event, which may be nil, that start passes to finish in that turn or a later one.
+	// Write calls start in a turn once the server is ready, and again if it fails with a busy error. start must
+	// call finish, in that turn or a later one. Write returns the receipt for the event passed to finish, which
+	// may be nil.
 	Write(ctx context.Context, start func(finish func(*event.Event, error))) (*pb.Receipt, error)
-	// Run calls change in a turn, and again after the room of a busy error has become idle.
+	// Run calls change in a turn, and again if it fails with a busy error.
 	Run(ctx context.Context, change func() error) error
-	// Read is Run, but returns only when all that read saw is durable.
+	// Read is like Run, but returns only when all the state that read saw is durable.
 	Read(ctx context.Context, read func() error) error
-	// RunWithRosters calls change in a turn in which the selected rooms' rosters omit no member that is expected back.
+	// RunWithRosters calls change in a turn, once the rosters of the selected rooms no longer omit members that
+	// are expected to return within seconds, as they do just after a restart.
 	RunWithRosters(ctx context.Context, isSelected func(roomID string) bool, change func()) error
 	// Wait reads from signal, unless ctx ends or the core stops first.
 	Wait(ctx context.Context, signal <-chan struct{}) error
@@ -42,13 +49,15 @@ type Host interface {
 	// FindRoom loads a room if needed. It returns nil for an unknown room, or with a busy error.
 	FindRoom(roomID string) (*Room, error)
 	ListRooms(isSelected func(roomID string) bool) iter.Seq[*Room]
-	// ListLoadingRooms returns the IDs of the rooms that ListRooms omits until a job has loaded them.
+	// ListLoadingRooms returns the IDs of the rooms that are being loaded in the background. ListRooms omits
+	// those.
 	ListLoadingRooms() iter.Seq[string]
 	// CreateRoom commits the create event of a new room.
 	CreateRoom(userID string) (*Room, *event.Event, error)
-	// JoinRoom calls finish in this turn or a later one, with nil if userID is a member already.
+	// JoinRoom joins userID to the room, and calls finish in this turn or a later one. The event is nil if userID
+	// is a member already.
 	JoinRoom(roomID, userID string, finish func(*event.Event, error))
-	// SendToPeer reports whether the server serverName has a link, and then sends message.
+	// SendToPeer sends message to serverName if a link to it is up, and reports whether one is.
 	SendToPeer(serverName string, message *pb.ReplicationMessage) bool
 }
 
@@ -65,7 +74,8 @@ type RoomHost interface {
 	GetExclusion(entry *roster.Entry) pb.LeaveReason
 	// CheckIdle returns a busy error while the resolved state may lack an acknowledged event.
 	CheckIdle() error
-	// CheckCaughtUp returns a busy error while a load or a replay may have left a ban unapplied.
+	// CheckCaughtUp returns a busy error while a ban may be unapplied, because the room's events are still being
+	// loaded or restored from a mirror.
 	CheckCaughtUp() error
 	// CheckRoster fails while the roster omits members that are expected back within seconds.
 	CheckRoster() error

@@ -12,9 +12,11 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// resolveTarget turns the user ID that a moderator or an operator typed into those of its event.ListLoginIDs for
-// which isKnown holds, or else into all of them. It refuses an unknown ID that resembles a known one, which it
-// seeks among likelyIDs and the ID's lower-case and upper-case forms.
+// resolveTarget resolves typedID, a user ID as a moderator or an operator typed it. The candidates are
+// event.ListLoginIDs(typedID). It returns those for which isKnown holds, or all of them if there is none.
+//
+// It fails if no candidate is known but a known ID differs only in case or encoding. It looks for such an ID among
+// likelyIDs, and the lower-case and upper-case forms of typedID.
 func resolveTarget(typedID string, isKnown func(userID string) bool, likelyIDs iter.Seq[string]) (*pb.ModerationResult, error) {
 	loginIDs, err := event.ListLoginIDs(typedID)
 	if err != nil {
@@ -35,8 +37,9 @@ func resolveTarget(typedID string, isKnown func(userID string) bool, likelyIDs i
 	return &pb.ModerationResult{UserIds: loginIDs}, nil
 }
 
-// commitModeration resolves typedID to users who have one of the relations to the room, and commits the event that build returns for
-// each. If no user has, it returns the error of build, or commits events for users whom the room does not know yet.
+// commitModeration resolves typedID to the users whose room membership is one of relations, and commits the event
+// that build returns for each. If there is no such user, it calls build for every candidate of resolveTarget, so
+// build decides whether an unknown user is an error.
 func (s *Service) commitModeration(ctx context.Context, roomID, userID, typedID string, relations []pb.RoomMembership,
 	build func(r *Room, targetID string) (*pb.Event, error),
 ) (*pb.Receipt, error) {

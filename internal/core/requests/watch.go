@@ -103,8 +103,9 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 	}
 }
 
-// isOutdatedAt reports whether a member that was on a roster at readAt must not be added to a stream at now. P3: it may
-// have left during a pause or a slow commit. The next stream begins with the present roster.
+// isOutdatedAt reports whether a roster that was read at readAt is too old to send at now. A member may have left
+// during a pause or a slow commit, and adding it that late would break P3. The watcher's stream ends instead, and
+// its next stream begins with the current roster.
 func isOutdatedAt(readAt, now clock.Time) bool { return now.Sub(readAt) >= limits.LinkTimeout }
 
 func (s *Service) newRosterChange(roomID string, entry *roster.Entry, reason pb.LeaveReason) *pb.RosterChange {
@@ -112,7 +113,8 @@ func (s *Service) newRosterChange(roomID string, entry *roster.Entry, reason pb.
 }
 
 func (s *Service) appendRoster(response *pb.WatchRostersResponse, r *Room) {
-	// Until a replay is attached, it hides members whose leases run.
+	// While the room catches up, its roster hides local members that still have a running lease. They are reported
+	// as absent, so that an SFU keeps forwarding for them.
 	isCatchingUp := r.CheckCaughtUp() != nil
 	for entry := range r.Own.Entries.ListEntries() {
 		if !entry.WasListed() && (isCatchingUp || r.Own.Entries.IsAbsent(entry)) {
@@ -126,7 +128,8 @@ func (s *Service) appendRoster(response *pb.WatchRostersResponse, r *Room) {
 	}
 }
 
-// appendStoredMembers names this server's members of a loading room as absent, since their omission would mean a leave.
+// appendStoredMembers reports this server's members of a room that is still loading as absent. If they were
+// omitted, the watcher would conclude that they had left.
 func (s *Service) appendStoredMembers(response *pb.WatchRostersResponse, roomID string) {
 	stored, err := s.host.GetStore().ReadRoomWithoutGraph(store.HashRoomID(roomID))
 	s.host.CheckStore(err)

@@ -16,14 +16,17 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// A compaction closes the current segment, and copies what is still needed of all closed ones to a snapshot segment,
-// which sorts between them and the next. The snapshot is pushed like any earlier segment while it grows. Its last
-// record names the segments that it supersedes, so whoever has that record can delete them, and nobody else does.
+// A compaction removes deleted events from the log. It closes the current segment, and copies the records that are
+// still needed from all closed segments to a new snapshot segment, which sorts after them and before the next
+// current one. The snapshot is pushed to the mirrors while it is being written. Its last record lists the segments
+// that it supersedes, so a server deletes those only when it has the whole snapshot.
 
 const (
-	// snapshotChunkSize bounds how much of a snapshot a receipt waits behind.
+	// snapshotChunkSize bounds the snapshot data that is queued ahead of a new record, and so the delay that a
+	// compaction adds to an acknowledgement.
 	snapshotChunkSize = 64 << 10
-	// maxSupersededCount bounds the last record. A copy of an older segment is fetched again, and goes with the next compaction.
+	// maxSupersededCount bounds the segments that a snapshot's last record lists. If a mirror still has an
+	// unlisted old segment, this server fetches it again, and the next compaction removes it.
 	maxSupersededCount = 10_000
 	pollInterval       = 10 * time.Millisecond
 )
@@ -75,7 +78,8 @@ func (m *Mirror) closeCurrentSegment(ctx context.Context) (closed []ownSegment, 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.log.needsRotation = true
-	for m.rotateIfDurable(); m.log.needsRotation && err == nil; {
+	m.rotateIfDurable()
+	for m.log.needsRotation && err == nil {
 		m.mutex.Unlock()
 		err = m.options.Clock.Sleep(ctx, pollInterval)
 		m.mutex.Lock()
@@ -86,13 +90,15 @@ func (m *Mirror) closeCurrentSegment(ctx context.Context) (closed []ownSegment, 
 	return closed, err
 }
 
-// rotateIfDurable needs m.mutex.
+// rotateIfDurable closes the current segment and starts a new one, if that was requested and all its records are
+// durable. The caller must hold m.mutex.
 func (m *Mirror) rotateIfDurable() {
 	log := &m.log
 	if !log.needsRotation || log.durableCount < log.current.RecordCount {
 		return
 	}
-	if log.needsRotation = false; log.current.RecordCount == 0 {
+	log.needsRotation = false
+	if log.current.RecordCount == 0 {
 		return
 	}
 	log.insertEarlier(&ownSegment{header: log.currentHeader, stored: log.current})
@@ -107,7 +113,7 @@ type snapshotWriter struct {
 	*Mirror
 	segment ownSegment
 	sealer  sealer
-	// payloads are not stored yet, and have size bytes.
+	// payloads have not been written to the store yet. size is their total length.
 	payloads [][]byte
 	size     int
 }
@@ -147,7 +153,8 @@ func (w *snapshotWriter) addPayload(ctx context.Context, payload []byte) error {
 	return w.flush(ctx)
 }
 
-// flush stores the payloads. It waits until the live mirrors have them and then as long again, which leaves half of each link to other traffic.
+// flush stores the payloads, waits until the mirrors that are up to date have them, and then sleeps for as long as
+// that took. A compaction thus uses at most half of each link.
 func (w *snapshotWriter) flush(ctx context.Context) error {
 	if len(w.payloads) == 0 {
 		return nil
@@ -186,7 +193,8 @@ func (w *snapshotWriter) isAwaitingMirror() bool {
 	})
 }
 
-// encodeSnapshotEnd lists inputs first, and then what earlier snapshots superseded.
+// encodeSnapshotEnd returns the last record of a snapshot. It lists inputs, and then the segments that earlier
+// snapshots superseded.
 func (m *Mirror) encodeSnapshotEnd(inputs []ownSegment) []byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -203,7 +211,8 @@ func (m *Mirror) encodeSnapshotEnd(inputs []ownSegment) []byte {
 	return encodeRecord(end)
 }
 
-// decodeSnapshotEnd returns nil unless payload is the last record of a complete snapshot.
+// decodeSnapshotEnd returns the superseded segments if payload is the last record of a snapshot, and nil
+// otherwise.
 func decodeSnapshotEnd(header segmentHeader, payload []byte) []*pb.MirrorSegment {
 	end := &pb.MirrorSnapshotEnd{}
 	if !header.isSnapshot || (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, end) != nil {
@@ -212,7 +221,8 @@ func decodeSnapshotEnd(header segmentHeader, payload []byte) []*pb.MirrorSegment
 	return end.Superseded
 }
 
-// recordSnapshotEnd takes the last stored payload of segment.
+// recordSnapshotEnd marks segment as complete and records what it supersedes, if payload, its last stored record,
+// ends a snapshot.
 func (l *ownLog) recordSnapshotEnd(segment *ownSegment, payload []byte) {
 	for _, superseded := range decodeSnapshotEnd(segment.header, payload) {
 		incarnation := event.Incarnation(superseded.GetIncarnation())
@@ -238,12 +248,13 @@ func (l *ownLog) isSuperseded(incarnation event.Incarnation, recordCount uint64)
 	return recordCount > 0 && recordCount <= l.superseded[incarnation]
 }
 
-// hasSegment reports whether the store has the records of listed, or a snapshot in their place.
+// hasSegment reports whether the store has all the records of listed, or a snapshot that supersedes them.
 func (l *ownLog) hasSegment(listed listedSegment) bool {
 	return l.getEarlier(listed.header).RecordCount >= listed.recordCount || l.isSuperseded(listed.header.incarnation, listed.recordCount)
 }
 
-// listSuperseded returns the segments that a copy with counts can delete, because this server has.
+// listSuperseded returns the segments in counts, a mirror's copy, that a snapshot supersedes and that this server
+// has already deleted.
 func (l *ownLog) listSuperseded(counts recordCounts) (incarnations []event.Incarnation) {
 	isStored := map[event.Incarnation]bool{}
 	for _, segment := range l.earlier {
@@ -257,7 +268,7 @@ func (l *ownLog) listSuperseded(counts recordCounts) (incarnations []event.Incar
 	return incarnations
 }
 
-// deleteSuperseded needs m.earlierLock.
+// deleteSuperseded deletes the superseded segments from the store. The caller must hold m.earlierLock.
 func (m *Mirror) deleteSuperseded() error {
 	batch := m.options.Store.NewBatch()
 	m.mutex.Lock()
@@ -274,8 +285,9 @@ func (m *Mirror) deleteSuperseded() error {
 	return m.options.Store.Apply(batch)
 }
 
-// emptyFullCopy has one mirror start again that refused the log and would have space for it without the superseded
-// segments. It waits while the other mirror is being refilled. It needs m.mutex.
+// emptyFullCopy handles a mirror that is over its quota only because it still holds superseded segments. It tells
+// that mirror to delete its copy, which is then pushed again. It does nothing while another mirror is being
+// refilled, so that one copy remains. The caller must hold m.mutex.
 func (m *Mirror) emptyFullCopy() {
 	var full *session
 	for _, name := range m.chosen {

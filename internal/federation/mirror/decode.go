@@ -8,7 +8,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxFieldCount fits the largest inventory.
+// maxFieldCount is the number of protobuf fields in the largest valid message, an inventory of maxSegmentCount
+// segments.
 const maxFieldCount = 4*maxSegmentCount + 2
 
 func decodeMessage(payload []byte) (*pb.MirrorMessage, error) {

@@ -21,8 +21,8 @@ type fetchPlan struct {
 	ranges       []missingRange
 }
 
-// fetchMissing asks one peer for the earliest missing records, unless a recent fetch is outstanding.
-// pending has the record counts that are about to be replayed. It needs r.mutex.
+// fetchMissing asks one peer for the earliest missing records, unless a recent fetch is outstanding. pending has
+// the record counts that the store is about to reach. The caller must hold r.mutex.
 func (r *recovery) fetchMissing(pending recordCounts) {
 	// The replay order is known only from all inventories together.
 	if !r.isPastTimeout && !r.haveMirrorsAnswered() {
@@ -52,7 +52,8 @@ func (r *recovery) fetchMissing(pending recordCounts) {
 	plan.session.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_Fetch{Fetch: fetch}})
 }
 
-// listFetchable returns nothing if s cannot be asked now. It needs r.mutex.
+// listFetchable returns the records that s has and the store lacks, or nothing if s cannot be asked now. The
+// caller must hold r.mutex.
 func (r *recovery) listFetchable(s *session, pending recordCounts) (ranges []missingRange) {
 	if s.source.isFaulty || s.source.fetchedAt != 0 || r.isDrained(s) {
 		return nil
@@ -66,8 +67,9 @@ func (r *recovery) listFetchable(s *session, pending recordCounts) (ranges []mis
 	return ranges
 }
 
-// choosePlan picks, among the peers that have failed least, the one with the earliest records. It
-// cuts that plan after its first difference from another, which may have the records that come next.
+// choosePlan selects, among the peers with the fewest failures, the one that has the earliest missing records. It
+// truncates that plan after the first range in which another peer's plan differs, because that peer may have the
+// records that must be replayed next.
 func choosePlan(plans []fetchPlan) fetchPlan {
 	compareRanges := func(a, b missingRange) int {
 		return cmp.Or(a.header.compare(b.header), cmp.Compare(b.endIndex, a.endIndex))

@@ -18,9 +18,10 @@ const fetchChunkSize = 4 << 20
 type heldLog struct {
 	segments map[event.Incarnation]store.LogSegment
 	size     uint64
-	// isComplete is the stored mark that the owner once filled this copy.
+	// isComplete is a stored flag. It means that at some time the owner had pushed its whole log to this copy.
 	isComplete bool
-	// isConfirmed is set if the owner did so in this incarnation, which no rollback can have undone.
+	// isConfirmed is set if the owner has completed the copy since this server started. Unlike isComplete, it
+	// cannot come from a disk that was rolled back.
 	isConfirmed bool
 }
 
@@ -44,8 +45,9 @@ type holderState struct {
 	isRefusalSent                   bool
 	// announced is the is_complete of the latest inventory, or nil before the first.
 	announced *bool
-	// wasComplete and wasConfirmed are the marks of the copy that the first inventory listed. A copy that
-	// the owner has refilled since says nothing about the owner's disk.
+	// wasComplete and wasConfirmed are the flags that the copy had at this link's first inventory. Later values
+	// are not announced: if the owner has refilled the copy from its own disk, the copy cannot show whether that
+	// disk lost records.
 	wasComplete, wasConfirmed bool
 }
 
@@ -181,13 +183,14 @@ func (m *Mirror) handleFetch(s *session, fetch *pb.MirrorFetch) error {
 	return nil
 }
 
-// statement is a message that is true once everything applied before it was composed is synced.
+// statement is an inventory or an acknowledgement that describes applied writes. It may be sent only after those
+// writes are synced.
 type statement struct {
 	session *session
 	message *pb.MirrorMessage
 }
 
-// runSyncs sends inventories and acknowledgements, all those that are due behind one fsync.
+// runSyncs sends inventories and acknowledgements. All that are due share one fsync.
 func (m *Mirror) runSyncs(ctx context.Context) error {
 	for {
 		if err := m.syncSignal.wait(ctx); err != nil {
@@ -243,15 +246,17 @@ func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {
 
 func (m *Mirror) addHeaders(owner string, inventory *pb.MirrorInventory) (err error) {
 	for _, segment := range inventory.GetSegments() {
-		if segment.SealedHeader, err = m.readHeader(owner, event.Incarnation(segment.GetIncarnation())); err != nil {
+		segment.SealedHeader, err = m.readHeader(owner, event.Incarnation(segment.GetIncarnation()))
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// markHeldLogsIncomplete clears the completeness of the copies that their owners have not confirmed since
-// the start. A disk that lacks records of its own log was rolled back, and lacks theirs too.
+// markHeldLogsIncomplete clears isComplete of each copy that its owner has not completed since this server
+// started. It is called when this server's disk lacks records of its own log: that disk was rolled back, so it
+// probably lacks records of the other logs too.
 func (m *Mirror) markHeldLogsIncomplete(batch *store.Batch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

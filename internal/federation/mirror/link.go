@@ -59,14 +59,16 @@ func (m *Mirror) readChunk(owner string, ranges []recordRange, targetSize int) (
 	return runs, size, nil
 }
 
-// send queues message. The protocol has no retransmission, so a drop ends the link.
+// send queues message on the link. The protocol has no retransmission, so it closes the link if the queue is full.
 func (s *session) send(lane federation.Lane, message *pb.MirrorMessage) {
 	payload, err := proto.Marshal(message)
-	if err == nil && !s.link.Send(lane, payload) {
-		err = errors.New("the queue of a mirror lane is full")
-	}
 	if err != nil {
 		s.link.Close(err)
+		return
+	}
+	isQueued := s.link.Send(lane, payload)
+	if !isQueued {
+		s.link.Close(errors.New("the queue of a mirror lane is full"))
 	}
 }
 

@@ -24,7 +24,7 @@ type ownSegment struct {
 
 // ownLog describes this server's log in the store.
 type ownLog struct {
-	// earlier has every segment but current, in replay order. Each change increments earlierVersion.
+	// earlier has every segment except current, in replay order. Each change increments earlierVersion.
 	earlier        []*ownSegment
 	earlierVersion int
 	// current is empty until the first Append.
@@ -38,7 +38,7 @@ type ownLog struct {
 	baseIndex uint64
 	// needsRotation closes current as soon as all its records are durable.
 	needsRotation bool
-	// superseded is what the complete snapshots replace.
+	// superseded has the segments that complete snapshots replace, with their record counts.
 	superseded recordCounts
 }
 
@@ -117,10 +117,10 @@ func (l *ownLog) countMissing(counts recordCounts) uint64 {
 	return countRecords(l.listMissing(counts, true))
 }
 
-// Append adds payload to the log as part of batch, and returns its index, which starts at 1. Calls
-// must be serial, and batches applied in the order of the calls. The first call places this
-// incarnation after every one known by then, so it should follow WaitRecovered. A payload larger
-// than MaxPayloadSize is never mirrored, and neither is any after it.
+// Append adds payload to the log as part of batch, and returns its index, which starts at 1. Calls must be serial,
+// and their batches must be applied in the same order. The first call orders the new segment after every segment
+// known by then, so it should come after WaitRecovered. A payload larger than MaxPayloadSize is never mirrored,
+// and neither is any after it.
 func (m *Mirror) Append(batch *store.Batch, payload []byte) (index uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

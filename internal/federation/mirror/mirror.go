@@ -1,14 +1,15 @@
-// Package mirror copies a server's log to two peers, holds the logs of the peers that chose it, and
-// recovers what the server's own disk lacks.
+// Package mirror copies a server's log to two peers, its mirrors. It also holds the logs of the peers whose mirror
+// this server is, and recovers the records that the server's own disk lacks.
 //
-// The log has one record for each commit and one segment for each incarnation. Records are sealed
-// under a key of their incarnation with their index as the nonce, so a mirror can withhold the end
-// of a segment but cannot read, forge or reorder records. A record is sent only after the local
-// fsync and acknowledged only after the mirror's. docs/storage.md states the recovery rules.
+// The log has one record for each commit, and one segment for each incarnation, which is one run of the server.
+// Records are encrypted under a key of their incarnation with their index as the nonce, so a mirror can withhold
+// the end of a segment but cannot read, forge or reorder records. A record is sent only after the local fsync and
+// acknowledged only after the mirror's. When a link comes up, each side sends an inventory, which lists the
+// segments that it holds of the other's log. docs/storage.md states the recovery rules.
 //
-// The package has three roles: push.go sends the log, holder.go stores other servers' logs, and
-// recovery.go fetches the log back. compact.go replaces it with a snapshot. Run owns every goroutine. Mirror.mutex is taken after the
-// caller's locks and is never held during a callback or a disk operation.
+// The package has three roles: push.go sends the log, holder.go stores other servers' logs, and recovery.go
+// fetches the log back. compact.go replaces it with a snapshot. Run owns every goroutine. Mirror.mutex is taken
+// after the caller's locks and is never held during a callback or a disk operation.
 package mirror
 
 import (
@@ -44,7 +45,7 @@ const (
 	// failoverTimeout replaces AcknowledgementTimeout when either end may fail over (P8). It covers an election and a new link,
 	// which may need a relay.
 	failoverTimeout = 6 * time.Second
-	// tickInterval is the resolution of timeouts and of following the directory.
+	// tickInterval is how often timeouts and the directory are checked.
 	tickInterval  = 250 * time.Millisecond
 	minSecretSize = 32
 )
@@ -83,7 +84,7 @@ type Options struct {
 type Mirror struct {
 	options Options
 	metrics *metrics
-	// needsRestore is the store's mark at the start.
+	// needsRestore is Store.NeedsRestore at the start: the database is new, or comes from a backup.
 	needsRestore bool
 	// recovered is closed when recovery has ended, and stopped when Run has, after setting runError.
 	recovered, stopped chan struct{}
@@ -106,20 +107,22 @@ type Mirror struct {
 	held map[string]*heldLog
 	// acknowledged is what each peer last said that it has of the log. It outlives the link.
 	acknowledged map[string]recordCounts
-	// dueCount is how many records of the current segment are pushed at once. Those that no
-	// acknowledgement waits for go with the next tick, since a push costs more than its records do.
+	// dueCount is the number of records of the current segment that must be pushed without delay. Later records,
+	// for which no acknowledgement waits, are pushed at the next tick, because most of the cost of a push does not
+	// depend on its size.
 	dueCount uint64
 	// mirroredCount is how many records of this run a mirror has acknowledged.
 	mirroredCount uint64
 	waiters       []waiter
-	// failoverEndsAt is until when waiters outlast the lack of a link, after a failover at either end.
+	// failoverEndsAt is the time until which waiters keep waiting although no mirror is linked, because this
+	// server or a mirror may be changing its leader.
 	failoverEndsAt clock.Time
 	// isPastTimeout is set limits.RecoveryTimeout after Run begins.
 	isPastTimeout bool
-	// hasLostRecords is set if the stored mark or an inventory shows that the disk lost records, and
-	// hasSeenCompleteCopy by the inventory of a complete copy.
+	// hasLostRecords is set if the store or an inventory shows that the disk has lost records. hasSeenCompleteCopy
+	// is set once a mirror has sent the inventory of a complete copy.
 	hasLostRecords, hasSeenCompleteCopy bool
-	// fetchFailureCounts demotes peers that list records and do not serve them.
+	// fetchFailureCounts counts, by peer, the fetches that failed. Peers with fewer failures are asked first.
 	fetchFailureCounts map[string]int
 }
 
@@ -155,7 +158,8 @@ func New(options Options) (*Mirror, error) {
 	if err := m.load(); err != nil {
 		return nil, fmt.Errorf("load the mirrored logs: %w", err)
 	}
-	if m.hasSeenCompleteCopy = options.IsLogComplete; options.IsLogComplete {
+	if options.IsLogComplete {
+		m.hasSeenCompleteCopy = true
 		m.failoverEndsAt = options.Clock.Now().Add(failoverTimeout)
 		close(m.recovered)
 	}
@@ -165,7 +169,8 @@ func New(options Options) (*Mirror, error) {
 }
 
 func (m *Mirror) load() (err error) {
-	if m.needsRestore, err = m.options.Store.NeedsRestore(); err != nil {
+	m.needsRestore, err = m.options.Store.NeedsRestore()
+	if err != nil {
 		return err
 	}
 	summaries, err := m.options.Store.ListLogs()
@@ -236,7 +241,7 @@ func (m *Mirror) runTicks(ctx context.Context) error {
 	}
 }
 
-// followDirectory needs m.mutex.
+// followDirectory chooses the mirrors again if the directory has changed. The caller must hold m.mutex.
 func (m *Mirror) followDirectory() {
 	current := m.options.Directory.Get()
 	if current == m.chosenFrom {
@@ -246,8 +251,9 @@ func (m *Mirror) followDirectory() {
 	m.pushSignal.raise()
 }
 
-// listNeededPeers returns this server's mirrors and the owners of the logs that it holds. A former
-// mirror dials the owner, so an owner that lost its disk hears of every copy. It needs m.mutex.
+// listNeededPeers returns the peers to which a link must stay up: this server's mirrors, and the owners of the
+// logs that it holds. A former mirror thus dials the owner, so an owner that lost its disk finds every copy. The
+// caller must hold m.mutex.
 func (m *Mirror) listNeededPeers() []string {
 	needed := slices.Clone(m.chosen)
 	for owner := range m.held {

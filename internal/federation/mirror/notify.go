@@ -51,7 +51,8 @@ func (m *Mirror) runNotifications(ctx context.Context) error {
 			return isFinished
 		})
 		m.mutex.Unlock()
-		// A leader that wakes from a pause has not timed out: it has been deposed.
+		// After a pause, the waiters' deadlines have passed, but another node may have become the leader. Confirm
+		// fails in that case, so a deposed leader sends no unmirrored acknowledgement.
 		if slices.ContainsFunc(finished, func(next waiter) bool { return next.index >= mirroredCount }) {
 			if err := m.options.Store.Confirm(); err != nil {
 				return err
@@ -68,12 +69,14 @@ func (m *Mirror) runNotifications(ctx context.Context) error {
 	}
 }
 
-// canWait reports whether a mirror is reachable, or may become so through a failover. It needs m.mutex.
+// canWait reports whether a mirror is reachable, or may become reachable through a failover. The caller must hold
+// m.mutex.
 func (m *Mirror) canWait() bool {
 	return slices.ContainsFunc(m.chosen, m.isReachable) || len(m.chosen) > 0 && m.options.Clock.Now() < m.failoverEndsAt
 }
 
-// mayFailOver reports whether name is a reachable mirror of this server, and either has several nodes. It needs m.mutex.
+// mayFailOver reports whether name is a reachable mirror of this server, and either of the two has several nodes.
+// The caller must hold m.mutex.
 func (m *Mirror) mayFailOver(name string) bool {
 	return m.isReachable(name) && m.sessions[name].hasOtherNodes && slices.Contains(m.chosen, name)
 }

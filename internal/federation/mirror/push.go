@@ -16,19 +16,21 @@ import (
 )
 
 const (
-	// minPushInterval makes a busy server's commits share a push, which costs each mirror an fsync. It
-	// delays only receipts, and does not follow any chunk of a refill.
+	// minPushInterval is the least time between two pushes to a mirror that is up to date. A push costs the mirror
+	// an fsync, so a busy server's commits share one. The interval delays only acknowledgements, and does not
+	// apply during a refill.
 	minPushInterval = 10 * time.Millisecond
 	pushChunkSize   = 256 << 10
 	// pushWindowSize and maxUnacknowledgedPushCount bound what is in flight to one mirror.
 	pushWindowSize             = 2 << 20
 	maxUnacknowledgedPushCount = 1024
-	// maxLiveLag is the most records that a reconnected mirror may lack and skip the backlog lane.
+	// maxLiveLag is the most records that a reconnected mirror may lack and still get them on LaneMirror instead
+	// of the slower LaneMirrorBacklog.
 	maxLiveLag = 1024
 )
 
-// pushState is the owner's side of a link to a mirror. The mirror is sent the log in replay order,
-// on the backlog lane until it has been sent everything, and from then on on the live lane.
+// pushState is the owner's side of a link to a mirror. The mirror is sent the log in replay order. Pushes use
+// LaneMirrorBacklog until it has been sent everything, which sets isLive, and LaneMirror from then on.
 type pushState struct {
 	// sent is what the peer has once every push arrives. It is nil until the peer's inventory.
 	sent recordCounts
@@ -54,7 +56,9 @@ type sentPush struct {
 	ranges     []recordRange
 	size       int
 	isComplete bool
-	// With isComplete, endIndex follows the last record of this run that the mirror then has, and it deletes superseded.
+	// endIndex and superseded apply if isComplete is set. endIndex is one more than the index of the last record
+	// of this run that the mirror has after the push. superseded lists the segments that the push tells it to
+	// delete.
 	endIndex   uint64
 	superseded []event.Incarnation
 }
@@ -76,7 +80,8 @@ func (m *Mirror) runPushes(ctx context.Context) error {
 		}
 		now := m.options.Clock.Now()
 		due, nextDelay := m.appendDueMirrors(make([]*session, 0, MirrorCount), now)
-		if nextDelay > 0 && !isTimerSet.Swap(true) {
+		if nextDelay > 0 && !isTimerSet.Load() {
+			isTimerSet.Store(true)
 			stopTimer = clock.AfterFunc(m.options.Clock, nextDelay, handleTimer)
 		}
 		for _, s := range due {
@@ -106,13 +111,13 @@ func (m *Mirror) appendDueMirrors(due []*session, now clock.Time) (_ []*session,
 	return due, nextDelay
 }
 
-// requestPushes makes every durable record due. It needs m.mutex.
+// requestPushes makes every durable record due for a push. The caller must hold m.mutex.
 func (m *Mirror) requestPushes() {
 	m.dueCount = m.log.durableCount
 	m.pushSignal.raise()
 }
 
-// isReachable reports whether name is linked and accepts pushes. It needs m.mutex.
+// isReachable reports whether name is linked and accepts pushes. The caller must hold m.mutex.
 func (m *Mirror) isReachable(name string) bool {
 	s := m.sessions[name]
 	return s != nil && s.push.stopReason == ""
@@ -189,14 +194,14 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	return nil
 }
 
-// startPushes sets the position of s from its first inventory. It needs m.mutex.
+// startPushes sets the position of s from its first inventory. The caller must hold m.mutex.
 func (m *Mirror) startPushes(s *session, counts recordCounts) {
 	s.push.sent, s.push.sentVersion = counts, -1
 	m.acknowledged[s.name] = maps.Clone(counts)
 	m.pushSignal.raise()
 }
 
-// stopPushes needs m.mutex.
+// stopPushes stops pushing to s until its link reconnects, and logs reason. The caller must hold m.mutex.
 func (m *Mirror) stopPushes(s *session, reason string) {
 	if s.push.stopReason == "" {
 		s.push.stopReason = reason
@@ -223,7 +228,7 @@ func (m *Mirror) handleAcknowledgement(s *session, acknowledgement *pb.MirrorAck
 			m.mirroredCount = max(m.mirroredCount, pushed.endIndex)
 		}
 		for _, incarnation := range pushed.superseded {
-			// A release that reports no quota deletes nothing.
+			// A mirror of version 0.1, which reports no quota, does not delete superseded segments.
 			if acknowledgement.GetQuota() > 0 {
 				delete(m.acknowledged[s.name], incarnation)
 			}
@@ -244,8 +249,8 @@ func (m *Mirror) handleAcknowledgement(s *session, acknowledgement *pb.MirrorAck
 	return nil
 }
 
-// releaseFormerMirrors tells the peers that hold a copy and are no longer chosen to delete it, once
-// this server and every chosen mirror have all that they hold. It needs m.mutex.
+// releaseFormerMirrors tells the peers that hold a copy but are no longer mirrors to delete it, once this server
+// and every current mirror have all the records of that copy. The caller must hold m.mutex.
 func (m *Mirror) releaseFormerMirrors() {
 	if !m.isRecovered() || len(m.chosen) == 0 {
 		return
@@ -262,7 +267,7 @@ func (m *Mirror) releaseFormerMirrors() {
 	}
 }
 
-// releaseCopy needs m.mutex.
+// releaseCopy tells s to delete its copy of this server's log. The caller must hold m.mutex.
 func (m *Mirror) releaseCopy(s *session) {
 	s.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_Release{Release: &pb.MirrorRelease{}}})
 	s.push = pushState{acknowledgedCount: s.push.acknowledgedCount}

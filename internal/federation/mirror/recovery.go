@@ -29,7 +29,8 @@ type sourceState struct {
 	fetchedAt clock.Time
 	// result answers that fetch, and waits for the recovery goroutine.
 	result *pb.MirrorFetchResult
-	// isFaulty is set when the peer served nothing or a forgery. It is not asked again on this link.
+	// isFaulty is set when the peer has answered a fetch with no records or invalid ones. It is not asked again on
+	// this link.
 	isFaulty bool
 }
 
@@ -68,7 +69,8 @@ func (m *Mirror) handleInventory(s *session, inventory *pb.MirrorInventory) erro
 	}
 	if s.push.sent == nil {
 		m.startPushes(s, counts)
-		// Only a restore needs the answer to be readable: any other start goes on without the records.
+		// An unreadable inventory counts as an answer, except during a restore. Any other start can continue
+		// without those records.
 		s.source.hasAnswered, s.source.segments = isReadable || !m.needsRestore, segments
 	}
 	s.source.isComplete = inventory.GetIsComplete()
@@ -89,7 +91,7 @@ func (m *Mirror) handleFetchResult(s *session, result *pb.MirrorFetchResult) err
 	return nil
 }
 
-// isDrained reports whether the store has every record that s listed. It needs m.mutex.
+// isDrained reports whether the store has every record that s listed. The caller must hold m.mutex.
 func (m *Mirror) isDrained(s *session) bool {
 	source := &s.source
 	for len(source.segments) > 0 && m.log.hasSegment(source.segments[0]) {
@@ -102,7 +104,7 @@ func (m *Mirror) isDrained(s *session) bool {
 // server does, because a mirror may answer late.
 type recovery struct {
 	*Mirror
-	// progressedAt is when fetching could begin, or last brought a new record.
+	// progressedAt is when a fetch last brought a new record, or else when fetching became possible.
 	progressedAt  clock.Time
 	replayedCount uint64
 }
@@ -146,7 +148,7 @@ func (r *recovery) advance() error {
 		}
 	}
 	r.mutex.Lock()
-	// A restored backup is a source too.
+	// A database that was restored from a backup has earlier segments, so it can start without any mirror.
 	hasSource := len(r.chosen) > 0 || len(r.log.earlier) > 0
 	r.fetchMissing(nil)
 	canFinish := !r.isRecovered() && r.canFinish()
@@ -173,12 +175,12 @@ func (r *recovery) takeResult() (*session, *pb.MirrorFetchResult) {
 	return nil, nil
 }
 
-// haveMirrorsAnswered needs r.mutex.
+// haveMirrorsAnswered reports whether every mirror has sent its inventory. The caller must hold r.mutex.
 func (r *recovery) haveMirrorsAnswered() bool {
 	return !slices.ContainsFunc(r.chosen, func(name string) bool { return r.sessions[name] == nil || !r.sessions[name].source.hasAnswered })
 }
 
-// canFinish applies the recovery rules of docs/storage.md. It needs r.mutex.
+// canFinish reports whether recovery may end, by the rules in docs/storage.md. The caller must hold r.mutex.
 func (r *recovery) canFinish() bool {
 	haveAllAnswered := r.haveMirrorsAnswered()
 	if !haveAllAnswered && !r.isPastTimeout {
@@ -203,7 +205,8 @@ func (r *recovery) canFinish() bool {
 			return true
 		}
 	}
-	// No mirror vouches for its copy, so take all that they have. The timeout lets former mirrors dial.
+	// No mirror has a complete copy, so recovery needs all the records of every mirror. Waiting for the timeout
+	// gives former mirrors time to connect.
 	return areAllDrained && r.isPastTimeout
 }
 

@@ -49,7 +49,8 @@ func (r *recovery) replayResult(s *session, result *pb.MirrorFetchResult) error 
 	return nil
 }
 
-// verifyResult returns the records of result that the store lacks. An error blames the peer.
+// verifyResult decrypts the records of result that the store lacks. An error means that the peer sent invalid
+// data.
 func (r *recovery) verifyResult(s *session, result *pb.MirrorFetchResult) ([]verifiedRun, error) {
 	// Only this goroutine changes requested.
 	runs, requested := result.GetRuns(), s.source.requested
@@ -87,8 +88,8 @@ func (r *recovery) verifyResult(s *session, result *pb.MirrorFetchResult) ([]ver
 	return verified, nil
 }
 
-// replayRun stores the records behind their effects, so that after a crash the log never claims a
-// record that has not been replayed.
+// replayRun replays the records of run and only then stores them, so that after a crash the log never has a record
+// that was not replayed.
 func (r *recovery) replayRun(run verifiedRun) error {
 	segment := run.segment
 	var payloads [][]byte

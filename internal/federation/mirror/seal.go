@@ -70,8 +70,8 @@ func newSegmentHeader(incarnation event.Incarnation, decoded *pb.MirrorSegmentHe
 	return header
 }
 
-// compare puts every segment after those that its incarnation knew at its start. The wall clock only
-// orders the branches of a fork.
+// compare defines the replay order. A segment sorts after all those that were known when it began. The wall clock
+// only orders the branches that a rollback creates.
 func (h segmentHeader) compare(other segmentHeader) int {
 	return cmp.Or(cmp.Compare(h.depth, other.depth), cmp.Compare(h.startedAt, other.startedAt), bytes.Compare(h.incarnation[:], other.incarnation[:]))
 }

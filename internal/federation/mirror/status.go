@@ -33,6 +33,6 @@ func (m *Mirror) GetLogStatus() LogStatus {
 // RecordLoss adds to batch that the disk has lost records, so that later runs report it.
 func (m *Mirror) RecordLoss(batch *store.Batch) { batch.SetLogComplete(store.OwnLog, false) }
 
-// ClearLoss adds to batch that the caller has dealt with the lost records, so that later runs do not
-// report them. A new database lacks this mark, and RecordLoss removes it.
+// ClearLoss adds to batch that the caller has handled the loss of records, so that later runs do not report it. A
+// new database reports a loss until the first ClearLoss.
 func (m *Mirror) ClearLoss(batch *store.Batch) { batch.SetLogComplete(store.OwnLog, true) }

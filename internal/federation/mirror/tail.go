@@ -24,7 +24,8 @@ func (t *logTail) appendRecord(record []byte) {
 	}
 }
 
-// readRecords needs a firstIndex of at least t.firstIndex.
+// readRecords returns the records from firstIndex up to endIndex that fit maxSize. firstIndex must be at least
+// t.firstIndex.
 func (t *logTail) readRecords(firstIndex, endIndex uint64, maxSize int) (records [][]byte, size int) {
 	for index := firstIndex; index < min(endIndex, t.firstIndex+uint64(len(t.records))); index++ {
 		record := t.records[index-t.firstIndex]
@@ -36,7 +37,7 @@ func (t *logTail) readRecords(firstIndex, endIndex uint64, maxSize int) (records
 	return records, size
 }
 
-// readRecords is Store.ReadLogRecords, from the tail where possible.
+// readRecords is like Store.ReadLogRecords, but reads from the tail in memory where possible.
 func (m *Mirror) readRecords(owner string, incarnation event.Incarnation, firstIndex, endIndex uint64, maxSize int) (records [][]byte, size int, err error) {
 	m.mutex.Lock()
 	if owner != store.OwnLog || incarnation != m.log.current.Incarnation || firstIndex < m.log.tail.firstIndex {

@@ -20,7 +20,10 @@ import { Peer, PeerTable, silentOriginAge } from "./state.js";
 /** A moderator's removal may have taken this long to arrive. */
 const replicationAllowance = 5 * second;
 const entryTtl = 35 * second;
-/** How long after a resume the home server may confirm without issuing renewals (P3). */
+/**
+ * How long after a resume the home server may send its devices confirmations without yet sending renewals to its peers
+ * (P3).
+ */
 const maxUnreadyDuration = 10 * second;
 
 export interface KeyRingOptions {
@@ -57,7 +60,7 @@ export class KeyRing {
   readonly #table = new PeerTable();
   readonly #idBytes: Bytes;
   readonly #pairwiseQueue: PairwiseQueue;
-  /** For members of the next snapshot or delta. */
+  /** The key agreements that `prepareSender` has started for members of the next snapshot or delta. */
   readonly #preparedChannels = new Map<MembershipId, PairwiseChannel>();
   readonly sender: Sender;
   readonly receiver: Receiver;
@@ -116,7 +119,10 @@ export class KeyRing {
     this.#oweToAllOrigins();
   }
 
-  /** Ignores the confirmations that a server in a crash loop can send. */
+  /**
+   * Updates `#renewedAt` from the home server's confirmation. It ignores confirmations just after a resume, because a
+   * server in a crash loop sends those without ever renewing.
+   */
   #inferRenewal(): void {
     const home = this.#table.self?.origin;
     if (home && home.confirmedAt >= this.#resumedAt + maxUnreadyDuration) {
@@ -172,8 +178,8 @@ export class KeyRing {
   }
 
   /**
-   * Precedes the delta that continues the roster on a new connection. The ring repeats its unconfirmed keys,
-   * which the previous connection may have lost. It requests none: the server has kept them.
+   * Must be called before the delta that continues the roster on a new connection. The ring then repeats its
+   * unconfirmed keys, which the previous connection may have lost. It requests none, because the server has kept them.
    */
   resume(): void {
     this.#resumedAt = this.options.getTime();
@@ -181,7 +187,10 @@ export class KeyRing {
     for (const peer of this.#table.peersById.values()) this.requester.endBackoff(this.#resumedAt, peer);
   }
 
-  /** Returns the member of `entry` if that changes its origin. P4: each generation keeps its `confirmedAt`. */
+  /**
+   * Assigns a member to the origin in `entry`, and returns it if that is a change. Each generation keeps its
+   * `confirmedAt` (P4).
+   */
   #movePeer(entry: MemberEntry): Peer | undefined {
     const peer = this.#table.peersByHandle.get(entry.handle);
     if (!peer || peer.origin === this.#table.getOrigin(entry.origin)) return undefined;

@@ -25,7 +25,7 @@ export interface KeyOperation {
 export interface PairwiseJob {
   readonly peerId: string;
   readonly publicKey: Bytes;
-  /** From an earlier result, which saves the key agreement. */
+  /** The pairwise keys from an earlier result, if any. They save the key agreement. */
   readonly keys: Bytes | undefined;
   readonly operations: readonly KeyOperation[];
 }

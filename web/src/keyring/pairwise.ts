@@ -6,7 +6,7 @@ import { getBatchConcurrency, runBatch } from "../key-workers.js";
 import type { KeyOperation, LocalKey, PairwiseJob, PairwiseResult } from "./pairwise-cipher.js";
 
 export const ciphertextSize = 48;
-/** About 5 ms if each needs a key agreement. */
+/** A batch takes about 5 ms if each channel needs a key agreement. */
 const channelsPerBatch = 24;
 
 /** Encrypts media keys for one peer, and decrypts the peer's, in the order of the calls. */
@@ -18,7 +18,7 @@ export class PairwiseChannel {
   readonly #publicKey: Bytes;
   #keys: Bytes | undefined;
   readonly #operations: KeyOperation[] = [];
-  /** For the job in flight, and then for `#operations`. */
+  /** One resolver for each operation of the job in flight, followed by one for each of `#operations`. */
   readonly #resolvers: ((output: Bytes | undefined) => void)[] = [];
 
   constructor(
@@ -105,7 +105,8 @@ function takeItems<Item>(items: Set<Item>, maxCount: number): Item[] {
   const taken: Item[] = [];
   for (const item of items) {
     items.delete(item);
-    if (taken.push(item) === maxCount) break;
+    taken.push(item);
+    if (taken.length === maxCount) break;
   }
   return taken;
 }

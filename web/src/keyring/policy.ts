@@ -7,7 +7,7 @@ import type { Generation, PeerTable } from "./state.js";
 /** The time that a new key needs to reach every member, even over a link that is failing over. */
 const deliveryAllowance = 5 * second;
 const switchMargin = 250 * millisecond;
-/** The least life of a generation that a removal ends early. */
+/** The least lifetime of a generation that is replaced early because of a removal. */
 const minRotationSpacing = 250 * millisecond;
 /** A call up to this size rotates after a leave as soon as its cost allows, instead of near the deadline. */
 export const smallCallSize = 128;
@@ -78,7 +78,8 @@ function getBatchEnd(generation: Generation, table: PeerTable): number {
   const spreadTime = Math.max(latestSafeTime - generation.getJitter(5 * second), createdAt + 9 * second);
   const time = Math.min(spreadTime, latestSafeTime - generation.getJitter(second));
   const isDraining = departedCount >= Math.max(100, Math.floor(table.peersById.size / 10));
-  // Waiting for the end of a drain saves each device one key per sender, and shortens the time for delivery.
+  // While many members leave, waiting for the last of them saves each device one key for each sender, but leaves less
+  // time for delivery.
   if (!isDraining || table.senderCount <= smallCallSize) return time;
   const jitter = generation.getJitter(0.5 * second);
   return Math.min(Math.max(time, lastDepartureAt + 0.5 * second + jitter), frozenUntil - 2.75 * second - jitter);

@@ -61,8 +61,8 @@ export class Receiver {
   }
 
   /**
-   * Installs key records, and passes each that authenticates to `onKey`. The result follows those of earlier calls.
-   * It resolves their handles at once, so later roster changes need not wait for the cryptography.
+   * Installs key records, and passes each that authenticates to `onKey`. The promise resolves after those of earlier
+   * calls. Handles are looked up synchronously, so later roster changes need not wait for the cryptography.
    */
   receiveKeys(records: Uint8Array, onKey: (key: ReceivedKey) => void): Promise<void> {
     const view = new DataView(records.buffer, records.byteOffset, records.length);
@@ -102,7 +102,8 @@ export class Receiver {
 
   #installKey(peer: Peer, key: MediaKey): void {
     const now = this.getTime();
-    if (peer.keys.install(now, key)) this.requester.observeNewKey(now, peer);
+    const isNew = peer.keys.install(now, key);
+    if (isNew) this.requester.observeNewKey(now, peer);
   }
 
   #getSender(now: number, id: MembershipId): Peer {

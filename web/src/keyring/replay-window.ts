@@ -16,8 +16,8 @@ interface Gap {
 export type WindowsByTrack = Map<number, ReplayWindow>;
 
 /**
- * Accepts each counter of one track at most once. It stores what is missing, so its reach is a time,
- * whatever the frame rate and however far the counter jumps.
+ * Accepts each counter of one track at most once. It stores the missing ranges instead of a bitmap, so it tolerates
+ * reordering by a fixed time, whatever the frame rate and however far the counter jumps.
  */
 export class ReplayWindow {
   /** One more than the highest counter that authenticated. */
@@ -31,7 +31,7 @@ export class ReplayWindow {
     return gap !== undefined && counter < gap.end && now < gap.expiresAt;
   }
 
-  /** Needs a counter for which `isAcceptable` is true. */
+  /** Records that `counter` has authenticated. `isAcceptable` must be true for it. */
   markSeen(now: number, counter: bigint): void {
     const gaps = this.#gaps;
     if (counter < this.#next) {

@@ -10,7 +10,10 @@ const requestBatchInterval = 200 * millisecond;
 const minKeyArrivalTimeout = 3 * second;
 const maxKeyArrivalTimeout = 7 * second;
 const delayRetention = 10 * second;
-/** A key may wait for the write that makes its sender owe it, for the link, and for the write that delivers it. */
+/**
+ * A busy server can delay a key by its pace three times: when it tells the sender of the new member, when it forwards
+ * the key to the peer, and when it writes the key to the recipient.
+ */
 const pacedWriteCount = 3;
 
 export interface KeyRequest {
@@ -41,7 +44,10 @@ export class Requester {
     if (needsFirstKey(peer) && !this.#awaitedPeers.has(peer)) this.#awaitedPeers.set(peer, now);
   }
 
-  /** Frames often overtake a first key, so only `poll` requests that. */
+  /**
+   * Requests a key that a frame needs. A sender's first frames often arrive before its first key, so only `poll`
+   * requests that one, after a timeout.
+   */
   handleMissingKey(now: number, peer: Peer): void {
     if (!needsFirstKey(peer)) this.#requestKeys(now, peer);
   }

@@ -76,7 +76,7 @@ export class Sender implements SenderState {
     const generation = this.current;
     const sequence = generation?.sequences.get(track) ?? 0n;
     if (!generation || now >= generation.validUntil || sequence + count > sequenceLimit) throw new FrameError("muted");
-    // A successor is then in place before the counters run out.
+    // Freezing at half of the counters leaves time to switch to a successor before they run out.
     if (sequence >= sequenceLimit / 2n) generation.freeze(now);
     generation.stepUsedAt ??= now;
     generation.sequences.set(track, sequence + count);
@@ -86,7 +86,8 @@ export class Sender implements SenderState {
   /** Freezes the generations that `peer` holds, as of its last confirmation. */
   revokeHolder(now: number, peer: Peer, departure: Departure): void {
     for (const generation of this.listGenerations()) {
-      if (!generation.removeHolder(peer)) continue;
+      const wasHolder = generation.removeHolder(peer);
+      if (!wasHolder) continue;
       const confirmedAt = Math.max(generation.confirmedAt, peer.origin.confirmedAt, departure.confirmedAt);
       generation.freeze(Math.min(confirmedAt, departure.limit));
       if (departure.isModerated) generation.moderatedAt ??= now;

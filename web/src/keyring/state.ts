@@ -14,7 +14,10 @@ const freshnessLimit = 6 * second;
 /** A home server, as numbered since the latest snapshot. */
 export class Origin {
   confirmedAt = 0;
-  /** The server itself had no recent confirmation, and so pushes the next one. */
+  /**
+   * Whether the home server itself had no recent confirmation from this origin. It then sends the next one without
+   * waiting for a keep-alive.
+   */
   isSilent = false;
   linkEpoch: number | undefined;
   /** Which keys all of its members still need. */
@@ -124,7 +127,8 @@ export class Generation {
   /** Indexes `peer` again, after it has left the origin `previous`, whose report no longer covers it. */
   moveHolder(peer: Peer, previous: Origin): void {
     this.reportIds.delete(peer);
-    if (this.#deleteHolder(peer, previous)) this.addHolder(peer);
+    const wasHolder = this.#deleteHolder(peer, previous);
+    if (wasHolder) this.addHolder(peer);
   }
 
   #deleteHolder(peer: Peer, origin: Origin): boolean {
