@@ -38,3 +38,15 @@ CPU profile X25519 was the largest item, at 23%; setting up AES-GCM took 6%.
 
 An idle device in a call of 6, on TLS, has 26 KB of heap, 15 KB of stack and two goroutines. The writer and
 the timer are goroutines only while they have work, and frame buffers come from a pool.
+
+## The resulting cost of a device
+
+These are from `go test ./internal/keyring -run '^$' -bench . -cpu 1`, on one core of a Xeon under other load.
+
+| In a call of 2,000 senders | Cost |
+| --- | --- |
+| Joining | 126 ms of CPU, spread over 4 goroutines |
+| Another device joins | 68 µs |
+| Every sender rotates its key | 1.1 ms, 100 KB up and 120 KB down |
+| Encrypting and decrypting 1,000 bytes | 2.5 µs |
+| Key state | 2.2 KB for each member |

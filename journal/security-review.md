@@ -411,7 +411,7 @@ A further model closed two findings: stale power levels or a second unban counte
 new moderator's proof. It read the fourteenth round's fixes without a finding. The sixteenth round checked it.
 
 **Invariant.** An unattached event has only the effect that its signer stated, and only if the signer may cause that effect.
-Events now sign an [intent](../docs/rooms.md#intents).
+Events now sign an [intent](../internal/graph/README.md#intents).
 
 | Option | Outcome |
 | --- | --- |
@@ -507,7 +507,7 @@ The threat model states each, with the operator's remedy where there is one. The
   deleted. Colluders can make each take minutes, or fill the graph. The remedy is a new room.
 - Each run after a revocation lets the graph grow by one hard limit. Ending a split needs the refused events.
 
-The fourteenth round agreed with two more, for which the threat model has [the arguments](../docs/threat-model.md#inherent-limits).
+The fourteenth round agreed with two more, for which the threat model has [the arguments](../docs/threat-model.md#delays-of-a-ban).
 
 - The resolved state decides a conflict with an unattached event. Only their ancestors show the order, and P4 leaves no time for any number of them.
 - A ban waits for the delegations on which it depends. A chain with an unchecked event looks like a forged one.
@@ -523,7 +523,7 @@ no finding open in authentication, authorisation, cryptography or the use of lib
 | P4: a ban waited for a change that it needed and that had no intent | Power levels are rejected unless their intent is their whole change | `TestAcknowledgedBanWaitsForNoLevelChange`, `TestEveryAcceptedExclusionHasAProof` (`room`) |
 | An unattached unban without an intent counted as a kick | Another user's leave states `KICK` or `UNBAN`. Otherwise it has no effect, and is rejected | `TestUnattachedLeaveKicksOnlyWithThatIntent` |
 
-The other three are [inherent in the design](../docs/threat-model.md#inherent-limits), and are no findings.
+The other three are [inherent in the design](../docs/threat-model.md#delays-of-a-ban), and are no findings.
 
 | Inherent limit | Argument |
 | --- | --- |

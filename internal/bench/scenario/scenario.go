@@ -1,4 +1,4 @@
-// Package scenario reads and validates the scenario files that docs/benchmark.md describes.
+// Package scenario reads and validates the scenario files that scenarios/README.md describes.
 //
 // Parsing is strict: an unknown field or value, or a field that has no meaning for its action or
 // fault kind, is an error that names it and its path. A parsed Scenario has every default filled in.
