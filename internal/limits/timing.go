@@ -1,5 +1,6 @@
-// Package limits holds the protocol's timers and size bounds, with the arithmetic that links each
-// timer to a promise in docs/promises.md. Servers and SDKs must agree on all of them.
+// Package limits holds the protocol's timers and size bounds. Servers and SDKs must agree on all of them. A
+// sentence that starts with one of P1 to P8 gives the arithmetic that links a timer to that promise in
+// docs/promises.md.
 package limits
 
 import "time"
@@ -49,8 +50,8 @@ const (
 	// so that they need not ask for it.
 	SilentOriginAge = 3 * time.Second
 
-	// DrainQuietTime is the time without a removal that a sender takes for the end of a wave of leaves. A server
-	// must write removals to senders more often than that.
+	// DrainQuietTime is the time without a removal after which a sender assumes that a series of leaves has ended.
+	// A server must write removals to senders more often than that.
 	DrainQuietTime = 500 * time.Millisecond
 
 	// RemovalBackdating is how long before its arrival a moderator's removal counts as confirmed.
@@ -96,12 +97,13 @@ const (
 	// RedialInterval is the longest time between two dials of a device or a server.
 	RedialInterval = time.Second
 
-	// MaxRedialInterval bounds the interval that a server can state for refused dials. P6: a device whose path
-	// returns at the end of ResumeGrace dials no sooner.
+	// MaxRedialInterval bounds the interval between refused dials that a server can ask its devices to keep. P6
+	// allows that, because a device that can reach the server only at the end of ResumeGrace dials just as late.
 	MaxRedialInterval = ResumeGrace
 
-	// HandshakeSpacing replaces RedialInterval while a device's newest dial has a TCP connection: the redials of
-	// waiting devices can use up a server's packets. P6: a device whose path returns at the end of ResumeGrace dials no sooner.
+	// HandshakeSpacing replaces RedialInterval while a device's newest dial has a TCP connection, because the
+	// redials of waiting devices can use up a server's packets. P6 allows that, because a device that can reach
+	// the server only at the end of ResumeGrace dials just as late.
 	HandshakeSpacing = ResumeGrace + RedialInterval/2
 
 	// RatchetInterval is the least time between two ratchet steps of a sender.

@@ -156,7 +156,7 @@ func (f *Forwarder) returnPing(sender *receiver, ping []byte) {
 	f.enqueueMessage(sender, ping)
 }
 
-// enqueueMessage needs the mutex.
+// enqueueMessage queues message for destination, or drops it if the queue is full. The caller must hold f.mutex.
 func (f *Forwarder) enqueueMessage(destination *receiver, message []byte) {
 	if len(destination.queue) == maxQueueLength || destination.queueSize+len(message) > maxQueueSize {
 		f.dropCount++

@@ -3,7 +3,7 @@
 //
 // A Worker runs cycles of three steps. The sweep scans the store, outside the core's event loop, and asks the core
 // to delete the stays that it finds. The compaction removes them from the mirrored log, and the purge from the
-// store's files. docs/retention.md has the operator's view, and docs/replication.md the protocol.
+// store's files. docs/retention.md has the operator's view, and journal/retention.md the design.
 package retention
 
 import (

@@ -7,7 +7,8 @@ import (
 	"sync/atomic"
 )
 
-// workingSetDivisor gives the part of the cap that Trim leaves a Cache, however many pages its forks hold.
+// workingSetDivisor sets the working set: Trim leaves a Cache the cap divided by this, however many pages its
+// forks hold.
 const workingSetDivisor = 256
 
 var errChecksum = errors.New("the checksum does not match")
@@ -79,7 +80,7 @@ func (c *Cache) Fork() *Cache { return &Cache{cacheGroup: c.cacheGroup} }
 // IsEmpty reports whether no page is resident.
 func (c *Cache) IsEmpty() bool { return len(c.queue) == 0 }
 
-// Close follows the release of every attached array.
+// Close removes the Cache's pages from the shared count. Every attached array must have been released.
 func (c *Cache) Close() {
 	c.pageCount.Add(-int64(len(c.queue)))
 	c.queue = nil
@@ -159,7 +160,7 @@ func (c *Cache) evictUnusedEntry(entry *pageEntry, allocateSlot func() uint32) b
 	return true
 }
 
-// computeChecksum has 64 bits and a random seed.
+// computeChecksum returns a 64-bit hash of page under a random seed.
 func (c *Cache) computeChecksum(page *Page) uint64 { return maphash.Bytes(c.seed, page[:]) }
 
 func (c *Cache) readPage(slot uint32, checksum uint64) *Page {
