@@ -148,9 +148,9 @@ func (r roomState) GetModeration(userID string, id event.MembershipID) pb.LeaveR
 }
 
 func (r roomState) GetAudience(absence roster.Absence) roster.Audience {
-	return r.engine.recovery.GetAudience(r.engine.now, absence, absence == roster.Unresumed && r.engine.replication.IsCorroborated(r.Room))
+	return r.engine.recovery.GetAudience(r.engine.now, absence, absence == roster.Unresumed && r.engine.canListUnresumed(r.Room))
 }
 
-func (r roomState) IsShownByPeer(id event.MembershipID) bool {
-	return r.engine.replication.IsShownByPeer(r.Room, id.GetPrefix())
+func (r roomState) IsOmittedByPeers(id event.MembershipID) bool {
+	return r.engine.replication.IsOmittedByPeers(r.Room, id.GetPrefix())
 }

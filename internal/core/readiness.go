@@ -7,6 +7,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -157,9 +158,15 @@ func (e *Engine) newUnreadyError(awaited string) error {
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "server %s is not ready: it is waiting for %s", e.options.ServerName, awaited)
 }
 
+// canListUnresumed reports whether the API may list the members of r whose leaves the disk could have lost. Without
+// another server to compare with, it waits for their resumes, but not beyond P3's 10 s.
+func (e *Engine) canListUnresumed(r *replication.Room) bool {
+	return !r.LacksOwnEvents() && (e.replication.HasWitness(r) || e.recovery.IsGraceProlonged())
+}
+
 // requireRoster fails while the API would omit members of r that are expected back within seconds.
 func (e *Engine) requireRoster(r *room) error {
-	if e.calls.HasUnresumedMember(r.call) && e.recovery.IsListingIncomplete(e.now, e.replication.IsCorroborated(r.Room) && !e.calls.HasUnlistedMember(r.call)) {
+	if e.calls.HasUnresumedMember(r.call) && e.recovery.IsListingIncomplete(e.now, e.canListUnresumed(r.Room) && !e.calls.HasUnlistedMember(r.call)) {
 		return e.newUnreadyError("the room's devices to resume")
 	}
 	return nil

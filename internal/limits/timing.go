@@ -78,6 +78,9 @@ const (
 	// the other devices. P5: it leaves the device 3 s to rotate.
 	MaxHeldConfirmationAge = KeyValidity - 3*time.Second
 
+	// ConvergenceTimeout is how long after a start or a heal P3 allows rosters to differ.
+	ConvergenceTimeout = 10 * time.Second
+
 	// MaxListingDelay is how long after a start the API waits for returning devices, instead of omitting them.
 	MaxListingDelay = 3 * time.Second
 

@@ -115,7 +115,7 @@ func (member *membership) getAbsence() roster.Absence {
 
 // isUnlisted reports whether the API omits an absent member although its room has the given audience.
 func (member *membership) isUnlisted(audience roster.Audience) bool {
-	return audience == roster.AudienceAll && member.isUnresumed && !member.room.state.IsShownByPeer(member.entry.ID)
+	return audience == roster.AudienceAll && member.isUnresumed && member.room.state.IsOmittedByPeers(member.entry.ID)
 }
 
 // hasNewAbsences reports whether the stated absences of r must be replaced. A new absence cannot wait. A return

@@ -30,8 +30,8 @@ type RoomState interface {
 	IsCatchingUp() bool
 	// GetAudience returns who may be shown the room's absent members.
 	GetAudience(roster.Absence) roster.Audience
-	// IsShownByPeer reports whether another server shows a membership of an earlier run.
-	IsShownByPeer(event.MembershipID) bool
+	// IsOmittedByPeers reports whether the other servers are known not to show a membership of an earlier run.
+	IsOmittedByPeers(event.MembershipID) bool
 	// DescribeOrigins returns what a new edge is told of the room's servers.
 	DescribeOrigins() []*pb.RoomOrigin
 }

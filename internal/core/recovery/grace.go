@@ -20,6 +20,11 @@ func (m *Machine) extendGrace(now clock.Time) {
 	}
 }
 
+// IsGraceProlonged reports whether the grace period outlasts the time in which rosters must agree (P3).
+func (m *Machine) IsGraceProlonged() bool {
+	return m.graceEndsAt.Sub(m.graceStartedAt) > limits.ConvergenceTimeout
+}
+
 // GetGraceStartTime identifies the latest grace period.
 func (m *Machine) GetGraceStartTime() clock.Time { return m.graceStartedAt }
 
@@ -30,16 +35,16 @@ func (m *Machine) GetGraceEndTime() clock.Time { return m.graceEndsAt.Add(m.grac
 func (m *Machine) GetHoldEndTime() clock.Time { return m.startedAt.Add(limits.ResumeGrace) }
 
 // GetAudience returns who is shown this server's own absent entries. The API lists them exactly as other
-// servers do. An unresumed one may have left, so it needs isCorroborated too: another server of the room is known to
-// show it. The devices, which were cut off with them, keep them for one grace period in any case.
-func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, isCorroborated bool) roster.Audience {
+// servers do. An unresumed one may have left, so it needs canListUnresumed too.
+// The devices, which were cut off with them, keep them for one grace period in any case.
+func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, canListUnresumed bool) roster.Audience {
 	renewedAt := m.returnedAt
 	if absence == roster.Overdue {
 		renewedAt = max(renewedAt, m.renewedAt)
 	}
 	isUnexpired := renewedAt != 0 && now < renewedAt.Add(limits.EntryTTL)
 	switch {
-	case isUnexpired && (absence == roster.Overdue || isCorroborated):
+	case isUnexpired && (absence == roster.Overdue || canListUnresumed):
 		return roster.AudienceAll
 	case isUnexpired || now < m.graceStartedAt.Add(limits.GracePeriod):
 		return roster.AudienceDevices
@@ -50,7 +55,7 @@ func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, isCorrobor
 
 // IsListingIncomplete reports whether the API should wait for a room's unresumed devices: it cannot list them,
 // although their entries may well be unexpired.
-func (m *Machine) IsListingIncomplete(now clock.Time, isCorroborated bool) bool {
+func (m *Machine) IsListingIncomplete(now clock.Time, canListUnresumed bool) bool {
 	hasExpired := m.returnedAt != 0 && now >= m.returnedAt.Add(limits.EntryTTL)
-	return now.Sub(m.startedAt) < limits.MaxListingDelay && !hasExpired && m.GetAudience(now, roster.Unresumed, isCorroborated) != roster.AudienceAll
+	return now.Sub(m.startedAt) < limits.MaxListingDelay && !hasExpired && m.GetAudience(now, roster.Unresumed, canListUnresumed) != roster.AudienceAll
 }

@@ -115,12 +115,12 @@ func TestLogStatus(t *testing.T) {
 func TestAudienceOfAbsentEntries(t *testing.T) {
 	short, long := ReturnedRenewal{RenewedAt: getTime(-3)}, ReturnedRenewal{RenewedAt: getTime(-45)}
 	for name, test := range map[string]struct {
-		inputs         []Input
-		seconds        float64
-		absence        roster.Absence
-		isCorroborated bool
-		expected       roster.Audience
-		isIncomplete   bool
+		inputs           []Input
+		seconds          float64
+		absence          roster.Absence
+		canListUnresumed bool
+		expected         roster.Audience
+		isIncomplete     bool
 	}{
 		"short outage":                  {[]Input{long, short}, 1, roster.Unresumed, true, roster.AudienceAll, false},
 		"short outage, end of TTL":      {[]Input{short}, 32, roster.Unresumed, true, roster.AudienceNone, false},
@@ -133,7 +133,7 @@ func TestAudienceOfAbsentEntries(t *testing.T) {
 		"stall, no other server":        {[]Input{Renewed{IsFull: true}}, 30, roster.Overdue, false, roster.AudienceAll, false},
 	} {
 		m, now := startMachine(test.inputs...), getTime(test.seconds)
-		if actual := m.GetAudience(now, test.absence, test.isCorroborated); actual != test.expected || m.IsListingIncomplete(now, test.isCorroborated) != test.isIncomplete {
+		if actual := m.GetAudience(now, test.absence, test.canListUnresumed); actual != test.expected || m.IsListingIncomplete(now, test.canListUnresumed) != test.isIncomplete {
 			t.Errorf("%s: the audience is %d, expected %d; IsListingIncomplete is expected to be %t", name, actual, test.expected, test.isIncomplete)
 		}
 	}

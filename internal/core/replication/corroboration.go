@@ -7,7 +7,7 @@ import (
 )
 
 // A restarted server may have lost the leave of a membership that has not resumed. Its API lists such a
-// membership only if another server shows it, because P3 then requires the two to agree.
+// membership if another server shows it, because P3 then requires the two to agree.
 
 // recordShownPrefixes ignores prefixes once the entries of earlier runs have expired, and beyond the number
 // of entries that an origin can have.
@@ -23,16 +23,21 @@ func (m *Machine) recordShownPrefixes(sender *Origin, prefixes []uint64) {
 	}
 }
 
-// IsShownByPeer reports whether a server of r has shown this server's membership with this ID prefix since the
-// start, and its entry there is unexpired.
-func (m *Machine) IsShownByPeer(r *Room, prefix uint64) bool {
-	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool { return remote.shownPrefixes[prefix] && m.isShowingEarlierRun(remote) })
+// IsOmittedByPeers reports whether a server of r has outlived the outage, but none shows this server's membership
+// with this ID prefix.
+func (m *Machine) IsOmittedByPeers(r *Room, prefix uint64) bool {
+	return m.HasWitness(r) &&
+		!slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool { return remote.shownPrefixes[prefix] && m.isShowingEarlierRun(remote) })
 }
 
-// IsCorroborated reports whether IsShownByPeer is conclusive: a server of r has outlived the outage, and none
-// has an own event of this server, such as a leave, that this server lacks.
-func (m *Machine) IsCorroborated(r *Room) bool {
-	return slices.ContainsFunc(r.ListRemoteOrigins(), m.isShowingEarlierRun) && !slices.ContainsFunc(r.ListRemoteOrigins(), (*Origin).IsOfferingOwnEvents)
+// HasWitness reports whether another server of r still has this server's entries from before the outage.
+func (m *Machine) HasWitness(r *Room) bool {
+	return slices.ContainsFunc(r.ListRemoteOrigins(), m.isShowingEarlierRun)
+}
+
+// LacksOwnEvents reports whether a peer has an event of this server, such as a leave, that has yet to be fetched.
+func (r *Room) LacksOwnEvents() bool {
+	return slices.ContainsFunc(r.ListRemoteOrigins(), (*Origin).IsOfferingOwnEvents)
 }
 
 func (m *Machine) isShowingEarlierRun(remote *Origin) bool {
