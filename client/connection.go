@@ -214,7 +214,6 @@ func (c *connection) flush() {
 }
 
 func (c *connection) runWriter() {
-	growStack[[writerStackSize]byte](false)
 	buffer := transport.TakeFrameBuffer()
 	defer transport.ReleaseFrameBuffer(buffer)
 	for {

@@ -342,13 +342,9 @@ func (c *connector) getFailure() (isHealthy bool, err error) {
 
 // runDial leaves the connection to a new goroutine, which frees the large stack of the TLS handshake.
 func (c *connector) runDial(dialled *connection) {
-	growStack[[dialStackSize]byte](false)
 	err := dialled.dial()
 	if err == nil && c.activateConnection(dialled) {
-		c.goroutines.Go(func() {
-			growStack[[readerStackSize]byte](false)
-			c.endConnection(dialled, c.readFrames(dialled))
-		})
+		c.goroutines.Go(func() { c.endConnection(dialled, c.readFrames(dialled)) })
 		return
 	}
 	if err != nil && dialled.ctx.Err() == nil {
