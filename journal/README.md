@@ -58,6 +58,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [server-speed](server-speed.md) | Queues, timers and wake-ups in the server |
 | | [thread-wake-ups](thread-wake-ups.md) | Threads that follow the load, and cheaper messages |
 | | [idle-connections](idle-connections.md) | A few workers read all idle connections |
+| | [hand-written-code](hand-written-code.md) | Which fast paths save 3% |
 | | [join-latency](join-latency.md) | Windows, fsyncs and rounds on the path of a join |
 | | [generator-speed](generator-speed.md), [load-generator](load-generator.md) | The SDK's cost, and the generator's layout |
 | Checking | [checker](checker.md) | Promises judged from what clients observe |
