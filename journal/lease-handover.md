@@ -39,6 +39,9 @@ A cut of about 1 s closed most of a follower's connections. The check had named 
 | Each node redialled only a peer that it found silent. The first to redial was heard again, so the other kept its stalled stream, and counted as cut off. | A node also redials when its peer does. |
 | A SYN that the cut dropped was repeated after 1 s, at the moment when the edge hands its devices over. | A dial starts another attempt every 200 ms. |
 
+A paused node that woke did the same to a device that had moved: its last keep-alive on the old connection was later than the date of its new `Join`, which is the start of
+the handshake. Two joins of one membership are now ordered by the `age_ms` that the device wrote.
+
 My first test passed without any fix, because the simulated network delivers the old stream's close at the heal. It now delays the open connections, as TCP's backoff does.
 
 ## Nodes that cannot dial each other

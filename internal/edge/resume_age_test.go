@@ -28,8 +28,9 @@ func TestResumeAtANewCoreKeepsTheTimeOfTheUsersDecision(t *testing.T) {
 
 			batches := make(chan *pb.EdgeBatch, 1)
 			e.Connect(Core{SendBatch: func(batch *pb.EdgeBatch) { batches <- batch }})
-			if resume := (<-batches).Inputs[1].GetRequest().GetJoin(); resume.AgeMs != expectedAgeMs {
-				t.Errorf("the resume has age_ms %d, expected %d", resume.AgeMs, expectedAgeMs)
+			input := (<-batches).Inputs[1]
+			if resume := input.GetRequest().GetJoin(); resume.AgeMs != expectedAgeMs || input.OriginalAgeMs != joinAgeMs {
+				t.Errorf("the resume has age_ms %d and original_age_ms %d, expected %d and %d", resume.AgeMs, input.OriginalAgeMs, expectedAgeMs, joinAgeMs)
 			}
 		})
 	}

@@ -71,7 +71,7 @@ func (s *session) ensureLink() *Link {
 	link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: s.userID, DeviceId: s.deviceID}}})
 	s.isReattaching = s.outbox != nil
 	if s.isReattaching {
-		link.sendResume(s.number, s.createResume(), s.keepAliveAt)
+		link.sendResume(s.number, s.createResume(), s.joinedAt, s.keepAliveAt)
 	} else if s.hasTransferableJoin() {
 		s.sendRequest(link, s.join, s.joinedAt)
 		link.sendKeepAlive(s.number, s.keepAliveAt)
@@ -85,12 +85,11 @@ func (s *session) hasTransferableJoin() bool {
 	return s.isJoining && s.outbox == nil && s.edge.options.HasOtherEdges
 }
 
-// createResume returns the Join that the attached device would have written with its last keep-alive.
+// createResume returns the Join that the attached device would have written with its last keep-alive, except for its age_ms.
 func (s *session) createResume() *pb.Join {
 	resume := proto.CloneOf(s.attachedJoin)
 	unconfirmedDuration := s.keepAliveAt.Sub(clock.Time(s.edge.self.confirmedAt.Load()))
 	resume.IsResume, resume.UnconfirmedMs, resume.LeaseAgeMs = true, encodeAge(unconfirmedDuration), max(encodeAge(s.keepAliveAt.Sub(s.outbox.getLeaseStartTime())+time.Millisecond), 1)
-	advanceAge(resume, s.keepAliveAt.Sub(s.joinedAt))
 	return resume
 }
 

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"math"
 	"sync"
 	"time"
 
@@ -24,8 +23,8 @@ type unheardResumes struct {
 type unheardDevice struct{ userID, deviceID, roomID string }
 
 type unheardResume struct {
-	join      *pb.Join
-	writtenAt clock.Time
+	join                *pb.Join
+	joinedAt, writtenAt clock.Time
 }
 
 // rememberResume ignores any other join, which a device that is gone must not complete.
@@ -40,7 +39,7 @@ func (s *session) rememberResume(join *pb.Join, writtenAt clock.Time) {
 		unheard.byDevice = map[unheardDevice]unheardResume{}
 	}
 	if previous, isKnown := unheard.byDevice[device]; writtenAt > previous.writtenAt && (isKnown || len(unheard.byDevice) < maxUnheardResumeCount) {
-		unheard.byDevice[device] = unheardResume{join, writtenAt}
+		unheard.byDevice[device] = unheardResume{join, s.joinedAt, writtenAt}
 	}
 }
 
@@ -57,21 +56,18 @@ func (l *Link) sendUnheardResumes() {
 		number := e.sessionCount
 		e.mutex.Unlock()
 		l.sendInput(&pb.SessionInput{Session: number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: device.userID, DeviceId: device.deviceID}}})
-		l.sendResume(number, proto.CloneOf(resume.join), resume.writtenAt)
+		l.sendResume(number, proto.CloneOf(resume.join), resume.joinedAt, resume.writtenAt)
 		l.sendInput(&pb.SessionInput{Session: number, Body: &pb.SessionInput_Close{Close: &pb.SessionClose{}}})
 	}
 }
 
-// sendResume takes ownership of a Join that is true as of writtenAt. The core takes the age as of now for the latest time of the user's
-// decision, so without the time since then a device that is gone would seem to have decided after its successor.
-func (l *Link) sendResume(session uint64, resume *pb.Join, writtenAt clock.Time) {
-	advanceAge(resume, l.edge.options.Clock.Now().Sub(writtenAt))
-	request := &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: resume}}
-	l.sendInput(&pb.SessionInput{Session: session, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(writtenAt)})
-}
-
-func advanceAge(join *pb.Join, elapsed time.Duration) {
-	if join.AgeMs != 0 {
-		join.AgeMs = uint32(min(int64(join.AgeMs)+elapsed.Milliseconds(), math.MaxUint32))
+// sendResume takes ownership of a Join that is true as of writtenAt, and has its age as of joinedAt. The core takes the age as of now for the latest
+// time of the user's decision, so without the time since then a device that is gone would seem to have decided after its successor.
+func (l *Link) sendResume(session uint64, resume *pb.Join, joinedAt, writtenAt clock.Time) {
+	originalAgeMs := resume.AgeMs
+	if originalAgeMs != 0 {
+		resume.AgeMs = encodeAge(time.Duration(originalAgeMs)*time.Millisecond + l.edge.options.Clock.Now().Sub(joinedAt))
 	}
+	request := &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: resume}}
+	l.sendInput(&pb.SessionInput{Session: session, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(writtenAt), OriginalAgeMs: originalAgeMs})
 }

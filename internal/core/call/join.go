@@ -19,6 +19,8 @@ type Join struct {
 	state     joinState
 	session   *session
 	requestID uint32
+	// sentAgeMs is the age_ms that the device wrote, or zero for version 0.1.
+	sentAgeMs uint32
 	// message is nil from joinAttached on.
 	message *pb.Join
 	// room is set from joinBootstrapped on.
@@ -47,8 +49,8 @@ func (j *Join) newEntry() *pb.CallEntry {
 	}
 }
 
-func (m *Machine) handleJoin(s *session, requestID uint32, message *pb.Join, writtenAt clock.Time) error {
-	j := &Join{session: s, requestID: requestID, message: message}
+func (m *Machine) handleJoin(j *Join, writtenAt clock.Time) error {
+	s, message := j.session, j.message
 	if err := cmp.Or(event.ValidateRoomID(message.RoomId), event.ValidateCallEntry(j.newEntry())); err != nil {
 		return newInvalidArgumentError(err)
 	}
@@ -213,9 +215,12 @@ func (m *Machine) finishJoin(j *Join, err error) {
 	m.bindSession(created, j)
 }
 
-// hasNewerConnectionThan compares two joins of one membership. The edges reopen their sessions for a new leader in
-// any order, so the number of one that its edge has resumed says nothing.
+// hasNewerConnectionThan compares two joins of one membership. Their ages are on one clock, and a device sends a Join only on its
+// newest connection. Without ages, the order of the sessions decides, but the edges reopen theirs for a new leader in any order.
 func (j *Join) hasNewerConnectionThan(other *Join) bool {
+	if j.sentAgeMs != other.sentAgeMs && min(j.sentAgeMs, other.sentAgeMs) > 0 {
+		return j.sentAgeMs > other.sentAgeMs
+	}
 	if j.isFromEdge() || other.isFromEdge() {
 		return j.session.keepAliveAt > other.session.keepAliveAt
 	}
@@ -227,6 +232,7 @@ func (m *Machine) bindSession(bound *membership, j *Join) {
 	s := j.session
 	if previous := bound.session; previous != nil {
 		if previous.join.hasNewerConnectionThan(j) {
+			m.extendLease(bound, s.keepAliveAt) // P6: a device also sends keep-alives on the connection that it has replaced.
 			m.failJoin(j, errMoved)
 			return
 		}

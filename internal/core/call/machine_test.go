@@ -187,3 +187,21 @@ func TestNewJoinsAreShedWhileAnEdgesInputsStayLate(t *testing.T) {
 	s.sendJoin(2, 1, false)
 	s.expectLines("commit entry @u2:a key 1", "to 2: attached")
 }
+
+// A paused node wakes with the device's abandoned connection. Its last keep-alive is later than the date of the new connection's Join,
+// which is the start of the handshake.
+func TestWokenEdgeTakesNoMembershipFromALaterJoin(t *testing.T) {
+	s := newTranscript(t, 10)
+	later := newJoin(1, 1, false)
+	later.GetJoin().AgeMs = 9000
+	s.sendRequest(1, later)
+	s.seal()
+	s.lines = nil
+
+	s.SetTime(s.now.Add(time.Second))
+	s.ensureSession(11)
+	abandoned := newJoin(0, 1, true)
+	abandoned.GetJoin().AgeMs = 10_000
+	s.HandleInput(s.edge, &pb.SessionInput{Session: 11, Body: &pb.SessionInput_Request{Request: abandoned}, OriginalAgeMs: 50}, s.now)
+	s.expectLines("to 11: ERROR_CODE_UNAVAILABLE")
+}

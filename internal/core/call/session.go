@@ -78,7 +78,7 @@ func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt cloc
 		edge.sessions[input.Session] = &session{edge: edge, edgeNumber: input.Session, number: m.sessionCount, userID: body.Open.UserId, deviceID: body.Open.DeviceId}
 	case *pb.SessionInput_Request:
 		if s := edge.sessions[input.Session]; s != nil {
-			m.handleRequest(s, body.Request, writtenAt)
+			m.handleRequest(s, body.Request, input.OriginalAgeMs, writtenAt)
 		}
 	}
 }
@@ -113,11 +113,11 @@ func (m *Machine) closeSession(edge *Edge, number uint64) {
 	}
 }
 
-func (m *Machine) handleRequest(s *session, request *pb.ClientMessage, writtenAt clock.Time) {
+func (m *Machine) handleRequest(s *session, request *pb.ClientMessage, originalAgeMs uint32, writtenAt clock.Time) {
 	var err error
 	switch body := request.Body.(type) {
 	case *pb.ClientMessage_Join:
-		err = m.handleJoin(s, request.RequestId, body.Join, writtenAt)
+		err = m.handleJoin(&Join{session: s, requestID: request.RequestId, message: body.Join, sentAgeMs: cmp.Or(originalAgeMs, body.Join.AgeMs)}, writtenAt)
 	case *pb.ClientMessage_Update:
 		err = m.handleUpdate(s, request.RequestId, body.Update)
 	case *pb.ClientMessage_Leave:

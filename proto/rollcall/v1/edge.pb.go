@@ -113,7 +113,9 @@ type SessionInput struct {
 	//	*SessionInput_Close
 	Body isSessionInput_Body `protobuf_oneof:"body"`
 	// A lower bound of when the device wrote the request.
-	WrittenAtUs   int64 `protobuf:"varint,5,opt,name=written_at_us,json=writtenAtUs,proto3" json:"written_at_us,omitempty"`
+	WrittenAtUs int64 `protobuf:"varint,5,opt,name=written_at_us,json=writtenAtUs,proto3" json:"written_at_us,omitempty"`
+	// With a resume that the edge has made: the `age_ms` of the device's own Join on that connection.
+	OriginalAgeMs uint32 `protobuf:"varint,6,opt,name=original_age_ms,json=originalAgeMs,proto3" json:"original_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +194,13 @@ func (x *SessionInput) GetClose() *SessionClose {
 func (x *SessionInput) GetWrittenAtUs() int64 {
 	if x != nil {
 		return x.WrittenAtUs
+	}
+	return 0
+}
+
+func (x *SessionInput) GetOriginalAgeMs() uint32 {
+	if x != nil {
+		return x.OriginalAgeMs
 	}
 	return 0
 }
@@ -1238,13 +1247,14 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x13keep_alive_sessions\x18\x02 \x03(\x04R\x11keepAliveSessions\x12-\n" +
 	"\x13keep_alive_times_us\x18\x03 \x03(\x03R\x10keepAliveTimesUs\x12#\n" +
 	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\"\n" +
-	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\"\xef\x01\n" +
+	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\"\x97\x02\n" +
 	"\fSessionInput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
 	"\x04open\x18\x02 \x01(\v2\x18.rollcall.v1.SessionOpenH\x00R\x04open\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1a.rollcall.v1.ClientMessageH\x00R\arequest\x121\n" +
 	"\x05close\x18\x04 \x01(\v2\x19.rollcall.v1.SessionCloseH\x00R\x05close\x12\"\n" +
-	"\rwritten_at_us\x18\x05 \x01(\x03R\vwrittenAtUsB\x06\n" +
+	"\rwritten_at_us\x18\x05 \x01(\x03R\vwrittenAtUs\x12&\n" +
+	"\x0foriginal_age_ms\x18\x06 \x01(\rR\roriginalAgeMsB\x06\n" +
 	"\x04body\"C\n" +
 	"\vSessionOpen\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
