@@ -1,13 +1,14 @@
 package simulation
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
@@ -45,19 +46,30 @@ func TestFailoverNeedsNoDialBetweenNodes(t *testing.T) {
 	})
 }
 
+// spareRefusingConnection fails the TLS hello of a spare connection.
+type spareRefusingConnection struct{ net.Conn }
+
+func (c spareRefusingConnection) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte("rollcall-node-spare/")) {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(data)
+}
+
 // P6: an edge without a link would answer keep-alives that extend no lease.
 func TestEdgeThatCannotLinkToTheLeaderSendsItsDevicesAway(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		survivors := f.nodes[1:]
 		for _, node := range survivors {
+			node.Terminate()
+			node.wrapConnection = func(dialed net.Conn) net.Conn { return spareRefusingConnection{dialed} }
+			f.requireNoError(errors.Join(node.Start(), node.WaitUntilReady(5*time.Second)))
+		}
+		for _, node := range survivors {
 			node.isOutOfPorts.Store(true)
 		}
-		// The spare connection answers too late.
-		f.Network.SetConditions(survivors[0].Name, survivors[1].Name, memnet.Conditions{Latency: 110 * time.Millisecond})
 		f.nodes[0].Crash()
-		time.Sleep(3 * time.Second)
-		f.Network.SetConditions(survivors[0].Name, survivors[1].Name, memnet.Conditions{Latency: time.Millisecond})
-		time.Sleep(7 * time.Second)
+		time.Sleep(10 * time.Second)
 		f.requireMediaDuringRotations(limits.LeaseDelay, f.devices...)
 		f.requireSameMembership(f.devices...)
 		for _, node := range survivors {

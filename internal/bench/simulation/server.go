@@ -45,6 +45,8 @@ type Server struct {
 	wallOffset time.Duration
 	// isOutOfPorts fails the server's dials. Its open connections and its listeners still work.
 	isOutOfPorts atomic.Bool
+	// wrapConnection, if set, replaces each connection that a later process dials.
+	wrapConnection func(net.Conn) net.Conn
 	// process is nil while the server is killed.
 	process atomic.Pointer[process]
 }
@@ -106,7 +108,7 @@ func (s *Server) dialAPI(ctx context.Context, network, address string) (net.Conn
 
 // Start implements fault.Server.
 func (s *Server) Start() error {
-	f := s.federation
+	f, wrapConnection := s.federation, s.wrapConnection
 	s.host.PowerOn()
 	ctx, cancel := context.WithCancel(context.Background())
 	termination, terminate := context.WithCancel(context.Background())
@@ -127,7 +129,11 @@ func (s *Server) Start() error {
 			if s.isOutOfPorts.Load() {
 				return nil, syscall.EADDRNOTAVAIL
 			}
-			return s.host.Dial(dialContext, network, address)
+			dialed, err := s.host.Dial(dialContext, network, address)
+			if err == nil && wrapConnection != nil {
+				dialed = wrapConnection(dialed)
+			}
+			return dialed, err
 		},
 		Listen: func(address string) (net.Listener, error) {
 			if err := ctx.Err(); err != nil {
