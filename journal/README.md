@@ -39,6 +39,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [lock-convoys](lock-convoys.md) | Devices share a hold of the engine's mutex |
 | | [packet-budget](packet-budget.md) | One packet budget under feedback |
 | | [cpu-reserve](cpu-reserve.md) | A reserve of CPU time for running calls |
+| | [restart-admission](restart-admission.md) | Joins, handshakes and keys after a restart |
 | | [partial-renewals](partial-renewals.md) | Recovery for each membership |
 | | [several-nodes](several-nodes.md) | A server of several nodes |
 | | [lease-handover](lease-handover.md) | Leases across a failover, and the links between nodes |

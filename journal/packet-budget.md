@@ -62,6 +62,12 @@ Two more came from separate machines:
 | A CPU backlog always calls for a lower rate. | A storm of resumes is such a backlog. By the server's log, the rate was low until 10 s after a restart. | Not while resumes or confirmations wait. |
 | A joiner can wait for its handshake untold. | After a crash, some waited 7 s and were then admitted to a saturated server, so their keys missed P5's 10 s. | Such a join is shed once, with a hint. |
 
+## Isolated shortages
+
+One late measurement or one burst of retransmissions set the rate to 85% of recent spending, from wherever it had grown, and a hall's rounds then queued for seconds. A host that takes the CPU
+away once causes both signs. The first shortage after 5 s without one is now ignored for 0.5 s. The rate's own probing meets a real limit sooner than that, so such a limit costs 0.5 s more of
+losses only at its onset. I considered lowering the rate and restoring it, which loses as much under a real limit and still queues writes after a blip. The gain in a hall's p99 was not measured.
+
 ## A server that stays short of CPU time
 
 `busy-hour` on separate machines, with server 0 under a CPU quota and 2 threads. Without one it averages 1.44 cores. Neither quota can carry its 17,700 devices, so thousands
