@@ -36,3 +36,15 @@ with 7,500 devices used 0.12 cores where goroutines had used 0.20. That figure i
 
 The allowance grew from three eighths of the live heap to half, and to all of it while collections are under 3 s apart. The runtime's own limit is now twice that, not 1.5 times,
 because it could start a collection just before the governor's. Neither was timed alone.
+
+## Huge pages
+
+Many systems give huge pages only on request. [An earlier trial](thread-wake-ups.md#one-thread-between-collections) was dropped because it advised the runtime's own mappings. The server now
+allocates 1 GiB at its start without touching it, advises that and frees it, in 20 ms. Side by side:
+
+| Scenario | CPU time | Resident |
+| --- | --- | --- |
+| 8 servers with meetings and a hall, three seeds | −4.5, −4.9 and −6.2% | 3 to 10 MiB more on each |
+| One server with 10,500 devices, once | −14% | 321 MiB became 342 |
+
+A single allocation would be simpler, but the runtime clears all of one that overlaps used memory.

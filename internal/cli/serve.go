@@ -26,6 +26,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var runtimeOptions governor.Options
 	if os.Getenv("GOGC") == "" {
+		governor.UseHugePages()
 		runtimeOptions.Garbage = newGarbagePolicy()
 	}
 	group.Go(func() error { governor.Run(ctx, runtimeOptions); return nil })
