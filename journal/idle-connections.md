@@ -21,6 +21,9 @@ frames at one core. With that, five servers with 11,000 devices and a hall of 45
 
 **I expected a tenth less CPU time, and there was none.** A socket stays in the runtime's poller too, and a burst still wakes each worker.
 
+On separate machines, one run of `peak` with the workers and [shorter waits](join-latency.md) had a town-hall p99 of 285 ms, 13.8 cores and 680 MiB. The two before it had 1,204 and 959 ms,
+14.6 and 14.4 cores, and 818 and 742 MiB. The hosts of those runs had different sizes.
+
 | Other option | Outcome |
 | --- | --- |
 | A new goroutine after each request, so that its stack stays at 4 KiB | 360 MiB became 319 at equal CPU time. It leaves the assists. |
@@ -34,7 +37,8 @@ with 7,500 devices used 0.12 cores where goroutines had used 0.20. That figure i
 
 ## Garbage
 
-The allowance grew from three eighths of the live heap to half, and to all of it while collections are under 3 s apart. The runtime's own limit is now twice that, not 1.5 times,
+The allowance grew from three eighths of the live heap to half, and to all of it after three collections within 6 s. One short interval was the first rule, but `peak`'s rotations
+have those, and by calculation it would have taken the largest server past 800 MiB. The runtime's own limit is now twice that, not 1.5 times,
 because it could start a collection just before the governor's. Neither was timed alone.
 
 ## Huge pages

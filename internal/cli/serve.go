@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -40,14 +41,15 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 }
 
 // newGarbagePolicy allows half of Go's default garbage, because most of a large heap is idle connections, which stay
-// live. It allows more in a small heap, and while collections follow each other closely, as in a recovery.
+// live. It allows more in a small heap, and after three collections within busyDuration, as in a recovery. A large
+// call's rotation causes at most two.
 func newGarbagePolicy() governor.GarbagePolicy {
-	const minGarbageSize, minCollectionInterval = 80 << 20, 3 * time.Second
-	collectedAt := time.Now()
+	const minGarbageSize, busyDuration = 80 << 20, 6 * time.Second
+	collectionTimes := slices.Repeat([]time.Time{time.Now()}, 3)
 	return func(liveSize int64) int64 {
-		interval := time.Since(collectedAt)
-		collectedAt = collectedAt.Add(interval)
-		if interval < minCollectionInterval {
+		isBusy := time.Since(collectionTimes[0]) < busyDuration
+		collectionTimes = append(collectionTimes[1:], time.Now())
+		if isBusy {
 			return max(liveSize, minGarbageSize)
 		}
 		return max(liveSize/2, minGarbageSize)

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOnlySustainedAllocationRaisesTheGarbageSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const liveSize = 400 << 20
+		policy := newGarbagePolicy()
+		for index, step := range []struct {
+			interval     time.Duration
+			expectedSize int64
+		}{
+			{time.Second, liveSize},
+			{time.Minute, liveSize / 2},
+			{time.Second, liveSize / 2},
+			{time.Second, liveSize / 2},
+			{time.Second, liveSize},
+			{5 * time.Second, liveSize / 2},
+		} {
+			time.Sleep(step.interval)
+			if size := policy(liveSize); size != step.expectedSize {
+				t.Errorf("collection %d: the garbage size is %d, expected %d", index, size, step.expectedSize)
+			}
+		}
+	})
+}
