@@ -20,7 +20,8 @@ func TestHugePagesAreAdvisedWithoutBecomingResident(t *testing.T) {
 	}
 	var usage syscall.Rusage
 	err = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	if residentSize := int64(usage.Maxrss) << 10; err != nil || residentSize > hugeHeapSize/4 {
-		t.Errorf("%d bytes were resident (error %v), expected at most %d", residentSize, err, hugeHeapSize/4)
+	const maxResidentKiB = hugeHeapSize / 4 >> 10
+	if err != nil || usage.Maxrss > maxResidentKiB {
+		t.Errorf("%d KiB were resident (error %v), expected at most %d", usage.Maxrss, err, maxResidentKiB)
 	}
 }
