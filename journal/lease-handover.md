@@ -50,6 +50,23 @@ Raft's connections survive a failover, but an edge had to dial the new leader. I
 A shorter timeout would save 1 s, and risk closing a whole node's connections when a handshake is merely slow. Permanent edge streams to every node would add
 heartbeats and a state for each. Instead each node keeps one idle, authenticated connection to every other, which also takes a TLS handshake out of each failover.
 
+## A node lost under one packet limit
+
+Three nodes shared 2,500 packets a second for about 720 devices, and one with over 400 of them was cut off. It closed them all at once, half the closes were lost, and the
+others then took 36 resumes a second: exactly their minimum share, since rotations kept the queue of keys busy. These are the violations in the recorder's schedule of five faults, on a busy machine.
+
+| Change | Violations in each run |
+| --- | --- |
+| None | 1,331; 6,043; 19,348 |
+| The edge closes no faster than its budget could take the devices back | 10; 908; 4,212 |
+| With that, late resumes go ahead of keys that have waited under 0.5 s | 0; 0; 145 |
+| **Under 1 s** | 0; 0; 62; 478 |
+| Under 2 s | 0; 215; 811 |
+
+Two faults remain. After a crash, a device whose packets are lost waits out its silence timeout and resumes again. And in four runs with resumes ahead, a few devices missed
+frames 4 to 5 s after the crash. In the one that I traced, neither device had moved. No run without that change showed this, so it may be its cost.
+One node that crashes under a limit of 5,000 had 24 and 44 violations before, and 100 and 80 with 1 s, of P3 only.
+
 ## A bare majority that restarts
 
 In the simulation, with one seed, its devices decrypt 8.4 s after the start, or 12.2 s if another server is down too: 8 s for the third node, 2 s for

@@ -218,6 +218,9 @@ func (b *Budget) takeGuaranteedTurn(class Class, first queuedTask, now clock.Tim
 }
 
 func (b *Budget) isOutranked(class Class, now clock.Time) bool {
+	if (class == Key || class == Resume) && b.areResumesAhead(now) {
+		return class == Key || len(b.queues[Confirmation].tasks) > 0
+	}
 	for higher := range class {
 		if len(b.queues[higher].tasks) > 0 {
 			return true
@@ -237,9 +240,7 @@ func (b *Budget) getPace(now clock.Time) time.Duration { return min(b.getLongest
 // getLongestWait returns how long the oldest resume, key or update has waited.
 func (b *Budget) getLongestWait(now clock.Time) (wait time.Duration) {
 	for _, class := range [...]Class{Resume, Key, Update} {
-		if tasks := b.queues[class].tasks; len(tasks) > 0 {
-			wait = max(wait, now.Sub(tasks[0].queuedAt))
-		}
+		wait = max(wait, b.getWait(class, now))
 	}
 	return wait
 }

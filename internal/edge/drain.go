@@ -2,14 +2,19 @@ package edge
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/budget"
 )
 
 const (
 	drainInterval = 20 * time.Millisecond
 	// minDrainGroupSize is 2,000 devices a second, which the other nodes absorb without delaying their own.
 	minDrainGroupSize = 40
+	// minShedShare ends a handover within about 3 s at the lowest budget (P8).
+	minShedShare = 0.1
 )
 
 // DrainConnections is CloseConnections spread over at most maxDuration. The caller must refuse new sessions.
@@ -23,5 +28,16 @@ func (e *Edge) DrainConnections(ctx context.Context, maxDuration time.Duration, 
 		if (index+1)%groupSize == 0 && e.options.Clock.Sleep(ctx, drainInterval) != nil {
 			return
 		}
+	}
+}
+
+// ShedConnections closes the newest connections: as many as the budget could take back within interval, and at least minShedShare of
+// them. Where packets are short, closing all at once loses half the closes, and lowers the budget of every node that shares the link.
+func (e *Edge) ShedConnections(interval time.Duration, cause error) {
+	sessions := e.listSessions()
+	affordableCount := e.options.Budget.GetStatus().Rate * interval.Seconds() / budget.ResumePacketCount
+	count := int(math.Ceil(max(affordableCount, minShedShare*float64(len(sessions)))))
+	for _, open := range sessions[max(len(sessions)-count, 0):] {
+		open.closeConnection(cause)
 	}
 }

@@ -164,9 +164,9 @@ func (s *server) watchMajority(ctx context.Context, local *node.Node) {
 		}
 		switch {
 		case now.Sub(connectedAt) >= cutOffTimeout:
-			s.edge.CloseConnections(errCutOff)
+			s.edge.ShedConnections(nodePollInterval, errCutOff)
 		case now.Sub(linkedAt) >= unlinkedTimeout:
-			s.edge.CloseConnections(errUnlinked)
+			s.edge.ShedConnections(nodePollInterval, errUnlinked)
 		}
 		if current, err := s.peekRun(); err == nil {
 			current.leadership.SetUnreadyReason(describeError(current.engine.CheckReady()))
