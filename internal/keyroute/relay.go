@@ -40,7 +40,7 @@ type Relay struct {
 	mutex   sync.Mutex
 	members map[memberKey]relayMember
 	sources map[string]*source
-	held    map[memberKey][]part
+	held    map[string]*heldRoom
 	// awaited has the parts that owe a report, by the report ID that their edge was given.
 	awaited map[uint32]part
 	// lastReportID starts at a random value, since an edge may still owe reports to the previous leader.
@@ -69,7 +69,7 @@ type source struct {
 	retainedSize int
 }
 
-// part is a message for members of one edge, or for one member without an edge.
+// part is a message for members of one edge, or for members without an edge.
 type part struct {
 	source  *source
 	message *pb.KeyRouteMessage
@@ -97,7 +97,7 @@ type RelayEdge struct {
 func NewRelay(serverName string, timeSource clock.Clock, sendToPeer func(serverName string, payload []byte)) *Relay {
 	return &Relay{
 		serverName: serverName, clock: timeSource, toPeers: NewBatcher(timeSource, sendToPeer),
-		members: map[memberKey]relayMember{}, sources: map[string]*source{}, held: map[memberKey][]part{}, awaited: map[uint32]part{},
+		members: map[memberKey]relayMember{}, sources: map[string]*source{}, held: map[string]*heldRoom{}, awaited: map[uint32]part{},
 		lastReportID: rand.Uint32(),
 	}
 }
@@ -132,7 +132,7 @@ func (r *Relay) ApplyRooms(batch *pb.CoreBatch) {
 		for _, removal := range update.Removals {
 			key := memberKey{update.RoomId, event.MembershipID(removal.MembershipId).GetPrefix()}
 			delete(r.members, key)
-			r.expireHeld(key, func(part) bool { return true }, now)
+			r.releaseMember(key, now)
 		}
 		for _, entry := range update.Entries {
 			if entry.ServerName != r.serverName {
@@ -153,11 +153,7 @@ func (e *RelayEdge) AttachMember(roomID string, id event.MembershipID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.members[key] = relayMember{edge: e, addedAt: now}
-	released := r.held[key]
-	delete(r.held, key)
-	for _, held := range released {
-		r.reroutePart(held, now)
-	}
+	r.releaseMember(key, now)
 }
 
 // Close routes again the keys that e has not reported.
@@ -177,7 +173,7 @@ func (e *RelayEdge) Close() {
 	for _, reportID := range reportIDs {
 		awaited := r.awaited[reportID]
 		delete(r.awaited, reportID)
-		r.reroutePart(awaited, now)
+		r.reroutePart(awaited, now.Add(holdTimeout), now)
 	}
 }
 
@@ -223,50 +219,59 @@ func (r *Relay) sendToServer(destination *source, message *pb.KeyRouteMessage, n
 // receiveMessage does not retain message.
 func (r *Relay) receiveMessage(from *source, message *pb.KeyRouteMessage, now clock.Time) {
 	if message.Kind != pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE || message.ReportId == 0 {
-		r.routeMessage(from, message, nil, now)
+		r.routeMessage(from, message, nil, now.Add(holdTimeout), now)
 		return
 	}
 	// The count includes this call, so that a part that ends at once does not send the report.
 	report := &mergedReport{pendingCount: 1, message: &pb.KeyRouteMessage{
 		Kind: pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT, RoomId: message.RoomId, MembershipId: slices.Clone(message.MembershipId), ReportId: message.ReportId,
 	}}
-	r.routeMessage(from, message, report, now)
+	r.routeMessage(from, message, report, now.Add(holdTimeout), now)
 	r.advanceReport(from, report, nil, now)
 }
 
-func (r *Relay) findEdge(key memberKey) *RelayEdge {
-	if e := r.members[key].edge; e != nil && e.closedAt == 0 {
+// findEdge returns nil for a member whose messages must be held. held, which may be nil, is that of its room.
+func (r *Relay) findEdge(key memberKey, held *heldRoom) *RelayEdge {
+	if e := r.members[key].edge; e != nil && e.closedAt == 0 && !held.hasPrefix(key.prefix) {
 		return e
 	}
 	return nil
 }
 
-// routeMessage splits message into parts. It does not retain it.
-func (r *Relay) routeMessage(from *source, message *pb.KeyRouteMessage, report *mergedReport, now clock.Time) {
+// routeMessage splits message into parts, and holds those without an edge until heldUntil. It does not retain message.
+func (r *Relay) routeMessage(from *source, message *pb.KeyRouteMessage, report *mergedReport, heldUntil, now clock.Time) {
+	held := r.held[message.RoomId]
 	if message.Kind == pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT {
 		key := memberKey{message.RoomId, event.MembershipID(message.MembershipId).GetPrefix()}
-		if e := r.findEdge(key); e != nil {
+		if e := r.findEdge(key, held); e != nil {
 			e.queueMessage(from, message)
 		} else {
-			r.holdPart(key, part{source: from, message: proto.CloneOf(message)}, now)
+			r.holdPart(part{source: from, message: proto.CloneOf(message), expiresAt: heldUntil}, key.prefix)
 		}
 		return
 	}
 	var parts []part
 	for index, prefix := range message.Targets {
 		key := memberKey{message.RoomId, prefix}
-		e := r.findEdge(key)
-		if e == nil {
-			r.holdPart(key, part{source: from, message: appendTarget(nil, message, index), report: report}, now)
-			continue
+		routed := part{source: from, report: report, edge: r.findEdge(key, held), expiresAt: now.Add(partTimeout)}
+		if routed.edge == nil {
+			routed.expiresAt = heldUntil
+			// The report does not wait for a member that has left or vanished.
+			if report != nil && !r.isReconnecting(key, now) {
+				report.message.Targets, routed.report = append(report.message.Targets, prefix), nil
+			}
 		}
-		partIndex := slices.IndexFunc(parts, func(candidate part) bool { return candidate.edge == e })
+		partIndex := slices.IndexFunc(parts, func(candidate part) bool { return candidate.edge == routed.edge && candidate.report == routed.report })
 		if partIndex < 0 {
-			partIndex, parts = len(parts), append(parts, part{source: from, report: report, edge: e, expiresAt: now.Add(partTimeout)})
+			partIndex, parts = len(parts), append(parts, routed)
 		}
 		parts[partIndex].message = appendTarget(parts[partIndex].message, message, index)
 	}
 	for _, routed := range parts {
+		if routed.edge == nil {
+			r.holdPart(routed, routed.message.Targets...)
+			continue
+		}
 		if report != nil && r.retainPart(routed) {
 			r.lastReportID = max(r.lastReportID+1, 1)
 			routed.message.ReportId, r.awaited[r.lastReportID] = r.lastReportID, routed
@@ -315,30 +320,13 @@ func (r *Relay) retainPart(p part) bool {
 	return hasCapacity
 }
 
-// holdPart keeps p for a member without an edge. The report does not wait for one that has left or vanished.
-func (r *Relay) holdPart(key memberKey, p part, now clock.Time) {
-	p.expiresAt = now.Add(holdTimeout)
-	if p.report != nil && !r.isReconnecting(key, now) {
-		p.report.message.Targets, p.report = append(p.report.message.Targets, key.prefix), nil
+// reroutePart frees the size of p first, so that its new parts fit.
+func (r *Relay) reroutePart(p part, heldUntil, now clock.Time) {
+	p.source.retainedSize -= p.getSize()
+	r.routeMessage(p.source, p.message, p.report, heldUntil, now)
+	if p.report != nil {
+		r.advanceReport(p.source, p.report, nil, now)
 	}
-	if r.retainPart(p) {
-		r.held[key] = append(r.held[key], p)
-	}
-}
-
-func (r *Relay) isReconnecting(key memberKey, now clock.Time) bool {
-	member, isKnown := r.members[key]
-	lostAt := member.addedAt
-	if member.edge != nil {
-		lostAt = member.edge.closedAt
-	}
-	// A new leader knows no member until it shows its rosters.
-	return isKnown && now.Sub(lostAt) < reconnectionTimeout || !r.hasRosters
-}
-
-func (r *Relay) reroutePart(p part, now clock.Time) {
-	r.routeMessage(p.source, p.message, p.report, now)
-	r.finishPart(p, nil, now)
 }
 
 func (r *Relay) finishPart(p part, unconfirmedPrefixes []uint64, now clock.Time) {
@@ -358,27 +346,13 @@ func (r *Relay) advanceReport(destination *source, report *mergedReport, unconfi
 	}
 }
 
-// expireHeld drops the parts for one member that isExpired selects. Their reports may add other parts meanwhile.
-func (r *Relay) expireHeld(key memberKey, isExpired func(part) bool, now clock.Time) {
-	parts := r.held[key]
-	delete(r.held, key)
-	for _, held := range parts {
-		if isExpired(held) {
-			r.finishPart(held, held.message.Targets, now)
-		} else {
-			r.held[key] = append(r.held[key], held)
-		}
-	}
-}
-
-// ExpireParts ends the waits that are over. Call it about twice a second.
+// ExpireParts ends the waits that are over, and releases what is held for members that have an edge again. Call it about twice a second.
 func (r *Relay) ExpireParts() {
 	now := r.clock.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, key := range slices.Collect(maps.Keys(r.held)) {
-		isReconnecting := r.isReconnecting(key, now)
-		r.expireHeld(key, func(held part) bool { return now >= held.expiresAt || held.report != nil && !isReconnecting }, now)
+	for _, roomID := range slices.Collect(maps.Keys(r.held)) {
+		r.releaseRoom(roomID, now)
 	}
 	for reportID, awaited := range r.awaited {
 		if now >= awaited.expiresAt {

@@ -184,3 +184,26 @@ func TestReportForThePreviousLeaderConfirmsNobody(t *testing.T) {
 		f.expectNoReport()
 	})
 }
+
+func TestBundlesOfALargeCallAreReleasedWholeAndInOrder(t *testing.T) {
+	runRelay(t, func(f *relayFixture) {
+		f.edges[0].Close()
+		for range maxPromptTargetCount {
+			f.sendBundle(1, 2)
+		}
+		for _, number := range []uint64{1, 2} {
+			f.edges[1].AttachMember(relayedRoomID, newMemberID(number))
+		}
+		f.sendBundle(2, 3)
+		f.sendReport(1, f.expectMessage(&f.inboxes[1], 3))
+		f.expectNoReport()
+
+		f.relay.ExpireParts()
+		released := f.takeMessages(&f.inboxes[1])
+		if count := len(released); count != maxPromptTargetCount+1 || len(released[0].Targets) != 2 || len(released[count-1].Targets) != 1 {
+			f.Fatalf("%d bundles were released, expected %d for both members and then the later one", count, maxPromptTargetCount)
+		}
+		f.sendReport(1, released[maxPromptTargetCount])
+		f.expectMessage(&f.peer)
+	})
+}

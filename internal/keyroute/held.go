@@ -1,0 +1,76 @@
+package keyroute
+
+import "github.com/rollcall/rollcall/internal/platform/clock"
+
+// A bundle is held and released in one piece for all of its members that lack an edge. After a failover those are most of them, and
+// a part for each made a million messages and as many reports out of one rotation of a large call. See journal/failover-time.md.
+
+// maxPromptTargetCount is the most held targets of a room that each attachment routes again. More wait for ExpireParts, which
+// releases the members that have returned meanwhile together.
+const maxPromptTargetCount = 1024
+
+// heldRoom has the parts of one room that wait for an edge, oldest first.
+type heldRoom struct {
+	parts []part
+	// prefixes has the members that parts is for. Their later messages are held too, which keeps the order.
+	prefixes    map[uint64]struct{}
+	targetCount int
+}
+
+// hasPrefix is false on a nil heldRoom.
+func (h *heldRoom) hasPrefix(prefix uint64) bool {
+	if h == nil {
+		return false
+	}
+	_, isHeld := h.prefixes[prefix]
+	return isHeld
+}
+
+// holdPart keeps p for the members with prefixes.
+func (r *Relay) holdPart(p part, prefixes ...uint64) {
+	isRetained := r.retainPart(p)
+	if !isRetained {
+		return
+	}
+	held := r.held[p.message.RoomId]
+	if held == nil {
+		held = &heldRoom{prefixes: map[uint64]struct{}{}}
+		r.held[p.message.RoomId] = held
+	}
+	held.parts, held.targetCount = append(held.parts, p), held.targetCount+len(prefixes)
+	for _, prefix := range prefixes {
+		held.prefixes[prefix] = struct{}{}
+	}
+}
+
+// isReconnecting reports whether a member whose messages are held is likely to get them.
+func (r *Relay) isReconnecting(key memberKey, now clock.Time) bool {
+	member, isKnown := r.members[key]
+	lostAt := member.addedAt
+	if member.edge != nil {
+		lostAt = member.edge.closedAt
+	}
+	isAttached := member.edge != nil && lostAt == 0
+	// A new leader knows no member until it shows its rosters.
+	return isAttached || isKnown && now.Sub(lostAt) < reconnectionTimeout || !r.hasRosters
+}
+
+// releaseMember follows the attachment or the removal of a member.
+func (r *Relay) releaseMember(key memberKey, now clock.Time) {
+	if held := r.held[key.roomID]; held.hasPrefix(key.prefix) && held.targetCount <= maxPromptTargetCount {
+		r.releaseRoom(key.roomID, now)
+	}
+}
+
+// releaseRoom drops the expired parts of a room that has held ones, and routes the others again.
+func (r *Relay) releaseRoom(roomID string, now clock.Time) {
+	parts := r.held[roomID].parts
+	delete(r.held, roomID)
+	for _, held := range parts {
+		if now >= held.expiresAt {
+			r.finishPart(held, held.message.Targets, now)
+		} else {
+			r.reroutePart(held, held.expiresAt, now)
+		}
+	}
+}
