@@ -122,11 +122,20 @@ func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
 	}, s.sendKeys)
 	defer attached.keys.Close()
 	defer attached.core.Close()
+	batches := newInbox()
+	var applier sync.WaitGroup
+	defer applier.Wait()
+	defer batches.close()
+	applier.Go(func() {
+		for batch := batches.takeBatch(); batch != nil; batch = batches.takeBatch() {
+			_ = attached.applyBatch(batch, KeepTime) // The core reports that it has stopped.
+		}
+	})
 	for {
 		message, dating, err := s.readMessage()
 		switch body := message.GetBody().(type) {
 		case *pb.EdgeLinkMessage_EdgeBatch:
-			err = attached.applyBatch(body.EdgeBatch, dating.ConvertTime)
+			err = batches.addBatch(body.EdgeBatch, dating.ConvertTime)
 		case *pb.EdgeLinkMessage_Keys:
 			err = attached.keys.HandlePayload(body.Keys.ServerName, body.Keys.Payload)
 		}
