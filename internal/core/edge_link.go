@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -63,6 +64,21 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 		start += runCount
 	}
 	return nil
+}
+
+// sendEdgeBatches sends once the open batch is durable. Complete batches go in parallel, since each takes up to 0.3 s to encode or apply.
+func (e *Engine) sendEdgeBatches(batches []call.EdgeBatch) {
+	var senders sync.WaitGroup
+	for _, taken := range batches {
+		link := e.edges[taken.Edge]
+		send := func() { link.send(taken.Batch) }
+		if taken.Batch.IsComplete {
+			e.pipeline.AddEffect(func() { senders.Go(send) })
+		} else {
+			e.pipeline.AddEffect(send)
+		}
+	}
+	e.pipeline.AddEffect(senders.Wait)
 }
 
 // sendReceipt needs no turn.

@@ -17,10 +17,7 @@ func (e *Engine) seal() {
 	e.replication.StartComparisons()
 	e.visitDirtyRooms(e.sealRoom)
 	e.replication.ClearDirtyRooms()
-	for _, taken := range e.calls.TakeBatches(e.replication.ListRenewals, e.newLeaseUpdate) {
-		link := e.edges[taken.Edge]
-		e.pipeline.AddEffect(func() { link.send(taken.Batch) })
-	}
+	e.sendEdgeBatches(e.calls.TakeBatches(e.replication.ListRenewals, e.newLeaseUpdate))
 	e.applyWrites()
 	if isRenewing {
 		e.replication.SendRenewals(e.getRenewalKind(), e.pipeline.GetMirrorIndex(), e.calls.IsOverloaded())

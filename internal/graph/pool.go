@@ -2,6 +2,7 @@ package graph
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	maxPageCount = 256 << 20 / paged.PageSize
 	// maxSweepPageCount bounds the pages that RunTimers examines, and so its time to about 1 ms.
 	maxSweepPageCount = 2048
+	// maxTimedGraphCount bounds the graphs that it visits. After a load every graph has resident pages.
+	maxTimedGraphCount = 2048
 )
 
 // Tuning has the limits that only tests and the simulation change.
@@ -158,8 +161,9 @@ func (p *Pool) hasInlineTime() bool {
 
 // RunTimers is called every 100 ms.
 func (p *Pool) RunTimers() {
-	timed, sweepLimit := p.timed, maxSweepPageCount
-	p.timed = nil
+	count, sweepLimit := min(len(p.timed), maxTimedGraphCount), maxSweepPageCount
+	timed := slices.Clone(p.timed[:count])
+	p.timed = slices.Delete(p.timed, 0, count)
 	for _, g := range timed {
 		g.acquire()
 		// EndTurn lists the graph again, behind those that the sweep did not reach.

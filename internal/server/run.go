@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/core"
 	"github.com/rollcall/rollcall/internal/core/preload"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/node"
@@ -24,11 +26,16 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// maxFirstSealDelay bounds the wait of a new leader for the messages of its followers and peers.
+const maxFirstSealDelay = 400 * time.Millisecond
+
 // run is one incarnation of the server. It implements federation.Handler by lane.
 type run struct {
 	store  *store.Store
 	engine *core.Engine
 	mirror *mirror.Mirror
+	// loaded is closed once engine and handleKeys are set, or the load has failed.
+	loaded chan struct{}
 	// leadership is nil for a server of one node.
 	leadership *node.Leadership
 	preloaded  preload.Rooms
@@ -97,24 +104,50 @@ func (s *server) listenForPeers() (net.Listener, error) {
 
 // executeRun serves from the store of r until ctx ends or that store fails.
 func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) error {
-	err := s.loadRun(r, startedAt)
-	if err != nil {
+	incarnation := core.NewIncarnation()
+	if err := s.createNetwork(r, incarnation); err != nil {
+		return startError{error: err}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	startNetwork := func() {
+		group.Go(func() error {
+			listener, err := s.listenForPeers()
+			if err != nil {
+				return startError{error: fmt.Errorf("listen for peers: %w", err)}
+			}
+			return r.network.Run(ctx, listener)
+		})
+	}
+	// After a failover the links come up during the load, and the first seal waits as long again. It visits every room, and can then
+	// answer the peers' summaries and serve every edge in that one pass.
+	var firstSealDelay time.Duration
+	if r.isFailover() {
+		startNetwork()
+	}
+	if err := s.loadEngine(r, incarnation, startedAt); err != nil {
+		cancel()
+		close(r.loaded)
+		_ = group.Wait() // err is the cause.
 		return startError{error: err}
 	}
 	defer r.engine.Close()
-	listener, err := s.listenForPeers()
-	if err != nil {
-		return startError{error: fmt.Errorf("listen for peers: %w", err)}
-	}
-	defer listener.Close()
 	serveEdges := s.connectEdges(r)
+	close(r.loaded)
 	s.setRun(r, nil)
+	if r.isFailover() {
+		firstSealDelay = min(s.Clock.Now().Sub(startedAt), maxFirstSealDelay)
+	} else {
+		startNetwork()
+	}
 
-	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { serveEdges(ctx); return nil })
-	group.Go(func() error { return r.engine.Run(ctx) })
+	group.Go(func() error {
+		_ = s.Clock.Sleep(ctx, firstSealDelay) // Run sees the end of ctx too.
+		return r.engine.Run(ctx)
+	})
 	group.Go(func() error { return s.runRetention(ctx, r) })
-	group.Go(func() error { return r.network.Run(ctx, listener) })
 	group.Go(func() error {
 		err := r.mirror.Run(ctx)
 		if errors.Is(err, mirror.ErrNoMirror) {
@@ -139,14 +172,16 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 	return group.Wait()
 }
 
-func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
-	r.registry = prometheus.NewRegistry()
-	incarnation := core.NewIncarnation()
+// isFailover reports whether the store is known to have every write of the earlier runs.
+func (r *run) isFailover() bool { return r.leadership != nil && r.leadership.IsIntact }
+
+// createNetwork also creates the mirror.
+func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error) {
+	r.registry, r.loaded = prometheus.NewRegistry(), make(chan struct{})
 	var instanceID uint64
-	var isFailover bool
 	var confirmLeadership func() error
 	if r.leadership != nil {
-		instanceID, isFailover, confirmLeadership = r.leadership.GroupID, r.leadership.IsIntact, r.leadership.Confirm
+		instanceID, confirmLeadership = r.leadership.GroupID, r.leadership.Confirm
 	}
 	r.network = federation.New(federation.Options{
 		ServerName:        s.Config.ServerName,
@@ -168,7 +203,7 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 		Incarnation:   incarnation,
 		Quota:         uint64(s.Config.Limits.MirrorQuotaMiB) << 20,
 		Store:         r.store,
-		IsLogComplete: isFailover,
+		IsLogComplete: r.isFailover(),
 		HasOtherNodes: func(peer string) bool { return r.leadership != nil || r.network.HasOtherNodes(peer) },
 		Directory:     s.Directory,
 		Require:       r.network.Require,
@@ -177,12 +212,13 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 		Logger:        s.Logger,
 		Registerer:    r.registry,
 	})
-	if err != nil {
-		return err
-	}
+	return err
+}
+
+func (s *server) loadEngine(r *run, incarnation event.Incarnation, startedAt clock.Time) (err error) {
 	var inheritedLeases *pb.LeaseUpdate
 	var getPublishedRoom func(roomID string) *pb.RoomUpdate
-	if isFailover {
+	if r.isFailover() {
 		inheritedLeases = s.edge.DescribeLeases()
 	}
 	if inheritedLeases != nil {
@@ -214,8 +250,17 @@ func (s *server) loadRun(r *run, startedAt clock.Time) (err error) {
 	return err
 }
 
+// awaitEngine reports false if the load has failed.
+func (r *run) awaitEngine() bool {
+	<-r.loaded
+	return r.engine != nil
+}
+
 // HandleLinkUp implements federation.Handler.
 func (r *run) HandleLinkUp(link federation.Link) {
+	if !r.awaitEngine() {
+		return
+	}
 	r.links.Store(link.GetPeerName(), link)
 	r.mirror.HandleLinkUp(link)
 	r.engine.HandleLinkUp(link)
@@ -223,6 +268,9 @@ func (r *run) HandleLinkUp(link federation.Link) {
 
 // HandleLinkDown implements federation.Handler.
 func (r *run) HandleLinkDown(link federation.Link) {
+	if !r.awaitEngine() {
+		return
+	}
 	r.links.Delete(link.GetPeerName())
 	r.mirror.HandleLinkDown(link)
 	r.engine.HandleLinkDown(link)
@@ -230,6 +278,9 @@ func (r *run) HandleLinkDown(link federation.Link) {
 
 // HandleMessages implements federation.Handler.
 func (r *run) HandleMessages(link federation.Link, lane federation.Lane, messages []federation.Message) error {
+	if !r.awaitEngine() {
+		return errNoLeader
+	}
 	switch lane {
 	case federation.LaneKeys:
 		for _, message := range messages {

@@ -81,6 +81,7 @@ type EdgeBatch struct {
 func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRenewal, newLeaseUpdate func() *pb.LeaseUpdate) (batches []EdgeBatch) {
 	var renewals []*pb.ServerRenewal
 	var leases, allLeases *pb.LeaseUpdate
+	var allRooms []listedRoom
 	isServing := m.recovery.IsServing()
 	if isServing {
 		renewals, leases = listRenewals(false), newLeaseUpdate()
@@ -93,10 +94,10 @@ func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRen
 			batch.Rooms, batch.Renewals, batch.Leases = m.roomUpdates, renewals, leases
 		case isServing:
 			if allLeases == nil {
-				allLeases = newLeaseUpdate()
+				allRooms, allLeases = m.listRooms(), newLeaseUpdate()
 				allLeases.Leases = m.listLeases()
 			}
-			batch.Rooms, batch.Renewals, batch.Leases, batch.IsComplete = m.listRooms(edge.digests), listRenewals(true), allLeases, true
+			batch.Rooms, batch.Renewals, batch.Leases, batch.IsComplete = selectUpdates(allRooms, edge.digests), listRenewals(true), allLeases, true
 			edge.digests = nil
 		}
 		edge.outputs, edge.isSynchronized = nil, edge.isSynchronized || isServing
@@ -108,27 +109,39 @@ func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRen
 	return batches
 }
 
-// listRooms returns all that has been published, less the entries of the rooms that match digests.
-func (m *Machine) listRooms(digests *pb.RosterDigests) (updates []*pb.RoomUpdate) {
+// listedRoom is all that has been published of a room, and the same without its entries.
+type listedRoom struct{ whole, withoutEntries *pb.RoomUpdate }
+
+func (m *Machine) listRooms() (listed []listedRoom) {
 	for _, r := range m.rooms {
-		update := &pb.RoomUpdate{RoomId: r.ID, Origins: r.state.DescribeOrigins(), HasSameEntries: r.matchesDigest(digests)}
-		if !update.HasSameEntries {
-			for entry := range r.roster.ListPublished() {
-				update.Entries = append(update.Entries, newRoomEntry(entry))
-			}
+		whole := &pb.RoomUpdate{RoomId: r.ID, Origins: r.state.DescribeOrigins(), Entries: make([]*pb.RoomEntry, 0, r.roster.Len())}
+		for entry := range r.roster.ListPublished() {
+			whole.Entries = append(whole.Entries, newRoomEntry(entry))
 		}
-		updates = append(updates, update)
+		listed = append(listed, listedRoom{whole, &pb.RoomUpdate{RoomId: r.ID, Origins: whole.Origins, HasSameEntries: true}})
+	}
+	return listed
+}
+
+// selectUpdates omits the entries of the rooms that match digests.
+func selectUpdates(rooms []listedRoom, digests *pb.RosterDigests) []*pb.RoomUpdate {
+	updates := make([]*pb.RoomUpdate, len(rooms))
+	for index, listed := range rooms {
+		updates[index] = listed.whole
+		if matchesDigest(listed.whole, digests) {
+			updates[index] = listed.withoutEntries
+		}
 	}
 	return updates
 }
 
-func (r *Room) matchesDigest(digests *pb.RosterDigests) bool {
-	sum, isReplicated := digests.GetSums()[r.ID]
+func matchesDigest(whole *pb.RoomUpdate, digests *pb.RosterDigests) bool {
+	sum, isReplicated := digests.GetSums()[whole.RoomId]
 	if !isReplicated {
 		return false
 	}
-	for entry := range r.roster.ListPublished() {
-		sum -= wire.HashRosterEntry(digests.Salt, entry.ID[:], entry.Content, entry.IsUnconfirmed())
+	for _, entry := range whole.Entries {
+		sum -= wire.HashRosterEntry(digests.Salt, entry.MembershipId, entry.Content, entry.IsUnconfirmed)
 	}
 	return sum == 0
 }
