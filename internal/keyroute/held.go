@@ -44,9 +44,8 @@ func (r *Relay) holdPart(p part, prefixes ...uint64) {
 }
 
 // isReconnecting reports whether a member whose messages are held is likely to get them.
-func (r *Relay) isReconnecting(key memberKey, now clock.Time) bool {
-	member, isKnown := r.members[key]
-	lostAt := member.addedAt
+func (r *Relay) isReconnecting(member relayMember, now clock.Time) bool {
+	isKnown, lostAt := member.addedAt != 0, member.addedAt
 	if member.edge != nil {
 		lostAt = member.edge.closedAt
 	}
@@ -56,9 +55,9 @@ func (r *Relay) isReconnecting(key memberKey, now clock.Time) bool {
 }
 
 // releaseMember follows the attachment or the removal of a member.
-func (r *Relay) releaseMember(key memberKey, now clock.Time) {
-	if held := r.held[key.roomID]; held.hasPrefix(key.prefix) && held.targetCount <= maxPromptTargetCount {
-		r.releaseRoom(key.roomID, now)
+func (r *Relay) releaseMember(roomID string, prefix uint64, now clock.Time) {
+	if held := r.held[roomID]; held.hasPrefix(prefix) && held.targetCount <= maxPromptTargetCount {
+		r.releaseRoom(roomID, now)
 	}
 }
 

@@ -37,8 +37,9 @@ type Relay struct {
 	toPeers    *Batcher
 
 	// mutex guards the fields below, and those of each RelayEdge and source.
-	mutex   sync.Mutex
-	members map[memberKey]relayMember
+	mutex sync.Mutex
+	// members has this server's, by room ID and prefix.
+	members map[string]map[uint64]relayMember
 	sources map[string]*source
 	held    map[string]*heldRoom
 	// awaited has the parts that owe a report, by the report ID that their edge was given.
@@ -46,13 +47,11 @@ type Relay struct {
 	// lastReportID starts at a random value, since an edge may still owe reports to the previous leader.
 	lastReportID uint32
 	hasRosters   bool
+	// groups is scratch space for routeMessage.
+	groups []targetGroup
 }
 
-type memberKey struct {
-	roomID string
-	prefix uint64
-}
-
+// relayMember is zero for an unknown member.
 type relayMember struct {
 	// edge is the last that attached the member, or nil.
 	edge    *RelayEdge
@@ -97,7 +96,7 @@ type RelayEdge struct {
 func NewRelay(serverName string, timeSource clock.Clock, sendToPeer func(serverName string, payload []byte)) *Relay {
 	return &Relay{
 		serverName: serverName, clock: timeSource, toPeers: NewBatcher(timeSource, sendToPeer),
-		members: map[memberKey]relayMember{}, sources: map[string]*source{}, held: map[string]*heldRoom{}, awaited: map[uint32]part{},
+		members: map[string]map[uint64]relayMember{}, sources: map[string]*source{}, held: map[string]*heldRoom{}, awaited: map[uint32]part{},
 		lastReportID: rand.Uint32(),
 	}
 }
@@ -130,30 +129,37 @@ func (r *Relay) ApplyRooms(batch *pb.CoreBatch) {
 	r.hasRosters = r.hasRosters || batch.IsComplete
 	for _, update := range batch.Rooms {
 		for _, removal := range update.Removals {
-			key := memberKey{update.RoomId, event.MembershipID(removal.MembershipId).GetPrefix()}
-			delete(r.members, key)
-			r.releaseMember(key, now)
+			prefix := event.MembershipID(removal.MembershipId).GetPrefix()
+			delete(r.members[update.RoomId], prefix)
+			r.releaseMember(update.RoomId, prefix, now)
 		}
 		for _, entry := range update.Entries {
-			if entry.ServerName != r.serverName {
-				continue
+			prefix := event.MembershipID(entry.MembershipId).GetPrefix()
+			if entry.ServerName == r.serverName && r.members[update.RoomId][prefix].addedAt == 0 {
+				r.setMember(update.RoomId, prefix, relayMember{addedAt: now})
 			}
-			key := memberKey{update.RoomId, event.MembershipID(entry.MembershipId).GetPrefix()}
-			if _, isKnown := r.members[key]; !isKnown {
-				r.members[key] = relayMember{addedAt: now}
-			}
+		}
+		if len(r.members[update.RoomId]) == 0 {
+			delete(r.members, update.RoomId)
 		}
 	}
 }
 
+func (r *Relay) setMember(roomID string, prefix uint64, member relayMember) {
+	if r.members[roomID] == nil {
+		r.members[roomID] = map[uint64]relayMember{}
+	}
+	r.members[roomID][prefix] = member
+}
+
 // AttachMember routes to e what is for a member, until another edge attaches it.
 func (e *RelayEdge) AttachMember(roomID string, id event.MembershipID) {
-	r, key := e.relay, memberKey{roomID, id.GetPrefix()}
+	r := e.relay
 	now := r.clock.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.members[key] = relayMember{edge: e, addedAt: now}
-	r.releaseMember(key, now)
+	r.setMember(roomID, id.GetPrefix(), relayMember{edge: e, addedAt: now})
+	r.releaseMember(roomID, id.GetPrefix(), now)
 }
 
 // Close routes again the keys that e has not reported.
@@ -231,66 +237,85 @@ func (r *Relay) receiveMessage(from *source, message *pb.KeyRouteMessage, now cl
 }
 
 // findEdge returns nil for a member whose messages must be held. held, which may be nil, is that of its room.
-func (r *Relay) findEdge(key memberKey, held *heldRoom) *RelayEdge {
-	if e := r.members[key].edge; e != nil && e.closedAt == 0 && !held.hasPrefix(key.prefix) {
-		return e
+func (m relayMember) findEdge(prefix uint64, held *heldRoom) *RelayEdge {
+	if m.edge != nil && m.edge.closedAt == 0 && !held.hasPrefix(prefix) {
+		return m.edge
 	}
 	return nil
 }
 
 // routeMessage splits message into parts, and holds those without an edge until heldUntil. It does not retain message.
 func (r *Relay) routeMessage(from *source, message *pb.KeyRouteMessage, report *mergedReport, heldUntil, now clock.Time) {
-	held := r.held[message.RoomId]
+	members, held := r.members[message.RoomId], r.held[message.RoomId]
 	if message.Kind == pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT {
-		key := memberKey{message.RoomId, event.MembershipID(message.MembershipId).GetPrefix()}
-		if e := r.findEdge(key, held); e != nil {
+		prefix := event.MembershipID(message.MembershipId).GetPrefix()
+		if e := members[prefix].findEdge(prefix, held); e != nil {
 			e.queueMessage(from, message)
 		} else {
-			r.holdPart(part{source: from, message: proto.CloneOf(message), expiresAt: heldUntil}, key.prefix)
+			r.holdPart(part{source: from, message: proto.CloneOf(message), expiresAt: heldUntil}, prefix)
 		}
 		return
 	}
-	var parts []part
+	groups := r.groups[:0]
 	for index, prefix := range message.Targets {
-		key := memberKey{message.RoomId, prefix}
-		routed := part{source: from, report: report, edge: r.findEdge(key, held), expiresAt: now.Add(partTimeout)}
-		if routed.edge == nil {
-			routed.expiresAt = heldUntil
-			// The report does not wait for a member that has left or vanished.
-			if report != nil && !r.isReconnecting(key, now) {
-				report.message.Targets, routed.report = append(report.message.Targets, prefix), nil
-			}
+		member := members[prefix]
+		e, waiting := member.findEdge(prefix, held), report
+		// The report does not wait for a member that has left or vanished.
+		if e == nil && report != nil && !r.isReconnecting(member, now) {
+			report.message.Targets, waiting = append(report.message.Targets, prefix), nil
 		}
-		partIndex := slices.IndexFunc(parts, func(candidate part) bool { return candidate.edge == routed.edge && candidate.report == routed.report })
-		if partIndex < 0 {
-			partIndex, parts = len(parts), append(parts, routed)
-		}
-		parts[partIndex].message = appendTarget(parts[partIndex].message, message, index)
+		groups = addToGroup(groups, e, waiting, index)
 	}
-	for _, routed := range parts {
+	r.groups = groups
+	for _, group := range groups {
+		routed := part{source: from, message: selectTargets(message, group.indexes), report: group.report, edge: group.edge, expiresAt: heldUntil}
 		if routed.edge == nil {
 			r.holdPart(routed, routed.message.Targets...)
 			continue
 		}
 		if report != nil && r.retainPart(routed) {
-			r.lastReportID = max(r.lastReportID+1, 1)
+			r.lastReportID, routed.expiresAt = max(r.lastReportID+1, 1), now.Add(partTimeout)
 			routed.message.ReportId, r.awaited[r.lastReportID] = r.lastReportID, routed
 		}
 		routed.edge.queueMessage(from, routed.message)
 	}
 }
 
-// appendTarget adds the target at index of whole to partial, which it creates if it is nil.
-func appendTarget(partial, whole *pb.KeyRouteMessage, index int) *pb.KeyRouteMessage {
-	if partial == nil {
-		partial = &pb.KeyRouteMessage{
-			Kind: whole.Kind, RoomId: whole.RoomId, MembershipId: slices.Clone(whole.MembershipId), KeyIndex: whole.KeyIndex,
-			CanDeferReport: whole.CanDeferReport, IsConditional: whole.IsConditional,
-		}
+// targetGroup has the indexes of the targets of one message that make one part.
+type targetGroup struct {
+	edge    *RelayEdge
+	report  *mergedReport
+	indexes []int
+}
+
+// addToGroup reuses the storage of the groups beyond the length of groups.
+func addToGroup(groups []targetGroup, e *RelayEdge, report *mergedReport, targetIndex int) []targetGroup {
+	index := 0
+	for index < len(groups) && (groups[index].edge != e || groups[index].report != report) {
+		index++
 	}
-	partial.Targets = append(partial.Targets, whole.Targets[index])
+	if index == len(groups) {
+		groups = slices.Grow(groups, 1)[:index+1]
+		groups[index] = targetGroup{e, report, groups[index].indexes[:0]}
+	}
+	groups[index].indexes = append(groups[index].indexes, targetIndex)
+	return groups
+}
+
+// selectTargets returns a copy of whole for the targets at indexes.
+func selectTargets(whole *pb.KeyRouteMessage, indexes []int) *pb.KeyRouteMessage {
+	partial := &pb.KeyRouteMessage{
+		Kind: whole.Kind, RoomId: whole.RoomId, MembershipId: slices.Clone(whole.MembershipId), KeyIndex: whole.KeyIndex,
+		CanDeferReport: whole.CanDeferReport, IsConditional: whole.IsConditional, Targets: make([]uint64, len(indexes)),
+	}
+	for position, index := range indexes {
+		partial.Targets[position] = whole.Targets[index]
+	}
 	if whole.Kind == pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE {
-		partial.Ciphertexts = append(partial.Ciphertexts, GetCiphertext(whole.Ciphertexts, index)...)
+		partial.Ciphertexts = make([]byte, 0, len(indexes)*limits.KeyCiphertextSize)
+		for _, index := range indexes {
+			partial.Ciphertexts = append(partial.Ciphertexts, GetCiphertext(whole.Ciphertexts, index)...)
+		}
 	}
 	return partial
 }

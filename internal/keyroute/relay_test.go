@@ -2,6 +2,7 @@ package keyroute
 
 import (
 	"bytes"
+	"crypto/rand"
 	"slices"
 	"sync"
 	"testing"
@@ -206,4 +207,35 @@ func TestBundlesOfALargeCallAreReleasedWholeAndInOrder(t *testing.T) {
 		f.sendReport(1, released[maxPromptTargetCount])
 		f.expectMessage(&f.peer)
 	})
+}
+
+// BenchmarkRelay routes one sender's bundle for 480 members on five edges, and their reports.
+func BenchmarkRelay(b *testing.B) {
+	const edgeCount, memberCount = 5, 480
+	relay := NewRelay(ownName, clock.NewRuntime(), func(string, []byte) {})
+	senderID := newMemberID(9)
+	bundle := &pb.KeyRouteMessage{
+		Kind: pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE, RoomId: relayedRoomID, MembershipId: senderID[:], ReportId: bundleReportID,
+		Ciphertexts: make([]byte, memberCount*limits.KeyCiphertextSize),
+	}
+	for range edgeCount {
+		added := relay.AddEdge(func(string, []byte, clock.Time) {})
+		for range memberCount / edgeCount {
+			var id event.MembershipID
+			rand.Read(id[:])
+			added.AttachMember(relayedRoomID, id)
+			bundle.Targets = append(bundle.Targets, id.GetPrefix())
+		}
+	}
+	slices.Sort(bundle.Targets)
+	payload := encodePayload(bundle)
+	for b.Loop() {
+		if err := relay.HandlePeerPayload(peerName, payload, 0); err != nil {
+			b.Fatal(err)
+		}
+		for reportID, awaited := range relay.awaited {
+			delete(relay.awaited, reportID)
+			relay.finishPart(awaited, nil, 0)
+		}
+	}
 }
