@@ -82,4 +82,3 @@ Random schedules and the first run on real processes found these. Each has a tes
   on when a server is up.
 - A device that has stopped reading cannot dial another node when its own is lost, and its keep-alives reach nobody. It loses its lease and rejoins.
   To the other nodes it is a device that vanished, which P2 removes. Only a second, idle connection for every device could tell them apart, at twice the sockets.
-- Followers do not preload rooms. The new leader reads them from its store.

@@ -160,3 +160,8 @@ forwarders. Its roster lost the members 15 s before theirs. The ledger now ties 
 In multi-disk seed 9430947, a wiped server shows a member 0.35 s after its allowance, when the cap ends. Its only reachable mirror is also the server that it mirrors, so 28 KB of
 refill precede 17 KB of its own log and 22 KB of the room's events, at 8 KB a second. This is the known limit of a link with too little bandwidth for its events.
 Restoring first would save 3.4 s here. It was not built: the refill is the other server's only copy, and any log of twice the size misses the 10 s in either order.
+
+## A first dial that a power loss takes
+
+In seeds 7530460 and 9450065, a server lost power during a joiner's handshake and was back within a second. The dial had its TCP connection and nothing left to
+send, so it ran alone for 15 s. The Go SDK now starts another after 8.5 s. The TypeScript SDK still gives such a dial 15 s.
