@@ -227,6 +227,22 @@ func TestTwoLostNodesOfFiveDelayADeviceByUnderTenSeconds(t *testing.T) {
 	})
 }
 
+// P6 counts from the last keep-alive that was sent, and limits.LossCredit allows for two that a lost node does not pass on.
+func TestStaleConfirmationsAddNoKeepAliveBehindAnUnansweredOne(t *testing.T) {
+	runWithFederation(t, func(t *testing.T, f *testFederation) {
+		var keepAliveCount atomic.Int64
+		f.joinWith(f.newOptions(0, "alice"), client.JoinOptions{IsSender: true, Observer: &client.Observer{KeepAliveSent: func() { keepAliveCount.Add(1) }}})
+		f.joinSender(1, "bob")
+		time.Sleep(10 * time.Second)
+		f.network.Cut("alice", "server0.test")
+		for keepAliveCount.Store(0); keepAliveCount.Load() == 0; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(2400 * time.Millisecond)
+		requireEqual(t, "count of keep-alives before the silence timeout", keepAliveCount.Load(), 1)
+	})
+}
+
 func TestJoinsAndRequestsSkipAFailedURL(t *testing.T) {
 	for name, dialFailedNode := range map[string]func(context.Context) (net.Conn, error){
 		"refused":    func(context.Context) (net.Conn, error) { return nil, errors.New("refused") },

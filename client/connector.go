@@ -319,10 +319,13 @@ func (c *connector) cancelRetryHint(now clock.Time) {
 	}
 }
 
-// requestKeepAlive sends an extra keep-alive.
+// requestKeepAlive sends an extra keep-alive, unless it would only wait behind an unanswered one.
 func (c *connector) requestKeepAlive(now clock.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.active != nil && c.active.unansweredAt.Load() != 0 {
+		return
+	}
 	c.keepAliveAt = now
 	c.wakeBy(now)
 }
