@@ -28,6 +28,16 @@ Under a quota that stays, every run has incomplete joins. Devices are server 0's
 
 The condition is kept, at 10 ms. With the quota lifted at 90 s, the backlog alone (0.14 cores) failed for 33 joiners that hung up untold, and the reserve (0.08 cores) passed.
 
+`busy-hour` itself, with the final code on one machine and one seed each:
+
+| Quota | Most devices | Wrongful leaves; frames lost | Slowest replication | Violations |
+| --- | --- | --- | --- | --- |
+| 0.36 cores | 8,028 | 0; 0 | 0.5 s | 9,972 joins incomplete |
+| 0.75 cores | 17,430 | 0; 0 | 0.3 s | 613 joins incomplete |
+| 0.36 cores until 105 s (a slightly earlier build) | 17,496 | 0; 0 | 0.6 s | 2 keys missing 10 s after a join, not traced |
+
+In the last run, new joins took about 100 ms again 18 s after the lift, when the queue was empty. Joiners that had backed off kept arriving for 60 s.
+
 ## Wrong guesses
 
 - **Usage is proportional to load.** With 104 devices the server used 0.07 cores, and with 1,350 it used 0.08. A process that keeps up pays a wake-up for each message, and one that is behind does not.

@@ -44,3 +44,6 @@ From then on the answers to keep-alives and TCP's acknowledgements use up the to
 
 I lowered the resumes' share because I thought that their rank made it unnecessary. They then got 73 a second, and the grace period ended. The answers to resumes clogged the confirmations, whose share is 10%.
 Joiners that were held back got their notice and dialled again at 7 s, when packets were scarcest. Every order moves the failure between the late devices and the early ones' keys, because the host carries too little for both.
+
+[A late resume now passes keys that have waited under 1 s](lease-handover.md), which helps where tokens are left, and the API lists unresumed members sooner. With both, three new seeds of `busy-hour-small` and of
+its crash had no violation at 10,000 or at 5,000 packets a second.
