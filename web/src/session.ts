@@ -299,7 +299,7 @@ export class Session implements TransportListener {
       roomId: this.roomId,
       leftIds: this.#leftIds,
       identityKey: await this.device.getIdentityKey(),
-      sendKeepAlive: () => this.transport.sendKeepAlive(),
+      sendKeepAlive: () => this.transport.requestKeepAlive(),
       onChange: () => this.listener.handleChange(),
       onError: (error) => this.#end(convertToError(error)),
     });

@@ -126,6 +126,11 @@ export class Transport implements ConnectionListener {
     this.#expectAnswer();
   }
 
+  /** Sends an extra keep-alive, unless it would only wait behind an unanswered one. */
+  requestKeepAlive(): void {
+    if (!this.#silenceTimer.isRunning && !this.failure) this.sendKeepAlive();
+  }
+
   /** Postpones the next dial, as a closing server asks. */
   delayRedial(delay: number): void {
     this.#earliestDialTime = Math.max(this.#earliestDialTime, this.options.clock.getTime() + delay);

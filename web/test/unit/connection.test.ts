@@ -93,6 +93,20 @@ async function startRedial(isSubdomain = false, text = "mark") {
   return { transport, clock, sockets, probes };
 }
 
+test("an extra keep-alive does not follow an unanswered one", async () => {
+  const { transport, clock, sockets } = await startRedial();
+  const socket = sockets[1];
+  assert.ok(socket);
+  socket.dispatchEvent(new Event("open"));
+  for (const expectedCount of [1, 2]) {
+    socket.deliver({ case: "welcome", value: {} });
+    transport.requestKeepAlive();
+    transport.requestKeepAlive();
+    await clock.advance(0);
+    assert.equal(socket.listMessages("keepAlive").length, expectedCount);
+  }
+});
+
 test("a dial that an outage has dropped is replaced within a second of the server's return", async () => {
   // The first dial hangs in its WebSocket, and the second in its probe.
   for (const outage of [3.1 * second, 9.5 * second]) {
