@@ -144,6 +144,13 @@ func (c *Call) RecordBanReceipt(now time.Duration, userID string, acknowledgemen
 	}
 }
 
+// mayHaveLostEveryBanCopy reports whether a disk loss by now may have destroyed every copy of the user's ban. No sender has then
+// been connected to the banning server throughout (P4). It needs c.mutex.
+func (c *Call) mayHaveLostEveryBanCopy(banned *user, now time.Duration) bool {
+	creator, acknowledgedAt := c.options.CreatorServer, banned.banAcknowledgedAt
+	return len(c.timeline.listDiskLosses(creator, acknowledgedAt, now)) > 0 && c.timeline.mayHaveLostEvent(creator, acknowledgedAt, banned.isBanMirrored)
+}
+
 // ListServers lists the servers that are in the room. Finish needs the FinalState of each.
 func (c *Call) ListServers() []int {
 	c.mutex.Lock()
@@ -192,7 +199,9 @@ func (c *Call) addMembership(m *membership) {
 	owner.memberships = append(owner.memberships, m)
 	if owner.banRequestedAt != never {
 		m.dismiss(now, "the user was banned before the join")
-		m.banAcknowledgedAt.store(max(owner.banAcknowledgedAt, now))
+		if !c.mayHaveLostEveryBanCopy(owner, now) {
+			m.banAcknowledgedAt.store(max(owner.banAcknowledgedAt, now))
+		}
 		c.abortEntry(m.home)
 	}
 	c.admitJoin(m, now)

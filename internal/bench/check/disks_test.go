@@ -303,3 +303,29 @@ func TestServerLeavesTheRoomOnlyIfEveryCopyOfItsEntryIsLost(t *testing.T) {
 		}
 	}
 }
+
+// Server 0 acknowledges the ban at 20 s without a mirror, and the banned user joins at 40 s.
+func TestBanThatADiskLostBindsNoLaterJoin(t *testing.T) {
+	for name, test := range map[string]struct {
+		outage    Fault
+		isBinding bool
+	}{
+		"wipe":                   {newFault(Wipe, 21, 22, 0), false},
+		"restart":                {newFault(Kill, 21, 22, 0), true},
+		"wipe before the ban":    {newFault(Wipe, 5, 6, 0), true},
+		"wipe after the frame":   {newFault(Wipe, 60, 61, 0), true},
+		"wipe of another server": {newFault(Wipe, 21, 22, 1), true},
+	} {
+		h := newHistory(t, newFault(Partition, 18, 23, 0), test.outage)
+		h.advanceTo(20)
+		h.RecordBanRequest(h.now, "dave")
+		h.RecordBanReceipt(h.now, "dave", &pb.Receipt{EventId: []byte("ban")})
+		h.advanceTo(40)
+		h.exchangeKeys(h.join("dave", 1))
+		h.advanceTo(56)
+		h.carol.sendFrame(h.now, h.now, newKeyIndex(1, 0))
+		if report := h.finish(); (report.ViolationsByRule[RuleKeyUsedAfterBan] > 0) != test.isBinding {
+			t.Errorf("%s: the violations are %v", name, report.ViolationsByRule)
+		}
+	}
+}
