@@ -1,13 +1,21 @@
 package keyroute
 
-import "github.com/rollcall/rollcall/internal/platform/clock"
+import (
+	"time"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
+)
 
 // A bundle is held and released in one piece for all of its members that lack an edge. After a failover those are most of them, and
 // a part for each made a million messages and as many reports out of one rotation of a large call. See journal/failover-time.md.
 
-// maxPromptTargetCount is the most held targets of a room that each attachment routes again. More wait for ExpireParts, which
-// releases the members that have returned meanwhile together.
-const maxPromptTargetCount = 1024
+const (
+	// maxPromptTargetCount is the most held targets of a room that each attachment routes again. More are released together, by
+	// ExpireParts or once half of their members have returned.
+	maxPromptTargetCount = 1024
+	// releaseDelay then waits for the other attachments of the same commit.
+	releaseDelay = 20 * time.Millisecond
+)
 
 // heldRoom has the parts of one room that wait for an edge, oldest first.
 type heldRoom struct {
@@ -15,6 +23,8 @@ type heldRoom struct {
 	// prefixes has the members that parts is for. Their later messages are held too, which keeps the order.
 	prefixes    map[uint64]struct{}
 	targetCount int
+	// returnedCount counts the attachments and removals of those members.
+	returnedCount int
 }
 
 // hasPrefix is false on a nil heldRoom.
@@ -56,8 +66,22 @@ func (r *Relay) isReconnecting(member relayMember, now clock.Time) bool {
 
 // releaseMember follows the attachment or the removal of a member.
 func (r *Relay) releaseMember(roomID string, prefix uint64, now clock.Time) {
-	if held := r.held[roomID]; held.hasPrefix(prefix) && held.targetCount <= maxPromptTargetCount {
+	held := r.held[roomID]
+	if !held.hasPrefix(prefix) {
+		return
+	}
+	held.returnedCount++
+	switch {
+	case held.targetCount <= maxPromptTargetCount:
 		r.releaseRoom(roomID, now)
+	case held.returnedCount == (len(held.prefixes)+1)/2:
+		clock.AfterFunc(r.clock, releaseDelay, func() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			if r.held[roomID] == held {
+				r.releaseRoom(roomID, r.clock.Now())
+			}
+		})
 	}
 }
 

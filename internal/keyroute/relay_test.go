@@ -197,13 +197,13 @@ func TestBundlesOfALargeCallAreReleasedWholeAndInOrder(t *testing.T) {
 		}
 		f.sendBundle(2, 3)
 		f.sendReport(1, f.expectMessage(&f.inboxes[1], 3))
-		f.expectNoReport()
 
-		f.relay.ExpireParts()
+		time.Sleep(releaseDelay)
 		released := f.takeMessages(&f.inboxes[1])
 		if count := len(released); count != maxPromptTargetCount+1 || len(released[0].Targets) != 2 || len(released[count-1].Targets) != 1 {
 			f.Fatalf("%d bundles were released, expected %d for both members and then the later one", count, maxPromptTargetCount)
 		}
+		f.expectNoReport()
 		f.sendReport(1, released[maxPromptTargetCount])
 		f.expectMessage(&f.peer)
 	})
