@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -130,6 +131,9 @@ func (s *Server) Start() error {
 				return nil, syscall.EADDRNOTAVAIL
 			}
 			dialed, err := s.host.Dial(dialContext, network, address)
+			if err == nil && slices.Contains(s.identity.Config.Nodes.Addresses, address) {
+				dialed = newNodeConnection(ctx, dialed)
+			}
 			if err == nil && wrapConnection != nil {
 				dialed = wrapConnection(dialed)
 			}
