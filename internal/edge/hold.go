@@ -21,7 +21,7 @@ const (
 	heldOverheadSize = 384
 )
 
-// heldMessage is a bundle or a request that arrived before the member that it needs: its author, or the recipient of a key.
+// heldMessage is a bundle or a request that arrived before the roster entry of its author.
 type heldMessage struct {
 	source    *server
 	message   *pb.KeyRouteMessage
@@ -35,7 +35,7 @@ type heldSet struct {
 	sweepAt  clock.Time
 }
 
-// holdMessage keeps a copy of message until the member with prefix is added or attached.
+// holdMessage keeps a copy of message until the member with prefix is added.
 func (r *room) holdMessage(prefix uint64, source *server, message *pb.KeyRouteMessage, now clock.Time) {
 	size := int64(proto.Size(message) + heldOverheadSize)
 	if source.heldSize.Load()+size > maxHeldSize {
@@ -50,7 +50,7 @@ func (r *room) holdMessage(prefix uint64, source *server, message *pb.KeyRouteMe
 	r.held.byPrefix[prefix] = append(r.held.byPrefix[prefix], heldMessage{source, proto.CloneOf(message), size, now.Add(holdTimeout)})
 }
 
-// releaseHeld routes the messages that wait for prefix. One whose other member is still missing waits on.
+// releaseHeld routes the messages that wait for prefix.
 func (r *room) releaseHeld(prefix uint64, now clock.Time) {
 	released := r.held.byPrefix[prefix]
 	delete(r.held.byPrefix, prefix)

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -52,23 +51,6 @@ func TestSessionWaitsOnceInEachQueueOfTheBudget(t *testing.T) {
 		time.Sleep(time.Minute)
 		if count, maxCount := int(c.writeAttemptCount.Load()-previousCount), 3*len(devices); count > maxCount {
 			c.Errorf("%d writes were waiting for the budget, expected at most %d", count, maxCount)
-		}
-	})
-}
-
-func TestOneSendersKeysForAnAbsentRecipientLeaveRoomForOtherHeldKeys(t *testing.T) {
-	runCall(t, 0, func(c *testCall) {
-		flooder, sender, absent, joiner := c.addDevice("a"), c.addDevice("a"), c.newDevice("a", true), c.newDevice("a", true)
-		c.publish(&pb.RoomUpdate{Entries: []*pb.RoomEntry{absent.entry, joiner.entry}})
-		time.Sleep(time.Second)
-		bundle := flooder.newBundle(1, 0, slices.Repeat([]*testDevice{absent}, maxHeldTargetCount-1)...)
-		for range 4000 {
-			flooder.send(bundle)
-		}
-		sender.sendBundle(1, 0, joiner)
-		joiner.connect(false)
-		if keys := joiner.waitForView(time.Second).keys; len(keys) != 1 {
-			c.Errorf("the joiner has the keys %v, expected one", keys)
 		}
 	})
 }

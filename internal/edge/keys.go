@@ -28,10 +28,6 @@ const (
 	backlogAge = 2 * time.Second
 	// maxRequestPause leaves the requests most of the 10 s that P5 allows after an outage.
 	maxRequestPause = 4 * time.Second
-	// maxHeldTargetCount is the largest bundle that waits for its recipients. Those that a larger one misses have left.
-	maxHeldTargetCount = 16
-	// costPerHeldKey lets a sender have about 1,000 held keys, so that it cannot fill its server's maxHeldSize.
-	costPerHeldKey = 20 * time.Millisecond
 )
 
 // recordHeader is the sender's handle and the key index.
@@ -116,7 +112,7 @@ func (e *Edge) isOnlyEdgeOf(home *server) bool {
 func (r *room) sendToOrigin(destination *origin, author *member, message *pb.KeyRouteMessage, now clock.Time) {
 	switch home := destination.server; {
 	case r.edge.isOnlyEdgeOf(home):
-		r.deliverMessage(author, message, true, now)
+		r.deliverMessage(author, message, now)
 	case message.Kind == kindRequest && !message.IsConditional && now < clock.Time(home.backloggedUntil.Load()):
 		r.edge.metrics.countDrop(dropPeerBacklogged)
 	default:
@@ -187,20 +183,20 @@ func (r *room) receiveMessage(source *server, message *pb.KeyRouteMessage, canHo
 	case !author.limiter.allow(now, len(message.Targets), remoteBurst):
 		r.edge.metrics.countDrop(dropRateLimited)
 	default:
-		r.deliverMessage(author, message, canHold, now)
+		r.deliverMessage(author, message, now)
 	}
 	return nil
 }
 
-func (r *room) deliverMessage(author *member, message *pb.KeyRouteMessage, canHold bool, now clock.Time) {
+func (r *room) deliverMessage(author *member, message *pb.KeyRouteMessage, now clock.Time) {
 	if message.Kind == kindBundle {
-		r.deliverBundle(author, message, canHold, now)
+		r.deliverBundle(author, message, now)
 	} else {
 		r.deliverRequest(author, message, now)
 	}
 }
 
-func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, canHold bool, now clock.Time) {
+func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clock.Time) {
 	var header recordHeader
 	binary.BigEndian.PutUint32(header[:], sender.handle)
 	binary.BigEndian.PutUint64(header[4:], bundle.KeyIndex)
@@ -215,7 +211,7 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, canHold
 		switch {
 		case recipient == nil:
 			absentPrefixes = append(absentPrefixes, prefix)
-			r.missRecipient(sender, bundle, index, canHold, now)
+			r.edge.metrics.countDrop(dropRecipientAbsent)
 			continue
 		case recipient.lastSequence == r.reports.sequence:
 			continue
@@ -245,18 +241,6 @@ func (r *room) findRecipient(prefix uint64, now clock.Time) *outbox {
 		return nil
 	}
 	return found
-}
-
-// missRecipient holds the key at index, since a sender can answer a join before this edge has attached the joiner.
-func (r *room) missRecipient(sender *member, bundle *pb.KeyRouteMessage, index int, canHold bool, now clock.Time) {
-	if !canHold || len(bundle.Targets) >= maxHeldTargetCount || !sender.holdLimiter.trySpend(now, costPerHeldKey, holdTimeout) {
-		r.edge.metrics.countDrop(dropRecipientAbsent)
-		return
-	}
-	r.holdMessage(bundle.Targets[index], sender.origin.server, &pb.KeyRouteMessage{
-		Kind: kindBundle, MembershipId: bundle.MembershipId, KeyIndex: bundle.KeyIndex,
-		Targets: bundle.Targets[index : index+1], Ciphertexts: keyroute.GetCiphertext(bundle.Ciphertexts, index),
-	}, now)
 }
 
 // deliverRequest skips a conditional request that the sender would not answer.

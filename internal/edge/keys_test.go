@@ -105,19 +105,28 @@ func TestKeyThatFollowsItsSendersRemovalIsNotConfirmed(t *testing.T) {
 	})
 }
 
-func TestAbsentRecipientIsUnconfirmedAndGetsTheKeyWhenItAttaches(t *testing.T) {
+// In a burst of joins, a sender can answer before the edge has attached them all.
+func TestKeyThatPrecedesItsRecipientsAttachmentIsDeliveredAndConfirmed(t *testing.T) {
 	for _, serverName := range []string{"a", "b"} {
 		runCall(t, 0, func(c *testCall) {
-			sender, joiner := c.addDevice("a"), c.newDevice(serverName, true)
-			c.publish(&pb.RoomUpdate{Entries: []*pb.RoomEntry{joiner.entry}})
-			time.Sleep(time.Second)
-			sender.sendBundle(1, 1, joiner)
-			if reports := sender.waitForView(time.Second).reports; len(reports) != 1 || !slices.Equal(reports[0].UnconfirmedMembers, sender.listHandles(joiner)) {
-				c.Errorf("reports = %v, expected one that leaves the joiner on %s unconfirmed", reports, serverName)
+			sender, update := c.addDevice("a"), &pb.RoomUpdate{}
+			var joiners []*testDevice
+			for range 50 {
+				joiner := c.newDevice(serverName, true)
+				joiners, update.Entries = append(joiners, joiner), append(update.Entries, joiner.entry)
 			}
-			joiner.connect(false)
-			if keys := joiner.waitForView(time.Second).keys; len(keys) != 1 {
-				c.Errorf("the joiner on %s has the keys %v, expected one", serverName, keys)
+			c.publish(update)
+			time.Sleep(time.Second)
+			sender.sendBundle(1, 1, joiners...)
+			time.Sleep(time.Second)
+			for _, joiner := range joiners {
+				joiner.connect(false)
+				if keys := joiner.waitForView(time.Millisecond).keys; len(keys) != 1 {
+					c.Fatalf("a joiner on %s has the keys %v, expected one", serverName, keys)
+				}
+			}
+			if reports := sender.waitForView(2 * time.Second).reports; len(reports) != 1 || len(reports[0].UnconfirmedMembers) > 0 {
+				c.Errorf("reports = %v, expected one that confirms the joiners on %s", reports, serverName)
 			}
 		})
 	}

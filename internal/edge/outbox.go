@@ -67,15 +67,20 @@ type keyGroup struct {
 	keyCount uint64
 }
 
+func (r *room) ensureOutbox(id event.MembershipID, now clock.Time) *outbox {
+	own := r.outboxesByPrefix[id.GetPrefix()]
+	if own == nil || own.id != id {
+		own = &outbox{room: r, id: id, index: len(r.outboxes), lease: r.edge.leases.findLease(id), activeAt: now, createdAt: now, dueAt: never, class: budget.Update}
+		r.outboxes, r.outboxesByPrefix[id.GetPrefix()] = append(r.outboxes, own), own
+	}
+	return own
+}
+
 // attachSession connects a membership's outbox to s. With canResume, the device keeps its roster if the log reaches it.
 func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, canResume bool, now clock.Time) *outbox {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	own := r.outboxesByPrefix[id.GetPrefix()]
-	if own == nil || own.id != id {
-		own = &outbox{room: r, id: id, index: len(r.outboxes), createdAt: now, dueAt: never, class: budget.Update}
-		r.outboxes, r.outboxesByPrefix[id.GetPrefix()] = append(r.outboxes, own), own
-	}
+	own := r.ensureOutbox(id, now)
 	own.lease = r.edge.leases.findLease(id)
 	own.lease.outbox.Store(own)
 	if listed := r.byID[id]; listed != nil {
@@ -98,7 +103,6 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 		}
 		own.written, own.unwritten = nil, merged
 	}
-	r.releaseHeld(id.GetPrefix(), now)
 	return own
 }
 

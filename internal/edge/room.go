@@ -86,7 +86,7 @@ type member struct {
 	// The versions that added the member, changed its origin, and last changed it in any way.
 	addedVersion, movedVersion, version uint64
 	addedAt                             clock.Time
-	limiter, holdLimiter                rateLimiter
+	limiter                             rateLimiter
 }
 
 type change struct {
@@ -167,6 +167,10 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, news *rosterNews)
 		changed.origin.memberCount++
 		r.byID[id] = changed
 		r.byHandle.addMember(changed)
+		// A sender can answer a join before the joiner is attached. With several edges, the leader's relay holds such keys.
+		if r.edge.isOnlyEdgeOf(changed.origin.server) {
+			r.ensureOutbox(id, now)
+		}
 		news.hasRecipient, news.hasSender = true, news.hasSender || entry.Content.IsSender
 	case changed.isUnconfirmed != entry.IsUnconfirmed:
 		changed.movedVersion = r.version
