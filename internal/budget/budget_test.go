@@ -147,6 +147,34 @@ func TestRateSettlesNearTheCapacityAndRecoversWithinTenSeconds(t *testing.T) {
 	}
 }
 
+// Losses show late, and TCP doubles its timeout with each, so one large overshoot stalls some connections for seconds.
+func TestProbingExceedsTheCapacityByLittle(t *testing.T) {
+	const capacity = 50_000
+	for name, prepare := range map[string]func(*controller){
+		"restart": func(c *controller) { c.rate = capacity / 3 },
+		"backlog after a loss": func(c *controller) {
+			playHost(c, 3*capacity, capacity, 20*time.Second)
+			for range minBusyCount + 1 {
+				c.observeMeasurement(measurement{spentRate: c.rate, isBusy: true})
+			}
+		},
+	} {
+		c := newController(0)
+		prepare(&c)
+		var maxRate float64
+		var lossShares [lossDelay/measurementInterval + 1]float64
+		for index := range 200 {
+			delayed := &lossShares[index%len(lossShares)]
+			measured := measurement{spentRate: c.rate, lossShare: *delayed}
+			*delayed, maxRate = max(1-capacity/c.rate, 0), max(maxRate, c.rate)
+			c.observeMeasurement(measured)
+		}
+		if maxRate > 1.15*capacity {
+			t.Errorf("%s: the rate reached %.0f, expected at most 15%% above %d", name, maxRate, capacity)
+		}
+	}
+}
+
 func TestCeilingAvoidsEveryLoss(t *testing.T) {
 	c := newController(9000)
 	playHost(&c, 30_000, 10_000, 10*time.Second)

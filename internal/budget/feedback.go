@@ -39,14 +39,18 @@ const (
 	// settlingCount measurements follow a decrease before its effect on losses can show.
 	settlingCount = int(lossDelay/measurementInterval) + 2
 	// A shortage after minQuietCount measurements without one is ignored for settlingCount, since a host that takes the
-	// CPU away once causes a backlog and retransmissions too. The rate's own probing meets a real limit sooner.
+	// CPU away once causes a backlog and retransmissions too. That does not apply while the rate is spent.
 	minQuietCount = 50
 	// The rate grows by baseGrowth in each measurement, and faster with the square of the time since the last
-	// decrease. It is back at the rate that failed after 3 s, and 16 times higher after 10 s.
+	// decrease. It is back at the rate that failed after 3 s, and 4 to 16 times higher after 10 s.
 	baseGrowth        = 0.003
 	accelerationCount = 20
 	// maxGrowth is the limit of that. It also applies after a shortage of CPU time, which shows at once and loses no packet.
 	maxGrowth = 0.1
+	// maxProbingGrowth replaces it while at least probingShare of the rate is spent. Losses show only after settlingCount
+	// measurements, and one large overshoot leaves some connections in TCP's backoff for seconds.
+	maxProbingGrowth = 0.02
+	probingShare     = 0.7
 )
 
 // measurement is what one interval showed.
@@ -63,7 +67,7 @@ type measurement struct {
 // controller sets the rate. It is pure.
 type controller struct {
 	rate, floor, ceiling float64
-	// knownRate is the result of the first of a run of decreases. The others may have answered a passing burst.
+	// knownRate is the result of the first of a run of decreases for losses, or zero. The others may have answered a passing burst.
 	knownRate float64
 	// hasGrown is set if the rate has grown since the last decrease.
 	hasGrown bool
@@ -92,21 +96,26 @@ func (c *controller) observeMeasurement(measured measurement) {
 		c.busyCount = 0
 	}
 	c.observeShortage(measured.lossShare > 0 || c.busyCount >= minBusyCount)
+	isProbing := measured.spentRate >= probingShare*c.rate
 	switch {
-	case c.ignoredCount > 0:
+	case c.ignoredCount > 0 && !isProbing:
 		c.ignoredCount--
 	case measured.lossShare > 0 && (c.calmCount > settlingCount || c.shortage != PacketShortage):
 		c.decreaseRate(PacketShortage, max(1-measured.lossShare, 0.5))
 	case c.busyCount >= minBusyCount && !measured.isUrgentWorkWaiting:
 		c.decreaseRate(CPUShortage, 1)
 	case measured.isBusy || measured.lossShare > 0:
-	case c.shortage == CPUShortage:
+	case c.shortage == CPUShortage && (!isProbing || c.knownRate == 0 || c.rate < c.knownRate):
 		c.increaseRate(maxGrowth)
 	case c.rate < c.knownRate && c.calmCount > settlingCount:
 		c.increaseRate(maxGrowth / 2)
 	default:
 		age := float64(c.calmCount) / accelerationCount
-		c.increaseRate(min(baseGrowth*(1+age*age), maxGrowth))
+		growth := min(baseGrowth*(1+age*age), maxGrowth)
+		if isProbing {
+			growth = min(growth, maxProbingGrowth)
+		}
+		c.increaseRate(growth)
 	}
 }
 
@@ -127,8 +136,8 @@ func (c *controller) increaseRate(growth float64) {
 
 func (c *controller) decreaseRate(shortage Shortage, deliveredShare float64) {
 	deliveredRate := min(c.rate, slices.Max(c.recentRates[:])) * deliveredShare
-	c.rate, c.calmCount, c.shortage = min(max(deliveredRate*decreaseFactor, c.floor), c.ceiling), 0, shortage
-	if c.hasGrown || c.knownRate == 0 {
+	c.rate, c.calmCount, c.ignoredCount, c.shortage = min(max(deliveredRate*decreaseFactor, c.floor), c.ceiling), 0, 0, shortage
+	if shortage == PacketShortage && (c.hasGrown || c.knownRate == 0) {
 		c.knownRate, c.hasGrown = c.rate, false
 	}
 	c.decreaseCounts[shortage]++
