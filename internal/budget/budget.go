@@ -1,9 +1,11 @@
-// Package budget shares the packets that a host can send among the work of its devices.
+// Package budget shares the packets that a host can send among the work for its devices: writes, handshakes and
+// new joins.
 //
-// One token bucket pays for everything. Its rate falls when the host loses packets or lacks CPU time, and rises
-// otherwise (feedback.go). While tokens last, nothing waits. When they run out, work queues by Class. A queued write
-// sends whatever its device lacks by its turn, so a longer queue means fewer writes and not a growing backlog.
-// New work also needs spare CPU time (reserve.go). See journal/packet-budget.md.
+// All work is charged to one token bucket. Its rate falls when the host loses packets or lacks CPU time, and rises
+// otherwise (feedback.go). While tokens last, nothing waits. When they run out, work queues by Class, and the time
+// that writes wait is called the pace. A queued write sends whatever its device lacks when it finally runs, so a
+// longer queue means fewer writes and not a growing backlog. New work also needs spare CPU time (reserve.go). See
+// journal/packet-budget.md.
 package budget
 
 import (
@@ -33,25 +35,30 @@ const (
 	Request
 	// Handshake is that of any other connection.
 	Handshake
-	// Join is a new membership. It needs no tokens, but room in the queue of updates.
+	// Join is a new membership. It spends no tokens, but is admitted only if the writes that it causes fit the
+	// queue.
 	Join
 	classCount
 )
 
 func (c Class) isUnmarkedHandshake() bool { return c == Request || c == Handshake }
 
-// minShares keep each class from starving: at that part of the rate its tasks run without tokens. No task has a
-// deadline, because what exceeds the rate is lost, and TCP's timeouts are longer than any queue here.
+// minShares keep each class from starving: up to that fraction of the rate, its tasks run even without tokens. No
+// task has a deadline after which it runs anyway, because packets beyond the rate would be lost, and TCP's
+// retransmission timeouts are longer than any queue here.
 var minShares = [classCount]float64{Confirmation: 0.1, Key: 0.2, Resume: 0.2, Update: 0.02, Request: 0.03, Handshake: 0.05, Join: 0.05}
 
 const (
 	// MaxPace is the longest wait of writes that a Status states.
 	MaxPace = time.Second
-	// maxJoinPace admits a join only if writes would then wait less. The rest of MaxPace is left to rotations and resumes.
+	// maxJoinPace is the longest wait of writes that admitting a join may cause. The rest of MaxPace is left to
+	// key rotations and resumes.
 	maxJoinPace = MaxPace / 2
-	// maxJoinWait is the wait of writes from which joins lose their minimum share too. P5: a join takes three writes in turn.
+	// maxJoinWait is the wait of writes at which joins lose their minimum share too. A join needs three
+	// consecutive writes, and must complete within the 10 s of P5.
 	maxJoinWait = 2 * MaxPace
-	// burstDuration is the size of the bucket, and maxDebtDuration how far it can be overdrawn.
+	// burstDuration is the size of the bucket, and maxDebtDuration how far it can be overdrawn. Both are
+	// multiplied by the rate.
 	burstDuration   = 20 * time.Millisecond
 	maxDebtDuration = 200 * time.Millisecond
 	// dispatchInterval is how often queued tasks are reconsidered.
@@ -98,12 +105,13 @@ type Budget struct {
 	cpu                      cpuAccount
 	deviceCount, absentCount int
 	tokens                   float64
-	// admittedCost is the price of recent joins, whose writes may not be queued yet. It drains at the rate.
+	// admittedCost is the estimated packets of recently admitted joins, whose writes may not be queued yet. It
+	// decreases at the bucket's rate.
 	admittedCost float64
 	refilledAt   clock.Time
 	// spentCount is the packets since the last measurement.
 	spentCount float64
-	// busyAt is the time from which the process counts as short of CPU time, unless a measurement moves it.
+	// busyAt is the time from which the process counts as short of CPU time. Each timely measurement postpones it.
 	busyAt clock.Time
 	queues [classCount]queue
 	// dispatcherCount is the calls of dispatchTasks that are running or scheduled.
@@ -133,7 +141,8 @@ func (b *Budget) spend(cost float64) {
 	b.spentCount += cost
 }
 
-// Submit charges cost and runs task: on the caller's goroutine if its turn is now, and else on the budget's.
+// Submit charges cost packets and runs task. If the budget allows, task runs at once on the caller's goroutine,
+// and otherwise later on one of the budget's.
 func (b *Budget) Submit(class Class, cost int, task Task, now clock.Time) {
 	queued := queuedTask{task: task, cost: float64(cost), queuedAt: now}
 	b.mutex.Lock()
@@ -180,11 +189,11 @@ func (b *Budget) refill(now clock.Time) {
 	}
 }
 
-// takeTurn charges for the first task of class, if that may run now.
+// takeTurn reports whether first, the first task of class, may run now, and if so charges its cost.
 func (b *Budget) takeTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
 	if class == Join {
 		isTurn = now < b.busyAt && b.cpu.hasBalance(0) && b.estimateResumeBacklog() < maxJoinPace && b.getLongestWait(now) < maxJoinWait &&
-			(b.hasRoomForJoin(first.cost, now) || b.takeGuaranteedTurn(class, first, now))
+			(b.hasCapacityForJoin(first.cost, now) || b.takeGuaranteedTurn(class, first, now))
 		if isTurn {
 			b.admittedCost += first.cost
 			b.cpu.chargeAdmission()
@@ -201,7 +210,8 @@ func (b *Budget) takeTurn(class Class, first queuedTask, now clock.Time) (isTurn
 	return isTurn
 }
 
-// takeGuaranteedTurn never allows a burst, which would be lost where the budget is short.
+// takeGuaranteedTurn reports whether first may run within the minimum share of class, and if so uses that share.
+// It spaces tasks evenly, because a host that is short of packets would lose a burst.
 func (b *Budget) takeGuaranteedTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
 	own := &b.queues[class]
 	spacing := time.Duration(first.cost / (minShares[class] * b.controller.rate) * float64(time.Second))
@@ -229,10 +239,11 @@ func (b *Budget) isOutranked(class Class, now clock.Time) bool {
 	return class.isUnmarkedHandshake() && (now >= b.busyAt || b.isCPUExhausted())
 }
 
-// hasRoomForJoin lets a join whose price exceeds the whole allowance pass once the earlier ones are paid.
-func (b *Budget) hasRoomForJoin(price float64, now clock.Time) bool {
+// hasCapacityForJoin reports whether writes would wait less than maxJoinPace after a join of this cost. A join
+// that alone exceeds that passes once the cost of earlier joins has drained, so that it cannot starve.
+func (b *Budget) hasCapacityForJoin(cost float64, now clock.Time) bool {
 	allowance := b.controller.rate * (maxJoinPace - b.getPace(now) - b.estimateResumeBacklog()).Seconds()
-	return allowance > 0 && (b.admittedCost == 0 || b.admittedCost+price <= allowance)
+	return allowance > 0 && (b.admittedCost == 0 || b.admittedCost+cost <= allowance)
 }
 
 func (b *Budget) getPace(now clock.Time) time.Duration { return min(b.getLongestWait(now), MaxPace) }
@@ -245,7 +256,8 @@ func (b *Budget) getLongestWait(now clock.Time) (wait time.Duration) {
 	return wait
 }
 
-// getDispatchInterval saves wake-ups when CPU time is short: 500 a second cost a twentieth of a core.
+// getDispatchInterval returns the time until queued tasks are reconsidered. It is longer while CPU time is short,
+// because 500 wake-ups a second cost 5% of a core.
 func (b *Budget) getDispatchInterval() time.Duration {
 	if b.isCPUExhausted() {
 		return burstDuration
@@ -265,7 +277,8 @@ func (b *Budget) dispatchTasks() {
 	}
 }
 
-// addDispatcher leaves half of the threads to the core, the links and the devices' input.
+// addDispatcher starts another dispatcher, up to half of GOMAXPROCS. The other threads are left to the core, the
+// links and the devices' input.
 func (b *Budget) addDispatcher() {
 	maxCount := (runtime.GOMAXPROCS(0) + 1) / 2
 	b.mutex.Lock()
@@ -276,7 +289,8 @@ func (b *Budget) addDispatcher() {
 	}
 }
 
-// takeTask ends a dispatcher if it returns nil. The last one schedules the next dispatch, if one is needed.
+// takeTask returns the next task that may run. If it returns nil, the calling dispatcher must exit. The last
+// dispatcher then schedules the next dispatch, if tasks remain.
 func (b *Budget) takeTask() Task {
 	now := b.options.Clock.Now()
 	b.mutex.Lock()
@@ -288,7 +302,8 @@ func (b *Budget) takeTask() Task {
 		for len(waiting.tasks) > 0 && isAbandoned(waiting.tasks[0].task) {
 			waiting.removeFirst()
 		}
-		if len(waiting.tasks) > 0 && b.takeTurn(class, waiting.tasks[0], now) {
+		isTurn := len(waiting.tasks) > 0 && b.takeTurn(class, waiting.tasks[0], now)
+		if isTurn {
 			return waiting.removeFirst()
 		}
 		isEmpty = isEmpty && len(waiting.tasks) == 0

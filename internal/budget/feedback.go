@@ -26,7 +26,8 @@ const (
 	// in a row. A pause or a garbage collection causes fewer.
 	maxBacklog   = 100 * time.Millisecond
 	minBusyCount = 2
-	// A longer measurement spans a pause.
+	// maxMeasurementDuration is the length from which a measurement is discarded, because the process was paused
+	// during it.
 	maxMeasurementDuration = limits.LinkTimeout
 
 	// Rates are in packets a second. A host that carries less than minRate keeps losing packets, its links' included.
@@ -34,9 +35,9 @@ const (
 	initialRate = 5000
 	maxRate     = 2_000_000
 
-	// decreaseFactor applies to the rate that got through.
+	// decreaseFactor multiplies the rate that was actually delivered, to give the new rate after a shortage.
 	decreaseFactor = 0.85
-	// settlingCount measurements follow a decrease before its effect on losses can show.
+	// settlingCount is the number of measurements after a decrease before its effect on losses can show.
 	settlingCount = int(lossDelay/measurementInterval) + 2
 	// A shortage after minQuietCount measurements without one is ignored for settlingCount, since a host that takes the
 	// CPU away once causes a backlog and retransmissions too. That does not apply while the rate is spent.
@@ -45,7 +46,8 @@ const (
 	// decrease. It is back at the rate that failed after 3 s, and 4 to 16 times higher after 10 s.
 	baseGrowth        = 0.003
 	accelerationCount = 20
-	// maxGrowth is the limit of that. It also applies after a shortage of CPU time, which shows at once and loses no packet.
+	// maxGrowth is the most that the rate grows in one measurement. After a shortage of CPU time it grows that
+	// fast from the start, because such a shortage shows at once and loses no packet.
 	maxGrowth = 0.1
 	// maxProbingGrowth replaces it while at least probingShare of the rate is spent. Losses show only after settlingCount
 	// measurements, and one large overshoot leaves some connections in TCP's backoff for seconds.
@@ -59,8 +61,8 @@ type measurement struct {
 	// lossShare is zero unless many accounts have lost packets.
 	lossShare float64
 	isBusy    bool
-	// isUrgentWorkWaiting is set while confirmations or resumes wait for the budget. All that a lower rate could
-	// save is then held back already.
+	// isUrgentWorkWaiting is set while confirmations or resumes wait for the budget. All less urgent work is then
+	// waiting already, so a lower rate would only delay urgent work.
 	isUrgentWorkWaiting bool
 }
 
@@ -71,12 +73,13 @@ type controller struct {
 	knownRate float64
 	// hasGrown is set if the rate has grown since the last decrease.
 	hasGrown bool
-	// recentRates spans the writes whose losses show now.
+	// recentRates has the rates of the last measurements, which cover the writes whose losses are visible now.
 	recentRates [settlingCount]float64
-	// calmCount is the measurements since the last decrease.
-	calmCount int
-	// quietCount is the measurements since the last shortage, and ignoredCount those that are still to be ignored.
-	quietCount, ignoredCount int
+	// countSinceDecrease is the number of measurements since the last decrease.
+	countSinceDecrease int
+	// countSinceShortage is the number of measurements since the last shortage. ignoredCount is the number of
+	// further measurements whose shortages are ignored.
+	countSinceShortage, ignoredCount int
 	// busyCount is the busy measurements in a row.
 	busyCount      int
 	decreaseCounts map[Shortage]int
@@ -85,12 +88,12 @@ type controller struct {
 
 func newController(ceiling float64) controller {
 	ceiling = cmp.Or(ceiling, maxRate)
-	return controller{rate: min(initialRate, ceiling), floor: minRate, ceiling: ceiling, calmCount: 2 * accelerationCount, decreaseCounts: map[Shortage]int{}}
+	return controller{rate: min(initialRate, ceiling), floor: minRate, ceiling: ceiling, countSinceDecrease: 2 * accelerationCount, decreaseCounts: map[Shortage]int{}}
 }
 
 func (c *controller) observeMeasurement(measured measurement) {
-	c.calmCount++
-	c.recentRates[c.calmCount%settlingCount] = measured.spentRate
+	c.countSinceDecrease++
+	c.recentRates[c.countSinceDecrease%settlingCount] = measured.spentRate
 	c.busyCount++
 	if !measured.isBusy {
 		c.busyCount = 0
@@ -100,17 +103,17 @@ func (c *controller) observeMeasurement(measured measurement) {
 	switch {
 	case c.ignoredCount > 0 && !isProbing:
 		c.ignoredCount--
-	case measured.lossShare > 0 && (c.calmCount > settlingCount || c.shortage != PacketShortage):
+	case measured.lossShare > 0 && (c.countSinceDecrease > settlingCount || c.shortage != PacketShortage):
 		c.decreaseRate(PacketShortage, max(1-measured.lossShare, 0.5))
 	case c.busyCount >= minBusyCount && !measured.isUrgentWorkWaiting:
 		c.decreaseRate(CPUShortage, 1)
 	case measured.isBusy || measured.lossShare > 0:
 	case c.shortage == CPUShortage && (!isProbing || c.knownRate == 0 || c.rate < c.knownRate):
 		c.increaseRate(maxGrowth)
-	case c.rate < c.knownRate && c.calmCount > settlingCount:
+	case c.rate < c.knownRate && c.countSinceDecrease > settlingCount:
 		c.increaseRate(maxGrowth / 2)
 	default:
-		age := float64(c.calmCount) / accelerationCount
+		age := float64(c.countSinceDecrease) / accelerationCount
 		growth := min(baseGrowth*(1+age*age), maxGrowth)
 		if isProbing {
 			growth = min(growth, maxProbingGrowth)
@@ -122,21 +125,21 @@ func (c *controller) observeMeasurement(measured measurement) {
 func (c *controller) observeShortage(isShort bool) {
 	switch {
 	case !isShort:
-		c.quietCount++
-	case c.quietCount >= minQuietCount:
-		c.quietCount, c.ignoredCount = 0, settlingCount
+		c.countSinceShortage++
+	case c.countSinceShortage >= minQuietCount:
+		c.countSinceShortage, c.ignoredCount = 0, settlingCount
 	default:
-		c.quietCount = 0
+		c.countSinceShortage = 0
 	}
 }
 
 func (c *controller) increaseRate(growth float64) {
-	c.rate, c.hasGrown = min(c.rate*(1+growth), c.ceiling), c.calmCount > settlingCount
+	c.rate, c.hasGrown = min(c.rate*(1+growth), c.ceiling), c.countSinceDecrease > settlingCount
 }
 
 func (c *controller) decreaseRate(shortage Shortage, deliveredShare float64) {
 	deliveredRate := min(c.rate, slices.Max(c.recentRates[:])) * deliveredShare
-	c.rate, c.calmCount, c.ignoredCount, c.shortage = min(max(deliveredRate*decreaseFactor, c.floor), c.ceiling), 0, 0, shortage
+	c.rate, c.countSinceDecrease, c.ignoredCount, c.shortage = min(max(deliveredRate*decreaseFactor, c.floor), c.ceiling), 0, 0, shortage
 	if shortage == PacketShortage && (c.hasGrown || c.knownRate == 0) {
 		c.knownRate, c.hasGrown = c.rate, false
 	}
@@ -167,7 +170,8 @@ func (b *Budget) Run(ctx context.Context) {
 		if elapsed < maxMeasurementDuration {
 			b.controller.observeMeasurement(measured)
 		}
-		// A measurement that has not ended by then would complete a run of busy ones.
+		// If the next measurement has not ended by busyAt, it is as late as minBusyCount busy measurements would
+		// be.
 		b.busyAt = now.Add(time.Duration(minBusyCount-b.controller.busyCount) * (measurementInterval + maxBacklog))
 		b.mutex.Unlock()
 		previousAt = now

@@ -6,14 +6,15 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/cpu"
 )
 
-// A backlog shows a lack of CPU time only when none is left, and a member cannot be shed. So new work stops earlier:
-// when the process has used more than maxCPUShare of its capacity, and input has begun to wait.
-// See journal/cpu-reserve.md.
+// A backlog reveals a lack of CPU time only when none is left, which is too late, because a member that has joined
+// cannot be shed. So handshakes and joins stop earlier: when the process has used more than maxCPUShare of its
+// capacity, and input has begun to wait. See journal/cpu-reserve.md.
 const (
 	// maxCPUShare leaves the rest to rotations, garbage collections and the joiners that wait.
 	maxCPUShare = 0.7
-	// A process that keeps up spends most of its time on waking threads, and saves that under load. So a measurement
-	// whose input and writes waited less than minCountedDelay counts as maxPromptShare at most.
+	// A process without a backlog spends most of its CPU time on waking threads, a cost that disappears under
+	// load. So a measurement in which input and writes waited less than minCountedDelay counts as using at most
+	// maxPromptShare of the capacity.
 	minCountedDelay = 10 * time.Millisecond
 	maxPromptShare  = 0.5
 	// These three are in seconds of the whole capacity. maxCPUCredit lets a restart or a burst of joins use all of it for 10 s.
@@ -21,7 +22,8 @@ const (
 	maxCPUDebt   = 2.0
 	// handshakeCPUMargin stops handshakes before joins, since the handshake of a join that is then shed is wasted.
 	handshakeCPUMargin = 0.2
-	// admissionCPUTime is what a handshake or a join counts until the next measurement has its real cost.
+	// admissionCPUTime is the estimate that a handshake or a join is charged until the next measurement includes
+	// its real cost.
 	admissionCPUTime = time.Millisecond
 )
 
@@ -58,14 +60,16 @@ func (a *cpuAccount) getAdmissionSpacing(share float64) time.Duration {
 	return time.Duration(float64(admissionCPUTime) / (share * a.usage.Capacity))
 }
 
-// IsCPUExhausted reports whether unmarked handshakes get only their minimum share, for lack of CPU time.
+// IsCPUExhausted reports whether, for lack of CPU time, handshakes without a resume mark get only their minimum
+// share.
 func (b *Budget) IsCPUExhausted() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.isCPUExhausted()
 }
 
-// isCPUExhausted is false while many devices are to resume, because some of them have no mark (P6).
+// isCPUExhausted implements IsCPUExhausted. It is false while many devices have yet to resume, because some of
+// them have no resume mark and must not be delayed (P6).
 func (b *Budget) isCPUExhausted() bool {
 	return !b.cpu.hasBalance(handshakeCPUMargin) && b.estimateResumeDuration(b.absentCount) < maxJoinPace
 }

@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// ResumePacketCount is what a device's return costs, and maxResumeRate the resumes a second that one node is sent.
+	// ResumePacketCount is the packets that one device needs to reconnect and resume. maxResumeRate is the most
+	// resumes a second that one node should be sent.
 	ResumePacketCount = 8
 	maxResumeRate     = 6000
 	// initialRatePerDevice lets a restarted server take its devices back in about 3 s.
@@ -16,9 +17,9 @@ const (
 	lateResumeWait = MaxPace / 2
 )
 
-// SetDeviceCount states the devices that have a membership, and how many of them have yet to resume it after a
-// restart or a stall. The rate stays at one packet a second for each, below which no promise holds anyway, and
-// until the first shortage it allows for their resumes.
+// SetDeviceCount sets the number of devices that have a membership, and how many of them have yet to resume it
+// after a restart or a stall. The rate never falls below one packet a second for each device, since no promise
+// holds below that anyway. Until the first shortage it is high enough for all of them to resume.
 func (b *Budget) SetDeviceCount(deviceCount, absentCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -33,7 +34,7 @@ func (b *Budget) SetDeviceCount(deviceCount, absentCount int) {
 // AddUnansweredResumes counts the resumes that wait for the core. A negative count removes them.
 func (b *Budget) AddUnansweredResumes(count int) { b.unansweredResumeCount.Add(int64(count)) }
 
-// estimateResumeBacklog returns the time that the resumes will take whose writes no queue shows yet.
+// estimateResumeBacklog returns how long the expected resumes will take, whose writes are not queued yet.
 func (b *Budget) estimateResumeBacklog() time.Duration {
 	return b.estimateResumeDuration(max(b.absentCount, len(b.queues[Resume].tasks)) + int(b.unansweredResumeCount.Load()))
 }

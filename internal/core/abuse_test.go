@@ -118,7 +118,7 @@ func (f *testFederation) recordMessages(from, to string) (hasSent func(text stri
 
 func createMarks(origin string, count int) (marks []*pb.StreamMark) {
 	for range count {
-		marks = append(marks, stream.Mark{Stream: event.Stream{Origin: origin, Incarnation: NewIncarnation(), Class: event.ClassCall}, Complete: 1, Applied: 1}.Encode())
+		marks = append(marks, stream.Watermark{Stream: event.Stream{Origin: origin, Incarnation: NewIncarnation(), Class: event.ClassCall}, Complete: 1, Applied: 1}.Encode())
 	}
 	return marks
 }

@@ -31,7 +31,7 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 	if r != nil {
 		own := r.Own.Streams.SelectStream(event.Stream{Origin: e.options.ServerName, Incarnation: e.options.Incarnation, Class: event.GetClass(body)})
 		body.RoomId, body.Incarnation = r.ID, own.Incarnation[:]
-		body.Sequence = r.Own.Streams.GetMark(own).Complete + 1
+		body.Sequence = r.Own.Streams.GetWatermark(own).Complete + 1
 		body.PreviousEvent = r.Own.Streams.FindPredecessor(own)
 		if err := e.setControlParents(r, body); err != nil {
 			return nil, err

@@ -189,7 +189,7 @@ func (e *Engine) ignoreDeletedEvent(r *room, writer *replication.Origin, ignored
 }
 
 // dropProvisionalRanges precedes the summary in which the origin o states marks.
-func (e *Engine) dropProvisionalRanges(r *room, o *replication.Origin, marks []stream.Mark) {
+func (e *Engine) dropProvisionalRanges(r *room, o *replication.Origin, marks []stream.Watermark) {
 	changed, dropped := e.replication.DropProvisionalRanges(o, marks)
 	for _, position := range changed {
 		e.getWrites().PutDeletion(r.ID, position)

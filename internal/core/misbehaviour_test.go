@@ -173,7 +173,7 @@ func TestForwarderCannotKeepADeadServersMembers(t *testing.T) {
 		_ = m.stage(func() error {
 			for _, writer := range must(m.findRoom(roomID)).Origins {
 				for _, position := range writer.Streams {
-					summary.Marks = append(summary.Marks, position.GetMark().Encode())
+					summary.Marks = append(summary.Marks, position.GetWatermark().Encode())
 				}
 			}
 			return nil
@@ -366,8 +366,8 @@ func listSigned(events []*event.Event) (signed []*pb.SignedEvent) {
 
 // stateEvent has the origin of stated send a summary whose mark includes it.
 func (s *testServer) stateEvent(r *room, stated *event.Event) {
-	mark := stream.Mark{Stream: stated.Stream}
+	mark := stream.Watermark{Stream: stated.Stream}
 	mark.Advance(stated)
-	sender, marks := s.engine.replication.EnsurePeer(stated.Stream.Origin), map[string][]stream.Mark{stated.Stream.Origin: {mark}}
+	sender, marks := s.engine.replication.EnsurePeer(stated.Stream.Origin), map[string][]stream.Watermark{stated.Stream.Origin: {mark}}
 	s.engine.replication.HandleSummary(sender, r.Room, r.ID, &pb.RoomSummary{}, marks, clock.Dating{})
 }

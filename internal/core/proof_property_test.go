@@ -102,7 +102,7 @@ func (s *authoritySchedule) attachNextEvent(missing []*event.Event) []*event.Eve
 	index := inspectRoom(s.servers["b"], s.roomID, func(r *room) int {
 		return slices.IndexFunc(missing, func(next *event.Event) bool {
 			_, isMissing := r.getState().FindMissingParent(next)
-			return !isMissing && next.Body.Sequence <= r.GetMark(next.Stream).Applied+1
+			return !isMissing && next.Body.Sequence <= r.GetWatermark(next.Stream).Applied+1
 		})
 	})
 	if index < 0 {

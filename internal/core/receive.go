@@ -144,9 +144,9 @@ func (e *Engine) handleSummary(p *peer, r *room, input inbound.Input, summary in
 		e.applyGraphUpdate(r)
 	}
 	if r != nil && r.isCreated() {
-		e.dropProvisionalRanges(r, e.ensureOrigin(r, p.Name), summary.MarksByOrigin[p.Name])
+		e.dropProvisionalRanges(r, e.ensureOrigin(r, p.Name), summary.WatermarksByOrigin[p.Name])
 	}
-	e.replication.HandleSummary(p.Peer, r.getReplication(), input.Message.RoomId, summary.RoomSummary, summary.MarksByOrigin, input.Dating)
+	e.replication.HandleSummary(p.Peer, r.getReplication(), input.Message.RoomId, summary.RoomSummary, summary.WatermarksByOrigin, input.Dating)
 }
 
 // applyOriginInput applies an input about the part o of its sender in r.

@@ -138,11 +138,11 @@ func TestRollbackThatForksAContinuedStreamRevivesNobody(t *testing.T) {
 func TestStaleDigestsAreComputedAfterALoad(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, devices := f.startCall(abc[:2])
-		listMarks := func(r *room) map[event.Stream]stream.Mark {
-			marks := make(map[event.Stream]stream.Mark)
+		listMarks := func(r *room) map[event.Stream]stream.Watermark {
+			marks := make(map[event.Stream]stream.Watermark)
 			for _, writer := range r.Origins {
 				for _, position := range writer.Streams {
-					marks[position.Stream] = position.GetMark()
+					marks[position.Stream] = position.GetWatermark()
 				}
 			}
 			return marks

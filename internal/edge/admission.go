@@ -15,18 +15,20 @@ import (
 )
 
 const (
-	// baseJoinPrice is the packets of a joiner itself. Each idle device of its call adds a write and its answer.
-	baseJoinPrice  = 8
-	pricePerDevice = 2
+	// baseJoinCost is the packets that the joining device itself needs. Each idle device of its call adds
+	// costPerDevice: a write and its answer.
+	baseJoinCost  = 8
+	costPerDevice = 2
 	// maxJoinDelay is how long a join waits before it is shed. An SDK dials again after 2.5 s without an answer.
 	maxJoinDelay = time.Second
-	// The hints spread retries by retrySpacing, or so that their answers take retryShare of the rate. maxRetryDelay,
-	// with the SDK's jitter, brings every joiner back within 10 s of the end of an overload.
+	// Retry hints space the retries of shed joins by at least retrySpacing, and so that answering them takes at
+	// most retryShare of the packet rate. With maxRetryDelay and the SDK's jitter, every joiner retries within 10
+	// s of the end of an overload.
 	retrySpacing  = 2 * time.Millisecond
 	retryShare    = 0.02
 	minRetryDelay = time.Second
 	maxRetryDelay = 5 * time.Second
-	// peerJoinSpacing is the time between two joins to the rooms that an overloaded server shares.
+	// peerJoinSpacing is the least time between two joins to the rooms that are shared with an overloaded peer.
 	peerJoinSpacing = 20 * time.Millisecond
 
 	overloadCheckInterval = 250 * time.Millisecond
@@ -48,34 +50,36 @@ type overloadState struct {
 // AdmitJoin implements gateway.Session.
 func (s *session) AdmitJoin(ctx context.Context, join *pb.Join) error {
 	e := s.edge
-	price, isMember, overloadedPeer := baseJoinPrice, false, (*server)(nil)
+	cost, isMember, overloadedPeer := baseJoinCost, false, (*server)(nil)
 	if r := e.findRoom(join.RoomId); r != nil {
-		price, isMember, overloadedPeer = r.priceJoin(event.ComputeMembershipID(join.RoomId, s.userID, s.deviceID, join.PublicKey), join.IsSender)
+		cost, isMember, overloadedPeer = r.estimateJoinCost(event.ComputeMembershipID(join.RoomId, s.userID, s.deviceID, join.PublicKey), join.IsSender)
 	}
-	// P6: a device that lost its connection before the snapshot repeats its Join, and a hint can outlast its lease.
+	// A device that lost its connection before the snapshot repeats its Join. It is never shed, because the retry
+	// hint could be longer than its lease (P6).
 	if isMember {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxJoinDelay)
 	defer cancel()
-	if overloadedPeer != nil && !e.waitForPeer(ctx, overloadedPeer) {
+	isPeerReady := overloadedPeer == nil || e.waitForPeer(ctx, overloadedPeer)
+	if !isPeerReady {
 		return e.shedJoin("server %s, which is in room %s, is overloaded", overloadedPeer.name, join.RoomId)
 	}
-	if e.options.Budget.Wait(ctx, budget.Join, price) == nil {
+	if err := e.options.Budget.Wait(ctx, budget.Join, cost); err == nil {
 		return nil
 	}
 	e.overload.overloadedAt.Store(int64(e.options.Clock.Now()))
 	return e.shedJoin("server %s is overloaded: it has no %s for a new join", e.self.name, e.getShortage())
 }
 
-// priceJoin returns the packets that a join would add. A device whose write is due already adds none.
-func (r *room) priceJoin(id event.MembershipID, isSender bool) (price int, isMember bool, overloadedPeer *server) {
+// estimateJoinCost returns the packets that a join would add. A device that is due a write anyway adds none.
+func (r *room) estimateJoinCost(id event.MembershipID, isSender bool) (cost int, isMember bool, overloadedPeer *server) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	price = baseJoinPrice
+	cost = baseJoinCost
 	for _, own := range r.outboxes {
 		if own.version == r.version && (isSender || own.isSender) {
-			price += pricePerDevice
+			cost += costPerDevice
 		}
 	}
 	for _, remote := range r.origins[1:] {
@@ -83,7 +87,7 @@ func (r *room) priceJoin(id event.MembershipID, isSender bool) (price int, isMem
 			overloadedPeer = remote.server
 		}
 	}
-	return price, r.byID[id] != nil, overloadedPeer
+	return cost, r.byID[id] != nil, overloadedPeer
 }
 
 // waitForPeer reports whether a join's turn came before ctx ended.
@@ -109,7 +113,8 @@ func reserveTurn(lastAt *atomic.Int64, now clock.Time, spacing, maxDelay time.Du
 func (e *Edge) shedJoin(format string, arguments ...any) error {
 	e.metrics.shedJoins.Inc()
 	var delay time.Duration
-	// P6: without the rosters any joiner may be a member, so it gets the shortest hint.
+	// Until the edge has the rosters, any joiner may be a member with a running lease, so it gets the shortest
+	// hint (P6).
 	if link := e.link.Load(); link != nil && link.isSynchronized.Load() {
 		spacing := max(retrySpacing, time.Duration(float64(time.Second)/(retryShare*e.options.Budget.GetStatus().Rate)))
 		delay, _ = reserveTurn(&e.overload.retryAt, e.options.Clock.Now(), spacing, maxRetryDelay-minRetryDelay)
@@ -121,8 +126,9 @@ func (e *Edge) getShortage() budget.Shortage {
 	return cmp.Or(e.options.Budget.GetStatus().Shortage, budget.PacketShortage)
 }
 
-// computeRedialInterval spreads the returns after a restart. The kernel answers a dial before the budget can, so only
-// the devices can keep a storm of them from being lost. It returns zero if their default is enough.
+// computeRedialInterval returns the interval over which devices should spread their reconnections after a restart,
+// or zero if their default suffices. The kernel answers a dial before the budget sees it, so only the devices can
+// prevent a burst of dials from being dropped.
 func computeRedialInterval(status budget.Status) time.Duration {
 	if status.RestartDuration <= limits.RedialInterval {
 		return 0

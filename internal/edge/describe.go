@@ -9,8 +9,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// DescribeRoom returns what the last core said of the other servers in a room, on the edge's clock, or nil. The entries have only
-// their IDs and whether they are unconfirmed. A new leader on this node starts from it.
+// DescribeRoom returns what the previous core published about the other servers in a room, or nil. A new leader on
+// this node starts from it. Times are on the edge's clock, and the entries have only their IDs and whether they
+// are unconfirmed.
 func (e *Edge) DescribeRoom(roomID string) *pb.RoomUpdate {
 	r := e.findRoom(roomID)
 	if r == nil {
@@ -36,7 +37,8 @@ func (e *Edge) DescribeRoom(roomID string) *pb.RoomUpdate {
 	return described
 }
 
-// DigestRosters describes the replicas, which do not change until the next link's complete batch. The previous link must be closed.
+// DigestRosters returns a digest of each room's roster, so that the next core can omit the rosters that the edge
+// already has. The previous link must be closed, so that they do not change until that core's complete batch.
 func (e *Edge) DigestRosters() *pb.RosterDigests {
 	e.mutex.RLock()
 	rooms := maps.Clone(e.rooms)

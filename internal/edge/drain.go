@@ -11,7 +11,8 @@ import (
 
 const (
 	drainInterval = 20 * time.Millisecond
-	// minDrainGroupSize is 2,000 devices a second, which the other nodes absorb without delaying their own.
+	// minDrainGroupSize is the least number of connections closed in each drainInterval. It gives 2,000 devices a
+	// second, which the other nodes accept without delaying their own.
 	minDrainGroupSize = 40
 	// minShedShare ends a handover within about 3 s at the lowest budget (P8).
 	minShedShare = 0.1
@@ -25,7 +26,10 @@ func (e *Edge) DrainConnections(ctx context.Context, maxDuration time.Duration, 
 	groupSize := max(minDrainGroupSize, len(sessions)/int(max(maxDuration/drainInterval, 1))+1)
 	for index, open := range sessions {
 		open.closeConnection(cause)
-		if (index+1)%groupSize == 0 && e.options.Clock.Sleep(ctx, drainInterval) != nil {
+		if (index+1)%groupSize != 0 {
+			continue
+		}
+		if err := e.options.Clock.Sleep(ctx, drainInterval); err != nil {
 			return
 		}
 	}

@@ -1,9 +1,16 @@
 // Package edge serves the devices of one node: it keeps a replica of each roster, routes keys, and decides when
-// each device is written to. The core owns memberships. The two exchange only the ordered messages of edge.proto, so
-// the core may be in this process or on another node, and may be replaced while the devices stay connected.
+// each device is written to. The core (package core) owns the memberships. The two exchange only the ordered
+// messages of edge.proto, so the core may be in this process or on another node, and may be replaced while the
+// devices stay connected.
 //
-// An outbox holds state, not history: a roster version and the unacknowledged keys. A write brings its device up to
-// date, so delaying it saves work. Urgency (schedule.go) and the packet budget decide when to write, never what.
+// A session is one connection of a device. The core attaches a session to its membership's outbox, which holds
+// state instead of messages: the roster version that the device has, and the keys that it has not acknowledged. A
+// write brings the device up to date, so delaying it saves work. The schedule (schedule.go) and the packet budget
+// decide when to write, never what.
+//
+// An origin is a member's home server, and its confirmation is the time up to which all its leaves are known.
+// Devices name members and origins by small integer handles, and servers name members by a prefix of the
+// membership ID. P1 to P8 are the promises in docs/promises.md.
 //
 // Locks are taken in the order session.mutex, room.mutex, then any other. No method blocks on a socket.
 package edge
@@ -28,7 +35,8 @@ import (
 // Options are the dependencies of an Edge. Only Registerer may be nil.
 type Options struct {
 	ServerName string
-	// HasOtherEdges sends the keys for the server's own members through the core too.
+	// HasOtherEdges is set if the server has several nodes. Keys for the server's own members then go through the
+	// core too, since their devices may be on another edge.
 	HasOtherEdges bool
 	Budget        *budget.Budget
 	Clock         clock.Clock
@@ -43,11 +51,12 @@ type Edge struct {
 	keys    *keyroute.Batcher
 	self    *server
 	// link is nil while there is no core.
-	link     atomic.Pointer[Link]
-	overload overloadState
-	unheard  unheardResumes
-	leases   leaseReplica
-	// promptReportAt is the clock.Time up to which prompt reports are spent.
+	link           atomic.Pointer[Link]
+	overload       overloadState
+	pendingResumes pendingResumes
+	leases         leaseReplica
+	// promptReportAt is the clock.Time up to which the rate limit on prompt reports is used; see
+	// promptReportSpacing.
 	promptReportAt atomic.Int64
 
 	// mutex guards the fields below.
@@ -66,10 +75,10 @@ type server struct {
 	keys  *keyroute.Queue
 	// confirmedAt is the clock.Time of its last renewal.
 	confirmedAt atomic.Int64
-	// renewedAt is that of its last full one.
+	// renewedAt is the clock.Time of its last full renewal.
 	renewedAt     atomic.Int64
 	signedRenewal atomic.Pointer[pb.SignedRenewal]
-	// heldSize is the memory of its messages that wait for a member.
+	// heldSize is the memory used by its held messages; see hold.go.
 	heldSize atomic.Int64
 	// backloggedUntil is the clock.Time until which it is sent no key request.
 	backloggedUntil atomic.Int64
@@ -101,7 +110,8 @@ func (e *Edge) OpenSession(userID, deviceID string, connection gateway.Connectio
 	e.sessionCount++
 	opened.number, e.sessions[e.sessionCount] = e.sessionCount, opened
 	e.mutex.Unlock()
-	// The core numbers sessions as they open, and lets no older one take a membership back.
+	// Open the session at the core now. The core numbers sessions in that order, and never moves a membership to
+	// an older one.
 	opened.mutex.Lock()
 	defer opened.mutex.Unlock()
 	opened.ensureLink()
@@ -162,7 +172,9 @@ func (e *Edge) ensureServer(name string) *server {
 }
 
 func (e *Edge) sendKeys(serverName string, payload []byte) {
-	if link := e.link.Load(); link == nil || !link.core.SendKeys(serverName, payload) {
+	link := e.link.Load()
+	isQueued := link != nil && link.core.SendKeys(serverName, payload)
+	if !isQueued {
 		e.metrics.countDrop(dropPeerUnavailable)
 	}
 }

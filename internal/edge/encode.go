@@ -46,7 +46,7 @@ func (f *frameBuffer) appendBody(field protowire.Number, body []byte) {
 	f.Messages = wire.AppendBytes(wire.AppendHeader(f.Messages, wire.MessagesField, messageSize), field, body)
 }
 
-// appendConfirmations appends those of the origins that a device at version lacks.
+// appendConfirmations appends the confirmations that have changed since the roster had version.
 func (r *room) appendConfirmations(body []byte, field protowire.Number, version uint64) []byte {
 	for _, o := range r.origins {
 		if o.memberCount > 0 && o.version > version {
@@ -72,8 +72,9 @@ func (r *room) appendSnapshot(frame *frameBuffer, own *outbox) {
 	frame.scratch, frame.kind = body, writeSnapshot
 }
 
-// appendDifference brings the device of own to the present version, which must be reachable from its own. All removals
-// precede the confirmations, so none of those covers a member that the device wrongly holds for present.
+// appendDifference appends the delta from the version of own to the current one. The change log must reach back to
+// that version. All removals precede the confirmations, so that no confirmation covers a member that the device
+// wrongly believes to be present.
 func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirmations bool) {
 	start, _ := slices.BinarySearchFunc(r.changes, own.version+1, func(logged change, version uint64) int { return cmp.Compare(logged.version, version) })
 	changes, body, hasMovedMember := r.changes[start:], frame.scratch[:0], false
@@ -87,7 +88,7 @@ func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirm
 		}
 	}
 	if hasMovedMember && !own.hasVersions {
-		// Only a snapshot tells such a device of a member's new origin.
+		// A device of version 0.1 learns of a member's new origin only from a snapshot.
 		frame.appendBody(deltaField, body)
 		r.appendSnapshot(frame, own)
 		return

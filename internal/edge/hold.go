@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// holdTimeout is how long a server's message waits for a member. It usually waits for one fsync.
-	// P5: after a heal, an entry can take seconds, and asking for its key again would take up to 7 s more.
+	// holdTimeout is how long a key message from a server is held while a member that it names is not in the
+	// roster. The wait is usually one fsync. After a partition an entry can take seconds, and requesting its key
+	// again would take up to 7 s more (P5).
 	holdTimeout = 10 * time.Second
 	// holdSweepInterval is how late a held message may expire.
 	holdSweepInterval = time.Second
@@ -60,7 +61,7 @@ func (r *room) releaseHeld(prefix uint64, now clock.Time) {
 	}
 }
 
-// expireHeld returns when to call it again.
+// expireHeld drops the held messages that have timed out, and returns when to call it again.
 func (r *room) expireHeld(now clock.Time) (nextAt clock.Time) {
 	if r.held.byPrefix == nil {
 		return never

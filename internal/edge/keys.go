@@ -36,7 +36,8 @@ type recordHeader [limits.KeyRecordSize - limits.KeyCiphertextSize]byte
 // splitters holds a *[]*pb.KeyRouteMessage, with one reusable message for each origin of a room.
 var splitters = sync.Pool{New: func() any { return new([]*pb.KeyRouteMessage) }}
 
-// routeBundle skips the handles that are not in the roster. It does not retain bundle.
+// routeBundle sends each key of a device's bundle towards its recipient, and skips the handles that are not in the
+// roster. It does not retain bundle.
 func (o *outbox) routeBundle(bundle *pb.KeyBundle, now clock.Time) error {
 	err := keyroute.ValidateBundleSize(len(bundle.Recipients), len(bundle.Ciphertexts))
 	if err == nil {
@@ -46,7 +47,7 @@ func (o *outbox) routeBundle(bundle *pb.KeyBundle, now clock.Time) error {
 	return err
 }
 
-// routeRequest skips the handles that name no sender.
+// routeRequest sends a device's key request towards each sender that it names, and skips the other handles.
 func (o *outbox) routeRequest(request *pb.KeyRequest, now clock.Time) error {
 	if err := keyroute.ValidateTargetCount(len(request.Members)); err != nil {
 		return err
@@ -85,7 +86,8 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 			part.Ciphertexts = append(part.Ciphertexts, keyroute.GetCiphertext(bundle.Ciphertexts, index)...)
 		}
 	}
-	// The local part is last, so that its report cannot look like the only one.
+	// The local part, at index 0, is routed last. Its report can complete at once, and would look like the
+	// bundle's last report if the others were not expected yet.
 	for index := len(r.origins) - 1; index >= 0; index-- {
 		part := (*parts)[index]
 		if len(part.Targets) == 0 {
@@ -121,7 +123,8 @@ func (r *room) sendToOrigin(destination *origin, author *member, message *pb.Key
 }
 
 func (e *Edge) sendToServer(destination *server, message *pb.KeyRouteMessage, canDefer bool) {
-	if !destination.keys.Send(message, canDefer) {
+	isQueued := destination.keys.Send(message, canDefer)
+	if !isQueued {
 		e.metrics.countDrop(dropOutboxFull)
 	}
 }
@@ -153,7 +156,8 @@ func (l *Link) HandleKeys(serverName string, payload []byte, writtenAt clock.Tim
 	return nil
 }
 
-// refuseMessage answers a bundle for a room in which no recipient is attached, so that none is awaited.
+// refuseMessage drops a message for a room that this edge lacks. A bundle gets a report that confirms no
+// recipient, so that its sender does not wait.
 func (e *Edge) refuseMessage(source *server, message *pb.KeyRouteMessage) {
 	e.metrics.countDrop(dropUnknownCall)
 	if message.Kind == kindBundle && message.ReportId != 0 && event.ValidateRoomID(message.RoomId) == nil {
@@ -202,7 +206,8 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 	binary.BigEndian.PutUint64(header[4:], bundle.KeyIndex)
 	r.reports.sequence++
 	isJoinersKey := now.Sub(sender.addedAt) < joinDuration
-	// P5: a rotation that a link's failover has delayed has no time left.
+	// Just after a link's failover, a rotated key may be close to its deadline, so it must not wait for a batch
+	// (P5).
 	isOverdue := now.Sub(sender.origin.relinkedAt) < limits.KeyFreshness
 	joinerInterval := min(r.getRoundInterval(), maxJoinerInterval)
 	var absentPrefixes []uint64
@@ -233,7 +238,8 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 	}
 }
 
-// findRecipient drops an outbox that has had no connection for a whole lease: its device is on another edge.
+// findRecipient returns the outbox of the member with prefix, or nil. It drops an outbox that has had no
+// connection for a whole lease, because its device has moved to another edge.
 func (r *room) findRecipient(prefix uint64, now clock.Time) *outbox {
 	found := r.outboxesByPrefix[prefix]
 	if found != nil && found.session == nil && now.Sub(found.activeAt) > changeRetention {
@@ -243,7 +249,8 @@ func (r *room) findRecipient(prefix uint64, now clock.Time) *outbox {
 	return found
 }
 
-// deliverRequest skips a conditional request that the sender would not answer.
+// deliverRequest queues a key request for each local sender that it names. It skips a conditional request that the
+// sender would not answer.
 func (r *room) deliverRequest(requester *member, request *pb.KeyRouteMessage, now clock.Time) {
 	for _, prefix := range request.Targets {
 		sender := r.outboxesByPrefix[prefix]

@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	// maxLeaseLag is how far a device's date of its lease may trail the core's. A reply dates the keep-alive before the one that it
-	// answers, so only a late keep-alive exceeds this, and costs another write.
+	// maxLeaseLag is how much older than the core's the keep-alive time that a device knows may be, before the
+	// device gets an extra write. The answer to a keep-alive reports the previous keep-alive, so only a late one
+	// exceeds this.
 	maxLeaseLag = limits.KeepAliveInterval + 500*time.Millisecond
-	// leaseWriteDelay lets that write merge with another.
+	// leaseWriteDelay delays that extra write, so that it can merge with another.
 	leaseWriteDelay = 200 * time.Millisecond
 )
 
@@ -59,7 +60,7 @@ func (o *outbox) getLeaseStartTime() clock.Time {
 	return clock.Time(max(o.lease.keepAliveAt.Load(), o.lease.sentKeepAliveAt.Load()))
 }
 
-// findLease returns an empty lease for an unknown membership.
+// findLease returns the lease of a membership, or an empty one if it is unknown.
 func (r *leaseReplica) findLease(id event.MembershipID) *replicatedLease {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -69,7 +70,8 @@ func (r *leaseReplica) findLease(id event.MembershipID) *replicatedLease {
 	return &replicatedLease{}
 }
 
-// applyUpdate returns the outboxes whose leases are lagging. With isComplete, update lists every lease.
+// applyUpdate applies the core's lease changes, and returns the outboxes whose devices now lag by more than
+// maxLeaseLag. With isComplete, update lists every lease.
 func (r *leaseReplica) applyUpdate(update *pb.LeaseUpdate, isComplete bool, convertTime func(clock.Time) clock.Time) (lagging []*outbox) {
 	convert := func(coreTimeUs int64) int64 { return int64(convertTime(clock.Time(coreTimeUs))) }
 	r.mutex.Lock()
@@ -101,7 +103,7 @@ func (r *leaseReplica) applyUpdate(update *pb.LeaseUpdate, isComplete bool, conv
 	return lagging
 }
 
-// applyLeases takes the LeaseUpdate of a batch, which may be nil.
+// applyLeases applies the LeaseUpdate of a batch, which may be nil, and schedules writes to the devices that lag.
 func (e *Edge) applyLeases(update *pb.LeaseUpdate, isComplete bool, convertTime func(clock.Time) clock.Time) {
 	if update == nil {
 		return

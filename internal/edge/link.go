@@ -36,7 +36,8 @@ type Link struct {
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// batch is nil while empty. taken signals that it was sent.
+	// batch collects the inputs for the core, and is nil while there are none. taken is signalled when the sender
+	// goroutine takes it.
 	batch *pb.EdgeBatch
 	taken sync.Cond
 	// isDue makes the sender take batch, and implies isSending.
@@ -48,7 +49,7 @@ func (e *Edge) Connect(core Core) *Link {
 	link := &Link{edge: e, core: core}
 	link.taken.L = &link.mutex
 	e.link.Store(link)
-	link.sendUnheardResumes()
+	link.sendPendingResumes()
 	for _, open := range e.listSessions() {
 		open.mutex.Lock()
 		open.ensureLink()
@@ -78,7 +79,7 @@ func (l *Link) sendInput(input *pb.SessionInput) {
 	defer l.mutex.Unlock()
 	batch := l.ensureBatch()
 	batch.Inputs = append(batch.Inputs, input)
-	// A request nearly always follows an Open.
+	// An Open is nearly always followed by a request, so it waits for that or for the timer.
 	if input.GetOpen() == nil {
 		l.startSender()
 	} else {
@@ -137,7 +138,7 @@ func (l *Link) sendBatches() {
 	}
 }
 
-// takeBatch ends the sender if it returns nil.
+// takeBatch returns the batch if it is due. If it returns nil, the sender goroutine must exit.
 func (l *Link) takeBatch() (batch *pb.EdgeBatch) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -158,7 +159,8 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 	if e.link.Load() != l {
 		return
 	}
-	// A device must not see its own removal. No attachment precedes a detachment of its session in one batch.
+	// Detach sessions before applying the roster changes, so that a device never sees its own removal. This order
+	// is safe, because a batch never attaches a session and then detaches it.
 	for _, output := range batch.Outputs {
 		if open := e.findSession(output.Session); open != nil && output.GetDetachment() != nil {
 			open.detachOutbox()
@@ -195,7 +197,8 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 	}
 }
 
-// beginRun empties the rooms that a complete batch omits.
+// beginRun handles the first batch of a new core, which lists every room. It removes the rooms that the batch
+// omits.
 func (l *Link) beginRun(batch *pb.CoreBatch) {
 	e := l.edge
 	e.mutex.RLock()

@@ -15,7 +15,7 @@ type memberRow struct {
 	member               *member
 }
 
-// addMember needs a handle above all others.
+// addMember appends a member, whose handle must be above all others.
 func (t *memberTable) addMember(added *member) {
 	*t = append(*t, memberRow{handle: added.handle, originHandle: added.origin.handle, prefix: added.prefix, member: added})
 }
@@ -25,7 +25,7 @@ func (t *memberTable) removeMember(removed *member) {
 	*t = slices.Delete(*t, index, index+1)
 }
 
-// findIndex is fastest if the row of handle is at expectedIndex.
+// findIndex returns the index of the row of handle. It checks expectedIndex before it searches.
 func (t memberTable) findIndex(handle uint32, expectedIndex int) (index int, isPresent bool) {
 	if expectedIndex < len(t) && t[expectedIndex].handle == handle {
 		return expectedIndex, true

@@ -24,7 +24,7 @@ const (
 	dropWrongOrigin      dropReason = "wrong_origin"
 )
 
-// writeKind classifies a write by its highest content.
+// writeKind labels a write in the metrics, by the most important thing that it contains.
 type writeKind int
 
 const (

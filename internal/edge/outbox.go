@@ -24,7 +24,7 @@ type outbox struct {
 	room  *room
 	id    event.MembershipID
 	lease *replicatedLease
-	// index is that in room.outboxes.
+	// index is the outbox's position in room.outboxes.
 	index int
 	// session is nil while the device is disconnected.
 	session *session
@@ -37,21 +37,24 @@ type outbox struct {
 
 	// version is the roster that the device has been sent, or zero if it needs a snapshot.
 	version uint64
-	// hasVersions is set if the device understands them. isResuming makes the next delta the answer to a resume.
+	// hasVersions is set if the device supports roster versions, which version 0.1 does not. isResuming makes the
+	// next delta the answer to a resume.
 	hasVersions, isResuming bool
 
-	// dueAt is when the next write is needed, in class, or never.
+	// dueAt is when the next write is needed, or never. class is that write's priority in the budget.
 	dueAt clock.Time
 	class budget.Class
 
-	// written has the keys that the device has yet to acknowledge, oldest first. keysSize counts unwritten too.
+	// written has the keys that were written and not yet acknowledged, oldest first, and unwritten those for the
+	// next write. keysSize is the size of both.
 	written   []keyGroup
 	unwritten keyGroup
 	keysSize  int
 	// keysWrittenAt is the last write with keys, and keysWrittenSize their size.
 	keysWrittenAt   clock.Time
 	keysWrittenSize int
-	// lastSequence is the bundle of the latest key, and askedSequence the last one before a request for an acknowledgement.
+	// lastSequence is the sequence number of the bundle that brought the latest key. askedSequence is that of the
+	// last bundle before the device was asked for an acknowledgement, at askedAt.
 	lastSequence, askedSequence uint64
 	askedAt                     clock.Time
 	senderState
@@ -63,7 +66,7 @@ type keyGroup struct {
 	// sequence and queuedAt are those of its first bundle.
 	sequence uint64
 	queuedAt clock.Time
-	// keyCount is the acknowledgement that covers it.
+	// keyCount is the count that the device must acknowledge to cover this group.
 	keyCount uint64
 }
 
@@ -76,7 +79,8 @@ func (r *room) ensureOutbox(id event.MembershipID, now clock.Time) *outbox {
 	return own
 }
 
-// attachSession connects a membership's outbox to s. With canResume, the device keeps its roster if the log reaches it.
+// attachSession connects a membership's outbox to s. With canResume, the device gets a delta instead of a snapshot
+// if the change log reaches back to its version.
 func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, canResume bool, now clock.Time) *outbox {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -130,7 +134,8 @@ func (r *room) removeOutbox(removed *outbox, now clock.Time) {
 	r.trimChanges(now)
 }
 
-// isServing reports whether s may see the call. A core that has not attached s sends no Detachment with its removal.
+// isServing reports whether s is attached and its membership is in the roster. Both are checked, because a new
+// core that has not attached s yet removes the member without sending a Detachment.
 func (o *outbox) isServing(s *session) bool { return o.session == s && o.findMember() != nil }
 
 // findMember returns nil while the membership is not in the roster.
@@ -144,7 +149,7 @@ func (o *outbox) findMember() *member {
 // queueKey appends one record of the bundle with the room's present sequence.
 func (o *outbox) queueKey(header *recordHeader, ciphertext []byte, now clock.Time) {
 	if o.keysSize >= maxKeysSize {
-		// After a snapshot the device asks for what it lacks.
+		// Drop the keys and force a snapshot, after which the device requests the keys that it lacks.
 		o.room.edge.metrics.countDrops(dropOutboxFull, o.keysSize/limits.KeyRecordSize)
 		o.version, o.isResuming = 0, false
 		o.discardKeys(now)
@@ -165,7 +170,8 @@ func (o *outbox) getOldestKeys() *keyGroup {
 	return &o.unwritten
 }
 
-// discardKeys leaves the device unconfirmed in every report that waits for it.
+// discardKeys drops the unacknowledged keys. Every delivery report that waits for them lists the device as
+// unconfirmed.
 func (o *outbox) discardKeys(now clock.Time) {
 	if oldest := o.getOldestKeys().sequence; oldest != 0 {
 		o.room.reports.markUnconfirmed(o.id.GetPrefix(), oldest)
@@ -189,7 +195,8 @@ func (o *outbox) acknowledgeKeys(keyCount uint64, now clock.Time) {
 	}
 }
 
-// owesAcknowledgement reports whether a sender's switch waits for one that the device has not been asked for.
+// owesAcknowledgement reports whether the device must be asked for an acknowledgement, because a sender is waiting
+// for it to switch keys.
 func (o *outbox) owesAcknowledgement() bool {
 	oldest, urgent := o.getOldestKeys().sequence, o.room.reports.urgentSequence
 	return oldest != 0 && oldest <= urgent && o.askedSequence < urgent
@@ -214,7 +221,8 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	case own.version < r.oldestVersion:
 		r.appendSnapshot(frame, own)
 	case s.needsConfirmations && r.edge.link.Load() == nil:
-		// A device of version 0.1 takes a confirmation as proof of its lease, and no core applies this keep-alive.
+		// There is no core to apply this keep-alive. A device of version 0.1 would take new confirmations as proof
+		// that its lease was extended, so it gets an empty answer.
 		r.appendDifference(frame, own, false)
 		frame.appendBody(deltaField, nil)
 	default:

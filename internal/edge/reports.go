@@ -13,9 +13,10 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// A report makes its sender switch keys, so it waits for every recipient that is only slow or reconnecting (P5).
-// A room numbers its bundles, and each outbox knows its oldest unacknowledged one. A report is due when no awaited
-// outbox is that far behind, so a bundle costs nothing for each recipient. journal/key-repair.md has the cost in lockout time.
+// A delivery report tells a sender which recipients have acknowledged a bundle. The sender then switches keys, so
+// the report waits for every recipient that is only slow or reconnecting (P5). A room numbers its bundles, and
+// each outbox knows its oldest unacknowledged one. A report is due when no awaited outbox is that far behind, so a
+// bundle needs no state for each recipient. journal/key-repair.md has the cost in lockout time.
 const (
 	// silenceTimeout is how long after its last message a device counts as vanished.
 	silenceTimeout = 2*limits.KeepAliveInterval + time.Second
@@ -24,15 +25,16 @@ const (
 	// maxAcknowledgementWait ends the wait for a device that sends keep-alives and does not read. The key's
 	// predecessor has expired by then.
 	maxAcknowledgementWait = limits.KeyValidity
-	// A report that no switch waits for only saves a resend after a fault. Ten a second get packets of their own, after
-	// a burst of 500. The others wait for other traffic to the sender's server, and there for its next write.
+	// A report that no key switch waits for only saves a resend after a fault. Ten such reports a second, after a
+	// burst of 500, are prompt: they get packets of their own. The others wait for other traffic to the sender's
+	// server, and there for the next write to the sender.
 	promptReportSpacing = 100 * time.Millisecond
 	promptReportBurst   = 500 * promptReportSpacing
 	// maxExpectedReportCount bounds the reports that a sender awaits, lost ones included.
 	maxExpectedReportCount = 2048
 )
 
-// reportQueue has the reports that a room's recipients owe.
+// reportQueue has the delivery reports that wait for the acknowledgements of a room's devices.
 type reportQueue struct {
 	// sequence numbers the delivered bundles from 1. urgentSequence is the last whose sender waits to switch.
 	sequence, urgentSequence uint64
@@ -52,7 +54,7 @@ type pendingReport struct {
 
 // senderState is the part of an outbox that concerns the device's own keys.
 type senderState struct {
-	// expectedReports bounds the reports of each server to those that the device asked for.
+	// expectedReports lists the reports that the device has asked for. Any other report from a server is dropped.
 	expectedReports []expectedReport
 	// reports, by ascending ID, wait for the next write.
 	reports []*pb.DeliveryReport
@@ -76,7 +78,7 @@ func (q *reportQueue) markUnconfirmed(prefix, oldestSequence uint64) {
 	}
 }
 
-// awaitAcknowledgements follows the delivery of bundle.
+// awaitAcknowledgements queues the delivery report for bundle, whose keys have just been put into the outboxes.
 func (r *room) awaitAcknowledgements(sender *member, bundle *pb.KeyRouteMessage, absentPrefixes []uint64, now clock.Time) {
 	q := &r.reports
 	q.pending = append(q.pending, pendingReport{
@@ -102,7 +104,8 @@ func (o *outbox) getAwaitedUntil() clock.Time {
 	return min(max(o.activeAt.Add(silenceTimeout), queuedAt.Add(acknowledgementTimeout)), queuedAt.Add(maxAcknowledgementWait))
 }
 
-// sendReports sends those that wait for nobody. It returns when the wait for the others may end, and has a round run then.
+// sendReports sends the reports that no longer wait for any device. It returns when the wait for the others may
+// time out, and schedules a round for that time.
 func (r *room) sendReports(now clock.Time) (nextAt clock.Time) {
 	q := &r.reports
 	if len(q.pending) == 0 {
@@ -136,7 +139,8 @@ func (r *room) sendReports(now clock.Time) (nextAt clock.Time) {
 }
 
 func (r *room) sendReport(report pendingReport, abandoned []*outbox, now clock.Time) {
-	// A device acknowledges and drops a key that follows its sender's removal. P5: that sender may return.
+	// A device drops a key that arrives after its sender's removal, but still acknowledges it. That sender may
+	// return, so it must not be told that the key was delivered (P5).
 	if report.sender.isRemoved {
 		return
 	}

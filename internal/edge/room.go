@@ -17,7 +17,7 @@ const (
 	unconfirmedOrigin = math.MaxUint32
 	// changeRetention covers a device that was away for as long as its lease lasts.
 	changeRetention = limits.LeaseDelay + limits.KeepAliveInterval
-	// maxChangeCount bounds the log of a room. A longer difference would exceed a snapshot.
+	// maxChangeCount bounds a room's change log. A longer delta would be larger than a snapshot.
 	maxChangeCount = limits.MaxCallSize
 )
 
@@ -52,12 +52,13 @@ type room struct {
 type origin struct {
 	server *server
 	handle uint32
-	// While isFollowing, the server's renewals advance confirmedAt.
+	// isFollowing is set while the server's renewals apply to this room, and so advance confirmedAt.
 	confirmedAt clock.Time
 	isFollowing bool
 	// renewedAt is the clock.Time of RoomOrigin.renewed_at_us.
 	renewedAt int64
-	// linkEpoch is what devices are told, and coreEpoch what the present core last said. relinkedAt is its last change.
+	// linkEpoch changes when keys for the server may have been lost. It is the value that devices are told,
+	// coreEpoch is the one that the present core last sent, and relinkedAt is the time of the last change.
 	linkEpoch, coreEpoch uint32
 	relinkedAt           clock.Time
 	memberCount          int
@@ -127,16 +128,16 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.version++
-	var news rosterNews
+	var summary changeSummary
 	if isComplete {
-		news.isCritical = r.removeOmittedMembers(update)
+		summary.isCritical = r.removeOmittedMembers(update)
 	}
 	for _, removed := range update.Removals {
 		removal := &pb.Removal{Reason: removed.Removal.GetReason(), ConfirmedAtUs: int64(convertTime(clock.Time(removed.Removal.GetConfirmedAtUs())))}
-		r.removeMember(event.MembershipID(removed.MembershipId), removal, now, &news)
+		r.removeMember(event.MembershipID(removed.MembershipId), removal, now, &summary)
 	}
 	for _, entry := range update.Entries {
-		r.applyEntry(entry, now, &news)
+		r.applyEntry(entry, now, &summary)
 	}
 	for _, stated := range update.Origins {
 		o := r.ensureOrigin(stated.ServerName)
@@ -147,17 +148,17 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 			o.linkEpoch, o.coreEpoch, o.relinkedAt = o.linkEpoch+1, stated.LinkEpoch, now
 		}
 		if (isRelinked || stated.IsUrgent) && o.memberCount > 0 {
-			o.version, news.hasConfirmation = r.version, true
+			o.version, summary.hasConfirmation = r.version, true
 		}
 	}
 	r.trimChanges(now)
-	r.scheduleNews(news, now)
+	r.scheduleNews(summary, now)
 	for _, entry := range update.Entries {
 		r.releaseHeld(event.MembershipID(entry.MembershipId).GetPrefix(), now)
 	}
 }
 
-func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, news *rosterNews) {
+func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSummary) {
 	id := event.MembershipID(entry.MembershipId)
 	changed := r.byID[id]
 	switch {
@@ -171,10 +172,10 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, news *rosterNews)
 		if r.edge.isOnlyEdgeOf(changed.origin.server) {
 			r.ensureOutbox(id, now)
 		}
-		news.hasRecipient, news.hasSender = true, news.hasSender || entry.Content.IsSender
+		summary.hasRecipient, summary.hasSender = true, summary.hasSender || entry.Content.IsSender
 	case changed.isUnconfirmed != entry.IsUnconfirmed:
 		changed.movedVersion = r.version
-		news.hasRecipient = news.hasRecipient || !entry.IsUnconfirmed
+		summary.hasRecipient = summary.hasRecipient || !entry.IsUnconfirmed
 	case changed.content.Revision == entry.Content.Revision && changed.isSender == entry.Content.IsSender && slices.Equal(changed.content.ApplicationData, entry.Content.ApplicationData):
 		return
 	}
@@ -185,10 +186,10 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, news *rosterNews)
 	}
 	// A sender needs a fresh confirmation before it encrypts a key for the member.
 	changed.origin.version = r.version
-	r.recordChange(changed, now, news)
+	r.recordChange(changed, now, summary)
 }
 
-func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now clock.Time, news *rosterNews) {
+func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now clock.Time, summary *changeSummary) {
 	removed := r.byID[id]
 	if removed == nil {
 		return
@@ -196,15 +197,15 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 	delete(r.byID, id)
 	r.byHandle.removeMember(removed)
 	removed.origin.memberCount--
-	news.hasRemoval = true
+	summary.hasRemoval = true
 	if event.IsByModerator(removal.Reason) {
-		removal.ArrivedAtUs, news.isCritical = int64(now), true
+		removal.ArrivedAtUs, summary.isCritical = int64(now), true
 	}
 	removal.Handle = removed.handle
 	removed.isRemoved, removed.content, removed.encoded = true, nil, marshalMessage(removal)
-	r.recordChange(removed, now, news)
+	r.recordChange(removed, now, summary)
 	if own := r.outboxesByPrefix[removed.prefix]; own != nil && own.id == id {
-		// If the member returns, a difference would tell its device of its own removal.
+		// If the member returned, a delta would tell its device of its own removal, so it must get a snapshot.
 		own.version, own.isResuming = 0, false
 		if own.session == nil {
 			r.removeOutbox(own, now)
@@ -212,7 +213,8 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 	}
 }
 
-// removeOmittedMembers reports whether there was one. Their reasons are unknown, which only a snapshot can say.
+// removeOmittedMembers removes the members that a new core's update omits, and reports whether there were any.
+// Their reasons are unknown, which a delta cannot express, so all devices then get a snapshot.
 func (r *room) removeOmittedMembers(update *pb.RoomUpdate) (hasRemoved bool) {
 	for _, o := range r.origins {
 		o.confirmedAt, o.isFollowing = o.getConfirmedAt(), false
@@ -226,15 +228,15 @@ func (r *room) removeOmittedMembers(update *pb.RoomUpdate) (hasRemoved bool) {
 	}
 	for id := range r.byID {
 		if !isListed[id] {
-			r.removeMember(id, &pb.Removal{}, r.edge.options.Clock.Now(), &rosterNews{})
+			r.removeMember(id, &pb.Removal{}, r.edge.options.Clock.Now(), &changeSummary{})
 			r.oldestVersion, hasRemoved = r.version, true
 		}
 	}
 	return hasRemoved
 }
 
-func (r *room) recordChange(changed *member, now clock.Time, news *rosterNews) {
-	changed.version, news.hasChange = r.version, true
+func (r *room) recordChange(changed *member, now clock.Time, summary *changeSummary) {
+	changed.version, summary.hasChange = r.version, true
 	r.changes = append(r.changes, change{member: changed, version: r.version, changedAt: now})
 }
 

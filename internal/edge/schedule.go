@@ -18,7 +18,8 @@ import (
 //	another removal, for a sender                       within removalDelay
 //	anything else                                       within idleDelay
 const (
-	// roundIntervalPerMember bounds a call to 62,500 urgent writes a second. A join crosses one interval.
+	// A round writes to all of a room's devices that are due. Urgent rounds are roundIntervalPerMember apart for
+	// each member, which bounds a call to 62,500 urgent writes a second. A join waits for one such interval.
 	roundIntervalPerMember = 16 * time.Microsecond
 	minRoundInterval       = time.Millisecond
 	maxRoundInterval       = 32 * time.Millisecond
@@ -28,10 +29,11 @@ const (
 	maxJoinerInterval = 4 * time.Millisecond
 	// joinDuration is how long the keys from and for a new member count as part of its join.
 	joinDuration = 2 * time.Second
-	// keyWait lets the entry of a new sender share a write with its key.
+	// keyWait delays the entry of a new sender, so that it can share a write with that sender's key.
 	keyWait = 4 * time.Millisecond
 
-	// A batch collects the rotations of many senders. They begin at least 2.5 s before their deadline.
+	// A batch collects the rotated keys of many senders into one write. It can afford these delays, because a
+	// rotation begins at least 2.5 s before its deadline.
 	batchDelayPerMember = 2 * time.Millisecond
 	minBatchDelay       = 60 * time.Millisecond
 	maxBatchDelay       = 800 * time.Millisecond
@@ -55,17 +57,18 @@ type schedule struct {
 	// urgentAt is the next urgent round, and lastUrgentAt the previous one.
 	urgentAt, lastUrgentAt     clock.Time
 	batchAt, removalAt, idleAt clock.Time
-	// moderatedAt is the last rosterNews with isCritical.
+	// moderatedAt is the time of the last changeSummary with isCritical.
 	moderatedAt clock.Time
 }
 
-// rosterNews says who needs an update.
-type rosterNews struct {
+// changeSummary describes one roster update, as far as that decides which devices need a write and how soon.
+type changeSummary struct {
 	hasChange, hasRemoval bool
-	// hasRecipient: a member is owed keys. hasSender: its own key is about to follow.
+	// hasRecipient is set if a member needs the senders' keys, and hasSender if a member's own key is about to
+	// follow.
 	hasRecipient, hasSender bool
 	hasConfirmation         bool
-	// isCritical: a member may have been removed by a moderator.
+	// isCritical is set if a member may have been removed by a moderator.
 	isCritical bool
 }
 
@@ -77,8 +80,9 @@ func (r *room) getRoundInterval() time.Duration {
 	return interval
 }
 
-// getAskSpacing returns the least time between two requests for a device's acknowledgement. One only lets a
-// sender switch keys before its deadline, and each keep-alive brings one anyway, so they are the first thing to save.
+// getAskSpacing returns the least time between two requests for a device's acknowledgement. It grows first under
+// load, because an acknowledgement only lets a sender switch keys before its deadline, and each keep-alive carries
+// one anyway.
 func (r *room) getAskSpacing(now clock.Time) time.Duration {
 	spacing := askSpacingPerPace * time.Duration(r.edge.overload.pace.Load())
 	if len(r.byHandle) > maxSmallCallSize && now.Sub(r.moderatedAt) >= banDuration {
@@ -87,7 +91,8 @@ func (r *room) getAskSpacing(now clock.Time) time.Duration {
 	return spacing
 }
 
-// reserveUrgentTime returns the first round from earliest on.
+// reserveUrgentTime schedules an urgent round at or after earliest, unless one is scheduled sooner, and returns
+// its time.
 func (r *room) reserveUrgentTime(earliest clock.Time) clock.Time {
 	r.urgentAt = min(r.urgentAt, max(earliest, r.lastUrgentAt.Add(r.getRoundInterval())))
 	return r.urgentAt
@@ -117,27 +122,27 @@ func reserveSharedTime(sharedAt *clock.Time, delay time.Duration, now clock.Time
 	return *sharedAt
 }
 
-func (r *room) scheduleNews(news rosterNews, now clock.Time) {
-	if len(r.outboxes) == 0 || (!news.hasChange && !news.hasConfirmation && !news.isCritical) {
+func (r *room) scheduleNews(summary changeSummary, now clock.Time) {
+	if len(r.outboxes) == 0 || (!summary.hasChange && !summary.hasConfirmation && !summary.isCritical) {
 		return
 	}
-	if news.isCritical {
+	if summary.isCritical {
 		r.moderatedAt, r.batchAt = now, 0
 	}
 	earliest := now
-	if news.hasSender {
+	if summary.hasSender {
 		earliest = now.Add(keyWait)
 	}
-	isUrgentForAll := news.isCritical || len(r.byHandle) <= maxSmallCallSize
+	isUrgentForAll := summary.isCritical || len(r.byHandle) <= maxSmallCallSize
 	for _, own := range r.outboxes {
 		class := budget.Update
-		if own.isSender && (news.isCritical || news.hasConfirmation) {
+		if own.isSender && (summary.isCritical || summary.hasConfirmation) {
 			class = budget.Confirmation
 		}
 		switch {
-		case isUrgentForAll || (own.isSender && (news.hasRecipient || news.hasConfirmation)):
+		case isUrgentForAll || (own.isSender && (summary.hasRecipient || summary.hasConfirmation)):
 			own.writeBy(r.reserveUrgentTime(earliest), class, now)
-		case own.isSender && news.hasRemoval:
+		case own.isSender && summary.hasRemoval:
 			own.writeBy(reserveSharedTime(&r.removalAt, removalDelay, now), class, now)
 		default:
 			own.writeBy(r.reserveIdleTime(now), class, now)
@@ -145,7 +150,7 @@ func (r *room) scheduleNews(news rosterNews, now clock.Time) {
 	}
 }
 
-// writeBy has the device written to at dueAt, or sooner.
+// writeBy schedules a write to the device at dueAt or sooner, with at least the priority class.
 func (o *outbox) writeBy(dueAt clock.Time, class budget.Class, now clock.Time) {
 	o.class = min(o.class, class)
 	if dueAt < o.dueAt && o.session != nil {

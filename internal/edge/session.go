@@ -23,7 +23,8 @@ const (
 	receiptDelay = 8 * time.Millisecond
 	// minKeepAliveSpacing bounds the writes that one device can cause, also with a backlog after a pause.
 	minKeepAliveSpacing = 100 * time.Millisecond
-	// A device that still lacks a key has asked again within maxKeyRequestAge, so a pause's backlog is dropped.
+	// maxKeyRequestAge is the age from which a key request is dropped, as happens with the backlog after a pause.
+	// A device that still lacks the key has asked again by then.
 	maxKeyRequestAge = 10 * time.Second
 	// maxPendingRequestCount bounds the request IDs that a session remembers. An SDK has one at a time.
 	maxPendingRequestCount = 8
@@ -61,7 +62,8 @@ type session struct {
 	sessionOutput
 }
 
-// ensureLink returns the present link, or nil, after it has introduced the session there.
+// ensureLink returns the current link to the core, or nil. If the link is new, it first opens the session there,
+// and repeats its membership or its pending Join.
 func (s *session) ensureLink() *Link {
 	link := s.edge.link.Load()
 	if link == nil || link == s.link || s.isClosed {
@@ -79,8 +81,9 @@ func (s *session) ensureLink() *Link {
 	return link
 }
 
-// hasTransferableJoin reports whether the last Join goes to the next leader if this one is lost. P6: a device that stops
-// reading would miss a refusal, and its keep-alives count only once a core has its Join. It needs s.mutex.
+// hasTransferableJoin reports whether the last Join is passed to the next leader if this one is lost, instead of
+// being refused. A device that has stopped reading would miss a refusal, and its keep-alives count only once a
+// core has its Join (P6). The caller must hold s.mutex.
 func (s *session) hasTransferableJoin() bool {
 	return s.isJoining && s.outbox == nil && s.edge.options.HasOtherEdges
 }
@@ -97,7 +100,7 @@ func encodeAge(age time.Duration) uint32 {
 	return uint32(min(max(age.Milliseconds(), 0), math.MaxUint32))
 }
 
-// setJoining needs s.mutex.
+// setJoining sets isJoining, and updates the budget's count of unanswered resumes. The caller must hold s.mutex.
 func (s *session) setJoining(isJoining bool) {
 	wasResuming := s.isResuming
 	s.isJoining = isJoining && !s.isClosed
@@ -160,7 +163,8 @@ func (s *session) withOutbox(use func(own *outbox, now clock.Time) error) error 
 	return use(own, s.edge.options.Clock.Now())
 }
 
-// handleAcknowledgement ignores one between a Join and its answer, where a device counts keys but drops them.
+// handleAcknowledgement records that the device has installed keyCount keys. It ignores an acknowledgement between
+// a Join and its answer, because a device counts keys then but drops them.
 func (s *session) handleAcknowledgement(keyCount uint64) {
 	s.mutex.Lock()
 	isJoining := s.isJoining
@@ -175,12 +179,13 @@ func (s *session) handleAcknowledgement(keyCount uint64) {
 	})
 }
 
-// handleKeepAlive leaves the answer to FinishFrame.
+// handleKeepAlive passes a keep-alive to the core. FinishFrame answers it.
 func (s *session) handleKeepAlive(writtenAt clock.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.keepAliveAt, s.needsConfirmations = max(s.keepAliveAt, writtenAt), true
-	if link := s.ensureLink(); link != nil {
+	link := s.ensureLink()
+	if link != nil {
 		link.sendKeepAlive(s.number, writtenAt)
 	}
 }
@@ -198,7 +203,8 @@ func (s *session) FinishFrame() {
 	if s.needsConfirmations {
 		s.writeWithin(minKeepAliveSpacing, now)
 	}
-	if s.acknowledgementLimiter.allowPacket(now) {
+	isAllowed := s.acknowledgementLimiter.allowPacket(now)
+	if isAllowed {
 		s.edge.options.Budget.Spend(1)
 		s.edge.metrics.acknowledgementPackets.Inc()
 	}
@@ -313,7 +319,8 @@ func (s *session) attachOutbox(attachment *pb.Attachment) {
 		return
 	}
 	join := s.join.GetJoin()
-	// A device drops keys between a Join and its answer, so only a new connection resumes by difference.
+	// A device drops keys between a Join and its answer. On a connection that was attached before, it may thus
+	// have lost some, so only a new connection resumes with a delta.
 	s.outbox = r.attachSession(s, event.MembershipID(attachment.MembershipId), join, !s.hasAttached, now)
 	s.attachedJoin, s.hasAttached, s.leadingSize = join, true, len(s.messages)
 	s.setJoining(false)
@@ -350,7 +357,8 @@ func (s *session) Close() {
 	if len(s.messages) > 0 {
 		s.connection.Write(gateway.Frame{Messages: s.messages})
 	}
-	if s.hasTransferableJoin() && s.ensureLink() == nil {
+	isJoinUnsent := s.hasTransferableJoin() && s.ensureLink() == nil
+	if isJoinUnsent {
 		s.rememberResume(s.join.GetJoin(), s.joinedAt)
 	}
 	s.setJoining(false)

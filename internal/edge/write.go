@@ -32,7 +32,7 @@ type sessionOutput struct {
 	// needsConfirmations is set by a keep-alive, and confirmedAt is when the last one was answered.
 	needsConfirmations bool
 	confirmedAt        clock.Time
-	// understandsPace is set by a Join with a roster version.
+	// understandsPace is set by a Join with a roster version, which shows that the SDK is newer than version 0.1.
 	understandsPace bool
 	// keyCount is the key records written to the connection.
 	keyCount uint64
@@ -50,7 +50,7 @@ type sessionOutput struct {
 // writeTask is a session's one entry in a queue of the budget. Its session is nil while it is not queued.
 type writeTask struct{ session *session }
 
-// frameBuffers keeps frame-sized storage out of idle sessions.
+// frameBuffers is a pool, so that an idle session holds no buffer.
 var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
 
 // frameBuffer collects one frame.
@@ -68,7 +68,8 @@ func (s *session) Send(message *pb.ServerMessage, maxDelay time.Duration) {
 	isOverflow := len(s.messages) > maxMessagesSize
 	if !s.isClosed && !isOverflow {
 		s.messages = appendMessage(s.messages, message)
-		if !s.answerLimiter.allowPacket(now) {
+		isAllowed := s.answerLimiter.allowPacket(now)
+		if !isAllowed {
 			maxDelay = max(maxDelay, minKeepAliveSpacing)
 		}
 		s.writeWithin(maxDelay, now)
@@ -104,7 +105,7 @@ func (s *session) writeWithin(maxDelay time.Duration, now clock.Time) {
 	})
 }
 
-// requestWrite writes now if the budget allows, and otherwise queues one write. It needs no lock.
+// requestWrite writes now if the budget allows, and otherwise queues one write. The caller must not hold s.mutex.
 func (s *session) requestWrite(class budget.Class, now clock.Time) {
 	s.mutex.Lock()
 	isQueued := slices.ContainsFunc(s.writeTasks[:class+1], func(task writeTask) bool { return task.session != nil })
@@ -117,7 +118,7 @@ func (s *session) requestWrite(class budget.Class, now clock.Time) {
 	}
 }
 
-// Run implements budget.Task, which has charged one packet.
+// Run implements budget.Task. The budget has charged one packet already, so Run charges only the difference.
 func (t *writeTask) Run() {
 	s := t.session
 	s.mutex.Lock()
@@ -164,7 +165,7 @@ func (s *session) writeFrame(now clock.Time) (packetCount int) {
 		return 0
 	}
 	packetCount = s.countPackets(size)
-	// A released SDK decodes a frame with unknown fields more slowly.
+	// An SDK of version 0.1 decodes a frame with unknown fields more slowly, so it is not sent these.
 	if state := &s.edge.overload; s.understandsPace {
 		frame.Pace, frame.RedialInterval = time.Duration(state.pace.Load()), time.Duration(state.redialInterval.Load())
 	}

@@ -54,11 +54,11 @@ func newCertificateReloader(options Options) (*certificateReloader, error) {
 	return r, nil
 }
 
-func (r *certificateReloader) newTLSConfig(gate handshakeGate) *tls.Config {
+func (r *certificateReloader) newTLSConfig(limiter handshakeLimiter) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS12,
 		GetCertificate:     func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.current.Load(), nil },
-		GetConfigForClient: gate.admitHandshake,
+		GetConfigForClient: limiter.admitHandshake,
 		// Devices reconnect all at once only after a restart, which loses the ticket keys.
 		SessionTicketsDisabled: true,
 		// A frame of up to 16 KiB is then one record and one system call. A device can use nothing

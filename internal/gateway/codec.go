@@ -100,8 +100,10 @@ func unmarshalFrame(encoded []byte) (*pb.ClientFrame, error) {
 		if size < 0 {
 			return nil, newInvalidError("the frame is not a ClientFrame: invalid protobuf wire format")
 		}
-		if rest = rest[size:]; field == wire.MessagesField {
-			if count++; count > maxFrameMessageCount {
+		rest = rest[size:]
+		if field == wire.MessagesField {
+			count++
+			if count > maxFrameMessageCount {
 				return nil, errTooManyMessages
 			}
 		}

@@ -95,7 +95,8 @@ var errNoSubprotocol = newInvalidError("expected an HTTP/1.1 WebSocket handshake
 // selectSubprotocol returns the first offered subprotocol that has a codec, or "".
 func selectSubprotocol(request *http.Request) string {
 	for name := range strings.SplitSeq(strings.Join(request.Header.Values("Sec-WebSocket-Protocol"), ","), ",") {
-		if name = strings.TrimSpace(name); codecs[name] != nil {
+		name = strings.TrimSpace(name)
+		if codecs[name] != nil {
 			return name
 		}
 	}

@@ -8,13 +8,13 @@ import (
 )
 
 // When the descriptors run out, the listener spares only authenticated WebSockets, of which an account has a limited
-// number, and the admin's connections. An unmarked one that waits at a gate is closed at once, and the others after these delays.
+// number, and the admin's connections. An unmarked one that waits for admission is closed at once, and the others after these delays.
 const (
 	// silentEvictionDelay runs from the accept, which a client's first bytes follow without a round trip.
 	silentEvictionDelay = 500 * time.Millisecond
 	// admittedEvictionDelay runs from the admission, and covers the TLS handshake and the WebSocket upgrade.
 	admittedEvictionDelay = 3 * time.Second
-	// markedEvictionDelay runs from the first bytes, and covers the longest wait at a gate too.
+	// markedEvictionDelay runs from the first bytes, and covers the longest wait for admission too.
 	markedEvictionDelay = helloTimeout + admittedEvictionDelay
 	// requestEvictionDelay runs from a user's last API request, so the account's request rate bounds its descriptors.
 	requestEvictionDelay = 10 * time.Second

@@ -89,7 +89,8 @@ func New(options Options) (*Gateway, error) {
 	}
 	if options.Config.Devices.HasTLS() {
 		var err error
-		if g.certificate, err = newCertificateReloader(options); err != nil {
+		g.certificate, err = newCertificateReloader(options)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -120,7 +121,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	serve := server.Serve
 	if g.certificate != nil {
-		server.TLSConfig = g.certificate.newTLSConfig(newHandshakeGate(g.cpu.keyExchanges))
+		server.TLSConfig = g.certificate.newTLSConfig(newHandshakeLimiter(g.cpu.keyExchanges))
 		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
 		g.tasks.Go(func() { g.certificate.run(ctx) })
 		if g.options.CheckReady != nil {
@@ -135,7 +136,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	})
 	g.tasks.Go(func() { g.runIdleChecks(ctx) })
 
-	err := serve(g.startGatedListener(ctx, listener))
+	err := serve(g.startAdmissionListener(ctx, listener))
 	// The listener closes before the connections do, so that no device redials this server.
 	_ = listener.Close()
 	if ctx.Err() == nil {

@@ -20,25 +20,25 @@ const (
 
 var errAbandoned = errors.New("the client closed the connection before the key exchange")
 
-// handshakeGate admits TLS handshakes in order of arrival, so that a reconnection storm does not set
+// handshakeLimiter admits TLS handshakes in order of arrival, so that a reconnection storm does not set
 // the server's peak memory.
-type handshakeGate struct {
+type handshakeLimiter struct {
 	// slots bounds the handshakes in progress, each of which has a stack of tens of KiB.
 	slots chan struct{}
 	// keyExchanges bounds those that are runnable.
 	keyExchanges semaphore
 }
 
-func newHandshakeGate(keyExchanges semaphore) handshakeGate {
-	return handshakeGate{slots: make(chan struct{}, maxHandshakeCount), keyExchanges: keyExchanges}
+func newHandshakeLimiter(keyExchanges semaphore) handshakeLimiter {
+	return handshakeLimiter{slots: make(chan struct{}, maxHandshakeCount), keyExchanges: keyExchanges}
 }
 
 // admitHandshake is a tls.Config.GetConfigForClient, which runs before the key exchange.
-func (g handshakeGate) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+func (l handshakeLimiter) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	// The context ends with the handshake, and at shutdown.
-	err := g.holdSlot(hello.Context())
+	err := l.holdSlot(hello.Context())
 	if err == nil {
-		err = g.holdThread(hello.Context(), hello.Conn)
+		err = l.holdThread(hello.Context(), hello.Conn)
 	}
 	if err == nil && tcp.IsClosedByPeer(hello.Conn) {
 		err = errAbandoned
@@ -47,33 +47,33 @@ func (g handshakeGate) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, 
 }
 
 // holdThread takes a turn of keyExchanges until the server's answer, before which it never waits for the client.
-func (g handshakeGate) holdThread(ctx context.Context, socket net.Conn) error {
+func (l handshakeLimiter) holdThread(ctx context.Context, socket net.Conn) error {
 	raw, isTCP := socket.(*tcp.Conn)
 	if !isTCP {
 		return nil
 	}
 	select {
-	case g.keyExchanges <- struct{}{}:
+	case l.keyExchanges <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	release := sync.OnceFunc(g.keyExchanges.release)
+	release := sync.OnceFunc(l.keyExchanges.release)
 	raw.CallBeforeWrite(release)
 	context.AfterFunc(ctx, release)
 	return nil
 }
 
 // holdSlot takes a slot until ctx ends or maxHandshakeSlotTime passes.
-func (g handshakeGate) holdSlot(ctx context.Context) error {
+func (l handshakeLimiter) holdSlot(ctx context.Context) error {
 	select {
-	case g.slots <- struct{}{}:
+	case l.slots <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	ctx, release := context.WithTimeout(ctx, maxHandshakeSlotTime)
 	context.AfterFunc(ctx, func() {
 		release()
-		<-g.slots
+		<-l.slots
 	})
 	return nil
 }

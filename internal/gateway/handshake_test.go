@@ -15,9 +15,9 @@ import (
 
 func TestHandshakeSlotIsFreedByCompletionOrTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate, start := newHandshakeGate(make(semaphore, 1)), time.Now()
+		limiter, start := newHandshakeLimiter(make(semaphore, 1)), time.Now()
 		hold := func(ctx context.Context) {
-			checkNoError(t, gate.holdSlot(ctx))
+			checkNoError(t, limiter.holdSlot(ctx))
 		}
 		first, completeFirst := context.WithCancel(t.Context())
 		hold(first)
@@ -53,7 +53,7 @@ func TestAbandonedConnectionGetsNoKeyExchange(t *testing.T) {
 	for !tcp.IsClosedByPeer(accepted) {
 		time.Sleep(time.Millisecond)
 	}
-	err = tls.Server(accepted, &tls.Config{GetConfigForClient: newHandshakeGate(make(semaphore, 1)).admitHandshake}).HandshakeContext(t.Context())
+	err = tls.Server(accepted, &tls.Config{GetConfigForClient: newHandshakeLimiter(make(semaphore, 1)).admitHandshake}).HandshakeContext(t.Context())
 	if !errors.Is(err, errAbandoned) {
 		t.Errorf("the handshake ended with %v, expected %v", err, errAbandoned)
 	}
@@ -66,13 +66,13 @@ func TestHandshakeHoldsAThreadOnlyUntilTheServersAnswer(t *testing.T) {
 	socket, err := tcp.Dial(t.Context(), "tcp", listener.Addr().String())
 	checkNoError(t, err)
 	defer socket.Close()
-	gate := newHandshakeGate(make(semaphore, 1))
-	checkNoError(t, gate.holdThread(t.Context(), socket))
-	heldCount := len(gate.keyExchanges)
+	limiter := newHandshakeLimiter(make(semaphore, 1))
+	checkNoError(t, limiter.holdThread(t.Context(), socket))
+	heldCount := len(limiter.keyExchanges)
 	_, err = socket.Write([]byte{0})
 	checkNoError(t, err)
-	if heldCount != 1 || len(gate.keyExchanges) != 0 {
-		t.Errorf("%d threads are held before the answer and %d after it, expected 1 and 0", heldCount, len(gate.keyExchanges))
+	if heldCount != 1 || len(limiter.keyExchanges) != 0 {
+		t.Errorf("%d threads are held before the answer and %d after it, expected 1 and 0", heldCount, len(limiter.keyExchanges))
 	}
 }
 

@@ -38,9 +38,9 @@ type Budget interface {
 	ObserveWrite(account string, socket budget.Socket, now clock.Time)
 }
 
-// gatedListener accepts connections at once, and returns each when the budget has admitted it. Until then a
+// admissionListener accepts connections at once, and returns each when the budget has admitted it. Until then a
 // connection costs a descriptor and a small stack, and no TLS or HTTP state.
-type gatedListener struct {
+type admissionListener struct {
 	net.Listener
 	options  *Options
 	marks    *markAuthority
@@ -51,9 +51,9 @@ type gatedListener struct {
 	failures chan error
 }
 
-// startGatedListener closes the waiting connections when ctx ends. The caller must then close listener.
-func (g *Gateway) startGatedListener(ctx context.Context, listener net.Listener) net.Listener {
-	l := &gatedListener{
+// startAdmissionListener closes the waiting connections when ctx ends. The caller must then close listener.
+func (g *Gateway) startAdmissionListener(ctx context.Context, listener net.Listener) net.Listener {
+	l := &admissionListener{
 		Listener: listener, options: &g.options, marks: g.marks, metrics: g.metrics, cpu: g.cpu,
 		ctx: ctx, admitted: make(chan net.Conn), failures: make(chan error),
 	}
@@ -61,7 +61,7 @@ func (g *Gateway) startGatedListener(ctx context.Context, listener net.Listener)
 	return l
 }
 
-func (l *gatedListener) acceptConnections(startTask func(func())) {
+func (l *admissionListener) acceptConnections(startTask func(func())) {
 	for l.ctx.Err() == nil {
 		socket, err := l.Listener.Accept()
 		if err != nil {
@@ -76,7 +76,7 @@ func (l *gatedListener) acceptConnections(startTask func(func())) {
 	}
 }
 
-func (l *gatedListener) deliverConnection(socket net.Conn) {
+func (l *admissionListener) deliverConnection(socket net.Conn) {
 	if l.waitForAdmission(socket) == nil {
 		select {
 		case l.admitted <- socket:
@@ -87,7 +87,7 @@ func (l *gatedListener) deliverConnection(socket net.Conn) {
 	closeSocket(socket)
 }
 
-func (l *gatedListener) waitForAdmission(socket net.Conn) error {
+func (l *admissionListener) waitForAdmission(socket net.Conn) error {
 	defer context.AfterFunc(l.ctx, func() { closeSocket(socket) })()
 	deadline := time.Now().Add(helloTimeout)
 	ctx, cancel := context.WithDeadline(l.ctx, deadline)
@@ -123,7 +123,7 @@ func (l *gatedListener) waitForAdmission(socket net.Conn) error {
 }
 
 // sendOverloadNotice first reads the input, because a close with unread input is a reset, which can discard the notice.
-func (l *gatedListener) sendOverloadNotice(socket net.Conn) {
+func (l *admissionListener) sendOverloadNotice(socket net.Conn) {
 	notice := overloadResponse
 	if l.options.Config.Devices.HasTLS() {
 		notice = overloadAlert
@@ -136,7 +136,7 @@ func (l *gatedListener) sendOverloadNotice(socket net.Conn) {
 }
 
 // waitForBudget gives the turn of a dial that its device has given up to the next one.
-func (l *gatedListener) waitForBudget(ctx context.Context, socket net.Conn, class budget.Class, cpu semaphore) error {
+func (l *admissionListener) waitForBudget(ctx context.Context, socket net.Conn, class budget.Class, cpu semaphore) error {
 	err := l.options.Budget.Wait(ctx, class, handshakePacketCount)
 	if err == nil {
 		err = cpu.waitForIdleThread(ctx, l.cpu.keyExchanges)
@@ -151,7 +151,7 @@ func (l *gatedListener) waitForBudget(ctx context.Context, socket net.Conn, clas
 }
 
 // isAbandoned is false without TLS, because a plain HTTP client may close its side and still read the answer.
-func (l *gatedListener) isAbandoned(socket net.Conn) bool {
+func (l *admissionListener) isAbandoned(socket net.Conn) bool {
 	return l.options.Config.Devices.HasTLS() && tcp.IsClosedByPeer(socket)
 }
 
@@ -164,7 +164,7 @@ type firstInput struct {
 }
 
 // peekInput waits for the first bytes of socket.
-func (l *gatedListener) peekInput(socket net.Conn, deadline time.Time) (first firstInput, err error) {
+func (l *admissionListener) peekInput(socket net.Conn, deadline time.Time) (first firstInput, err error) {
 	first.unmarkedClass = budget.Handshake
 	inspect := func(input []byte) bool {
 		first.account, first.hasMark = l.marks.verifyMark(input, l.options.Clock.WallTime())
@@ -206,7 +206,7 @@ func isPartialTLSRecord(input []byte) bool {
 }
 
 // Accept implements net.Listener.
-func (l *gatedListener) Accept() (net.Conn, error) {
+func (l *admissionListener) Accept() (net.Conn, error) {
 	select {
 	case socket := <-l.admitted:
 		return socket, nil

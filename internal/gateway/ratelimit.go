@@ -48,7 +48,8 @@ func (t *accountTable) admitRequest(userID string, now clock.Time) error {
 	defer t.mutex.Unlock()
 	account := t.accounts[userID]
 	var overdraft time.Duration
-	if account.requests, overdraft = account.requests.spend(now, cost, cost*time.Duration(t.limits.RequestBurst)); overdraft > 0 {
+	account.requests, overdraft = account.requests.spend(now, cost, cost*time.Duration(t.limits.RequestBurst))
+	if overdraft > 0 {
 		// The hint travels in whole milliseconds, so it is rounded up.
 		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, overdraft+time.Millisecond-1,
 			"%s is over its limit of %d requests a second", userID, t.limits.RequestsPerSecond)

@@ -87,7 +87,8 @@ func (r *reader) getTimeout() time.Duration {
 // and a flood backs up into the device's own socket.
 func (r *reader) throttle(ctx context.Context, cost time.Duration) error {
 	var overdraft time.Duration
-	if r.input, overdraft = r.input.spend(r.gateway.options.Clock.Now(), cost, inputBurst); overdraft == 0 {
+	r.input, overdraft = r.input.spend(r.gateway.options.Clock.Now(), cost, inputBurst)
+	if overdraft == 0 {
 		return nil
 	}
 	r.registration.Detach()

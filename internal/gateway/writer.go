@@ -125,7 +125,8 @@ func (c *connection) drainBacklog() {
 		chunk, isLast, handleWritable := c.takeChunk()
 		switch {
 		case len(chunk) > 0:
-			if _, err = c.socket.Write(chunk); err == nil {
+			_, err = c.socket.Write(chunk)
+			if err == nil {
 				err = c.flushSocket()
 			}
 		case isLast:

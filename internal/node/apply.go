@@ -11,8 +11,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// handleReady does one step of Raft's work. A leader's messages go out first, so that its followers write to their disks
-// while it does. Whatever a node says of its own disk follows the fsync.
+// handleReady processes one raft.Ready. A leader's messages go out first, so that its followers write to their
+// disks while it writes to its own. Any message that reports this node's own log is sent after the fsync.
 func (n *Node) handleReady(ready raft.Ready) error {
 	n.getLeadership()
 	for _, message := range ready.Messages {
@@ -80,7 +80,8 @@ func (n *Node) saveLog(batch *store.Batch, needsSync bool) error {
 	return n.options.Store.Sync()
 }
 
-// applyEntries needs no fsync: the log has the entries, and the applied position is in the same batch as their writes.
+// applyEntries applies committed entries to the store. It needs no fsync: the log has the entries, and the applied
+// position is in the same batch as their writes.
 func (n *Node) applyEntries(entries []*raftpb.Entry) error {
 	if len(entries) > 0 {
 		batch := n.options.Store.NewBatch()
@@ -119,8 +120,8 @@ func hasWrites(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0
 }
 
-// compactLog removes a tenth of the log at a time. A leader keeps what a reachable node still needs after its copy of the store,
-// which could otherwise never catch up.
+// compactLog removes old log entries, a tenth of the retained count at a time. A leader keeps the entries that a
+// reachable node still needs after its snapshot, because that node could otherwise never catch up.
 func (n *Node) compactLog(batch *store.Batch) {
 	retainedCount, applied := n.options.RetainedEntryCount, n.group.Applied.Index
 	if applied <= n.log.getCompactedIndex()+retainedCount+retainedCount/10 {

@@ -11,27 +11,30 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// guard protects the group from a disk that was rolled back, which its node cannot see. Such a node has forgotten terms,
-// votes and entries. Each of those that mattered is known to a quorum that included the node, so it is known to
-// one of any majority that excludes the node. A starting node therefore
+// guard protects the Raft group from a node whose disk was rolled back, which that node cannot detect. It has
+// forgotten terms, votes and entries. Each of those that mattered is known to a quorum that included the node, so
+// it is known to at least one member of any majority that excludes the node. A starting node therefore takes three
+// steps.
 //
-//  1. handles no Raft message until such a majority has reported;
-//  2. takes their highest term, as if it had voted in it, and so follows no deposed leader; and
-//  3. helps to elect nobody, itself included, whose log is behind theirs.
+// Step 1: it handles no Raft message until such a majority has sent it reports. Step 2: it adopts their highest
+// term, as if it had voted in it, and so follows no deposed leader. Step 3: it helps to elect no node, itself
+// included, whose log is behind theirs.
 //
-// After guardTimeout without a leader it proceeds with the nodes that it can hear. Its vote is then unverified, and the
-// leader replays the mirrors first. That leader may lack committed entries, so a node that has one starts again from a copy
-// of its store. A node with a new ID has forgotten nothing, and starts at step 3.
+// After guardTimeout without a leader it proceeds with the nodes that it can reach. Its vote is then unverified,
+// and a leader elected with it replays the mirrors first. That leader may lack committed entries, so a node that
+// has such an entry starts again from a copy of the leader's store. A node with a new ID has forgotten nothing,
+// and starts at step 3.
 type guard struct {
 	// floor is the last entry of the longest log in those reports.
 	floor *pb.LogPosition
-	// lastLeaderContactAt is the start until hasHeardLeader is set.
+	// lastLeaderContactAt is the last message from a leader, or the node's start until hasHeardLeader is set.
 	lastLeaderContactAt clock.Time
 	hasHeardLeader      bool
 	// isFloorVerified is set while floor comes from such a majority of verified nodes. The node is then as safe a voter as they are.
 	isFloorVerified bool
-	// isVerified is set when the node has caught up, with such a floor, or as far as verifiedIndex with a verified leader.
-	// It ends with the vote of an unverified node, and with a message of an unverified leader.
+	// isVerified is set once the node has caught up, either with a verified floor, or up to verifiedIndex with a
+	// verified leader. It is cleared when the node gets the vote of an unverified node, or a message from an
+	// unverified leader.
 	isVerified    bool
 	verifiedIndex uint64
 }
@@ -51,7 +54,8 @@ func (n *Node) countReports(addresses []string) (reportCount, majority int) {
 	return reportCount, len(addresses)/2 + 1
 }
 
-// hasEnoughReports is step 1. The stored members may be out of date too, so the configured addresses must agree.
+// hasEnoughReports reports whether step 1 of the guard is complete. The stored member list may have been rolled
+// back too, so it also needs a majority of the configured addresses.
 func (n *Node) hasEnoughReports() bool {
 	if n.hasGuardTimedOut() {
 		reportCount, majority := n.countReports(n.options.Addresses)
@@ -87,7 +91,7 @@ func (n *Node) hearsLeader() bool {
 	return false
 }
 
-// rejoinGroup is step 2.
+// rejoinGroup performs step 2 of the guard, and starts Raft.
 func (n *Node) rejoinGroup() error {
 	var term uint64
 	term, n.guard.floor = n.summarizeReports()
@@ -99,7 +103,8 @@ func (n *Node) rejoinGroup() error {
 	}
 	n.guard.isFloorVerified = verifiedCount > len(voters)/2
 	if n.hasGroupState() && !n.hearsMajorityOfOthers() && !n.hearsLeader() {
-		// The silent nodes may know later terms. Raft would take two entries with one term and index for the same.
+		// The silent nodes may know later terms, so skip far ahead. If a term were reused, Raft would treat two
+		// different entries with the same term and index as equal.
 		term = max(term, n.log.state.Term) + minTermGap + drawID()%minTermGap
 	}
 	if state := n.log.state; term >= state.Term {
@@ -139,14 +144,15 @@ func (n *Node) isFirstCandidate() bool {
 		return false
 	}
 	voters, heardCount := n.listVoters(), countTrue(n.guard.hasHeardLeader)
-	var rivals []*peer
+	var candidates []*peer
 	for _, address := range voters {
 		if p := n.peers[address]; p != nil && n.isInGroup(p) && !p.report.IsStopping {
-			rivals, heardCount = append(rivals, p), heardCount+countTrue(p.report.HasHeardLeader)
+			candidates, heardCount = append(candidates, p), heardCount+countTrue(p.report.HasHeardLeader)
 		}
 	}
-	for _, p := range rivals {
-		// A node that has just started lacks the leases. Its longer log counts only if the others are no majority without it.
+	for _, p := range candidates {
+		// Prefer a node that has heard from a leader, because one that has just started lacks the leases. The
+		// longer log takes precedence only if the nodes that have heard from a leader are not a majority.
 		leaseOrder := countTrue(p.report.HasHeardLeader) - countTrue(n.guard.hasHeardLeader)
 		order := cmp.Or(comparePositions(p.report.LastEntry, n.log.getLastEntry()), leaseOrder)
 		if heardCount > len(voters)/2 {
@@ -171,8 +177,8 @@ func (g *guard) clearVerification() {
 	g.isFloorVerified, g.isVerified, g.verifiedIndex = false, false, 0
 }
 
-// contradictsLeader reports whether the log of a message's leader differs from the committed part of this node's. Raft assumes
-// that it cannot, and would acknowledge that part unseen.
+// contradictsLeader reports whether the log of a message's leader differs from the committed part of this node's
+// log. Raft assumes that this cannot happen, and would acknowledge that part without comparing it.
 func (n *Node) contradictsLeader(message *raftpb.Message, acknowledged *pb.LogPosition) bool {
 	commitIndex, snapshot := n.log.state.CommitIndex, message.GetSnapshot().GetMetadata()
 	commitTerm, _ := n.log.Term(commitIndex) // The log has it.
@@ -184,7 +190,8 @@ func (n *Node) contradictsLeader(message *raftpb.Message, acknowledged *pb.LogPo
 		slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool { return isContradicted(entry.GetTerm(), entry.GetIndex()) })
 }
 
-// leaveGroup makes the node join again as one with an empty disk does. After a restart it finds the contradiction again.
+// leaveGroup discards the node's Raft state, so that it joins again like a node with an empty disk. That is not
+// saved: after a restart the node finds the contradiction again.
 func (n *Node) leaveGroup() {
 	n.options.Logger.Warn("the leader was elected without entries that this node has committed, and restores them from the mirrors; copying its store")
 	n.endLeadership()
@@ -193,7 +200,7 @@ func (n *Node) leaveGroup() {
 	n.log.state, n.group = newEmptyState()
 }
 
-// mayCampaign and mayHandle are step 3.
+// mayCampaign reports whether the node may stand for election. It and mayHandle implement step 3 of the guard.
 func (n *Node) mayCampaign() bool { return n.guard.floor == nil && !n.isStopping }
 
 func (n *Node) mayHandle(message *raftpb.Message) bool {

@@ -109,13 +109,13 @@ func (n *Node) advanceJoin() error {
 	case hasGroup:
 		n.setWaitReason("it has no database, and the other nodes have no leader to copy one from")
 	default:
-		return n.foundGroup()
+		return n.createGroup()
 	}
 	return nil
 }
 
-// checkOtherNodes returns why this node is the one that does not belong. One other node that differs proves nothing, since it
-// may be the wrong one, unless it leads.
+// checkOtherNodes returns an error if this node's configuration or database does not match the other nodes'. A
+// single other node that differs proves nothing unless it is the leader, since it may be the one that is wrong.
 func (n *Node) checkOtherNodes() error {
 	var differences []error
 	for _, address := range n.options.Addresses {
@@ -129,7 +129,8 @@ func (n *Node) checkOtherNodes() error {
 			return fmt.Errorf("node %s has a database too; all nodes but one must start with an empty data_directory", address)
 		case p.report.AppliedIndex > 0 && (n.hasOwnDatabase || n.hasGroupState() && !n.isInGroup(p)):
 			err := fmt.Errorf("node %s belongs to another cluster than this node's database; to join it, start with an empty data_directory", address)
-			if differences = append(differences, err); p.report.IsLeader {
+			differences = append(differences, err)
+			if p.report.IsLeader {
 				return err
 			}
 		}
@@ -162,9 +163,10 @@ func (n *Node) setWaitReason(reason string) {
 	}
 }
 
-// foundGroup makes this node the first of a new group, if every node has reported that it has none. The founder is the node
-// with a database. Without one it is the lowest address, which then restores from the mirrors.
-func (n *Node) foundGroup() error {
+// createGroup makes this node the first of a new group, once every node has reported that it has none. The node
+// that has a database does that. If none has one, the node with the lowest address does, and then restores from
+// the mirrors.
+func (n *Node) createGroup() error {
 	if reportCount, _ := n.countReports(n.options.Addresses); reportCount < len(n.options.Addresses)-1 {
 		n.setWaitReason("a first start needs every node, and it is waiting for " + n.describeMissingNodes())
 		return nil
@@ -192,7 +194,7 @@ func (n *Node) foundGroup() error {
 	return n.raft.Campaign()
 }
 
-// createState gives the node a new ID. It counts only once the store has the state of the group too.
+// createState gives the node a new ID. The ID takes effect only once the store also has the state of the group.
 func (n *Node) createState(groupID uint64) error {
 	n.log.state = &pb.NodeState{
 		NodeId: drawID(), GroupId: groupID, Address: n.options.Address,

@@ -35,7 +35,7 @@ type Leadership struct {
 	overlay *store.Overlay
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	// isVerified and unreadyReason are the user's part of the reports.
+	// isVerified and unreadyReason are set by the code that uses Store, and are sent in this node's reports.
 	isVerified    atomic.Bool
 	unreadyReason atomic.Pointer[string]
 
@@ -64,8 +64,9 @@ func (n *Node) startLeadership() {
 	n.publishStatus()
 }
 
-// getLeadership returns the Leadership, after ending it if Raft has left its term. A read index or an entry
-// of that term may still succeed, through the next leader, and proves nothing about this one.
+// getLeadership returns the current Leadership or nil, after ending it if Raft has left its term. A read index or
+// an entry of that term may still succeed through the next leader, so its success does not prove that this node
+// leads.
 func (n *Node) getLeadership() *Leadership {
 	if n.leadership != nil {
 		if status := n.raft.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != n.leadership.term {
@@ -147,7 +148,8 @@ func (l *Leadership) recordReads(reads []raft.ReadState) {
 	}
 }
 
-// releaseEntries takes entries that the database has applied, and ends the waits that are over.
+// releaseEntries removes entries that the database has applied from the overlay, and wakes the waiters that are
+// satisfied.
 func (l *Leadership) releaseEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		if hasWrites(entry) {

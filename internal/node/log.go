@@ -85,7 +85,8 @@ func (l *raftLog) Entries(firstIndex, endIndex, maxSize uint64) (entries []*raft
 	}
 	var size uint64
 	err = l.store.ScanLogEntries(firstIndex, endIndex, func(encoded []byte) (bool, error) {
-		if size += uint64(len(encoded)); size > maxSize && len(entries) > 0 {
+		size += uint64(len(encoded))
+		if size > maxSize && len(entries) > 0 {
 			return false, nil
 		}
 		entry := &raftpb.Entry{}

@@ -33,9 +33,10 @@ func (n *Node) getProgress(nodeID uint64) (found tracker.Progress) {
 	return found
 }
 
-// reconcileMembers moves the members one step towards the nodes that report. A new node is added without a vote, and gets
-// one when it has caught up. A node that was wiped has a new ID, and one that was rolled back contradicts what Raft knows of
-// its log, so the member at its address is removed first. Raft ignores a change while another is pending.
+// reconcileMembers proposes one change that brings Raft's members closer to the nodes that send reports. A new
+// node is added as a learner, and becomes a voter when it has caught up. A node that was wiped has a new ID, and
+// one that was rolled back contradicts what Raft knows of its log, so the member at its address is removed first.
+// Raft ignores a change while another is pending.
 func (n *Node) reconcileMembers() {
 	for _, p := range n.peers {
 		if !n.isInGroup(p) || p.report.IsStopping {
@@ -72,7 +73,8 @@ func (n *Node) applyMemberChange(encoded []byte) error {
 	if change.GetType() != raftpb.ConfChangeRemoveNode {
 		n.group.Members = append(n.group.Members, &pb.GroupMember{NodeId: change.GetNodeId(), Address: address, IsVoter: change.GetType() == raftpb.ConfChangeAddNode})
 	}
-	if p := n.ensurePeer(address); p != nil {
+	p := n.ensurePeer(address)
+	if p != nil {
 		p.lostTerm = 0
 	}
 	n.options.Logger.Info("the nodes have changed", "change", change.GetType().String(), "address", address)
@@ -115,7 +117,9 @@ func (n *Node) HandOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
 	isTransferring := make(chan bool, 1)
-	if n.call(ctx, func() error { isTransferring <- n.transferLeadership(); return nil }) == nil && <-isTransferring {
+	err := n.call(ctx, func() error { isTransferring <- n.transferLeadership(); return nil })
+	hasStartedTransfer := err == nil && <-isTransferring
+	if hasStartedTransfer {
 		_, _ = n.AwaitLeader(ctx) // The others hold an election otherwise.
 	}
 }

@@ -1,10 +1,11 @@
-// Package node replicates a store over the nodes of one server, with go.etcd.io/raft/v3.
+// Package node replicates a store over the nodes of one server, with go.etcd.io/raft/v3. Besides Raft's messages,
+// the nodes send each other periodic reports of their term, log and health.
 //
-// The leader of each term gets a Leadership, whose Store is a view: its writes wait in an overlay, and its Sync and
-// Confirm return only when a quorum has confirmed this node in this same term (leadership.go). The database of every
-// node holds only committed entries (apply.go). A node takes part only once enough others have shown what its disk
-// may have forgotten (guard.go). The first node with a database founds the group, and the leader adds every node that
-// reports to it (join.go, members.go). docs/nodes.md has the operator's view.
+// The leader of each term gets a Leadership, whose Store is a view: its writes wait in an overlay, and its Sync
+// and Confirm return only when a quorum has confirmed this node in this same term (leadership.go). The database of
+// every node holds only committed entries (apply.go). A node takes part only once enough others have reported what
+// its disk may have forgotten (guard.go). The first node with a database creates the group, and the leader adds
+// every node that reports to it (join.go, members.go). docs/nodes.md has the operator's view.
 //
 // One goroutine, Run, owns all state. Other goroutines pass it functions.
 package node
@@ -101,7 +102,8 @@ type Node struct {
 	// waitReason says why raft is nil.
 	waitReason string
 	tickCount  int
-	// now advances only with the ticks, as Raft's time does, so a node that was stalled does not take the others for silent.
+	// now advances only with the ticks, as Raft's time does, so a node that was stalled does not conclude that the
+	// others were silent.
 	now clock.Time
 }
 
@@ -173,7 +175,7 @@ func (n *Node) runRound(first func() error) error {
 	return err
 }
 
-// post has Run call input, unless Run ends first. An error of input ends Run.
+// post queues input for Run to call, and returns false if Run has ended. An error from input ends Run.
 func (n *Node) post(input func() error) bool {
 	select {
 	case n.inputs <- input:
@@ -183,7 +185,7 @@ func (n *Node) post(input func() error) bool {
 	}
 }
 
-// call is post that waits for input.
+// call is like post, but waits until input has run.
 func (n *Node) call(ctx context.Context, input func() error) error {
 	done := make(chan struct{})
 	n.post(func() error { defer close(done); return input() })

@@ -182,7 +182,7 @@ func (n *Node) readMessages(accepted net.Conn) {
 	reader := link.NewReader(link.WithTimeout(accepted, streamTimeout))
 	for isFirst := true; ; isFirst = false {
 		message := &pb.NodeMessage{}
-		if link.ReadMessage(reader, message) != nil {
+		if err := link.ReadMessage(reader, message); err != nil {
 			return
 		}
 		if content := message.GetDirectory(); content != nil {
@@ -192,7 +192,7 @@ func (n *Node) readMessages(accepted net.Conn) {
 			continue
 		}
 		decoded, replacesStream := &raftpb.Message{}, isFirst
-		if proto.Unmarshal(message.GetRaftMessage(), decoded) != nil {
+		if err := proto.Unmarshal(message.GetRaftMessage(), decoded); err != nil {
 			return
 		}
 		n.post(func() error {
@@ -210,8 +210,9 @@ func (n *Node) readMessages(accepted net.Conn) {
 	}
 }
 
-// replaceAcceptedStream also dials p again, unless that is recent. A node that dials again has found this one silent, and its
-// new stream would keep checkPeers from noticing.
+// replaceAcceptedStream records a new stream from p. It also dials p again, unless the last dial is recent: a node
+// dials again when it has found this one silent, and its new stream would hide the broken outgoing one from
+// checkPeers.
 func (n *Node) replaceAcceptedStream(p *peer, accepted net.Conn) {
 	if p.accepted != nil && p.closeStream != nil && n.now.Sub(p.dialedAt) > silenceTimeout {
 		p.closeStream()

@@ -21,7 +21,8 @@ func (n *Node) runPurges() {
 	})
 }
 
-// compactLogUpTo returns false while a leader's reachable follower lacks the entry at index.
+// compactLogUpTo removes the log entries up to index. On a leader it returns false instead while a reachable
+// follower lacks that entry.
 func (n *Node) compactLogUpTo(index uint64) (isCompacted bool, err error) {
 	index = min(index, n.group.Applied.Index) // leaveGroup lowers it.
 	if n.raft == nil || index <= n.log.getCompactedIndex() {

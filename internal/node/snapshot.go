@@ -49,7 +49,8 @@ func (n *Node) writeSnapshot(address string, header *pb.NodeMessage, export *sto
 	}
 	defer link.CloseWhenDone(n.ctx, dialed)()
 	timed := link.WithTimeout(dialed, streamTimeout)
-	if _, err = protodelim.MarshalTo(timed, header); err == nil {
+	_, err = protodelim.MarshalTo(timed, header)
+	if err == nil {
 		err = export.WriteRows(timed)
 	}
 	if err == nil {
@@ -61,7 +62,10 @@ func (n *Node) writeSnapshot(address string, header *pb.NodeMessage, export *sto
 // receiveSnapshot runs on its own goroutine for each accepted connection.
 func (n *Node) receiveSnapshot(accepted net.Conn) {
 	reader, header, message := link.NewReader(link.WithTimeout(accepted, streamTimeout)), &pb.NodeMessage{}, &raftpb.Message{}
-	if link.ReadMessage(reader, header) != nil || proto.Unmarshal(header.GetRaftMessage(), message) != nil {
+	if err := link.ReadMessage(reader, header); err != nil {
+		return
+	}
+	if err := proto.Unmarshal(header.GetRaftMessage(), message); err != nil {
 		return
 	}
 	staged, err := n.options.Store.StageImport(reader)
@@ -81,7 +85,10 @@ func (n *Node) receiveSnapshot(accepted net.Conn) {
 		return nil
 	})
 	// The second call returns after the round that installs the rows.
-	if err == nil && n.call(n.ctx, func() error { return nil }) == nil {
+	if err == nil {
+		err = n.call(n.ctx, func() error { return nil })
+	}
+	if err == nil {
 		_, _ = accepted.Write([]byte{0}) // The leader sends another copy otherwise.
 	}
 }

@@ -37,7 +37,7 @@ type Status struct {
 	DeviceURLs []string
 }
 
-// GetStatus never blocks.
+// GetStatus returns the node's status as of its last tick, without blocking.
 func (n *Node) GetStatus() Status { return *n.status.Load() }
 
 // GetLeader returns the present leader, whose Address may be empty.

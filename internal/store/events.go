@@ -136,7 +136,8 @@ func (s *Store) listEvents(prefix, pageToken []byte, countLimit, sizeLimit int) 
 // readEvents subtracts the size of its result from remainingSize, or fails with ErrRoomTooLarge.
 func (s *Store) readEvents(prefix []byte, remainingSize *int) (events []*event.Event, err error) {
 	err = s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
-		if *remainingSize -= len(value); *remainingSize < 0 {
+		*remainingSize -= len(value)
+		if *remainingSize < 0 {
 			return false, ErrRoomTooLarge
 		}
 		decoded, err := decodeEvent(value)

@@ -66,7 +66,8 @@ func (s *Store) ListProofLinks(room RoomHash, pageToken []byte, sizeLimit int) (
 func (s *Store) hasProofLinks(room RoomHash, sizeLimit int) (hasLinks bool, err error) {
 	prefix := encodeRoomKey(prefixProof, room)
 	err = s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
-		if hasLinks, sizeLimit = true, sizeLimit-len(value); sizeLimit < 0 {
+		hasLinks, sizeLimit = true, sizeLimit-len(value)
+		if sizeLimit < 0 {
 			return false, ErrRoomTooLarge
 		}
 		return true, nil

@@ -98,16 +98,20 @@ func (r RoomReader) ReadRoom(room RoomHash, sizeLimit int) (Room, error) {
 	if err != nil || len(stored.Positions) == 0 {
 		return Room{}, err
 	}
-	if stored.ControlEvents, err = s.readEvents(encodeControlPrefix(room), &sizeLimit); err != nil {
+	stored.ControlEvents, err = s.readEvents(encodeControlPrefix(room), &sizeLimit)
+	if err != nil {
 		return Room{}, err
 	}
-	if stored.HasProofLinks, err = s.hasProofLinks(room, sizeLimit); err != nil {
+	stored.HasProofLinks, err = s.hasProofLinks(room, sizeLimit)
+	if err != nil {
 		return Room{}, err
 	}
-	if stored.HasBacklog, err = s.HasBacklog(room); err != nil {
+	stored.HasBacklog, err = s.HasBacklog(room)
+	if err != nil {
 		return Room{}, err
 	}
-	if stored.GraphSnapshot, err = s.ReadGraphSnapshot(room); err != nil {
+	stored.GraphSnapshot, err = s.ReadGraphSnapshot(room)
+	if err != nil {
 		return Room{}, err
 	}
 	return stored, nil

@@ -47,7 +47,8 @@ type rowIterator struct {
 // openRange returns an iterator over the database, and the writes of the overlay at the same instant. It reuses or closes
 // previous, which may be nil.
 func (s *Store) openRange(start, end []byte, previous *rowIterator) (iterator *rowIterator, pending pendingWrites, err error) {
-	if iterator = previous; iterator == nil {
+	iterator = previous
+	if iterator == nil {
 		iterator, err = s.openIterator(start, end)
 	} else {
 		iterator.SetBounds(start, end)
@@ -85,7 +86,8 @@ func (s *Store) scanRange(start, end []byte, visit func(key, value []byte) (bool
 	rows := pending.rows
 	for isValid, hasMore := iterator.First(), true; hasMore && err == nil && (isValid || len(rows) > 0); {
 		var key, value []byte
-		if len(rows) > 0 && (!isValid || bytes.Compare(rows[0].key, iterator.Key()) <= 0) {
+		switch {
+		case len(rows) > 0 && (!isValid || bytes.Compare(rows[0].key, iterator.Key()) <= 0):
 			key, value, rows = rows[0].key, rows[0].value, rows[1:]
 			if value != nil {
 				hasMore, err = visit(key, value)
@@ -93,11 +95,15 @@ func (s *Store) scanRange(start, end []byte, visit func(key, value []byte) (bool
 			if isValid && bytes.Equal(key, iterator.Key()) {
 				isValid = iterator.Next()
 			}
-		} else if key = iterator.Key(); pending.ranges.containsKey(key) {
+		case pending.ranges.containsKey(iterator.Key()):
 			isValid = iterator.Next()
-		} else if value, err = iterator.ValueAndErr(); err == nil {
-			hasMore, err = visit(key, value)
-			isValid = hasMore && iterator.Next()
+		default:
+			key = iterator.Key()
+			value, err = iterator.ValueAndErr()
+			if err == nil {
+				hasMore, err = visit(key, value)
+				isValid = hasMore && iterator.Next()
+			}
 		}
 		if err != nil {
 			err = fmt.Errorf("decode key %x: %w", key, err)

@@ -33,7 +33,8 @@ func (s *Store) StartGraphSnapshot(room RoomHash) (SnapshotCursor, error) {
 func (b *Batch) AppendGraphSnapshot(cursor *SnapshotCursor, chunk []byte, isLast bool) {
 	key := binary.BigEndian.AppendUint64(encodeRoomKey(prefixSnapshot, cursor.room), cursor.generation)
 	b.putRow(binary.BigEndian.AppendUint32(key, cursor.chunkIndex), chunk)
-	if cursor.chunkIndex++; isLast {
+	cursor.chunkIndex++
+	if isLast {
 		_ = b.batch.DeleteRange(encodeRoomKey(prefixSnapshot, cursor.room), key, nil)
 	}
 }

@@ -67,7 +67,8 @@ func readField(input *bufio.Reader, buffer *bytes.Buffer) ([]byte, error) {
 	if err == nil && size > maxFieldSize {
 		return nil, fmt.Errorf("a field has %d bytes, limit is %d", size, maxFieldSize)
 	}
-	if buffer.Reset(); err == nil {
+	buffer.Reset()
+	if err == nil {
 		_, err = io.CopyN(buffer, input, int64(size))
 	}
 	return buffer.Bytes(), err

@@ -144,12 +144,12 @@ func (d *Deletion) ListNewRanges(offered *Deletion, after uint64, isProvisional 
 	return added
 }
 
-// AnchorAtOrigin adopts the digest in mark, which the origin sent, as the anchor. If mark has no digest, it
+// AnchorAtOrigin adopts the digest in watermark, which the origin sent, as the anchor. If watermark has no digest, it
 // removes the anchor. Once events are deleted, exchanging the remaining ones cannot make two digests equal, so the
 // origin's digest decides.
-func (p *Position) AnchorAtOrigin(mark Mark) {
-	anchor := Anchor{Sequence: mark.Complete, Digest: mark.Digest}
-	if mark.Digest == (Digest{}) {
+func (p *Position) AnchorAtOrigin(watermark Watermark) {
+	anchor := Anchor{Sequence: watermark.Complete, Digest: watermark.Digest}
+	if watermark.Digest == (Digest{}) {
 		anchor = Anchor{}
 	}
 	if anchor.Sequence == p.Complete {
@@ -162,15 +162,15 @@ func (p *Position) AnchorAtOrigin(mark Mark) {
 }
 
 // DropProvisionalRanges forgets the provisional ranges and moves p back before the first of them, so that the
-// origin sends that part again. mark is the origin's own position. It reports whether there was such a range.
-func (p *Position) DropProvisionalRanges(mark Mark) bool {
+// origin sends that part again. watermark is the origin's own position. It reports whether there was such a range.
+func (p *Position) DropProvisionalRanges(watermark Watermark) bool {
 	isProvisional := func(r Range) bool { return r.IsProvisional }
 	ranges := p.Deletion.GetRanges()
 	index := slices.IndexFunc(ranges, isProvisional)
 	if index < 0 {
 		return false
 	}
-	p.AnchorAtOrigin(mark)
+	p.AnchorAtOrigin(watermark)
 	p.Complete = min(p.Complete, ranges[index].First-1)
 	p.Applied, p.checkpointDigest = p.Complete, nil
 	p.Deletion = &Deletion{Stream: p.Stream, Ranges: slices.DeleteFunc(slices.Clone(ranges), isProvisional), Anchor: p.Deletion.Anchor}
@@ -181,7 +181,7 @@ func (p *Position) DropProvisionalRanges(mark Mark) bool {
 // no range is provisional.
 func (d *Deletion) Encode(roomID string) *pb.StreamDeletion {
 	encoded := &pb.StreamDeletion{
-		RoomId: roomID, Anchor: Mark{Stream: d.Stream, Complete: d.Anchor.Sequence, Digest: d.Anchor.Digest}.Encode(),
+		RoomId: roomID, Anchor: Watermark{Stream: d.Stream, Complete: d.Anchor.Sequence, Digest: d.Anchor.Digest}.Encode(),
 		Tip: d.Anchor.Tip[:], TipCreatedAtMs: d.Anchor.TipCreatedAtMs,
 	}
 	for _, r := range d.Ranges {
@@ -199,14 +199,14 @@ func DecodeDeletion(encoded *pb.StreamDeletion) (*Deletion, error) {
 	if !encoded.GetAnchor().GetIsCallStream() || len(encoded.Tip) != len(event.ID{}) {
 		return nil, errors.New("a deletion needs the anchor of a call stream and a tip of 32 bytes")
 	}
-	marks, err := DecodeMarks([]*pb.StreamMark{encoded.Anchor})
+	watermarks, err := DecodeWatermarks([]*pb.StreamMark{encoded.Anchor})
 	if err != nil {
 		return nil, err
 	}
-	mark := marks[encoded.Anchor.Origin][0]
-	decoded := &Deletion{Stream: mark.Stream}
-	if mark.Digest != (Digest{}) {
-		decoded.Anchor = Anchor{Sequence: mark.Complete, Digest: mark.Digest, Tip: event.ID(encoded.Tip), TipCreatedAtMs: encoded.TipCreatedAtMs}
+	watermark := watermarks[encoded.Anchor.Origin][0]
+	decoded := &Deletion{Stream: watermark.Stream}
+	if watermark.Digest != (Digest{}) {
+		decoded.Anchor = Anchor{Sequence: watermark.Complete, Digest: watermark.Digest, Tip: event.ID(encoded.Tip), TipCreatedAtMs: encoded.TipCreatedAtMs}
 	}
 	for listIndex, bounds := range [][]uint64{encoded.Bounds, encoded.ProvisionalBounds} {
 		for pair := range slices.Chunk(bounds, 2) {

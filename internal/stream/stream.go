@@ -1,7 +1,7 @@
 // Package stream tracks how much of each event stream a server holds. It is pure and not safe for concurrent use.
 //
 // A stream is the events of one class that one server, their origin, signed in one room during one run, numbered
-// from 1. A Position is this server's progress in a stream, and a Mark is the part of a Position that servers send
+// from 1. A Position is this server's progress in a stream, and a Watermark is the part of a Position that servers send
 // each other. A checkpoint is a list of an origin's live call entries, which lets a roster skip ahead of the
 // stored history.
 package stream
@@ -79,10 +79,10 @@ func (p *Position) RecordOutOfOrder(recorded *event.Event) {
 	}
 }
 
-// ApplyCheckpoint advances Applied to mark, the origin's position at a checkpoint.
-func (p *Position) ApplyCheckpoint(mark Mark) {
-	if mark.Complete > p.Complete && mark.Complete >= p.Applied {
-		p.Applied, p.checkpointDigest = mark.Complete, &mark.Digest
+// ApplyCheckpoint advances Applied to watermark, the origin's position at a checkpoint.
+func (p *Position) ApplyCheckpoint(watermark Watermark) {
+	if watermark.Complete > p.Complete && watermark.Complete >= p.Applied {
+		p.Applied, p.checkpointDigest = watermark.Complete, &watermark.Digest
 	}
 }
 
@@ -110,13 +110,13 @@ func (p *Position) getAppliedDigest() Digest {
 	return Digest{}
 }
 
-// GetMark returns what a peer is told of p.
-func (p *Position) GetMark() Mark {
-	mark := Mark{Stream: p.Stream, Complete: p.Complete, Applied: p.Applied}
+// GetWatermark returns what a peer is told of p.
+func (p *Position) GetWatermark() Watermark {
+	watermark := Watermark{Stream: p.Stream, Complete: p.Complete, Applied: p.Applied}
 	if p.Hashed == p.Complete {
-		mark.Digest = p.Digest
+		watermark.Digest = p.Digest
 	}
-	return mark
+	return watermark
 }
 
 // Set is the positions in the streams of one origin in one room.
@@ -148,12 +148,12 @@ func (s *Set) Ensure(stream event.Stream) *Position {
 	return position
 }
 
-// GetMark returns the mark of a stream, which is at zero for an unknown one.
-func (s Set) GetMark(stream event.Stream) Mark {
+// GetWatermark returns the watermark of a stream, which is at zero for an unknown one.
+func (s Set) GetWatermark(stream event.Stream) Watermark {
 	if position := s.Find(stream); position != nil {
-		return position.GetMark()
+		return position.GetWatermark()
 	}
-	return Mark{Stream: stream}
+	return Watermark{Stream: stream}
 }
 
 // SelectStream returns the stream for this server's next event. That is normally current, the stream of its
@@ -202,10 +202,10 @@ func (s Set) IsComplete() bool {
 	return true
 }
 
-// HasApplied reports whether the roster reflects every event up to marks.
-func (s Set) HasApplied(marks []Mark) bool {
-	for _, mark := range marks {
-		if s.GetMark(mark.Stream).Applied < mark.Applied {
+// HasApplied reports whether the roster reflects every event up to watermarks.
+func (s Set) HasApplied(watermarks []Watermark) bool {
+	for _, watermark := range watermarks {
+		if s.GetWatermark(watermark.Stream).Applied < watermark.Applied {
 			return false
 		}
 	}
@@ -219,31 +219,31 @@ func (s Set) HasApplied(marks []Mark) bool {
 // incarnations, because an origin that was restored from an old disk holds no lease for a join that it has
 // forgotten. Such an origin may also have reused sequence numbers in one of those streams, so their digests must
 // match too.
-func (s Set) IsCoveredBy(stated []Mark, current event.Incarnation) bool {
+func (s Set) IsCoveredBy(stated []Watermark, current event.Incarnation) bool {
 	for _, position := range s {
 		if position.Stream.Incarnation == current || position.Applied == 0 {
 			continue
 		}
-		mark := FindMark(stated, position.Stream)
-		if position.Applied > mark.Applied && position.Stream.Class == event.ClassControl {
+		watermark := FindWatermark(stated, position.Stream)
+		if position.Applied > watermark.Applied && position.Stream.Class == event.ClassControl {
 			// A further control event is harmless, because it needs no lease. One often arrives from a third
 			// server before the origin's own copy.
 			continue
 		}
-		if position.Applied != mark.Applied || mark.Digest == (Digest{}) || position.getAppliedDigest() != mark.Digest {
+		if position.Applied != watermark.Applied || watermark.Digest == (Digest{}) || position.getAppliedDigest() != watermark.Digest {
 			return false
 		}
 	}
 	return s.HasApplied(stated)
 }
 
-// ConflictsWith reports whether any of marks conflicts with the set's own.
-func (s Set) ConflictsWith(marks []Mark) bool {
-	return slices.ContainsFunc(marks, func(mark Mark) bool { return s.GetMark(mark.Stream).ConflictsWith(mark) })
+// ConflictsWith reports whether any of watermarks conflicts with the set's own.
+func (s Set) ConflictsWith(watermarks []Watermark) bool {
+	return slices.ContainsFunc(watermarks, func(watermark Watermark) bool { return s.GetWatermark(watermark.Stream).ConflictsWith(watermark) })
 }
 
-// Mark is a stream position as a server reports it to a peer. Its fields are those of Position.
-type Mark struct {
+// Watermark is a stream position as a server reports it to a peer. Its fields are those of Position.
+type Watermark struct {
 	Stream            event.Stream
 	Complete, Applied uint64
 	// Digest covers the events up to Complete. It is zero while the peer computes it again.
@@ -251,7 +251,7 @@ type Mark struct {
 }
 
 // Advance updates m, an origin's position in its own stream, for an event that the origin has sent.
-func (m *Mark) Advance(pushed *event.Event) {
+func (m *Watermark) Advance(pushed *event.Event) {
 	sequence := pushed.Body.Sequence
 	switch {
 	case sequence <= m.Complete:
@@ -265,22 +265,22 @@ func (m *Mark) Advance(pushed *event.Event) {
 }
 
 // ConflictsWith reports whether two servers hold different events under the same numbers.
-func (m Mark) ConflictsWith(other Mark) bool {
+func (m Watermark) ConflictsWith(other Watermark) bool {
 	return m.Complete == other.Complete && m.Digest != other.Digest && m.Digest != Digest{} && other.Digest != Digest{}
 }
 
-// FindMark returns the mark of stream in marks, which is at zero if there is none.
-func FindMark(marks []Mark, stream event.Stream) Mark {
-	for index := range marks {
-		if mark := &marks[index]; mark.Stream.Incarnation == stream.Incarnation && mark.Stream == stream {
-			return *mark
+// FindWatermark returns the watermark of stream in watermarks, which is at zero if there is none.
+func FindWatermark(watermarks []Watermark, stream event.Stream) Watermark {
+	for index := range watermarks {
+		if watermark := &watermarks[index]; watermark.Stream.Incarnation == stream.Incarnation && watermark.Stream == stream {
+			return *watermark
 		}
 	}
-	return Mark{Stream: stream}
+	return Watermark{Stream: stream}
 }
 
 // Encode returns the wire form of m.
-func (m Mark) Encode() *pb.StreamMark {
+func (m Watermark) Encode() *pb.StreamMark {
 	encoded := &pb.StreamMark{
 		Origin:       m.Stream.Origin,
 		Incarnation:  m.Stream.Incarnation[:],
@@ -306,33 +306,33 @@ const (
 	maxSequence = 1 << 62
 )
 
-// ErrTooManyStreams is the error of marks that name more than MaxStreamsPerOrigin streams of an origin.
+// ErrTooManyStreams is the error of watermarks that name more than MaxStreamsPerOrigin streams of an origin.
 var ErrTooManyStreams = errors.New("too many streams")
 
-// DecodeMarks validates untrusted marks, and groups them by origin.
-func DecodeMarks(encoded []*pb.StreamMark) (map[string][]Mark, error) {
-	marks := make(map[string][]Mark)
+// DecodeWatermarks validates untrusted watermarks, and groups them by origin.
+func DecodeWatermarks(encoded []*pb.StreamMark) (map[string][]Watermark, error) {
+	watermarks := make(map[string][]Watermark)
 	for index, source := range encoded {
-		mark := Mark{Stream: event.Stream{Origin: source.Origin}, Complete: source.Sequence, Applied: max(source.Sequence, source.CheckpointSequence)}
+		watermark := Watermark{Stream: event.Stream{Origin: source.Origin}, Complete: source.Sequence, Applied: max(source.Sequence, source.CheckpointSequence)}
 		switch {
-		case len(source.Incarnation) != len(mark.Stream.Incarnation):
-			return nil, fmt.Errorf("mark %d: incarnation has %d bytes, expected %d", index, len(source.Incarnation), len(mark.Stream.Incarnation))
-		case len(source.Digest) != 0 && len(source.Digest) != len(mark.Digest):
-			return nil, fmt.Errorf("mark %d: digest has %d bytes, expected 0 or %d", index, len(source.Digest), len(mark.Digest))
-		case mark.Applied > maxSequence:
-			return nil, fmt.Errorf("mark %d: sequence %d is above the limit", index, mark.Applied)
-		case len(marks[source.Origin]) == MaxStreamsPerOrigin:
-			return nil, fmt.Errorf("mark %d: origin %.80q has %w, limit is %d", index, source.Origin, ErrTooManyStreams, MaxStreamsPerOrigin)
+		case len(source.Incarnation) != len(watermark.Stream.Incarnation):
+			return nil, fmt.Errorf("watermark %d: incarnation has %d bytes, expected %d", index, len(source.Incarnation), len(watermark.Stream.Incarnation))
+		case len(source.Digest) != 0 && len(source.Digest) != len(watermark.Digest):
+			return nil, fmt.Errorf("watermark %d: digest has %d bytes, expected 0 or %d", index, len(source.Digest), len(watermark.Digest))
+		case watermark.Applied > maxSequence:
+			return nil, fmt.Errorf("watermark %d: sequence %d is above the limit", index, watermark.Applied)
+		case len(watermarks[source.Origin]) == MaxStreamsPerOrigin:
+			return nil, fmt.Errorf("watermark %d: origin %.80q has %w, limit is %d", index, source.Origin, ErrTooManyStreams, MaxStreamsPerOrigin)
 		}
 		if err := event.ValidateServerName(source.Origin); err != nil {
-			return nil, fmt.Errorf("mark %d: %w", index, err)
+			return nil, fmt.Errorf("watermark %d: %w", index, err)
 		}
-		copy(mark.Stream.Incarnation[:], source.Incarnation)
-		copy(mark.Digest[:], source.Digest)
+		copy(watermark.Stream.Incarnation[:], source.Incarnation)
+		copy(watermark.Digest[:], source.Digest)
 		if source.IsCallStream {
-			mark.Stream.Class = event.ClassCall
+			watermark.Stream.Class = event.ClassCall
 		}
-		marks[source.Origin] = append(marks[source.Origin], mark)
+		watermarks[source.Origin] = append(watermarks[source.Origin], watermark)
 	}
-	return marks, nil
+	return watermarks, nil
 }

@@ -39,7 +39,7 @@ func TestDigestSeparatesIDsWithEqualSums(t *testing.T) {
 			position.Record(&event.Event{ID: id, Body: &pb.Event{Sequence: uint64(index + 1)}}, true)
 			expected = sha256.Sum256(append(expected[:], id[:]...))
 		}
-		if position.GetMark().Digest != expected {
+		if position.GetWatermark().Digest != expected {
 			t.Errorf("digest is %x, expected the hash chain %x", position.Digest, expected)
 		}
 		return position.Digest
@@ -51,13 +51,13 @@ func TestDigestSeparatesIDsWithEqualSums(t *testing.T) {
 
 func TestRenewalDoesNotCoverAnotherBranch(t *testing.T) {
 	var checkpointed Set
-	checkpointed.Ensure(oldStream).ApplyCheckpoint(createBranch(2, 'x').GetMark(oldStream))
+	checkpointed.Ensure(oldStream).ApplyCheckpoint(createBranch(2, 'x').GetWatermark(oldStream))
 	record(&checkpointed, oldStream, 3, 'x')
 	for name, set := range map[string]Set{"complete": createBranch(3, 'x'), "checkpointed": checkpointed} {
 		for variant, expected := range map[byte]bool{'x': true, 'y': false} {
-			stated := createBranch(2, variant).GetMark(oldStream)
+			stated := createBranch(2, variant).GetWatermark(oldStream)
 			stated.Advance(createEvent(3, 'x'))
-			if actual := set.IsCoveredBy([]Mark{stated}, newStream.Incarnation); actual != expected {
+			if actual := set.IsCoveredBy([]Watermark{stated}, newStream.Incarnation); actual != expected {
 				t.Errorf("%s set, stated branch %c: IsCoveredBy is %t", name, variant, actual)
 			}
 		}
@@ -90,13 +90,13 @@ func TestDigestExposesTwoEventsUnderOneNumberUntilBothAreHeld(t *testing.T) {
 	var first, second Set
 	record(&first, oldStream, 1, 'x')
 	record(&second, oldStream, 1, 'y')
-	if !first.GetMark(oldStream).ConflictsWith(second.GetMark(oldStream)) {
+	if !first.GetWatermark(oldStream).ConflictsWith(second.GetWatermark(oldStream)) {
 		t.Error("different events under one number do not conflict")
 	}
 	record(&first, oldStream, 1, 'y')
 	record(&second, oldStream, 1, 'x')
-	if mark := first.GetMark(oldStream); !first[0].IsDigestStale() || mark.Digest != (Digest{}) {
-		t.Errorf("mark is %+v, expected no digest until it is computed again", mark)
+	if watermark := first.GetWatermark(oldStream); !first[0].IsDigestStale() || watermark.Digest != (Digest{}) {
+		t.Errorf("watermark is %+v, expected no digest until it is computed again", watermark)
 	}
 	first[0].ExtendDigest(createEvent(1, 'x').ID, createEvent(1, 'y').ID)
 	second[0].ExtendDigest(createEvent(1, 'y').ID, createEvent(1, 'x').ID)
@@ -105,42 +105,42 @@ func TestDigestExposesTwoEventsUnderOneNumberUntilBothAreHeld(t *testing.T) {
 	}
 }
 
-func TestRenewalCoversOnlyStatedMarks(t *testing.T) {
+func TestRenewalCoversOnlyStatedWatermarks(t *testing.T) {
 	var set Set
 	record(&set, oldStream, 1, 0)
 	record(&set, oldStream, 2, 0)
 	record(&set, newStream, 1, 0)
 	for name, test := range map[string]struct {
-		oldMark, newMark uint64
-		expected         bool
+		oldWatermark, newWatermark uint64
+		expected                   bool
 	}{
 		"equal":                             {2, 1, true},
 		"an event is missing":               {2, 2, false},
 		"the origin forgot an event":        {1, 1, false},
 		"a present event overtook its push": {2, 0, true},
 	} {
-		stated := []Mark{createBranch(test.oldMark, 0).GetMark(oldStream), {Stream: newStream, Applied: test.newMark}}
+		stated := []Watermark{createBranch(test.oldWatermark, 0).GetWatermark(oldStream), {Stream: newStream, Applied: test.newWatermark}}
 		if actual := set.IsCoveredBy(stated, newStream.Incarnation); actual != test.expected {
 			t.Errorf("%s: IsCoveredBy is %t", name, actual)
 		}
 	}
 }
 
-func FuzzDecodeMarks(f *testing.F) {
-	seed, _ := proto.Marshal(Mark{Stream: oldStream, Complete: 2, Applied: 9, Digest: Digest{1}}.Encode())
+func FuzzDecodeWatermarks(f *testing.F) {
+	seed, _ := proto.Marshal(Watermark{Stream: oldStream, Complete: 2, Applied: 9, Digest: Digest{1}}.Encode())
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		encoded := &pb.StreamMark{}
 		if proto.Unmarshal(input, encoded) != nil {
 			return
 		}
-		marks, err := DecodeMarks([]*pb.StreamMark{encoded})
+		watermarks, err := DecodeWatermarks([]*pb.StreamMark{encoded})
 		if err != nil {
 			return
 		}
-		mark := marks[encoded.Origin][0]
-		if again, err := DecodeMarks([]*pb.StreamMark{mark.Encode()}); err != nil || again[encoded.Origin][0] != mark || mark.Applied < mark.Complete {
-			t.Errorf("mark %+v decodes again as %+v, %v", mark, again, err)
+		watermark := watermarks[encoded.Origin][0]
+		if again, err := DecodeWatermarks([]*pb.StreamMark{watermark.Encode()}); err != nil || again[encoded.Origin][0] != watermark || watermark.Applied < watermark.Complete {
+			t.Errorf("watermark %+v decodes again as %+v, %v", watermark, again, err)
 		}
 	})
 }

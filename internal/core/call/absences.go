@@ -8,10 +8,10 @@ import (
 	"github.com/rollcall/rollcall/internal/roster"
 )
 
-// A local membership is absent while its lease is overdue and the grace period delays its leave. The server
-// names it to the room's servers, and its renewals are partial for as long as any is absent. So no renewal
-// ever covers a membership without a running lease (P2), and a missing device delays no other call.
-// See journal/partial-renewals.md.
+// A local membership is absent while its lease is overdue and the grace period delays its leave. The server names
+// its absent memberships to the room's other servers, and while it has any, its renewals are partial: they cover
+// all memberships except those. So no renewal ever covers a membership without a running lease (P2), and a missing
+// device delays no other call. See journal/partial-renewals.md.
 
 // roomAbsences has the absent memberships of one room.
 type roomAbsences struct {
@@ -20,11 +20,13 @@ type roomAbsences struct {
 	statedAt clock.Time
 }
 
-// FireLeases begins a seal. It commits the leave of every silent device, or makes it absent. No limit applies to it.
+// FireLeases is the first step of a seal. For each overdue lease it commits the leave, or during the grace period
+// marks the membership absent. No rate limit applies to these leaves.
 func (m *Machine) FireLeases() {
 	m.DecideResumes()
 	for due, ok := m.leases.PopDue(m.now); ok; due, ok = m.leases.PopDue(m.now) {
-		if m.applyLossCredit(due) {
+		isRestored := m.applyLossCredit(due)
+		if isRestored {
 			continue
 		}
 		if m.absences[due.room] == nil {
@@ -70,7 +72,8 @@ func (m *Machine) removeAbsence(member *membership) {
 	}
 }
 
-// ScheduleAbsences runs at each tick. It has the next seal state the absences that keep-alives or the time have changed.
+// ScheduleAbsences must be called at each tick. It marks the rooms dirty whose absences have changed through a
+// keep-alive or the passing of time, so that the next seal announces them.
 func (m *Machine) ScheduleAbsences() {
 	if len(m.absences) == 0 {
 		return
@@ -93,7 +96,8 @@ func (m *Machine) getAbsencePolicy(r *Room) (isHeld bool, audience roster.Audien
 	return m.now < min(endsAt, cmp.Or(r.holdEndsAt, endsAt)), r.state.GetAudience(roster.Unresumed)
 }
 
-// hasUnresumedMember accepts nil.
+// hasUnresumedMember reports whether an absent membership is from an earlier run and has not been resumed. a may
+// be nil.
 func (a *roomAbsences) hasUnresumedMember() bool {
 	if a == nil {
 		return false
@@ -118,8 +122,9 @@ func (member *membership) isUnlisted(audience roster.Audience) bool {
 	return audience == roster.AudienceAll && member.isUnresumed && member.room.state.IsOmittedByPeers(member.entry.ID)
 }
 
-// hasNewAbsences reports whether the stated absences of r must be replaced. A new absence cannot wait. A return
-// can, unless it is the last, so that a large call's returns cost its devices one change a second.
+// hasNewAbsences reports whether the announced absences of r must be replaced. A new absence is announced at once,
+// and so is the end of the last one. Other returns are announced once a second, so that they cost the devices of a
+// large call few roster changes.
 func (m *Machine) hasNewAbsences(r *Room) bool {
 	absences, stated := m.absences[r], r.own.GetAbsences()
 	isHeld, audience := m.getAbsencePolicy(r)
@@ -135,7 +140,8 @@ func (m *Machine) hasNewAbsences(r *Room) bool {
 	return len(absences.members) < len(stated.ByPrefix) && m.now.Sub(absences.statedAt) >= limits.RenewalInterval
 }
 
-// StateAbsences is part of the seal of a dirty room, after its leaves and before the renewal.
+// StateAbsences announces the room's absences if they have changed. It is part of the seal of a dirty room, after
+// its leaves and before the renewal.
 func (m *Machine) StateAbsences(r *Room) {
 	if m.absences[r] == nil {
 		return

@@ -9,18 +9,21 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Several edges can admit more joins than one event loop takes, and their keep-alives and keys then wait behind those. A refusal
-// costs a small part of a join, so shedding from the head of the queue bounds its delay. See journal/failover-time.md.
+// Several edges together can admit more joins than one event loop can handle, and their keep-alives and keys then
+// wait behind those. Refusing a join is far cheaper than handling it, so the core refuses the joins that have
+// waited too long, which bounds the queue's delay. See journal/failover-time.md.
 const (
 	// maxInputDelay is the wait for the event loop from which an input is late. It exceeds any round trip between two nodes.
 	maxInputDelay = time.Second
-	// maxLateDuration is how long an edge's inputs may all be late, as they are after a failover or a pause.
+	// maxLateDuration is how long all of an edge's inputs may be late before its joins are shed. They are late
+	// briefly after a failover or a pause.
 	maxLateDuration = time.Second
 	// backlogRetryDelay is the hint of a shed join.
 	backlogRetryDelay = 2 * time.Second
 )
 
-// ObserveInputDelay precedes each step of an edge's batch, which has been waiting since createdAt.
+// ObserveInputDelay must be called before each part of an edge's batch is handled. The batch has been waiting
+// since createdAt.
 func (m *Machine) ObserveInputDelay(edge *Edge, createdAt clock.Time) {
 	if m.now.Sub(createdAt) < maxInputDelay {
 		edge.lateSince = 0

@@ -15,16 +15,18 @@ import (
 
 // Invariant: a delayed or automatic request never overrides a later decision of the user or of a moderator.
 //
-//   - Each Join states when its user decided to join. Of two by one device, the later decision stays.
-//   - A fired lease leaves an Expiry, which is the device's permission to rejoin. A decision that would have ended
-//     the membership, had it been live, ends that permission.
-//   - A decision about a membership that can have no further event is a LocalTombstone.
+// Each Join states when its user decided to join, and of two Joins by one device the later decision wins.
+//
+// An expired lease leaves an Expiry record, which is the device's permission to rejoin automatically. A later
+// decision that would have ended the membership, such as a kick, revokes that permission. A decision about a
+// membership for which no event can be written any more is recorded as a LocalTombstone.
 //
 // Both records are in the mirrored log. See journal/stale-requests.md.
 
 // decisionTime is when a user asked to join.
 type decisionTime struct {
-	// earliest and latest bound it on the server's clock. They differ by a round trip, or by a delay while the device ran.
+	// earliest and latest bound the time on the server's clock. They differ by a round trip, or by the time that
+	// the Join was delayed.
 	earliest, latest clock.Time
 	// wallTimeUs is pb.Join.DecidedAtUs.
 	wallTimeUs int64
@@ -39,12 +41,14 @@ func computeDecisionTime(join *pb.Join, writtenAt, now clock.Time) decisionTime 
 		return unknownDecisionTime
 	}
 	age := time.Duration(cmp.Or(join.AgeMs, join.UnconfirmedMs)) * time.Millisecond
-	// The Join may have waited in a buffer, so writtenAt bounds the decision too. That is exact for a device that decides
-	// before it dials, and early by one latency for a lobby.
+	// The Join may have waited in a buffer, which would make now minus age too late, so writtenAt is an upper
+	// bound too. That holds exactly for a device that decides before it dials, and is early by one network latency
+	// for a device that was already connected.
 	return decisionTime{earliest: writtenAt.Add(-age), latest: min(now.Add(-age), writtenAt), wallTimeUs: join.DecidedAtUs}
 }
 
-// isBefore orders two decisions of one device. The device's wall clock can step, so it counts only where the bounds overlap.
+// isBefore reports whether t precedes other, a decision of the same device. The device's wall clock can step, so
+// it decides only if the bounds on the server's clock overlap.
 func (t decisionTime) isBefore(other decisionTime) bool {
 	if t.wallTimeUs != 0 && other.wallTimeUs != 0 && t.earliest <= other.latest && other.earliest <= t.latest {
 		return t.wallTimeUs < other.wallTimeUs
@@ -52,13 +56,14 @@ func (t decisionTime) isBefore(other decisionTime) bool {
 	return t.earliest < other.earliest
 }
 
-// isBeforeOnBothClocks is false for an unknown time, and holds whatever one clock's drift or step.
+// isBeforeOnBothClocks reports whether t precedes other by both the device's wall clock and the server's clock, so
+// that neither one's drift or step can make it true. It is false for an unknown time.
 func (t decisionTime) isBeforeOnBothClocks(other decisionTime) bool {
 	return t.wallTimeUs != 0 && t.wallTimeUs < other.wallTimeUs && t.isBefore(other)
 }
 
-// computeRemovalMarker names the removal of all devices of userID that has the given index. No membership has
-// this ID, because its device ID is empty.
+// computeRemovalMarker returns a pseudo membership ID that stands for removal number index of all devices of
+// userID. No real membership has this ID, because its device ID is empty.
 func computeRemovalMarker(roomID, userID string, index uint32) event.MembershipID {
 	return event.ComputeMembershipID(roomID, userID, "", binary.BigEndian.AppendUint32(nil, index))
 }
@@ -71,8 +76,9 @@ func (r *Room) countUserRemovals(userID string) (removalCount uint32) {
 	return removalCount
 }
 
-// ListRemovalMarkers returns the prefixes by which a new CallRemoval for userID covers the devices whose leases have
-// fired, which are in no roster: the present markers, and one more if isForAllDevices.
+// ListRemovalMarkers returns the marker prefixes to include in a new CallRemoval of userID: those of earlier
+// removals, and a new one if isForAllDevices. A device whose lease has expired is in no roster, so only a marker
+// tells its rejoin that the user was removed.
 func (r *Room) ListRemovalMarkers(userID string, isForAllDevices bool) (prefixes []uint64) {
 	markerCount := r.countUserRemovals(userID)
 	if isForAllDevices {
@@ -84,7 +90,8 @@ func (r *Room) ListRemovalMarkers(userID string, isForAllDevices bool) (prefixes
 	return prefixes
 }
 
-// ComputeDeviceKey names one device in one room. No membership has this ID, because its public key is empty.
+// ComputeDeviceKey returns the storage key of one device in one room. It equals no membership ID, because its
+// public key is empty.
 func ComputeDeviceKey(roomID, userID, deviceID string) event.MembershipID {
 	return event.ComputeMembershipID(roomID, userID, deviceID, nil)
 }
@@ -127,7 +134,8 @@ func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
 	live := m.findDeviceMembership(r, j.session.userID, j.session.deviceID)
 	switch reason, _ := r.findLeave(j.id); {
 	case reason == pb.LeaveReason_LEAVE_REASON_REPLACED && live != nil && live.decidedAt.isBeforeOnBothClocks(j.decidedAt):
-		// An earlier decision replaced j after a restart, before this resume could restate its time. The rejoin reverses that.
+		// After a restart, a join with an earlier decision replaced j before this resume could tell the server of
+		// its later one. Reporting an expired lease makes the device rejoin, which reverses that.
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
 	case reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED:
 		return reason
@@ -165,7 +173,8 @@ func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.
 	}
 	reason = r.state.GetModeration(userID, id)
 	if time.Duration(j.message.UnconfirmedMs)*time.Millisecond >= limits.MinRetentionPeriod && !r.hasLeave(id) {
-		// The permission to rejoin may have been deleted with the stay, and only it could show that no decision followed.
+		// Retention may have deleted the Expiry with the stay. Without it nothing proves that no later decision
+		// ended the membership, so it counts as ended.
 		return cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_CALL_ENDED)
 	}
 	return reason

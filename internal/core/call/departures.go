@@ -34,7 +34,8 @@ func validateDepartures(join *pb.Join) error {
 	return nil
 }
 
-// recordDepartures has the next seal end the reported memberships, before it shows any roster.
+// recordDepartures records the departures that a resume reports. The next seal ends those memberships before it
+// publishes any roster.
 func (m *Machine) recordDepartures(userID string, join *pb.Join) {
 	switch reports := m.loadReports[join.RoomId]; {
 	case !join.IsResume || len(join.DepartedPrefixes) == 0:
@@ -50,14 +51,16 @@ func (m *Machine) recordDepartures(userID string, join *pb.Join) {
 	}
 }
 
-// BeginLoad reports that a room is being loaded in the background.
+// BeginLoad records that a room is being loaded in the background. Departures that are reported for it wait until
+// FinishLoad.
 func (m *Machine) BeginLoad(roomID string) {
 	if m.reportedDepartures != nil {
 		m.loadReports[roomID] = make(map[departureReport]bool)
 	}
 }
 
-// FinishLoad follows AddRoom. If the load has outlasted the start, the next seal expires its reports.
+// FinishLoad applies the departures that were reported during the room's load, and must be called after AddRoom.
+// If the server's recovery has ended meanwhile, they count only in the next seal.
 func (m *Machine) FinishLoad(r *Room) {
 	reports := m.loadReports[r.ID]
 	delete(m.loadReports, r.ID)
@@ -70,7 +73,7 @@ func (m *Machine) FinishLoad(r *Room) {
 }
 
 func (m *Machine) addDepartures(roomID, userID string, prefixes ...uint64) {
-	// The disk may have lost the reporter's own join, so the right to join is all that can be demanded.
+	// The reporter's own join of the room may have been lost with the disk, so it only needs permission to join.
 	r := m.rooms[roomID]
 	if r != nil && !r.state.MayJoin(userID) {
 		return
@@ -85,7 +88,8 @@ func (m *Machine) addDepartures(roomID, userID string, prefixes ...uint64) {
 	}
 }
 
-// ExpireDepartures follows the EndExcludedMemberships of a seal. It ends the period after a start in which reports count.
+// ExpireDepartures stops accepting reported departures once the recovery after a start is over. In a seal it must
+// be called after EndExcludedMemberships.
 func (m *Machine) ExpireDepartures() {
 	if m.recovery.HasDecidedMemberships() && !m.recovery.MayRecoverLostEvents(m.now) {
 		m.reportedDepartures = nil

@@ -29,7 +29,7 @@ type Commit struct {
 	Room *Room
 	Body *pb.Event
 	// join is set for the entry of a new membership, and session for any other event that a device has requested.
-	// The server owes an event that has neither.
+	// If neither is set, the server itself needs the event, such as the leave of an expired lease.
 	join      *Join
 	session   *session
 	requestID uint32
@@ -46,10 +46,10 @@ type Acknowledge struct {
 	EventID   []byte
 }
 
-// MarkDirty gives a room a part in the next seal.
+// MarkDirty includes a room in the next seal.
 type MarkDirty struct{ Room *Room }
 
-// PushAbsences makes Absences those of the room's own origin, and tells its servers.
+// PushAbsences sets this server's absences in a room, and sends them to the room's other servers.
 type PushAbsences struct {
 	Room     *Room
 	Absences *roster.Absences
@@ -77,7 +77,8 @@ func (MarkDirty) isEffect()     {}
 func (PushAbsences) isEffect()  {}
 func (Notice) isEffect()        {}
 
-// HandleCommit takes the result of a Commit. It fails if the server owes the event, and must then not renew again.
+// HandleCommit passes in the result of a Commit. It returns an error if an event that the server itself needs has
+// failed. The server must then send no further renewal, which would cover a membership without a lease.
 func (m *Machine) HandleCommit(commit *Commit, eventID event.ID, err error) error {
 	switch {
 	case commit.join != nil:

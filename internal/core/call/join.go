@@ -28,8 +28,8 @@ type Join struct {
 	// previousID is the membership that a rejoin continues.
 	id, previousID event.MembershipID
 	decidedAt      decisionTime
-	// confirmedAt is a lower bound of when the device got its last confirmation, and leaseStartedAt of the last keep-alive
-	// that the server had applied.
+	// confirmedAt is a lower bound of when the device got its last confirmation. leaseStartedAt is a lower bound
+	// of the last keep-alive that the server had applied.
 	confirmedAt, leaseStartedAt clock.Time
 }
 
@@ -67,7 +67,8 @@ func (m *Machine) handleJoin(j *Join, writtenAt clock.Time) error {
 	j.confirmedAt = writtenAt.Add(-time.Duration(message.UnconfirmedMs) * time.Millisecond)
 	j.leaseStartedAt = writtenAt.Add(-time.Duration(message.LeaseAgeMs) * time.Millisecond)
 	if message.LeaseAgeMs == 0 {
-		// Version 0.1 dates no keep-alive. A confirmation follows the last one by up to one interval.
+		// A device of version 0.1 does not report its last applied keep-alive. That precedes its last confirmation
+		// by at most one keep-alive interval.
 		j.leaseStartedAt = j.confirmedAt.Add(-limits.KeepAliveInterval)
 	}
 	if s.membership != nil && s.membership.room.ID != message.RoomId {
@@ -81,7 +82,7 @@ func (m *Machine) handleJoin(j *Join, writtenAt clock.Time) error {
 	return nil
 }
 
-// advanceJoin takes the first of the queue, which may have ended since.
+// advanceJoin takes the next step of j, which was the first in the queue. j may have ended since it was queued.
 func (m *Machine) advanceJoin(j *Join) {
 	switch existing := m.memberships[j.id]; {
 	case j.state != joinQueued && j.state != joinBootstrapped:
@@ -111,7 +112,8 @@ func (m *Machine) startJoin(j *Join) {
 		m.parkJoin(j)
 		return
 	}
-	if m.shedIfBacklogged(j) || m.reportEnded(known, j) {
+	isAnswered := m.shedIfBacklogged(j) || m.reportEnded(known, j)
+	if isAnswered {
 		return
 	}
 	if err := cmp.Or(m.host.CheckAccess(s.userID, s.deviceID), m.host.CheckLoad()); err != nil {
@@ -134,7 +136,7 @@ func (m *Machine) HandleBootstrap(j *Join, r *Room, err error) {
 	}
 }
 
-// reportEnded answers a join whose membership is over, and reports whether it is. The room may be nil.
+// reportEnded reports whether the membership of j has ended, and if so tells the device why. r may be nil.
 func (m *Machine) reportEnded(r *Room, j *Join) bool {
 	reason := m.findEndReason(r, j)
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
@@ -169,7 +171,8 @@ func (m *Machine) checkAdmission(j *Join) error {
 			return err
 		}
 	}
-	// An automatic rejoin must not undo a kick, but it repeats a join of the room that a disk lost.
+	// An automatic rejoin must not undo a kick. It may join the room again if the user's join was lost with a
+	// disk.
 	if j.message.IsRejoin {
 		if relation, _ := r.state.GetMember(s.userID); relation == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
 			return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", s.userID, r.ID).WithDenial(r.state.FindDenial(s.userID))
@@ -215,8 +218,10 @@ func (m *Machine) finishJoin(j *Join, err error) {
 	m.bindSession(created, j)
 }
 
-// hasNewerConnectionThan compares two joins of one membership. Their ages are on one clock, and a device sends a Join only on its
-// newest connection. Without ages, the order of the sessions decides, but the edges reopen theirs for a new leader in any order.
+// hasNewerConnectionThan reports whether j came on a newer connection than other, a join of the same membership.
+// The greater age is the newer: both are on the device's clock, and it sends a Join only on its newest connection.
+// Without ages the order of the sessions decides, unless an edge has reopened one of them for a new leader, which
+// happens in any order.
 func (j *Join) hasNewerConnectionThan(other *Join) bool {
 	if j.sentAgeMs != other.sentAgeMs && min(j.sentAgeMs, other.sentAgeMs) > 0 {
 		return j.sentAgeMs > other.sentAgeMs

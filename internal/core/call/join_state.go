@@ -98,8 +98,8 @@ func (m *Machine) parkJoin(j *Join) {
 	m.setState(j, joinParked)
 }
 
-// retainJoin refuses a join with cause, but lets it count as a keep-alive. P6: a device that got no snapshot
-// before a crash repeats its Join without is_resume.
+// retainJoin refuses a join with cause, but lets it count as a keep-alive if recovery restores its membership. A
+// device that got no snapshot before a crash repeats its Join without is_resume, and must keep its lease too (P6).
 func (m *Machine) retainJoin(j *Join, cause error) {
 	if parked := m.parked[j.id]; parked != nil && parked.state == joinParked {
 		m.failJoin(j, cause)

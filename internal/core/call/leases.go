@@ -7,8 +7,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Each seal tells every edge of the keep-alives that it has applied. An edge dates its replies by them, and the next
-// leader continues from them. See journal/lease-handover.md.
+// Each seal tells every edge which keep-alives the core has applied. An edge reports those times to its devices,
+// and the next leader continues the leases from them. See journal/lease-handover.md.
 
 // leaseReplication is the part of a Machine that passes leases to the edges and takes them from the previous leader.
 type leaseReplication struct {
@@ -33,7 +33,8 @@ func (m *Machine) inheritLeases(inherited *pb.LeaseUpdate) {
 	m.inheritedAsOf, m.nodeLostAt = clock.Time(inherited.AsOfUs), m.options.StartedAt
 }
 
-// takeInheritedKeepAlive returns zero for a membership that must resume.
+// takeInheritedKeepAlive removes and returns the last keep-alive of id under the previous leader. It returns zero
+// if there is none, and the device must then resume.
 func (m *Machine) takeInheritedKeepAlive(id event.MembershipID) clock.Time {
 	keepAliveAt, isInherited := m.inheritedKeepAlives[id]
 	if !isInherited && !m.recovery.HasLostEvents() {
@@ -58,8 +59,9 @@ func (m *Machine) extendLease(member *membership, writtenAt clock.Time) {
 // RecordNodeLoss reports that keep-alives may have gone to a node that did not pass them on.
 func (m *Machine) RecordNodeLoss() { m.nodeLostAt = m.now }
 
-// applyLossCredit reports whether the credit has restored a lease that was due. It counts from the keep-alive, so
-// several losses do not add up.
+// applyLossCredit extends a due lease by limits.LossCredit if a node was lost after its last keep-alive, and
+// reports whether the lease is running again. The credit counts from that keep-alive, so several losses do not add
+// up.
 func (m *Machine) applyLossCredit(due *membership) bool {
 	if due.isUnresumed || due.keepAliveAt > m.nodeLostAt {
 		return false

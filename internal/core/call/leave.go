@@ -54,7 +54,8 @@ func (m *Machine) handleLeave(s *session, requestID uint32, leave *pb.Leave) err
 	return nil
 }
 
-// admitUnjoinedLeave bounds the only write that a device can cause outside its account's request rate.
+// admitUnjoinedLeave limits the rate of leaves for memberships that never joined. They are the only write that a
+// device can cause outside its account's request rate.
 func (m *Machine) admitUnjoinedLeave(s *session) error {
 	if m.unjoinedLeaveCounts[s.userID] >= MaxUnjoinedLeaveCount {
 		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, m.unjoinedLeavesResetAt.Sub(m.now),
@@ -68,7 +69,7 @@ func newLeaveEvent(userID, deviceID string, publicKey []byte, reason pb.LeaveRea
 	return &pb.Event{Sender: userID, Content: &pb.Event_CallLeave{CallLeave: &pb.CallLeave{DeviceId: deviceID, PublicKey: publicKey, Reason: reason}}}
 }
 
-// findLeave, hasLeave and isJoined accept a nil room.
+// findLeave, hasLeave and isJoined may be called on a nil room.
 
 func (r *Room) findLeave(id event.MembershipID) (reason pb.LeaveReason, eventID event.ID) {
 	if r != nil {

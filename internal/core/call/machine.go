@@ -9,7 +9,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// ErrBusy matches an error of the owner after which it calls ResumeJoins for the room.
+// ErrBusy matches the owner's errors for a room that is being loaded or resolved. The owner calls ResumeJoins when
+// the room is available again.
 var ErrBusy = errors.New("the room is busy")
 
 // Limits are the operator's bounds on use.
@@ -31,7 +32,7 @@ type Options struct {
 	InheritedLeases *pb.LeaseUpdate
 }
 
-// Host answers for the server as a whole. If the store fails, it returns zero values.
+// Host gives a Machine access to the server's state outside its rooms. If the store fails, it returns zero values.
 type Host interface {
 	// CheckReady fails unless the server accepts joins.
 	CheckReady() error
@@ -43,7 +44,8 @@ type Host interface {
 	FindRoom(roomID string) (*Room, error)
 	FindLocalTombstone(event.MembershipID) *pb.LocalTombstone
 	FindExpiry(deviceKey []byte) *pb.Expiry
-	// GetLogStatus reports whether it is known if the disk has lost events, and if so whether it has not.
+	// GetLogStatus reports whether the server knows yet if its disk has lost events, and if so, whether the disk
+	// is intact.
 	GetLogStatus() (isKnown, isIntact bool)
 	// HasLegacyPeer reports whether a room is shared with a server that ignores partial renewals.
 	HasLegacyPeer() bool
@@ -120,7 +122,7 @@ func New(options Options) *Machine {
 	return m
 }
 
-// SetTime dates the following inputs.
+// SetTime sets the time of the following inputs.
 func (m *Machine) SetTime(now clock.Time) { m.now = now }
 
 // Ready returns the next effects, or nothing if the machine waits for an input. A queued join advances only once
@@ -137,7 +139,7 @@ func (m *Machine) Ready() (effects []Effect) {
 
 func (m *Machine) addEffect(effect Effect) { m.effects = append(m.effects, effect) }
 
-// Tick does the work that only the passing of time causes. Leases fire at a seal.
+// Tick runs the machine's timers, except for leases, which FireLeases checks at each seal.
 func (m *Machine) Tick() {
 	if m.now >= m.unjoinedLeavesResetAt {
 		// A new map, because a cleared map keeps the capacity of its largest burst.

@@ -23,7 +23,7 @@ type membership struct {
 	session *session
 	// isNew is set if this run created the membership, so that no disk can have lost its leave.
 	isNew bool
-	// isEnding is set once a Commit has its leave.
+	// isEnding is set once a Commit of its leave has been requested.
 	isEnding bool
 	// isUnresumed is set while the disk may have lost the membership's leave (resume.go).
 	isUnresumed bool
@@ -35,16 +35,18 @@ type membership struct {
 	isLeaseChanged bool
 	// decidedAt is the latest Join.decidedAt of the membership in this run.
 	decidedAt decisionTime
-	// countedGraceStart names the last grace period that a resume of the membership extended.
+	// countedGraceStart is the start of the last grace period that a resume of this membership extended, so that
+	// it extends each only once.
 	countedGraceStart clock.Time
 }
 
 // HasMembership reports whether an entry of this server is live.
 func (m *Machine) HasMembership(id event.MembershipID) bool { return m.memberships[id] != nil }
 
-// AddMembership follows a new entry of this server, from any source.
-// It starts with an overdue lease. A join extends it at once; an entry from the disk, a
-// mirror or a peer keeps it until the device resumes, or else gets its leave.
+// AddMembership must be called for each new entry of this server, from any source. The membership starts with an
+// overdue lease, unless it inherits one from the previous leader. A join extends that lease at once. For an entry
+// from the disk, a mirror or a peer it stays overdue until the device resumes, or else the membership gets its
+// leave.
 func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
 	added := &membership{room: r, entry: entry, decidedAt: unknownDecisionTime, keepAliveAt: m.takeInheritedKeepAlive(entry.ID)}
 	added.isUnresumed = added.keepAliveAt == 0
@@ -63,7 +65,7 @@ func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
 	}
 }
 
-// RemoveMembership follows any leave, and ignores one of another server.
+// RemoveMembership must be called for each leave event. It ignores those of other servers.
 func (m *Machine) RemoveMembership(id event.MembershipID, reason pb.LeaveReason) {
 	removed := m.memberships[id]
 	if removed == nil {
@@ -93,7 +95,7 @@ func (m *Machine) findDeviceMembership(r *Room, userID, deviceID string) *member
 	return nil
 }
 
-// endMembership commits a leave that the server owes.
+// endMembership commits the leave of a membership on the server's own initiative.
 func (m *Machine) endMembership(ended *membership, reason pb.LeaveReason) {
 	if ended.isEnding {
 		return
@@ -113,8 +115,9 @@ func (m *Machine) expireMembership(expired *membership) {
 	m.endMembership(expired, cmp.Or(m.getOwnExclusion(expired), pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED))
 }
 
-// EndExcludedMemberships is part of the seal of a dirty room. It makes a removal final: state resolution can undo a
-// ban, but not a leave.
+// EndExcludedMemberships commits a leave for each local membership that a ban, kick, removal or suspension
+// excludes. That makes the removal final: state resolution can undo a ban, but not a leave. It is part of the seal
+// of a dirty room.
 func (m *Machine) EndExcludedMemberships(r *Room) {
 	if !r.mayExcludeOwn {
 		return
@@ -128,8 +131,8 @@ func (m *Machine) EndExcludedMemberships(r *Room) {
 	}
 }
 
-// mayAttachLostJoin reports whether a recovered entry may be ahead of its user's join of the room. The roster
-// hides such an entry, but it must not get a leave (P6).
+// mayAttachLostJoin reports whether the room's graph may still be missing the room join of a user whose entry has
+// been recovered. The roster hides such an entry, but it must not get a leave (P6).
 func (m *Machine) mayAttachLostJoin(r *Room) bool {
 	return m.recovery.HasLostEvents() && r.state.IsResolving()
 }

@@ -75,9 +75,11 @@ type EdgeBatch struct {
 	Batch *pb.CoreBatch
 }
 
-// TakeBatches ends a seal. listRenewals returns the renewals that the edges lack, or all with isComplete. They go out only
-// while the server serves, when every dirty room has been published: an origin that an edge holds for following must be
-// covered by them. newLeaseUpdate returns an update without leases.
+// TakeBatches is the last step of a seal, and returns a batch for each edge. listRenewals returns the renewals
+// that the edges lack, or all of them with isComplete. newLeaseUpdate returns an update without leases.
+//
+// Renewals are included only while the server is serving, when every dirty room has been published. An edge
+// applies them to each origin that it was told is following, so that state must be current.
 func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRenewal, newLeaseUpdate func() *pb.LeaseUpdate) (batches []EdgeBatch) {
 	var renewals []*pb.ServerRenewal
 	var leases, allLeases *pb.LeaseUpdate

@@ -6,10 +6,10 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
-// This file decides which memberships of earlier runs go on. The disk may have lost their leaves, so
-// each is unresumed at first: its lease is overdue, and senders give it no key. Its device's resume
-// confirms it, unless the server has evidence of a disk loss and the lease may have fired in the lost
-// part of the log. The device then rejoins as a new membership (P4). See journal/lost-leaves.md.
+// This file decides which memberships of earlier runs continue. The disk may have lost their leaves, so each
+// starts as unresumed: its lease is overdue, and senders give it no key. Its device's resume confirms it, unless
+// the server has evidence of a disk loss and the lease may have expired in the lost part of the log. The device
+// then rejoins as a new membership (P4). See journal/lost-leaves.md.
 
 // isAdmitted reports whether the membership's device may be sent its roster.
 func (member *membership) isAdmitted() bool {
@@ -30,7 +30,8 @@ func (m *Machine) recordResume(member *membership, j *Join) {
 		return
 	}
 	if !isJoin && m.now < j.confirmedAt.Add(limits.KeyValidity) {
-		// A device that is muted already loses little by waiting.
+		// The call waits for its absent members only until this device's key would expire. A device that is muted
+		// already sets no such deadline.
 		endsAt := j.confirmedAt.Add(limits.MaxHeldConfirmationAge)
 		member.room.holdEndsAt = min(cmp.Or(member.room.holdEndsAt, endsAt), endsAt)
 	}

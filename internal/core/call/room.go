@@ -45,33 +45,34 @@ type Room struct {
 	state RoomState
 	// bound has the joins in the state joinBound, and some that have left it.
 	bound []*Join
-	// holdEndsAt, unless it is zero, is when a resumed device can no longer wait for its confirmation.
+	// holdEndsAt is zero, or the time until which the call may wait for its absent members before a device that
+	// has resumed needs a new confirmation.
 	holdEndsAt clock.Time
 	// mayExcludeOwn is set when a membership may have to end.
 	mayExcludeOwn bool
 }
 
-// AddRoom takes a loaded room. The owner then calls AddMembership for each entry of own.
+// AddRoom registers a loaded room. The owner then calls AddMembership for each entry of own.
 func (m *Machine) AddRoom(roomID string, members *roster.Roster, own *roster.Origin, state RoomState) *Room {
 	r := &Room{ID: roomID, roster: members, own: own, state: state, mayExcludeOwn: true}
 	m.rooms[roomID] = r
 	return r
 }
 
-// RemoveRoom takes a room without memberships.
+// RemoveRoom unregisters a room, which must have no memberships.
 func (m *Machine) RemoveRoom(r *Room) {
 	delete(m.rooms, r.ID)
 	delete(m.absences, r)
 	m.roomUpdates = append(m.roomUpdates, &pb.RoomUpdate{RoomId: r.ID, IsUnloaded: true})
 }
 
-// RecheckRoom has the next seal end the memberships that the room's state excludes.
+// RecheckRoom makes the next seal end the memberships that the room's state excludes.
 func (m *Machine) RecheckRoom(r *Room) {
 	r.mayExcludeOwn = true
 	m.markDirty(r)
 }
 
-// RecheckUser has the next seal end the memberships of a user that Host.CheckAccess refuses.
+// RecheckUser makes the next seal end the memberships of a user that Host.CheckAccess refuses.
 func (m *Machine) RecheckUser(userID string) {
 	for _, affected := range m.membershipsOf[userID] {
 		m.RecheckRoom(affected.room)

@@ -16,7 +16,7 @@ var errNotInCall = apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "the connec
 // Edge is the state of the streams to one edge.
 type Edge struct {
 	sessions map[uint64]*session
-	// outputs are those of the open batch.
+	// outputs are the messages for the edge's sessions in the open batch.
 	outputs []*pb.SessionOutput
 	// digests describes the edge's replicas until isSynchronized is set.
 	digests *pb.RosterDigests
@@ -30,7 +30,7 @@ type Edge struct {
 
 // session is one connection of a device.
 type session struct {
-	// edge knows the session as edgeNumber.
+	// edgeNumber is the number by which edge identifies the session.
 	edge             *Edge
 	edgeNumber       uint64
 	userID, deviceID string
@@ -70,7 +70,7 @@ func (m *Machine) IsOverloaded() bool {
 	return false
 }
 
-// HandleInput takes an input of an edge's batch. FinishBatch takes its Close inputs.
+// HandleInput handles one input of an edge's batch. It ignores Close inputs, which FinishBatch handles.
 func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt clock.Time) {
 	switch body := input.Body.(type) {
 	case *pb.SessionInput_Open:
@@ -83,8 +83,9 @@ func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt cloc
 	}
 }
 
-// FinishBatch follows the inputs of a batch, whose lists of keep-alives must have equal lengths. convertTime
-// returns a lower bound, on the machine's clock, of a time on the edge's.
+// FinishBatch applies the keep-alives and Close inputs of a batch, after HandleInput has had its inputs. The
+// batch's two lists of keep-alives must have equal lengths. convertTime returns a lower bound, on the machine's
+// clock, of a time on the edge's.
 func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) {
 	edge.isOverloaded = batch.IsOverloaded
 	for index, number := range batch.KeepAliveSessions {
@@ -92,7 +93,7 @@ func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(
 			m.recordKeepAlive(s, convertTime(clock.Time(batch.KeepAliveTimesUs[index])))
 		}
 	}
-	// P6: a connection's last keep-alive counts.
+	// Sessions close after their keep-alives are applied, so that a connection's last keep-alive counts (P6).
 	for _, input := range batch.Inputs {
 		if input.GetClose() != nil {
 			m.closeSession(edge, input.Session)

@@ -60,21 +60,21 @@ func (r *receiver) handleDeletions(encoded []*pb.StreamDeletion) (err error) {
 		if err != nil {
 			return err
 		}
-		r.Quota.ChargeWork(1 + len(deletions[index].Ranges)/marksPerWorkUnit)
+		r.Quota.ChargeWork(1 + len(deletions[index].Ranges)/watermarksPerWorkUnit)
 	}
 	return r.addInput(deletions)
 }
 
-func (r *receiver) handleCheckpoint(events []*event.Event, encodedMarks []*pb.StreamMark) error {
-	marksByOrigin, err := r.decodeMarks(encodedMarks)
+func (r *receiver) handleCheckpoint(events []*event.Event, encodedWatermarks []*pb.StreamMark) error {
+	watermarksByOrigin, err := r.decodeWatermarks(encodedWatermarks)
 	if errors.Is(err, stream.ErrTooManyStreams) {
-		return nil // The summary that follows has the same marks; see handleSummary.
+		return nil // The summary that follows has the same watermarks; see handleSummary.
 	}
 	if err != nil {
 		return err
 	}
-	marks := marksByOrigin[r.PeerName]
-	if len(marks) != len(encodedMarks) || r.Lane != federation.LaneEvents || slices.ContainsFunc(marks, func(mark stream.Mark) bool { return mark.Stream.Class != event.ClassCall }) {
+	watermarks := watermarksByOrigin[r.PeerName]
+	if len(watermarks) != len(encodedWatermarks) || r.Lane != federation.LaneEvents || slices.ContainsFunc(watermarks, func(watermark stream.Watermark) bool { return watermark.Stream.Class != event.ClassCall }) {
 		return fmt.Errorf("a checkpoint may cover only the call streams of server %s, on the events lane", r.PeerName)
 	}
 	liveIDs := make(map[event.MembershipID]bool, len(events))
@@ -84,7 +84,7 @@ func (r *receiver) handleCheckpoint(events []*event.Event, encodedMarks []*pb.St
 		}
 		liveIDs[live.MembershipID] = true
 	}
-	if err := r.addInput(Checkpoint{marks, liveIDs}); err != nil {
+	if err := r.addInput(Checkpoint{watermarks, liveIDs}); err != nil {
 		return err
 	}
 	return r.addEvents(events, true)

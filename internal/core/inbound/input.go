@@ -22,8 +22,8 @@ type Input struct {
 // Summary has only the forwarded renewals whose signatures are valid, at most one for each origin.
 type Summary struct {
 	*pb.RoomSummary
-	// MarksByOrigin is RoomSummary.Marks.
-	MarksByOrigin map[string][]stream.Mark
+	// WatermarksByOrigin is RoomSummary.Marks.
+	WatermarksByOrigin map[string][]stream.Watermark
 }
 
 // Absences are the memberships that the peer's partial renewals omit.
@@ -37,7 +37,7 @@ type Refusal struct {
 
 // HistoryRequest asks for the events after Cursors, which are by origin.
 type HistoryRequest struct {
-	Cursors          map[string][]stream.Mark
+	Cursors          map[string][]stream.Watermark
 	AcceptsDeletions bool
 }
 
@@ -49,7 +49,7 @@ type Deletions []*stream.Deletion
 
 // Checkpoint precedes the Events that are its live entries.
 type Checkpoint struct {
-	Marks   []stream.Mark
+	Marks   []stream.Watermark
 	LiveIDs map[event.MembershipID]bool
 }
 

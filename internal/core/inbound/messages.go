@@ -63,7 +63,7 @@ func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
 	case *pb.ReplicationMessage_Refusal:
 		return r.addInput(Refusal{body.Refusal, message.RefusedUserId})
 	case *pb.ReplicationMessage_HistoryRequest:
-		cursors, err := r.decodeMarks(body.HistoryRequest.Cursors)
+		cursors, err := r.decodeWatermarks(body.HistoryRequest.Cursors)
 		if err != nil {
 			return err
 		}
@@ -110,16 +110,16 @@ func validateEventIDs(fieldName string, ids [][]byte, countLimit int) error {
 	return nil
 }
 
-func (r *receiver) decodeMarks(encoded []*pb.StreamMark) (map[string][]stream.Mark, error) {
-	if len(encoded) > replication.MaxMarkCount {
-		return nil, fmt.Errorf("message has %d marks, limit is %d", len(encoded), replication.MaxMarkCount)
+func (r *receiver) decodeWatermarks(encoded []*pb.StreamMark) (map[string][]stream.Watermark, error) {
+	if len(encoded) > replication.MaxWatermarkCount {
+		return nil, fmt.Errorf("message has %d watermarks, limit is %d", len(encoded), replication.MaxWatermarkCount)
 	}
-	r.Quota.ChargeWork(len(encoded) / marksPerWorkUnit)
-	return stream.DecodeMarks(encoded)
+	r.Quota.ChargeWork(len(encoded) / watermarksPerWorkUnit)
+	return stream.DecodeWatermarks(encoded)
 }
 
 func (r *receiver) handleSummary(summary *pb.RoomSummary) error {
-	marks, err := r.decodeMarks(summary.Marks)
+	watermarks, err := r.decodeWatermarks(summary.Marks)
 	if errors.Is(err, stream.ErrTooManyStreams) {
 		// An honest server can exceed the limit with the leaves that it owes. Its members in this room
 		// then expire, and the link goes on serving the other rooms.
@@ -145,5 +145,5 @@ func (r *receiver) handleSummary(summary *pb.RoomSummary) error {
 	if err != nil {
 		return err
 	}
-	return r.addInput(Summary{summary, marks})
+	return r.addInput(Summary{summary, watermarks})
 }

@@ -13,8 +13,8 @@ const (
 	WorkBurst = 200_000
 	// BytesPerWorkUnit makes large events cost more, which bounds a peer's writes to 20 MB a second.
 	BytesPerWorkUnit = 1 << 10
-	// marksPerWorkUnit is how many marks cost as much as verifying one event.
-	marksPerWorkUnit = 32
+	// watermarksPerWorkUnit is how many watermarks cost as much as verifying one event.
+	watermarksPerWorkUnit = 32
 	// turnRate is how long a peer's turns may last in each second. One group of them counts as at
 	// most maxChargedDuration, since the process may have been paused during it.
 	turnRate           = 500 * time.Millisecond

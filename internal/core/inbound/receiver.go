@@ -18,8 +18,8 @@ import (
 const (
 	// maxPendingInputCount bounds the inputs that wait for the rest of their frames.
 	maxPendingInputCount = 128
-	// MaxFrameFieldCount fits a summary of replication.MaxMarkCount marks, and bounds a decoded frame to about 70 MB.
-	MaxFrameFieldCount = 8 * replication.MaxMarkCount
+	// MaxFrameFieldCount fits a summary of replication.MaxWatermarkCount watermarks, and bounds a decoded frame to about 70 MB.
+	MaxFrameFieldCount = 8 * replication.MaxWatermarkCount
 )
 
 // ErrStopped is the error of a wait that Options.Stopped has ended.

@@ -16,13 +16,15 @@ import (
 const (
 	// AnnounceDelay is how long the known servers of a room have to answer before it is announced.
 	AnnounceDelay = time.Second
-	// announceInterval repeats the announcement of a server that has joined but is unconfirmed.
+	// announceInterval is the time between two announcements of a room, until a server has confirmed this server's
+	// join.
 	announceInterval = 2 * time.Second
 	// BootstrapTimeout fails the requests that wait for a bootstrap.
 	BootstrapTimeout = 6 * time.Second
 	// bootstrapRetryDelay is the hint after BootstrapTimeout.
 	bootstrapRetryDelay = 500 * time.Millisecond
-	// guestDuration is how long a resident pushes to a bootstrapping server whose join has not arrived.
+	// guestDuration is how long a resident sends a room's events to a bootstrapping server whose join has not
+	// arrived.
 	guestDuration = 30 * time.Second
 )
 
@@ -30,12 +32,12 @@ const (
 type bootstrapPhase uint8
 
 const (
-	// bootstrapFetching waits for a resident's control graph. Only this phase has waiters.
+	// bootstrapFetching waits for a resident's control graph. Only this phase has waiting requests.
 	bootstrapFetching bootstrapPhase = iota
 	// bootstrapJoining waits for the owner to commit and attach the waiters' joins.
 	bootstrapJoining
-	// bootstrapConfirming waits for any server to confirm a join, because a resident that dies halfway would
-	// leave two bootstrapping servers unaware of each other.
+	// bootstrapConfirming waits for any server to confirm that it has the join. Without this phase, a resident
+	// that crashes midway would leave two bootstrapping servers unaware of each other.
 	bootstrapConfirming
 )
 
@@ -45,7 +47,7 @@ type BootstrapProgress uint8
 // The values of BootstrapProgress.
 const (
 	GraphIncomplete BootstrapProgress = iota
-	// GraphBusy lacks only the end of a resolution, and so delays the timeout.
+	// GraphBusy means that only a running resolution is missing. The bootstrap does not time out meanwhile.
 	GraphBusy
 	GraphComplete
 )
@@ -64,8 +66,8 @@ type bootstrap struct {
 	// userID is the user on whose behalf servers are asked.
 	userID  string
 	servers map[*Peer]*bootstrapServer
-	// target is the marks of the first answer, or nil.
-	target     map[string][]stream.Mark
+	// target is the watermarks of the first answer, or nil.
+	target     map[string][]stream.Watermark
 	announceAt clock.Time
 	// isAnnouncing is set once every server of the directory is in servers.
 	isAnnouncing bool
@@ -79,7 +81,7 @@ type bootstrapWaiter struct {
 
 // bootstrapServer is a server that the bootstrap retains a link to.
 type bootstrapServer struct {
-	// isAsked has the server sent a summary with the entering user.
+	// isAsked is set if the server is sent summaries that name the joining user, which ask it for the room.
 	isAsked bool
 	// announcedEpoch is the linkEpoch of the link that carried the announcement, or 0.
 	announcedEpoch uint32
@@ -115,7 +117,7 @@ func (m *Machine) BootstrapRoom(r *Room, userID string, request any) {
 		if len(r.bootstrap.servers) == 0 {
 			r.bootstrap.announceAt = m.now
 		}
-		m.markTimed(r)
+		m.scheduleTick(r)
 	}
 	r.bootstrap.waiters = append(r.bootstrap.waiters, bootstrapWaiter{userID: userID, timeoutAt: m.now.Add(BootstrapTimeout), request: request})
 }
@@ -135,7 +137,7 @@ func (m *Machine) askServer(r *Room, p *Peer) {
 	m.MarkDirty(r)
 }
 
-// admitGuest lets a server read the room if the user that it names may join.
+// admitGuest lets a bootstrapping server read the room if userID, on whose behalf it asks, may join.
 func (m *Machine) admitGuest(guest *Origin, userID string) {
 	r := guest.Room
 	if r.history.IsStateIncomplete() {
@@ -154,7 +156,8 @@ func (m *Machine) admitGuest(guest *Origin, userID string) {
 	m.sendRefusal(guest.Peer, r.ID, userID, err)
 }
 
-// HandleGraphChange follows each job of the room's control graph.
+// HandleGraphChange must be called after each job of the room's control graph. It continues the bootstraps that
+// waited for the resolved state.
 func (m *Machine) HandleGraphChange(r *Room) {
 	if r.hasWaitingGuest {
 		r.hasWaitingGuest = false
@@ -169,32 +172,32 @@ func (m *Machine) HandleGraphChange(r *Room) {
 	m.MarkDirty(r)
 }
 
-func (m *Machine) observeBootstrapSummary(sender *Origin, marks map[string][]stream.Mark, isAnswer bool) {
+func (m *Machine) observeBootstrapSummary(sender *Origin, watermarks map[string][]stream.Watermark, isAnswer bool) {
 	r := sender.Room
 	switch {
 	case r.bootstrap == nil || r.bootstrap.phase == bootstrapJoining:
 	case r.bootstrap.phase == bootstrapConfirming:
 		lacksOwnEvent := func(position *stream.Position) bool {
-			return position.Stream.Class == event.ClassControl && stream.FindMark(marks[m.self.Name], position.Stream).Complete < position.Complete
+			return position.Stream.Class == event.ClassControl && stream.FindWatermark(watermarks[m.self.Name], position.Stream).Complete < position.Complete
 		}
 		if sender.IsParticipant && !slices.ContainsFunc(r.Own.Streams, lacksOwnEvent) {
 			m.endBootstrap(r)
 		}
 	case isAnswer && r.bootstrap.getUserFor(sender) != "":
-		r.bootstrap.target = marks
+		r.bootstrap.target = watermarks
 		m.checkBootstrap(r)
 	}
 }
 
-// checkBootstrap answers the waiters once the control graph has reached the resident's marks.
+// checkBootstrap answers the waiters once the control graph has reached the resident's watermarks.
 func (m *Machine) checkBootstrap(r *Room) BootstrapProgress {
 	state := r.bootstrap
 	if state == nil || state.target == nil {
 		return GraphIncomplete
 	}
-	for _, marks := range state.target {
-		for _, mark := range marks {
-			if mark.Stream.Class == event.ClassControl && r.GetMark(mark.Stream).Complete < mark.Complete && !r.isRefused(mark.Stream) {
+	for _, watermarks := range state.target {
+		for _, watermark := range watermarks {
+			if watermark.Stream.Class == event.ClassControl && r.GetWatermark(watermark.Stream).Complete < watermark.Complete && !r.isRefused(watermark.Stream) {
 				return GraphIncomplete
 			}
 		}
@@ -255,9 +258,11 @@ func (m *Machine) observeBootstrapRefusal(sender *Origin, refusal *pb.Error, ref
 		r.bootstrap.announceAt = m.now
 		return
 	}
-	// The bootstrap may have moved on to another user since the summary that this answers.
+	// The refusal applies only to refusedUserID. The bootstrap may have moved on to another user since the summary
+	// that it answers.
 	err := apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "server %s refused the entry: %.500s", sender.Peer.Name, refusal.Message).WithDenial(refusal.Denial)
-	if m.failWaiters(r, err, func(waiter bootstrapWaiter) bool { return waiter.userID == refusedUserID }) {
+	hasWaiters := m.failWaiters(r, err, func(waiter bootstrapWaiter) bool { return waiter.userID == refusedUserID })
+	if hasWaiters {
 		r.bootstrap.userID = r.bootstrap.waiters[0].userID
 		m.askServer(r, sender.Peer)
 	}
@@ -284,7 +289,8 @@ func (m *Machine) advanceBootstrap(r *Room) bool {
 	}
 	if state.phase == bootstrapFetching && m.now >= state.waiters[0].timeoutAt && progress != GraphBusy {
 		err := apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, bootstrapRetryDelay, "no server of room %s answered within %v", r.ID, BootstrapTimeout)
-		if !m.failWaiters(r, err, func(waiter bootstrapWaiter) bool { return m.now >= waiter.timeoutAt }) {
+		hasWaiters := m.failWaiters(r, err, func(waiter bootstrapWaiter) bool { return m.now >= waiter.timeoutAt })
+		if !hasWaiters {
 			return false
 		}
 	}
@@ -321,7 +327,8 @@ func (m *Machine) startAnnouncing(r *Room) {
 	}
 }
 
-// HandleAnnouncement answers a search. roomID is empty unless the store has a room with that hash.
+// HandleAnnouncement answers a peer that searches for the room with this hash. roomID is empty unless the store
+// has that room.
 func (m *Machine) HandleAnnouncement(p *Peer, hash []byte, roomID string) {
 	offer := &pb.RoomOffer{RoomHash: hash, IsResident: roomID != ""}
 	if offer.IsResident {
@@ -333,13 +340,14 @@ func (m *Machine) HandleAnnouncement(p *Peer, hash []byte, roomID string) {
 	}
 }
 
-// ComputeOfferProof shows that a server knows the room ID, which asking it for the room would reveal.
+// ComputeOfferProof returns a hash that proves that serverName knows roomID. A bootstrap requires it before asking
+// that server for the room, because the request reveals the ID.
 func ComputeOfferProof(serverName, roomID string) []byte {
 	proof := sha256.Sum256([]byte("rollcall.v1 room offer" + roomID + "\x00" + serverName))
 	return proof[:]
 }
 
-// HandleOffer takes the answer to an announcement.
+// HandleOffer handles a peer's answer to an announcement.
 func (m *Machine) HandleOffer(p *Peer, offer *pb.RoomOffer) {
 	r := m.searches[string(offer.RoomHash)]
 	if r == nil || r.bootstrap.servers[p] == nil {

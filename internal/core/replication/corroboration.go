@@ -9,8 +9,8 @@ import (
 // A restarted server may have lost the leave of a membership that has not resumed. Its API lists such a
 // membership if another server shows it, because P3 then requires the two to agree.
 
-// recordShownPrefixes ignores prefixes once the entries of earlier runs have expired, and beyond the number
-// of entries that an origin can have.
+// recordShownPrefixes records which of this server's memberships sender shows. It ignores prefixes once the
+// entries of earlier runs have expired, and beyond the number of entries that an origin can have.
 func (m *Machine) recordShownPrefixes(sender *Origin, prefixes []uint64) {
 	if len(prefixes) == 0 || m.now.Sub(m.options.StartedAt) >= limits.EntryTTL {
 		return

@@ -9,9 +9,10 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Invariant: no deletion revives a member. A stay's events go together, and their sequence numbers become ranges of a
-// stream.Deletion, in which no event is taken again. Only a stay that has ended gets a final range. One that may
-// still be live gets a provisional range, which lasts until its origin is heard again. See journal/retention.md.
+// Invariant: no deletion revives a member. The events of a stay are deleted together, and their sequence numbers
+// become ranges of a stream.Deletion, in which no event is accepted again. Only a stay that has ended gets a final
+// range. One that may still be live gets a provisional range, which lasts until its origin sends a summary again.
+// See journal/retention.md.
 
 // DeletionChange is a position to store with its Deletion.
 type DeletionChange struct {
@@ -19,7 +20,8 @@ type DeletionChange struct {
 	Added    []stream.Range
 }
 
-// IsAbsent reports whether nobody vouches for the entries of a remote origin. It states its marks again before its renewals show any.
+// IsAbsent reports whether o is a remote origin that has sent no summary on the current link, and has no entry on
+// the roster. Its renewals can add none before it sends a summary.
 func (o *Origin) IsAbsent() bool {
 	return o != o.Room.Own && !o.hasStated && o.Entries.CountShown() == 0
 }
@@ -45,14 +47,14 @@ func (o *Origin) ListDeletedEntries(deletions ...*stream.Deletion) []*event.Even
 }
 
 // hasDeletionAfter reports whether this server cannot serve every event that follows cursor.
-func (r *Room) hasDeletionAfter(cursor stream.Mark) bool {
+func (r *Room) hasDeletionAfter(cursor stream.Watermark) bool {
 	writer := r.FindOrigin(cursor.Stream.Origin)
 	return writer != nil && writer.Streams.FindDeletion(cursor.Stream).HasRangeAfter(cursor.Complete)
 }
 
 // encodeDeletions returns all deletions of each origin that has one after a cursor. A reader needs them at once,
 // because a stay can span streams.
-func (r *Room) encodeDeletions(cursors map[string][]stream.Mark) (encoded []*pb.StreamDeletion) {
+func (r *Room) encodeDeletions(cursors map[string][]stream.Watermark) (encoded []*pb.StreamDeletion) {
 	for _, writer := range r.Origins {
 		if !slices.ContainsFunc(cursors[writer.Peer.Name], r.hasDeletionAfter) {
 			continue
@@ -76,23 +78,25 @@ func (m *Machine) AddDeletion(writer *Origin, position *stream.Position, ranges 
 	}
 	m.awaitRenewal(writer)
 	m.scheduleComparison(writer)
-	m.markTimed(writer.Room)
+	m.scheduleTick(writer.Room)
 }
 
-// HandleDeletions skips what sender cannot serve. The owner stores the changes and drops sender's ended entries in the same turn.
+// HandleDeletions marks as deleted the events that sender can no longer serve. The owner stores changes, and
+// removes the entries in ended, in the same turn.
 //
-// The origin's word is final. A third server could hide a leave, so its word counts only provisionally and while the
-// origin is absent, or for this server's own lost events, whose entries have leases.
+// A deletion that the origin itself states is final. A third server could hide a leave with a false one, so its
+// deletions count only provisionally and while the origin is absent. The exception is this server's own lost
+// events, whose entries end with their leases anyway.
 func (m *Machine) HandleDeletions(sender *Origin, deletions []*stream.Deletion) (changes []DeletionChange, ended []*event.Event) {
 	r := sender.Room
 	if !r.history.IsCreated() || !m.hasReplayed || sender.isOutsider() {
 		return nil, nil
 	}
 	isLacked := func(deletion *stream.Deletion) bool {
-		return deletion.HasRangeAfter(r.GetMark(deletion.Stream).Complete)
+		return deletion.HasRangeAfter(r.GetWatermark(deletion.Stream).Complete)
 	}
-	// A server that lacks nothing has every leave. One that does takes all of the origin's ranges, also those whose events
-	// it keeps, so that it never offers an entry as live whose leave it has skipped.
+	// A server that lacks no event has every leave. One that lacks some adopts all of the origin's ranges, even
+	// those whose events it still has, so that it never offers an entry as live whose leave it has skipped.
 	mayLackLeaves := slices.ContainsFunc(sender.offers, func(offer historyOffer) bool { return offer.isAudit }) ||
 		slices.ContainsFunc(deletions, func(deletion *stream.Deletion) bool {
 			return deletion.Stream.Origin == sender.Peer.Name && isLacked(deletion)
@@ -101,7 +105,7 @@ func (m *Machine) HandleDeletions(sender *Origin, deletions []*stream.Deletion) 
 		sender.advanceAudit(deletion)
 		writer := m.EnsureOrigin(r, deletion.Stream.Origin)
 		isOwnLost := writer == r.Own && deletion.Stream.Incarnation != m.self.incarnation
-		after := writer.Streams.GetMark(deletion.Stream).Complete
+		after := writer.Streams.GetWatermark(deletion.Stream).Complete
 		if writer == sender && mayLackLeaves {
 			after = 0
 		}
@@ -119,11 +123,12 @@ func (m *Machine) HandleDeletions(sender *Origin, deletions []*stream.Deletion) 
 	return changes, ended
 }
 
-// DropProvisionalRanges precedes the summary in which an origin states marks. The owner stores changed, and deletes the
-// entries and events of dropped in the same turn, so that the origin decides on each entry behind such a range.
-func (m *Machine) DropProvisionalRanges(o *Origin, marks []stream.Mark) (changed []*stream.Position, dropped []*event.Event) {
+// DropProvisionalRanges must be called before the summary in which an origin states watermarks is handled. The
+// owner stores changed, and deletes the entries and events of dropped, in the same turn. The origin then decides
+// again whether each entry after such a range is live.
+func (m *Machine) DropProvisionalRanges(o *Origin, watermarks []stream.Watermark) (changed []*stream.Position, dropped []*event.Event) {
 	for _, position := range o.Streams {
-		hasDropped := position.Deletion != nil && position.DropProvisionalRanges(stream.FindMark(marks, position.Stream))
+		hasDropped := position.Deletion != nil && position.DropProvisionalRanges(stream.FindWatermark(watermarks, position.Stream))
 		if hasDropped {
 			changed = append(changed, position)
 		}
@@ -133,14 +138,14 @@ func (m *Machine) DropProvisionalRanges(o *Origin, marks []stream.Mark) (changed
 	}
 	o.needsAnswer = true
 	m.detachOrigin(o)
-	m.markTimed(o.Room)
+	m.scheduleTick(o.Room)
 	return changed, o.listLiveEvents(func(live *event.Event) bool {
 		position := o.Streams.Find(live.Stream)
 		return slices.Contains(changed, position) && live.Body.Sequence > position.Complete
 	})
 }
 
-// advanceAudit moves the audit of a stream over what o has deleted in it.
+// advanceAudit moves the audit of a stream past the events that o has deleted in it.
 func (o *Origin) advanceAudit(deletion *stream.Deletion) {
 	for index := range o.offers {
 		if offer := &o.offers[index]; offer.isAudit && offer.stream == deletion.Stream {
@@ -149,14 +154,16 @@ func (o *Origin) advanceAudit(deletion *stream.Deletion) {
 	}
 }
 
-// pushLiveEntries precedes an audit of the origin's own stream. By its end the origin then knows every entry that this server has there.
+// pushLiveEntries sends an origin the live entries that this server has in its stream, before an audit of that
+// stream. When the audit ends, the origin thus knows all of them.
 func (m *Machine) pushLiveEntries(o *Origin, audited event.Stream) {
 	for _, push := range encodePushes(o.Room, o.listLiveEvents(func(live *event.Event) bool { return live.Stream == audited })) {
 		m.sendEncodedToPeer(o.Peer, push)
 	}
 }
 
-// finishAudit takes the origin's digest for a stream in which either side has deleted events.
+// finishAudit adopts the origin's digest for a stream in which either side has deleted events, since such digests
+// cannot be recomputed.
 func (m *Machine) finishAudit(source *Origin, offer historyOffer) {
 	if offer.stream.Origin != source.Peer.Name {
 		return
@@ -169,5 +176,5 @@ func (m *Machine) finishAudit(source *Origin, offer historyOffer) {
 	effects := m.getEffects()
 	effects.Positions = append(effects.Positions, RoomPosition{source.Room, position})
 	m.awaitRenewal(source)
-	m.markTimed(source.Room)
+	m.scheduleTick(source.Room)
 }

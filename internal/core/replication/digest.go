@@ -7,8 +7,8 @@ import (
 	"github.com/rollcall/rollcall/internal/stream"
 )
 
-// A digest follows the events that arrive in order. After a second event under one sequence number,
-// and for a short position row, it is computed again from the store.
+// A stream's digest is extended as its events arrive in order. It is recomputed from the store after a second
+// event arrives under one sequence number, and if the stored position is of an older format.
 
 const (
 	// maxHashCostPerTick is about 30 ms. A sequence number costs 1, and 1 more for each hashCostSize bytes.
@@ -27,8 +27,8 @@ func (r *Room) hashNextSequence(position *stream.Position) int {
 	return 1 + size/hashCostSize
 }
 
-// advanceDigests works on stale digests, and reports whether any remain. Origins take turns, because
-// one of them can keep its own digest stale.
+// advanceDigests recomputes stale digests within budget, and reports whether any remain. Origins take turns,
+// because a malicious one can keep its own digest stale for ever.
 func (m *Machine) advanceDigests(r *Room, budget *int) bool {
 	for range r.Origins {
 		r.hashingIndex = (r.hashingIndex + 1) % len(r.Origins)

@@ -1,10 +1,22 @@
-// Package replication is the state machine that keeps a server's rooms in step with its peers: stream positions,
-// pushes, summaries, fetches, renewals, and the bootstrap of a room.
+// Package replication is the state machine that keeps a server's rooms consistent with its peers.
 //
-// It does no I/O, reads no clock and starts no goroutine. The owner calls [Machine.SetTime], passes verified messages and
-// ticks to the methods, and executes the effects that [Machine.Ready] returns. It reads events and control graphs only through [History].
+// Each server is the origin of the events that it signs, and pushes them to the room's other servers. A summary
+// lists a server's watermarks, which say how much of each stream it has, and is answered with the events that it
+// lacks. A renewal is an origin's statement that the receiver has all its events and that their leases are
+// running. It covers a room only while both agree on the origin's watermarks there. Otherwise the origin is
+// detached in that room, and its entries age towards their expiry. An audit fetches a whole stream again because
+// two servers' digests of it differ.
 //
-// The order on a link is the protocol: events, then the summaries whose marks include them, then the renewal that covers both.
-// The owner therefore seals a batch with [Machine.ReplicateRoom] for each dirty room, [Machine.SendRenewals] and
-// [Machine.TakeFrames], and sends the frames once the batch is durable.
+// A participant is a server with a joined user, and a resident is one whose copy of the room is current. To
+// bootstrap a room is to fetch it from a resident, which treats the new server as a guest until its join arrives.
+// An outsider has never had a user in the room.
+//
+// The machine does no I/O, reads no clock and starts no goroutine. Its owner, package core, calls
+// [Machine.SetTime], passes verified messages and ticks to the methods, and executes the effects that
+// [Machine.Ready] returns. The machine reads events and control graphs only through [History].
+//
+// The order on a link is part of the protocol: events, then the summaries whose watermarks include them, then the
+// renewal that covers both. The owner therefore seals, or closes, each batch of writes by calling
+// [Machine.ReplicateRoom] for each dirty room, [Machine.SendRenewals] and [Machine.TakeFrames], and sends the
+// frames once the batch is durable.
 package replication

@@ -20,18 +20,18 @@ type Arrival struct {
 	writer   *Origin
 	event    *event.Event
 	position *stream.Position
-	previous stream.Mark
+	previous stream.Watermark
 }
 
 // HasGapBefore reports whether an event of the origin is ahead of its stream.
 func (o *Origin) HasGapBefore(checked *event.Event) bool {
-	return checked.Body.Sequence > o.Streams.GetMark(checked.Stream).Applied+1
+	return checked.Body.Sequence > o.Streams.GetWatermark(checked.Stream).Applied+1
 }
 
-// BeginEvent takes an event without a gap, from any source. isCheckpoint is set for a live entry that a peer sent
-// ahead of its history.
+// BeginEvent starts to process an event from any source, for which HasGapBefore must be false. isCheckpoint is set
+// for a live entry that a peer sent ahead of its history.
 func (m *Machine) BeginEvent(writer *Origin, arrived *event.Event, isCheckpoint bool) Arrival {
-	a := Arrival{writer: writer, event: arrived, previous: writer.Streams.GetMark(arrived.Stream), position: writer.Streams.Ensure(arrived.Stream)}
+	a := Arrival{writer: writer, event: arrived, previous: writer.Streams.GetWatermark(arrived.Stream), position: writer.Streams.Ensure(arrived.Stream)}
 	sequence := arrived.Body.Sequence
 	isNextControl := arrived.Stream.Class == event.ClassControl && sequence > a.position.Complete
 	a.IsNew = sequence > a.position.Highest || isNextControl || !writer.Room.history.HasEvent(arrived)
@@ -52,7 +52,7 @@ func (m *Machine) FinishEvent(a Arrival, isLocal bool) (changed *stream.Position
 	case position.Hashed == a.previous.Complete:
 		writer.Room.hashNextSequence(position)
 	default:
-		m.markTimed(writer.Room)
+		m.scheduleTick(writer.Room)
 	}
 	if a.IsNew || position.Complete != a.previous.Complete {
 		changed = position
@@ -78,18 +78,18 @@ func (m *Machine) RecordOutOfOrder(writer *Origin, stored *event.Event) *stream.
 	}
 	position := writer.Streams.Ensure(stored.Stream)
 	position.RecordOutOfOrder(stored)
-	m.markTimed(writer.Room)
+	m.scheduleTick(writer.Room)
 	return position
 }
 
-// PushEvent has the next seal send an event to the room's servers.
+// PushEvent makes the next seal send an event to the room's servers.
 func (m *Machine) PushEvent(r *Room, pushed *event.Event) {
 	r.Outgoing = append(r.Outgoing, pushed)
 	m.MarkDirty(r)
 }
 
-// HandleEvents takes the events that sender pushed or answered with, or with isFetched those of a history page. It
-// passes each to apply, with whether the room may store it. apply reports whether it did, and the event was new.
+// HandleEvents handles the events that sender pushed or answered with, or with isFetched those of a history page.
+// It calls apply for each, with whether the room may store it. apply reports whether it stored a new event.
 func (m *Machine) HandleEvents(sender *Origin, events []*event.Event, isFetched bool, apply func(received *event.Event, mayStore bool) bool) {
 	r, hasNewEvent := sender.Room, false
 	for _, received := range events {
@@ -99,15 +99,16 @@ func (m *Machine) HandleEvents(sender *Origin, events []*event.Event, isFetched 
 		isSendersOwn := received.Stream.Origin == sender.Peer.Name
 		isGuest := isSendersOwn && !sender.IsParticipant && m.MayRead(sender)
 		isAllowed := !isSendersOwn || !sender.isOutsider() || sender.isWithinOutsiderQuota(received)
-		// Before the mirrors are replayed, a push only raises the mark, and is fetched afterwards.
+		// Until the mirrors are replayed, a pushed event is not stored. It only raises the sender's watermark, and
+		// is fetched afterwards.
 		isNew := apply(received, isAllowed && m.hasReplayed)
 		hasNewEvent = hasNewEvent || isNew
 		if isNew && isGuest && received.Stream.Class == event.ClassControl {
-			// Passing a guest's join on introduces it to the servers that bootstrap at the same time.
+			// Forward a guest's join, so that servers that bootstrap at the same time learn of each other.
 			m.PushEvent(r, received)
 		}
 		if isSendersOwn && !isFetched && sender.hasStated {
-			m.raiseStatedMark(sender, received)
+			m.raiseStatedWatermark(sender, received)
 		}
 	}
 	// Without a new event, another fetch would only bring the same answer again.
@@ -118,20 +119,20 @@ func (m *Machine) HandleEvents(sender *Origin, events []*event.Event, isFetched 
 	m.checkBootstrap(r)
 }
 
-// raiseStatedMark records that the sender's renewals now speak for a pushed event. If the event was
-// not applied, they stop counting until the gap is filled.
-func (m *Machine) raiseStatedMark(sender *Origin, pushed *event.Event) {
+// raiseStatedWatermark records that the sender's later renewals include a pushed event. If the event was not
+// applied, those renewals do not count until the gap is filled.
+func (m *Machine) raiseStatedWatermark(sender *Origin, pushed *event.Event) {
 	sequence := pushed.Body.Sequence
-	index := slices.IndexFunc(sender.stated, func(mark stream.Mark) bool { return mark.Stream == pushed.Stream })
+	index := slices.IndexFunc(sender.stated, func(watermark stream.Watermark) bool { return watermark.Stream == pushed.Stream })
 	if index < 0 {
 		if len(sender.stated) >= stream.MaxStreamsPerOrigin {
 			m.HandleRefusal(sender, nil, "")
 			return
 		}
-		index, sender.stated = len(sender.stated), append(sender.stated, stream.Mark{Stream: pushed.Stream})
+		index, sender.stated = len(sender.stated), append(sender.stated, stream.Watermark{Stream: pushed.Stream})
 	}
 	sender.stated[index].Advance(pushed)
-	if sender.Streams.GetMark(pushed.Stream).Applied < sequence {
+	if sender.Streams.GetWatermark(pushed.Stream).Applied < sequence {
 		m.detachOrigin(sender)
 		sender.dropMetOffers()
 		m.addOffer(sender, historyOffer{stream: pushed.Stream, target: sequence}, fetchDelay)
@@ -139,11 +140,11 @@ func (m *Machine) raiseStatedMark(sender *Origin, pushed *event.Event) {
 	m.awaitRenewal(sender)
 }
 
-// ApplyCheckpoint skips the sender's call streams to marks. The history below them is fetched later.
-func (m *Machine) ApplyCheckpoint(sender *Origin, marks []stream.Mark, liveIDs map[event.MembershipID]bool) {
+// ApplyCheckpoint skips the sender's call streams to watermarks. The history below them is fetched later.
+func (m *Machine) ApplyCheckpoint(sender *Origin, watermarks []stream.Watermark, liveIDs map[event.MembershipID]bool) {
 	streamCount := len(sender.Streams)
-	for _, mark := range marks {
-		if sender.Streams.Find(mark.Stream) == nil {
+	for _, watermark := range watermarks {
+		if sender.Streams.Find(watermark.Stream) == nil {
 			streamCount++
 		}
 	}
@@ -151,10 +152,10 @@ func (m *Machine) ApplyCheckpoint(sender *Origin, marks []stream.Mark, liveIDs m
 		return
 	}
 	m.detachOrigin(sender)
-	for _, mark := range marks {
-		sender.Streams.Ensure(mark.Stream).ApplyCheckpoint(mark)
+	for _, watermark := range watermarks {
+		sender.Streams.Ensure(watermark.Stream).ApplyCheckpoint(watermark)
 	}
-	// Without a gap, the events have overtaken the checkpoint and are exact.
+	// If no history is missing, the events have overtaken the checkpoint, and the entries are exact without it.
 	if !sender.Streams.IsComplete() {
 		sender.Entries.ApplyCheckpoint(liveIDs)
 	}
@@ -162,8 +163,8 @@ func (m *Machine) ApplyCheckpoint(sender *Origin, marks []stream.Mark, liveIDs m
 	m.MarkDirty(sender.Room)
 }
 
-// isOutsider reports whether nothing shows that a server may write to the room. Its join may still be
-// waiting for a parent. While this server waits for a resident's graph, its own shows nothing either way.
+// isOutsider reports whether no event shows that a server may write to the room, although its join may be waiting
+// for a parent. It is false while this server bootstraps the room, because its own graph is incomplete then.
 func (o *Origin) isOutsider() bool {
 	return !o.wasAdmitted() && (o.Room.bootstrap == nil || o.Room.bootstrap.phase != bootstrapFetching)
 }
@@ -174,6 +175,6 @@ func (o *Origin) isWithinOutsiderQuota(candidate *event.Event) bool {
 	for _, position := range o.Streams {
 		eventCount += position.Complete
 	}
-	isNext := candidate.Body.Sequence == o.Streams.GetMark(candidate.Stream).Complete+1
+	isNext := candidate.Body.Sequence == o.Streams.GetWatermark(candidate.Stream).Complete+1
 	return isNext && eventCount < MaxOutsiderEventCount && len(candidate.Signed.Body) <= event.MaxSmallEventSize
 }

@@ -22,12 +22,13 @@ const (
 	refetchTimeout = time.Minute
 	// MaxPageSize bounds a history page, and with it the time of the turn that serves one.
 	MaxPageSize = 512 << 10
-	// maxOfferCount bounds exchange.offers. The next summary names the streams that did not fit.
+	// maxOfferCount bounds exchange.offers. The peer's next summary names the streams that did not fit again.
 	maxOfferCount = 256
 )
 
-// historyOffer says that a peer has a stream up to target. One mechanism thereby fills the gaps of
-// a dead origin, loads the history below a checkpoint and restores this server's own lost events.
+// historyOffer records that a peer has a stream up to the sequence number target, which this server lacks. This
+// one mechanism fills the gaps that a crashed origin left, loads the history below a checkpoint, and restores this
+// server's own lost events.
 type historyOffer struct {
 	stream event.Stream
 	target uint64
@@ -35,8 +36,8 @@ type historyOffer struct {
 	// then fetched, from cursor on, so that both servers end up with the union.
 	isAudit bool
 	cursor  uint64
-	// conflict is the peer's mark that began the audit, and deletion what the peer has deleted in the stream.
-	conflict stream.Mark
+	// conflict is the peer's watermark that began the audit, and deletion what the peer has deleted in the stream.
+	conflict stream.Watermark
 	deletion *stream.Deletion
 }
 
@@ -51,9 +52,9 @@ type historyFetch struct {
 	turn int
 }
 
-// collectOffers notes what a summary has and this server lacks. It reports whether both have the
-// same events.
-func (m *Machine) collectOffers(sender *Origin, marks map[string][]stream.Mark, isAnswer bool) (hasSameEvents bool) {
+// collectOffers records an offer for each stream in which the sender's summary has events that this server lacks.
+// It reports whether both have the same events.
+func (m *Machine) collectOffers(sender *Origin, watermarks map[string][]stream.Watermark, isAnswer bool) (hasSameEvents bool) {
 	r := sender.Room
 	unmatchedCount := 0
 	for _, writer := range r.Origins {
@@ -62,9 +63,9 @@ func (m *Machine) collectOffers(sender *Origin, marks map[string][]stream.Mark, 
 	hasSameEvents = true
 	sender.dropMetOffers()
 	offerCount := 0
-	for _, originMarks := range marks {
-		for _, theirs := range originMarks {
-			ours := r.GetMark(theirs.Stream)
+	for _, originWatermarks := range watermarks {
+		for _, theirs := range originWatermarks {
+			ours := r.GetWatermark(theirs.Stream)
 			if ours == theirs {
 				unmatchedCount--
 				continue
@@ -75,7 +76,8 @@ func (m *Machine) collectOffers(sender *Origin, marks map[string][]stream.Mark, 
 			}
 			delay := fetchDelay
 			if theirs.Stream.Origin == m.self.Name || (isAnswer && ours.Applied < theirs.Complete && (theirs.Stream.Class == event.ClassControl || theirs.Stream.Origin == sender.Peer.Name)) {
-				// Nothing is in flight: these are our own lost events, or the rest of a cut answer.
+				// Fetch at once, because no push is in flight: these are this server's own lost events, or the
+				// rest of a truncated answer.
 				delay = 0
 			}
 			if isAudit := ours.ConflictsWith(theirs); offerCount < maxOfferCount && (isAudit || ours.Complete < theirs.Complete) {
@@ -101,7 +103,7 @@ func (m *Machine) addOffer(sender *Origin, offer historyOffer, delay time.Durati
 	} else if len(sender.offers) < maxOfferCount {
 		sender.offers = append(sender.offers, offer)
 	}
-	m.markTimed(sender.Room)
+	m.scheduleTick(sender.Room)
 }
 
 // getCursor returns the sequence number after which to fetch, and whether anything is left.
@@ -113,8 +115,8 @@ func (r *Room) getCursor(offer historyOffer) (uint64, bool) {
 		return offer.cursor, offer.cursor < offer.target
 	}
 	// Pushes move a checkpointed stream on while its history loads, so the target moves too.
-	mark := r.GetMark(offer.stream)
-	return mark.Complete, mark.Complete < max(offer.target, mark.Applied)
+	watermark := r.GetWatermark(offer.stream)
+	return watermark.Complete, watermark.Complete < max(offer.target, watermark.Applied)
 }
 
 func (o *Origin) dropMetOffers() {
@@ -152,7 +154,7 @@ func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
 			if offer.isAudit && cursor == 0 && offer.stream.Origin == source.Peer.Name {
 				m.pushLiveEntries(source, offer.stream)
 			}
-			request.Cursors = append(request.Cursors, stream.Mark{Stream: offer.stream, Complete: cursor}.Encode())
+			request.Cursors = append(request.Cursors, stream.Watermark{Stream: offer.stream, Complete: cursor}.Encode())
 		}
 		m.SendToPeer(source.Peer, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_HistoryRequest{HistoryRequest: request}})
 		source.refetchAt = m.now.Add(refetchTimeout)
@@ -171,7 +173,8 @@ func (o *Origin) sumCursors() (sum uint64) {
 	return sum
 }
 
-// FinishFetch follows a history page. A page that brought no progress ends the source's offers.
+// FinishFetch must be called after the events of a history page have been handled. If the page brought no
+// progress, it drops the source's offers.
 func (m *Machine) FinishFetch(source *Origin, page []*event.Event) {
 	r := source.Room
 	source.refetchAt = 0
@@ -196,12 +199,14 @@ func (m *Machine) FinishFetch(source *Origin, page []*event.Event) {
 }
 
 // ServeHistory answers a history request on the history lane, where it delays no event and no key.
-func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Mark, acceptsDeletions bool) {
+func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Watermark, acceptsDeletions bool) {
 	r, page := reader.Room, &pb.EventBatch{}
 	if m.MayRead(reader) {
-		// Events beyond a mark or an unknown gap advance no cursor, so they must not displace those of other streams.
-		isUseless := func(cursor stream.Mark) bool {
-			return r.GetMark(cursor.Stream).Complete <= cursor.Complete || !acceptsDeletions && r.hasDeletionAfter(cursor)
+		// A stream is skipped if its events cannot advance the reader's cursor, because they lie beyond this
+		// server's watermark or beyond a deletion that the reader does not support. They would displace those of
+		// other streams.
+		isUseless := func(cursor stream.Watermark) bool {
+			return r.GetWatermark(cursor.Stream).Complete <= cursor.Complete || !acceptsDeletions && r.hasDeletionAfter(cursor)
 		}
 		page.Events = m.readEvents(reader, slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isUseless), MaxPageSize)
 		if acceptsDeletions {
@@ -236,6 +241,6 @@ func (r *Room) IsCatchingUp(elapsed time.Duration) bool {
 		if remote.hasStated {
 			return elapsed < MaxCatchUpDuration && !remote.isCovered() && !r.history.IsSuspended(remote.Peer.Name)
 		}
-		return elapsed < limits.RecoveryTimeout && (remote.IsParticipant || remote.isAwaitingMarks)
+		return elapsed < limits.RecoveryTimeout && (remote.IsParticipant || remote.isAwaitingWatermarks)
 	})
 }

@@ -11,13 +11,13 @@ import (
 // may bring up the origin's link one redial later, with a leave that the forwarder has not seen.
 const forwardingDelay = 2 * limits.RedialInterval
 
-// forwardedRenewal is a second-hand renewal, which holds from dueAt on, once the origin's events
-// reach marks.
+// forwardedRenewal is an origin's renewal that a third server has passed on. It applies from dueAt on, once this
+// server has the origin's events up to watermarks.
 type forwardedRenewal struct {
-	dueAt     clock.Time
-	renewedAt clock.Time
-	prefixes  map[uint64]bool
-	marks     []stream.Mark
+	dueAt      clock.Time
+	renewedAt  clock.Time
+	prefixes   map[uint64]bool
+	watermarks []stream.Watermark
 }
 
 // scheduleForwarding sends a summary to each peer that lacks the renewals of a server whose entries
@@ -64,25 +64,25 @@ func (m *Machine) listForwardedRenewals(recipient *Origin) (renewals []*pb.Forwa
 	return renewals
 }
 
-// handleForwardedRenewal takes a renewal whose signature has been verified.
-func (m *Machine) handleForwardedRenewal(forwarder *Origin, renewal *pb.ForwardedRenewal, marks map[string][]stream.Mark, dating clock.Dating) {
+// handleForwardedRenewal handles a forwarded renewal whose signature has been verified.
+func (m *Machine) handleForwardedRenewal(forwarder *Origin, renewal *pb.ForwardedRenewal, watermarks map[string][]stream.Watermark, dating clock.Dating) {
 	r, name := forwarder.Room, renewal.SignedRenewal.Origin
 	if p := m.peers[name]; p == nil || !forwarder.IsParticipant || !m.lacksRenewals(p) || !m.options.Directory.IsActive(name) || len(renewal.MembershipPrefixes) > limits.MaxCallSize {
 		return
 	}
 	o := m.EnsureOrigin(r, name)
 	o.forwarded = &forwardedRenewal{
-		dueAt:     forwarder.Peer.linkedAt.Add(forwardingDelay),
-		renewedAt: o.Peer.ledger.CreditForwarded(renewal.SignedRenewal, dating.ConvertTime(clock.Time(renewal.ConfirmedAtUs)), m.now),
-		prefixes:  make(map[uint64]bool, len(renewal.MembershipPrefixes)),
-		marks:     marks[name],
+		dueAt:      forwarder.Peer.linkedAt.Add(forwardingDelay),
+		renewedAt:  o.Peer.ledger.CreditForwarded(renewal.SignedRenewal, dating.ConvertTime(clock.Time(renewal.ConfirmedAtUs)), m.now),
+		prefixes:   make(map[uint64]bool, len(renewal.MembershipPrefixes)),
+		watermarks: watermarks[name],
 	}
 	for _, prefix := range renewal.MembershipPrefixes {
 		o.forwarded.prefixes[prefix] = true
 	}
 	m.applyForwardedRenewal(o)
 	if o.forwarded != nil {
-		m.markTimed(r)
+		m.scheduleTick(r)
 	}
 }
 
@@ -97,7 +97,7 @@ func (m *Machine) advanceForwardedRenewals(r *Room) (isWaiting bool) {
 
 func (m *Machine) applyForwardedRenewal(o *Origin) {
 	forwarded := o.forwarded
-	if forwarded == nil || m.now < forwarded.dueAt || !o.Streams.HasApplied(forwarded.marks) {
+	if forwarded == nil || m.now < forwarded.dueAt || !o.Streams.HasApplied(forwarded.watermarks) {
 		return
 	}
 	o.forwarded = nil

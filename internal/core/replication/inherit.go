@@ -6,8 +6,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// InheritRoom shows the other servers' entries that the previous leader showed, with their dates. They would otherwise be hidden until
-// their servers renew, which one that is down or far away does not do within a failover (P8).
+// InheritRoom shows the other servers' entries that the previous leader showed, with their confirmation and
+// renewal times. They would otherwise be hidden until their servers' next renewals, and a server that is down or
+// distant sends none within a failover (P8).
 func (m *Machine) InheritRoom(r *Room, published *pb.RoomUpdate) {
 	isUnconfirmedByID := make(map[event.MembershipID]bool, len(published.GetEntries()))
 	for _, entry := range published.GetEntries() {

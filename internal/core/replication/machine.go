@@ -59,7 +59,7 @@ type Ready struct {
 	HistoryPages []Outgoing
 	// LinkChanges has the peers whose NeedsLink may have changed.
 	LinkChanges []*Peer
-	// Charges delay each peer's next messages by the work that it has caused.
+	// Charges has the work that each peer has caused, by which the owner delays that peer's next messages.
 	Charges []Charge
 	// Bootstraps has the results of BootstrapRoom.
 	Bootstraps []BootstrapResult
@@ -93,7 +93,7 @@ type Machine struct {
 	now     clock.Time
 	// ready is nil while there is no effect.
 	ready *Ready
-	// hasReplayed is set once the mirrors have been replayed. No mark is stated and no event is fetched before that.
+	// hasReplayed is set once the mirrors have been replayed. No watermark is stated and no event is fetched before that.
 	hasReplayed bool
 
 	// peers includes self, whose renewals need no link.
@@ -121,7 +121,7 @@ func New(options Options) *Machine {
 	return m
 }
 
-// SetTime dates the following inputs.
+// SetTime sets the time of the following inputs.
 func (m *Machine) SetTime(now clock.Time) { m.now = now }
 
 // MarkReplayed reports that the mirrors have been replayed.
@@ -141,7 +141,7 @@ func (m *Machine) getEffects() *Ready {
 	return m.ready
 }
 
-// Tick does the work that only the passing of time causes.
+// Tick runs the machine's timers.
 func (m *Machine) Tick() {
 	m.ExpireOrigins()
 	hashBudget := maxHashCostPerTick
@@ -158,12 +158,12 @@ func (m *Machine) Tick() {
 	}
 }
 
-func (m *Machine) markTimed(r *Room) { m.timedRooms[r] = struct{}{} }
+func (m *Machine) scheduleTick(r *Room) { m.timedRooms[r] = struct{}{} }
 
 // ListDirtyRooms returns the rooms whose rosters or exchanges have changed since ClearDirtyRooms.
 func (m *Machine) ListDirtyRooms() []*Room { return m.dirtyRooms }
 
-// ClearDirtyRooms follows the ReplicateRoom of each.
+// ClearDirtyRooms must be called after ReplicateRoom has been called for each dirty room.
 func (m *Machine) ClearDirtyRooms() {
 	for _, r := range m.dirtyRooms {
 		r.isDirty = false

@@ -97,15 +97,15 @@ func TestEntryFailsOnceEveryServerIsAbsent(t *testing.T) {
 	s.expectLines("bootstrap of [first]: no server of the federation is in room " + roomID)
 }
 
-func TestOutsiderIsSentNoEventAndLeavesNoMarks(t *testing.T) {
+func TestOutsiderIsSentNoEventAndLeavesNoWatermarks(t *testing.T) {
 	s := newTranscript(t, "a")
 	s.commitEvent(1)
 	s.joinError = errors.New("the room is invite-only")
 	s.receiveSummary("b", &pb.RoomSummary{NeedsAnswer: true, EnteringUserId: "@u:b"})
 	s.receiveSummary("c", &pb.RoomSummary{NeedsAnswer: true}, newEvent("invented", 1))
 	s.expectLines("to b: refusal, renewal")
-	if count := len(s.room.FindOrigin("c").request.marks); count != 0 {
-		t.Errorf("the marks of %d invented origins are kept, expected none", count)
+	if count := len(s.room.FindOrigin("c").request.watermarks); count != 0 {
+		t.Errorf("the watermarks of %d invented origins are kept, expected none", count)
 	}
 }
 

@@ -16,7 +16,8 @@ const frameSplitSize = 512 << 10
 // Peer is what this server knows of one server across all rooms.
 type Peer struct {
 	roster.Source
-	// ReturnedAt is the peer's date of the last full renewal of this server's earlier runs, or zero.
+	// ReturnedAt is the time of the last full renewal that the peer got from an earlier run of this server, as the
+	// peer reports it, or zero.
 	ReturnedAt clock.Time
 	// incarnation is from the last renewal, and renewedIncarnation and logIndex are from the last full one.
 	incarnation, renewedIncarnation event.Incarnation
@@ -44,8 +45,8 @@ type Peer struct {
 	retainCount     int
 	sharedRoomCount int
 
-	// origins has the peer's part in each loaded room. awaitingRenewal is those that its next
-	// renewal may newly cover, and detached is those that may have entries to expire.
+	// origins has the peer's part in each loaded room. Two subsets of it are awaitingRenewal, which its next
+	// renewal may newly cover, and detached, which may have entries to expire.
 	origins, awaitingRenewal, detached map[*Origin]struct{}
 	// unreachableOrigins is the servers whose renewals the peer lacks.
 	unreachableOrigins map[string]bool
@@ -113,7 +114,7 @@ func (m *Machine) chargeWork(p *Peer, eventCount int) {
 	}
 }
 
-// HandleLinkUp has the next seal summarise every shared room.
+// HandleLinkUp makes the next seal send p a summary of every shared room.
 func (m *Machine) HandleLinkUp(p *Peer) {
 	p.isLinked, p.linkedAt, p.signedRenewalSentAt = true, m.now, 0
 	p.linkEpoch++
@@ -154,7 +155,7 @@ func (m *Machine) sendEncodedToPeer(p *Peer, frame []byte) {
 	if last := len(p.frames) - 1; last >= 0 && len(p.frames[last])+len(frame) <= frameSplitSize {
 		p.frames[last] = append(p.frames[last], frame...)
 	} else {
-		// The spare capacity takes the renewal, and the copy lets callers share frame.
+		// The copy lets callers share frame, and its spare capacity holds the renewal that follows.
 		p.frames = append(p.frames, append(make([]byte, 0, len(frame)+64), frame...))
 	}
 }

@@ -21,15 +21,16 @@ const (
 	maxPushCount = 64
 )
 
-// ReplicateRoom tells each linked peer what the batch changed in a room: new events first, then
-// answers and summaries, whose marks include those events. proofs is nil, or follows the room's Outgoing.
+// ReplicateRoom tells each linked peer what the batch changed in a room: new events first, then answers and
+// summaries, whose watermarks include those events. proofs may be nil, and is sent after the room's Outgoing
+// events.
 func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 	outgoing, pushes := r.Outgoing, encodePushes(r, r.Outgoing)
 	r.Outgoing = nil
 	if proofs != nil {
 		pushes = append(pushes, EncodeFrame(&pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_ProofPage{ProofPage: proofs}}))
 	}
-	var marks []*pb.StreamMark
+	var watermarks []*pb.StreamMark
 	for _, remote := range r.ListRemoteOrigins() {
 		if !remote.Peer.isLinked {
 			continue
@@ -51,8 +52,8 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 		}
 		isAnswer := mayRead && remote.request != nil
 		if isAnswer {
-			m.sendControlEvents(remote, remote.request.marks)
-			m.sendOwnEntries(remote, remote.request.marks[m.self.Name])
+			m.sendControlEvents(remote, remote.request.watermarks)
+			m.sendOwnEntries(remote, remote.request.watermarks[m.self.Name])
 			remote.request = nil
 		}
 		switch {
@@ -60,14 +61,15 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 			remote.isPushing = false
 			m.sendRefusal(remote.Peer, r.ID, "", newNotResidentError(remote.Peer.Name))
 		case remote.isPushing && (isAnswer || remote.needsSummary || remote.needsAnswer):
-			if marks == nil {
-				marks = r.encodeMarks()
+			if watermarks == nil {
+				watermarks = r.encodeWatermarks()
 			}
-			m.sendSummary(remote, &pb.RoomSummary{Marks: marks, IsAnswer: isAnswer, NeedsAnswer: remote.needsAnswer, EnteringUserId: enteringUserID})
-		case !remote.isPushing && remote.isAwaitingMarks && !remote.hasAskedForMarks:
-			// The refusal says that no pushes follow the summary, so no renewal applies to it.
-			remote.hasAskedForMarks = true
-			m.SendToPeer(remote.Peer, newSummaryMessage(r.ID, &pb.RoomSummary{Marks: r.encodeMarks(), NeedsAnswer: true}))
+			m.sendSummary(remote, &pb.RoomSummary{Marks: watermarks, IsAnswer: isAnswer, NeedsAnswer: remote.needsAnswer, EnteringUserId: enteringUserID})
+		case !remote.isPushing && remote.isAwaitingWatermarks && !remote.hasAskedForWatermarks:
+			// The refusal after the summary tells the peer that no pushes follow, so that it applies no renewal to
+			// this room.
+			remote.hasAskedForWatermarks = true
+			m.SendToPeer(remote.Peer, newSummaryMessage(r.ID, &pb.RoomSummary{Marks: r.encodeWatermarks(), NeedsAnswer: true}))
 			m.sendRefusal(remote.Peer, r.ID, "", newNotResidentError(remote.Peer.Name))
 		}
 		remote.needsSummary, remote.needsAnswer = false, false
@@ -81,8 +83,8 @@ func encodePushes(r *Room, events []*event.Event) (pushes [][]byte) {
 	return pushes
 }
 
-// selectReadable returns what a server outside the room is pushed: control events if it once had a
-// user there, such as the event that removed the last one.
+// selectReadable returns those of events that are pushed to a server outside the room. If it once had a user
+// there, those are the control events, such as the one that removed its last user.
 func (o *Origin) selectReadable(events []*event.Event) []*event.Event {
 	if !o.wasAdmitted() {
 		return nil
@@ -101,7 +103,8 @@ func newNotResidentError(serverName string) error {
 	return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "server %s is not in the room", serverName)
 }
 
-// sendRefusal takes an empty enteringUserID unless the refusal concerns that user alone.
+// sendRefusal tells p that it is not sent the room. enteringUserID is empty unless the refusal concerns that user
+// alone.
 func (m *Machine) sendRefusal(p *Peer, roomID, enteringUserID string, cause error) {
 	m.SendToPeer(p, &pb.ReplicationMessage{RoomId: roomID, RefusedUserId: enteringUserID, Body: &pb.ReplicationMessage_Refusal{Refusal: apierror.Encode(cause)}})
 }
@@ -119,27 +122,29 @@ func listSigned(events []*event.Event) []*pb.SignedEvent {
 	return signed
 }
 
-// sendControlEvents sends the control events, of any origin, that the peer's marks lack.
-func (m *Machine) sendControlEvents(recipient *Origin, marks map[string][]stream.Mark) {
+// sendControlEvents sends the control events, of any origin, that the peer's watermarks lack.
+func (m *Machine) sendControlEvents(recipient *Origin, watermarks map[string][]stream.Watermark) {
 	r := recipient.Room
-	// If the answer is cut short, it still has the create event and the recipient's own events, which
-	// a server that lost its disk needs to accept the room.
+	// The create event and the recipient's own events go first, so that a truncated answer still has them. A
+	// server that lost its disk needs them to accept the room.
 	getRank := func(o *Origin) int {
 		return slices.Index([]string{recipient.Peer.Name, event.GetServerName(r.ID)}, o.Peer.Name)
 	}
-	var cursors []stream.Mark
+	var cursors []stream.Watermark
 	for _, writer := range slices.SortedFunc(slices.Values(r.Origins), func(a, b *Origin) int { return cmp.Compare(getRank(b), getRank(a)) }) {
-		if r.history.IsSuspended(writer.Peer.Name) && len(marks[writer.Peer.Name]) > 0 {
-			// The recipient would refuse them, or else fetches them after the summary.
+		if r.history.IsSuspended(writer.Peer.Name) && len(watermarks[writer.Peer.Name]) > 0 {
+			// Skip a suspended origin's events. The recipient would refuse them, and fetches any that it needs
+			// after the summary.
 			continue
 		}
 		for _, position := range writer.Streams {
-			if mark := stream.FindMark(marks[writer.Peer.Name], position.Stream); position.Stream.Class == event.ClassControl && mark.Complete < position.Complete {
-				cursors = append(cursors, mark)
+			if watermark := stream.FindWatermark(watermarks[writer.Peer.Name], position.Stream); position.Stream.Class == event.ClassControl && watermark.Complete < position.Complete {
+				cursors = append(cursors, watermark)
 			}
 		}
 	}
-	if events := m.readEvents(recipient, cursors, MaxAnswerSize); len(events) > 0 {
+	events := m.readEvents(recipient, cursors, MaxAnswerSize)
+	if len(events) > 0 {
 		m.SendToPeer(recipient.Peer, NewEventsMessage(r.ID, &pb.EventBatch{Events: events}))
 	}
 }
@@ -147,18 +152,18 @@ func (m *Machine) sendControlEvents(recipient *Origin, marks map[string][]stream
 // sendOwnEntries brings the peer up to date with this server's call entries, at a cost set by the
 // live members and not by history. Only the origin may send a checkpoint: anyone else could use one
 // to hide a leave.
-func (m *Machine) sendOwnEntries(recipient *Origin, marks []stream.Mark) {
+func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermark) {
 	r := recipient.Room
-	var cursors []stream.Mark
+	var cursors []stream.Watermark
 	var missingCount uint64
 	batch := &pb.EventBatch{}
 	for _, position := range r.Own.Streams {
 		if position.Stream.Class != event.ClassCall {
 			continue
 		}
-		batch.Checkpoint = append(batch.Checkpoint, position.GetMark().Encode())
-		if applied := stream.FindMark(marks, position.Stream).Applied; applied < position.Complete {
-			cursors = append(cursors, stream.Mark{Stream: position.Stream, Complete: applied})
+		batch.Checkpoint = append(batch.Checkpoint, position.GetWatermark().Encode())
+		if applied := stream.FindWatermark(watermarks, position.Stream).Applied; applied < position.Complete {
+			cursors = append(cursors, stream.Watermark{Stream: position.Stream, Complete: applied})
 			missingCount += position.Complete - applied
 		}
 	}
@@ -177,7 +182,7 @@ func (m *Machine) sendOwnEntries(recipient *Origin, marks []stream.Mark) {
 }
 
 // readEvents returns about sizeLimit bytes of the events after each cursor, charged to the reader.
-func (m *Machine) readEvents(reader *Origin, cursors []stream.Mark, sizeLimit int) (events []*pb.SignedEvent) {
+func (m *Machine) readEvents(reader *Origin, cursors []stream.Watermark, sizeLimit int) (events []*pb.SignedEvent) {
 	for _, cursor := range cursors {
 		if sizeLimit <= 0 {
 			break

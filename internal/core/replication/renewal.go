@@ -23,7 +23,7 @@ const (
 	confirmationPushGap = limits.KeyFreshness - limits.KeepAliveInterval
 )
 
-// RenewalKind says whether a renewal excepts the absent memberships.
+// RenewalKind says whether a renewal covers all live entries, or omits the absent memberships.
 type RenewalKind uint8
 
 // The kinds of renewals.
@@ -32,9 +32,9 @@ const (
 	PartialRenewal
 )
 
-// SendRenewals puts a renewal behind each peer's messages of the batch, and once a second sends one
-// to every peer. A full one is then signed. So is a peer's first, since it shows entries that the
-// peer can pass on only with a signature.
+// SendRenewals appends a renewal to each peer's messages of the batch, and once a second sends one to every peer.
+// That periodic renewal is signed if it is full. So is a peer's first one, because the peer can forward the
+// entries that it admits only with a signature.
 func (m *Machine) SendRenewals(kind RenewalKind, logIndex uint64, isOverloaded bool) {
 	recipients, isDue := m.busyPeers, m.now >= m.nextRenewalAt
 	if isDue {
@@ -75,7 +75,8 @@ func (m *Machine) listUnreachableOrigins() (names []string) {
 	return names
 }
 
-// returnRenewal tells a peer of its own last full renewal.
+// returnRenewal sends a peer the last full renewal that this server got from it. A peer that has restarted learns
+// from it how long its entries remain shown.
 func (m *Machine) returnRenewal(p *Peer) {
 	if p.RenewedAt != 0 {
 		renewal := &pb.Renewal{AsOfUs: int64(p.RenewedAt), Incarnation: p.renewedIncarnation[:], LogIndex: p.logIndex}
@@ -83,13 +84,14 @@ func (m *Machine) returnRenewal(p *Peer) {
 	}
 }
 
-// lacksRenewals reports whether this server wants the last full renewal of p from other servers. P3: they may
-// show absent entries of p, which p's own partial renewals never add.
+// lacksRenewals reports whether this server needs other servers to forward the last full renewal of p. That is so
+// if p is unreachable, or if they may show absent entries of p, which its own partial renewals never add here
+// (P3).
 func (m *Machine) lacksRenewals(p *Peer) bool {
 	return p != m.self && (p.hasHiddenAbsentEntry || m.now.Sub(max(p.ConfirmedAt, m.options.StartedAt)) > outageThreshold)
 }
 
-// HandleRenewal fails for a malformed renewal.
+// HandleRenewal applies a renewal of p, and fails if it is malformed.
 func (m *Machine) HandleRenewal(p *Peer, renewal *pb.Renewal, kind RenewalKind, dating clock.Dating) error {
 	if len(renewal.Incarnation) != len(p.incarnation) {
 		return fmt.Errorf("renewal: incarnation has %d bytes, expected %d", len(renewal.Incarnation), len(p.incarnation))
@@ -136,8 +138,8 @@ func (m *Machine) HasLegacyPeer() bool {
 	return false
 }
 
-// creditRenewal renews, in constant time, every room that follows the peer. It visits only the rooms
-// that changed or lost their cover since the previous renewal.
+// creditRenewal applies a renewal to every room that the peer's renewals cover. Those rooms share the peer's
+// times, so it visits only the rooms that changed or were detached since the previous renewal.
 func (m *Machine) creditRenewal(p *Peer, kind RenewalKind, confirmedAt clock.Time) {
 	p.ConfirmedAt = max(p.ConfirmedAt, confirmedAt)
 	if kind == FullRenewal {
@@ -169,18 +171,19 @@ func (m *Machine) creditRenewal(p *Peer, kind RenewalKind, confirmedAt clock.Tim
 	m.detachSilentPeer(p)
 }
 
-// isPartOfBacklog lets renewals that are so old that an outage would follow them apply only once in a RenewalInterval. Each one
-// that applies attaches and detaches every shared room, which would keep the backlog from ever ending.
+// isPartOfBacklog reports whether to skip a renewal of this age. A renewal that is almost outageThreshold old
+// attaches every shared room, only for all to be detached again. Doing that for each renewal of a backlog would
+// keep the backlog from ever ending, so one applies in each RenewalInterval.
 func (m *Machine) isPartOfBacklog(p *Peer, age time.Duration) bool {
 	return age > outageThreshold-limits.RenewalInterval && m.now.Sub(p.detachedAt) < limits.RenewalInterval
 }
 
-// isCovered reports whether the renewals of an origin speak for exactly the events that we hold.
+// isCovered reports whether the origin's renewals refer to exactly the events that this server holds.
 func (o *Origin) isCovered() bool {
 	return o == o.Room.Own || (o.hasStated && o.Streams.IsCoveredBy(o.stated, o.Peer.incarnation))
 }
 
-// awaitRenewal has the peer's next renewal check whether it covers the origin.
+// awaitRenewal makes the peer's next renewal check whether it covers the origin.
 func (m *Machine) awaitRenewal(o *Origin) { o.Peer.awaitingRenewal[o] = struct{}{} }
 
 // detachOrigin stops the peer's renewals from applying, which starts the TTL of its entries.
@@ -222,7 +225,7 @@ func (m *Machine) ExpireOrigins() {
 	}
 }
 
-// SetAbsences has the origin's next renewal apply absences, and reports whether they are new.
+// SetAbsences records absences, which the origin's next renewal applies, and reports whether they are new.
 func (m *Machine) SetAbsences(o *Origin, absences *roster.Absences) bool {
 	isNew := o.Entries.SetAbsences(absences)
 	if isNew {

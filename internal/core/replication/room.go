@@ -42,7 +42,7 @@ type Origin struct {
 	Entries *roster.Origin
 	// IsParticipant is set while the server has a joined user in the resolved state.
 	IsParticipant bool
-	// needsConfirmation has the next delta carry the origin's confirmation.
+	// needsConfirmation makes the next delta carry the origin's confirmation.
 	needsConfirmation bool
 	// publishedEpoch is the link epoch of the last renewal that the origin followed.
 	publishedEpoch uint32
@@ -51,38 +51,41 @@ type Origin struct {
 	forwarded *forwardedRenewal
 	// shownPrefixes has the memberships of this server that the peer showed after this run's start.
 	shownPrefixes map[uint64]bool
-	// isAwaitingMarks retains the link to a server that has left the room, until it sends a summary.
-	isAwaitingMarks bool
+	// isAwaitingWatermarks retains the link to a server that has left the room, until it sends a summary.
+	isAwaitingWatermarks bool
 	exchange
 }
 
 // exchange is what this server and a peer have told each other about a room on the present link.
 type exchange struct {
-	// isPushing is set from our first summary to our refusal: we push every new event of ours.
+	// isPushing is set while this server pushes each of its new events to the peer, which is from its first
+	// summary until it sends a refusal.
 	isPushing bool
-	// hasStated is the same for the peer, and stated is its marks in its own streams.
+	// hasStated is set while the peer pushes its events to this server. stated has the peer's watermarks in its
+	// own streams.
 	hasStated bool
-	stated    []stream.Mark
-	// request is the peer's summary that we have yet to answer.
+	stated    []stream.Watermark
+	// request is the peer's summary that this server has yet to answer.
 	request *summaryRequest
 	// guestUntil lets a bootstrapping server read the room before its join arrives.
 	guestUntil clock.Time
 	// waitingUserID is the user of a bootstrapping server whose admission waits for the resolved state.
 	waitingUserID string
-	// needsSummary and needsAnswer have the next seal send a summary, which asks for an answer.
+	// needsSummary makes the next seal send a summary, and needsAnswer makes that summary ask for an answer.
 	needsSummary, needsAnswer bool
-	// hasAskedForMarks is set once the request for isAwaitingMarks has gone out.
-	hasAskedForMarks bool
+	// hasAskedForWatermarks is set once the request for isAwaitingWatermarks has gone out.
+	hasAskedForWatermarks bool
 	// isParentFetchDue is set when the peer sent an event with a missing parent.
 	isParentFetchDue bool
-	// offers is the events that the peer has and we lack, to be fetched from offersDueAt on.
+	// offers has the events that the peer has and this server lacks, to be fetched from offersDueAt on.
 	offers      []historyOffer
 	offersDueAt clock.Time
 	// refetchAt is zero unless a history request to the peer is unanswered.
 	refetchAt clock.Time
 }
 
-// AddRoom takes a room with its stored positions. The owner then sets its participants and applies its live entries.
+// AddRoom registers a room with its stored positions. The owner then sets its participants and applies its live
+// entries.
 func (m *Machine) AddRoom(roomID string, hash []byte, members *roster.Roster, history History, positions []*stream.Position) *Room {
 	r := &Room{ID: roomID, Roster: members, hash: hash, history: history}
 	r.Own = m.EnsureOrigin(r, m.self.Name)
@@ -91,7 +94,7 @@ func (m *Machine) AddRoom(roomID string, hash []byte, members *roster.Roster, hi
 		position.Stream.Origin = writer.Peer.Name // Shares the string.
 		writer.Streams = append(writer.Streams, position)
 		if position.IsDigestStale() {
-			m.markTimed(r)
+			m.scheduleTick(r)
 		}
 	}
 	m.awaitRenewal(r.Own)
@@ -99,19 +102,19 @@ func (m *Machine) AddRoom(roomID string, hash []byte, members *roster.Roster, hi
 	return r
 }
 
-// IsIdle reports whether no exchange needs the room in memory. It stays until each participant has had a link for
-// minLinkAge, because only loaded rooms are compared when a link comes up.
+// IsIdle reports whether the room can be unloaded, because no exchange needs it. It is false until each
+// participant has had a link for minLinkAge, because only loaded rooms are compared when a link comes up.
 func (m *Machine) IsIdle(r *Room, minLinkAge time.Duration) bool {
 	if _, isTimed := m.timedRooms[r]; isTimed || r.isDirty || r.compareAt != 0 {
 		return false
 	}
 	return !slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
-		isAwaited, isAsked := remote.IsParticipant || remote.isAwaitingMarks, remote.isPushing || remote.hasAskedForMarks
+		isAwaited, isAsked := remote.IsParticipant || remote.isAwaitingWatermarks, remote.isPushing || remote.hasAskedForWatermarks
 		return isAwaited && (!isAsked || m.now.Sub(remote.Peer.linkedAt) < minLinkAge) && m.options.Directory.IsActive(remote.Peer.Name)
 	})
 }
 
-// RemoveRoom drops the room's pending work, unless IsIdle holds.
+// RemoveRoom unregisters a room. If IsIdle is false, its pending work is dropped.
 func (m *Machine) RemoveRoom(r *Room) {
 	if r.isDirty || r.compareAt != 0 {
 		isRemoved := func(listed *Room) bool { return listed == r }
@@ -120,7 +123,7 @@ func (m *Machine) RemoveRoom(r *Room) {
 	delete(m.timedRooms, r)
 	for _, o := range r.Origins {
 		m.SetParticipant(o, false)
-		m.setAwaitingMarks(o, false)
+		m.setAwaitingWatermarks(o, false)
 		delete(o.Peer.origins, o)
 		delete(o.Peer.awaitingRenewal, o)
 		delete(o.Peer.detached, o)
@@ -161,12 +164,12 @@ func (r *Room) FindOrigin(serverName string) *Origin {
 // ListRemoteOrigins returns every origin but Own.
 func (r *Room) ListRemoteOrigins() []*Origin { return r.Origins[1:] }
 
-// GetMark returns this server's mark in any stream of the room.
-func (r *Room) GetMark(named event.Stream) stream.Mark {
+// GetWatermark returns this server's watermark in any stream of the room.
+func (r *Room) GetWatermark(named event.Stream) stream.Watermark {
 	if writer := r.FindOrigin(named.Origin); writer != nil {
-		return writer.Streams.GetMark(named)
+		return writer.Streams.GetWatermark(named)
 	}
-	return stream.Mark{Stream: named}
+	return stream.Watermark{Stream: named}
 }
 
 // EnsureOrigin adds the origin if the room lacks it.
@@ -181,7 +184,7 @@ func (m *Machine) EnsureOrigin(r *Room, serverName string) *Origin {
 	return found
 }
 
-// SetParticipant follows each change of the resolved state.
+// SetParticipant records whether o has a joined user. It must be called after each change of the resolved state.
 func (m *Machine) SetParticipant(o *Origin, isParticipant bool) {
 	if o.IsParticipant == isParticipant {
 		return
@@ -197,7 +200,7 @@ func (m *Machine) SetParticipant(o *Origin, isParticipant bool) {
 	}
 }
 
-// MarkDirty gives the room a part in the next seal.
+// MarkDirty includes the room in the next seal.
 func (m *Machine) MarkDirty(r *Room) {
 	if !r.isDirty {
 		r.isDirty = true

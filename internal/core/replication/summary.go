@@ -17,25 +17,26 @@ const (
 	comparisonInterval = 2 * time.Second
 	// parentFetchDelay is how long a missing parent may take to arrive from its own origin.
 	parentFetchDelay = 100 * time.Millisecond
-	// MaxMarkCount bounds the marks of one message.
-	MaxMarkCount = 1 << 16
+	// MaxWatermarkCount bounds the watermarks of one message.
+	MaxWatermarkCount = 1 << 16
 	// maxDeferredRoomCount bounds peer.deferredRooms.
 	maxDeferredRoomCount = 100_000
 )
 
 // summaryRequest is a summary that needs an answer.
 type summaryRequest struct {
-	marks map[string][]stream.Mark
+	watermarks map[string][]stream.Watermark
 }
 
-func (r *Room) encodeMarks() (marks []*pb.StreamMark) {
+func (r *Room) encodeWatermarks() (watermarks []*pb.StreamMark) {
 	for _, writer := range r.Origins {
 		for _, position := range writer.Streams {
-			marks = append(marks, position.GetMark().Encode())
+			watermarks = append(watermarks, position.GetWatermark().Encode())
 		}
 	}
-	// Own marks come first, and they alone are binding, so a cut loses nothing but gap filling.
-	return marks[:min(len(marks), MaxMarkCount)]
+	// This server's own watermarks come first, and only those affect renewals. So truncating the list only loses
+	// some gap filling.
+	return watermarks[:min(len(watermarks), MaxWatermarkCount)]
 }
 
 func (m *Machine) sendSummary(recipient *Origin, summary *pb.RoomSummary) {
@@ -52,17 +53,17 @@ func newSummaryMessage(roomID string, summary *pb.RoomSummary) *pb.ReplicationMe
 	return &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_Summary{Summary: summary}}
 }
 
-// HandleSummary takes a nil r for an unknown room.
-func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.RoomSummary, marks map[string][]stream.Mark, dating clock.Dating) {
+// HandleSummary handles a summary from p. r is nil if the room is unknown.
+func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.RoomSummary, watermarks map[string][]stream.Watermark, dating clock.Dating) {
 	if r == nil || !r.history.IsCreated() {
-		m.handleUnknownRoom(p, roomID, summary, marks)
+		m.handleUnknownRoom(p, roomID, summary, watermarks)
 		return
 	}
 	sender := m.EnsureOrigin(r, p.Name)
-	m.setAwaitingMarks(sender, false)
+	m.setAwaitingWatermarks(sender, false)
 	m.recordShownPrefixes(sender, summary.ShownPrefixes)
 	// A copy, because pushes raise it while the request still needs the original.
-	sender.hasStated, sender.stated = true, slices.Clone(marks[p.Name])
+	sender.hasStated, sender.stated = true, slices.Clone(watermarks[p.Name])
 	if !sender.isCovered() {
 		m.detachOrigin(sender)
 	}
@@ -71,25 +72,25 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 		m.awaitRenewal(sender)
 	}
 	if summary.NeedsAnswer {
-		m.handleRequest(sender, summary.EnteringUserId, marks)
+		m.handleRequest(sender, summary.EnteringUserId, watermarks)
 	}
-	hasSameEvents := m.collectOffers(sender, marks, summary.IsAnswer)
+	hasSameEvents := m.collectOffers(sender, watermarks, summary.IsAnswer)
 	if hasSameEvents && !summary.IsAnswer && !summary.NeedsAnswer && sender.Entries.IsCovered() && !r.Roster.HasAbsences() && summary.RosterDigest != r.Roster.GetDigest() {
 		m.getEffects().DisagreementCount++
 	}
 	for _, renewal := range summary.ForwardedRenewals {
-		m.handleForwardedRenewal(sender, renewal, marks, dating)
+		m.handleForwardedRenewal(sender, renewal, watermarks, dating)
 	}
 	if summary.IsAnswer {
 		m.requestMissingParents(sender)
 	}
-	m.observeBootstrapSummary(sender, marks, summary.IsAnswer)
+	m.observeBootstrapSummary(sender, watermarks, summary.IsAnswer)
 }
 
 // handleRequest queues the answer. The request of a server that is not in the room is kept, since
 // its join may be waiting for a parent.
-func (m *Machine) handleRequest(sender *Origin, enteringUserID string, marks map[string][]stream.Mark) {
-	sender.request = &summaryRequest{marks: sender.Room.selectKnownMarks(marks)}
+func (m *Machine) handleRequest(sender *Origin, enteringUserID string, watermarks map[string][]stream.Watermark) {
+	sender.request = &summaryRequest{watermarks: sender.Room.selectKnownWatermarks(watermarks)}
 	m.MarkDirty(sender.Room)
 	switch {
 	case sender.IsParticipant:
@@ -97,17 +98,17 @@ func (m *Machine) handleRequest(sender *Origin, enteringUserID string, marks map
 		m.admitGuest(sender, enteringUserID)
 	case !m.MayRead(sender) && sender.wasAdmitted():
 		// The server may have been unreachable when its last user was removed.
-		m.sendControlEvents(sender, marks)
+		m.sendControlEvents(sender, watermarks)
 	}
 }
 
-// selectKnownMarks returns the marks in streams that the room has, so that a request keeps no more.
-func (r *Room) selectKnownMarks(marks map[string][]stream.Mark) map[string][]stream.Mark {
-	known := make(map[string][]stream.Mark)
+// selectKnownWatermarks returns the watermarks in streams that the room has, so that a request keeps no more.
+func (r *Room) selectKnownWatermarks(watermarks map[string][]stream.Watermark) map[string][]stream.Watermark {
+	known := make(map[string][]stream.Watermark)
 	for _, writer := range r.Origins {
-		for _, mark := range marks[writer.Peer.Name] {
-			if writer.Streams.Find(mark.Stream) != nil {
-				known[writer.Peer.Name] = append(known[writer.Peer.Name], mark)
+		for _, watermark := range watermarks[writer.Peer.Name] {
+			if writer.Streams.Find(watermark.Stream) != nil {
+				known[writer.Peer.Name] = append(known[writer.Peer.Name], watermark)
 			}
 		}
 	}
@@ -116,11 +117,11 @@ func (r *Room) selectKnownMarks(marks map[string][]stream.Mark) map[string][]str
 
 // handleUnknownRoom asks for a room in which the peer has events of this server, which must have
 // lost them with its disk. It keeps no state, so a peer cannot fill memory with invented rooms.
-func (m *Machine) handleUnknownRoom(p *Peer, roomID string, summary *pb.RoomSummary, marks map[string][]stream.Mark) {
+func (m *Machine) handleUnknownRoom(p *Peer, roomID string, summary *pb.RoomSummary, watermarks map[string][]stream.Watermark) {
 	switch {
 	case summary.EnteringUserId != "" && summary.NeedsAnswer:
 		m.sendRefusal(p, roomID, "", newNotResidentError(m.self.Name))
-	case summary.IsAnswer || len(marks[m.self.Name]) == 0:
+	case summary.IsAnswer || len(watermarks[m.self.Name]) == 0:
 	case m.hasReplayed:
 		m.requestLostRoom(p, roomID)
 	case len(p.deferredRooms) < maxDeferredRoomCount:
@@ -141,7 +142,7 @@ func (m *Machine) RequestDeferredRoom(p *Peer, r *Room, roomID string) {
 		m.requestLostRoom(p, roomID)
 		return
 	}
-	m.setAwaitingMarks(m.EnsureOrigin(r, p.Name), true)
+	m.setAwaitingWatermarks(m.EnsureOrigin(r, p.Name), true)
 	m.MarkDirty(r)
 }
 
@@ -150,22 +151,22 @@ func (m *Machine) requestLostRoom(p *Peer, roomID string) {
 	m.SendToPeer(p, newSummaryMessage(roomID, &pb.RoomSummary{NeedsAnswer: true}))
 }
 
-// AskFormerServers follows a start. Mirrors hold no call events of other servers, and a server that
-// has left the room may have the only copy of those that this server lost with its disk.
+// AskFormerServers asks the servers that have left the room for a summary, after a start. Mirrors hold no call
+// events of other servers, so such a server may have the only copy of those that this server lost with its disk.
 func (m *Machine) AskFormerServers(r *Room) {
 	for _, remote := range r.ListRemoteOrigins() {
 		if r.Own.IsParticipant && !remote.IsParticipant && remote.wasAdmitted() {
-			m.setAwaitingMarks(remote, true)
+			m.setAwaitingWatermarks(remote, true)
 			m.MarkDirty(r)
 		}
 	}
 }
 
-func (m *Machine) setAwaitingMarks(o *Origin, isAwaiting bool) {
-	if o.isAwaitingMarks == isAwaiting {
+func (m *Machine) setAwaitingWatermarks(o *Origin, isAwaiting bool) {
+	if o.isAwaitingWatermarks == isAwaiting {
 		return
 	}
-	o.isAwaitingMarks = isAwaiting
+	o.isAwaitingWatermarks = isAwaiting
 	if isAwaiting {
 		m.RetainLink(o.Peer)
 	} else {
@@ -180,11 +181,12 @@ func (m *Machine) HandleRefusal(sender *Origin, refusal *pb.Error, refusedUserID
 	m.observeBootstrapRefusal(sender, refusal, refusedUserID)
 }
 
-// scheduleComparison follows a new event that this server did not just write. Its origin may have
-// died before it reached the others, or have signed another event under the same number.
+// scheduleComparison schedules an exchange of summaries after a new event that this server did not just write. Its
+// origin may have crashed before it reached the other servers, or have signed another event under the same number.
 func (m *Machine) scheduleComparison(writer *Origin) {
 	if r := writer.Room; writer == r.Own {
-		// The next renewal would cover a member whose leave was lost, unless the new marks precede it.
+		// This server has recovered one of its own events, and announces its new watermarks at once. Otherwise its
+		// next renewal could cover a member whose leave it had lost.
 		m.compareRoom(r)
 	} else if len(r.Origins) > 2 {
 		m.queueComparison(r)
@@ -198,7 +200,8 @@ func (m *Machine) queueComparison(r *Room) {
 	}
 }
 
-// StartComparisons begins a seal. Summaries go with the periodic renewals, so that they cost no link writes of their own.
+// StartComparisons schedules the summaries that are due, at the start of a seal. They are sent with the periodic
+// renewals, so that they cost no link writes of their own.
 func (m *Machine) StartComparisons() {
 	for m.now >= m.nextRenewalAt && len(m.comparisons) > 0 && m.now >= m.comparisons[0].compareAt {
 		r := m.comparisons[0]
@@ -219,7 +222,7 @@ func (m *Machine) ScheduleParentFetch(sender *Origin) {
 	sender.isParentFetchDue = true
 	if r := sender.Room; r.parentFetchAt == 0 {
 		r.parentFetchAt = m.now.Add(parentFetchDelay)
-		m.markTimed(r)
+		m.scheduleTick(r)
 	}
 }
 
@@ -237,14 +240,14 @@ func (m *Machine) advanceParentFetch(r *Room) bool {
 	return r.parentFetchAt != 0
 }
 
-// Marks find a missing parent only if its origin is honest. One that signs two events under one
-// number, or fills its quota here, could otherwise suspend the control events of every server that
-// built on its own. So what an answer leaves missing is fetched by ID, from the server that named it.
+// Comparing watermarks finds a missing parent only if its origin is honest. An origin that signs two events under
+// one number, or fills its quota here, could otherwise block the control events of every server that built on its
+// events. So a parent that is still missing after an answer is fetched by ID, from the server that named it.
 
 // MaxRequestedParentCount bounds a ParentRequest. The rest follow the next answer.
 const MaxRequestedParentCount = 64
 
-// requestMissingParents follows an answer of sender.
+// requestMissingParents asks sender for the parents that are still missing after its answer.
 func (m *Machine) requestMissingParents(sender *Origin) {
 	r := sender.Room
 	if ids := r.history.ListMissingParents(sender.Peer.Name, MaxRequestedParentCount); len(ids) > 0 && m.hasReplayed {

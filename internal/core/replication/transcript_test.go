@@ -110,14 +110,14 @@ func (s *transcript) receiveEvents(sender string, events ...*event.Event) {
 
 // receiveSummary takes the events that the sender has, in order.
 func (s *transcript) receiveSummary(sender string, summary *pb.RoomSummary, events ...*event.Event) {
-	marks := make(map[string][]stream.Mark)
+	watermarks := make(map[string][]stream.Watermark)
 	for _, held := range events {
-		if marks[held.Stream.Origin] == nil {
-			marks[held.Stream.Origin] = []stream.Mark{{Stream: held.Stream}}
+		if watermarks[held.Stream.Origin] == nil {
+			watermarks[held.Stream.Origin] = []stream.Watermark{{Stream: held.Stream}}
 		}
-		marks[held.Stream.Origin][0].Advance(held)
+		watermarks[held.Stream.Origin][0].Advance(held)
 	}
-	s.HandleSummary(s.EnsurePeer(sender), s.room, roomID, summary, marks, clock.Dating{})
+	s.HandleSummary(s.EnsurePeer(sender), s.room, roomID, summary, watermarks, clock.Dating{})
 }
 
 func (s *transcript) receiveRenewal(sender string) { s.receiveOldRenewal(sender, 0) }
@@ -173,9 +173,9 @@ func formatMessage(message *pb.ReplicationMessage) string {
 		words = append(words, string(signed.Body))
 	}
 	summary := message.GetSummary()
-	marks, _ := stream.DecodeMarks(slices.Concat(summary.GetMarks(), message.GetHistoryRequest().GetCursors()))
-	for _, origin := range slices.Sorted(maps.Keys(marks)) {
-		words = append(words, fmt.Sprintf("%s=%d", origin, marks[origin][0].Complete))
+	watermarks, _ := stream.DecodeWatermarks(slices.Concat(summary.GetMarks(), message.GetHistoryRequest().GetCursors()))
+	for _, origin := range slices.Sorted(maps.Keys(watermarks)) {
+		words = append(words, fmt.Sprintf("%s=%d", origin, watermarks[origin][0].Complete))
 	}
 	if summary.GetIsAnswer() {
 		words = append(words, "answer")

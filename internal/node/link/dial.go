@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// connectSpacing is the time between two attempts of one dial. TCP repeats a lost SYN only after 1 s, which would turn
-// a cut of just over 1 s into one of 2 s, after which an edge hands its devices over.
+// connectSpacing is the time between two connection attempts of one dial. TCP repeats a lost SYN only after 1 s,
+// which would turn a network outage of just over 1 s into one of 2 s, after which an edge closes its devices'
+// connections.
 const connectSpacing = 200 * time.Millisecond
 
 // connectSocket starts attempts until one of them ends, and returns its result. It cancels none earlier, so a slow path works too.

@@ -72,7 +72,7 @@ type Endpoint struct {
 	spares sync.Map
 }
 
-// New derives the credential.
+// New derives the credential from options, and returns an Endpoint that uses it.
 func New(options Options) (*Endpoint, error) {
 	secret := kdf.Extract(options.Secret)
 	seed := kdf.Expand(&secret, []byte("rollcall.v1 node credential"))
@@ -151,7 +151,8 @@ func (e *Endpoint) Dial(ctx context.Context, address string, purpose Purpose) (n
 // Serve authenticates the connections of listener and passes each to a listener of its purpose, until ctx ends. It closes listener.
 func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) {
 	AcceptConnections(ctx, listener, maxHandshakeCount, func(socket net.Conn) {
-		if !e.deliverSocket(ctx, socket) {
+		isDelivered := e.deliverSocket(ctx, socket)
+		if !isDelivered {
 			socket.Close()
 		}
 	})
@@ -188,7 +189,7 @@ func (e *Endpoint) deliverSocket(ctx context.Context, socket net.Conn) bool {
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	accepted := tls.Server(socket, e.config)
-	if accepted.HandshakeContext(handshakeContext) != nil {
+	if err := accepted.HandshakeContext(handshakeContext); err != nil {
 		return false // The dialer reports the cause.
 	}
 	purpose := Purpose(accepted.ConnectionState().NegotiatedProtocol)

@@ -7,11 +7,13 @@ import (
 	"time"
 )
 
-// Raft's connections outlive a failover, while each edge needs a new one. A node therefore keeps a spare connection to every
-// other, so that an edge can link to whichever leader its node could elect, even if no dial succeeds any more.
+// Raft's connections outlive a failover, but each edge needs a new connection to the new leader. A node therefore
+// keeps a spare connection to every other node, so that its edge can link to any leader that the node could elect,
+// even if new dials fail.
 
 const (
-	// purposeSpare carries idleSignal until the dialer sends claimSignal. The other end repeats that, and treats the rest as PurposeEdge.
+	// purposeSpare is an idle connection, on which the dialer sends idleSignal until it sends claimSignal. The
+	// other end echoes claimSignal, and from then on treats the connection as PurposeEdge.
 	purposeSpare Purpose = "rollcall-node-spare/1"
 
 	idleSignal, claimSignal byte = 0, 1
@@ -29,8 +31,11 @@ func (e *Endpoint) KeepSpare(ctx context.Context, address string) {
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		spare, err := e.Dial(ctx, address, purposeSpare)
-		if err == nil && !offerSpare(ctx, spare, offers, ticker.C) {
-			spare.Close()
+		if err == nil {
+			isTaken := offerSpare(ctx, spare, offers, ticker.C)
+			if !isTaken {
+				spare.Close()
+			}
 		}
 		select {
 		case <-ticker.C:
@@ -56,7 +61,8 @@ func offerSpare(ctx context.Context, spare net.Conn, offers chan<- net.Conn, tic
 	}
 }
 
-// claimSpare returns nil unless a spare answers within connectSpacing. One that a cut has stalled is slower than a new connection.
+// claimSpare returns the spare connection to address, or nil unless it answers within connectSpacing. A connection
+// that a network outage has stalled is slower than a new one.
 func (e *Endpoint) claimSpare(address string) (spare net.Conn) {
 	stored, _ := e.spares.Load(address)
 	offers, _ := stored.(chan net.Conn)
@@ -70,7 +76,10 @@ func (e *Endpoint) claimSpare(address string) (spare net.Conn) {
 	if err == nil {
 		_, err = io.ReadFull(timed, signal)
 	}
-	if err != nil || spare.SetDeadline(time.Time{}) != nil {
+	if err == nil {
+		err = spare.SetDeadline(time.Time{})
+	}
+	if err != nil {
 		spare.Close()
 		return nil
 	}

@@ -1,0 +1,76 @@
+package edge
+
+import (
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// maxPendingResumeCount bounds pendingResumes, and exceeds the number of devices of a server.
+const maxPendingResumeCount = 100_000
+
+// pendingResumes has the last resume or keep-alive of each device that reached this edge while there was no
+// leader. The next leader gets it, so it extends the lease even if the device has disconnected since (P6).
+type pendingResumes struct {
+	mutex    sync.Mutex // guards byDevice
+	byDevice map[resumingDevice]pendingResume
+}
+
+type resumingDevice struct{ userID, deviceID, roomID string }
+
+type pendingResume struct {
+	join                *pb.Join
+	joinedAt, writtenAt clock.Time
+}
+
+// rememberResume keeps join for the next leader if it is a resume. Any other join is ignored, because it would
+// create a membership for a device that is gone.
+func (s *session) rememberResume(join *pb.Join, writtenAt clock.Time) {
+	if !s.edge.options.HasOtherEdges || !join.GetIsResume() {
+		return
+	}
+	pending, device := &s.edge.pendingResumes, resumingDevice{s.userID, s.deviceID, join.RoomId}
+	pending.mutex.Lock()
+	defer pending.mutex.Unlock()
+	if pending.byDevice == nil {
+		pending.byDevice = map[resumingDevice]pendingResume{}
+	}
+	if previous, isKnown := pending.byDevice[device]; writtenAt > previous.writtenAt && (isKnown || len(pending.byDevice) < maxPendingResumeCount) {
+		pending.byDevice[device] = pendingResume{join, s.joinedAt, writtenAt}
+	}
+}
+
+// sendPendingResumes passes each pending resume to the core, in a session that closes at once. The resume has no
+// request ID, so it does not displace a later connection of its device.
+func (l *Link) sendPendingResumes() {
+	e := l.edge
+	e.pendingResumes.mutex.Lock()
+	resumes := e.pendingResumes.byDevice
+	e.pendingResumes.byDevice = nil
+	e.pendingResumes.mutex.Unlock()
+	for device, resume := range resumes {
+		e.mutex.Lock()
+		e.sessionCount++
+		number := e.sessionCount
+		e.mutex.Unlock()
+		l.sendInput(&pb.SessionInput{Session: number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: device.userID, DeviceId: device.deviceID}}})
+		l.sendResume(number, proto.CloneOf(resume.join), resume.joinedAt, resume.writtenAt)
+		l.sendInput(&pb.SessionInput{Session: number, Body: &pb.SessionInput_Close{Close: &pb.SessionClose{}}})
+	}
+}
+
+// sendResume sends the core a Join that the device wrote, or would have written, at writtenAt, and takes ownership
+// of it. The Join's age is as of joinedAt, so the time since then is added. The core counts the age back from now,
+// and a device that is gone would otherwise seem to have decided to join after its successor.
+func (l *Link) sendResume(session uint64, resume *pb.Join, joinedAt, writtenAt clock.Time) {
+	originalAgeMs := resume.AgeMs
+	if originalAgeMs != 0 {
+		resume.AgeMs = encodeAge(time.Duration(originalAgeMs)*time.Millisecond + l.edge.options.Clock.Now().Sub(joinedAt))
+	}
+	request := &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: resume}}
+	l.sendInput(&pb.SessionInput{Session: session, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(writtenAt), OriginalAgeMs: originalAgeMs})
+}
