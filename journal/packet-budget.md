@@ -107,3 +107,27 @@ Every run on separate machines, in order. Each row adds to the one above.
 
 The keys after the pause are not traced. A device's requests back off to 8 s during the pause, and `requestUnconfirmedKeys` does not reset that, so one lost
 repair would explain the tail. The edge may also confirm a key that it drops because its sender came back under a new handle.
+
+## The resulting rules
+
+A handshake counts as an API request or a health check if it is not a WebSocket's, or with TLS if it does not offer HTTP/1.1 alone.
+A marked handshake that has waited 0.5 s goes ahead of keys that have waited under 1 s.
+
+The rate falls when TCP retransmits to several accounts, which only Linux reports. It also falls when input waits for the CPU, but not while
+confirmations or resumes are waiting. A single shortage of up to 0.5 s after 5 s without one is ignored. Otherwise the rate grows, up to
+`limits.max_packets_per_second` if that is set. Feedback never lowers it below 200 packets a second, or below one for each device.
+
+A join is priced by the packets that it adds for its whole call. It is admitted if the pace, plus the time for the resumes that are still expected,
+would stay under 0.5 s. Otherwise it is [shed](../docs/failures.md#a-server-is-overloaded) after 1 s. An overloaded server also tells its peers, and each then
+admits 50 joins a second to the calls that they share. Resumes and automatic rejoins are never shed.
+
+Joins also stop while the process uses over 70% of its CPU capacity and its input or writes mostly wait over 10 ms. A burst may use all of it for 10 s.
+The capacity is `GOMAXPROCS`, or the control group's quota if that is less. Unmarked handshakes then get 8% of it, and a shed join's connection is closed.
+
+An unmarked connection has 7 s to get its turn, before any TLS work, and then gets an [overload notice](../docs/protocol.md#staying-connected). A marked one
+has 10 s. When file descriptors run out, the listener closes connections that are not
+authenticated WebSockets or the admin's. It closes unmarked ones that are waiting at once, and the others after 0.5 to 13 s.
+
+On Linux a few workers read all idle connections, which have no goroutine. Other frames and handshakes queue on semaphores, so that thousands of
+runnable goroutines cannot delay the core or the links.
+Until the server is ready, key exchanges get a quarter of its threads.
