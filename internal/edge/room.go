@@ -141,13 +141,18 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 	}
 	for _, stated := range update.Origins {
 		o := r.ensureOrigin(stated.ServerName)
+		isRecent := now.Sub(o.getConfirmedAt()) < maxBriefOutage
 		o.confirmedAt, o.isFollowing = max(o.getConfirmedAt(), convertTime(clock.Time(stated.ConfirmedAtUs))), stated.IsFollowing
 		o.renewedAt = int64(convertTime(clock.Time(stated.RenewedAtUs)))
 		isRelinked := isComplete || stated.LinkEpoch != o.coreEpoch
 		if isRelinked {
 			o.linkEpoch, o.coreEpoch, o.relinkedAt = o.linkEpoch+1, stated.LinkEpoch, now
 		}
-		if (isRelinked || stated.IsUrgent) && o.memberCount > 0 {
+		switch {
+		case o.memberCount == 0:
+		case isRelinked && isRecent:
+			o.version, summary.hasRelink = r.version, true
+		case isRelinked || stated.IsUrgent:
 			o.version, summary.hasConfirmation = r.version, true
 		}
 	}

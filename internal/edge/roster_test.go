@@ -276,3 +276,28 @@ func playRandomHistory(c *testCall, random *rand.Rand) {
 		}
 	}
 }
+
+func TestBriefOutageWritesAtOnceOnlyToSendersWithUnconfirmedKeys(t *testing.T) {
+	for outage, expectedCount := range map[time.Duration]int{2 * time.Second: 1, 5 * time.Second: 2} {
+		runCall(t, 0, func(c *testCall) {
+			waiting, idle, remote := c.addDevice("a"), c.addDevice("a"), c.addDevice("b")
+			confirm := func(epoch uint32) {
+				origin := &pb.RoomOrigin{ServerName: "b", ConfirmedAtUs: int64(waiting.server.edge.options.Clock.Now()), LinkEpoch: epoch}
+				waiting.server.applyUpdate(&pb.RoomUpdate{Origins: []*pb.RoomOrigin{origin}})
+			}
+			confirm(0)
+			remote.configure(func() { remote.isLosing = true })
+			waiting.sendBundle(1, 1, remote)
+			time.Sleep(outage)
+			countFrames := func() int { return len(waiting.getView().frames) + len(idle.getView().frames) }
+			previousCount := countFrames()
+			confirm(1)
+			time.Sleep(time.Microsecond)
+			promptCount := countFrames() - previousCount
+			time.Sleep(relinkSpread)
+			if totalCount := countFrames() - previousCount; promptCount != expectedCount || totalCount != 2 {
+				c.Errorf("after an outage of %v, %d of %d writes were immediate, expected %d of 2", outage, promptCount, totalCount, expectedCount)
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/budget"
@@ -16,6 +17,7 @@ import (
 //	a moderator's removal; an overdue confirmation      the same, ahead of other writes
 //	rotated keys and key requests                       with the room's next batch
 //	another removal, for a sender                       within removalDelay
+//	a new link epoch, for a sender                       at once if it has unconfirmed keys, else within relinkSpread
 //	anything else                                       within idleDelay
 const (
 	// A round writes to all of a room's devices that are due. Urgent rounds are roundIntervalPerMember apart for
@@ -43,6 +45,10 @@ const (
 	idleDelay         = 950 * time.Millisecond
 	askSpacingPerPace = 8
 	removalDelay      = limits.DrainQuietTime - 150*time.Millisecond
+	// After a failover every call has a new link epoch, and writing that to all devices at once loses packets. If the
+	// outage was brief, only senders with unconfirmed keys need it now. The other calls are spread over relinkSpread.
+	maxBriefOutage = 4 * time.Second
+	relinkSpread   = 800 * time.Millisecond
 	// maxSmallCallSize is the call in which every change is urgent, because its senders rotate at once.
 	maxSmallCallSize = 128
 
@@ -68,6 +74,8 @@ type changeSummary struct {
 	// follow.
 	hasRecipient, hasSender bool
 	hasConfirmation         bool
+	// hasRelink means that a link was replaced within maxBriefOutage of its last confirmation.
+	hasRelink bool
 	// isCritical is set if a member may have been removed by a moderator.
 	isCritical bool
 }
@@ -122,7 +130,23 @@ func reserveSharedTime(sharedAt *clock.Time, delay time.Duration, now clock.Time
 	return *sharedAt
 }
 
+// scheduleRelink has the senders told of a new link epoch, on which they repeat their unconfirmed keys.
+func (r *room) scheduleRelink(now clock.Time) {
+	spreadAt := now.Add(rand.N(relinkSpread))
+	for _, own := range r.outboxes {
+		switch {
+		case own.hasUnconfirmedKey || len(own.expectedReports) > 0:
+			own.writeBy(r.reserveUrgentTime(now), budget.Confirmation, now)
+		case own.isSender:
+			own.writeBy(spreadAt, budget.Update, now)
+		}
+	}
+}
+
 func (r *room) scheduleNews(summary changeSummary, now clock.Time) {
+	if summary.hasRelink {
+		r.scheduleRelink(now)
+	}
 	if len(r.outboxes) == 0 || (!summary.hasChange && !summary.hasConfirmation && !summary.isCritical) {
 		return
 	}
