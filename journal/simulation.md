@@ -133,6 +133,7 @@ At fd31541, 8 of 2,000 node schedules failed, and 5 of 4,500 of all kinds. Most 
 | 9300717 | A device stalled just after a resume that an edge refused between two leaders. | Product: the edge holds the `Join`. |
 | 9440143, at a device round trip of 300 ms | Two of five nodes were lost. A device noticed its own after 6.5 s, dialled the paused one, whose kernel accepted, and waited 5.5 s more. | Product: the Go SDK dials a third after 1.5 s. The TypeScript SDK already overlaps its dials. |
 | The same, in 2 of 16 runs | A join began 2 s before the second loss, and waited for a device of that node, which P8 exempts for 10 s. | Checker: that one pair has those 10 s. |
+| 11001308 | The same, but the joiner lost its own node 5 s into its join, while it waited for a device of another lost node. | Checker: the same for either device of a pair. |
 | Coincident seed 9801275, at 300 ms | A leader answered a keep-alive and was lost with it. Stale confirmations made the device send two extra ones behind the next, the last 9.7 s after the one that counted, and it then went offline. The loss credit covers 8.5 s. | Product: the SDKs send no extra keep-alive behind an unanswered one. A credit of 5 s would leave P2 no margin. |
 | Coincident seed 9900199 | A server whose mirrors were isolated acknowledged a ban, and was wiped within 0.1 s. The user joined after that. The checker dated the ban by that join, and so overlooked the outage between them. | Checker: a ban that may have lost every copy binds no later join. |
 | Coincident seed 9900872 | A leader was lost 0.3 s after a join on a peer at a round trip of 900 ms. The election took 1.1 s, the new link three round trips and its summary a fourth, so P1's 5 s were missed by 28 ms. | None. It needs links that followers keep open, or a round trip less in the handshake. |

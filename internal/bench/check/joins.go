@@ -24,7 +24,7 @@ type joinProgress struct {
 	// outbound is the peers' ability to decrypt the joiner, and inbound the reverse.
 	outbound, inbound joinDirection
 	excludedPairCount int64
-	// owedCompletedAt is when the last pair was complete whose peer P8 did not exempt then.
+	// owedCompletedAt is when the last pair was complete of which P8 exempted neither device then.
 	owedCompletedAt time.Duration
 }
 
@@ -41,9 +41,9 @@ func newJoinProgress(scheduledAt time.Duration, peers []*membership) *joinProgre
 }
 
 // completePair needs p.mutex.
-func (p *joinProgress) completePair(direction *joinDirection, peer *membership, at time.Duration) {
+func (p *joinProgress) completePair(direction *joinDirection, joiner, peer *membership, at time.Duration) {
 	direction.completedAt = max(direction.completedAt, at)
-	if lostAt := peer.device.nodeLostAt.load(); at < lostAt || at > lostAt+catchUpAllowance {
+	if !joiner.device.isExemptAfterNodeLoss(at) && !peer.device.isExemptAfterNodeLoss(at) {
 		p.owedCompletedAt = max(p.owedCompletedAt, at)
 	}
 }
@@ -108,14 +108,14 @@ func findPairProgress(sender, receiver *membership) (joiner, peer *membership, p
 
 // recordPairDecryption makes a join last until a real decryption succeeds, if one has failed although the key had arrived.
 func (c *Call) recordPairDecryption(now time.Duration, sender, receiver *membership, isDecrypted bool) {
-	_, peer, progress, direction := findPairProgress(sender, receiver)
+	joiner, peer, progress, direction := findPairProgress(sender, receiver)
 	if progress == nil {
 		return
 	}
 	progress.mutex.Lock()
 	defer progress.mutex.Unlock()
 	if direction.isFailing {
-		progress.completePair(direction, peer, now)
+		progress.completePair(direction, joiner, peer, now)
 	}
 	direction.isFailing = !isDecrypted
 }
@@ -130,7 +130,7 @@ func (c *Call) recordPairProgress(now time.Duration, sender, receiver *membershi
 	defer progress.mutex.Unlock()
 	direction.closed.add(peer.index)
 	if completedAt := min(now, peer.endedAt.load()); c.isPeerAvailable(joiner, peer, completedAt) {
-		progress.completePair(direction, peer, completedAt)
+		progress.completePair(direction, joiner, peer, completedAt)
 	} else {
 		progress.excludedPairCount++
 	}
@@ -147,7 +147,7 @@ func (c *Call) closePairs(joiner *membership, progress *joinProgress, end time.D
 		case !c.isPeerAvailable(joiner, peer, min(end, peerEndedAt)):
 			progress.excludedPairCount++
 		case peerEndedAt <= end:
-			progress.completePair(direction, peer, peerEndedAt)
+			progress.completePair(direction, joiner, peer, peerEndedAt)
 		default:
 			isComplete = false
 			if joiner.isSettled(c.timeline, end-1) && c.isOwed(joiner, peer, end-1) && !c.isCapped(joiner, peer, end-1) {

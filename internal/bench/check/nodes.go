@@ -131,6 +131,11 @@ func (d *Device) RecordNodeLoss(now, lostAt time.Duration) {
 	})
 }
 
+func (d *Device) isExemptAfterNodeLoss(at time.Duration) bool {
+	lostAt := d.nodeLostAt.load()
+	return lostAt <= at && at <= lostAt+catchUpAllowance
+}
+
 // isBoundToLostNode reports whether the device's connection leads to a lost node, while an interruption keeps it from
 // dialling another. No node can tell it from a device that vanished, which P2 removes. It needs Call.mutex.
 func (d *Device) isBoundToLostNode(now time.Duration) bool {

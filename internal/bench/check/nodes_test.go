@@ -160,6 +160,23 @@ func TestJoinWaitsOnlyForAPeerThatLosesItsNodeMeanwhile(t *testing.T) {
 	}
 }
 
+func TestJoinerThatLosesItsNodeMeanwhileHasTenSecondsForItsKeys(t *testing.T) {
+	for completedAt, isLate := range map[float64]bool{35: false, 35.001: true} {
+		faults := []NodeFault{newNodeFault(Kill, 20, 50), newNodeFault(Kill, 25, 50)}
+		faults[1].Server = 0
+		h := newHistoryWith(t, TimelineOptions{NodeFaults: faults})
+		h.advanceTo(20)
+		dave := h.join("dave", 0)
+		h.advanceTo(25)
+		dave.RecordNodeLoss(h.now, h.now)
+		h.advanceTo(completedAt)
+		h.exchangeKeys(dave)
+		if report := h.finish(); (report.ViolationsByRule[RuleJoinLate] == 1) != isLate {
+			t.Errorf("completion at %v s: the violations are %v", completedAt, report.ViolationsByRule)
+		}
+	}
+}
+
 func TestOnlyALargeDrainingCallMayMissFramesInAFailover(t *testing.T) {
 	for _, test := range []struct {
 		senderCount int
