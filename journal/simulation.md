@@ -169,3 +169,11 @@ Restoring first would save 3.4 s here. It was not built: the refill is the other
 
 In seeds 7530460 and 9450065, a server lost power during a joiner's handshake and was back within a second. The dial had its TCP connection and nothing left to
 send, so it ran alone for 15 s. The Go SDK now starts another after 8.5 s. The TypeScript SDK still gives such a dial 15 s.
+
+## The last sweep
+
+At d9ffaac, node seeds 12000000 to 12001999 pass. At 51747a3, so do 1,000 multi-disk and 500 overlapping ones, and all but one of 1,000 single-disk ones.
+
+Seed 11100013 is open, and reports `P3.departed_member_kept` in most runs. A rolled-back server is ready before its mirrors, at a round trip of 900 ms, return a
+mirrored join. The checker takes that member's absence from its first roster for a leave. The late replay brings the member back until its lease fires, 16 s later.
+That reading is from the timeline alone.
