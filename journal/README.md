@@ -38,6 +38,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [resume-mark](resume-mark.md) | The server issues the mark that gives a returning device priority |
 | | [lock-convoys](lock-convoys.md) | Devices share a hold of the engine's mutex |
 | | [packet-budget](packet-budget.md) | One packet budget under feedback |
+| | [catch-up](catch-up.md) | Recoveries at peak load |
 | | [cpu-reserve](cpu-reserve.md) | A reserve of CPU time for running calls |
 | | [restart-admission](restart-admission.md) | Joins, handshakes and keys after a restart |
 | | [partial-renewals](partial-renewals.md) | Recovery for each membership |

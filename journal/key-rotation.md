@@ -87,6 +87,20 @@ for a leave and a join at 100, 1,000 and 10,000 members. No step depends on the 
 - **Urgent reports up to 1,024 members**, not only after bans: otherwise a ban that finds an unreported pending
   generation waits up to 5 s for it.
 
+## Rotations that bunch
+
+Under churn a sender rotates 9 s after a leave, so the senders drift together: in `peak`, most rotate within 3 of every 9 s, and the slowest joins fall into those
+seconds. I tried keeping each sender to a fixed period instead, with 34 real rings under one leave a second, over 12 seeds. An even spread has 4 rotations in any second.
+
+| Policy | Most rotations in one second, mean | Deliveries |
+| --- | --- | --- |
+| Follow the leaves (kept) | 15.9 | 769,000 |
+| A period of 8.5 s, unless a leave forces an earlier rotation | 11.8 | 792,000 |
+| A period of 8 s | 10.5 | 821,000, which exceeds the traffic budget |
+
+A removal's confirmation is up to 1 s old, so many periods are cut short anyway. A quarter did not justify changing both SDKs without runs of `peak` to judge it.
+A phase that is fixed for each ring was flatter in a simpler model, but would rotate before a leave storm is recognised.
+
 ## Not solved
 
 A device whose home server is down cannot distribute a key. If a large call's deadline falls into the
