@@ -52,7 +52,7 @@ each measurement, and no loss is ignored. In a model of the host, the overshoot 
 lets every stalled connection send five packets a second into the overload. I did not try it.
 
 A storm of over 10 s also made the API omit live members of rooms that have no other server, since their leaves might have been lost. It now lists them once the grace
-period is known to outlast 10 s: a ghost then needs an undetected rollback as well, while the omission needed only the storm.
+period is known to outlast 10 s: a ghost then needs an undetected rollback as well, while the omission needed only the storm. My first version did so after a detected loss too, and a review showed that ghost.
 
 After a failover, every call gets a new link epoch. Written to 9,500 devices at once, that appears to have cost one node its packet budget for 7 s in `big-city`. Only senders with
 unconfirmed keys need it at once, so the other calls are spread over 0.8 s.

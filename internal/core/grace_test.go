@@ -108,35 +108,45 @@ func TestDeviceWithALatePathAndALongRoundTripKeepsItsMembership(t *testing.T) {
 	})
 }
 
-// P3: the API must list a live member 10 s after a start, also in a room without another server.
+// P3: the API must list a live member 10 s after a start, also in a room without another server. After a detected disk
+// loss, that member's leave may be among the lost events.
 func TestProlongedGracePeriodListsTheMembersThatHaveYetToResume(t *testing.T) {
-	runFederation(t, abc[:2], func(f *testFederation) {
-		const deviceCount, stormDuration = 400, 4 * time.Second
-		a := f.servers["a"]
-		sharedRoomID, localRoomID := a.createRoom(), a.createRoom()
-		f.servers["b"].join("remote", sharedRoomID)
-		var devices []*testDevice
-		for index := range deviceCount {
-			devices = append(devices, a.join(fmt.Sprint("u", index), sharedRoomID))
-		}
-		last := a.join("last", localRoomID)
-		time.Sleep(time.Second)
-		a.crash()
-		a.start()
-		expectMemberCount := func(expected int) {
-			if roster, err := a.engine.GetRoster(f.t.Context(), localRoomID, last.userID); err != nil || len(roster.GetEntries()) != expected {
-				f.t.Errorf("the roster has %d members and the error %v, expected %d", len(roster.GetEntries()), err, expected)
+	for isLeaveLost, expectedCount := range map[bool]int{false: 1, true: 0} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			const deviceCount, stormDuration = 400, 4 * time.Second
+			a := f.servers["a"]
+			sharedRoomID, localRoomID := a.createRoom(), a.createRoom()
+			f.servers["b"].join("remote", sharedRoomID)
+			var devices []*testDevice
+			for index := range deviceCount {
+				devices = append(devices, a.join(fmt.Sprint("u", index), sharedRoomID))
 			}
-		}
-		time.Sleep(limits.ResumeGrace)
-		expectMemberCount(0)
-		for _, device := range devices {
-			time.Sleep(stormDuration / deviceCount)
-			device.connect(true)
-		}
-		time.Sleep(time.Second)
-		expectMemberCount(1)
-		time.Sleep(limits.MaxResumeGap)
-		expectMemberCount(0)
-	})
+			last := a.join("last", localRoomID)
+			time.Sleep(time.Second)
+			disk := a.copyDisk()
+			if isLeaveLost {
+				last.leave()
+				a.join("late", sharedRoomID)
+				time.Sleep(time.Second)
+			}
+			a.crash()
+			a.disk = disk
+			a.start()
+			expectMemberCount := func(expected int) {
+				if roster, err := a.engine.GetRoster(f.t.Context(), localRoomID, last.userID); err != nil || len(roster.GetEntries()) != expected {
+					f.t.Errorf("isLeaveLost %t: the roster has %d members and the error %v, expected %d", isLeaveLost, len(roster.GetEntries()), err, expected)
+				}
+			}
+			time.Sleep(limits.ResumeGrace)
+			expectMemberCount(0)
+			for _, device := range devices {
+				time.Sleep(stormDuration / deviceCount)
+				device.connect(true)
+			}
+			time.Sleep(time.Second)
+			expectMemberCount(expectedCount)
+			time.Sleep(limits.MaxResumeGap)
+			expectMemberCount(0)
+		})
+	}
 }

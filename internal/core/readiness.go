@@ -159,9 +159,9 @@ func (e *Engine) newUnreadyError(awaited string) error {
 }
 
 // canListUnresumed reports whether the API may list the members of r whose leaves the disk could have lost. Without
-// another server to compare with, it waits for their resumes, but not beyond P3's 10 s.
+// another server to compare with, it waits for their resumes, but not beyond P3's 10 s unless a loss is evident.
 func (e *Engine) canListUnresumed(r *replication.Room) bool {
-	return !r.LacksOwnEvents() && (e.replication.HasWitness(r) || e.recovery.IsGraceProlonged())
+	return !r.LacksOwnEvents() && (e.replication.HasWitness(r) || e.recovery.IsGraceProlonged() && e.getLogStatus() != recovery.LogTruncated)
 }
 
 // requireRoster fails while the API would omit members of r that are expected back within seconds.
