@@ -43,6 +43,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [restart-admission](restart-admission.md) | Joins, handshakes and keys after a restart |
 | | [partial-renewals](partial-renewals.md) | Recovery for each membership |
 | | [several-nodes](several-nodes.md) | A server of several nodes |
+| | [failover-time](failover-time.md) | Preloaded rooms, one pass for all edges and peers, and keys held as whole bundles |
 | | [lease-handover](lease-handover.md) | Leases across a failover, and the links between nodes |
 | | [duplicate-servers](duplicate-servers.md) | Two copies of one server |
 | | [known-limits](known-limits.md) | Why the known limits remain |
