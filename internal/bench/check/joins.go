@@ -24,7 +24,7 @@ type joinProgress struct {
 	// outbound is the peers' ability to decrypt the joiner, and inbound the reverse.
 	outbound, inbound joinDirection
 	excludedPairCount int64
-	// owedCompletedAt is when the last pair was complete of which P8 exempted neither device then.
+	// owedCompletedAt is the last time at which a pair was open of which P8 exempted neither device.
 	owedCompletedAt time.Duration
 }
 
@@ -43,9 +43,7 @@ func newJoinProgress(scheduledAt time.Duration, peers []*membership) *joinProgre
 // completePair needs p.mutex.
 func (p *joinProgress) completePair(direction *joinDirection, joiner, peer *membership, at time.Duration) {
 	direction.completedAt = max(direction.completedAt, at)
-	if !joiner.device.isExemptAfterNodeLoss(at) && !peer.device.isExemptAfterNodeLoss(at) {
-		p.owedCompletedAt = max(p.owedCompletedAt, at)
-	}
+	p.owedCompletedAt = max(p.owedCompletedAt, min(joiner.device.findLastOwedTime(at), peer.device.findLastOwedTime(at)))
 }
 
 // isPeer reports whether m was present at the joiner's request.

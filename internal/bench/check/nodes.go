@@ -131,9 +131,13 @@ func (d *Device) RecordNodeLoss(now, lostAt time.Duration) {
 	})
 }
 
-func (d *Device) isExemptAfterNodeLoss(at time.Duration) bool {
+// findLastOwedTime returns at, or the time of the node loss for which P8 exempts the device then.
+func (d *Device) findLastOwedTime(at time.Duration) time.Duration {
 	lostAt := d.nodeLostAt.load()
-	return lostAt <= at && at <= lostAt+catchUpAllowance
+	if lostAt <= at && at <= lostAt+catchUpAllowance {
+		return lostAt
+	}
+	return at
 }
 
 // isBoundToLostNode reports whether the device's connection leads to a lost node, while an interruption keeps it from

@@ -126,19 +126,21 @@ func TestJoinDuringTheLossOfANodeIncludesItsConnection(t *testing.T) {
 	}
 }
 
-// The join begins at 20 s, while server 2 lacks one node, and carol loses hers at 23 s.
+// The join begins at 20 s, while server 2 lacks one node, and carol loses hers at lostAt.
 func TestJoinWaitsOnlyForAPeerThatLosesItsNodeMeanwhile(t *testing.T) {
 	for _, test := range []struct {
-		bobAt, carolAt float64
-		isCarolOnNode  bool
-		isLate         bool
+		lostAt, bobAt, carolAt float64
+		isCarolOnNode          bool
+		isLate                 bool
 	}{
-		{30, 33, true, false},
-		{30, 33.001, true, true},
-		{30.001, 33, true, true},
-		{30, 30.001, false, true},
+		{23, 30, 33, true, false},
+		{23, 30, 33.001, true, true},
+		{23, 30.001, 33, true, true},
+		{23, 30, 30.001, false, true},
+		{30, 30, 33, true, false},
+		{30.001, 30, 33, true, true},
 	} {
-		faults := []NodeFault{newNodeFault(Pause, 20, 50), newNodeFault(Kill, 23, 50)}
+		faults := []NodeFault{newNodeFault(Pause, 20, 50), newNodeFault(Kill, test.lostAt, 50)}
 		faults[0].NodeCount, faults[1].NodeCount = 5, 5
 		h := newHistoryWith(t, TimelineOptions{NodeFaults: faults})
 		h.advanceTo(20)
@@ -149,10 +151,11 @@ func TestJoinWaitsOnlyForAPeerThatLosesItsNodeMeanwhile(t *testing.T) {
 			h.shareKey(peer, newKeyIndex(1, 0), dave)
 		}
 		exchangeKeys(23, h.alice)
-		if test.isCarolOnNode {
-			h.carol.RecordNodeLoss(h.now, h.now)
-		}
 		exchangeKeys(test.bobAt, h.bob)
+		h.advanceTo(test.carolAt)
+		if test.isCarolOnNode {
+			h.carol.RecordNodeLoss(h.now, faults[1].Start)
+		}
 		exchangeKeys(test.carolAt, h.carol)
 		if report := h.finish(); (report.ViolationsByRule[RuleJoinLate] == 1) != test.isLate {
 			t.Errorf("%+v: the violations are %v", test, report.ViolationsByRule)
