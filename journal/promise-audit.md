@@ -485,3 +485,67 @@ The last check ran 15 schedules at fbb2c0e, with 21,791 memberships and 147 mill
 A cut of 1 s between a follower and the leader closes most of that follower's connections, which costs that storm of resumes for nothing. The edge links again while the leader still holds its old
 stream, and `hasNewerConnectionThan` appears to prefer the old sessions, whose keep-alives were dated by another echo. The first and third rows and this
 were [fixed later](lease-handover.md).
+
+## Eleventh review: leases across leaders, preloaded rooms and the poller
+
+By a model that wrote none of that code. It covers the changes from a0c2e24 to 30260e6. Nobody has reviewed its change to the checker.
+
+### Method
+
+It used the tenth review's recorder, and made it stricter where it excused more than the text. Each of the 30 rules reported a falsified record.
+
+- The loss of a device's node no longer excuses its absence from a server's roster, since P8 exempts it only from P5.
+- A join counts from its last request only if it got an overload hint. A new rule requires a roster or a hint 10 s after the first dial.
+- In 21 of the 39 runs, each banned user tried to join every few seconds until the end, through every failover. A new rule reports an admission.
+- One new schedule has five nodes. Another restarts, pauses, wipes or rolls back all three nodes, and loses the leader 5 to 9 s later.
+
+One excuse is still wider than P6: a device that is cut off for over 6 s may lose its lease. The generator draws no cut between 6 and 10 s.
+
+### Runs
+
+Each run lasted 110 to 170 s, with 600 to 2,500 devices, round trips of 60 to 300 ms and frames up to 4.9 s late. The machine has 32 shared cores. The recorder
+never ran over 0.4 s late. "Late hints" counts the joins that broke the new rule of 10 s.
+
+| Commit | Load average | Schedule and seed | Result |
+| --- | --- | --- | --- |
+| 948ee10 | 15 to 29 | servers 11001, nodes 11002, mixed 11003, overlap 11004, failovers 11006, hall 11007 | Passed |
+| 948ee10 | 15 to 49 | overload-nodes 11005, tiny 11009, overload-crash 11010, ceiling 11011, overload-each 11012, overload 11013, failovers 11014 | Void: the machine's disk filled, and no record was written. Each is repeated below |
+| 948ee10 | 29 to 36 | tight 11008 | Void, and repeated below: all three servers' disks were full at times. It had 160,834 violations, none of P4 or P7, and lost no acknowledged event |
+| 948ee10, on tmpfs | 31 to 40 | overload 11013, handover 11015, 11017 and 11022, five 11016, failovers 11018, nodes 11020, overload-crash 11021 | Passed |
+| The same | 31 to 40 | overload-nodes 11005 and 11019, tiny 11009 | **3, 4 and 1 late hints** |
+| The same | 31 to 38 | hall 11023 | False reports of 21 banned users' joins, and of those unrecorded memberships. Their server was cut off from the ban, or in its allowance. The rule now requires connected servers |
+| 30260e6 | 12 to 29 | overload-crash 11010 and 11042, ceiling 11011, overload-each 11012, failovers 11014, handover 11031 and 11043, overlap 11032 and 11044, servers 11033 and 11045, nodes 11034, mixed 11035, hall 11036, five 11039, overload 11046 | Passed |
+| 30260e6 | 12 to 28 | tight 11008 and 11041, overload-nodes 11037, tiny 11038 | **22, 58, 4 and 2 late hints** |
+| 30260e6 | 19 to 26 | overload-nodes 11040 | **9 late hints, 887 failed decryptions, 9 withheld frames and 6 stale rosters** |
+
+The 21 runs at 30260e6 had 31,121 memberships, 197 million decryptions and 22,543 refused joins of banned users. None broke P1, P2, P4, P6 or P7.
+
+### Findings
+
+| Promise | Finding | Outcome |
+| --- | --- | --- |
+| P3 | After a detected disk loss that lost a hang-up, a long grace period listed that member in the API again for 4 s. Found by reading, and reproduced in a test of the core. | Fixed in 30260e6. Such a server omits its unresumed members instead |
+| P5 | 95 of 25,759 joiners had neither a roster nor a hint after 10 s. It came by 12.6 s, except for one that hung up first. A dial can be admitted just before its 7 s end, and the handshake and the edge's own wait follow. | A known limit. A shorter wait in the listener was not tried |
+| P3, P5, P8 | Three nodes shared 2,500 packets a second, and the leader was wiped. One of its devices settled after 15.5 s. Three receivers had 663 of the 887 failures, and the two that I traced had resumed twice. Fourteen failures followed two earlier faults. One of four such schedules failed. | The known limit, which said 12 s |
+| None | `go test -race ./internal/edge` crashed inside the Go runtime, where `synctest` runs a due timer at once. Six runs with `-short` passed. | Left |
+
+The race detector found nothing in `platform/tcp`, `gateway`, `keyroute`, `edgelink`, `core/preload`, `budget` and `event`. Reading found no defect in the poller, the signature cache, the
+preloaded rooms, the relay's held bundles, the outboxes or the dating of replies.
+
+One suspicion was not reproduced. A leader publishes no lease for a room that it is still loading. The next leader takes a missing lease for a new join, and so
+could extend a silent device's stay. That needs two failovers within the load of one large room.
+
+### The checker and the placement
+
+| Commit | Verdict |
+| --- | --- |
+| 4138dfe, d9ffaac: a pair has 10 s from the loss of either device's node | Too lax: it also excused a pair that was overdue before that loss. Tightened, and 200 node and coincident schedules from seed 11120001 passed |
+| 1efa416: any interruption of a joiner's peer excludes the pair | Follows P5's "attached". An interruption after the deadline also excludes it from the join, which leaves it to the rules for frames |
+| d835706: a stalled device's keep-alives to a lost node are a gap | Wider than P8's "no membership", but P2 requires that removal. It is a known limit |
+| 84724f6: a ban that may have lost every copy binds no later join | Follows P4, since no sender was connected to the banning server throughout |
+| 807a01d: further final reads after an outage | Follows P3: they add about 1 s, for a change that may be under 10 s old |
+| 327fa90: each server gets its Zipf share | Follows the scenario format. It lowers the largest server's load from 60,700 to 47,200 devices, so earlier figures of that layout are not comparable |
+
+### Not checked
+
+A shortage of CPU time, calls of over about 400 devices, servers of over 2,000, the fsync, bandwidth caps, delay between servers, the loss of a majority, expiry by age, the TypeScript SDK and version 0.1.
