@@ -68,3 +68,8 @@ On separate machines, at 21ef388 (`soak`: ebc3b2f).
 A server's cost follows its own devices and their churn, and does not grow with the federation up to 100 servers. `soak` has
 several times the churn of the others. What broke first was a machine's packet rate, in bursts. Past that, a server has one link and one
 renewal a second for each peer with which it shares a room, so the federation's total grows with the square of its size.
+
+## `peak` before idle connections lost their goroutines
+
+The town hall's join p99 was 228, 573, 774 and 545 ms (seeds 266, 296, 298 and 302), at 14.6 to 15.4 cores. With servers 4 to 9 on machines of 4 cores it was 1,204 and 959 ms
+(seeds 402 and 404), and nearly every slow join waited for a garbage collection on one of those servers.

@@ -52,6 +52,17 @@ What remains is about 1.2 s on the event loop at 65,000 devices: seven passes ov
   messages and as many reports, under one mutex that was held for 11 of 15 s. A bundle is now held and released whole.
   Splitting one for 480 members also went from 130 to 60 µs (`BenchmarkRelay`).
 
+## Runs of `big-city` on separate machines
+
+| Build | Violations | Where |
+| --- | --- | --- |
+| Preloaded rooms, with server 0's followers on 4 cores | 119 million | From the first failover on. Keep-alives fell 20 s behind. |
+| The same on 8 cores | 42 million | From the second failover, with a full hall. The relay's mutex was held for 11 of 15 s. |
+| The relay holds whole bundles | 3,696 | Keys that senders drew just as the leader paused, 5 to 6 s later |
+| Cheaper routing, an earlier release, and [spread writes](catch-up.md#the-packets-of-a-restart) | 147, on 47 of 48 hosts | The same, at 5.0 s. That failover took 3.0 to 3.3 s. |
+
+A rotation leads its switch by 4.75 s, so the failover and the resend must fit into that. The resend includes each unconfirmed current key, which is less urgent than the pending one.
+
 ## Wrong guesses
 
 - **"The load is the failover."** It was the largest part, but the run with a full hall failed with gaps of 2.8 s.

@@ -91,7 +91,7 @@ connection, its keep-alives and its retries, and one that has no connection yet 
 
 These runs backed off from the first unanswered dial. The SDKs now back off from the second.
 
-## Not solved: the last keys of `peak-faults`
+## The runs of `peak-faults`
 
 Every run on separate machines, in order. Each row adds to the one above.
 
@@ -104,9 +104,13 @@ Every run on separate machines, in order. Each row adds to the one above.
 | No reserve; a join that waited is shed once | 2,584 | The same, and keys after the pause. |
 | A join before the rosters is shed | 3,064 | Joins admitted behind 17,000 unanswered resumes, while the pace was still zero. |
 | No join passes unanswered resumes, or writes that have waited 2 s | 62 | Keys at 138 to 139 s after the crash, and at 205 to 214 s after the pause. |
+| No report for a removed sender, with servers 4 to 9 on 4 cores; two runs | 5.7 and 11.8 million | Those servers were saturated for 20 to 40 s after their faults. |
+| [Cheaper recoveries](catch-up.md), on 8 cores again | 365 | The API omitted unresumed members 10 s after the crash. |
+| Those are listed, and late resumes go ahead of keys | 495 | Connections that stalled in TCP's backoff after the crash. |
+| Smaller steps while probing; seeds 431, 432, 434 and 435 | 0 | The result of one load host of seed 431 was lost, when it waited for the next run's hosts. Its log had no violation. |
 
-The keys after the pause are not traced. A device's requests back off to 8 s during the pause, and `requestUnconfirmedKeys` does not reset that, so one lost
-repair would explain the tail. The edge may also confirm a key that it drops because its sender came back under a new handle.
+The last three runs had 830 to 1,690 reconnections that no fault explains, against 1 and 165 before. I did not find out why. In the runs that I traced, the joins that stay incomplete
+are those of devices that came and left while their server was paused for 45 s, and one that left after being shed for 13 s.
 
 ## The resulting rules
 
