@@ -5,6 +5,7 @@ package apierror
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -59,4 +60,11 @@ func WrapInvalidArgument(cause error) error {
 		return nil
 	}
 	return New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", cause)
+}
+
+// IsFinal reports whether err wraps an Error whose code tells the caller not to retry.
+func IsFinal(err error) bool {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	retryableCodes := []pb.ErrorCode{pb.ErrorCode_ERROR_CODE_UNAVAILABLE, pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, pb.ErrorCode_ERROR_CODE_RATE_LIMITED}
+	return isRefusal && !slices.Contains(retryableCodes, refusal.Code)
 }

@@ -1,11 +1,13 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"iter"
 	"maps"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -37,15 +39,28 @@ func (e requestHost) Write(ctx context.Context, start func(finish func(*event.Ev
 		})
 	})
 	if err != nil {
-		return nil, err
+		return nil, e.confirmRefusal(ctx, err)
 	}
 	return receive(ctx, e.Engine, receipts)
 }
 
 func (e requestHost) Run(ctx context.Context, change func() error) error {
-	return e.updateWhenIdle(ctx, readLane, change)
+	return e.confirmRefusal(ctx, e.updateWhenIdle(ctx, readLane, change))
 }
-func (e requestHost) Read(ctx context.Context, read func() error) error { return e.await(ctx, read) }
+
+func (e requestHost) Read(ctx context.Context, read func() error) error {
+	return e.confirmRefusal(ctx, e.await(ctx, read))
+}
+
+// confirmRefusal returns a final refusal once the state that caused it is durable, and no other node had replaced this
+// one as the leader. Otherwise it returns the cause. A nil or retryable err needs no confirmation.
+func (e requestHost) confirmRefusal(ctx context.Context, err error) error {
+	if !apierror.IsFinal(err) {
+		return err
+	}
+	return cmp.Or(e.await(ctx, func() error { return nil }), err)
+}
+
 func (e requestHost) Wait(ctx context.Context, signal <-chan struct{}) error {
 	return e.waitForSignal(ctx, signal)
 }

@@ -4,14 +4,12 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/apierror"
-	"github.com/rollcall/rollcall/internal/directory"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -99,21 +97,6 @@ func (s adminService) ListDenials(ctx context.Context, _ *pb.ListDenialsRequest)
 	return &pb.ListDenialsResponse{Denials: denials}, err
 }
 
-func (s adminService) GetDirectory(context.Context, *pb.GetDirectoryRequest) (*pb.GetDirectoryResponse, error) {
-	return &pb.GetDirectoryResponse{Directory: s.Directory.Get().Encode()}, nil
-}
-
-func (s adminService) PublishDirectory(_ context.Context, request *pb.PublishDirectoryRequest) (*pb.PublishDirectoryResponse, error) {
-	err := s.Directory.Install(request.Directory)
-	if errors.Is(err, directory.ErrMalformed) || errors.Is(err, directory.ErrBadSignature) || errors.Is(err, directory.ErrOutdated) {
-		err = apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
-	}
-	if saveError := s.Directory.GetSaveError(); err == nil && saveError != nil {
-		err = apierror.New(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, "%v", saveError)
-	}
-	return &pb.PublishDirectoryResponse{Version: s.Directory.Get().GetVersion()}, err
-}
-
 func (s adminService) DiagnosePeer(ctx context.Context, request *pb.DiagnosePeerRequest) (*pb.DiagnosePeerResponse, error) {
 	current, err := s.getRun()
 	if err != nil {
@@ -123,8 +106,12 @@ func (s adminService) DiagnosePeer(ctx context.Context, request *pb.DiagnosePeer
 }
 
 func (s adminService) CreateBackup(_ context.Context, _ *pb.CreateBackupRequest, stream *connect.ServerStream[pb.CreateBackupResponse]) error {
-	current, err := s.getRun()
+	current, err := s.getReadyRun()
 	if err != nil {
+		return err
+	}
+	// The store of a deposed leader lacks the writes of its successor.
+	if err := current.store.Confirm(); err != nil {
 		return err
 	}
 	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ func (s adminService) RemoveNode(ctx context.Context, request *pb.RemoveNodeRequ
 	}
 	switch err := local.RemoveNode(ctx, strings.TrimSpace(request.Address)); {
 	case errors.Is(err, node.ErrNotRemovable):
-		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
+		return nil, cmp.Or(s.confirmLeadership(), apierror.WrapInvalidArgument(err))
 	case err != nil:
 		return nil, errNoLeader
 	}

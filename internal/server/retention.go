@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -34,19 +35,23 @@ func (s *server) checkRetention() *pb.HealthCheck {
 	return newHealthCheck("retention", nil, fmt.Sprintf("stays are deleted after %d days", dayCount))
 }
 
-// readStore runs a long read of a ready server's store, outside the engine.
-func (s *server) readStore(read func(*run) error) error {
+// getReadyRun returns the present run if it has recovered its store.
+func (s *server) getReadyRun() (*run, error) {
 	current, err := s.getRun()
+	if err != nil {
+		return nil, err
+	}
+	return current, current.engine.CheckReady()
+}
+
+// readStore runs a long read of a ready server's store, outside the engine. It returns once what read saw is durable.
+func (s *server) readStore(read func(*run) error) error {
+	current, err := s.getReadyRun()
 	if err != nil {
 		return err
 	}
-	if err := current.engine.CheckReady(); err != nil {
-		return err
-	}
-	if err := current.store.RunRead(func() error { return read(current) }); err != nil {
-		return err
-	}
-	return current.store.Sync()
+	err = current.store.RunRead(func() error { return read(current) })
+	return cmp.Or(current.store.Sync(), err)
 }
 
 func listLoginIDs(typedID string) ([]string, error) {

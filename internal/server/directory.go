@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/directory"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The directory is not in the store, so a server of one node answers these requests in every state. Neither needs a ready
+// server, which may be waiting for a mirror whose address has changed.
+
+func (s adminService) GetDirectory(ctx context.Context, _ *pb.GetDirectoryRequest) (*pb.GetDirectoryResponse, error) {
+	current, err := s.confirmDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.GetDirectoryResponse{Directory: current.Encode()}, nil
+}
+
+func (s adminService) PublishDirectory(ctx context.Context, request *pb.PublishDirectoryRequest) (*pb.PublishDirectoryResponse, error) {
+	if err := s.confirmLeadership(); err != nil {
+		return nil, err
+	}
+	err := s.Directory.Install(request.Directory)
+	if errors.Is(err, directory.ErrMalformed) || errors.Is(err, directory.ErrBadSignature) || errors.Is(err, directory.ErrOutdated) {
+		err = apierror.WrapInvalidArgument(err)
+	}
+	if saveError := s.Directory.GetSaveError(); err == nil && saveError != nil {
+		err = apierror.New(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, "%v", saveError)
+	}
+	if err != nil {
+		return nil, err
+	}
+	current, err := s.confirmDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.PublishDirectoryResponse{Version: current.GetVersion()}, nil
+}
+
+// confirmLeadership fails on a server of several nodes, unless a majority confirms that this node leads.
+func (s *server) confirmLeadership() error {
+	if s.nodes == nil {
+		return nil
+	}
+	current, err := s.getRun()
+	if err != nil {
+		return err
+	}
+	return current.leadership.Confirm()
+}
+
+// confirmDirectory returns the directory that a majority of the nodes have.
+func (s *server) confirmDirectory(ctx context.Context) (*directory.Directory, error) {
+	if s.nodes == nil {
+		return s.Directory.Get(), nil
+	}
+	current, err := s.getRun()
+	if err != nil {
+		return nil, err
+	}
+	return current.leadership.ConfirmDirectory(ctx)
+}
