@@ -38,6 +38,33 @@ func (e *Engine) Replay(payloads ...[]byte) error {
 	return nil
 }
 
+// Recommit replays records that only another node of this server has, and appends them to the log. It returns when
+// they are durable.
+func (e *Engine) Recommit(ctx context.Context, payloads [][]byte) error {
+	records := make([]replayedRecord, len(payloads))
+	for index, payload := range payloads {
+		var err error
+		if records[index], err = decodeRecord(payload); err != nil {
+			return fmt.Errorf("decode log record: %w", err)
+		}
+		records[index].ProtoReflect().SetUnknown(nil) // The end of a snapshot is valid only in its own segment.
+	}
+	return e.await(ctx, func() error {
+		if err := e.requireReady(); err != nil {
+			return err
+		}
+		for ; len(records) > 0; records = records[1:] {
+			if err := e.runTurn(func() error { return e.applyRecord(records[0]) }); err != nil {
+				return err
+			}
+			e.getWrites() // The pipeline applies a record only with a batch.
+			proto.Merge(e.getLogRecord(proto.Size(records[0].LogRecord)), records[0].LogRecord)
+			e.applyWrites()
+		}
+		return e.err
+	})
+}
+
 // decodeRecord checks no signature, because the record was sealed under this server's secret.
 func decodeRecord(payload []byte) (replayedRecord, error) {
 	record := replayedRecord{LogRecord: &pb.LogRecord{}}

@@ -22,8 +22,8 @@ import (
 //
 // After guardTimeout without a leader it proceeds with the nodes that it can reach. Its vote is then unverified,
 // and a leader elected with it replays the mirrors first. That leader may lack committed entries, so a node that
-// has such an entry starts again from a copy of the leader's store. A node with a new ID has forgotten nothing,
-// and starts at step 3.
+// has such an entry keeps its records for a replay (orphans.go), and starts again from a copy of the leader's
+// store. A node with a new ID has forgotten nothing, and starts at step 3.
 type guard struct {
 	// floor is the last entry of the longest log in those reports.
 	floor *pb.LogPosition
@@ -116,11 +116,15 @@ func (n *Node) rejoinGroup() error {
 	return n.startRaft()
 }
 
-func (n *Node) advanceGuard() {
+func (n *Node) advanceGuard() error {
 	g := &n.guard
 	if g.floor != nil && n.hasGuardTimedOut() && n.hasEnoughReports() {
-		_, g.floor = n.summarizeReports()
-		g.isFloorVerified = false
+		_, reachable := n.summarizeReports()
+		if comparePositions(reachable, g.floor) < 0 {
+			// The node with the longest log is gone, so the next election may lack committed entries.
+			return n.rejoinGroup()
+		}
+		g.floor, g.isFloorVerified = reachable, false
 	}
 	if comparePositions(n.log.getLastEntry(), g.floor) >= 0 {
 		g.floor, g.isVerified, g.isFloorVerified = nil, g.isVerified || g.isFloorVerified, false
@@ -133,6 +137,7 @@ func (n *Node) advanceGuard() {
 	if g.verifiedIndex != 0 && n.group.Applied.Index >= g.verifiedIndex && n.leadership == nil {
 		g.isVerified, g.verifiedIndex = true, 0
 	}
+	return nil
 }
 
 // isFirstCandidate reports whether there is no leader, and this node is the best to become it. Only that node skips Raft's random
@@ -192,12 +197,17 @@ func (n *Node) contradictsLeader(message *raftpb.Message, acknowledged *pb.LogPo
 
 // leaveGroup discards the node's Raft state, so that it joins again like a node with an empty disk. That is not
 // saved: after a restart the node finds the contradiction again.
-func (n *Node) leaveGroup() {
-	n.options.Logger.Warn("the leader was elected without entries that this node has committed, and restores them from the mirrors; copying its store")
+func (n *Node) leaveGroup() error {
+	n.options.Logger.Warn("the leader was elected without entries that this node has committed; copying its store, and sending it their records")
+	batch := n.options.Store.NewBatch()
+	if err := n.keepOrphanedEntries(batch, n.group.Applied.Index+1, func(uint64) bool { return true }); err != nil {
+		return err
+	}
 	n.endLeadership()
 	n.guard.clearVerification()
 	n.raft = nil
 	n.log.state, n.group = newEmptyState()
+	return n.options.Store.Apply(batch)
 }
 
 // mayCampaign reports whether the node may stand for election. It and mayHandle implement step 3 of the guard.

@@ -207,7 +207,9 @@ func (n *Node) tick() error {
 		return err
 	}
 	if n.raft != nil {
-		n.advanceGuard()
+		if err := n.advanceGuard(); err != nil {
+			return err
+		}
 		// A stopping leader whose transfer has failed sends no heartbeat, so that the others hold an election.
 		if n.mayCampaign() || n.getLeadership() != nil {
 			n.raft.Tick()

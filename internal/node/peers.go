@@ -201,10 +201,9 @@ func (n *Node) readMessages(accepted net.Conn) {
 				n.replaceAcceptedStream(p, accepted)
 			}
 			if p != nil && p.accepted == accepted {
-				n.handleMessage(p, message, decoded)
-			} else {
-				accepted.Close()
+				return n.handleMessage(p, message, decoded)
 			}
+			accepted.Close()
 			return nil
 		})
 	}
@@ -220,23 +219,23 @@ func (n *Node) replaceAcceptedStream(p *peer, accepted net.Conn) {
 	p.accepted = accepted
 }
 
-func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.Message) {
+func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.Message) error {
 	p.heardAt = n.now
 	if report := message.GetReport(); report != nil {
 		p.report, p.groupID, p.isVerified = report, message.GroupId, message.IsVerified
 		if report.IsLeader {
 			n.publishStatus()
 		}
-		return
+		return nil
 	}
 	if n.raft == nil || message.GroupId != n.log.state.GroupId {
-		return
+		return nil
 	}
 	if lost := message.GetLost(); lost != nil {
 		if l := n.getLeadership(); l != nil && l.term == lost.Term && n.getProgress(p.report.GetNodeId()).Match >= lost.Index {
 			p.lostTerm = lost.Term
 		}
-		return
+		return nil
 	}
 	if isFromLeader(decoded) && decoded.GetTo() == n.log.state.NodeId && decoded.GetTerm() >= n.raft.BasicStatus().GetTerm() {
 		n.guard.lastLeaderContactAt, n.guard.hasHeardLeader = n.now, true
@@ -244,8 +243,7 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 			n.guard.clearVerification()
 		}
 		if n.contradictsLeader(decoded, message.Acknowledged) {
-			n.leaveGroup()
-			return
+			return n.leaveGroup()
 		}
 		// Raft would commit entries that this node has lost, or panic.
 		if !n.log.hasEntry(message.Acknowledged) {
@@ -253,7 +251,7 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 				answer.Body = &pb.NodeMessage_Lost{Lost: &pb.LogPosition{Term: decoded.GetTerm(), Index: message.Acknowledged.Index}}
 				p.writer.Send(answer)
 			}
-			return
+			return nil
 		}
 	}
 	if decoded.GetType() == raftpb.MsgVoteResp && !decoded.GetReject() && !message.IsVerified && n.raft.BasicStatus().RaftState == raft.StateCandidate {
@@ -262,6 +260,7 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 	if decoded.GetType() != raftpb.MsgSnap {
 		n.stepRaft(decoded)
 	}
+	return nil
 }
 
 func (n *Node) stepRaft(message *raftpb.Message) {

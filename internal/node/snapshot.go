@@ -78,7 +78,7 @@ func (n *Node) receiveSnapshot(accepted net.Conn) {
 		switch {
 		case n.raft == nil || header.GroupId != n.log.state.GroupId:
 		case message.GetTerm() >= n.raft.BasicStatus().GetTerm() && n.contradictsLeader(message, nil):
-			n.leaveGroup()
+			return n.leaveGroup()
 		default:
 			n.stepRaft(message)
 		}
@@ -98,7 +98,10 @@ func (n *Node) installSnapshot(batch *store.Batch) error {
 	if n.staged == nil {
 		return errors.New("install a snapshot: it has no rows")
 	}
-	err := n.staged.Install()
+	err := n.keepOrphanedRecords()
+	if err == nil {
+		err = n.staged.Install()
+	}
 	if err == nil {
 		_, n.group, err = readState(n.options.Store)
 	}

@@ -108,6 +108,8 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 		return err
 	})
 	group.Go(func() error { return s.serveTerms(ctx, local, opened) })
+	group.Go(func() error { s.returnOrphanedRecords(ctx, opened); return nil })
+	group.Go(func() error { s.serveOrphanedRuns(ctx); return nil })
 	group.Go(func() error { s.watchMajority(ctx, local); return nil })
 	return group.Wait()
 }

@@ -148,6 +148,10 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 		return r.engine.Run(ctx)
 	})
 	group.Go(func() error { return s.runRetention(ctx, r) })
+	if r.leadership == nil {
+		// A detached node may still have some.
+		group.Go(func() error { s.returnOrphanedRecords(ctx, r.store); return nil })
+	}
 	group.Go(func() error {
 		err := r.mirror.Run(ctx)
 		if errors.Is(err, mirror.ErrNoMirror) {

@@ -79,12 +79,14 @@ type Import struct {
 	store     *Store
 	directory string
 	paths     []string
+	// recordCounts has the length of each segment of the own log, by incarnation.
+	recordCounts map[string]uint64
 }
 
 // StageImport reads the output of Export.WriteRows. The caller must Discard the result, after Install too.
 func (s *Store) StageImport(input *bufio.Reader) (*Import, error) {
 	fileSystem := s.options.FS
-	staged := &Import{store: s, directory: fileSystem.PathJoin(s.options.Directory, checkpointDirectory, rand.Text())}
+	staged := &Import{store: s, directory: fileSystem.PathJoin(s.options.Directory, checkpointDirectory, rand.Text()), recordCounts: map[string]uint64{}}
 	err := fileSystem.MkdirAll(staged.directory, 0o700)
 	if err == nil {
 		err = staged.readRows(input)
@@ -119,6 +121,7 @@ func (i *Import) readRows(input *bufio.Reader) (err error) {
 			table, err = i.createTable()
 		}
 		if err == nil {
+			i.observeRow(key, value)
 			err = table.Set(key, value)
 		}
 		if err == nil && table.Raw().EstimatedSize() >= maxImportedTableSize {

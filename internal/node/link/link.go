@@ -37,9 +37,11 @@ const (
 	PurposePeer Purpose = "rollcall-node-peer/1"
 	// PurposeAPI passes HTTP requests on to the leader.
 	PurposeAPI Purpose = "rollcall-node-api/1"
+	// PurposeOrphans passes records of the mirrored log to a leader that was elected without them.
+	PurposeOrphans Purpose = "rollcall-node-orphans/1"
 )
 
-var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, purposeSpare}
+var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, PurposeOrphans, purposeSpare}
 
 const (
 	// handshakeTimeout bounds a dial, and the wait of an accepted connection for its listener.

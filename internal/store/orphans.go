@@ -1,0 +1,90 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// An orphaned record is a record of the own log that this node had and its leader lacks. It belongs to this node
+// alone, so it outlasts a copy of the leader's store.
+const orphanPrefix = "N/orphan/" // incarnation, index: a sealed record
+
+// orphanPageSize ends a run of ReadOrphanedRun.
+const orphanPageSize = 256 << 10
+
+var ownSummaryPrefix = encodeLogKey(logSummaryPrefix, OwnLog, nil)
+
+func encodeOrphanKey(incarnation []byte, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte(orphanPrefix), incarnation...), index)
+}
+
+// PutOrphanedEntry keeps the own log's records that an entry from Overlay.TakeEntries writes.
+func (b *Batch) PutOrphanedEntry(entry []byte) error {
+	prefix := encodeLogKey(logRecordPrefix, OwnLog, nil)
+	for reader := batchrepr.Read(entry); ; {
+		kind, key, value, hasWrite, err := reader.Next()
+		if !hasWrite {
+			return err
+		}
+		if suffix, isRecord := bytes.CutPrefix(key, prefix); isRecord && kind == pebble.InternalKeyKindSet {
+			b.putRow(append([]byte(orphanPrefix), suffix...), value)
+		}
+	}
+}
+
+// observeRow notes the record count of each segment of the own log in the transfer.
+func (i *Import) observeRow(key, value []byte) {
+	if incarnation, isOwn := bytes.CutPrefix(key, ownSummaryPrefix); isOwn && len(value) >= 8 {
+		i.recordCounts[string(incarnation)] = binary.BigEndian.Uint64(value)
+	}
+}
+
+// SaveOrphanedRecords durably keeps the own log's records that Install would remove.
+func (i *Import) SaveOrphanedRecords() error {
+	logs, err := i.store.ListLogs()
+	if err != nil {
+		return err
+	}
+	for _, segment := range logs[OwnLog].Segments {
+		for index := i.recordCounts[string(segment.Incarnation[:])]; index < segment.RecordCount; index++ {
+			record, err := i.store.getRow(encodeLogRecordKey(OwnLog, segment.Incarnation, index))
+			if err != nil {
+				return err
+			}
+			batch := i.store.NewBatch()
+			batch.putRow(encodeOrphanKey(segment.Incarnation[:], index), record)
+			if err := i.store.Apply(batch); err != nil {
+				return err
+			}
+		}
+	}
+	return i.store.Sync()
+}
+
+// ReadOrphanedRun returns the first consecutive orphaned records, or nil if there are none.
+func (s *Store) ReadOrphanedRun() (run *pb.MirrorRun, err error) {
+	prefix, size := []byte(orphanPrefix), 0
+	err = s.scanRows(prefix, prefix, func(key, record []byte) (bool, error) {
+		incarnation, index := key[len(prefix):][:len(event.Incarnation{})], binary.BigEndian.Uint64(key[len(key)-8:])
+		if run == nil {
+			run = &pb.MirrorRun{Incarnation: bytes.Clone(incarnation), FirstIndex: index}
+		}
+		if !bytes.Equal(incarnation, run.Incarnation) || index != run.FirstIndex+uint64(len(run.Records)) {
+			return false, nil
+		}
+		run.Records, size = append(run.Records, bytes.Clone(record)), size+len(record)
+		return size < orphanPageSize, nil
+	})
+	return run, err
+}
+
+// DeleteOrphanedRun deletes a result of ReadOrphanedRun.
+func (b *Batch) DeleteOrphanedRun(run *pb.MirrorRun) {
+	_ = b.batch.DeleteRange(encodeOrphanKey(run.Incarnation, run.FirstIndex), encodeOrphanKey(run.Incarnation, run.FirstIndex+uint64(len(run.Records))), nil)
+}
