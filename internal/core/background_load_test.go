@@ -234,7 +234,7 @@ func TestStartDoesNotWaitForASlowLoad(t *testing.T) {
 	})
 }
 
-func TestIdleRoomAnswersAtTheEndOfItsLoadWithoutItsPeers(t *testing.T) {
+func TestIdleRoomAnswersOnceItsPeersHaveAnsweredOrTimedOut(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		a := f.servers["a"]
 		roomID, devices := f.startCall([]string{"b", "a"})
@@ -242,12 +242,16 @@ func TestIdleRoomAnswersAtTheEndOfItsLoadWithoutItsPeers(t *testing.T) {
 		for _, device := range devices {
 			device.leave()
 		}
-		time.Sleep(3 * idleTimeout)
-		f.muteServer("b")
-		loadedCount, startedAt := a.engine.GetStatus().LoadedRoomCount, time.Now()
-		must(a.engine.GetRoom(context.Background(), roomID, "@u:a"))
-		if elapsed := time.Since(startedAt); loadedCount != 0 || elapsed >= linkDelay {
-			t.Errorf("the request took %v with %d loaded rooms, expected less than %v with 0", elapsed, loadedCount, linkDelay)
+		for _, expected := range []time.Duration{2 * linkDelay, limits.RecoveryTimeout} {
+			time.Sleep(3 * idleTimeout)
+			if expected == limits.RecoveryTimeout {
+				f.muteServer("b")
+			}
+			loadedCount, startedAt := a.engine.GetStatus().LoadedRoomCount, time.Now()
+			must(a.engine.GetRoom(context.Background(), roomID, "@u:a"))
+			if elapsed := time.Since(startedAt); loadedCount != 0 || elapsed < expected || elapsed > expected+tickInterval {
+				t.Errorf("the request took %v with %d loaded rooms, expected %v and at most one tick more with 0", elapsed, loadedCount, expected)
+			}
 		}
 	})
 }

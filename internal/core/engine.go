@@ -306,5 +306,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 		r.control.SearchProofs()
 		e.applyGraphUpdate(r)
 	}
-	return e.advanceRoomCatchUp(r) || isBehind
+	isCatchingUp := e.advanceRoomCatchUp(r)
+	return e.advanceRosterCatchUp(r) || isCatchingUp || isBehind
 }

@@ -30,12 +30,14 @@ type roomLoad struct {
 	isPartOfStart bool
 }
 
-// roomCatchUp is the time after a background load or a replay in which the resolved state may lack a ban. The room
+// roomCatchUp is the time after a load or a replay in which the resolved state may lack a ban. The room
 // then gives no device a snapshot, and so no key, and answers no API request.
 type roomCatchUp struct {
 	startedAt clock.Time
 	// awaitsPeers repeats the server's catch-up for a room that missed it.
 	awaitsPeers bool
+	// awaitsControlEvents is set for a room that was idle, since only loaded rooms are compared when a link comes up.
+	awaitsControlEvents bool
 }
 
 // findRoom returns a room, which it loads if needed, or nil if the store has none of its events. The
@@ -61,7 +63,11 @@ func (e *Engine) findRoom(roomID string) (*room, error) {
 		return nil, nil
 	}
 	e.getWrites().SetRoomActive(roomID, true)
-	return e.addRoom(roomID, stored, control), nil
+	loaded := e.addRoom(roomID, stored, control)
+	if e.recovery.HasReplayed() {
+		e.startIdleRoomCatchUp(loaded)
+	}
+	return loaded, nil
 }
 
 // ensureRoom is findRoom, but adds an empty room for an unknown ID.
@@ -88,6 +94,7 @@ func (e *Engine) finishLoad(load *roomLoad, r *room) {
 	if e.recovery.HasReplayed() {
 		e.replication.AskFormerServers(r.Room)
 		e.startRoomCatchUp(r).awaitsPeers = load.isPartOfStart
+		e.startIdleRoomCatchUp(r)
 	}
 	e.calls.FinishLoad(r.call)
 	e.resumeWaiting(r.ID)
@@ -104,6 +111,19 @@ func (e *Engine) startRoomCatchUp(r *room) *roomCatchUp {
 	return r.catchUp
 }
 
+// startIdleRoomCatchUp makes requests wait until the room's other participants have been heard.
+func (e *Engine) startIdleRoomCatchUp(r *room) {
+	if r.MayLackControlEvents(0) {
+		e.startRoomCatchUp(r).awaitsControlEvents = true
+		e.startRosterCatchUp(r)
+	}
+}
+
+// isAwaitingControlEvents reports whether the room admits no user, because a peer may have a ban that it lacks.
+func (r *room) isAwaitingControlEvents() bool {
+	return r.catchUp != nil && r.catchUp.awaitsControlEvents
+}
+
 func (r *room) hasPendingReplay() bool { return r.catchUp != nil && r.control.HasPendingReplay() }
 
 // advanceRoomCatchUp reports whether the room still waits.
@@ -116,8 +136,11 @@ func (e *Engine) advanceRoomCatchUp(r *room) bool {
 		(r.catchUp.awaitsPeers && r.IsCatchingUp(elapsed)) {
 		return true
 	}
+	if r.catchUp.awaitsControlEvents && (r.MayLackControlEvents(elapsed) || elapsed < limits.RecoveryTimeout && r.control.HasWork()) {
+		return true
+	}
 	r.catchUp = nil
-	e.markDirty(r)
+	e.replication.HandleGraphChange(r.Room)
 	e.resumeWaiting(r.ID)
 	return r.catchUp != nil
 }

@@ -147,6 +147,9 @@ func (e *Engine) handleSummary(p *peer, r *room, input inbound.Input, summary in
 		e.dropProvisionalRanges(r, e.ensureOrigin(r, p.Name), summary.WatermarksByOrigin[p.Name])
 	}
 	e.replication.HandleSummary(p.Peer, r.getReplication(), input.Message.RoomId, summary.RoomSummary, summary.WatermarksByOrigin, input.Dating)
+	if r != nil && r.isAwaitingControlEvents() {
+		e.advanceRoomCatchUp(r)
+	}
 }
 
 // applyOriginInput applies an input about the part o of its sender in r.

@@ -30,6 +30,7 @@ func (e *Engine) executeReplication(ready *replication.Ready) {
 		r := e.rooms[result.Room.ID]
 		if result.Err == nil {
 			e.joiningRooms[r] = struct{}{}
+			e.startRosterCatchUp(r)
 		}
 		for _, request := range result.Requests {
 			request.(residentRequest)(r, result.Err)
@@ -51,6 +52,8 @@ func (e *Engine) withResidentRoom(roomID, userID string, resume residentRequest)
 		err = r.getState().CheckVersion()
 	}
 	switch {
+	case err == nil && r.isAwaitingControlEvents():
+		resume(r, newBusyError(roomID))
 	case err != nil || r.IsResident():
 		resume(r, err)
 	case r.hasPendingReplay():
@@ -126,7 +129,7 @@ func (h roomHistory) HasMissingParents() bool           { return h.room.control.
 func (h roomHistory) IsResolving() bool                 { return h.room.control.HasWork() }
 
 func (h roomHistory) IsStateIncomplete() bool {
-	return h.room.checkIdle() != nil || h.room.hasPendingReplay()
+	return h.room.checkIdle() != nil || h.room.hasPendingReplay() || h.room.isAwaitingControlEvents()
 }
 
 func (h roomHistory) ListMissingParents(serverName string, countLimit int) [][]byte {

@@ -308,6 +308,11 @@ func TestIdleRoomIsUnloadedAndServedAgain(t *testing.T) {
 			}
 		}
 		returned := []*testDevice{f.servers["b"].join("u", roomID), nil}
+		// The join waits for exactly one round trip to a, which may have a ban.
+		time.Sleep(2*linkDelay - time.Millisecond)
+		f.expectRoster(roomID, abc[:2])
+		time.Sleep(time.Millisecond)
+		f.expectRoster(roomID, abc[1:2], "@u:b")
 		time.Sleep(2 * linkDelay)
 		f.expectRoster(roomID, abc[:2], "@u:b")
 		returned[1] = f.servers["a"].join("u", roomID)

@@ -27,6 +27,8 @@ type room struct {
 
 	// catchUp is nil unless a load or a replay may have left a ban unapplied.
 	catchUp *roomCatchUp
+	// rosterCatchUpStartedAt is zero unless the room has just been loaded or entered, and its roster may be incomplete.
+	rosterCatchUpStartedAt clock.Time
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
 	awaitingRevocation []string
 	// isPublished is set once a seal has told the edges of the roster.
@@ -62,12 +64,16 @@ func (e *Engine) markAllDirty() {
 }
 
 // getExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because
-// its peers no longer tell it of leaves.
+// its peers no longer tell it of leaves. Their members have not left, so that reason is not final.
 func (r *room) getExclusion(entry *roster.Entry) pb.LeaveReason {
-	if !r.Own.IsParticipant || r.getState().GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+	if r.getState().GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	}
-	return r.control.GetExclusion(entry.UserID, entry.ID)
+	reason := r.control.GetExclusion(entry.UserID, entry.ID)
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !r.Own.IsParticipant {
+		return pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
+	}
+	return reason
 }
 
 // isCreated reports whether the server has the room's create event.

@@ -185,16 +185,21 @@ func (f *fixture) verifyCall(members ...*device) func() error {
 	return func() error { return errors.Join(f.verifyRosters(members...), verifyMedia(members, members)) }
 }
 
-func (f *fixture) listEvents(server int, _ string) (events []*pb.HistoryEvent) {
+func (f *fixture) listEvents(server int, _ string) []*pb.HistoryEvent {
 	f.Helper()
+	events, err := f.readHistory(server)
+	f.requireNoError(err)
+	return events
+}
+
+func (f *fixture) readHistory(server int) (events []*pb.HistoryEvent, err error) {
 	endpoint := f.GetEndpoint(server)
 	admin := rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: endpoint.AdminToken}, endpoint.URL)
 	for request := (&pb.ListEventsRequest{RoomId: f.roomID}); ; {
 		page, err := admin.ListRoomEvents(f.Context(), request)
-		f.requireNoError(err)
 		events = append(events, page.GetEvents()...)
 		if request.PageToken = page.GetNextPageToken(); len(request.PageToken) == 0 {
-			return events
+			return events, err
 		}
 	}
 }

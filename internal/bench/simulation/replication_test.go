@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -116,10 +118,14 @@ func TestHealConvergesAheadOfHistoryWithoutActivity(t *testing.T) {
 		f.Network.HealAll()
 		f.waitUntil(10*time.Second, f.verifyCall(a, b, joiner))
 		eventCount := len(f.listEvents(serverA, creatorName))
-		if len(f.listEvents(serverB, "b")) >= eventCount {
-			f.Fatal("expected the history to be still on its way")
-		}
+		var historyErr error
+		var reader sync.WaitGroup
+		reader.Go(func() { _, historyErr = f.readHistory(serverB) })
 		f.requireThroughout(2*time.Minute, f.verifyCall(a, b, joiner))
+		reader.Wait()
+		if historyErr == nil || !strings.Contains(historyErr.Error(), "is incomplete") {
+			f.Fatalf("reading the history after the heal returned %v, expected it to be still on its way", historyErr)
+		}
 		if actual := len(f.listEvents(serverB, "b")); actual != eventCount {
 			f.Errorf("server B has %d events, expected %d", actual, eventCount)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -66,8 +67,8 @@ type bootstrap struct {
 	// userID is the user on whose behalf servers are asked.
 	userID  string
 	servers map[*Peer]*bootstrapServer
-	// target is the watermarks of the first answer, or nil.
-	target     map[string][]stream.Watermark
+	// hasAnswer is set while the events of an answer are being fetched or resolved.
+	hasAnswer  bool
 	announceAt clock.Time
 	// isAnnouncing is set once every server of the directory is in servers.
 	isAnnouncing bool
@@ -86,6 +87,9 @@ type bootstrapServer struct {
 	// announcedEpoch is the linkEpoch of the link that carried the announcement, or 0.
 	announcedEpoch uint32
 	isAbsent       bool
+	// hasReplied is set once the server has answered or refused, and target is the watermarks of its last answer, or nil.
+	hasReplied bool
+	target     map[string][]stream.Watermark
 }
 
 // getUserFor returns the user to name in summaries to remote, or "". The bootstrap may be nil.
@@ -109,17 +113,26 @@ func (m *Machine) BootstrapRoom(r *Room, userID string, request any) {
 		if creator := event.GetServerName(r.ID); m.options.Directory.IsActive(creator) {
 			m.EnsureOrigin(r, creator)
 		}
-		for _, remote := range r.ListRemoteOrigins() {
-			if name := remote.Peer.Name; (remote.IsParticipant || name == event.GetServerName(r.ID)) && m.options.Directory.IsActive(name) {
-				m.askServer(r, remote.Peer)
-			}
-		}
+		m.askKnownServers(r)
 		if len(r.bootstrap.servers) == 0 {
 			r.bootstrap.announceAt = m.now
 		}
 		m.scheduleTick(r)
 	}
 	r.bootstrap.waiters = append(r.bootstrap.waiters, bootstrapWaiter{userID: userID, timeoutAt: m.now.Add(BootstrapTimeout), request: request})
+}
+
+// askKnownServers asks the servers that the copy names and that have not been asked: the creator's, the participants,
+// and in an empty room every server that may have entered it.
+func (m *Machine) askKnownServers(r *Room) {
+	isEmpty := r.isEmpty()
+	for _, remote := range r.ListRemoteOrigins() {
+		name, server := remote.Peer.Name, r.bootstrap.servers[remote.Peer]
+		isKnown := remote.IsParticipant || name == event.GetServerName(r.ID) || isEmpty && remote.mayHaveEntered()
+		if isKnown && m.options.Directory.IsActive(name) && (server == nil || !server.isAsked && !server.hasReplied) {
+			m.askServer(r, remote.Peer)
+		}
+	}
 }
 
 func (m *Machine) ensureBootstrapServer(r *Room, p *Peer) *bootstrapServer {
@@ -145,12 +158,19 @@ func (m *Machine) admitGuest(guest *Origin, userID string) {
 		return
 	}
 	err := newNotResidentError(m.self.Name)
-	if r.IsResident() {
+	// The guest compares an empty room with its other former servers itself.
+	if r.Own.IsParticipant || r.isEmpty() {
 		err = r.history.AuthorizeJoin(userID)
 		if err == nil {
 			guest.guestUntil = m.now.Add(guestDuration)
 			return
 		}
+	}
+	if !r.Own.IsParticipant && guest.wasAdmitted() && guest.request != nil {
+		// Either copy may be the newer one, so the guest judges the user by both.
+		err = newNotResidentError(m.self.Name)
+		m.sendControlEvents(guest, guest.request.watermarks)
+		m.sendFinalSummary(guest, true, false)
 	}
 	guest.request, guest.isPushing, guest.guestUntil = nil, false, 0
 	m.sendRefusal(guest.Peer, r.ID, userID, err)
@@ -184,30 +204,72 @@ func (m *Machine) observeBootstrapSummary(sender *Origin, watermarks map[string]
 			m.endBootstrap(r)
 		}
 	case isAnswer && r.bootstrap.getUserFor(sender) != "":
-		r.bootstrap.target = watermarks
+		server := r.bootstrap.servers[sender.Peer]
+		server.hasReplied, server.target = true, watermarks
 		m.checkBootstrap(r)
 	}
 }
 
-// checkBootstrap answers the waiters once the control graph has reached the resident's watermarks.
+// checkBootstrap answers the waiters once the control graph has reached the watermarks of a participant. An empty
+// room has none, and any of its former servers may have entered it again, so all of those must have replied.
 func (m *Machine) checkBootstrap(r *Room) BootstrapProgress {
 	state := r.bootstrap
-	if state == nil || state.target == nil {
+	if state == nil || state.phase != bootstrapFetching {
 		return GraphIncomplete
 	}
-	for _, watermarks := range state.target {
+	var hasReachedAny, hasReachedParticipant, hasUnreached bool
+	for p, server := range state.servers {
+		if server.target != nil {
+			isReached := r.hasControlEvents(server.target)
+			hasReachedAny, hasUnreached = hasReachedAny || isReached, hasUnreached || !isReached
+			hasReachedParticipant = hasReachedParticipant || isReached && (r.Own.IsParticipant || r.FindOrigin(p.Name).IsParticipant)
+		}
+	}
+	state.hasAnswer = hasReachedAny || hasUnreached
+	if !hasReachedAny && !r.isEmpty() {
+		return GraphIncomplete
+	}
+	if progress := r.history.GetBootstrapProgress(state.userID, m.now >= state.waiters[0].timeoutAt); progress != GraphComplete {
+		return progress
+	}
+	if !hasReachedParticipant && (hasUnreached || !r.isEmpty() || len(m.listSilentServers(r)) > 0) {
+		state.hasAnswer = hasUnreached
+		m.askKnownServers(r)
+		return GraphIncomplete
+	}
+	state.phase, state.hasAnswer = bootstrapJoining, false
+	m.answerWaiters(r, nil, func(bootstrapWaiter) bool { return true })
+	return GraphComplete
+}
+
+// hasControlEvents reports whether the room has the control events up to target, except those that it refuses.
+func (r *Room) hasControlEvents(target map[string][]stream.Watermark) bool {
+	for _, watermarks := range target {
 		for _, watermark := range watermarks {
 			if watermark.Stream.Class == event.ClassControl && r.GetWatermark(watermark.Stream).Complete < watermark.Complete && !r.isRefused(watermark.Stream) {
-				return GraphIncomplete
+				return false
 			}
 		}
 	}
-	progress := r.history.GetBootstrapProgress(state.userID, m.now >= state.waiters[0].timeoutAt)
-	if progress == GraphComplete {
-		state.phase, state.target = bootstrapJoining, nil
-		m.answerWaiters(r, nil, func(bootstrapWaiter) bool { return true })
+	return true
+}
+
+// listSilentServers returns the servers that may have entered an empty room, and have not replied to its bootstrap.
+func (m *Machine) listSilentServers(r *Room) (names []string) {
+	for _, remote := range r.ListRemoteOrigins() {
+		if server := r.bootstrap.servers[remote.Peer]; remote.mayHaveEntered() && m.options.Directory.IsActive(remote.Peer.Name) && (server == nil || !server.hasReplied) {
+			names = append(names, remote.Peer.Name)
+		}
 	}
-	return progress
+	return names
+}
+
+func (m *Machine) newBootstrapTimeoutError(r *Room) error {
+	if names := m.listSilentServers(r); r.isEmpty() && len(names) > 0 {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, bootstrapRetryDelay,
+			"room %s is empty on server %s, and %s, which may have a newer copy, did not answer within %v", r.ID, m.self.Name, strings.Join(names, ", "), BootstrapTimeout)
+	}
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, bootstrapRetryDelay, "no server of room %s answered within %v", r.ID, BootstrapTimeout)
 }
 
 // ConfirmBootstrap reports that the joins of a BootstrapResult are in the resolved state, or have failed.
@@ -215,8 +277,14 @@ func (m *Machine) ConfirmBootstrap(r *Room) {
 	if !r.IsJoining() {
 		return
 	}
+	// The servers that answered from an empty copy would go on doing so.
+	for p, server := range r.bootstrap.servers {
+		if remote := r.FindOrigin(p.Name); r.Own.IsParticipant && server.hasReplied && !remote.IsParticipant && remote.mayHaveEntered() {
+			m.askForWatermarks(remote)
+		}
+	}
 	if !r.Own.IsParticipant || r.countParticipants() == 1 {
-		m.endBootstrap(r) // Nobody joined, or there is nobody to confirm it.
+		m.endBootstrap(r) // Nobody joined, or no participant can confirm it.
 		return
 	}
 	r.bootstrap.phase, r.bootstrap.announceAt = bootstrapConfirming, m.now.Add(announceInterval)
@@ -254,7 +322,8 @@ func (m *Machine) observeBootstrapRefusal(sender *Origin, refusal *pb.Error, ref
 		return
 	}
 	if refusal.GetCode() != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
-		*r.bootstrap.servers[sender.Peer] = bootstrapServer{isAbsent: true, announcedEpoch: sender.Peer.linkEpoch}
+		server := r.bootstrap.servers[sender.Peer]
+		server.isAsked, server.isAbsent, server.hasReplied, server.announcedEpoch = false, true, true, sender.Peer.linkEpoch
 		r.bootstrap.announceAt = m.now
 		return
 	}
@@ -288,13 +357,12 @@ func (m *Machine) advanceBootstrap(r *Room) bool {
 		return false
 	}
 	if state.phase == bootstrapFetching && m.now >= state.waiters[0].timeoutAt && progress != GraphBusy {
-		err := apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, bootstrapRetryDelay, "no server of room %s answered within %v", r.ID, BootstrapTimeout)
-		hasWaiters := m.failWaiters(r, err, func(waiter bootstrapWaiter) bool { return m.now >= waiter.timeoutAt })
+		hasWaiters := m.failWaiters(r, m.newBootstrapTimeoutError(r), func(waiter bootstrapWaiter) bool { return m.now >= waiter.timeoutAt })
 		if !hasWaiters {
 			return false
 		}
 	}
-	if m.now >= state.announceAt && state.target == nil {
+	if m.now >= state.announceAt && !state.hasAnswer {
 		m.startAnnouncing(r)
 	}
 	if !state.isAnnouncing {
@@ -309,7 +377,7 @@ func (m *Machine) advanceBootstrap(r *Room) bool {
 			m.SendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Announcement{Announcement: r.hash}})
 		}
 	}
-	if absentCount == len(state.servers) && state.phase == bootstrapFetching {
+	if absentCount == len(state.servers) && state.phase == bootstrapFetching && !state.hasAnswer && !r.isEmpty() {
 		return m.failWaiters(r, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no server of the federation is in room %s", r.ID), func(bootstrapWaiter) bool { return true })
 	}
 	return true

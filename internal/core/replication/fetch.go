@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -32,6 +31,8 @@ const (
 type historyOffer struct {
 	stream event.Stream
 	target uint64
+	// isBacklog is set if the peer's first summary or an answer named the events, which are therefore not in flight.
+	isBacklog bool
 	// isAudit is set when the peer holds other events under the same numbers. The whole stream is
 	// then fetched, from cursor on, so that both servers end up with the union.
 	isAudit bool
@@ -82,7 +83,7 @@ func (m *Machine) collectOffers(sender *Origin, watermarks map[string][]stream.W
 			}
 			if isAudit := ours.ConflictsWith(theirs); offerCount < maxOfferCount && (isAudit || ours.Complete < theirs.Complete) {
 				offerCount++
-				m.addOffer(sender, historyOffer{stream: theirs.Stream, target: theirs.Complete, isAudit: isAudit, conflict: theirs}, delay)
+				m.addOffer(sender, historyOffer{stream: theirs.Stream, target: theirs.Complete, isBacklog: isAnswer || !sender.hasSummary, isAudit: isAudit, conflict: theirs}, delay)
 			}
 		}
 	}
@@ -99,7 +100,7 @@ func (m *Machine) addOffer(sender *Origin, offer historyOffer, delay time.Durati
 		if offer.isAudit {
 			known.conflict = offer.conflict
 		}
-		known.target, known.isAudit = max(known.target, offer.target), known.isAudit || offer.isAudit
+		known.target, known.isAudit, known.isBacklog = max(known.target, offer.target), known.isAudit || offer.isAudit, known.isBacklog || offer.isBacklog
 	} else if len(sender.offers) < maxOfferCount {
 		sender.offers = append(sender.offers, offer)
 	}
@@ -201,15 +202,16 @@ func (m *Machine) FinishFetch(source *Origin, page []*event.Event) {
 // ServeHistory answers a history request on the history lane, where it delays no event and no key.
 func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Watermark, acceptsDeletions bool) {
 	r, page := reader.Room, &pb.EventBatch{}
-	if m.MayRead(reader) {
-		// A stream is skipped if its events cannot advance the reader's cursor, because they lie beyond this
-		// server's watermark or beyond a deletion that the reader does not support. They would displace those of
-		// other streams.
+	if mayRead := m.MayRead(reader); mayRead || reader.wasAdmitted() {
+		// A former server may read only control events. A stream is also skipped if its events cannot advance the
+		// reader's cursor, because they lie beyond this server's watermark or beyond a deletion that the reader does
+		// not support. They would displace those of other streams.
 		isUseless := func(cursor stream.Watermark) bool {
-			return r.GetWatermark(cursor.Stream).Complete <= cursor.Complete || !acceptsDeletions && r.hasDeletionAfter(cursor)
+			return !mayRead && cursor.Stream.Class != event.ClassControl ||
+				r.GetWatermark(cursor.Stream).Complete <= cursor.Complete || !acceptsDeletions && r.hasDeletionAfter(cursor)
 		}
 		page.Events = m.readEvents(reader, slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isUseless), MaxPageSize)
-		if acceptsDeletions {
+		if acceptsDeletions && mayRead {
 			page.Deletions = r.encodeDeletions(cursors)
 		}
 	}
@@ -229,18 +231,4 @@ func (m *Machine) IsAwaitingPeer(r *Room) bool {
 // IsOfferingOwnEvents reports whether the peer has events of this server that have yet to be fetched.
 func (o *Origin) IsOfferingOwnEvents() bool {
 	return slices.ContainsFunc(o.offers, func(offer historyOffer) bool { return offer.stream.Origin == o.Room.Own.Peer.Name })
-}
-
-// MaxCatchUpDuration replaces limits.RecoveryTimeout for a peer that has answered, and whose events are
-// still being fetched. It is within the 10 s of P3.
-const MaxCatchUpDuration = 8 * time.Second
-
-// IsCatchingUp reports whether a room that was loaded elapsed ago may still lack its peers' own events.
-func (r *Room) IsCatchingUp(elapsed time.Duration) bool {
-	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
-		if remote.hasStated {
-			return elapsed < MaxCatchUpDuration && !remote.isCovered() && !r.history.IsSuspended(remote.Peer.Name)
-		}
-		return elapsed < limits.RecoveryTimeout && (remote.IsParticipant || remote.isAwaitingWatermarks)
-	})
 }

@@ -131,7 +131,14 @@ func (m *Machine) HandleLinkDown(p *Peer) {
 	clear(p.awaitingRenewal)
 	for shared := range p.origins {
 		m.detachOrigin(shared)
+		mayHaveJoined := m.now < shared.guestUntil && !shared.Room.Own.IsParticipant
+		if len(shared.offers) > 0 {
+			shared.interruptedOffers = shared.offers
+		}
 		shared.exchange = exchange{}
+		if mayHaveJoined {
+			m.askForWatermarks(shared)
+		}
 	}
 }
 

@@ -50,29 +50,30 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 				m.sendEncodedToPeer(remote.Peer, push)
 			}
 		}
-		isAnswer := mayRead && remote.request != nil
+		isAnswer := remote.request != nil && (mayRead || remote.needsControlEvents)
 		if isAnswer {
 			m.sendControlEvents(remote, remote.request.watermarks)
+		}
+		if isAnswer && mayRead {
 			m.sendOwnEntries(remote, remote.request.watermarks[m.self.Name])
 			remote.request = nil
 		}
-		switch {
-		case remote.isPushing && !mayRead && enteringUserID == "":
-			remote.isPushing = false
-			m.sendRefusal(remote.Peer, r.ID, "", newNotResidentError(remote.Peer.Name))
-		case remote.isPushing && (isAnswer || remote.needsSummary || remote.needsAnswer):
+		switch isAskDue := remote.isAwaitingWatermarks && !remote.hasAskedForWatermarks; {
+		case !mayRead && enteringUserID == "":
+			if isAnswer || isAskDue {
+				m.sendFinalSummary(remote, isAnswer, isAskDue)
+			}
+			if isAnswer || isAskDue || remote.isPushing {
+				m.sendRefusal(remote.Peer, r.ID, "", newNotResidentError(remote.Peer.Name))
+			}
+			remote.isPushing, remote.hasAskedForWatermarks = false, remote.isAwaitingWatermarks
+		case isAnswer || remote.needsSummary || remote.needsAnswer:
 			if watermarks == nil {
 				watermarks = r.encodeWatermarks()
 			}
 			m.sendSummary(remote, &pb.RoomSummary{Marks: watermarks, IsAnswer: isAnswer, NeedsAnswer: remote.needsAnswer, EnteringUserId: enteringUserID})
-		case !remote.isPushing && remote.isAwaitingWatermarks && !remote.hasAskedForWatermarks:
-			// The refusal after the summary tells the peer that no pushes follow, so that it applies no renewal to
-			// this room.
-			remote.hasAskedForWatermarks = true
-			m.SendToPeer(remote.Peer, newSummaryMessage(r.ID, &pb.RoomSummary{Marks: r.encodeWatermarks(), NeedsAnswer: true}))
-			m.sendRefusal(remote.Peer, r.ID, "", newNotResidentError(remote.Peer.Name))
 		}
-		remote.needsSummary, remote.needsAnswer = false, false
+		remote.needsSummary, remote.needsAnswer, remote.needsControlEvents = false, false, false
 	}
 }
 
@@ -125,12 +126,19 @@ func listSigned(events []*event.Event) []*pb.SignedEvent {
 // sendControlEvents sends the control events, of any origin, that the peer's watermarks lack.
 func (m *Machine) sendControlEvents(recipient *Origin, watermarks map[string][]stream.Watermark) {
 	r := recipient.Room
+	events := m.readEvents(recipient, r.listControlCursors(recipient, watermarks), MaxAnswerSize)
+	if len(events) > 0 {
+		m.SendToPeer(recipient.Peer, NewEventsMessage(r.ID, &pb.EventBatch{Events: events}))
+	}
+}
+
+// listControlCursors returns the recipient's watermark in each control stream of which it lacks events.
+func (r *Room) listControlCursors(recipient *Origin, watermarks map[string][]stream.Watermark) (cursors []stream.Watermark) {
 	// The create event and the recipient's own events go first, so that a truncated answer still has them. A
 	// server that lost its disk needs them to accept the room.
 	getRank := func(o *Origin) int {
 		return slices.Index([]string{recipient.Peer.Name, event.GetServerName(r.ID)}, o.Peer.Name)
 	}
-	var cursors []stream.Watermark
 	for _, writer := range slices.SortedFunc(slices.Values(r.Origins), func(a, b *Origin) int { return cmp.Compare(getRank(b), getRank(a)) }) {
 		if r.history.IsSuspended(writer.Peer.Name) && len(watermarks[writer.Peer.Name]) > 0 {
 			// Skip a suspended origin's events. The recipient would refuse them, and fetches any that it needs
@@ -143,10 +151,7 @@ func (m *Machine) sendControlEvents(recipient *Origin, watermarks map[string][]s
 			}
 		}
 	}
-	events := m.readEvents(recipient, cursors, MaxAnswerSize)
-	if len(events) > 0 {
-		m.SendToPeer(recipient.Peer, NewEventsMessage(r.ID, &pb.EventBatch{Events: events}))
-	}
+	return cursors
 }
 
 // sendOwnEntries brings the peer up to date with this server's call entries, at a cost set by the

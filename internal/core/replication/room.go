@@ -51,8 +51,10 @@ type Origin struct {
 	forwarded *forwardedRenewal
 	// shownPrefixes has the memberships of this server that the peer showed after this run's start.
 	shownPrefixes map[uint64]bool
-	// isAwaitingWatermarks retains the link to a server that has left the room, until it sends a summary.
+	// isAwaitingWatermarks retains the link to a server outside the room; see former.go.
 	isAwaitingWatermarks bool
+	// interruptedOffers is the offers of the last link, until the peer's next summary.
+	interruptedOffers []historyOffer
 	exchange
 }
 
@@ -65,16 +67,23 @@ type exchange struct {
 	// own streams.
 	hasStated bool
 	stated    []stream.Watermark
-	// request is the peer's summary that this server has yet to answer.
-	request *summaryRequest
+	// hasSummary is set once the peer has sent a summary.
+	hasSummary bool
+	// request is the peer's summary that this server has yet to answer. With needsControlEvents it comes from a
+	// former server, which gets a part of the answer at once.
+	request            *summaryRequest
+	needsControlEvents bool
 	// guestUntil lets a bootstrapping server read the room before its join arrives.
 	guestUntil clock.Time
 	// waitingUserID is the user of a bootstrapping server whose admission waits for the resolved state.
 	waitingUserID string
 	// needsSummary makes the next seal send a summary, and needsAnswer makes that summary ask for an answer.
 	needsSummary, needsAnswer bool
-	// hasAskedForWatermarks is set once the request for isAwaitingWatermarks has gone out.
-	hasAskedForWatermarks bool
+	// hasAskedForWatermarks is set once the request for isAwaitingWatermarks has gone out, and hasRepeatedAsk once
+	// its answer has caused a second one.
+	hasAskedForWatermarks, hasRepeatedAsk bool
+	// hasQueriedRefusal is set once this server has asked why a participant stopped pushing.
+	hasQueriedRefusal bool
 	// isParentFetchDue is set when the peer sent an event with a missing parent.
 	isParentFetchDue bool
 	// offers has the events that the peer has and this server lacks, to be fetched from offersDueAt on.
@@ -122,19 +131,12 @@ func (m *Machine) RemoveRoom(r *Room) {
 	}
 	delete(m.timedRooms, r)
 	for _, o := range r.Origins {
-		m.SetParticipant(o, false)
+		m.updateParticipant(o, false)
 		m.setAwaitingWatermarks(o, false)
 		delete(o.Peer.origins, o)
 		delete(o.Peer.awaitingRenewal, o)
 		delete(o.Peer.detached, o)
 	}
-}
-
-// IsResident reports whether the server's copy of the control graph is current: peers keep it so,
-// or the room has no other server that could have changed it. A graph without the creator's join
-// is incomplete.
-func (r *Room) IsResident() bool {
-	return r.Own.IsParticipant || (r.countParticipants() == 0 && r.history.WasAdmitted(event.GetServerName(r.ID)))
 }
 
 func (r *Room) countParticipants() (count int) {
@@ -186,6 +188,14 @@ func (m *Machine) EnsureOrigin(r *Room, serverName string) *Origin {
 
 // SetParticipant records whether o has a joined user. It must be called after each change of the resolved state.
 func (m *Machine) SetParticipant(o *Origin, isParticipant bool) {
+	if own := o.Room.Own; o.IsParticipant && !isParticipant && o != own && own.IsParticipant {
+		// The server may lack the event that removed its last user, and that event's origin may be gone.
+		m.askForWatermarks(o)
+	}
+	m.updateParticipant(o, isParticipant)
+}
+
+func (m *Machine) updateParticipant(o *Origin, isParticipant bool) {
 	if o.IsParticipant == isParticipant {
 		return
 	}

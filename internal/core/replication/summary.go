@@ -60,7 +60,7 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 		return
 	}
 	sender := m.EnsureOrigin(r, p.Name)
-	m.setAwaitingWatermarks(sender, false)
+	m.checkAwaitedWatermarks(sender, watermarks, summary.NeedsAnswer)
 	m.recordShownPrefixes(sender, summary.ShownPrefixes)
 	// A copy, because pushes raise it while the request still needs the original.
 	sender.hasStated, sender.stated = true, slices.Clone(watermarks[p.Name])
@@ -75,6 +75,7 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 		m.handleRequest(sender, summary.EnteringUserId, watermarks)
 	}
 	hasSameEvents := m.collectOffers(sender, watermarks, summary.IsAnswer)
+	sender.hasSummary, sender.interruptedOffers = true, nil
 	if hasSameEvents && !summary.IsAnswer && !summary.NeedsAnswer && sender.Entries.IsCovered() && !r.Roster.HasAbsences() && summary.RosterDigest != r.Roster.GetDigest() {
 		m.getEffects().DisagreementCount++
 	}
@@ -97,8 +98,7 @@ func (m *Machine) handleRequest(sender *Origin, enteringUserID string, watermark
 	case enteringUserID != "":
 		m.admitGuest(sender, enteringUserID)
 	case !m.MayRead(sender) && sender.wasAdmitted():
-		// The server may have been unreachable when its last user was removed.
-		m.sendControlEvents(sender, watermarks)
+		sender.needsControlEvents = true
 	}
 }
 
@@ -142,8 +142,7 @@ func (m *Machine) RequestDeferredRoom(p *Peer, r *Room, roomID string) {
 		m.requestLostRoom(p, roomID)
 		return
 	}
-	m.setAwaitingWatermarks(m.EnsureOrigin(r, p.Name), true)
-	m.MarkDirty(r)
+	m.askForWatermarks(m.EnsureOrigin(r, p.Name))
 }
 
 func (m *Machine) requestLostRoom(p *Peer, roomID string) {
@@ -151,34 +150,19 @@ func (m *Machine) requestLostRoom(p *Peer, roomID string) {
 	m.SendToPeer(p, newSummaryMessage(roomID, &pb.RoomSummary{NeedsAnswer: true}))
 }
 
-// AskFormerServers asks the servers that have left the room for a summary, after a start. Mirrors hold no call
-// events of other servers, so such a server may have the only copy of those that this server lost with its disk.
-func (m *Machine) AskFormerServers(r *Room) {
-	for _, remote := range r.ListRemoteOrigins() {
-		if r.Own.IsParticipant && !remote.IsParticipant && remote.wasAdmitted() {
-			m.setAwaitingWatermarks(remote, true)
-			m.MarkDirty(r)
-		}
-	}
-}
-
-func (m *Machine) setAwaitingWatermarks(o *Origin, isAwaiting bool) {
-	if o.isAwaitingWatermarks == isAwaiting {
-		return
-	}
-	o.isAwaitingWatermarks = isAwaiting
-	if isAwaiting {
-		m.RetainLink(o.Peer)
-	} else {
-		m.ReleaseLink(o.Peer)
-	}
-}
-
 // HandleRefusal records that the sender no longer pushes the room.
 func (m *Machine) HandleRefusal(sender *Origin, refusal *pb.Error, refusedUserID string) {
+	// A refusal that follows a summary only ends the pushes, unless it names a user.
+	endsPushes := sender.hasStated && refusedUserID == "" && refusal != nil
 	sender.hasStated, sender.stated = false, nil
 	m.detachOrigin(sender)
-	m.observeBootstrapRefusal(sender, refusal, refusedUserID)
+	switch {
+	case !endsPushes:
+		m.observeBootstrapRefusal(sender, refusal, refusedUserID)
+	case sender.IsParticipant && sender.Room.Own.IsParticipant && !sender.hasQueriedRefusal:
+		// The sender has an event that removed this server's last user.
+		sender.needsAnswer, sender.hasQueriedRefusal = true, true
+	}
 }
 
 // scheduleComparison schedules an exchange of summaries after a new event that this server did not just write. Its

@@ -16,13 +16,13 @@ func (s *Service) commitRequest(ctx context.Context, change func() (*event.Event
 }
 
 // findMemberRoom is like findJoinedRoom, but returns a busy error until the room's resolved state includes every
-// acknowledged event.
+// acknowledged event, and the other servers' call entries have arrived.
 func (s *Service) findMemberRoom(roomID, userID string) (*Room, error) {
 	r, err := s.findJoinedRoom(roomID, userID)
 	if err != nil {
 		return nil, err
 	}
-	return r, r.CheckIdle()
+	return r, cmp.Or(r.CheckIdle(), r.CheckEntries())
 }
 
 // findJoinedRoom returns the room if userID has joined it, and no ban or kick of userID is waiting to be attached
@@ -210,6 +210,9 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 // this moderator's previous removal of targetID, so it also names the memberships that were removed earlier and
 // whose leaves have not arrived.
 func (r *Room) buildRemoval(targetID, deviceID string) (*pb.Event, error) {
+	if err := r.CheckEntries(); err != nil {
+		return nil, err
+	}
 	removal := &pb.CallRemoval{UserId: targetID}
 	matchCount := 0
 	for entry := range r.Roster.ListEntries() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
@@ -13,13 +14,15 @@ import (
 )
 
 const (
-	maxEventPageCount = 1000
-	maxEventPageSize  = 1 << 20
+	maxEventPageCount   = 1000
+	maxEventPageSize    = 1 << 20
+	maxHistoryWait      = 5 * time.Second
+	historyPollInterval = 100 * time.Millisecond
 )
 
 // ListEvents returns a page of the part of a room's history that the member userID may read.
 func (s *Service) ListEvents(ctx context.Context, userID string, request *pb.ListEventsRequest) (response *pb.ListEventsResponse, err error) {
-	err = s.readRoom(ctx, request.RoomId, userID, func(r *Room) {
+	err = s.readHistory(ctx, request, func() (*Room, error) { return s.findMemberRoom(request.RoomId, userID) }, func(r *Room) {
 		response = s.readEventPage(request)
 		response.IsRestricted = !r.isModerator(userID)
 	})
@@ -53,14 +56,44 @@ func isReadableByMember(body *pb.Event, userID string) bool {
 
 // ListRoomEvents returns a page of a room's whole history, for the operator.
 func (s *Service) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequest) (response *pb.ListEventsResponse, err error) {
-	err = s.host.Read(ctx, func() error {
-		response = s.readEventPage(request)
-		return cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(request.RoomId)), s.host.CheckReady())
-	})
-	if err != nil {
+	findRoom := func() (*Room, error) {
+		if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(request.RoomId)), s.host.CheckReady()); err != nil {
+			return nil, err
+		}
+		r, err := s.host.FindRoom(request.RoomId)
+		if r == nil {
+			return nil, err
+		}
+		return r, cmp.Or(r.CheckCaughtUp(), r.CheckEntries())
+	}
+	if err := s.readHistory(ctx, request, findRoom, func(*Room) { response = s.readEventPage(request) }); err != nil {
 		return nil, err
 	}
 	return response, nil
+}
+
+// readHistory calls read in a turn with the result of findRoom, which is nil for an unknown room. The first page of
+// request waits up to maxHistoryWait for events that the store is known to lack, and then fails.
+func (s *Service) readHistory(ctx context.Context, request *pb.ListEventsRequest, findRoom func() (*Room, error), read func(*Room)) error {
+	for deadline := s.options.Clock.Now().Add(maxHistoryWait); ; {
+		var incomplete error
+		err := s.host.Read(ctx, func() error {
+			r, err := findRoom()
+			if err == nil && r != nil && len(request.PageToken) == 0 {
+				incomplete = r.CheckHistory()
+			}
+			if err == nil && incomplete == nil {
+				read(r)
+			}
+			return err
+		})
+		if err != nil || incomplete == nil || s.options.Clock.Now() >= deadline {
+			return cmp.Or(err, incomplete)
+		}
+		if err := s.options.Clock.Sleep(ctx, historyPollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (s *Service) readEventPage(request *pb.ListEventsRequest) *pb.ListEventsResponse {

@@ -77,6 +77,11 @@ type RoomHost interface {
 	// CheckCaughtUp returns a busy error while a ban may be unapplied, because the room's events are still being
 	// loaded or restored from a mirror.
 	CheckCaughtUp() error
+	// CheckEntries returns a busy error while other servers' call entries are still arriving, because the room has
+	// just been loaded or entered.
+	CheckEntries() error
+	// CheckHistory returns a retryable error while the store is known to lack events of the room.
+	CheckHistory() error
 	// CheckRoster fails while the roster omits members that are expected back within seconds.
 	CheckRoster() error
 	// CommitEvent authorises, signs and applies body.

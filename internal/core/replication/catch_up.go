@@ -1,0 +1,91 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file says what a room may lack just after it was loaded or entered. elapsed is the time since then.
+
+// MaxCatchUpDuration replaces limits.RecoveryTimeout for a peer that has answered, and whose events are
+// still being fetched. It is within the 10 s of P3.
+const MaxCatchUpDuration = 8 * time.Second
+
+// MayLackControlEvents reports whether a participant has yet to state its watermarks, or has stated control events
+// that are still being fetched. It is false for a server outside the room, which admits nobody without a bootstrap.
+func (r *Room) MayLackControlEvents(elapsed time.Duration) bool {
+	if !r.Own.IsParticipant || elapsed >= MaxCatchUpDuration {
+		return false
+	}
+	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
+		if !remote.hasSummary {
+			return remote.IsParticipant && elapsed < limits.RecoveryTimeout
+		}
+		return slices.ContainsFunc(remote.offers, func(offer historyOffer) bool {
+			return offer.stream.Class == event.ClassControl && r.isUnmetBacklog(offer)
+		})
+	})
+}
+
+// IsCatchingUp reports whether the room may still lack its peers' own events.
+func (r *Room) IsCatchingUp(elapsed time.Duration) bool {
+	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
+		if remote.hasStated {
+			return elapsed < MaxCatchUpDuration && !remote.isCovered() && !r.history.IsSuspended(remote.Peer.Name)
+		}
+		return elapsed < limits.RecoveryTimeout && !remote.hasSummary && (remote.IsParticipant || remote.isAwaitingWatermarks)
+	})
+}
+
+// MayLackEntries reports whether the roster may omit a participant's members, because that server has yet to renew
+// them, or because it is unreachable and its entries are being fetched from another.
+func (r *Room) MayLackEntries(elapsed time.Duration) bool {
+	if !r.Own.IsParticipant || elapsed >= MaxCatchUpDuration {
+		return false
+	}
+	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
+		if !remote.IsParticipant || remote.Entries.IsCovered() || r.history.IsSuspended(remote.Peer.Name) {
+			return false
+		}
+		if elapsed < limits.RecoveryTimeout || remote.hasStated {
+			return elapsed < limits.RecoveryTimeout || !remote.isCovered()
+		}
+		return r.findBacklogSource(func(offer historyOffer) bool { return offer.stream.Origin == remote.Peer.Name }) != nil
+	})
+}
+
+// isUnmetBacklog reports whether offer has events that no push will bring, and that have yet to be fetched.
+func (r *Room) isUnmetBacklog(offer historyOffer) bool {
+	_, isUnmet := r.getCursor(offer)
+	return offer.isBacklog && isUnmet
+}
+
+// findBacklogSource returns a linked server with a selected offer for which isUnmetBacklog holds, or nil.
+func (r *Room) findBacklogSource(isSelected func(historyOffer) bool) *Origin {
+	for _, remote := range r.ListRemoteOrigins() {
+		if slices.ContainsFunc(remote.offers, func(offer historyOffer) bool { return isSelected(offer) && r.isUnmetBacklog(offer) }) {
+			return remote
+		}
+	}
+	return nil
+}
+
+// CheckHistory returns a retryable error if a peer is known to have events of r that the store lacks.
+func (m *Machine) CheckHistory(r *Room) error {
+	source := r.findBacklogSource(func(historyOffer) bool { return true })
+	for _, remote := range r.ListRemoteOrigins() {
+		if source == nil && m.options.Directory.IsActive(remote.Peer.Name) && slices.ContainsFunc(remote.interruptedOffers, r.isUnmetBacklog) {
+			source = remote
+		}
+	}
+	if source == nil {
+		return nil
+	}
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
+		"the history of room %s is incomplete: server %s has yet to fetch events from server %s", r.ID, m.self.Name, source.Peer.Name)
+}
