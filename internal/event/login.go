@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
@@ -45,19 +47,25 @@ func unescapeUser(user string) string {
 	})
 }
 
+// isText is false for the bytes that result from unescaping a name such as "uid=david" or "uid=1001".
+func isText(claim string) bool {
+	return utf8.ValidString(claim) && !strings.ContainsFunc(claim, unicode.IsControl)
+}
+
 // ListLoginIDs returns the one or two user IDs that a login as typedID, "@name:server", can have: typedID
-// itself with a local token, and its escaped form with an OIDC token. An ID that is already escaped has only itself.
+// itself with a local token, and its escaped form with an OIDC token. An ID that is the escaped form of a text has only
+// itself: otherwise a user whose claim is spelt like that ID would get the other's invites and power levels.
 func ListLoginIDs(typedID string) ([]string, error) {
 	separator := strings.LastIndexByte(typedID, ':')
 	if separator < 2 || typedID[0] != '@' || len(typedID) > limits.MaxEventSize || ValidateServerName(typedID[separator+1:]) != nil {
 		return nil, ValidateUserID(typedID)
 	}
 	name, serverName := typedID[1:separator], typedID[separator+1:]
-	isValid := ValidateUserID(typedID) == nil
+	isValid, claim := ValidateUserID(typedID) == nil, unescapeUser(name)
 	switch {
 	case !isValid:
 		return []string{MapUserID(name, serverName)}, nil
-	case hashedUser.MatchString(name) || MapUserID(unescapeUser(name), serverName) == typedID:
+	case hashedUser.MatchString(name) || isText(claim) && MapUserID(claim, serverName) == typedID:
 		return []string{typedID}, nil
 	default:
 		return []string{typedID, MapUserID(name, serverName)}, nil
@@ -69,5 +77,10 @@ func FoldUserID(userID string) string {
 	if !strings.ContainsFunc(userID, func(r rune) bool { return r == '=' || r > '~' }) {
 		return strings.ToLower(userID)
 	}
-	return cases.Fold().String(norm.NFKC.String(unescapeUser(strings.ToLower(userID))))
+	// A claim can itself contain what looks like an escape sequence.
+	unescaped := strings.ToLower(userID)
+	for escapeSequence.MatchString(unescaped) {
+		unescaped = unescapeUser(unescaped)
+	}
+	return cases.Fold().String(norm.NFKC.String(unescaped))
 }

@@ -14,10 +14,13 @@ func (s *Service) GetRoomView(ctx context.Context, roomID, userID string, view p
 	case pb.RoomView_ROOM_VIEW_UNSPECIFIED:
 		return s.getReadableRoom(ctx, roomID, userID)
 	case pb.RoomView_ROOM_VIEW_SETTINGS:
-		err = s.readRoom(ctx, roomID, userID, func(r *Room) { response = describeSettings(r) })
+		err = s.readRoom(ctx, roomID, userID, func(r *Room) {
+			response = describeSettings(r)
+			response.IsRestricted = !r.isModerator(userID)
+		})
 		return response, err
 	case pb.RoomView_ROOM_VIEW_INVITES_AND_BANS:
-		response, err = s.GetRoom(ctx, roomID, userID)
+		response, err = s.getReadableRoom(ctx, roomID, userID)
 		if err != nil {
 			return nil, err
 		}

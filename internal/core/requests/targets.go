@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -16,7 +17,7 @@ import (
 // event.ListLoginIDs(typedID). It returns those for which isKnown holds, or all of them if there is none.
 //
 // It fails if no candidate is known but a known ID differs only in case or encoding. It looks for such an ID among
-// likelyIDs, and the lower-case and upper-case forms of typedID.
+// likelyIDs, and the lower-case, upper-case and escaped forms of typedID.
 func resolveTarget(typedID string, isKnown func(userID string) bool, likelyIDs iter.Seq[string]) (*pb.ModerationResult, error) {
 	loginIDs, err := event.ListLoginIDs(typedID)
 	if err != nil {
@@ -27,7 +28,8 @@ func resolveTarget(typedID string, isKnown func(userID string) bool, likelyIDs i
 		return &pb.ModerationResult{UserIds: knownIDs, IsKnownUser: true}, nil
 	}
 	localpart, serverName, _ := strings.Cut(loginIDs[0], ":")
-	candidates := slices.AppendSeq([]string{strings.ToLower(loginIDs[0]), strings.ToUpper(localpart) + ":" + serverName}, likelyIDs)
+	variants := []string{strings.ToLower(loginIDs[0]), strings.ToUpper(localpart) + ":" + serverName, event.MapUserID(localpart[1:], serverName)}
+	candidates := slices.AppendSeq(variants, likelyIDs)
 	foldedID := event.FoldUserID(loginIDs[0])
 	for _, candidate := range candidates {
 		if event.FoldUserID(candidate) == foldedID && isKnown(candidate) {
@@ -39,21 +41,27 @@ func resolveTarget(typedID string, isKnown func(userID string) bool, likelyIDs i
 
 // commitModeration resolves typedID to the users whose room membership is one of relations, and commits the event
 // that build returns for each. If there is no such user, it calls build for every candidate of resolveTarget, so
-// build decides whether an unknown user is an error.
+// build decides whether an unknown user is an error. build must change nothing, since it is called twice for a user.
 func (s *Service) commitModeration(ctx context.Context, roomID, userID, typedID string, relations []pb.RoomMembership,
 	build func(r *Room, targetID string) (*pb.Event, error),
 ) (*pb.Receipt, error) {
 	var result *pb.ModerationResult
 	receipt, err := s.commitControls(ctx, roomID, userID, func(r *Room, commit func(*pb.Event, error) error) (err error) {
-		isKnown := func(targetID string) bool { return slices.Contains(relations, r.getState().GetMembership(targetID)) }
-		result, err = resolveTarget(typedID, isKnown, r.listCallUsers)
+		result, err = r.resolveMember(userID, typedID, relations)
+		if err == nil {
+			result.UserIds, err = r.authorizeTargets(userID, result.UserIds, build)
+		}
 		if err != nil {
 			return commit(nil, err)
 		}
 		isTarget := func(entry *roster.Entry) bool { return slices.Contains(result.UserIds, entry.UserID) }
 		previousCount := r.countAdmittedEntries(isTarget)
-		for _, targetID := range result.UserIds {
-			if err := commit(build(r, targetID)); err != nil {
+		for index, targetID := range result.UserIds {
+			err := commit(build(r, targetID))
+			if index > 0 && apierror.IsFinal(err) { // A final refusal means that nothing has changed.
+				return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request may have taken effect for %s, and has failed for %s: %v", result.UserIds[0], targetID, err)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -61,6 +69,51 @@ func (s *Service) commitModeration(ctx context.Context, roomID, userID, typedID 
 		return nil
 	})
 	return attachResult(receipt, result), err
+}
+
+// resolveMember is resolveTarget among the users whose room membership is one of relations, and whom userID may see.
+func (r *Room) resolveMember(userID, typedID string, relations []pb.RoomMembership) (*pb.ModerationResult, error) {
+	if typedID == userID {
+		return &pb.ModerationResult{UserIds: []string{userID}, IsKnownUser: true}, nil
+	}
+	isModerator := r.isModerator(userID)
+	return resolveTarget(typedID, func(targetID string) bool {
+		member := &pb.RoomMember{Membership: r.getState().GetMembership(targetID)}
+		return slices.Contains(relations, member.Membership) && (isModerator || targetID == userID || !hasEnteredRoom(member) ||
+			r.countAdmittedEntries(func(entry *roster.Entry) bool { return entry.UserID == targetID }) > 0)
+	}, r.listCallUsers)
+}
+
+// authorizeTargets returns those of targetIDs for which build returns an event, in the order in which to commit them. It fails
+// if userID may not send one of these events, or with the first error of build if there is no event.
+func (r *Room) authorizeTargets(userID string, targetIDs []string, build func(*Room, string) (*pb.Event, error)) (selectedIDs []string, _ error) {
+	var buildError error
+	for _, targetID := range targetIDs {
+		body, err := build(r, targetID)
+		isInvite := body.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE
+		if !isInvite && targetID != userID && !r.isModerator(userID) { // err could reveal whether targetID has attended.
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s does not have the power level of a moderator in room %s", userID, r.ID)
+		}
+		if err != nil {
+			buildError = cmp.Or(buildError, err)
+			continue
+		}
+		// The commit of a single event validates and authorises it.
+		if body.Sender = userID; len(targetIDs) > 1 {
+			if err := r.getState().Authorize(body); err != nil {
+				return nil, err
+			}
+		}
+		selectedIDs = append(selectedIDs, targetID)
+	}
+	if len(selectedIDs) == 0 {
+		return nil, buildError
+	}
+	// An event about the sender can end the authority for the other.
+	if selectedIDs[0] == userID {
+		slices.Reverse(selectedIDs)
+	}
+	return selectedIDs, nil
 }
 
 func attachResult(receipt *pb.Receipt, result *pb.ModerationResult) *pb.Receipt {

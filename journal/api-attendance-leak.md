@@ -1,0 +1,17 @@
+# Refusals told any member who had attended
+
+**Found by** a model tester, on two real servers.
+
+**Symptom.** A member at level 0 got 403 from `KickUser` for a user who had attended, and 404 for one who had not. The message about a
+near miss, and an invite's `is_known_user`, showed the same.
+
+**Cause.** The target was looked up in the room's whole state before the sender was authorised.
+
+**Fix.** `resolveMember` knows only the users whom `GetRoom` would show to the sender. `authorizeTargets` gives a non-moderator one refusal
+for every request about another user but an invite.
+
+**What remains.** An invite of a joined user is refused, as the room's rules require, so it shows that this user is still joined. Reporting
+success instead hides nothing: the member reads the room's invites next, and finds none. Only forbidding members to invite would. Unlike the
+old probes, each wrong guess writes an event. The threat model lists it.
+
+**Test.** `TestAnswersToANonModeratorRevealNoAttendance` in `internal/core`.
