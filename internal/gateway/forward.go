@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"net"
@@ -62,16 +63,27 @@ func (g *Gateway) forwardToLeader(local http.Handler) http.Handler {
 			Rewrite: func(proxied *httputil.ProxyRequest) {
 				proxied.Out.URL.Scheme, proxied.Out.URL.Host = "http", "leader"
 				proxied.Out.Header.Del("Origin") // This node has added the CORS headers.
+				// HTTP/2 forbids these, with which a client offers h2c.
+				proxied.Out.Header.Del("Connection")
+				proxied.Out.Header.Del("Upgrade")
 				proxied.SetXForwarded()
 			},
 			Transport: leader.Transport,
 			ErrorLog:  errorLog,
-			ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, _ error) {
-				g.writeError(writer, request, errLeaderLost)
+			ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
+				g.writeError(writer, request, convertForwardingError(err))
 			},
 		}
 		proxy.ServeHTTP(writer, request.WithContext(ctx))
 	})
+}
+
+// convertForwardingError returns what the caller is told of a request that the leader has not answered.
+func convertForwardingError(err error) error {
+	if excess, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return newTooLargeError("the request's body is larger than %d bytes", excess.Limit)
+	}
+	return errLeaderLost
 }
 
 // serveForwardedRequests answers the other nodes with handler until ctx ends.

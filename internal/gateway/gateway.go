@@ -127,6 +127,10 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		if g.options.CheckReady != nil {
 			g.tasks.Go(func() { g.reserveThreadsUntilReady(ctx) })
 		}
+	} else {
+		server.Protocols = &http.Protocols{}
+		server.Protocols.SetHTTP1(true)
+		server.Protocols.SetUnencryptedHTTP2(true) // gRPC needs HTTP/2.
 	}
 	g.tasks.Go(func() {
 		for g.options.Clock.Sleep(ctx, idleTimeout) == nil {

@@ -56,6 +56,7 @@ func (g *Gateway) newServiceOptions(maxRequestSize int) connect.HandlerOption {
 		connect.WithReadMaxBytes(maxRequestSize),
 		connect.WithCompressMinBytes(4<<10),
 		withBoundedGzip(maxRequestSize),
+		withStrictJSON(),
 		connect.WithInterceptors(errorInterceptor{g}),
 	)
 }
