@@ -75,7 +75,7 @@ func TestKeepAliveOfADeviceThatDoesNotReadIsNotAnswered(t *testing.T) {
 	}
 }
 
-func TestAllowanceAfterAWipeNeedsACompleteCopyOrEveryMirror(t *testing.T) {
+func TestAllowanceAfterAWipeNeedsEveryMirror(t *testing.T) {
 	// Servers 1 and 2 are the mirrors of server 0.
 	wipe, cut := newFault(Wipe, 40, 41, 0), newFault(Partition, 30, 70, 2)
 	for _, test := range []struct {
@@ -85,9 +85,9 @@ func TestAllowanceAfterAWipeNeedsACompleteCopyOrEveryMirror(t *testing.T) {
 	}{
 		{"the reachable mirror is wiped too", []Fault{wipe, cut, newFault(Wipe, 40, 41, 1)}, 80},
 		{"it is rolled back too", []Fault{wipe, cut, newFault(Rollback, 40, 41, 1)}, 80},
-		{"it was wiped and refilled", []Fault{wipe, cut, newFault(Wipe, 10, 11, 1)}, 51},
-		{"it is wiped after the restore", []Fault{wipe, cut, newFault(Wipe, 52, 53, 1)}, 51},
-		{"the unreachable mirror is wiped too", []Fault{wipe, cut, newFault(Wipe, 40, 41, 2)}, 51},
+		{"it was wiped and refilled", []Fault{wipe, cut, newFault(Wipe, 10, 11, 1)}, 80},
+		{"it is wiped after it has answered", []Fault{wipe, cut, newFault(Wipe, 52, 53, 1)}, 80},
+		{"the unreachable mirror is wiped too", []Fault{wipe, cut, newFault(Wipe, 40, 41, 2)}, 80},
 		{"both are wiped and reachable", []Fault{wipe, newFault(Wipe, 40, 41, 1, 2)}, 51},
 	} {
 		timeline, err := NewTimeline(TimelineOptions{ServerCount: 5, Faults: test.faults})

@@ -154,15 +154,6 @@ func (t *Timeline) wasKilledSince(server int, since, now time.Duration) bool {
 	})
 }
 
-// hasCompleteCopy reports whether the server must have refilled the mirror, by the start of its
-// downtime, after each disk loss of that mirror.
-func (t *Timeline) hasCompleteCopy(server, mirror int, downtime interval) bool {
-	servedAt := t.getPath(server, mirror).connected.findSpanEnd(downtime.end, catchUpAllowance)
-	return !slices.ContainsFunc(t.servers[mirror].diskLosses, func(loss Fault) bool {
-		return loss.Start < servedAt && !t.hasCaughtUp(server, mirror, loss.End, downtime)
-	})
-}
-
 // mayFindDiskLoss reports whether, after the downtime, a mirror may show the server a wipe or rollback
 // that it has not recovered from yet.
 func (t *Timeline) mayFindDiskLoss(server int, downtime interval) bool {
@@ -176,36 +167,32 @@ func (t *Timeline) mayFindDiskLoss(server int, downtime interval) bool {
 	return false
 }
 
-// findRestoreEnd returns when a server without a database has had its allowance with a mirror that has
-// a complete copy, or with all its mirrors.
-func (t *Timeline) findRestoreEnd(number int, loss Fault) time.Duration {
-	server := &t.servers[number]
-	end, completeCount := server.allMirrorsConnected.findSpanEnd(loss.End, catchUpAllowance), 0
-	for _, mirror := range server.mirrors {
-		if t.hasCompleteCopy(number, mirror, interval{loss.Start, loss.End}) {
-			end = min(end, t.getPath(number, mirror).connected.findSpanEnd(loss.End, catchUpAllowance))
-			completeCount++
-		}
+// findRestore returns when a server may be unready after loss, because it has no database or knows its database to be
+// old, and has not had its allowance with all its mirrors. Only another server can show that a rollback has happened.
+// earlier has the previous results for the server: a copy from such a time may be marked as old already.
+func (t *Timeline) findRestore(number int, loss Fault, earlier []interval) (restore interval, isFound bool) {
+	server, copiedAt := &t.servers[number], loss.Start-loss.Age
+	restore = interval{loss.Start, server.allMirrorsConnected.findSpanEnd(loss.End, catchUpAllowance)}
+	if loss.Kind == Wipe || slices.ContainsFunc(earlier, func(other interval) bool { return other.start <= copiedAt && copiedAt < other.end }) {
+		return restore, true
 	}
-	if completeCount == len(server.mirrors) {
-		return server.anyMirrorConnected.findSpanEnd(loss.End, catchUpAllowance)
-	}
-	return end
+	restore.start, isFound = server.anyPeerReached.findFirst(loss.End, restore.end)
+	return restore, isFound
 }
 
-// extendRestoreAllowances begins the allowance of a server without a database when it can reach a
-// copy, since it must not answer before it has caught up. That includes a rollback to a copy from
-// before the end of such an allowance.
+// extendRestoreAllowances begins the allowance of a server that lost its database, or knows it to be old, when it can
+// reach all its mirrors, since any one of them may hold an acknowledged record.
 func (t *Timeline) extendRestoreAllowances() {
 	restores := make([][]interval, len(t.servers))
 	for _, loss := range t.faults {
 		for _, number := range loss.Servers {
-			copiedAt := loss.Start - loss.Age
-			hasNoDatabase := func(restore interval) bool { return restore.start <= copiedAt && copiedAt < restore.end }
-			if !loss.losesDisk() || loss.Kind == Rollback && !slices.ContainsFunc(restores[number], hasNoDatabase) {
+			if !loss.losesDisk() {
 				continue
 			}
-			restoring := interval{loss.Start, t.findRestoreEnd(number, loss)}
+			restoring, isFound := t.findRestore(number, loss, restores[number])
+			if !isFound {
+				continue
+			}
 			restores[number] = append(restores[number], restoring)
 			t.servers[number].reachableSettled.remove(restoring)
 			for other := range t.servers {

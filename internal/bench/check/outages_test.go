@@ -18,7 +18,7 @@ func TestMirrorsFollowTheOrderOfNames(t *testing.T) {
 	}
 }
 
-func TestAllowanceAfterAWipeBeginsWhenAMirrorIsConnected(t *testing.T) {
+func TestAllowanceAfterAKnownDiskLossBeginsWhenAllMirrorsAreConnected(t *testing.T) {
 	for _, test := range []struct {
 		name      string
 		kind      FaultKind
@@ -26,8 +26,11 @@ func TestAllowanceAfterAWipeBeginsWhenAMirrorIsConnected(t *testing.T) {
 		settledAt float64
 	}{
 		{"both mirrors are cut off", Wipe, []int{1, 2}, 60},
-		{"one mirror and another server are cut off", Wipe, []int{1, 3}, 31},
-		{"a rollback waits for no mirror", Rollback, []int{1, 2}, 31},
+		{"one mirror and another server are cut off", Wipe, []int{1, 3}, 60},
+		{"only another server is cut off", Wipe, []int{3}, 31},
+		{"a mirror may show the rollback", Rollback, []int{1}, 60},
+		{"another server may show the rollback", Rollback, []int{1, 2}, 60},
+		{"both mirrors answer after the rollback", Rollback, []int{3}, 31},
 	} {
 		faults := []Fault{newFault(test.kind, 20, 21, 0), newFault(Partition, 10, 50, test.cutOff...)}
 		timeline, err := NewTimeline(TimelineOptions{ServerCount: 5, Faults: faults})
@@ -38,6 +41,25 @@ func TestAllowanceAfterAWipeBeginsWhenAMirrorIsConnected(t *testing.T) {
 			if at, _ := settled.findFirst(toDuration(20), never); at != toDuration(test.settledAt) {
 				t.Errorf("%s: server 0 is settled at %v, expected %v s", test.name, at, test.settledAt)
 			}
+		}
+	}
+}
+
+func TestOnlyAServerThatCanKnowOfADiskLossMayWaitForItsMirrors(t *testing.T) {
+	for name, test := range map[string]struct {
+		faults    []Fault
+		isSettled bool
+	}{
+		"a restart while a mirror is down":      {[]Fault{newFault(Kill, 20, 21, 0), newFault(Kill, 10, 50, 1)}, true},
+		"a rollback that no server can show":    {[]Fault{newFault(Rollback, 20, 21, 0), newFault(Partition, 10, 50, 0)}, true},
+		"a wipe, of which the server must know": {[]Fault{newFault(Wipe, 20, 21, 0), newFault(Partition, 10, 50, 0)}, false},
+	} {
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: 4, Faults: test.faults})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := timeline.servers[0].reachableSettled.covers(toDuration(31), toDuration(49)); actual != test.isSettled {
+			t.Errorf("after %s, server 0 is settled: %t, expected %t", name, actual, test.isSettled)
 		}
 	}
 }
@@ -367,7 +389,7 @@ func TestDeviceMayBeAheadOnlyOfAChangeThatItsServerMakes(t *testing.T) {
 
 func TestDiskLossDelaysProtectionOnlyUntilTheJoinIsListedAgain(t *testing.T) {
 	for isListed, expected := range map[bool][]Rule{false: nil, true: {RuleWrongfulLeave}} {
-		h := newHistory(t, newFault(Rollback, 20.5, 21, 1), newFault(Partition, 15, 21.5, 1), newFault(Isolate, 25, 28, 1))
+		h := newHistory(t, newFault(Rollback, 20.5, 21, 1), newFault(Partition, 15, 36, 1), newFault(Isolate, 25, 28, 1))
 		h.advanceTo(22)
 		h.bob.RecordConnect(h.now)
 		if isListed {

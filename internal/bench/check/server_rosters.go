@@ -178,7 +178,7 @@ func (c *Call) removeFromServer(now time.Duration, server *roomServer, m *member
 }
 
 // closeStreamGap checks that a server whose stream broke served its roster again in time. Only one
-// without a database may stay unready, until it can reach a mirror.
+// whose database is missing or known to be old may stay unready, until it can reach all its mirrors.
 func (c *Call) closeStreamGap(server *roomServer, now time.Duration) {
 	brokeAt := server.streamBrokeAt
 	server.streamBrokeAt = never

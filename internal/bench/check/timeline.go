@@ -75,8 +75,10 @@ type serverTimeline struct {
 	// diskLosses has its wipes and rollbacks, in the order of their starts.
 	diskLosses []Fault
 	mirrors    []int
-	// These are when it is connected to at least one of its mirrors, and to all of them.
-	anyMirrorConnected, allMirrorsConnected intervalSet
+	// allMirrorsConnected is when it has mirrors, and is connected to all of them.
+	allMirrorsConnected intervalSet
+	// anyPeerReached is when data can flow both ways between it and another server, however slowly.
+	anyPeerReached intervalSet
 	// anyMirrorReached is when data can flow from it to a mirror, however slowly.
 	anyMirrorReached intervalSet
 }
@@ -216,12 +218,13 @@ func (b *timelineBuilder) addEpoch(epoch interval, network *topology) {
 		if slices.ContainsFunc(server.mirrors, func(mirror int) bool { return reaches[index][mirror] }) {
 			server.anyMirrorReached.add(epoch.start, epoch.end)
 		}
-		connected := slices.DeleteFunc(slices.Clone(server.mirrors), func(mirror int) bool { return !b.routes[index*count+mirror].exists() })
-		if len(connected) == 0 {
-			continue
+		for other := range count {
+			if other != index && reaches[index][other] && reaches[other][index] {
+				server.anyPeerReached.add(epoch.start, epoch.end)
+				break
+			}
 		}
-		server.anyMirrorConnected.add(epoch.start, epoch.end)
-		if len(connected) == len(server.mirrors) {
+		if len(server.mirrors) > 0 && !slices.ContainsFunc(server.mirrors, func(mirror int) bool { return !b.routes[index*count+mirror].exists() }) {
 			server.allMirrorsConnected.add(epoch.start, epoch.end)
 		}
 	}
