@@ -1,5 +1,7 @@
 # When a restore from mirrors may end
 
+The rule chosen here was [wrong](stale-mirror-restore.md), and a restore now waits for both mirrors.
+
 **Problem.** A wiped server cannot tell an empty answer from a whole one. Its mirror may have been
 wiped or rolled back too, may be half refilled, or may be waiting for this very server.
 

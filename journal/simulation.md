@@ -176,4 +176,4 @@ At d9ffaac, node seeds 12000000 to 12001999 pass. At 51747a3, so do 1,000 multi-
 
 Seed 11100013 is open, and reports `P3.departed_member_kept` in most runs. A rolled-back server is ready before its mirrors, at a round trip of 900 ms, return a
 mirrored join. The checker takes that member's absence from its first roster for a leave. The late replay brings the member back until its lease fires, 16 s later.
-That reading is from the timeline alone.
+That reading is from the timeline alone. The server now [waits for such mirrors](slow-mirrors-after-rollback.md).

@@ -92,6 +92,6 @@ func (c *restoreCommand) Run(console *Console) error {
 	if err := store.Restore(store.Options{Directory: loaded.DataDirectory}, bufio.NewReader(archive)); err != nil {
 		return err
 	}
-	console.printLine("Restored %s. When the server starts, it fetches newer events from its mirrors and peers.", loaded.DataDirectory)
+	console.printLine("Restored %s. When the server starts, it fetches newer events from its mirrors and peers, and is ready once its mirrors have answered.", loaded.DataDirectory)
 	return nil
 }

@@ -46,14 +46,15 @@ type commands struct {
 	Key       keyCommand       `cmd:"" group:"Set up a server" help:"Show or rotate the server's signing key."`
 	Directory directoryCommand `cmd:"" group:"Set up a server" help:"Edit, sign and publish the list of servers."`
 
-	Status  statusCommand  `cmd:"" group:"Operate a server" help:"Show peers, mirrors and calls."`
-	Doctor  doctorCommand  `cmd:"" group:"Operate a server" help:"Check this server, and explain why a peer is unreachable."`
-	Node    nodeCommand    `cmd:"" group:"Operate a server" help:"List or remove the nodes of a server that has several."`
-	Rooms   roomsCommand   `cmd:"" unbounded:"" group:"Operate a server" help:"List every room in the database."`
-	User    userCommand    `cmd:"" group:"Operate a server" help:"Suspend or reinstate a user, or export or erase a user's stays."`
-	Device  deviceCommand  `cmd:"" group:"Operate a server" help:"Revoke or reinstate a device."`
-	Backup  backupCommand  `cmd:"" unbounded:"" group:"Operate a server" help:"Save the database of a running server."`
-	Restore restoreCommand `cmd:"" group:"Operate a server" help:"Recreate the database of a stopped server from a backup."`
+	Status     statusCommand     `cmd:"" group:"Operate a server" help:"Show peers, mirrors and calls."`
+	Doctor     doctorCommand     `cmd:"" group:"Operate a server" help:"Check this server, and explain why a peer is unreachable."`
+	Node       nodeCommand       `cmd:"" group:"Operate a server" help:"List or remove the nodes of a server that has several."`
+	Rooms      roomsCommand      `cmd:"" unbounded:"" group:"Operate a server" help:"List every room in the database."`
+	User       userCommand       `cmd:"" group:"Operate a server" help:"Suspend or reinstate a user, or export or erase a user's stays."`
+	Device     deviceCommand     `cmd:"" group:"Operate a server" help:"Revoke or reinstate a device."`
+	Backup     backupCommand     `cmd:"" unbounded:"" group:"Operate a server" help:"Save the database of a running server."`
+	Restore    restoreCommand    `cmd:"" group:"Operate a server" help:"Recreate the database of a stopped server from a backup."`
+	AcceptLoss acceptLossCommand `cmd:"" group:"Operate a server" help:"End a restore that waits for a mirror which is gone for good."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`
 }

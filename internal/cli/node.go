@@ -88,6 +88,6 @@ func (c *nodeDetachCommand) Run(console *Console) error {
 	if err := errors.Join(node.Detach(opened), opened.Close()); err != nil {
 		return err
 	}
-	console.printLine("Detached %s. Empty the data_directory of every other node before it starts again.", loaded.DataDirectory)
+	console.printLine("Detached %s. Empty the data_directory of every other node before it starts again. The server will be ready once its mirrors have answered.", loaded.DataDirectory)
 	return nil
 }

@@ -44,6 +44,8 @@ type peer struct {
 
 	// hasOtherNodes is from the hello of the latest link.
 	hasOtherNodes bool
+	// hasResponded is set once a connection with the peer has completed TLS, or a relay has offered a path to it.
+	hasResponded bool
 	// socketCount selects the address of the next dial.
 	socketCount int
 
@@ -115,7 +117,7 @@ func (p *peer) isNeeded(now clock.Time) bool { return p.requireCount > 0 || now 
 
 // recordConnection notes that c now carries the link.
 func (p *peer) recordConnection(c *connection) {
-	p.hasOtherNodes = c.peerHello.HasOtherNodes
+	p.hasOtherNodes, p.hasResponded = c.peerHello.HasOtherNodes, true
 	p.checkedDirectory, p.lastQueryAt, p.version = nil, 0, c.peerHello.Version
 	p.relayed.cancelDials()
 	if c.relayName == "" {
@@ -199,6 +201,7 @@ func (n *Network) startDial(p *peer, schedule *dialSchedule, relayName string, n
 		schedule.pending = map[*dial]struct{}{}
 	}
 	schedule.pending[d], schedule.lastStartedAt = struct{}{}, now
+	p.hasResponded = p.hasResponded || relayName != ""
 	p.counters.dialCounts[classifyPath(relayName)].Add(1)
 
 	endPending := func() {
@@ -243,6 +246,9 @@ func (n *Network) dialLink(ctx context.Context, name, relayName string, endPendi
 		return err
 	}
 	endPending()
+	n.mutex.Lock()
+	n.ensurePeer(name).hasResponded = true
+	n.mutex.Unlock()
 	if err := ctx.Err(); err != nil {
 		return err
 	}

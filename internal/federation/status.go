@@ -32,6 +32,13 @@ func (n *Network) ListPeers() []*pb.PeerStatus {
 	return statuses
 }
 
+// HasResponded reports whether the server name has shown since Run began that it is up, even if no link is up yet.
+func (n *Network) HasResponded(name string) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.peers[name] != nil && n.peers[name].hasResponded
+}
+
 func (p *peer) getStatus(now clock.Time) *pb.PeerStatus {
 	status := &pb.PeerStatus{ServerName: p.name, Path: pb.PeerPath_PEER_PATH_IDLE, Version: p.version}
 	if s := p.getOpenSession(); s != nil {

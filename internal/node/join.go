@@ -214,7 +214,8 @@ func CheckDetached(source *store.Store) error {
 }
 
 // Detach makes the store of a stopped node that of a server with one node. It applies the whole log, since the other nodes
-// may have committed it. The server then asks its mirrors for the rest, as after any start.
+// may have committed it. They may also have committed more, even if this node last knew itself as the leader, so the
+// server then restores the rest from its mirrors.
 func Detach(target *store.Store) error {
 	state, group, err := readState(target)
 	if err != nil {
@@ -237,5 +238,6 @@ func Detach(target *store.Store) error {
 		return err
 	}
 	batch.DeleteNodeState()
+	batch.RequireRestore()
 	return errors.Join(target.Apply(batch), target.Sync())
 }

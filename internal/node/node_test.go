@@ -260,7 +260,11 @@ func TestDetachedNodeFoundsNewGroup(t *testing.T) {
 		if err := CheckDetached(opened); !errors.Is(err, ErrMisconfigured) {
 			g.t.Errorf("got %v for a node's store, expected ErrMisconfigured", err)
 		}
-		requireNoError(g.t, errors.Join(Detach(opened), CheckDetached(opened), opened.Close()))
+		requireNoError(g.t, errors.Join(Detach(opened), CheckDetached(opened)))
+		if needsRestore, err := opened.NeedsRestore(); !needsRestore {
+			g.t.Errorf("NeedsRestore is false with the error %v, expected true for a store that may lack committed entries", err)
+		}
+		requireNoError(g.t, opened.Close())
 		survivor.start()
 		leader.restartWith(vfs.NewCrashableMem())
 		followers[0].restartWith(vfs.NewCrashableMem())

@@ -49,7 +49,7 @@ func (s *server) getStatus() *pb.GetStatusResponse {
 	response.Checks = s.runHealthChecks(current)
 	response.IsReady = err == nil
 	if err != nil {
-		response.UnreadyReason = apierror.Encode(err).Message
+		response.UnreadyReason = apierror.Encode(err).Message + describeRestoreWait(current)
 	}
 	return response
 }

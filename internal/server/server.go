@@ -31,6 +31,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/edge"
+	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/pages"
@@ -221,6 +222,11 @@ func (s *server) supervise(ctx context.Context) error {
 		}
 		if startErr, ok := errors.AsType[startError](err); ok && (isFirst && !isDiskFull(err) || startErr.isPermanent) {
 			return err
+		}
+		if errors.Is(err, mirror.ErrOldDisk) {
+			s.Logger.Warn("serving stops until the log is restored", "cause", err)
+			s.setRun(nil, nil)
+			continue
 		}
 		s.Logger.Error("the storage failed; nothing is acknowledged until it works again", "error", err)
 		s.setRun(nil, core.NewStorageError(err))

@@ -157,8 +157,7 @@ func unpackAndCheck(options Options, input io.Reader) error {
 		return err
 	}
 	batch := restored.NewBatch()
-	_ = batch.batch.Set([]byte(needsRestoreKey), nil, nil)
-	batch.SetLogComplete(OwnLog, false)
+	batch.RequireRestore()
 	batch.DeleteNodeState()
 	return errors.Join(restored.applyAndSync(batch), restored.Close())
 }

@@ -57,7 +57,14 @@ func (s *Store) writeFormat(needsRestore bool) error {
 	return s.applyAndSync(b)
 }
 
-// NeedsRestore reports whether the database replaces a lost one and FinishRestore has not run.
+// RequireRestore marks the database as one that may lack acknowledged writes. It sets NeedsRestore, and records the
+// loss in the server's own log.
+func (b *Batch) RequireRestore() {
+	b.putRow([]byte(needsRestoreKey), nil)
+	b.SetLogComplete(OwnLog, false)
+}
+
+// NeedsRestore reports whether the database replaces a lost one or is known to be old, and FinishRestore has not run.
 func (s *Store) NeedsRestore() (bool, error) {
 	_, isPresent, err := s.readMetadata(needsRestoreKey)
 	return isPresent, err

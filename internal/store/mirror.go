@@ -11,7 +11,7 @@ import (
 // A mirrored log belongs to one server, its owner, and has one segment for each of the owner's
 // incarnations. The store holds the server's own log and those of the peers that it mirrors:
 //
-//	'm' len(owner) owner                     present if the copy is complete
+//	'm' len(owner) owner                     present if the copy is complete: its directory version, or nothing
 //	'm' len(owner) owner incarnation         the segment's record count and size
 //	'n' len(owner) owner incarnation index   a sealed record
 const (
@@ -34,6 +34,8 @@ type LogSegment struct {
 type LogSummary struct {
 	Segments   []LogSegment
 	IsComplete bool
+	// DirectoryVersion is the argument of MarkCopyComplete, or zero.
+	DirectoryVersion uint64
 }
 
 func encodeLogKey(prefix byte, owner string, suffix []byte) []byte {
@@ -67,6 +69,11 @@ func (b *Batch) SetLogComplete(owner string, isComplete bool) {
 	}
 }
 
+// MarkCopyComplete sets LogSummary.IsComplete and LogSummary.DirectoryVersion.
+func (b *Batch) MarkCopyComplete(owner string, directoryVersion uint64) {
+	b.putRow(encodeLogKey(logSummaryPrefix, owner, nil), binary.AppendUvarint(nil, directoryVersion))
+}
+
 // DeleteLog deletes everything that the store holds of owner's log, and has it purged.
 func (b *Batch) DeleteLog(owner string) {
 	b.RequestPurge()
@@ -92,6 +99,7 @@ func (s *Store) ListLogs() (map[string]LogSummary, error) {
 		summary := summaries[owner]
 		if len(incarnation) == 0 {
 			summary.IsComplete = true
+			summary.DirectoryVersion, _ = binary.Uvarint(value) // An empty value is zero.
 		} else {
 			summary.Segments = append(summary.Segments, LogSegment{
 				Incarnation: event.Incarnation(incarnation),

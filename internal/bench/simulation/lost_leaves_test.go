@@ -199,6 +199,7 @@ func TestDeviceIgnoresALeaverThatItsWipedServerListsAgain(t *testing.T) {
 		f.Servers[serverA].CutPower()
 		f.restartServer(serverB, (*Server).WipeData)
 		f.Network.HealAll()
+		f.acceptLoss(serverB, serverA)
 		f.waitUntil(15*time.Second, func() error {
 			if roster, err := f.readRoster(b); !slices.Contains(roster, "leaver") {
 				return errors.Join(err, errors.New("server B does not list the leaver that server C lists"))
@@ -222,6 +223,7 @@ func TestLeaveFromALateMirrorPrecedesTheNextRenewal(t *testing.T) {
 		f.Servers[serverC].CutPower()
 		f.restartServer(serverA, (*Server).WipeData)
 		f.Network.HealAll()
+		f.acceptLoss(serverA, serverC)
 		// Server A has restored the join from B, and waits for the leaver to resume.
 		time.Sleep(4500 * time.Millisecond)
 		f.requireNoError(f.Servers[serverC].Start())

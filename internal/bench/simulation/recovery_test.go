@@ -275,6 +275,7 @@ func TestWipedServerMeetsAServerThatEnteredWhileItWasDown(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		f.Servers[serverA].CutPower()
 		f.requireNoError(errors.Join(f.Servers[serverB].WipeData(), f.Servers[serverB].Start()))
+		f.acceptLoss(serverB, serverA)
 		f.waitUntil(10*time.Second, func() error {
 			if roster, err := f.readRoster(b); !slices.Contains(roster, c.id) {
 				return errors.Join(err, fmt.Errorf("the roster of server B is %v, expected c in it", roster))

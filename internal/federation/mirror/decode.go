@@ -10,7 +10,7 @@ import (
 
 // maxFieldCount is the number of protobuf fields in the largest valid message, an inventory of maxSegmentCount
 // segments.
-const maxFieldCount = 4*maxSegmentCount + 2
+const maxFieldCount = 4*maxSegmentCount + 3
 
 func decodeMessage(payload []byte) (*pb.MirrorMessage, error) {
 	message := new(pb.MirrorMessage)

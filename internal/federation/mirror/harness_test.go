@@ -59,6 +59,8 @@ type testServer struct {
 	store  *store.Store
 	// stop is nil while the server is down.
 	stop func()
+	// hasResponded is the result of Options.HasResponded for every peer.
+	hasResponded atomic.Bool
 	// isSyncSlow makes each fsync of the write-ahead log take a second.
 	isSyncSlow atomic.Bool
 
@@ -95,15 +97,19 @@ func newTestFederation(t testing.TB, serverCount int) *testFederation {
 		}
 	})
 	for _, server := range initial.ListServers() {
-		disk := vfs.NewCrashableMem()
-		requireNoError(t, store.Create(store.Options{Directory: "/store", FS: disk}))
-		f.servers[server.Name] = &testServer{name: server.Name, secret: bytes.Repeat([]byte(server.Name), minSecretSize), disk: disk}
+		f.createServer(server.Name)
 		f.start(server.Name)
 	}
 	for name := range f.servers {
 		f.waitRecovered(name)
 	}
 	return f
+}
+
+func (f *testFederation) createServer(name string) {
+	disk := vfs.NewCrashableMem()
+	requireNoError(f.t, store.Create(store.Options{Directory: "/store", FS: disk}))
+	f.servers[name] = &testServer{name: name, secret: bytes.Repeat([]byte(name), minSecretSize), disk: disk}
 }
 
 func (f *testFederation) start(names ...string) {
@@ -132,7 +138,7 @@ func (f *testFederation) startServer(s *testServer) {
 	s.replayed, s.requiredCount = nil, map[string]int{}
 	s.Mirror, err = New(Options{
 		ServerName: s.name, Secret: s.secret, Incarnation: incarnation, Store: s.store, Directory: f.directory, Clock: f.clock, Quota: s.quota,
-		Registerer: prometheus.NewPedanticRegistry(),
+		Registerer: prometheus.NewPedanticRegistry(), HasResponded: func(string) bool { return s.hasResponded.Load() },
 		Require: func(peer string) func() {
 			s.changeRequiredCount(peer, 1)
 			return func() { s.changeRequiredCount(peer, -1) }

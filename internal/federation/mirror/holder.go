@@ -23,10 +23,12 @@ type heldLog struct {
 	// isConfirmed is set if the owner has completed the copy since this server started. Unlike isComplete, it
 	// cannot come from a disk that was rolled back.
 	isConfirmed bool
+	// directoryVersion is stored with isComplete, and is that of the last complete push.
+	directoryVersion uint64
 }
 
 func newHeldLog(summary store.LogSummary) *heldLog {
-	held := &heldLog{segments: map[event.Incarnation]store.LogSegment{}, isComplete: summary.IsComplete}
+	held := &heldLog{segments: map[event.Incarnation]store.LogSegment{}, isComplete: summary.IsComplete, directoryVersion: summary.DirectoryVersion}
 	for _, segment := range summary.Segments {
 		held.segments[segment.Incarnation] = segment
 		held.size += segment.Size
@@ -82,8 +84,8 @@ func (m *Mirror) handlePush(s *session, push *pb.MirrorPush) error {
 		s.holder.refusal = fmt.Sprintf("the log would have %d segments, and the limit is %d", segmentCount, maxSegmentCount)
 	}
 	isRefused := s.holder.refusal != ""
-	if push.GetIsComplete() && !held.isConfirmed {
-		batch.SetLogComplete(s.name, true)
+	if push.GetIsComplete() && (!held.isConfirmed || held.directoryVersion != push.GetDirectoryVersion()) {
+		batch.MarkCopyComplete(s.name, push.GetDirectoryVersion())
 	}
 	m.mutex.Unlock()
 	defer m.syncSignal.raise()
@@ -104,7 +106,7 @@ func (m *Mirror) handlePush(s *session, push *pb.MirrorPush) error {
 		delete(held.segments, incarnation)
 	}
 	if push.GetIsComplete() {
-		held.isComplete, held.isConfirmed = true, true
+		held.isComplete, held.isConfirmed, held.directoryVersion = true, true, push.GetDirectoryVersion()
 	}
 	s.holder.appliedCount++
 	return nil
@@ -225,7 +227,7 @@ func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {
 			state.announced = &isComplete
 			inventory := &pb.MirrorInventory{IsComplete: isComplete}
 			if held != nil {
-				needsSync = true
+				needsSync, inventory.DirectoryVersion = true, held.directoryVersion
 				for incarnation, segment := range held.segments {
 					inventory.Segments = append(inventory.Segments, &pb.MirrorSegment{Incarnation: incarnation[:], RecordCount: segment.RecordCount})
 				}
@@ -268,7 +270,7 @@ func (m *Mirror) markHeldLogsIncomplete(batch *store.Batch) {
 	}
 	for owner, held := range m.held {
 		if held.isComplete && !held.isConfirmed {
-			held.isComplete = false
+			held.isComplete, held.directoryVersion = false, 0
 			batch.SetLogComplete(owner, false)
 			m.syncSignal.raise()
 		}

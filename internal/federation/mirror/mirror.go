@@ -8,8 +8,9 @@
 // segments that it holds of the other's log. docs/storage.md states the recovery rules.
 //
 // The package has three roles: push.go sends the log, holder.go stores other servers' logs, and recovery.go
-// fetches the log back. compact.go replaces it with a snapshot. Run owns every goroutine. Mirror.mutex is taken
-// after the caller's locks and is never held during a callback or a disk operation.
+// fetches the log back, from the servers that restore.go names. compact.go replaces it with a snapshot. Run owns
+// every goroutine. Mirror.mutex is taken after the caller's locks and is never held during a callback or a disk
+// operation.
 package mirror
 
 import (
@@ -73,6 +74,8 @@ type Options struct {
 	IsLogComplete bool
 	// HasOtherNodes, if set, reports whether a link that has come up may fail over to another node, of the peer or of this server.
 	HasOtherNodes func(peer string) bool
+	// HasResponded, if set, reports whether peer has answered a dial of this run, even if no link is up yet.
+	HasResponded func(peer string) bool
 	// Quota bounds the bytes that one peer can store here. It defaults to DefaultQuota.
 	Quota      uint64
 	Clock      clock.Clock
@@ -84,8 +87,6 @@ type Options struct {
 type Mirror struct {
 	options Options
 	metrics *metrics
-	// needsRestore is Store.NeedsRestore at the start: the database is new, or comes from a backup.
-	needsRestore bool
 	// recovered is closed when recovery has ended, and stopped when Run has, after setting runError.
 	recovered, stopped chan struct{}
 	runError           error
@@ -117,7 +118,18 @@ type Mirror struct {
 	// failoverEndsAt is the time until which waiters keep waiting although no mirror is linked, because this
 	// server or a mirror may be changing its leader.
 	failoverEndsAt clock.Time
-	// isPastTimeout is set limits.RecoveryTimeout after Run begins.
+	// needsRestore follows Store.NeedsRestore: the database is new, or known to be old.
+	needsRestore bool
+	// hasLateEvidence is set by an authentic record or event that the disk lacked, and that recovery did not wait for.
+	hasLateEvidence bool
+	// hasHeardAllHolders is set once the store has had every acknowledged record that can be recovered.
+	hasHeardAllHolders bool
+	// heard has the copies, by peer, whose records are all in the store. It outlives the link.
+	heard map[string]heardCopy
+	// abandoned and allowsEmptyDatabase are the arguments of AcceptLoss.
+	abandoned           map[string]bool
+	allowsEmptyDatabase bool
+	// isPastTimeout is set once the mirrors have had time to answer.
 	isPastTimeout bool
 	// hasLostRecords is set if the store or an inventory shows that the disk has lost records. hasSeenCompleteCopy
 	// is set once a mirror has sent the inventory of a complete copy.
@@ -152,14 +164,14 @@ func New(options Options) (*Mirror, error) {
 		recovered: make(chan struct{}), stopped: make(chan struct{}),
 		pushSignal: newSignal(), notifySignal: newSignal(), syncSignal: newSignal(), recoverySignal: newSignal(),
 		earlierLock:  make(chan struct{}, 1),
-		acknowledged: map[string]recordCounts{},
-		sessions:     map[string]*session{}, held: map[string]*heldLog{}, fetchFailureCounts: map[string]int{},
+		acknowledged: map[string]recordCounts{}, heard: map[string]heardCopy{}, abandoned: map[string]bool{},
+		sessions: map[string]*session{}, held: map[string]*heldLog{}, fetchFailureCounts: map[string]int{},
 	}
 	if err := m.load(); err != nil {
 		return nil, fmt.Errorf("load the mirrored logs: %w", err)
 	}
-	if options.IsLogComplete {
-		m.hasSeenCompleteCopy = true
+	if options.IsLogComplete && !m.needsRestore {
+		m.hasSeenCompleteCopy, m.hasHeardAllHolders = true, true
 		m.failoverEndsAt = options.Clock.Now().Add(failoverTimeout)
 		close(m.recovered)
 	}
@@ -190,7 +202,7 @@ func (m *Mirror) load() (err error) {
 }
 
 // Run mirrors and recovers until ctx ends, and then returns nil. It returns an error if the store or
-// Replay fails, or ErrNoMirror.
+// Replay fails, ErrNoMirror or ErrOldDisk.
 func (m *Mirror) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runNotifications, m.runSyncs, m.runRecovery, m.runRecoveryTimeout} {
@@ -251,11 +263,14 @@ func (m *Mirror) followDirectory() {
 	m.pushSignal.raise()
 }
 
-// listNeededPeers returns the peers to which a link must stay up: this server's mirrors, and the owners of the
-// logs that it holds. A former mirror thus dials the owner, so an owner that lost its disk finds every copy. The
-// caller must hold m.mutex.
+// listNeededPeers returns the peers to which a link must stay up: this server's mirrors, those for which its
+// restore waits, and the owners of the logs that it holds. A former mirror thus dials the owner, which replays and
+// releases its copy. The caller must hold m.mutex.
 func (m *Mirror) listNeededPeers() []string {
 	needed := slices.Clone(m.chosen)
+	if m.needsRestore {
+		needed = append(needed, m.listUnheardHolders()...)
+	}
 	for owner := range m.held {
 		if server, isListed := m.chosenFrom.GetServer(owner); isListed && !server.IsRevoked {
 			needed = append(needed, owner)
@@ -268,6 +283,12 @@ func (m *Mirror) listNeededPeers() []string {
 // cyclic order of names. Every server thus holds equally many logs, and a change of the directory
 // moves only its neighbours' logs.
 func ChooseMirrors(current *directory.Directory, serverName string) []string {
+	peers := listPeers(current, serverName)
+	return peers[:min(MirrorCount, len(peers))]
+}
+
+// listPeers returns the other unrevoked servers, in the cyclic order of names from serverName.
+func listPeers(current *directory.Directory, serverName string) []string {
 	var others []string
 	for _, server := range current.ListServers() {
 		if !server.IsRevoked && server.Name != serverName {
@@ -276,7 +297,7 @@ func ChooseMirrors(current *directory.Directory, serverName string) []string {
 	}
 	slices.Sort(others)
 	next, _ := slices.BinarySearch(others, serverName)
-	return slices.Concat(others[next:], others[:next])[:min(MirrorCount, len(others))]
+	return slices.Concat(others[next:], others[:next])
 }
 
 // WaitRecovered returns once the records that the disk lacked are replayed and durable. It returns

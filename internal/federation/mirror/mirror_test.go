@@ -182,9 +182,8 @@ func TestRefillDoesNotDelayAcknowledgements(t *testing.T) {
 			t.Error("the refill ended before the commits")
 		}
 		time.Sleep(5 * time.Second)
-		f.crash("c")
-		f.wipe("a")
-		f.start("a")
+		f.wipe("a", "c")
+		f.start("a", "c")
 		f.waitRecovered("a")
 		f.requireReplayed("a", expected...)
 	})

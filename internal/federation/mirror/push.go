@@ -36,7 +36,9 @@ type pushState struct {
 	sent recordCounts
 	// sentVersion is the ownLog.earlierVersion of the latest push that completed the copy, or -1.
 	sentVersion int
-	isLive      bool
+	// sentDirectoryVersion is the directory of that push.
+	sentDirectoryVersion uint64
+	isLive               bool
 	// nextPushAt is the earliest time of the next push.
 	nextPushAt clock.Time
 	// inFlight has the unacknowledged pushes, oldest first. They all took the same lane.
@@ -128,11 +130,12 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	state := &s.push
 	m.mutex.Lock()
 	// Before recovery has ended, the local log may be only a part of the whole.
-	if !m.isRecovered() || state.sent == nil || state.inFlightSize >= pushWindowSize || len(state.inFlight) >= maxUnacknowledgedPushCount {
+	if !m.isRecovered() || state.sent == nil || !slices.Contains(m.chosen, s.name) ||
+		state.inFlightSize >= pushWindowSize || len(state.inFlight) >= maxUnacknowledgedPushCount {
 		m.mutex.Unlock()
 		return nil
 	}
-	version, endIndex := m.log.earlierVersion, m.log.baseIndex+m.log.durableCount
+	version, directoryVersion, endIndex := m.log.earlierVersion, m.chosenFrom.GetVersion(), m.log.baseIndex+m.log.durableCount
 	missing := m.log.listMissing(state.sent, state.sentVersion != version)
 	missingCount := countRecords(missing)
 	lane := federation.LaneMirrorBacklog
@@ -141,7 +144,8 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	}
 	// Lanes can overtake each other, so a change of lane waits for the acknowledgements.
 	mustWait := len(state.inFlight) > 0 && lane != state.inFlightLane
-	isUpToDate := state.sentVersion == version && (missingCount == 0 || state.isCurrent && state.sent[m.log.current.Incarnation] >= m.dueCount)
+	isUpToDate := state.sentVersion == version && state.sentDirectoryVersion == directoryVersion &&
+		(missingCount == 0 || state.isCurrent && state.sent[m.log.current.Incarnation] >= m.dueCount)
 	m.mutex.Unlock()
 	if mustWait || isUpToDate {
 		return nil
@@ -185,7 +189,8 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 		if state.isLive {
 			state.nextPushAt = now.Add(minPushInterval)
 		}
-		state.sentVersion, state.isLive = version, true
+		state.sentVersion, state.sentDirectoryVersion, state.isLive = version, directoryVersion, true
+		push.DirectoryVersion = directoryVersion
 	} else {
 		m.pushSignal.raise()
 	}

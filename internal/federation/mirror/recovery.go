@@ -12,15 +12,22 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// fetchTimeout is how long a peer that listed missing records may take to serve a chunk before
-// another peer is asked, and before a server with an old disk stops waiting for it.
-const fetchTimeout = 10 * time.Second
+const (
+	// fetchTimeout is how long a peer that listed missing records may take to serve a chunk before another peer is
+	// asked, and before a server that has no other evidence of a loss stops waiting for it.
+	fetchTimeout = 10 * time.Second
+	// inventoryTimeout replaces limits.RecoveryTimeout for a mirror that has answered a dial. A link and an inventory
+	// take five round trips of under 1 s, of which the answer takes two.
+	inventoryTimeout = 3 * limits.RecoveryTimeout
+)
 
 // sourceState is the owner's side of a link to a peer that may hold records which the owner lacks.
 type sourceState struct {
 	// hasAnswered is set by an inventory that this server can read.
 	hasAnswered bool
-	isComplete  bool
+	// isComplete and directoryVersion are from the latest inventory.
+	isComplete       bool
+	directoryVersion uint64
 	// segments has the authentic earlier segments of the inventory, in replay order, less a prefix
 	// that is known to be in the store.
 	segments []listedSegment
@@ -69,11 +76,11 @@ func (m *Mirror) handleInventory(s *session, inventory *pb.MirrorInventory) erro
 	}
 	if s.push.sent == nil {
 		m.startPushes(s, counts)
-		// An unreadable inventory counts as an answer, except during a restore. Any other start can continue
-		// without those records.
-		s.source.hasAnswered, s.source.segments = isReadable || !m.needsRestore, segments
+		// An unreadable inventory counts as an answer, unless the key file may be the wrong one: the database
+		// is missing, and no record has been read with that key.
+		s.source.hasAnswered, s.source.segments = isReadable || !m.needsRestore || len(m.log.earlier) > 0, segments
 	}
-	s.source.isComplete = inventory.GetIsComplete()
+	s.source.isComplete, s.source.directoryVersion = inventory.GetIsComplete(), inventory.GetDirectoryVersion()
 	m.hasLostRecords = m.hasLostRecords || !m.isDrained(s)
 	m.hasSeenCompleteCopy = m.hasSeenCompleteCopy || s.source.isComplete && isReadable && slices.Contains(m.chosen, s.name)
 	m.recoverySignal.raise()
@@ -114,14 +121,27 @@ func (m *Mirror) runRecoveryTimeout(ctx context.Context) error {
 	if err := m.options.Clock.Sleep(ctx, limits.RecoveryTimeout); err != nil {
 		return err
 	}
-	if m.needsRestore && !m.isRecovered() {
-		m.options.Logger.Warn("the database is missing, so the server stays unready until its mirrors have served it", "mirrors", m.ListMirrors())
+	for elapsed := limits.RecoveryTimeout; elapsed < inventoryTimeout && m.isInventoryExpected(); elapsed += tickInterval {
+		if err := m.options.Clock.Sleep(ctx, tickInterval); err != nil {
+			return err
+		}
 	}
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	m.isPastTimeout = true
+	m.mutex.Unlock()
 	m.recoverySignal.raise()
+	if wait := m.CheckRestore(); wait != nil {
+		m.options.Logger.Warn("the server stays unready until its log is restored", "cause", wait)
+	}
 	return nil
+}
+
+// isInventoryExpected reports whether a mirror has answered a dial, and has yet to send its first inventory.
+func (m *Mirror) isInventoryExpected() bool {
+	m.mutex.Lock()
+	pending := slices.DeleteFunc(slices.Clone(m.chosen), func(name string) bool { return m.acknowledged[name] != nil })
+	m.mutex.Unlock()
+	return m.options.HasResponded != nil && slices.ContainsFunc(pending, m.options.HasResponded)
 }
 
 func (m *Mirror) runRecovery(ctx context.Context) error {
@@ -148,17 +168,23 @@ func (r *recovery) advance() error {
 		}
 	}
 	r.mutex.Lock()
+	// A link's handshake installs the peer's directory if that is newer, and it may choose other mirrors.
+	r.followDirectory()
+	r.recordHeardCopies()
 	// A database that was restored from a backup has earlier segments, so it can start without any mirror.
-	hasSource := len(r.chosen) > 0 || len(r.log.earlier) > 0
+	lacksSource := r.needsRestore && len(r.chosen) == 0 && len(r.log.earlier) == 0
 	r.fetchMissing(nil)
 	canFinish := !r.isRecovered() && r.canFinish()
 	r.releaseFormerMirrors()
 	r.mutex.Unlock()
-	if r.needsRestore && !hasSource && !r.isRecovered() {
+	if lacksSource {
 		return ErrNoMirror
 	}
 	if canFinish {
 		return r.finish()
+	}
+	if r.isRecovered() {
+		return r.checkLateEvidence()
 	}
 	return nil
 }
@@ -193,34 +219,21 @@ func (r *recovery) canFinish() bool {
 			}
 		}
 	}
-	if !r.needsRestore {
-		return true
-	}
-	areAllDrained := true
-	for _, name := range r.chosen {
-		s := r.sessions[name]
-		if s == nil || !r.isDrained(s) {
-			areAllDrained = false
-		} else if s.source.isComplete {
-			return true
-		}
-	}
-	// No mirror has a complete copy, so recovery needs all the records of every mirror. Waiting for the timeout
-	// gives former mirrors time to connect.
-	return areAllDrained && r.isPastTimeout
+	return !r.needsRestore || len(r.listUnheardHolders()) == 0 && !r.isRestoreEmpty()
 }
 
-func (r *recovery) finish() (err error) {
-	switch {
-	case r.needsRestore:
-		err = r.options.Store.FinishRestore()
-	case r.replayedCount > 0:
-		err = r.options.Store.Sync()
+func (r *recovery) finish() error {
+	// Only this goroutine changes needsRestore.
+	isRestore := r.needsRestore
+	if isRestore {
+		if err := r.options.Store.FinishRestore(); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
-	r.options.Logger.Info("recovery from mirrors ended", "record_count", r.replayedCount, "is_restore", r.needsRestore)
+	r.options.Logger.Info("recovery from mirrors ended", "record_count", r.replayedCount, "is_restore", isRestore)
+	r.mutex.Lock()
+	r.needsRestore, r.hasHeardAllHolders = false, isRestore
+	r.mutex.Unlock()
 	close(r.recovered)
 	r.pushSignal.raise()
 	r.syncSignal.raise()

@@ -80,8 +80,8 @@ func TestLateMirrorIsReplayedAndForkIsKept(t *testing.T) {
 		time.Sleep(time.Second)
 		f.requireReplayed("a", "2", "3")
 
-		f.crash("b")
-		f.wipe("a")
+		f.wipe("a", "b")
+		f.start("b")
 		f.restart("a")
 		f.requireReplayed("a", "1", "2", "3", "4")
 	})
@@ -143,20 +143,14 @@ func TestRestoreDoesNotRelyOnRolledBackMirror(t *testing.T) {
 	})
 }
 
-func TestRestoreOfEmptyLogNeedsOneMirror(t *testing.T) {
+func TestWipedFederationStartsEmptyOnlyOnRequest(t *testing.T) {
 	runFederation(t, 3, func(f *testFederation) {
-		time.Sleep(time.Second)
-		f.crash("c")
-		f.wipe("a")
-		requireDuration(t, "the restore", f.restart("a"), 0, limits.RecoveryTimeout)
-	})
-}
-
-func TestWipedFederationDoesNotDeadlock(t *testing.T) {
-	runFederation(t, 3, func(f *testFederation) {
+		f.commitMirrored("a", "ban")
 		f.wipe("a", "b", "c")
 		f.start("a", "b", "c")
-		requireDuration(t, "the restore", f.waitRecovered("a"), 0, limits.RecoveryTimeout)
+		f.requireWait("a", "accept-loss --empty")
+		requireNoError(t, f.servers["a"].AcceptLoss(nil, true))
+		requireDuration(t, "the restore", f.waitRecovered("a"), 0, 0)
 	})
 }
 
@@ -271,7 +265,7 @@ func (f *testFederation) restoreBackup(name string) *vfs.MemFS {
 	return disk
 }
 
-func TestRestoredBackupWaitsForAMirror(t *testing.T) {
+func TestRestoredBackupWaitsForBothMirrors(t *testing.T) {
 	runFederation(t, 3, func(f *testFederation) {
 		f.commitMirrored("a", "join")
 		backup := f.restoreBackup("a")
@@ -281,6 +275,8 @@ func TestRestoredBackupWaitsForAMirror(t *testing.T) {
 		f.start("a")
 		f.requireUnrecovered("a")
 		f.start("c")
+		f.requireUnrecovered("a")
+		f.start("b")
 		f.waitRecovered("a")
 		f.requireReplayed("a", "ban")
 	})

@@ -31,6 +31,7 @@ func (r *recovery) replayResult(s *session, result *pb.MirrorFetchResult) error 
 		r.fetchFailureCounts[s.name]++
 	}
 	r.fetchMissing(pending)
+	isLastChunk := s.source.fetchedAt == 0
 	r.mutex.Unlock()
 
 	for _, run := range runs {
@@ -44,6 +45,9 @@ func (r *recovery) replayResult(s *session, result *pb.MirrorFetchResult) error 
 	if len(runs) > 0 && r.isRecovered() {
 		r.options.Logger.Warn("replayed records from a mirror that answered late", "peer", s.name)
 		r.pushSignal.raise()
+	}
+	// The wait for another mirror may be long, and a power loss during it must not erase the evidence of a loss.
+	if len(runs) > 0 && (r.isRecovered() || isLastChunk) {
 		return r.options.Store.Sync()
 	}
 	return nil
@@ -105,8 +109,10 @@ func (r *recovery) replayRun(run verifiedRun) error {
 	batch := r.options.Store.NewBatch()
 	batch.AppendLogRecords(store.OwnLog, &segment.stored, run.records...)
 	r.markHeldLogsIncomplete(batch)
-	if !r.isRecovered() {
-		r.RecordLoss(batch)
+	// The record shows that the disk is old, and storing it destroys that evidence.
+	isLate := r.isRecovered()
+	if !isLate {
+		batch.RequireRestore()
 	}
 	if err := r.options.Store.Apply(batch); err != nil {
 		return err
@@ -116,6 +122,7 @@ func (r *recovery) replayRun(run verifiedRun) error {
 	r.progressedAt = r.options.Clock.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.needsRestore, r.hasLateEvidence = !isLate, isLate
 	r.log.recordSnapshotEnd(&segment, run.payloads[len(run.payloads)-1])
 	r.log.insertEarlier(&segment)
 	return nil

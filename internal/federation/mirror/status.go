@@ -30,8 +30,15 @@ func (m *Mirror) GetLogStatus() LogStatus {
 	}
 }
 
-// RecordLoss adds to batch that the disk has lost records, so that later runs report it.
-func (m *Mirror) RecordLoss(batch *store.Batch) { batch.SetLogComplete(store.OwnLog, false) }
+// RecordLoss adds to batch that the disk has lost records, so that later runs report it. Run then ends with
+// ErrOldDisk if a mirror has not been heard.
+func (m *Mirror) RecordLoss(batch *store.Batch) {
+	batch.SetLogComplete(store.OwnLog, false)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasLateEvidence = true
+	m.recoverySignal.raise()
+}
 
 // ClearLoss adds to batch that the caller has handled the loss of records, so that later runs do not report it. A
 // new database reports a loss until the first ClearLoss.

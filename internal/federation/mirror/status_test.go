@@ -3,6 +3,8 @@ package mirror
 import (
 	"testing"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/limits"
 )
 
 func TestMirrorThatRestartsTooVerifiesTheLogUnlessItLostItsDisk(t *testing.T) {
@@ -24,8 +26,8 @@ func TestMirrorThatRestartsTooVerifiesTheLogUnlessItLostItsDisk(t *testing.T) {
 			}
 			// The owner pushes to b before b has recovered.
 			f.restart("a")
-			f.restart("b")
-			time.Sleep(time.Second)
+			f.start("b")
+			time.Sleep(limits.RecoveryTimeout + time.Second)
 			if actual := f.servers["a"].GetLogStatus(); actual != expected {
 				t.Errorf("after a %s of the only reachable mirror, the status is %d, expected %d", fault, actual, expected)
 			}

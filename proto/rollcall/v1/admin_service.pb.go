@@ -2049,6 +2049,105 @@ func (x *CreateBackupResponse) GetChunk() []byte {
 	return nil
 }
 
+type AcceptLossRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Servers for which the restore waits.
+	ServerNames []string `protobuf:"bytes,1,rep,name=server_names,json=serverNames,proto3" json:"server_names,omitempty"`
+	// Lets the restore end although no server has served a record.
+	AllowsEmptyDatabase bool `protobuf:"varint,2,opt,name=allows_empty_database,json=allowsEmptyDatabase,proto3" json:"allows_empty_database,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *AcceptLossRequest) Reset() {
+	*x = AcceptLossRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossRequest) ProtoMessage() {}
+
+func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
+func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *AcceptLossRequest) GetServerNames() []string {
+	if x != nil {
+		return x.ServerNames
+	}
+	return nil
+}
+
+func (x *AcceptLossRequest) GetAllowsEmptyDatabase() bool {
+	if x != nil {
+		return x.AllowsEmptyDatabase
+	}
+	return false
+}
+
+type AcceptLossResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the restore still waits for, or empty.
+	RemainingWait string `protobuf:"bytes,1,opt,name=remaining_wait,json=remainingWait,proto3" json:"remaining_wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossResponse) Reset() {
+	*x = AcceptLossResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossResponse) ProtoMessage() {}
+
+func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
+func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *AcceptLossResponse) GetRemainingWait() string {
+	if x != nil {
+		return x.RemainingWait
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's nodes.address.
@@ -2067,7 +2166,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[34]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2178,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[34]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2191,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -2145,7 +2244,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[35]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2256,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[35]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2269,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{35}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{37}
 }
 
 type ListNodesResponse struct {
@@ -2185,7 +2284,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2296,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2309,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{36}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListNodesResponse) GetIsLeader() bool {
@@ -2236,7 +2335,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2347,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2360,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{37}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RemoveNodeRequest) GetAddress() string {
@@ -2279,7 +2378,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2390,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2403,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{38}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{40}
 }
 
 var File_rollcall_v1_admin_service_proto protoreflect.FileDescriptor
@@ -2445,7 +2544,12 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x15\n" +
 	"\x13CreateBackupRequest\",\n" +
 	"\x14CreateBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\xc3\x01\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"j\n" +
+	"\x11AcceptLossRequest\x12!\n" +
+	"\fserver_names\x18\x01 \x03(\tR\vserverNames\x122\n" +
+	"\x15allows_empty_database\x18\x02 \x01(\bR\x13allowsEmptyDatabase\";\n" +
+	"\x12AcceptLossResponse\x12%\n" +
+	"\x0eremaining_wait\x18\x01 \x01(\tR\rremainingWait\"\xc3\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
@@ -2471,7 +2575,7 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x0ePEER_PATH_IDLE\x10\x01\x12\x12\n" +
 	"\x0ePEER_PATH_DOWN\x10\x02\x12\x14\n" +
 	"\x10PEER_PATH_DIRECT\x10\x03\x12\x15\n" +
-	"\x11PEER_PATH_RELAYED\x10\x042\xad\n" +
+	"\x11PEER_PATH_RELAYED\x10\x042\xfc\n" +
 	"\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.rollcall.v1.GetStatusRequest\x1a\x1e.rollcall.v1.GetStatusResponse\x12J\n" +
@@ -2488,7 +2592,9 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\fGetDirectory\x12 .rollcall.v1.GetDirectoryRequest\x1a!.rollcall.v1.GetDirectoryResponse\x12_\n" +
 	"\x10PublishDirectory\x12$.rollcall.v1.PublishDirectoryRequest\x1a%.rollcall.v1.PublishDirectoryResponse\x12S\n" +
 	"\fDiagnosePeer\x12 .rollcall.v1.DiagnosePeerRequest\x1a!.rollcall.v1.DiagnosePeerResponse\x12U\n" +
-	"\fCreateBackup\x12 .rollcall.v1.CreateBackupRequest\x1a!.rollcall.v1.CreateBackupResponse0\x01\x12J\n" +
+	"\fCreateBackup\x12 .rollcall.v1.CreateBackupRequest\x1a!.rollcall.v1.CreateBackupResponse0\x01\x12M\n" +
+	"\n" +
+	"AcceptLoss\x12\x1e.rollcall.v1.AcceptLossRequest\x1a\x1f.rollcall.v1.AcceptLossResponse\x12J\n" +
 	"\tListNodes\x12\x1d.rollcall.v1.ListNodesRequest\x1a\x1e.rollcall.v1.ListNodesResponse\x12M\n" +
 	"\n" +
 	"RemoveNode\x12\x1e.rollcall.v1.RemoveNodeRequest\x1a\x1f.rollcall.v1.RemoveNodeResponseB\xac\x01\n" +
@@ -2507,7 +2613,7 @@ func file_rollcall_v1_admin_service_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_admin_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(HealthLevel)(0),                 // 0: rollcall.v1.HealthLevel
 	(PeerPath)(0),                    // 1: rollcall.v1.PeerPath
@@ -2545,41 +2651,43 @@ var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(*DiagnosisStep)(nil),            // 33: rollcall.v1.DiagnosisStep
 	(*CreateBackupRequest)(nil),      // 34: rollcall.v1.CreateBackupRequest
 	(*CreateBackupResponse)(nil),     // 35: rollcall.v1.CreateBackupResponse
-	(*NodeStatus)(nil),               // 36: rollcall.v1.NodeStatus
-	(*ListNodesRequest)(nil),         // 37: rollcall.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 38: rollcall.v1.ListNodesResponse
-	(*RemoveNodeRequest)(nil),        // 39: rollcall.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),       // 40: rollcall.v1.RemoveNodeResponse
-	(*RosterDigest)(nil),             // 41: rollcall.v1.RosterDigest
-	(LeaveReason)(0),                 // 42: rollcall.v1.LeaveReason
-	(*Receipt)(nil),                  // 43: rollcall.v1.Receipt
-	(*SignedEvent)(nil),              // 44: rollcall.v1.SignedEvent
-	(*ListEventsRequest)(nil),        // 45: rollcall.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),       // 46: rollcall.v1.ListEventsResponse
+	(*AcceptLossRequest)(nil),        // 36: rollcall.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),       // 37: rollcall.v1.AcceptLossResponse
+	(*NodeStatus)(nil),               // 38: rollcall.v1.NodeStatus
+	(*ListNodesRequest)(nil),         // 39: rollcall.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 40: rollcall.v1.ListNodesResponse
+	(*RemoveNodeRequest)(nil),        // 41: rollcall.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),       // 42: rollcall.v1.RemoveNodeResponse
+	(*RosterDigest)(nil),             // 43: rollcall.v1.RosterDigest
+	(LeaveReason)(0),                 // 44: rollcall.v1.LeaveReason
+	(*Receipt)(nil),                  // 45: rollcall.v1.Receipt
+	(*SignedEvent)(nil),              // 46: rollcall.v1.SignedEvent
+	(*ListEventsRequest)(nil),        // 47: rollcall.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),       // 48: rollcall.v1.ListEventsResponse
 }
 var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	5,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
 	6,  // 1: rollcall.v1.GetStatusResponse.mirrors:type_name -> rollcall.v1.MirrorStatus
 	4,  // 2: rollcall.v1.GetStatusResponse.checks:type_name -> rollcall.v1.HealthCheck
-	36, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	38, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
 	0,  // 4: rollcall.v1.HealthCheck.level:type_name -> rollcall.v1.HealthLevel
 	1,  // 5: rollcall.v1.PeerStatus.path:type_name -> rollcall.v1.PeerPath
 	9,  // 6: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
-	41, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
+	43, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
 	12, // 8: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
 	12, // 9: rollcall.v1.WatchRostersResponse.absent_members:type_name -> rollcall.v1.RosterChange
-	42, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
-	43, // 11: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
+	45, // 11: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
 	17, // 12: rollcall.v1.ListDenialsResponse.denials:type_name -> rollcall.v1.AccessDenial
 	20, // 13: rollcall.v1.ListRoomsResponse.rooms:type_name -> rollcall.v1.StoredRoom
-	44, // 14: rollcall.v1.ListUserEventsResponse.events:type_name -> rollcall.v1.SignedEvent
-	43, // 15: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	46, // 14: rollcall.v1.ListUserEventsResponse.events:type_name -> rollcall.v1.SignedEvent
+	45, // 15: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
 	33, // 16: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
-	36, // 17: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	38, // 17: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
 	2,  // 18: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
 	7,  // 19: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
 	10, // 20: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	45, // 21: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
+	47, // 21: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
 	13, // 22: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
 	15, // 23: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
 	18, // 24: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
@@ -2590,26 +2698,28 @@ var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	29, // 29: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
 	31, // 30: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
 	34, // 31: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	37, // 32: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	39, // 33: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	3,  // 34: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	8,  // 35: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	11, // 36: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	46, // 37: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
-	14, // 38: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	16, // 39: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
-	19, // 40: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
-	22, // 41: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
-	24, // 42: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
-	26, // 43: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
-	28, // 44: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	30, // 45: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	32, // 46: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	35, // 47: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	38, // 48: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	40, // 49: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	34, // [34:50] is the sub-list for method output_type
-	18, // [18:34] is the sub-list for method input_type
+	36, // 32: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
+	39, // 33: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	41, // 34: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	3,  // 35: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	8,  // 36: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	11, // 37: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	48, // 38: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	14, // 39: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	16, // 40: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
+	19, // 41: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
+	22, // 42: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
+	24, // 43: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
+	26, // 44: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
+	28, // 45: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	30, // 46: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	32, // 47: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	35, // 48: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	37, // 49: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
+	40, // 50: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	42, // 51: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	35, // [35:52] is the sub-list for method output_type
+	18, // [18:35] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -2630,7 +2740,7 @@ func file_rollcall_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_admin_service_proto_rawDesc), len(file_rollcall_v1_admin_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -293,9 +293,11 @@ type MirrorInventory struct {
 	Segments []*MirrorSegment       `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
 	// The owner filled this copy before this link, and the writer has no reason to think that it lost
 	// records since. False while the writer is itself recovering.
-	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The `directory_version` of the last complete push, or zero.
+	DirectoryVersion uint64 `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MirrorInventory) Reset() {
@@ -340,6 +342,13 @@ func (x *MirrorInventory) GetIsComplete() bool {
 		return x.IsComplete
 	}
 	return false
+}
+
+func (x *MirrorInventory) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 type MirrorSegment struct {
@@ -472,8 +481,11 @@ type MirrorPush struct {
 	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// With `is_complete`: the segments that the mirror deletes.
 	SupersededIncarnations [][]byte `protobuf:"bytes,3,rep,name=superseded_incarnations,json=supersededIncarnations,proto3" json:"superseded_incarnations,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// With `is_complete`: the directory by which the owner chose its mirrors. The copy then has every record that a
+	// mirror acknowledged under an earlier one.
+	DirectoryVersion uint64 `protobuf:"varint,4,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MirrorPush) Reset() {
@@ -525,6 +537,13 @@ func (x *MirrorPush) GetSupersededIncarnations() [][]byte {
 		return x.SupersededIncarnations
 	}
 	return nil
+}
+
+func (x *MirrorPush) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 type MirrorAcknowledgement struct {
@@ -749,7 +768,7 @@ func (x *MirrorFetchResult) GetRuns() []*MirrorRun {
 }
 
 // MirrorRelease tells a former mirror to delete its copy, which the current mirrors now hold.
-// It also empties a full copy, to make space for a compacted log.
+// It also empties a full copy that the other mirror covers, to make space for a compacted log.
 type MirrorRelease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -808,11 +827,12 @@ const file_rollcall_v1_mirror_proto_rawDesc = "" +
 	"\x11MirrorSnapshotEnd\x12;\n" +
 	"\n" +
 	"superseded\x18\xe8\a \x03(\v2\x1a.rollcall.v1.MirrorSegmentR\n" +
-	"superseded\"j\n" +
+	"superseded\"\x97\x01\n" +
 	"\x0fMirrorInventory\x126\n" +
 	"\bsegments\x18\x01 \x03(\v2\x1a.rollcall.v1.MirrorSegmentR\bsegments\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete\"y\n" +
+	"isComplete\x12+\n" +
+	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\"y\n" +
 	"\rMirrorSegment\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\fR\vincarnation\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\x12#\n" +
@@ -821,13 +841,14 @@ const file_rollcall_v1_mirror_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\fR\vincarnation\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
-	"\arecords\x18\x03 \x03(\fR\arecords\"\x92\x01\n" +
+	"\arecords\x18\x03 \x03(\fR\arecords\"\xbf\x01\n" +
 	"\n" +
 	"MirrorPush\x12*\n" +
 	"\x04runs\x18\x01 \x03(\v2\x16.rollcall.v1.MirrorRunR\x04runs\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x127\n" +
-	"\x17superseded_incarnations\x18\x03 \x03(\fR\x16supersededIncarnations\"\x83\x01\n" +
+	"\x17superseded_incarnations\x18\x03 \x03(\fR\x16supersededIncarnations\x12+\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\"\x83\x01\n" +
 	"\x15MirrorAcknowledgement\x12\x1d\n" +
 	"\n" +
 	"push_count\x18\x01 \x01(\x04R\tpushCount\x12\x18\n" +

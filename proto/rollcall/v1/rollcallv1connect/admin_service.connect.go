@@ -69,6 +69,8 @@ const (
 	// AdminServiceCreateBackupProcedure is the fully-qualified name of the AdminService's CreateBackup
 	// RPC.
 	AdminServiceCreateBackupProcedure = "/rollcall.v1.AdminService/CreateBackup"
+	// AdminServiceAcceptLossProcedure is the fully-qualified name of the AdminService's AcceptLoss RPC.
+	AdminServiceAcceptLossProcedure = "/rollcall.v1.AdminService/AcceptLoss"
 	// AdminServiceListNodesProcedure is the fully-qualified name of the AdminService's ListNodes RPC.
 	AdminServiceListNodesProcedure = "/rollcall.v1.AdminService/ListNodes"
 	// AdminServiceRemoveNodeProcedure is the fully-qualified name of the AdminService's RemoveNode RPC.
@@ -103,6 +105,8 @@ type AdminServiceClient interface {
 	DiagnosePeer(context.Context, *v1.DiagnosePeerRequest) (*v1.DiagnosePeerResponse, error)
 	// CreateBackup streams a consistent copy of the store as a tar archive.
 	CreateBackup(context.Context, *v1.CreateBackupRequest) (*connect.ServerStreamForClient[v1.CreateBackupResponse], error)
+	// AcceptLoss lets a restore end without the records that only the named servers may hold.
+	AcceptLoss(context.Context, *v1.AcceptLossRequest) (*v1.AcceptLossResponse, error)
 	// ListNodes is answered by the node that receives it. The leader answers the other methods.
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// RemoveNode removes a stopped node from the server.
@@ -204,6 +208,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("CreateBackup")),
 			connect.WithClientOptions(opts...),
 		),
+		acceptLoss: connect.NewClient[v1.AcceptLossRequest, v1.AcceptLossResponse](
+			httpClient,
+			baseURL+AdminServiceAcceptLossProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("AcceptLoss")),
+			connect.WithClientOptions(opts...),
+		),
 		listNodes: connect.NewClient[v1.ListNodesRequest, v1.ListNodesResponse](
 			httpClient,
 			baseURL+AdminServiceListNodesProcedure,
@@ -235,6 +245,7 @@ type adminServiceClient struct {
 	publishDirectory *connect.Client[v1.PublishDirectoryRequest, v1.PublishDirectoryResponse]
 	diagnosePeer     *connect.Client[v1.DiagnosePeerRequest, v1.DiagnosePeerResponse]
 	createBackup     *connect.Client[v1.CreateBackupRequest, v1.CreateBackupResponse]
+	acceptLoss       *connect.Client[v1.AcceptLossRequest, v1.AcceptLossResponse]
 	listNodes        *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
 	removeNode       *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 }
@@ -357,6 +368,15 @@ func (c *adminServiceClient) CreateBackup(ctx context.Context, req *v1.CreateBac
 	return c.createBackup.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// AcceptLoss calls rollcall.v1.AdminService.AcceptLoss.
+func (c *adminServiceClient) AcceptLoss(ctx context.Context, req *v1.AcceptLossRequest) (*v1.AcceptLossResponse, error) {
+	response, err := c.acceptLoss.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListNodes calls rollcall.v1.AdminService.ListNodes.
 func (c *adminServiceClient) ListNodes(ctx context.Context, req *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
 	response, err := c.listNodes.CallUnary(ctx, connect.NewRequest(req))
@@ -403,6 +423,8 @@ type AdminServiceHandler interface {
 	DiagnosePeer(context.Context, *v1.DiagnosePeerRequest) (*v1.DiagnosePeerResponse, error)
 	// CreateBackup streams a consistent copy of the store as a tar archive.
 	CreateBackup(context.Context, *v1.CreateBackupRequest, *connect.ServerStream[v1.CreateBackupResponse]) error
+	// AcceptLoss lets a restore end without the records that only the named servers may hold.
+	AcceptLoss(context.Context, *v1.AcceptLossRequest) (*v1.AcceptLossResponse, error)
 	// ListNodes is answered by the node that receives it. The leader answers the other methods.
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// RemoveNode removes a stopped node from the server.
@@ -500,6 +522,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("CreateBackup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceAcceptLossHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceAcceptLossProcedure,
+		svc.AcceptLoss,
+		connect.WithSchema(adminServiceMethods.ByName("AcceptLoss")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceListNodesHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceListNodesProcedure,
 		svc.ListNodes,
@@ -542,6 +570,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceDiagnosePeerHandler.ServeHTTP(w, r)
 		case AdminServiceCreateBackupProcedure:
 			adminServiceCreateBackupHandler.ServeHTTP(w, r)
+		case AdminServiceAcceptLossProcedure:
+			adminServiceAcceptLossHandler.ServeHTTP(w, r)
 		case AdminServiceListNodesProcedure:
 			adminServiceListNodesHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveNodeProcedure:
@@ -609,6 +639,10 @@ func (UnimplementedAdminServiceHandler) DiagnosePeer(context.Context, *v1.Diagno
 
 func (UnimplementedAdminServiceHandler) CreateBackup(context.Context, *v1.CreateBackupRequest, *connect.ServerStream[v1.CreateBackupResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.CreateBackup is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) AcceptLoss(context.Context, *v1.AcceptLossRequest) (*v1.AcceptLossResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.AcceptLoss is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {

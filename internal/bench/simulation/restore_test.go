@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/cluster"
+	"github.com/rollcall/rollcall/internal/bench/memnet"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
+)
+
+func (f *fixture) newOperatorClient(server int) rollcallv1connect.AdminServiceClient {
+	endpoint := f.GetEndpoint(server)
+	return rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: endpoint.AdminToken}, endpoint.URL)
+}
+
+// acceptLoss lets the restore of server end without mirror.
+func (f *fixture) acceptLoss(server, mirror int) {
+	f.Helper()
+	f.waitUntil(time.Second, func() error {
+		_, err := f.newOperatorClient(server).AcceptLoss(f.Context(), &pb.AcceptLossRequest{ServerNames: []string{f.Servers[mirror].Name}})
+		return err
+	})
+}
+
+// suspendUser requires a mirrored receipt from serverA.
+func (f *fixture) suspendUser(user string) {
+	f.Helper()
+	response, err := f.newOperatorClient(serverA).SetAccess(f.Context(), &pb.SetAccessRequest{UserId: "@" + user + ":" + f.Servers[serverA].Name, IsDenied: true})
+	if !response.GetReceipt().GetIsMirrored() {
+		f.Fatalf("the suspension is not mirrored: %v", err)
+	}
+}
+
+// requireFirstDenialCount checks the first answer of serverA, which must come within 10 s.
+func (f *fixture) requireFirstDenialCount(expected int) {
+	f.Helper()
+	f.requireNoError(f.Servers[serverA].WaitUntilReady(10 * time.Second))
+	listed, err := f.newOperatorClient(serverA).ListDenials(f.Context(), &pb.ListDenialsRequest{})
+	if len(listed.GetDenials()) != expected || err != nil {
+		f.Errorf("the server lists the denials %v with the error %v, expected %d", listed.GetDenials(), err, expected)
+	}
+}
+
+// verifyWaitForMirror checks that serverA is unready, and that its reason and a failed health check name mirror.
+func (f *fixture) verifyWaitForMirror(mirror int) func() error {
+	return func() error {
+		status, err := f.newOperatorClient(serverA).GetStatus(f.Context(), &pb.GetStatusRequest{})
+		isNamed := slices.ContainsFunc(status.GetChecks(), func(check *pb.HealthCheck) bool {
+			return check.Level == pb.HealthLevel_HEALTH_LEVEL_FAILED && strings.Contains(check.Detail, "accept-loss "+f.Servers[mirror].Name)
+		})
+		if status.GetIsReady() || !isNamed || !strings.Contains(status.GetUnreadyReason(), f.Servers[mirror].Name) {
+			return errors.Join(err, fmt.Errorf("is_ready is %t with the checks %v, expected a wait for server %d", status.GetIsReady(), status.GetChecks(), mirror))
+		}
+		return nil
+	}
+}
+
+func TestServerThatKnowsOfADiskLossWaitsForEveryMirror(t *testing.T) {
+	const nonMirror = 3
+	losses := map[string]func(*fixture){
+		"wipe": func(f *fixture) {
+			f.requireNoError(f.Servers[serverC].Start())
+			f.restartServer(serverA, (*Server).WipeData)
+		},
+		"rollback that the stale mirror shows": func(f *fixture) {
+			f.requireNoError(f.Servers[serverC].Start())
+			f.restartServer(serverA, restoreFirstCopy)
+		},
+		"rollback that the stale mirror shows late": func(f *fixture) {
+			f.Servers[nonMirror].CutPower()
+			f.restartServer(serverA, restoreFirstCopy)
+			time.Sleep(time.Minute)
+			f.requireNoError(errors.Join(f.Servers[serverC].Start(), f.Servers[nonMirror].Start()))
+		},
+		"rollback that a server of the room shows": func(f *fixture) {
+			f.restartServer(serverA, restoreFirstCopy)
+			time.Sleep(5 * time.Second)
+			if f.Servers[serverA].WaitUntilReady(5*time.Second) == nil {
+				f.Error("the server is ready although a peer has returned events that its disk lacked")
+			}
+			f.requireNoError(f.Servers[serverC].Start())
+		},
+	}
+	for name, loseDisk := range losses {
+		for _, isMirrorGone := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isMirrorGone=%t", name, isMirrorGone), func(t *testing.T) {
+				simulateRoom(t, 4, func(f *fixture) {
+					a, b := f.join(serverA, "a"), f.join(nonMirror, "b")
+					f.requireNoError(f.Servers[serverA].CopyData(0))
+					f.join(serverA, "leaver").hangUp()
+					time.Sleep(time.Second)
+					f.Servers[serverC].CutPower()
+					f.suspendUser("suspended")
+					f.Servers[serverB].CutPower()
+					loseDisk(f)
+					f.waitUntil(10*time.Second, f.verifyWaitForMirror(serverB))
+					f.requireThroughout(time.Minute, f.verifyWaitForMirror(serverB))
+					if isMirrorGone {
+						f.acceptLoss(serverA, serverB)
+						f.requireFirstDenialCount(0)
+					} else {
+						f.requireNoError(f.Servers[serverB].Start())
+						f.requireFirstDenialCount(1)
+					}
+					f.waitUntil(10*time.Second, f.verifyCall(a, b))
+				})
+			})
+		}
+	}
+}
+
+func TestRolledBackServerWaitsForDistantMirrors(t *testing.T) {
+	for _, roundTrip := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond, 900 * time.Millisecond, 990 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			simulateRoom(t, 3, func(f *fixture) {
+				f.requireNoError(f.Servers[serverA].CopyData(0))
+				f.suspendUser("suspended")
+				f.degradeLinks(serverA, memnet.Conditions{Latency: roundTrip / 2})
+				f.restartServer(serverA, restoreFirstCopy)
+				f.requireFirstDenialCount(1)
+			})
+		})
+	}
+}

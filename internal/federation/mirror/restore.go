@@ -1,0 +1,147 @@
+package mirror
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// One mirror acknowledges a record, so a server whose database is missing or old must hear every server that may
+// have been the only one to do so. This file decides which servers those are.
+
+// ErrOldDisk ends a run that learns only after its recovery that its disk is old, and that has not heard every
+// mirror. The next run waits for them.
+var ErrOldDisk = errors.New("the database lacks records of earlier runs, and a mirror that may hold more of them has not answered")
+
+// heardCopy describes a peer's copy of the log, all of which is in the store.
+type heardCopy struct {
+	isComplete       bool
+	directoryVersion uint64
+}
+
+// recordHeardCopies adds the linked peers whose records are all in the store to m.heard. The caller must hold
+// m.mutex.
+func (m *Mirror) recordHeardCopies() {
+	for name, s := range m.sessions {
+		if m.isDrained(s) {
+			m.heard[name] = heardCopy{isComplete: s.source.isComplete, directoryVersion: s.source.directoryVersion}
+		}
+	}
+}
+
+// listUnheardHolders returns the servers that may hold an acknowledged record which the store lacks. It names the
+// mirrors first, because their copies usually rule out the other servers. The caller must hold m.mutex.
+func (m *Mirror) listUnheardHolders() []string {
+	isResolved := func(name string) bool {
+		_, isHeard := m.heard[name]
+		return isHeard || m.abandoned[name]
+	}
+	unheard := slices.DeleteFunc(slices.Clone(m.chosen), isResolved)
+	if len(unheard) > 0 || m.areFormerMirrorsCovered() {
+		return unheard
+	}
+	return slices.DeleteFunc(listPeers(m.chosenFrom, m.options.ServerName), isResolved)
+}
+
+// areFormerMirrorsCovered reports whether the heard copies have every record that a former mirror acknowledged.
+// The caller must hold m.mutex.
+func (m *Mirror) areFormerMirrorsCovered() bool {
+	if m.chosenFrom.GetVersion() == 1 {
+		return true // The first directory has had no other mirrors.
+	}
+	completeCount := 0
+	for _, name := range m.chosen {
+		heard := m.heard[name]
+		if heard.directoryVersion == m.chosenFrom.GetVersion() {
+			return true
+		}
+		if heard.isComplete || heard.directoryVersion > 0 {
+			completeCount++
+		}
+	}
+	// An unrevoked server stops being a mirror only when another is added before it. So one of the present mirrors
+	// was added, and thus filled, after the last acknowledgement of any unrevoked former mirror.
+	return completeCount == len(m.chosen)
+}
+
+// listSilentHolders returns the unheard holders that are not serving their copies. The caller must hold m.mutex.
+func (m *Mirror) listSilentHolders() []string {
+	return slices.DeleteFunc(m.listUnheardHolders(), m.isServing)
+}
+
+// checkLateEvidence returns ErrOldDisk, with the mark for the next run, if evidence of a loss has followed the
+// recovery and a holder is silent.
+func (r *recovery) checkLateEvidence() error {
+	r.mutex.Lock()
+	r.hasHeardAllHolders = r.hasHeardAllHolders || len(r.listUnheardHolders()) == 0
+	mustRestore := r.hasLateEvidence && !r.hasHeardAllHolders && len(r.listSilentHolders()) > 0
+	r.mutex.Unlock()
+	if !mustRestore {
+		return nil
+	}
+	batch := r.options.Store.NewBatch()
+	batch.RequireRestore()
+	return cmp.Or(r.options.Store.Apply(batch), r.options.Store.Sync(), ErrOldDisk)
+}
+
+// isRestoreEmpty reports whether a restore would end without a record, which the operator has not allowed. The
+// caller must hold m.mutex.
+func (m *Mirror) isRestoreEmpty() bool { return len(m.log.earlier) == 0 && !m.allowsEmptyDatabase }
+
+// CheckRestore returns what a restore waits for and how to end that wait. It returns nil if no restore is running,
+// or while its mirrors have not had time to answer.
+func (m *Mirror) CheckRestore() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.needsRestore || !m.isPastTimeout {
+		return nil
+	}
+	unheard, silent := m.listUnheardHolders(), m.listSilentHolders()
+	switch {
+	case len(silent) > 0:
+		return fmt.Errorf("the database is missing or old, and the server waits for the copy of its log on %s, which may have acknowledged records such as bans; "+
+			"if that copy is gone for good, run `rollcall accept-loss %s`", strings.Join(silent, ", "), strings.Join(silent, " "))
+	case len(unheard) > 0:
+		return fmt.Errorf("the database is missing or old, and the server is fetching its log from %s", strings.Join(unheard, ", "))
+	case m.isRestoreEmpty():
+		return errors.New("the database is missing, and no other server has a copy of its log; restore a backup, or run `rollcall accept-loss --empty` to start without any room, ban or suspension")
+	}
+	return nil
+}
+
+// isServing reports whether name is linked, has listed its copy and has not failed to serve it. The caller must
+// hold m.mutex.
+func (m *Mirror) isServing(name string) bool {
+	s := m.sessions[name]
+	return s != nil && s.source.hasAnswered && !s.source.isFaulty &&
+		(s.source.fetchedAt == 0 || m.options.Clock.Now().Sub(s.source.fetchedAt) < fetchTimeout)
+}
+
+// AcceptLoss lets the running restore end without the copies on names, and with an empty log if
+// allowsEmptyDatabase is set. A copy that is reachable later is replayed then. A restart before the end of the
+// restore cancels the call. An error means that the arguments do not match the restore, and that nothing has changed.
+func (m *Mirror) AcceptLoss(names []string, allowsEmptyDatabase bool) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case !m.needsRestore:
+		return errors.New("the server is not restoring its database, so there is no loss to accept")
+	case len(names) == 0 && !allowsEmptyDatabase:
+		return errors.New("the request names no server, and does not allow an empty database")
+	}
+	unheard := m.listUnheardHolders()
+	for _, name := range names {
+		if !m.abandoned[name] && !slices.Contains(unheard, name) {
+			return fmt.Errorf("the restore does not wait for %.80q, but for %q", name, unheard)
+		}
+	}
+	for _, name := range names {
+		m.abandoned[name] = true
+	}
+	m.allowsEmptyDatabase = m.allowsEmptyDatabase || allowsEmptyDatabase
+	m.options.Logger.Warn("the operator has accepted the loss of acknowledged records", "peers", names, "allows_empty_database", allowsEmptyDatabase)
+	m.recoverySignal.raise()
+	return nil
+}
