@@ -177,6 +177,7 @@ func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *even
 		r.leaves.addLeave(applied.MembershipID)
 		e.calls.RemoveMembership(applied.MembershipID, content.CallLeave.Reason)
 	default:
+		e.observeControlEvent(r, writer, applied, source)
 		e.addControlEvent(r, applied, source)
 	}
 }

@@ -1,11 +1,15 @@
 package core
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -34,6 +38,10 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 	case call.Record:
 		e.applyDecisions(effect.Decisions)
 		proto.Merge(e.getLogRecord(proto.Size(effect.Decisions)), effect.Decisions)
+	case call.DeleteJoinRecord:
+		e.getWrites().DeleteJoinRecord(effect.ID)
+	case call.StoreRemoval:
+		e.getWrites().PutLastRemoval(effect.Key, effect.Removal)
 	case call.Acknowledge:
 		if link := e.edges[effect.Edge]; link != nil {
 			e.pipeline.AddReceipt(effect.EventID, func(receipt *pb.Receipt) { link.sendReceipt(effect, receipt) })
@@ -58,7 +66,7 @@ func (e *Engine) executeCallNotice(notice call.Notice) {
 	}
 }
 
-// applyDecisions stores the tombstones and expiries of record.
+// applyDecisions stores the tombstones, expiries and join records of record.
 func (e *Engine) applyDecisions(record *pb.LogRecord) {
 	for _, tombstone := range record.Tombstones {
 		e.getWrites().PutLocalTombstone(tombstone)
@@ -66,6 +74,25 @@ func (e *Engine) applyDecisions(record *pb.LogRecord) {
 	for _, expiry := range record.Expiries {
 		e.getWrites().PutExpiry(expiry)
 	}
+	for _, join := range record.Joins {
+		isLive := e.calls.ApplyJoinRecord(join)
+		if isLive {
+			e.getWrites().PutJoinRecord(join)
+		}
+	}
+}
+
+// observeControlEvent dates a new control event for the joins that it may have overtaken. Another server's event
+// is later than that server's last confirmation, which covered all its earlier events.
+func (e *Engine) observeControlEvent(r *room, writer *replication.Origin, observed *event.Event, source eventSource) {
+	var notBefore clock.Time
+	switch {
+	case source == fromLocal:
+		notBefore = e.now
+	case source == fromPeer && writer != r.Own:
+		notBefore = writer.Entries.GetConfirmedAt()
+	}
+	e.calls.ObserveControlEvent(r.call, observed, notBefore)
 }
 
 // findLeave returns the tombstone of a membership, or nil.
@@ -113,6 +140,20 @@ func (h callHost) FindExpiry(deviceKey []byte) *pb.Expiry {
 	return expiry
 }
 
+func (h callHost) FindJoinRecord(id event.MembershipID) *pb.JoinRecord {
+	record, err := h.engine.getStore().FindJoinRecord(id)
+	h.engine.checkStore(err)
+	return record
+}
+
+func (h callHost) FindLastRemoval(key event.MembershipID) *pb.LastRemoval {
+	removal, err := h.engine.getStore().FindLastRemoval(key)
+	h.engine.checkStore(err)
+	return removal
+}
+
+func (h callHost) GetWallTime() time.Time { return h.engine.options.Clock.WallTime() }
+
 func (h callHost) GetLogStatus() (isKnown, isIntact bool) {
 	status := h.engine.getLogStatus()
 	return status != recovery.LogUnverified, status == recovery.LogIntact
@@ -136,6 +177,10 @@ func (r roomState) FindLeave(id event.MembershipID) (reason pb.LeaveReason, even
 		reason, eventID = leave.Reason, leave.EventID
 	}
 	return reason, eventID
+}
+
+func (r roomState) FindControlEvent(id event.ID) (isAttached, isCurrent bool) {
+	return r.getState().Has(id), r.getState().IsCurrent(id)
 }
 
 func (r roomState) GetMember(userID string) (pb.RoomMembership, event.ID) {

@@ -68,8 +68,10 @@ func (l *Link) sendPendingResumes() {
 // and a device that is gone would otherwise seem to have decided to join after its successor.
 func (l *Link) sendResume(session uint64, resume *pb.Join, joinedAt, writtenAt clock.Time) {
 	originalAgeMs := resume.AgeMs
-	if originalAgeMs != 0 {
-		resume.AgeMs = encodeAge(time.Duration(originalAgeMs)*time.Millisecond + l.edge.options.Clock.Now().Sub(joinedAt))
+	for _, ageMs := range []*uint32{&resume.AgeMs, &resume.MinAgeMs} {
+		if *ageMs != 0 {
+			*ageMs = encodeAge(time.Duration(*ageMs)*time.Millisecond + l.edge.options.Clock.Now().Sub(joinedAt))
+		}
 	}
 	request := &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: resume}}
 	l.sendInput(&pb.SessionInput{Session: session, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(writtenAt), OriginalAgeMs: originalAgeMs})

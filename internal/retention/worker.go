@@ -220,6 +220,13 @@ func (f logFilter) filterRecord(payload []byte) ([]byte, error) {
 		err = errors.Join(err, readError)
 		return stored == nil
 	})
+	record.Joins = slices.DeleteFunc(record.Joins, func(join *pb.JoinRecord) bool {
+		var id event.MembershipID
+		copy(id[:], join.MembershipId)
+		stored, readError := f.store.FindJoinRecord(id)
+		err = errors.Join(err, readError)
+		return stored == nil
+	})
 	record.Expiries = slices.DeleteFunc(record.Expiries, func(expiry *pb.Expiry) bool {
 		stored, readError := f.store.FindExpiry(expiry.DeviceKey)
 		err = errors.Join(err, readError)

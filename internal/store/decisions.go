@@ -9,8 +9,10 @@ import (
 
 // The first byte of the keys that order a device's requests. They concern local users only.
 const (
-	prefixTombstone = 'k' // membership ID: LocalTombstone
-	prefixExpiry    = 'y' // device key: Expiry
+	prefixTombstone   = 'k' // membership ID: LocalTombstone
+	prefixExpiry      = 'y' // device key: Expiry
+	prefixJoinRecord  = 'j' // membership ID: JoinRecord
+	prefixLastRemoval = 'q' // device key for an empty device ID: LastRemoval
 )
 
 // PutLocalTombstone stores a tombstone that no event implies.
@@ -31,6 +33,31 @@ func (b *Batch) PutExpiry(expiry *pb.Expiry) {
 // FindExpiry returns nil if no lease of the device has fired in the room.
 func (s *Store) FindExpiry(deviceKey []byte) (*pb.Expiry, error) {
 	return findMessage(s, append([]byte{prefixExpiry}, deviceKey...), &pb.Expiry{})
+}
+
+// PutJoinRecord stores the record of a live membership.
+func (b *Batch) PutJoinRecord(record *pb.JoinRecord) {
+	b.putMessage(append([]byte{prefixJoinRecord}, record.MembershipId...), record)
+}
+
+// DeleteJoinRecord deletes the row of PutJoinRecord.
+func (b *Batch) DeleteJoinRecord(id event.MembershipID) {
+	b.deleteRow(append([]byte{prefixJoinRecord}, id[:]...))
+}
+
+// FindJoinRecord returns nil if the membership has ended, or an earlier release created it.
+func (s *Store) FindJoinRecord(id event.MembershipID) (*pb.JoinRecord, error) {
+	return findMessage(s, append([]byte{prefixJoinRecord}, id[:]...), &pb.JoinRecord{})
+}
+
+// PutLastRemoval replaces the previous removal with the same key.
+func (b *Batch) PutLastRemoval(key event.MembershipID, removal *pb.LastRemoval) {
+	b.putMessage(append([]byte{prefixLastRemoval}, key[:]...), removal)
+}
+
+// FindLastRemoval returns nil if key has none.
+func (s *Store) FindLastRemoval(key event.MembershipID) (*pb.LastRemoval, error) {
+	return findMessage(s, append([]byte{prefixLastRemoval}, key[:]...), &pb.LastRemoval{})
 }
 
 // findMessage decodes a row into message, and returns nil if the key is absent.

@@ -80,6 +80,8 @@ export class Session implements TransportListener {
   /** Set if the present membership is an automatic rejoin. */
   #previousPublicKey: Bytes | undefined;
   readonly #startedAt: number;
+  /** `#startedAt` in active time, which no step of the wall clock advances. */
+  readonly #startedAtActiveTime: number;
   readonly #decidedAtUs = BigInt(Math.floor(Date.now() * millisecond));
   /** The server's first refusal of a token since it last accepted one. */
   #tokenRefusedAt: number | undefined;
@@ -98,6 +100,7 @@ export class Session implements TransportListener {
       this.#end(new Error("the server did not acknowledge the hang-up")),
     );
     this.#startedAt = device.clock.getTime();
+    this.#startedAtActiveTime = device.clock.getActiveTime();
     // The key pair is made while the transport dials.
     if (device.userId) void this.#queue.add(() => this.#ensureMembership());
     this.transport = lobbyTransport ?? new Transport(device, this);
@@ -315,6 +318,7 @@ export class Session implements TransportListener {
         isRejoin: this.#previousPublicKey !== undefined,
         previousPublicKey: this.#previousPublicKey ?? new Uint8Array(),
         ageMs: Math.max(encodeAge(this.device.clock.getTime() - this.#startedAt), 1),
+        minAgeMs: Math.max(encodeAge(this.device.clock.getActiveTime() - this.#startedAtActiveTime), 1),
         decidedAtUs: this.#decidedAtUs,
         rosterVersion: membership.rosterVersion,
         departedPrefixes,

@@ -21,7 +21,8 @@ import (
 // decision that would have ended the membership, such as a kick, revokes that permission. A decision about a
 // membership for which no event can be written any more is recorded as a LocalTombstone.
 //
-// Both records are in the mirrored log. See journal/stale-requests.md.
+// Both records are in the mirrored log. join_records.go carries them through rejoins and restarts, and removals.go
+// orders first joins against moderators' decisions. See journal/stale-requests.md.
 
 // decisionTime is when a user asked to join.
 type decisionTime struct {
@@ -44,7 +45,20 @@ func computeDecisionTime(join *pb.Join, writtenAt, now clock.Time) decisionTime 
 	// The Join may have waited in a buffer, which would make now minus age too late, so writtenAt is an upper
 	// bound too. That holds exactly for a device that decides before it dials, and is early by one network latency
 	// for a device that was already connected.
-	return decisionTime{earliest: writtenAt.Add(-age), latest: min(now.Add(-age), writtenAt), wallTimeUs: join.DecidedAtUs}
+	return decisionTime{earliest: writtenAt.Add(-age), latest: min(now.Add(-getMinAge(join)), writtenAt), wallTimeUs: join.DecidedAtUs}
+}
+
+// getMinAge returns a lower bound of the age of a Join's decision when the Join was written.
+func getMinAge(join *pb.Join) time.Duration {
+	ageMs := cmp.Or(join.AgeMs, join.UnconfirmedMs)
+	return time.Duration(min(cmp.Or(join.MinAgeMs, ageMs), ageMs)) * time.Millisecond
+}
+
+// computeDecisionBound returns a time by which the decision of a Join had been made. Unlike decisionTime.latest, it
+// is never early: it allows for the rounding of the age, and for a device that was already connected.
+func computeDecisionBound(join *pb.Join, writtenAt, now clock.Time) clock.Time {
+	const maxRoundTrip = time.Second
+	return min(now.Add(time.Millisecond-getMinAge(join)), writtenAt.Add(maxRoundTrip))
 }
 
 // isBefore reports whether t precedes other, a decision of the same device. The device's wall clock can step, so
@@ -57,9 +71,9 @@ func (t decisionTime) isBefore(other decisionTime) bool {
 }
 
 // isBeforeOnBothClocks reports whether t precedes other by both the device's wall clock and the server's clock, so
-// that neither one's drift or step can make it true. It is false for an unknown time.
+// that neither one's drift or step can make it true. It is false for an unknown or a restored time.
 func (t decisionTime) isBeforeOnBothClocks(other decisionTime) bool {
-	return t.wallTimeUs != 0 && t.wallTimeUs < other.wallTimeUs && t.isBefore(other)
+	return t.wallTimeUs != 0 && t.earliest != unknownDecisionTime.earliest && t.wallTimeUs < other.wallTimeUs && t.isBefore(other)
 }
 
 // computeRemovalMarker returns a pseudo membership ID that stands for removal number index of all devices of
@@ -100,33 +114,10 @@ func (m *Machine) recordTombstone(id []byte, reason pb.LeaveReason) {
 	m.addEffect(Record{&pb.LogRecord{Tombstones: []*pb.LocalTombstone{{MembershipId: id, Reason: reason}}}})
 }
 
-func (m *Machine) recordExpiry(expired *membership) {
-	r, entry := expired.room, expired.entry
-	deviceKey := ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId)
-	expiry := &pb.Expiry{
-		DeviceKey: deviceKey[:], MembershipId: bytes.Clone(entry.ID[:]),
-		CallEndDigest: r.state.GetCallEndDigest(), UserRemovalCount: r.countUserRemovals(entry.UserID),
-	}
-	if relation, eventID := r.state.GetMember(entry.UserID); relation == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
-		expiry.RoomJoinEventId = eventID[:]
-	}
-	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{expiry}}})
-}
-
 // findExpiry returns the last Expiry of the join's device in its room, or nil.
 func (m *Machine) findExpiry(j *Join) *pb.Expiry {
 	deviceKey := ComputeDeviceKey(j.message.RoomId, j.session.userID, j.session.deviceID)
 	return m.host.FindExpiry(deviceKey[:])
-}
-
-// replaceExpiredMembership ends the permission to rejoin that the device of a new membership may still have.
-func (m *Machine) replaceExpiredMembership(j *Join) {
-	expiry := m.findExpiry(j)
-	if expiry == nil || bytes.Equal(expiry.MembershipId, j.previousID[:]) {
-		return
-	}
-	m.recordTombstone(expiry.MembershipId, pb.LeaveReason_LEAVE_REASON_REPLACED)
-	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{{DeviceKey: expiry.DeviceKey}}}})
 }
 
 // findEndReason returns why the membership of j is over or must not start, or UNSPECIFIED. The room may be nil.
@@ -146,6 +137,8 @@ func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
 	reason := m.host.FindLocalTombstone(j.id).GetReason()
 	if len(j.message.PreviousPublicKey) > 0 {
 		reason = cmp.Or(reason, m.findLaterDecision(r, j, j.previousID))
+	} else if r != nil {
+		reason = cmp.Or(reason, m.findRemovalDuringJoin(r, j))
 	}
 	if live != nil && j.decidedAt.isBefore(live.decidedAt) {
 		reason = cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_REPLACED)
@@ -161,17 +154,15 @@ func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.
 	}
 	userID, expiry := j.session.userID, m.findExpiry(j)
 	relation, eventID := r.state.GetMember(userID)
-	switch {
+	// While the state is incomplete, a rejoin waits for it, and is checked again.
+	switch isStateComplete := r.state.CheckIdle() == nil; {
 	case !bytes.Equal(expiry.GetMembershipId(), id[:]):
-	case r.state.CheckIdle() != nil: // The state is incomplete. A rejoin waits for it, and is checked again.
-	case len(expiry.RoomJoinEventId) > 0 && relation != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED && !bytes.Equal(expiry.RoomJoinEventId, eventID[:]):
+		reason = r.state.GetModeration(userID, id)
+	case isStateComplete && len(expiry.RoomJoinEventId) > 0 && relation != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED && !bytes.Equal(expiry.RoomJoinEventId, eventID[:]):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
-	case expiry.CallEndDigest != r.state.GetCallEndDigest():
-		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
-	case expiry.UserRemovalCount < r.countUserRemovals(userID):
-		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
+	default:
+		reason = r.findRemovalSince(userID, expiry, isStateComplete)
 	}
-	reason = r.state.GetModeration(userID, id)
 	if time.Duration(j.message.UnconfirmedMs)*time.Millisecond >= limits.MinRetentionPeriod && !r.hasLeave(id) {
 		// Retention may have deleted the Expiry with the stay. Without it nothing proves that no later decision
 		// ended the membership, so it counts as ended.

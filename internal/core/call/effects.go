@@ -35,8 +35,18 @@ type Commit struct {
 	requestID uint32
 }
 
-// Record stores tombstones and expiries, and adds them to the mirrored log.
+// Record stores tombstones, expiries and join records, and adds them to the mirrored log. The owner passes each
+// join record to ApplyJoinRecord.
 type Record struct{ Decisions *pb.LogRecord }
+
+// DeleteJoinRecord follows the end of a membership.
+type DeleteJoinRecord struct{ ID event.MembershipID }
+
+// StoreRemoval replaces what Host.FindLastRemoval returns for Key.
+type StoreRemoval struct {
+	Key     event.MembershipID
+	Removal *pb.LastRemoval
+}
 
 // Acknowledge sends a session the Reply to a request, with a receipt, once the open batch is mirrored.
 type Acknowledge struct {
@@ -68,14 +78,16 @@ const (
 	JoinShed
 )
 
-func (BootstrapRoom) isEffect() {}
-func (JoinRoom) isEffect()      {}
-func (*Commit) isEffect()       {}
-func (Record) isEffect()        {}
-func (Acknowledge) isEffect()   {}
-func (MarkDirty) isEffect()     {}
-func (PushAbsences) isEffect()  {}
-func (Notice) isEffect()        {}
+func (BootstrapRoom) isEffect()    {}
+func (JoinRoom) isEffect()         {}
+func (*Commit) isEffect()          {}
+func (Record) isEffect()           {}
+func (DeleteJoinRecord) isEffect() {}
+func (StoreRemoval) isEffect()     {}
+func (Acknowledge) isEffect()      {}
+func (MarkDirty) isEffect()        {}
+func (PushAbsences) isEffect()     {}
+func (Notice) isEffect()           {}
 
 // HandleCommit passes in the result of a Commit. It returns an error if an event that the server itself needs has
 // failed. The server must then send no further renewal, which would cover a membership without a lease.

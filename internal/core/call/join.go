@@ -28,6 +28,8 @@ type Join struct {
 	// previousID is the membership that a rejoin continues.
 	id, previousID event.MembershipID
 	decidedAt      decisionTime
+	// decidedBy is the result of computeDecisionBound.
+	decidedBy clock.Time
 	// confirmedAt is a lower bound of when the device got its last confirmation. leaseStartedAt is a lower bound
 	// of the last keep-alive that the server had applied.
 	confirmedAt, leaseStartedAt clock.Time
@@ -63,7 +65,7 @@ func (m *Machine) handleJoin(j *Join, writtenAt clock.Time) error {
 	} else if size > 0 {
 		return newInvalidArgumentError(fmt.Errorf("previous_public_key has %d bytes, expected %d", size, event.PublicKeySize))
 	}
-	j.decidedAt = computeDecisionTime(message, writtenAt, m.now)
+	j.decidedAt, j.decidedBy = computeDecisionTime(message, writtenAt, m.now), computeDecisionBound(message, writtenAt, m.now)
 	j.confirmedAt = writtenAt.Add(-time.Duration(message.UnconfirmedMs) * time.Millisecond)
 	j.leaseStartedAt = writtenAt.Add(-time.Duration(message.LeaseAgeMs) * time.Millisecond)
 	if message.LeaseAgeMs == 0 {
@@ -212,9 +214,9 @@ func (m *Machine) finishJoin(j *Join, err error) {
 		m.failJoin(j, err)
 		return
 	}
-	m.replaceExpiredMembership(j)
+	m.recordJoin(j)
 	created := m.memberships[j.id]
-	created.isNew = true
+	created.isNew, created.joinDelay = true, j.getDelay(m.now)
 	m.bindSession(created, j)
 }
 

@@ -2,6 +2,7 @@ package call
 
 import (
 	"errors"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/lease"
@@ -44,6 +45,10 @@ type Host interface {
 	FindRoom(roomID string) (*Room, error)
 	FindLocalTombstone(event.MembershipID) *pb.LocalTombstone
 	FindExpiry(deviceKey []byte) *pb.Expiry
+	FindJoinRecord(event.MembershipID) *pb.JoinRecord
+	FindLastRemoval(key event.MembershipID) *pb.LastRemoval
+	// GetWallTime returns the calendar time, which dates only what the monotonic clock of this run cannot.
+	GetWallTime() time.Time
 	// GetLogStatus reports whether the server knows yet if its disk has lost events, and if so, whether the disk
 	// is intact.
 	GetLogStatus() (isKnown, isIntact bool)

@@ -205,3 +205,16 @@ func TestWokenEdgeTakesNoMembershipFromALaterJoin(t *testing.T) {
 	s.HandleInput(s.edge, &pb.SessionInput{Session: 11, Body: &pb.SessionInput_Request{Request: abandoned}, OriginalAgeMs: 50}, s.now)
 	s.expectLines("to 11: ERROR_CODE_UNAVAILABLE")
 }
+
+// The device's clock counted a forward step of its wall clock as a suspend, so age_ms is 60 s too high.
+func TestLaterJoinWithAnInexactAgeReplacesAnEarlierOne(t *testing.T) {
+	s := newTranscript(t, 10)
+	earlier, later := newJoin(1, 1, false), newJoin(1, 2, false)
+	earlier.GetJoin().AgeMs, earlier.GetJoin().DecidedAtUs = 1, 1_000_000
+	later.GetJoin().AgeMs, later.GetJoin().MinAgeMs, later.GetJoin().DecidedAtUs = 61_000, 1000, 6_000_000
+	s.sendRequest(1, earlier)
+	s.expectLines("commit entry @u1:a key 1", "to 1: attached")
+	s.SetTime(s.now.Add(6 * time.Second))
+	s.sendRequest(11, later)
+	s.expectLines("commit leave @u1:a key 1 LEAVE_REASON_REPLACED", "commit entry @u1:a key 2", "to 1: detached", "to 1: LEAVE_REASON_REPLACED", "to 11: attached")
+}

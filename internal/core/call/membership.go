@@ -33,8 +33,12 @@ type membership struct {
 	keepAliveAt clock.Time
 	// isLeaseChanged is set while the membership is in Machine.changedLeases.
 	isLeaseChanged bool
-	// decidedAt is the latest Join.decidedAt of the membership in this run.
+	// decidedAt is the latest Join.decidedAt of the membership in this run, or else that of its JoinRecord.
 	decidedAt decisionTime
+	// predecessor is that of the JoinRecord.
+	predecessor *pb.Expiry
+	// joinDelay is empty unless a first Join created the membership in this run.
+	joinDelay joinDelay
 	// countedGraceStart is the start of the last grace period that a resume of this membership extended, so that
 	// it extends each only once.
 	countedGraceStart clock.Time
@@ -50,6 +54,7 @@ func (m *Machine) HasMembership(id event.MembershipID) bool { return m.membershi
 func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
 	added := &membership{room: r, entry: entry, decidedAt: unknownDecisionTime, keepAliveAt: m.takeInheritedKeepAlive(entry.ID)}
 	added.isUnresumed = added.keepAliveAt == 0
+	m.restoreJoin(added, m.host.FindJoinRecord(entry.ID))
 	m.markLeaseChanged(added)
 	added.lease = m.leases.Add(added, added.keepAliveAt)
 	m.memberships[entry.ID] = added
@@ -75,6 +80,7 @@ func (m *Machine) RemoveMembership(id event.MembershipID, reason pb.LeaveReason)
 	m.leases.Remove(removed.lease)
 	m.markLeaseChanged(removed)
 	m.removeAbsence(removed)
+	m.addEffect(DeleteJoinRecord{id})
 	delete(m.memberships, removed.entry.ID)
 	m.membershipsOf[userID] = slices.DeleteFunc(m.membershipsOf[userID], func(member *membership) bool { return member == removed })
 	if len(m.membershipsOf[userID]) == 0 {
@@ -122,7 +128,8 @@ func (m *Machine) EndExcludedMemberships(r *Room) {
 	if !r.mayExcludeOwn {
 		return
 	}
-	r.mayExcludeOwn = m.mayAttachLostJoin(r)
+	m.settleRemovals(r)
+	r.mayExcludeOwn = !m.isStateComplete(r)
 	for entry := range r.own.ListEntries() {
 		checked := m.memberships[entry.ID]
 		if reason := m.getOwnExclusion(checked); reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
@@ -145,6 +152,10 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 	reason := member.room.state.GetExclusion(member.entry)
 	if !member.isNew && m.mayAttachLostJoin(member.room) {
 		reason = member.room.state.GetModeration(member.entry.UserID, member.entry.ID)
+	}
+	reason = cmp.Or(reason, member.getLateRemoval())
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.predecessor != nil {
+		reason = member.room.findRemovalSince(member.entry.UserID, member.predecessor, m.isStateComplete(member.room))
 	}
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !member.isNew && m.reportedDepartures[departure{member.room.ID, member.entry.ID.GetPrefix()}] {
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED

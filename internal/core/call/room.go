@@ -14,6 +14,8 @@ type RoomState interface {
 	// GetMember returns the user's membership of the room, and the event that gave it.
 	GetMember(userID string) (pb.RoomMembership, event.ID)
 	GetCallEndDigest() uint64
+	// FindControlEvent reports whether the graph has an event, and whether the resolved state has it.
+	FindControlEvent(event.ID) (isAttached, isCurrent bool)
 	// GetExclusion returns why the roster hides an entry, and GetModeration why a moderator's event ends a
 	// membership of a joined user. Both return UNSPECIFIED otherwise.
 	GetExclusion(*roster.Entry) pb.LeaveReason
@@ -50,6 +52,10 @@ type Room struct {
 	holdEndsAt clock.Time
 	// mayExcludeOwn is set when a membership may have to end.
 	mayExcludeOwn bool
+	// pendingRemovals have arrived, but the resolved state has yet to accept them. removals has the last accepted
+	// one since the room was loaded, by removal.userID.
+	pendingRemovals []removal
+	removals        map[string]removal
 }
 
 // AddRoom registers a loaded room. The owner then calls AddMembership for each entry of own.

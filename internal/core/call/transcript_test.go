@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -49,6 +50,10 @@ func (s *transcript) FindRoom(string) (*Room, error)                         { r
 func (*transcript) FindLocalTombstone(event.MembershipID) *pb.LocalTombstone { return nil }
 func (*transcript) FindExpiry([]byte) *pb.Expiry                             { return nil }
 func (*transcript) GetLogStatus() (isKnown, isIntact bool)                   { return true, true }
+func (*transcript) FindJoinRecord(event.MembershipID) *pb.JoinRecord         { return nil }
+func (*transcript) FindLastRemoval(event.MembershipID) *pb.LastRemoval       { return nil }
+func (*transcript) FindControlEvent(event.ID) (isAttached, isCurrent bool)   { return false, false }
+func (s *transcript) GetWallTime() time.Time                                 { return time.UnixMicro(int64(s.now)) }
 func (*transcript) HasLegacyPeer() bool                                      { return false }
 
 func (*transcript) HasReplayed() bool                    { return true }

@@ -348,13 +348,14 @@ type Join struct {
 	IsRejoin bool `protobuf:"varint,8,opt,name=is_rejoin,json=isRejoin,proto3" json:"is_rejoin,omitempty"`
 	// On a resume: the first 8 bytes, big-endian, of the IDs of the last 256 memberships of this server
 	// that the device saw removed. A server that has just started ends those that it still has, because
-	// its disk has lost their leaves.
+	// its disk has lost their leaves. It needs `departure_proofs` for that, or other evidence of the loss.
 	DepartedPrefixes []uint64 `protobuf:"fixed64,9,rep,packed,name=departed_prefixes,json=departedPrefixes,proto3" json:"departed_prefixes,omitempty"`
 	// The age of the membership's last snapshot or delta with a confirmation, or of its key pair if it
 	// has had none. Without `lease_age_ms`, the server assumes that the lease began 4 s before that.
 	UnconfirmedMs uint32 `protobuf:"varint,10,opt,name=unconfirmed_ms,json=unconfirmedMs,proto3" json:"unconfirmed_ms,omitempty"`
 	// The time since the application asked to join, at least 1. It runs on through resumes and rejoins.
-	// A Join that is older than the device's live membership ends with REPLACED instead of replacing it.
+	// A Join that is older than the device's live membership ends with REPLACED instead of replacing it. A first
+	// Join that is older than the end of the call, or the removal of its user, ends with that reason.
 	AgeMs uint32 `protobuf:"varint,11,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// With `is_rejoin`: the public key of the membership whose lease fired. If the call was ended since then,
 	// or the device joined again, the server sends MembershipEnded with that reason.
@@ -367,9 +368,13 @@ type Join struct {
 	RosterVersion *RosterVersion `protobuf:"bytes,15,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	// The age of the membership's latest `keep_alive_at_us`, at least 1, or zero if it has had none. A server that has lost
 	// events with its disk ends the membership if that was 20 s or more before its start, because the lease may have fired.
-	LeaseAgeMs    uint32 `protobuf:"varint,16,opt,name=lease_age_ms,json=leaseAgeMs,proto3" json:"lease_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseAgeMs uint32 `protobuf:"varint,16,opt,name=lease_age_ms,json=leaseAgeMs,proto3" json:"lease_age_ms,omitempty"`
+	// A lower bound of `age_ms`, at least 1, from a device whose clock can run fast. Zero means that `age_ms` is exact.
+	MinAgeMs uint32 `protobuf:"varint,17,opt,name=min_age_ms,json=minAgeMs,proto3" json:"min_age_ms,omitempty"`
+	// Empty, or for each of `departed_prefixes` the `departure_proof` of its Removal, or zero if it had none.
+	DepartureProofs []uint64 `protobuf:"fixed64,18,rep,packed,name=departure_proofs,json=departureProofs,proto3" json:"departure_proofs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
@@ -505,6 +510,20 @@ func (x *Join) GetLeaseAgeMs() uint32 {
 		return x.LeaseAgeMs
 	}
 	return 0
+}
+
+func (x *Join) GetMinAgeMs() uint32 {
+	if x != nil {
+		return x.MinAgeMs
+	}
+	return 0
+}
+
+func (x *Join) GetDepartureProofs() []uint64 {
+	if x != nil {
+		return x.DepartureProofs
+	}
+	return nil
 }
 
 // Update changes the membership's entry.
@@ -1767,6 +1786,8 @@ type Removal struct {
 	Reason LeaveReason            `protobuf:"varint,2,opt,name=reason,proto3,enum=rollcall.v1.LeaveReason" json:"reason,omitempty"`
 	// The last confirmation that covered this member, on the server's clock.
 	ConfirmedAtUs int64 `protobuf:"varint,3,opt,name=confirmed_at_us,json=confirmedAtUs,proto3" json:"confirmed_at_us,omitempty"`
+	// Set if the member was one of this server, and has left for good. See Join.departure_proofs.
+	DepartureProof uint64 `protobuf:"fixed64,14,opt,name=departure_proof,json=departureProof,proto3" json:"departure_proof,omitempty"`
 	// When the removal reached the server, on its clock. Zero means when the frame was written.
 	ArrivedAtUs   int64 `protobuf:"varint,15,opt,name=arrived_at_us,json=arrivedAtUs,proto3" json:"arrived_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1820,6 +1841,13 @@ func (x *Removal) GetReason() LeaveReason {
 func (x *Removal) GetConfirmedAtUs() int64 {
 	if x != nil {
 		return x.ConfirmedAtUs
+	}
+	return 0
+}
+
+func (x *Removal) GetDepartureProof() uint64 {
+	if x != nil {
+		return x.DepartureProof
 	}
 	return 0
 }
@@ -2090,7 +2118,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x04body\":\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
-	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\xb6\x04\n" +
+	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\xff\x04\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -2109,7 +2137,10 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\rdecided_at_us\x18\r \x01(\x03R\vdecidedAtUs\x12A\n" +
 	"\x0eroster_version\x18\x0f \x01(\v2\x1a.rollcall.v1.RosterVersionR\rrosterVersion\x12 \n" +
 	"\flease_age_ms\x18\x10 \x01(\rR\n" +
-	"leaseAgeMs\"P\n" +
+	"leaseAgeMs\x12\x1c\n" +
+	"\n" +
+	"min_age_ms\x18\x11 \x01(\rR\bminAgeMs\x12)\n" +
+	"\x10departure_proofs\x18\x12 \x03(\x06R\x0fdepartureProofs\"P\n" +
 	"\x06Update\x12\x1b\n" +
 	"\tis_sender\x18\x01 \x01(\bR\bisSender\x12)\n" +
 	"\x10application_data\x18\x02 \x01(\fR\x0fapplicationData\"?\n" +
@@ -2202,11 +2233,12 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\rconfirmations\x18\x03 \x03(\v2\x19.rollcall.v1.ConfirmationR\rconfirmations\x12\x18\n" +
 	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x1b\n" +
 	"\tis_resume\x18\x05 \x01(\bR\bisResume\x12'\n" +
-	"\x10keep_alive_at_us\x18\x06 \x01(\x03R\rkeepAliveAtUs\"\x9f\x01\n" +
+	"\x10keep_alive_at_us\x18\x06 \x01(\x03R\rkeepAliveAtUs\"\xc8\x01\n" +
 	"\aRemoval\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\rR\x06handle\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12&\n" +
-	"\x0fconfirmed_at_us\x18\x03 \x01(\x03R\rconfirmedAtUs\x12\"\n" +
+	"\x0fconfirmed_at_us\x18\x03 \x01(\x03R\rconfirmedAtUs\x12'\n" +
+	"\x0fdeparture_proof\x18\x0e \x01(\x06R\x0edepartureProof\x12\"\n" +
 	"\rarrived_at_us\x18\x0f \x01(\x03R\varrivedAtUs\"\x8f\x01\n" +
 	"\x0fMembershipEnded\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12\x1d\n" +

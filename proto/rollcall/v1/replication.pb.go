@@ -1649,6 +1649,7 @@ type LogRecord struct {
 	AccessRules []*AccessRule          `protobuf:"bytes,2,rep,name=access_rules,json=accessRules,proto3" json:"access_rules,omitempty"`
 	Tombstones  []*LocalTombstone      `protobuf:"bytes,3,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	Expiries    []*Expiry              `protobuf:"bytes,4,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	Joins       []*JoinRecord          `protobuf:"bytes,5,rep,name=joins,proto3" json:"joins,omitempty"`
 	// Additions to the deletions in the server's own streams.
 	Deletions     []*StreamDeletion `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	Erasures      []*Erasure        `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
@@ -1710,6 +1711,13 @@ func (x *LogRecord) GetTombstones() []*LocalTombstone {
 func (x *LogRecord) GetExpiries() []*Expiry {
 	if x != nil {
 		return x.Expiries
+	}
+	return nil
+}
+
+func (x *LogRecord) GetJoins() []*JoinRecord {
+	if x != nil {
+		return x.Joins
 	}
 	return nil
 }
@@ -1786,7 +1794,7 @@ type Expiry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The membership ID for an empty public key.
 	DeviceKey []byte `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
-	// Empty once another join of the device has replaced the membership.
+	// Empty once a rejoin or another join of the device has followed the membership.
 	MembershipId []byte `protobuf:"bytes,2,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
 	// The XOR of the first 8 bytes of the IDs of the state's events that end the call.
 	CallEndDigest uint64 `protobuf:"fixed64,3,opt,name=call_end_digest,json=callEndDigest,proto3" json:"call_end_digest,omitempty"`
@@ -1794,8 +1802,10 @@ type Expiry struct {
 	RoomJoinEventId []byte `protobuf:"bytes,4,opt,name=room_join_event_id,json=roomJoinEventId,proto3" json:"room_join_event_id,omitempty"`
 	// How often all devices of the user had been removed from the call.
 	UserRemovalCount uint32 `protobuf:"varint,5,opt,name=user_removal_count,json=userRemovalCount,proto3" json:"user_removal_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The first 8 bytes, big-endian, of the IDs of the memberships that this one continued by automatic rejoins, oldest first.
+	PredecessorPrefixes []uint64 `protobuf:"fixed64,6,rep,packed,name=predecessor_prefixes,json=predecessorPrefixes,proto3" json:"predecessor_prefixes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Expiry) Reset() {
@@ -1863,6 +1873,140 @@ func (x *Expiry) GetUserRemovalCount() uint32 {
 	return 0
 }
 
+func (x *Expiry) GetPredecessorPrefixes() []uint64 {
+	if x != nil {
+		return x.PredecessorPrefixes
+	}
+	return nil
+}
+
+// JoinRecord is what a home server keeps of a live membership besides its entry.
+type JoinRecord struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MembershipId []byte                 `protobuf:"bytes,1,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
+	// Join.decided_at_us, on the device's wall clock.
+	DecidedAtUs int64 `protobuf:"varint,2,opt,name=decided_at_us,json=decidedAtUs,proto3" json:"decided_at_us,omitempty"`
+	// An upper bound of the same time, on the server's wall clock.
+	DecidedByUnixUs int64 `protobuf:"varint,3,opt,name=decided_by_unix_us,json=decidedByUnixUs,proto3" json:"decided_by_unix_us,omitempty"`
+	// Set for an automatic rejoin.
+	Predecessor   *Expiry `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinRecord) Reset() {
+	*x = JoinRecord{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinRecord) ProtoMessage() {}
+
+func (x *JoinRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinRecord.ProtoReflect.Descriptor instead.
+func (*JoinRecord) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *JoinRecord) GetMembershipId() []byte {
+	if x != nil {
+		return x.MembershipId
+	}
+	return nil
+}
+
+func (x *JoinRecord) GetDecidedAtUs() int64 {
+	if x != nil {
+		return x.DecidedAtUs
+	}
+	return 0
+}
+
+func (x *JoinRecord) GetDecidedByUnixUs() int64 {
+	if x != nil {
+		return x.DecidedByUnixUs
+	}
+	return 0
+}
+
+func (x *JoinRecord) GetPredecessor() *Expiry {
+	if x != nil {
+		return x.Predecessor
+	}
+	return nil
+}
+
+// LastRemoval dates the last end of a room's call, or the last removal of a local user from the call or the room.
+// It is stored, but not mirrored.
+type LastRemoval struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason LeaveReason            `protobuf:"varint,1,opt,name=reason,proto3,enum=rollcall.v1.LeaveReason" json:"reason,omitempty"`
+	// On this server's wall clock.
+	DecidedAtUnixUs int64 `protobuf:"varint,2,opt,name=decided_at_unix_us,json=decidedAtUnixUs,proto3" json:"decided_at_unix_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LastRemoval) Reset() {
+	*x = LastRemoval{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastRemoval) ProtoMessage() {}
+
+func (x *LastRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
+func (*LastRemoval) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *LastRemoval) GetReason() LeaveReason {
+	if x != nil {
+		return x.Reason
+	}
+	return LeaveReason_LEAVE_REASON_UNSPECIFIED
+}
+
+func (x *LastRemoval) GetDecidedAtUnixUs() int64 {
+	if x != nil {
+		return x.DecidedAtUnixUs
+	}
+	return 0
+}
+
 // AccessRule suspends a user or revokes a device. The highest revision wins.
 type AccessRule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1876,7 +2020,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2032,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2045,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -2057,27 +2201,38 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xdc\x02\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x8b\x03\n" +
 	"\tLogRecord\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12:\n" +
 	"\faccess_rules\x18\x02 \x03(\v2\x17.rollcall.v1.AccessRuleR\vaccessRules\x12;\n" +
 	"\n" +
 	"tombstones\x18\x03 \x03(\v2\x1b.rollcall.v1.LocalTombstoneR\n" +
 	"tombstones\x12/\n" +
-	"\bexpiries\x18\x04 \x03(\v2\x13.rollcall.v1.ExpiryR\bexpiries\x129\n" +
+	"\bexpiries\x18\x04 \x03(\v2\x13.rollcall.v1.ExpiryR\bexpiries\x12-\n" +
+	"\x05joins\x18\x05 \x03(\v2\x17.rollcall.v1.JoinRecordR\x05joins\x129\n" +
 	"\tdeletions\x18\n" +
 	" \x03(\v2\x1b.rollcall.v1.StreamDeletionR\tdeletions\x120\n" +
 	"\berasures\x18\v \x03(\v2\x14.rollcall.v1.ErasureR\berasuresJ\x06\b\xe8\a\x10\xe9\a\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xcf\x01\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\x82\x02\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12#\n" +
 	"\rmembership_id\x18\x02 \x01(\fR\fmembershipId\x12&\n" +
 	"\x0fcall_end_digest\x18\x03 \x01(\x06R\rcallEndDigest\x12+\n" +
 	"\x12room_join_event_id\x18\x04 \x01(\fR\x0froomJoinEventId\x12,\n" +
-	"\x12user_removal_count\x18\x05 \x01(\rR\x10userRemovalCount\"{\n" +
+	"\x12user_removal_count\x18\x05 \x01(\rR\x10userRemovalCount\x121\n" +
+	"\x14predecessor_prefixes\x18\x06 \x03(\x06R\x13predecessorPrefixes\"\xb9\x01\n" +
+	"\n" +
+	"JoinRecord\x12#\n" +
+	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +
+	"\rdecided_at_us\x18\x02 \x01(\x03R\vdecidedAtUs\x12+\n" +
+	"\x12decided_by_unix_us\x18\x03 \x01(\x03R\x0fdecidedByUnixUs\x125\n" +
+	"\vpredecessor\x18\x04 \x01(\v2\x13.rollcall.v1.ExpiryR\vpredecessor\"l\n" +
+	"\vLastRemoval\x120\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
+	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"{\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
@@ -2098,7 +2253,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -2121,17 +2276,19 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*LogRecord)(nil),          // 18: rollcall.v1.LogRecord
 	(*LocalTombstone)(nil),     // 19: rollcall.v1.LocalTombstone
 	(*Expiry)(nil),             // 20: rollcall.v1.Expiry
-	(*AccessRule)(nil),         // 21: rollcall.v1.AccessRule
-	(*Error)(nil),              // 22: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 23: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 24: rollcall.v1.LeaveReason
+	(*JoinRecord)(nil),         // 21: rollcall.v1.JoinRecord
+	(*LastRemoval)(nil),        // 22: rollcall.v1.LastRemoval
+	(*AccessRule)(nil),         // 23: rollcall.v1.AccessRule
+	(*Error)(nil),              // 24: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 25: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 26: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	6,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	7,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	22, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	24, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	11, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
 	12, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
@@ -2144,7 +2301,7 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	8,  // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
 	4,  // 15: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
 	4,  // 16: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	23, // 17: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	25, // 17: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
 	5,  // 18: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
 	3,  // 19: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
 	5,  // 20: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
@@ -2155,19 +2312,22 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	9,  // 25: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
 	5,  // 26: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
 	16, // 27: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	23, // 28: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	23, // 29: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	21, // 30: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	25, // 28: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	25, // 29: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	23, // 30: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
 	19, // 31: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
 	20, // 32: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	3,  // 33: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
-	4,  // 34: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	24, // 35: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 33: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	3,  // 34: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
+	4,  // 35: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
+	26, // 36: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	20, // 37: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	26, // 38: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -2204,7 +2364,7 @@ func file_rollcall_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

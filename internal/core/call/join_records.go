@@ -1,0 +1,142 @@
+package call
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Each live membership has a JoinRecord in the mirrored log. It orders the device's other joins after a restart,
+// and links an automatic rejoin to the memberships that it continues. A moderator's decision about those may
+// arrive after the rejoin, and then ends it.
+
+// maxPredecessorCount bounds Expiry.PredecessorPrefixes. A lease lasts 20 s, so it covers a cut of over 5 hours.
+const maxPredecessorCount = 1024
+
+// recordJoin records the membership that j has created, and ends the device's permission to rejoin, which j has
+// used or replaced.
+func (m *Machine) recordJoin(j *Join) {
+	record := &pb.JoinRecord{MembershipId: bytes.Clone(j.id[:])}
+	if j.decidedAt.wallTimeUs != 0 {
+		record.DecidedAtUs, record.DecidedByUnixUs = j.decidedAt.wallTimeUs, m.convertToWallTime(j.decidedAt.latest)
+	}
+	decisions := &pb.LogRecord{Joins: []*pb.JoinRecord{record}}
+	if expiry := m.findExpiry(j); len(expiry.GetMembershipId()) > 0 {
+		if j.continuesMembership(expiry) {
+			record.Predecessor = expiry
+		} else {
+			m.recordTombstone(expiry.MembershipId, pb.LeaveReason_LEAVE_REASON_REPLACED)
+		}
+		decisions.Expiries = []*pb.Expiry{{DeviceKey: expiry.DeviceKey}}
+	}
+	if record.Predecessor == nil && len(j.message.PreviousPublicKey) > 0 {
+		// The previous membership was still live, or its Expiry was lost with a disk.
+		record.Predecessor = j.room.newExpiry(j.session.userID, j.previousID)
+	}
+	m.addEffect(Record{decisions})
+}
+
+// continuesMembership reports whether j is the automatic rejoin of the membership of expiry, which may be nil.
+// A device of version 0.1 does not name its previous membership.
+func (j *Join) continuesMembership(expiry *pb.Expiry) bool {
+	if len(j.message.PreviousPublicKey) == 0 {
+		return j.message.IsRejoin && len(expiry.GetMembershipId()) > 0
+	}
+	return bytes.Equal(expiry.GetMembershipId(), j.previousID[:])
+}
+
+// ApplyJoinRecord gives a membership its record, and reports whether the membership is live. Otherwise the owner
+// must not store the record.
+func (m *Machine) ApplyJoinRecord(record *pb.JoinRecord) bool {
+	if len(record.MembershipId) != len(event.MembershipID{}) {
+		return false
+	}
+	member := m.memberships[event.MembershipID(record.MembershipId)]
+	if member == nil {
+		return false
+	}
+	m.restoreJoin(member, record)
+	if member.predecessor != nil && !member.isNew {
+		m.RecheckRoom(member.room)
+	}
+	return true
+}
+
+// restoreJoin accepts a nil record. The restored decision has no lower bound, so another Join precedes it only by
+// both the server's and the device's wall clock.
+func (m *Machine) restoreJoin(member *membership, record *pb.JoinRecord) {
+	member.predecessor = record.GetPredecessor()
+	if member.decidedAt == unknownDecisionTime && record.GetDecidedAtUs() != 0 {
+		if latest, isPast := m.convertFromWallTime(record.DecidedByUnixUs); isPast {
+			member.decidedAt.latest, member.decidedAt.wallTimeUs = latest, record.DecidedAtUs
+		}
+	}
+}
+
+// convertToWallTime returns the Unix time in microseconds of at.
+func (m *Machine) convertToWallTime(at clock.Time) int64 {
+	return m.host.GetWallTime().Add(at.Sub(m.now)).UnixMicro()
+}
+
+// convertFromWallTime is the inverse of convertToWallTime. A time that is not past comes from a wrong clock.
+func (m *Machine) convertFromWallTime(unixUs int64) (at clock.Time, isPast bool) {
+	age := m.host.GetWallTime().Sub(time.UnixMicro(unixUs))
+	return m.now.Add(-age), age >= 0
+}
+
+// newExpiry returns the room's present state as the Expiry of the membership id of userID.
+func (r *Room) newExpiry(userID string, id event.MembershipID) *pb.Expiry {
+	expiry := &pb.Expiry{MembershipId: id[:], CallEndDigest: r.state.GetCallEndDigest(), UserRemovalCount: r.countUserRemovals(userID)}
+	if relation, eventID := r.state.GetMember(userID); relation == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		expiry.RoomJoinEventId = eventID[:]
+	}
+	return expiry
+}
+
+func (m *Machine) recordExpiry(expired *membership) {
+	r, entry := expired.room, expired.entry
+	deviceKey, expiry := ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId), r.newExpiry(entry.UserID, entry.ID)
+	expiry.DeviceKey = deviceKey[:]
+	if predecessor := expired.predecessor; predecessor != nil {
+		prefixes := listContinuedPrefixes(predecessor)
+		expiry.PredecessorPrefixes = prefixes[max(len(prefixes)-maxPredecessorCount, 0):]
+		expiry.CallEndDigest, expiry.UserRemovalCount = predecessor.CallEndDigest, predecessor.UserRemovalCount
+	}
+	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{expiry}}})
+}
+
+// listContinuedPrefixes returns the ID prefixes of the membership of expiry and of its predecessors, oldest first.
+func listContinuedPrefixes(expiry *pb.Expiry) []uint64 {
+	var id event.MembershipID
+	copy(id[:], expiry.MembershipId)
+	return append(slices.Clip(expiry.PredecessorPrefixes), id.GetPrefix())
+}
+
+// findRemovalSince returns the decision of a moderator that forbids userID to continue the membership of expiry,
+// or UNSPECIFIED. Without isStateComplete, it finds only the decisions that name a membership.
+func (r *Room) findRemovalSince(userID string, expiry *pb.Expiry, isStateComplete bool) (reason pb.LeaveReason) {
+	switch {
+	case !isStateComplete:
+	case expiry.CallEndDigest != r.state.GetCallEndDigest():
+		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
+	case expiry.UserRemovalCount < r.countUserRemovals(userID):
+		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
+	}
+	for _, prefix := range listContinuedPrefixes(expiry) {
+		var id event.MembershipID // A removal names only the prefix.
+		binary.BigEndian.PutUint64(id[:], prefix)
+		reason = cmp.Or(reason, r.state.GetModeration(userID, id))
+	}
+	return reason
+}
+
+// isStateComplete reports whether the resolved state has every event that this server had when it wrote an Expiry.
+func (m *Machine) isStateComplete(r *Room) bool {
+	return r.state.CheckIdle() == nil && !r.state.IsCatchingUp() && !m.mayAttachLostJoin(r)
+}

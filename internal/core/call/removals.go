@@ -1,0 +1,122 @@
+package call
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// A first Join can be delayed by the network, an overload or a restart. The end of the call, the removal of its
+// user from the call, and that user's exit from the room cannot name its membership, so this file dates those
+// events. One that falls between a Join's decision and its admission ends the membership, whichever arrives first.
+// A wrong date can thus affect only a Join that was pending at that date.
+
+// maxPendingRemovalCount bounds Room.pendingRemovals, which another server can fill with events that are never attached.
+const maxPendingRemovalCount = 1024
+
+// removal is a control event that ends the pending joins of one user, or of all if userID is empty.
+type removal struct {
+	eventID   event.ID
+	userID    string
+	reason    pb.LeaveReason
+	decidedAt clock.Time
+}
+
+// ObserveControlEvent must be called before a new control event is added to the graph of r. notBefore is a lower
+// bound of when it was signed, or zero. The event's wall time counts only if it lies between that bound and now.
+func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, notBefore clock.Time) {
+	userID, reason := r.classifyRemoval(observed.Body)
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || (userID != "" && event.GetServerName(userID) != m.options.ServerName) {
+		return
+	}
+	decidedAt := notBefore
+	if createdAt, isPast := m.convertFromWallTime(min(max(observed.Body.CreatedAtMs, 0), math.MaxInt64/1000) * 1000); isPast && (notBefore == 0 || createdAt > notBefore) {
+		decidedAt = createdAt
+	} else if notBefore == 0 {
+		return
+	}
+	pending := r.pendingRemovals[max(len(r.pendingRemovals)+1-maxPendingRemovalCount, 0):]
+	r.pendingRemovals = append(pending, removal{eventID: observed.ID, userID: userID, reason: reason, decidedAt: decidedAt})
+}
+
+// classifyRemoval returns the userID and the reason of a removal, or UNSPECIFIED for any other event.
+func (r *Room) classifyRemoval(body *pb.Event) (userID string, reason pb.LeaveReason) {
+	member, callRemoval := body.GetMember(), body.GetCallRemoval()
+	switch {
+	case member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && body.Intent != pb.Intent_INTENT_UNBAN:
+		return member.UserId, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
+	case callRemoval == nil:
+	case callRemoval.UserId == "":
+		return "", pb.LeaveReason_LEAVE_REASON_CALL_ENDED
+	case slices.Contains(callRemoval.MembershipPrefixes, computeRemovalMarker(r.ID, callRemoval.UserId, r.countUserRemovals(callRemoval.UserId)).GetPrefix()):
+		return callRemoval.UserId, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
+	}
+	return "", pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+}
+
+// settleRemovals records the pending removals that the resolved state has accepted, and forgets the rejected ones.
+func (m *Machine) settleRemovals(r *Room) {
+	if len(r.pendingRemovals) == 0 || r.state.CheckIdle() != nil {
+		return
+	}
+	r.pendingRemovals = slices.DeleteFunc(r.pendingRemovals, func(pending removal) bool {
+		isAttached, isCurrent := r.state.FindControlEvent(pending.eventID)
+		if isCurrent && pending.decidedAt > m.findRemoval(r, pending.userID).decidedAt {
+			if r.removals == nil {
+				r.removals = make(map[string]removal)
+			}
+			r.removals[pending.userID] = pending
+			m.addEffect(StoreRemoval{ComputeDeviceKey(r.ID, pending.userID, ""), &pb.LastRemoval{Reason: pending.reason, DecidedAtUnixUs: m.convertToWallTime(pending.decidedAt)}})
+		}
+		return isAttached
+	})
+}
+
+// findRemoval returns the last removal of userID. Its time precedes every other if there is none.
+func (m *Machine) findRemoval(r *Room, userID string) removal {
+	if found, isKnown := r.removals[userID]; isKnown {
+		return found
+	}
+	if stored := m.host.FindLastRemoval(ComputeDeviceKey(r.ID, userID, "")); stored != nil {
+		if decidedAt, isPast := m.convertFromWallTime(stored.DecidedAtUnixUs); isPast {
+			return removal{reason: stored.Reason, decidedAt: decidedAt}
+		}
+	}
+	return removal{decidedAt: math.MinInt64}
+}
+
+// joinDelay is a time throughout which a first Join was pending. The zero value is empty.
+type joinDelay struct{ start, end clock.Time }
+
+// getReason returns the reason of candidate if it was decided during d, and otherwise UNSPECIFIED.
+func (d joinDelay) getReason(candidate removal) pb.LeaveReason {
+	if d.start < candidate.decidedAt && candidate.decidedAt <= d.end {
+		return candidate.reason
+	}
+	return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+}
+
+// getDelay returns the delay of j if it is admitted at now. That of a rejoin is empty, since its predecessor decides.
+func (j *Join) getDelay(now clock.Time) joinDelay {
+	if j.message.IsRejoin || j.message.IsResume {
+		return joinDelay{}
+	}
+	return joinDelay{j.decidedBy, now}
+}
+
+// findRemovalDuringJoin returns why a removal ends j before its admission, or UNSPECIFIED.
+func (m *Machine) findRemovalDuringJoin(r *Room, j *Join) pb.LeaveReason {
+	m.settleRemovals(r)
+	delay := j.getDelay(m.now)
+	return cmp.Or(delay.getReason(m.findRemoval(r, j.session.userID)), delay.getReason(m.findRemoval(r, "")))
+}
+
+// getLateRemoval returns why a removal that arrived after the admission of member ends it, or UNSPECIFIED.
+func (member *membership) getLateRemoval() pb.LeaveReason {
+	removals := member.room.removals
+	return cmp.Or(member.joinDelay.getReason(removals[member.entry.UserID]), member.joinDelay.getReason(removals[""]))
+}
