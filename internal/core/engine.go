@@ -128,6 +128,8 @@ type Engine struct {
 	roomCountBounds map[string]int
 
 	nextUnloadAt clock.Time
+	// retainedRoomCount is the rooms that the last unloading during the replay has left.
+	retainedRoomCount int
 }
 
 // NewIncarnation draws the identifier of one run.
@@ -165,7 +167,7 @@ func New(options Options) (*Engine, error) {
 	e.options.InheritedLeases = nil // It has an element for each membership.
 	e.replication = replication.New(replication.Options{
 		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
-		GetSigningKey: options.GetSigningKey, Directory: options.Directory,
+		GetSigningKey: options.GetSigningKey, Directory: options.Directory, GetQueuedSize: e.getQueuedSize,
 	})
 	rules, err := options.Store.ListAccessRules()
 	if err != nil {

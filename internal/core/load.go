@@ -90,9 +90,15 @@ func (e *Engine) startLoad(roomID string) *roomLoad {
 // finishLoad runs the room's whole queue in one turn, so that no renewal covers only a part of a peer's messages.
 func (e *Engine) finishLoad(load *roomLoad, r *room) {
 	delete(e.loads, r.ID)
+	// This also keeps a replay from unloading a room that is slow to load.
+	if load.isPartOfStart || !e.recovery.HasReplayed() {
+		r.MarkOwing()
+	}
 	e.getWrites().SetRoomActive(r.ID, true)
 	if e.recovery.HasReplayed() {
-		e.replication.AskFormerServers(r.Room)
+		if load.isPartOfStart {
+			e.replication.AskFormerServers(r.Room)
+		}
 		e.startRoomCatchUp(r).awaitsPeers = load.isPartOfStart
 		e.startIdleRoomCatchUp(r)
 	}
@@ -182,7 +188,7 @@ func (e *Engine) loadRoomGroup(roomIDs []string) error {
 		for index, roomID := range roomIDs {
 			switch {
 			case controls[index] != nil:
-				e.addRoom(roomID, rooms[index], controls[index])
+				e.addRoom(roomID, rooms[index], controls[index]).MarkOwing()
 			case errors.Is(errs[index], graph.ErrNeedsJob):
 				e.startLoad(roomID).isPartOfStart = true
 			default:

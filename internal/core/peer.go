@@ -79,6 +79,13 @@ func (e *Engine) updateLinkDemand(p *peer) {
 	}
 }
 
+func (e *Engine) getQueuedSize(p *replication.Peer) int {
+	if reporter, isReporter := e.ensurePeer(p.Name).link.(federation.QueueReporter); isReporter {
+		return reporter.GetQueuedSize(federation.LaneEvents)
+	}
+	return 0
+}
+
 // sendFrames sends on the present link, if there is one, once the open batch is durable.
 func (e *Engine) sendFrames(p *peer, lane federation.Lane, frames [][]byte) {
 	if link := p.link; link != nil {

@@ -27,6 +27,7 @@ func (e *Engine) MarkRecovered() {
 		e.erasures.MarkReplayed()
 		e.markAllDirty()
 		for _, r := range e.rooms {
+			r.MarkOwing()
 			e.replication.AskFormerServers(r.Room)
 			if getPublished := e.options.GetPublishedRoom; getPublished != nil {
 				e.replication.InheritRoom(r.Room, getPublished(r.ID))

@@ -88,6 +88,7 @@ func (e *Engine) replayGroup(group []replayedRecord) error {
 			if err := e.runTurn(func() error { return e.applyRecord(group[0]) }); err != nil {
 				return err
 			}
+			e.unloadReplayedRooms()
 		}
 		return nil
 	})

@@ -89,6 +89,22 @@ func (e *Engine) unloadIdleRooms() {
 	}
 }
 
+// maxReplayedRoomCount is how many rooms the replay of a start loads before it unloads those without a call.
+const maxReplayedRoomCount = 1024
+
+// unloadReplayedRooms keeps the memory of a replay independent of the server's history. It needs a turn without pending effects.
+func (e *Engine) unloadReplayedRooms() {
+	if e.recovery.HasReplayed() || len(e.rooms) < e.retainedRoomCount+maxReplayedRoomCount {
+		return
+	}
+	for _, r := range e.rooms {
+		if r.Own.Entries.CountEntries() == 0 && r.catchUp == nil && !r.IsExchanging() && r.control.CanClose() {
+			e.unloadRoom(r)
+		}
+	}
+	e.retainedRoomCount = len(e.rooms)
+}
+
 // isIdle reports whether nothing depends on the room being in memory.
 func (e *Engine) isIdle(r *room) bool {
 	_, isTimed := e.timedRooms[r]

@@ -15,6 +15,7 @@ func (e *Engine) seal() {
 		e.renewOwnEntries()
 	}
 	e.replication.StartComparisons()
+	e.replication.ResumeExchanges()
 	e.visitDirtyRooms(e.sealRoom)
 	e.replication.ClearDirtyRooms()
 	e.sendEdgeBatches(e.calls.TakeBatches(e.replication.ListRenewals, e.newLeaseUpdate))

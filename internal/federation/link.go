@@ -37,6 +37,12 @@ type Link interface {
 	Close(cause error)
 }
 
+// QueueReporter is a Link whose sender can pace itself.
+type QueueReporter interface {
+	// GetQueuedSize returns the bytes that wait in the send queue of lane.
+	GetQueuedSize(lane Lane) int
+}
+
 // Message is the payload of one Send, and when that was called.
 type Message struct {
 	Payload []byte

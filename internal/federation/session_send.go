@@ -66,6 +66,13 @@ func (s *session) Send(lane Lane, payload []byte) bool {
 	return false
 }
 
+// GetQueuedSize implements QueueReporter.
+func (s *session) GetQueuedSize(lane Lane) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int(s.outbound[lane].queuedCost)
+}
+
 func (s *session) enqueueMessage(lane Lane, message outboundMessage) (_ dropReason, isQueued bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

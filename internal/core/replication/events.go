@@ -65,6 +65,7 @@ func (m *Machine) FinishEvent(a Arrival, isLocal bool) (changed *stream.Position
 			m.detachOrigin(writer)
 		}
 	}
+	writer.Room.mayOweEvents = writer.Room.mayOweEvents || a.IsNew && m.hasReplayed
 	if a.IsNew && !isLocal {
 		m.scheduleComparison(writer)
 	}

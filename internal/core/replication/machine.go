@@ -19,6 +19,8 @@ type Options struct {
 	TickInterval  time.Duration
 	GetSigningKey func() ed25519.PrivateKey
 	Directory     Directory
+	// GetQueuedSize returns the bytes that wait on the events lane of a peer's link.
+	GetQueuedSize func(*Peer) int
 }
 
 // Directory knows the servers of the federation. An active one is listed and not revoked.
@@ -101,6 +103,8 @@ type Machine struct {
 	self  *Peer
 	// busyPeers have frames for the next TakeFrames.
 	busyPeers []*Peer
+	// congestedPeers may have postponed exchanges.
+	congestedPeers map[*Peer]struct{}
 
 	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
 	dirtyRooms []*Room
@@ -115,7 +119,7 @@ type Machine struct {
 
 // New returns a Machine without rooms or links.
 func New(options Options) *Machine {
-	m := &Machine{options: options, peers: make(map[string]*Peer), timedRooms: make(map[*Room]struct{}), searches: make(map[string]*Room)}
+	m := &Machine{options: options, peers: make(map[string]*Peer), timedRooms: make(map[*Room]struct{}), searches: make(map[string]*Room), congestedPeers: make(map[*Peer]struct{})}
 	m.self = m.EnsurePeer(options.ServerName)
 	m.self.incarnation = options.Incarnation
 	return m

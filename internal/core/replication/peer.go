@@ -53,6 +53,8 @@ type Peer struct {
 	// deferredRooms is the unknown rooms that the peer named before the mirrors were replayed.
 	deferredRooms []string
 
+	// postponed has the origins whose exchanges wait for the link's queue; see pacing.go.
+	postponed [priorityCount][]*Origin
 	// frames is the encoded messages of the open batch for the events lane.
 	frames [][]byte
 }
@@ -129,6 +131,7 @@ func (m *Machine) HandleLinkUp(p *Peer) {
 func (m *Machine) HandleLinkDown(p *Peer) {
 	p.isLinked, p.frames, p.unreachableOrigins, p.deferredRooms = false, nil, nil, nil
 	clear(p.awaitingRenewal)
+	clear(p.postponed[:])
 	for shared := range p.origins {
 		m.detachOrigin(shared)
 		mayHaveJoined := m.now < shared.guestUntil && !shared.Room.Own.IsParticipant

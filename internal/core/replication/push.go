@@ -36,7 +36,14 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 			continue
 		}
 		mayRead, enteringUserID := m.MayRead(remote), r.bootstrap.getUserFor(remote)
-		if !remote.isPushing && (mayRead || enteringUserID != "") {
+		startsPushing := !remote.isPushing && (mayRead || enteringUserID != "")
+		isAnswer := remote.request != nil && (mayRead || remote.needsControlEvents)
+		isAskDue := !remote.isPushing && remote.isAwaitingWatermarks && !remote.hasAskedForWatermarks
+		isPostponed := (startsPushing || isAnswer || isAskDue) && m.postponeIfCongested(remote)
+		if isPostponed && !remote.isPushing {
+			continue
+		}
+		if startsPushing {
 			remote.isPushing, remote.needsSummary = true, true
 			remote.needsAnswer = remote.needsAnswer || remote.request == nil || len(remote.offers) > 0
 		}
@@ -50,16 +57,18 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 				m.sendEncodedToPeer(remote.Peer, push)
 			}
 		}
-		isAnswer := remote.request != nil && (mayRead || remote.needsControlEvents)
+		isAnswer = isAnswer && !isPostponed
 		if isAnswer {
 			m.sendControlEvents(remote, remote.request.watermarks)
+			remote.needsControlEvents = false
 		}
 		if isAnswer && mayRead {
 			m.sendOwnEntries(remote, remote.request.watermarks[m.self.Name])
 			remote.request = nil
 		}
-		switch isAskDue := remote.isAwaitingWatermarks && !remote.hasAskedForWatermarks; {
+		switch {
 		case !mayRead && enteringUserID == "":
+			isAskDue = remote.isAwaitingWatermarks && !remote.hasAskedForWatermarks
 			if isAnswer || isAskDue {
 				m.sendFinalSummary(remote, isAnswer, isAskDue)
 			}
@@ -73,7 +82,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 			}
 			m.sendSummary(remote, &pb.RoomSummary{Marks: watermarks, IsAnswer: isAnswer, NeedsAnswer: remote.needsAnswer, EnteringUserId: enteringUserID})
 		}
-		remote.needsSummary, remote.needsAnswer, remote.needsControlEvents = false, false, false
+		remote.needsSummary, remote.needsAnswer = false, false
 	}
 }
 

@@ -32,6 +32,8 @@ type Room struct {
 	hashingIndex int
 	// hasWaitingGuest is set if an origin may have a waitingUserID.
 	hasWaitingGuest, isDirty bool
+	// mayOweEvents is set if a peer may lack an event that it would get only from this server's exchange.
+	mayOweEvents bool
 }
 
 // Origin is one server's part in one room: what it wrote, and the state of the exchange with it.
@@ -82,6 +84,8 @@ type exchange struct {
 	// hasAskedForWatermarks is set once the request for isAwaitingWatermarks has gone out, and hasRepeatedAsk once
 	// its answer has caused a second one.
 	hasAskedForWatermarks, hasRepeatedAsk bool
+	// isPostponed says which queues of Peer.postponed have the origin.
+	isPostponed [priorityCount]bool
 	// hasQueriedRefusal is set once this server has asked why a participant stopped pushing.
 	hasQueriedRefusal bool
 	// isParentFetchDue is set when the peer sent an event with a missing parent.
@@ -111,15 +115,26 @@ func (m *Machine) AddRoom(roomID string, hash []byte, members *roster.Roster, hi
 	return r
 }
 
-// IsIdle reports whether the room can be unloaded, because no exchange needs it. It is false until each
-// participant has had a link for minLinkAge, because only loaded rooms are compared when a link comes up.
+// MarkOwing reports that a peer may lack events that r had when it was loaded.
+func (r *Room) MarkOwing() { r.mayOweEvents = true }
+
+// IsExchanging reports whether a peer has named the room on its present link, or may be owed events.
+func (r *Room) IsExchanging() bool {
+	return r.mayOweEvents || slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool { return remote.hasSummary })
+}
+
+// IsIdle reports whether the room can be unloaded, because no exchange needs it. If it may owe events, that is false
+// until each participant has had a link for minLinkAge, because only loaded rooms are compared when a link comes up.
 func (m *Machine) IsIdle(r *Room, minLinkAge time.Duration) bool {
 	if _, isTimed := m.timedRooms[r]; isTimed || r.isDirty || r.compareAt != 0 {
 		return false
 	}
 	return !slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
 		isAwaited, isAsked := remote.IsParticipant || remote.isAwaitingWatermarks, remote.isPushing || remote.hasAskedForWatermarks
-		return isAwaited && (!isAsked || m.now.Sub(remote.Peer.linkedAt) < minLinkAge) && m.options.Directory.IsActive(remote.Peer.Name)
+		if slices.Contains(remote.isPostponed[:], true) {
+			return true
+		}
+		return r.mayOweEvents && isAwaited && (!isAsked || m.now.Sub(remote.Peer.linkedAt) < minLinkAge) && m.options.Directory.IsActive(remote.Peer.Name)
 	})
 }
 

@@ -1,0 +1,70 @@
+package replication
+
+import "slices"
+
+// A full events lane closes its link, and the next link would be sent the same summaries and answers. So those wait
+// while the lane's queue is long. Pushes and renewals never wait.
+
+// exchangePriority orders the exchanges that wait for a link.
+type exchangePriority uint8
+
+const (
+	// priorityActive is for a room with call entries or a bootstrap, and for an answer.
+	priorityActive exchangePriority = iota
+	priorityIdle
+	priorityCount
+)
+
+// maxQueuedSizes has, for each priority, the queued bytes of a link from which an exchange waits. Idle rooms get
+// little, because renewals queue behind them.
+var maxQueuedSizes = [priorityCount]int{priorityActive: 8 << 20, priorityIdle: 256 << 10}
+
+// maxResumedExchangeCount bounds the waiting exchanges of one peer and priority that a seal tries again.
+const maxResumedExchangeCount = 1024
+
+func (m *Machine) isCongested(p *Peer, priority exchangePriority) bool {
+	queuedSize := m.options.GetQueuedSize(p)
+	for _, frame := range p.frames {
+		queuedSize += len(frame)
+	}
+	return queuedSize >= maxQueuedSizes[priority]
+}
+
+// postponeIfCongested reports whether the exchange with o must wait for a later seal, and then schedules that.
+func (m *Machine) postponeIfCongested(o *Origin) bool {
+	priority, hasEntries := priorityIdle, func(writer *Origin) bool { return writer.Entries.CountEntries() > 0 }
+	if o.request != nil || o.Room.bootstrap != nil || slices.ContainsFunc(o.Room.Origins, hasEntries) {
+		priority = priorityActive
+	}
+	if !m.isCongested(o.Peer, priority) {
+		return false
+	}
+	if !o.isPostponed[priority] {
+		o.isPostponed[priority], o.Peer.postponed[priority] = true, append(o.Peer.postponed[priority], o)
+		m.congestedPeers[o.Peer] = struct{}{}
+	}
+	return true
+}
+
+// ResumeExchanges marks the rooms whose exchanges have waited for a link as dirty, at the start of a seal.
+func (m *Machine) ResumeExchanges() {
+	for p := range m.congestedPeers {
+		remainingCount := 0
+		for priority := range priorityCount {
+			if queue := p.postponed[priority]; len(queue) > 0 && !m.isCongested(p, priority) {
+				count := min(len(queue), maxResumedExchangeCount)
+				for _, o := range queue[:count] {
+					if _, isLoaded := p.origins[o]; isLoaded {
+						o.isPostponed[priority] = false
+						m.MarkDirty(o.Room)
+					}
+				}
+				p.postponed[priority] = slices.Delete(queue, 0, count)
+			}
+			remainingCount += len(p.postponed[priority])
+		}
+		if remainingCount == 0 {
+			delete(m.congestedPeers, p)
+		}
+	}
+}
