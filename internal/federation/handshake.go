@@ -66,7 +66,7 @@ func (n *Network) completeHello(c *connection, hello *pb.LinkHello, current *dir
 		}
 	}
 	n.mutex.Unlock()
-	hello.Stamp = c.echo.CreateStamp(n.options.Clock.Now())
+	hello.Stamp, hello.WallTimeMs = c.echo.CreateStamp(n.options.Clock.Now()), n.options.Clock.WallTime().UnixMilli()
 	return hello
 }
 

@@ -345,6 +345,9 @@ type Event struct {
 	// The user of INTENT_PROMOTE or INTENT_DEMOTE. Its type is bytes so that no stored event in which
 	// this field was unknown fails to decode.
 	IntentUserId []byte `protobuf:"bytes,11,opt,name=intent_user_id,json=intentUserId,proto3" json:"intent_user_id,omitempty"`
+	// Set in a call event that follows an erasure of its sender, and is dated before that erasure's `before_ms`
+	// because a clock was wrong. It is that `before_ms`, and only an erasure with a greater one covers the event.
+	ErasedBeforeMs int64 `protobuf:"varint,15,opt,name=erased_before_ms,json=erasedBeforeMs,proto3" json:"erased_before_ms,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//
 	//	*Event_Create
@@ -465,6 +468,13 @@ func (x *Event) GetIntentUserId() []byte {
 		return x.IntentUserId
 	}
 	return nil
+}
+
+func (x *Event) GetErasedBeforeMs() int64 {
+	if x != nil {
+		return x.ErasedBeforeMs
+	}
+	return 0
 }
 
 func (x *Event) GetContent() isEvent_Content {
@@ -1141,7 +1151,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x17rollcall/v1/event.proto\x12\vrollcall.v1\"?\n" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb3\x06\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xdd\x06\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1154,7 +1164,8 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\rcreated_at_ms\x18\t \x01(\x03R\vcreatedAtMs\x12+\n" +
 	"\x06intent\x18\n" +
 	" \x01(\x0e2\x13.rollcall.v1.IntentR\x06intent\x12$\n" +
-	"\x0eintent_user_id\x18\v \x01(\fR\fintentUserId\x121\n" +
+	"\x0eintent_user_id\x18\v \x01(\fR\fintentUserId\x12(\n" +
+	"\x10erased_before_ms\x18\x0f \x01(\x03R\x0eerasedBeforeMs\x121\n" +
 	"\x06create\x18\x10 \x01(\v2\x17.rollcall.v1.RoomCreateH\x00R\x06create\x12=\n" +
 	"\fpower_levels\x18\x11 \x01(\v2\x18.rollcall.v1.PowerLevelsH\x00R\vpowerLevels\x127\n" +
 	"\n" +

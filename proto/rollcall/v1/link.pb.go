@@ -108,6 +108,8 @@ type LinkHello struct {
 	DuplicateProof []byte `protobuf:"bytes,16,opt,name=duplicate_proof,json=duplicateProof,proto3" json:"duplicate_proof,omitempty"`
 	// The writer is the leader of several nodes, so another may take over within seconds when it falls silent.
 	HasOtherNodes bool `protobuf:"varint,17,opt,name=has_other_nodes,json=hasOtherNodes,proto3" json:"has_other_nodes,omitempty"`
+	// The writer's wall clock. It only confirms the reader's own, before stays expire.
+	WallTimeMs    int64 `protobuf:"varint,20,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *LinkHello) GetHasOtherNodes() bool {
 		return x.HasOtherNodes
 	}
 	return false
+}
+
+func (x *LinkHello) GetWallTimeMs() int64 {
+	if x != nil {
+		return x.WallTimeMs
+	}
+	return 0
 }
 
 // LinkInstanceChange says that one instance of a server replaced the open link of another.
@@ -569,7 +578,7 @@ var File_rollcall_v1_link_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\x89\x05\n" +
+	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xab\x05\n" +
 	"\tLinkHello\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x1b\n" +
@@ -593,7 +602,9 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"instanceId\x12H\n" +
 	"\x0finstance_change\x18\x0f \x01(\v2\x1f.rollcall.v1.LinkInstanceChangeR\x0einstanceChange\x12'\n" +
 	"\x0fduplicate_proof\x18\x10 \x01(\fR\x0eduplicateProof\x12&\n" +
-	"\x0fhas_other_nodes\x18\x11 \x01(\bR\rhasOtherNodes\"X\n" +
+	"\x0fhas_other_nodes\x18\x11 \x01(\bR\rhasOtherNodes\x12 \n" +
+	"\fwall_time_ms\x18\x14 \x01(\x03R\n" +
+	"wallTimeMs\"X\n" +
 	"\x12LinkInstanceChange\x12\x1f\n" +
 	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
 	"replacedId\x12!\n" +
