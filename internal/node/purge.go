@@ -25,7 +25,7 @@ func (n *Node) runPurges() {
 // follower lacks that entry.
 func (n *Node) compactLogUpTo(index uint64) (isCompacted bool, err error) {
 	index = min(index, n.group.Applied.Index) // leaveGroup lowers it.
-	if n.raft == nil || index <= n.log.getCompactedIndex() {
+	if index <= n.log.getCompactedIndex() {
 		return true, nil
 	}
 	isNeeded := false
