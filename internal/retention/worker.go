@@ -51,6 +51,8 @@ type Worker struct {
 	CompactLog func(ctx context.Context, prologue [][]byte, filter func([]byte) ([]byte, error)) error
 	Clock      clock.Clock
 	Logger     *slog.Logger
+	// ConfirmedClock decides which stays have expired.
+	ConfirmedClock ConfirmedClock
 
 	// unfinished is the result of the last sweep.
 	unfinished map[*pb.Erasure]bool
@@ -79,7 +81,14 @@ func (w *Worker) runCycle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s, err := w.planSweep(pending)
+	now, isBehind, err := w.ConfirmedClock.advance(ctx, w.Clock, w.Store)
+	if err != nil {
+		return err
+	}
+	if isBehind && w.Period != 0 {
+		w.Logger.Warn("no mirror confirms the wall clock, so stays expire by an earlier time", "confirmed_time", now, "wall_time", w.Clock.WallTime())
+	}
+	s, err := w.planSweep(pending, now)
 	if err != nil {
 		return err
 	}
@@ -121,9 +130,9 @@ func (w *Worker) runCycle(ctx context.Context) error {
 	return w.Engine.FinishErasures(slices.DeleteFunc(pending, func(erasure *pb.Erasure) bool { return s.unfinished[erasure] }))
 }
 
-func (w *Worker) planSweep(pending []*pb.Erasure) (*sweep, error) {
+func (w *Worker) planSweep(pending []*pb.Erasure, now time.Time) (*sweep, error) {
 	s := &sweep{
-		store: w.Store, deleteStays: w.Engine.DeleteStays, now: w.Clock.WallTime(),
+		store: w.Store, deleteStays: w.Engine.DeleteStays, now: now,
 		erasures: map[string]map[UserHash]*pb.Erasure{}, unfinished: map[*pb.Erasure]bool{},
 	}
 	if w.Clock.Now() >= w.retryAt || slices.ContainsFunc(pending, func(erasure *pb.Erasure) bool { return !w.unfinished[erasure] }) {

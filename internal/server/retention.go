@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,12 +20,25 @@ func (s *server) runRetention(ctx context.Context, r *run) error {
 		ServerName: s.Config.ServerName, Period: s.Config.Retention.GetPeriod(),
 		Store: r.store, Engine: r.engine, CompactLog: r.mirror.Compact, Clock: s.Clock, Logger: s.Logger,
 	}
+	if worker.Period != 0 {
+		worker.ConfirmedClock.ListPeerTimes = r.listMirrorTimes
+	}
 	var group errgroup.Group
 	group.Go(func() error { return worker.Run(ctx) })
 	if r.leadership == nil { // Each node of several purges its own store.
 		group.Go(func() error { return r.store.RunPurges(ctx, s.Clock, nil) })
 	}
 	return group.Wait()
+}
+
+// listMirrorTimes returns the wall clocks of the mirrors that answer.
+func (r *run) listMirrorTimes(ctx context.Context) (times []time.Time) {
+	for _, status := range r.mirror.ListMirrors() {
+		if peerTime, isKnown := r.network.ReadWallTime(ctx, status.ServerName); isKnown {
+			times = append(times, peerTime)
+		}
+	}
+	return times
 }
 
 func (s *server) checkRetention() *pb.HealthCheck {

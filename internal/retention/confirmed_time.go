@@ -1,0 +1,83 @@
+package retention
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/store"
+)
+
+const (
+	// maxClockDifference is how far the wall clock may be from the counted time before the peers are asked.
+	maxClockDifference = time.Minute
+	// saveInterval bounds the counted time that a restart loses.
+	saveInterval = time.Hour
+	// Without an answer from a peer, the counted time approaches the wall clock by 1/slewDivisor of the elapsed time.
+	slewDivisor = 16
+)
+
+// ConfirmedClock gives the calendar time by which stays expire. A deletion is final, so one wrong wall clock must
+// not cause it. The clock counts on from a stored time with the monotonic clock, and follows a step of the wall
+// clock only as far as a peer's clock agrees. A downtime looks like such a step.
+type ConfirmedClock struct {
+	// ListPeerTimes returns the wall clocks of the peers that answer. It may be nil.
+	ListPeerTimes func(ctx context.Context) []time.Time
+
+	counted            time.Time
+	countedAt, savedAt clock.Time
+	// hasPeerAnswered is the result of the last query, and queryDelay the wait before the next.
+	hasPeerAnswered bool
+	queryAt         clock.Time
+	queryDelay      time.Duration
+}
+
+// advance returns the confirmed time, which is never after the wall clock. isBehind is set if a query has just left
+// the two apart.
+func (c *ConfirmedClock) advance(ctx context.Context, timer clock.Clock, source *store.Store) (confirmed time.Time, isBehind bool, err error) {
+	now, wall := timer.Now(), timer.WallTime().Round(0)
+	if c.countedAt == 0 {
+		if c.counted, err = source.ReadConfirmedTime(); err != nil {
+			return time.Time{}, false, err
+		}
+		if c.countedAt = now; c.counted.IsZero() {
+			if c.queryPeers(ctx, wall); !c.hasPeerAnswered {
+				c.counted = wall
+			}
+		}
+	}
+	elapsed := now.Sub(c.countedAt)
+	c.counted, c.countedAt = c.counted.Add(elapsed), now
+	if !c.hasPeerAnswered {
+		c.counted = c.counted.Add(max(0, min(elapsed/slewDivisor, wall.Sub(c.counted))))
+	}
+	if wall.Sub(c.counted).Abs() > maxClockDifference && now >= c.queryAt {
+		c.queryPeers(ctx, wall)
+		c.queryDelay = min(max(2*c.queryDelay, pollInterval), maxRetryDelay)
+		c.queryAt, isBehind = now.Add(c.queryDelay), wall.Sub(c.counted) > maxClockDifference
+	}
+	if wall.Sub(c.counted).Abs() <= maxClockDifference {
+		c.queryAt, c.queryDelay = 0, 0
+	}
+	if c.savedAt == 0 || now.Sub(c.savedAt) >= saveInterval {
+		batch := source.NewBatch()
+		batch.PutConfirmedTime(c.counted)
+		c.savedAt, err = now, source.Apply(batch)
+	}
+	return slices.MinFunc([]time.Time{c.counted, wall}, time.Time.Compare), isBehind, err
+}
+
+// queryPeers moves the counted time to the median of itself, the wall clock and each peer's clock.
+func (c *ConfirmedClock) queryPeers(ctx context.Context, wall time.Time) {
+	var peerTimes []time.Time
+	if c.ListPeerTimes != nil {
+		peerTimes = c.ListPeerTimes(ctx)
+	}
+	for _, peerTime := range peerTimes {
+		times := []time.Time{c.counted, wall, peerTime}
+		slices.SortFunc(times, time.Time.Compare)
+		c.counted, c.savedAt = times[1], 0
+	}
+	c.hasPeerAnswered = len(peerTimes) > 0
+}
