@@ -28,6 +28,7 @@ const (
 func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 	body.Origin, body.Incarnation, body.Sequence = e.options.ServerName, e.options.Incarnation[:], 1
 	body.CreatedAtMs = e.options.Clock.WallTime().UnixMilli()
+	e.erasures.ExemptEvent(body)
 	if r != nil {
 		own := r.Own.Streams.SelectStream(event.Stream{Origin: e.options.ServerName, Incarnation: e.options.Incarnation, Class: event.GetClass(body)})
 		body.RoomId, body.Incarnation = r.ID, own.Incarnation[:]

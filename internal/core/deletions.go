@@ -213,6 +213,7 @@ func (e *Engine) handleDeletions(r *room, o *replication.Origin, deletions []*st
 // ListPendingErasures implements retention.Engine.
 func (e *Engine) ListPendingErasures() (pending []*pb.Erasure, err error) {
 	err = e.stage(func() error {
+		e.erasures.AskNewServers()
 		pending = e.erasures.ListPending()
 		return e.requireReady()
 	})

@@ -56,6 +56,11 @@ type UserHash [sha256.Size]byte
 // HashUserID returns the UserHash of userID.
 func HashUserID(userID string) UserHash { return sha256.Sum256([]byte("rollcall.v1 erasure" + userID)) }
 
+// IsCovered reports whether erasure, which is that of the event's sender or nil, covers a call event.
+func IsCovered(candidate *event.Event, erasure *pb.Erasure) bool {
+	return erasure != nil && max(candidate.Body.CreatedAtMs, candidate.Body.ErasedBeforeMs) < erasure.BeforeMs
+}
+
 // sweep is one pass over every room.
 type sweep struct {
 	store       *store.Store
@@ -146,7 +151,7 @@ func (s *sweep) findErasure(candidate *event.Event) *pb.Erasure {
 	if erasures == nil {
 		return nil
 	}
-	if erasure := erasures[HashUserID(candidate.Body.Sender)]; erasure != nil && candidate.Body.CreatedAtMs < erasure.BeforeMs {
+	if erasure := erasures[HashUserID(candidate.Body.Sender)]; IsCovered(candidate, erasure) {
 		return erasure
 	}
 	return nil

@@ -48,6 +48,8 @@ type Table struct {
 	// deferred has the requests that arrived before MarkReplayed.
 	deferred    []*pb.Erasure
 	hasReplayed bool
+	// askedDirectory is the directory of the last AskNewServers.
+	askedDirectory *directory.Directory
 }
 
 // New returns a Table with the stored erasures.
@@ -68,6 +70,52 @@ func (t *Table) FindOwn(userID string) *pb.Erasure {
 func (t *Table) EraseUser(userID string, untilMs int64) {
 	userHash := retention.HashUserID(userID)
 	t.commitErasure(&pb.Erasure{Origin: t.options.ServerName, UserHash: userHash[:], BeforeMs: max(untilMs, t.FindOwn(userID).GetBeforeMs()) + 1})
+}
+
+// ExemptEvent keeps an earlier erasure from covering body, a new event of a local user.
+func (t *Table) ExemptEvent(body *pb.Event) {
+	if event.GetClass(body) == event.ClassCall && body.CreatedAtMs < t.latestBeforeMs[t.options.ServerName] {
+		if beforeMs := t.FindOwn(body.Sender).GetBeforeMs(); body.CreatedAtMs < beforeMs {
+			body.ErasedBeforeMs = beforeMs
+		}
+	}
+}
+
+// ListUnasked returns the active servers that an erasure of this server has not been sent to, because they have
+// entered the directory since.
+func (t *Table) ListUnasked(erasure *pb.Erasure) []string {
+	return slices.DeleteFunc(t.options.Directory.ListActive(), func(name string) bool {
+		return name == t.options.ServerName || slices.Contains(erasure.ConfirmedServers, name) || slices.Contains(erasure.UnconfirmedServers, name)
+	})
+}
+
+// AskNewServers sends this server's erasures to the servers that have entered the directory.
+func (t *Table) AskNewServers() {
+	current := t.options.Directory.Get()
+	if current == t.askedDirectory {
+		return
+	}
+	t.askedDirectory = current
+	for _, erasure := range t.byKey {
+		if t.askServers(erasure) {
+			t.options.Pipeline.GetWrites().PutErasure(erasure)
+		}
+	}
+}
+
+// askServers sends an erasure of this server to each server of ListUnasked, and reports whether there was one.
+func (t *Table) askServers(erasure *pb.Erasure) bool {
+	if erasure.Origin != t.options.ServerName {
+		return false
+	}
+	unasked := t.ListUnasked(erasure)
+	for _, name := range unasked {
+		p := t.options.Replication.EnsurePeer(name)
+		t.options.Replication.RetainLink(p)
+		t.sendRequest(p, erasure)
+	}
+	erasure.UnconfirmedServers = append(erasure.UnconfirmedServers, unasked...)
+	return len(unasked) > 0
 }
 
 // ListPending returns the erasures that are not done. An erasure that has changed since an earlier call is
@@ -106,13 +154,8 @@ func (t *Table) ApplyErasure(requested *pb.Erasure) bool {
 		return false
 	}
 	erasure := proto.CloneOf(requested)
-	for _, server := range t.options.Directory.Get().ListServers() {
-		if erasure.Origin == t.options.ServerName && server.Name != t.options.ServerName && !server.IsRevoked {
-			erasure.UnconfirmedServers = append(erasure.UnconfirmedServers, server.Name)
-			t.sendRequest(t.options.Replication.EnsurePeer(server.Name), erasure)
-		}
-	}
 	t.addErasure(erasure)
+	t.askServers(erasure)
 	t.options.Pipeline.GetWrites().PutErasure(erasure)
 	return true
 }
@@ -132,7 +175,7 @@ func (t *Table) ObserveEvent(stored *event.Event) {
 		return
 	}
 	key := erasureKey{stored.Stream.Origin, retention.HashUserID(stored.Body.Sender)}
-	if erasure := t.byKey[key]; erasure != nil && stored.Body.CreatedAtMs < erasure.BeforeMs {
+	if erasure := t.byKey[key]; retention.IsCovered(stored, erasure) {
 		erasure.IsDone = false
 		t.pending[key] = proto.CloneOf(erasure)
 		t.options.Pipeline.GetWrites().PutErasure(erasure)
@@ -144,10 +187,11 @@ func (t *Table) sendRequest(p *replication.Peer, erasure *pb.Erasure) {
 	t.options.Replication.SendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_ErasureRequest{ErasureRequest: request}})
 }
 
-// RepeatRequests sends p every request that it has not confirmed. It must be called when the link to p comes up.
+// RepeatRequests sends p every request, and must be called when the link to p comes up. A server that has
+// confirmed one gets it too, because a restore from a backup may have undone it there.
 func (t *Table) RepeatRequests(p *replication.Peer) {
 	for _, erasure := range t.byKey {
-		if slices.Contains(erasure.UnconfirmedServers, p.Name) {
+		if erasure.Origin == t.options.ServerName {
 			t.sendRequest(p, erasure)
 		}
 	}

@@ -35,8 +35,8 @@ func (s *Service) GetErasure(ctx context.Context, userIDs []string) (response *p
 		var servers, unconfirmed []string
 		for _, userID := range userIDs {
 			if erasure := s.options.Erasures.FindOwn(userID); erasure != nil {
-				servers = slices.Concat(servers, erasure.ConfirmedServers, erasure.UnconfirmedServers, []string{s.options.ServerName})
-				unconfirmed = append(unconfirmed, erasure.UnconfirmedServers...)
+				unconfirmed = slices.Concat(unconfirmed, erasure.UnconfirmedServers, s.options.Erasures.ListUnasked(erasure))
+				servers = slices.Concat(servers, erasure.ConfirmedServers, unconfirmed, []string{s.options.ServerName})
 				if !erasure.IsDone {
 					unconfirmed = append(unconfirmed, s.options.ServerName)
 				}
