@@ -68,7 +68,9 @@ func TestStaysExpireOnlyByAConfirmedClock(t *testing.T) {
 			home, userID := servers[0], servers[0].FormatUserID("zoe")
 			visitCall(t, home, "zoe", startFederatedCall(t, servers...).roomID, "recent stay")
 			time.Sleep(sweepDuration) // The first cycle stores the time.
-			restartWithConfig(t, home, func(c *config.Config) { c.Retention.CallEventDays, c.Debug.WallClockOffset = 90, config.Duration(offset) })
+			restartWithConfig(t, home, func(c *config.Config) {
+				c.Retention.CallEventDays, c.Debug.WallClockOffset = 90, config.Duration(offset)
+			})
 			time.Sleep(sweepDuration)
 			requireSuccess(t, verifyExport(t, home, userID, "recent stay", true)())
 			if serverCount > 1 {
