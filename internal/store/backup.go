@@ -24,16 +24,19 @@ const (
 	checksumEntry = "ROLLCALL-BACKUP-SHA256"
 	// partialRestoreMarker is a file that exists while Restore fills the directory.
 	partialRestoreMarker = "PARTIAL-RESTORE"
+
+	maxCheckpointAttemptCount = 5
 )
 
 // Backup writes a consistent copy of the store to output as a tar archive, while writes continue.
-// The copy has every batch that was applied before the call. A slow output does not delay Close.
+// The copy has every batch that was applied before the call, and valid checksums throughout.
+// A slow output does not delay Close.
 func (s *Store) Backup(output io.Writer) error {
 	fileSystem := s.options.FS
 	checkpoint := fileSystem.PathJoin(s.options.Directory, checkpointDirectory, rand.Text())
 	defer func() { _ = fileSystem.RemoveAll(checkpoint) }() // otherwise the next Open removes it
-	if err := s.createCheckpoint(checkpoint); err != nil {
-		return fmt.Errorf("create a checkpoint: %w", err)
+	if err := s.createVerifiedCheckpoint(checkpoint); err != nil {
+		return err
 	}
 	names, err := fileSystem.List(checkpoint)
 	if err != nil {
@@ -55,15 +58,38 @@ func (s *Store) Backup(output io.Writer) error {
 	return archive.Close()
 }
 
-func (s *Store) createCheckpoint(directory string) error {
+// createVerifiedCheckpoint tries again if the copy of the write-ahead log is damaged. Pebble copies that log while it is being
+// written, so a writer that overtakes the copy leaves a gap in it.
+func (s *Store) createVerifiedCheckpoint(directory string) error {
+	for attemptCount := 1; ; attemptCount++ {
+		sequenceNumber, err := s.createCheckpoint(directory)
+		if err != nil {
+			return fmt.Errorf("create a checkpoint: %w", err)
+		}
+		err = verifyLogs(s.options, directory, sequenceNumber)
+		if err == nil {
+			return verifyTables(s.options.FS, directory)
+		}
+		if attemptCount == maxCheckpointAttemptCount {
+			return fmt.Errorf("the database is damaged or unreadable: %w", err)
+		}
+		if err := s.options.FS.RemoveAll(directory); err != nil {
+			return err
+		}
+	}
+}
+
+// createCheckpoint returns the sequence number below which the checkpoint must have every write.
+func (s *Store) createCheckpoint(directory string) (sequenceNumber uint64, _ error) {
 	if err := s.beginOperation(); err != nil {
-		return err
+		return 0, err
 	}
 	defer s.operations.Done()
 	s.recycling.checkpoints.RLock()
 	defer s.recycling.checkpoints.RUnlock()
+	sequenceNumber = getSequenceNumber(s.db)
 	err := s.db.Checkpoint(directory, pebble.WithFlushedWAL())
-	return errors.Join(s.GetError(), err)
+	return sequenceNumber, errors.Join(s.GetError(), err)
 }
 
 // removeCheckpoints deletes what a crash during a backup left behind.
@@ -150,6 +176,9 @@ func unpackAndCheck(options Options, input io.Reader) error {
 		return err
 	}
 	if err := syncDirectory(options.FS, options.Directory); err != nil {
+		return err
+	}
+	if err := verifyTables(options.FS, options.Directory); err != nil {
 		return err
 	}
 	restored, err := openStore(options)
