@@ -10,6 +10,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -156,5 +157,19 @@ func TestEveryRoomViewSaysWhetherItIsRestricted(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestLevelThatCannotBeSetIsRefusedWithItsCause(t *testing.T) {
+	runModeratedRoom(t, func(r moderatedRoom) {
+		_, err := r.setLevel("@owner:a", "@owner:a", 0)
+		expectRefusalCode(t, "the change of the creator's level", err, pb.ErrorCode_ERROR_CODE_FORBIDDEN)
+		for index := range limits.MaxPowerLevelCount {
+			must(r.setLevel("@owner:a", fmt.Sprintf("@%d:a", index), 10))
+		}
+		if _, err := r.setLevel("@owner:a", "@last:a", 10); err != nil {
+			expectRefusalCode(t, "one level too many", err, pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED)
+		}
+		must(r.setLevel("@owner:a", "@0:a", 0))
 	})
 }

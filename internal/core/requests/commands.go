@@ -6,6 +6,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -80,9 +81,8 @@ func (s *Service) CreateRoom(ctx context.Context, userID, name string, joinRule 
 		event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""),
 		{Sender: userID, Content: &pb.Event_PowerLevels{PowerLevels: &pb.PowerLevels{}}},
 		{Sender: userID, Content: &pb.Event_JoinRules{JoinRules: joinRules}},
-	}
-	if name != "" {
-		settings = append(settings, &pb.Event{Sender: userID, Content: &pb.Event_Name{Name: &pb.RoomName{Name: name}}})
+		// An empty name is written too, so that ListRooms cannot take a later name for the initial one.
+		{Sender: userID, Content: &pb.Event_Name{Name: &pb.RoomName{Name: name}}},
 	}
 	// Checked first, so that a bad setting leaves no partial room.
 	for _, body := range settings {
@@ -185,7 +185,14 @@ func (s *Service) SetJoinRule(ctx context.Context, roomID, userID string, joinRu
 // SetPowerLevel changes the level of the user typedID.
 func (s *Service) SetPowerLevel(ctx context.Context, roomID, userID, typedID string, level int64) (*pb.Receipt, error) {
 	return s.commitModeration(ctx, roomID, userID, typedID, anyRelation, func(r *Room, targetID string) (*pb.Event, error) {
-		return r.getState().BuildLevelChange(targetID, level), nil
+		body := r.getState().BuildLevelChange(targetID, level)
+		switch {
+		case targetID == r.getState().GetCreator():
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s created the room, so their power level cannot be changed", targetID)
+		case len(body.GetPowerLevels().GetUsers()) > limits.MaxPowerLevelCount:
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "room %s has reached its limit of %d users with a power level; set another user's to 0", r.ID, limits.MaxPowerLevelCount)
+		}
+		return body, nil
 	})
 }
 
