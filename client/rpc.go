@@ -3,10 +3,13 @@ package client
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +21,8 @@ const (
 	idleConnectionTimeout = 30 * time.Second
 	// failoverTimeout bounds the TCP handshake, and the TLS handshake, of a server that has other URLs.
 	failoverTimeout = 3 * time.Second
+	// pingInterval is the silence on an HTTP/2 connection before a ping, and pingTimeout the wait for its answer.
+	pingInterval, pingTimeout = 3 * time.Second, 5 * time.Second
 )
 
 // Services are the Connect clients of one server, which share a connection pool. Admin needs the
@@ -42,6 +47,7 @@ func NewServices(options Options) (*Services, error) {
 	authorized := &authorizedClient{addresses: addresses, options: options}
 	authorized.transport = &http.Transport{
 		TLSClientConfig: options.TLSConfig.Clone(), DialContext: authorized.dialTCP, ForceAttemptHTTP2: true, IdleConnTimeout: idleConnectionTimeout,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
 	}
 	if options.Dial == nil {
 		authorized.transport.Proxy = http.ProxyFromEnvironment
@@ -70,7 +76,7 @@ type authorizedClient struct {
 }
 
 // Do sends request to the server's URLs in order. It tries the next one only if the request never had a
-// connection, so no request is executed twice.
+// connection, so no request is executed twice. After any other failure of a node, the next request goes to another.
 func (a *authorizedClient) Do(request *http.Request) (response *http.Response, err error) {
 	token, err := a.options.Token(request.Context())
 	if err != nil {
@@ -81,15 +87,51 @@ func (a *authorizedClient) Do(request *http.Request) (response *http.Response, e
 		var wasConnected bool
 		response, wasConnected, err = a.sendRequest(request, serverURL)
 		if err == nil {
-			a.addresses.Prefer(serverURL)
+			a.rankURL(serverURL, response)
 			break
 		}
-		a.addresses.Avoid(serverURL)
+		a.avoidURL(serverURL)
 		if wasConnected || request.GetBody == nil || request.Context().Err() != nil {
 			break
 		}
 	}
 	return response, err
+}
+
+// rankURL decides from response whether later requests go to serverURL.
+func (a *authorizedClient) rankURL(serverURL string, response *http.Response) {
+	// The status of a stream is 200 even if its body has only an error. The other statuses are those of UNAVAILABLE.
+	isStream := strings.HasPrefix(response.Header.Get("Content-Type"), "application/connect+")
+	if isStream || slices.Contains([]int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, response.StatusCode) {
+		response.Body = avoidingBody{response.Body, func() { a.avoidURL(serverURL) }}
+	} else {
+		a.addresses.Prefer(serverURL)
+	}
+}
+
+// avoidURL also closes the idle connections, so that the next dial can select another IP address of the same host.
+func (a *authorizedClient) avoidURL(serverURL string) {
+	a.addresses.Avoid(serverURL)
+	a.transport.CloseIdleConnections()
+}
+
+// avoidingBody calls avoid when the body has been read or closed, which is when its connection becomes idle.
+type avoidingBody struct {
+	io.ReadCloser
+	avoid func()
+}
+
+func (b avoidingBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if err != nil {
+		b.avoid()
+	}
+	return count, err
+}
+
+func (b avoidingBody) Close() error {
+	defer b.avoid()
+	return b.ReadCloser.Close()
 }
 
 // sendRequest sends a copy of request to serverURL.
@@ -106,7 +148,11 @@ func (a *authorizedClient) sendRequest(request *http.Request, serverURL string) 
 		return nil, false, err
 	}
 	copied.Host = ""
-	response, err := a.transport.RoundTrip(copied)
+	roundTrip := a.transport.RoundTrip
+	if request.URL.Path == rollcallv1connect.AdminServiceWatchRostersProcedure {
+		roundTrip = a.openWatch
+	}
+	response, err := roundTrip(copied)
 	return response, isConnected.Load(), err
 }
 

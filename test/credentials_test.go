@@ -77,7 +77,12 @@ func TestScopedTokensAllowNothingElseAndAdminActionsAreLogged(t *testing.T) {
 	t.Log("A new admin token ends the roster token's stream.")
 	replaced := strings.Replace(readFile(t, server.Config.KeyFile), server.Secrets.AdminToken, strings.Repeat("n", 32), 1)
 	requireSuccess(t, os.WriteFile(server.Config.KeyFile, []byte(replaced), 0o600))
-	if stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeUnavailable || watch(rosterToken).Receive() {
+	for stream.Receive() {
+		if len(stream.Msg().Changes) > 0 {
+			t.Errorf("the stream has %v, expected only keep-alives", stream.Msg())
+		}
+	}
+	if connect.CodeOf(stream.Err()) != connect.CodeUnavailable || watch(rosterToken).Receive() {
 		t.Errorf("the old roster token still works; the stream's error is %v", stream.Err())
 	}
 }

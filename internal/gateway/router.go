@@ -13,6 +13,7 @@ import (
 	"github.com/rs/cors"
 
 	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
@@ -30,13 +31,13 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	crossOrigin := cors.New(cors.Options{
 		AllowedMethods: []string{http.MethodPost},
 		AllowedHeaders: []string{"Authorization", "Content-Type", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Grpc-Timeout", "X-Grpc-Web", "X-User-Agent"},
-		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
+		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin", limits.WatchKeepAliveHeader},
 		MaxAge:         int(2 * time.Hour / time.Second),
 	})
 	path, rooms := rollcallv1connect.NewRoomServiceHandler(g.options.Rooms, g.newServiceOptions(maxRoomRequestSize))
 	router.Handle(path, crossOrigin.Handler(g.requireUser(limitBody(g.forwardToLeader(rooms), maxRoomRequestSize))))
 	path, admin := rollcallv1connect.NewAdminServiceHandler(g.options.Admin, g.newServiceOptions(maxAdminRequestSize), connect.WithInterceptors(auditInterceptor{g.options.Logger}))
-	admin = limitBody(g.forwardToLeader(admin), maxAdminRequestSize)
+	admin = limitBody(g.forwardToLeader(announceKeepAlives(admin)), maxAdminRequestSize)
 	router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeAdmin, admin)))
 	router.Handle(rollcallv1connect.AdminServiceWatchRostersProcedure, crossOrigin.Handler(g.requireScope(auth.ScopeRoster, admin)))
 
@@ -59,6 +60,16 @@ func (g *Gateway) newServiceOptions(maxRequestSize int) connect.HandlerOption {
 		withStrictJSON(),
 		connect.WithInterceptors(errorInterceptor{g}),
 	)
+}
+
+// announceKeepAlives must not wrap the proxy, since the leader's release decides whether the stream has keep-alives.
+func announceKeepAlives(local http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == rollcallv1connect.AdminServiceWatchRostersProcedure {
+			writer.Header().Set(limits.WatchKeepAliveHeader, strconv.FormatInt(limits.WatchKeepAliveInterval.Milliseconds(), 10))
+		}
+		local.ServeHTTP(writer, request)
+	})
 }
 
 // limitBody stops Connect from reading an oversized request to its end just to report its size.

@@ -102,12 +102,12 @@ func (c *call) prepare(ctx context.Context) (err error) {
 
 // createRoom retries while the server is unavailable, because another machine may still be starting it.
 func (c *call) createRoom(ctx context.Context) error {
-	rooms, err := c.driver.newRoomClient(c.Servers[0], c.formatCreatorLocalpart())
+	services, ctx, err := c.driver.authenticateUser(ctx, c.Servers[0], c.formatCreatorLocalpart())
 	if err != nil {
 		return err
 	}
 	for {
-		response, err := rooms.CreateRoom(ctx, &pb.CreateRoomRequest{Name: fmt.Sprintf("Call %d", c.Index), JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC})
+		response, err := services.Rooms.CreateRoom(ctx, &pb.CreateRoomRequest{Name: fmt.Sprintf("Call %d", c.Index), JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC})
 		if err == nil {
 			c.roomID = response.GetRoomId()
 			c.checker.RecordReceipt(0, c.Servers[0], response.GetReceipt())
@@ -221,7 +221,7 @@ func (c *call) banUser(stepIndex int) {
 	d := c.driver
 	isolations := d.Schedule.ListIsolations(c.Servers[0])
 	for attempt := 0; d.Clock.WaitUntil(d.ctx, skipIntervals(isolations, d.Clock.GetElapsed())) == nil; attempt++ {
-		rooms, err := d.newRoomClient(c.Servers[0], c.formatCreatorLocalpart())
+		services, userContext, err := d.authenticateUser(d.ctx, c.Servers[0], c.formatCreatorLocalpart())
 		if err != nil {
 			d.recordError("ban", err)
 			return
@@ -229,8 +229,8 @@ func (c *call) banUser(stepIndex int) {
 		if attempt == 0 {
 			c.recorder.addRecord(record{kind: recordBanRequest, subject: stepIndex, at: d.Clock.GetElapsed()})
 		}
-		ctx, cancel := context.WithTimeout(d.ctx, apiTimeout)
-		response, err := rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: c.roomID, UserId: c.formatUserID(stepIndex)})
+		ctx, cancel := context.WithTimeout(userContext, apiTimeout)
+		response, err := services.Rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: c.roomID, UserId: c.formatUserID(stepIndex)})
 		cancel()
 		if err == nil {
 			c.recorder.addRecord(record{kind: recordBanReceipt, subject: stepIndex, at: d.Clock.GetElapsed(), receipt: response.GetReceipt()})

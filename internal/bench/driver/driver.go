@@ -24,12 +24,10 @@ import (
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/check"
-	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/platform/admission"
-	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
 const (
@@ -57,7 +55,7 @@ type Endpoint struct {
 	Name, URL, AdminToken string
 	// OtherURLs are those of the nodes after the first, each of the form "scheme://host:port".
 	OtherURLs []string
-	// TLSConfig is for devices. HTTPClient is for the API, and no network fault applies to it.
+	// HTTPClient has an *http.Transport, whose DialContext is for the API. No network fault applies to it.
 	TLSConfig  *tls.Config
 	HTTPClient *http.Client
 }
@@ -90,8 +88,7 @@ type Driver struct {
 	// admissionDeadline ends every wait at JoinLimiter.
 	admissionDeadline time.Duration
 	calls             []*call
-	// watchers is set by Prepare, and keyed by server.
-	watchers map[int]*watcher
+	services          serviceTable
 	// With a Split, one of these is set.
 	part      *part
 	collector *collector
@@ -115,6 +112,7 @@ func New(options Options) (*Driver, error) {
 	options.Schedule = cmp.Or(options.Schedule, fault.NewSchedule(s, s.Faults))
 	options.ExternalSchedule = cmp.Or(options.ExternalSchedule, fault.NewSchedule(s, nil))
 	d := &Driver{Options: options, duration: s.Duration.ToDuration(), measureFrom: s.MeasureFrom.ToDuration()}
+	d.services.byServer = map[int]*client.Services{}
 	timeline, err := d.buildTimeline()
 	if err != nil {
 		return nil, err
@@ -246,6 +244,7 @@ func (d *Driver) playCalls() error {
 func (d *Driver) Close() {
 	d.fail(nil)
 	d.goroutines.Wait()
+	d.services.closeConnections()
 }
 
 // GetProgress may be called at any time.
@@ -267,12 +266,6 @@ func (d *Driver) recordError(operation string, err error) {
 }
 
 func (d *Driver) isMeasured(at time.Duration) bool { return d.measureFrom <= at && at < d.duration }
-
-func (d *Driver) newRoomClient(server int, localpart string) (rollcallv1connect.RoomServiceClient, error) {
-	token, err := d.Environment.IssueToken(server, localpart)
-	endpoint := d.selectAPIEndpoint(server)
-	return rollcallv1connect.NewRoomServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: token}, endpoint.URL), err
-}
 
 // forEachCall runs action for up to apiConcurrency calls at a time, until one fails.
 func forEachCall(ctx context.Context, calls []*call, action func(*call, context.Context) error) error {

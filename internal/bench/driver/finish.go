@@ -148,11 +148,11 @@ func (c *call) readFinalState(ctx context.Context, server int) (state check.Fina
 	if !hasReader {
 		return state, errors.New("no user of the server is known to be in the room")
 	}
-	rooms, err := c.driver.newRoomClient(server, reader)
+	services, userContext, err := c.driver.authenticateUser(ctx, server, reader)
 	if err != nil {
 		return state, err
 	}
-	roster, err := rooms.GetRoster(ctx, &pb.GetRosterRequest{RoomId: c.roomID})
+	roster, err := services.Rooms.GetRoster(userContext, &pb.GetRosterRequest{RoomId: c.roomID})
 	if err != nil {
 		return state, err
 	}
@@ -160,12 +160,12 @@ func (c *call) readFinalState(ctx context.Context, server int) (state check.Fina
 	for _, entry := range roster.GetEntries() {
 		state.Members = append(state.Members, parseID(entry.GetMembershipId()))
 	}
-	listEvents := c.driver.selectAPIEndpoint(server).newAdminClient().ListRoomEvents
+	listEvents := services.Admin.ListRoomEvents
 	for request := (&pb.ListEventsRequest{RoomId: c.roomID}); ; {
 		page, err := listEvents(ctx, request)
 		if connect.CodeOf(err) == connect.CodeUnimplemented {
 			// The first release shows every event to any member instead.
-			listEvents = rooms.ListEvents
+			listEvents, ctx = services.Rooms.ListEvents, userContext
 			page, err = listEvents(ctx, request)
 		}
 		if err != nil {

@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/check"
-	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
-	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
 // listNodeURLs returns the URL of each node, by index.
@@ -18,22 +16,6 @@ func (e Endpoint) listNodeURLs() []string { return append([]string{e.URL}, e.Oth
 // findNode returns the index of the node at a "host:port". Any other address is the first node's.
 func (e Endpoint) findNode(address string) int {
 	return 1 + slices.IndexFunc(e.OtherURLs, func(url string) bool { return strings.HasSuffix(url, "://"+address) })
-}
-
-// selectAPIEndpoint returns the endpoint of server, with the URL of a node that is not lost now, if there is one.
-func (d *Driver) selectAPIEndpoint(server int) Endpoint {
-	endpoint, now := d.Environment.GetEndpoint(server), d.Clock.GetElapsed()
-	for index, url := range endpoint.listNodeURLs() {
-		if d.findNodeLoss(fault.Node{Server: server, Index: index}, now) == nil {
-			endpoint.URL = url
-			break
-		}
-	}
-	return endpoint
-}
-
-func (e Endpoint) newAdminClient() rollcallv1connect.AdminServiceClient {
-	return rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: e.HTTPClient, Token: e.AdminToken}, e.URL)
 }
 
 func (d *Driver) findNodeLoss(node fault.Node, at time.Duration) *fault.NodeFault {
@@ -56,14 +38,11 @@ func (d *Driver) convertNodeLoss(f *fault.NodeFault) check.NodeFault {
 	}
 }
 
-// followNodeLoss tells the checker which devices were connected to the node, and moves the roster stream off it.
+// followNodeLoss tells the checker which devices were connected to the node.
 func (d *Driver) followNodeLoss(f *fault.NodeFault) {
-	index, err := f.WaitForTarget(d.ctx)
+	_, err := f.WaitForTarget(d.ctx)
 	if err != nil || d.Clock.WaitUntil(d.ctx, f.Start) != nil {
 		return
-	}
-	if w := d.watchers[f.Server]; w != nil {
-		w.leaveNode(d.Environment.GetEndpoint(f.Server).listNodeURLs(), index)
 	}
 	for _, c := range d.calls {
 		for slot := range c.occupants {

@@ -25,18 +25,11 @@ type watcher struct {
 	hasOpened bool
 	delays    delayEstimator
 	lastError atomic.Pointer[error]
-	stream    atomic.Pointer[streamSource]
-}
-
-type streamSource struct {
-	url    string
-	cancel context.CancelFunc
 }
 
 // startWatchers returns when every server of the driver's calls has an open stream.
 func (d *Driver) startWatchers(ctx context.Context) error {
 	watchers := map[int]*watcher{}
-	d.watchers = watchers
 	for _, c := range d.calls {
 		for _, server := range c.Servers {
 			if watchers[server] == nil {
@@ -75,21 +68,15 @@ func (w *watcher) watchRosters() {
 	}
 }
 
-// leaveNode ends the stream if it is from the node with that index, which may go silent without closing it.
-func (w *watcher) leaveNode(nodeURLs []string, index int) {
-	current := w.stream.Load()
-	if current != nil && slices.Index(nodeURLs, current.url) == index {
-		current.cancel()
-	}
-}
-
 func (w *watcher) readStream(request *pb.WatchRostersRequest) error {
 	d := w.driver
 	ctx, cancel := context.WithCancel(d.ctx)
 	defer cancel()
-	endpoint := d.selectAPIEndpoint(w.server)
-	w.stream.Store(&streamSource{endpoint.URL, cancel})
-	stream, err := endpoint.newAdminClient().WatchRosters(ctx, request)
+	services, err := d.getServices(w.server)
+	if err != nil {
+		return err
+	}
+	stream, err := services.Admin.WatchRosters(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package requests
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -54,7 +55,7 @@ func (w *watcher) enqueue(changes []*pb.RosterChange, isOutdated bool) {
 }
 
 // WatchRosters passes send every member of the rooms' rosters, and then each change, until ctx ends.
-// Without roomIDs it watches every room.
+// Without roomIDs it watches every room. An empty response after the first is a keep-alive.
 func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(*pb.WatchRostersResponse) error) error {
 	w := &watcher{roomIDs: make(map[string]bool, len(roomIDs)), available: make(chan struct{}, 1)}
 	for _, roomID := range roomIDs {
@@ -90,7 +91,7 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 		if err := send(response); err != nil {
 			return err
 		}
-		if err := s.host.Wait(ctx, w.available); err != nil {
+		if err := s.waitForChanges(ctx, w); err != nil {
 			return err
 		}
 		w.mu.Lock()
@@ -101,6 +102,16 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 			return err
 		}
 	}
+}
+
+// waitForChanges also returns nil when a keep-alive is due.
+func (s *Service) waitForChanges(ctx context.Context, w *watcher) error {
+	waitContext, cancel := context.WithTimeout(ctx, limits.WatchKeepAliveInterval)
+	defer cancel()
+	if err := s.host.Wait(waitContext, w.available); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return ctx.Err()
 }
 
 // isOutdatedAt reports whether a roster that was read at readAt is too old to send at now. A member may have left

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/rollcall/rollcall/internal/bench/memnet"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
+)
+
+// releasedAdmin serves WatchRosters as the releases without keep-alives do.
+type releasedAdmin struct {
+	rollcallv1connect.UnimplementedAdminServiceHandler
+}
+
+func (releasedAdmin) WatchRosters(ctx context.Context, _ *pb.WatchRostersRequest, stream *connect.ServerStream[pb.WatchRostersResponse]) error {
+	err := stream.Send(&pb.WatchRostersResponse{})
+	<-ctx.Done()
+	return err
+}
+
+func TestWatchWithoutKeepAlivesEndsOnlyWhenItsServerIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := memnet.New(memnet.Conditions{Latency: time.Millisecond})
+		host := network.GetHost("example.com")
+		listener, err := host.Listen("tcp", "example.com:443")
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, handler := rollcallv1connect.NewAdminServiceHandler(releasedAdmin{})
+		server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}, EnableHTTP2: true}
+		server.StartTLS()
+		defer server.Close()
+		defer host.Crash()
+		services, err := NewServices(Options{
+			ServerURL: "https://example.com", Token: NewStaticToken("token"),
+			TLSConfig: &tls.Config{RootCAs: server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs},
+			Dial: func(ctx context.Context, name, address string) (net.Conn, error) {
+				return network.GetHost("sfu").Dial(ctx, name, address)
+			},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer services.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		stream, err := services.Admin.WatchRosters(ctx, &pb.WatchRostersRequest{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stream.Close()
+		pausedAt := time.Now().Add(time.Minute)
+		time.AfterFunc(time.Minute, host.Pause)
+		for stream.Receive() {
+		}
+		if delay := time.Since(pausedAt); delay < 0 || delay > 10*time.Second {
+			t.Errorf("the stream ended %v after the pause, with %v", delay, stream.Err())
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// Limits on the wait for the first response of WatchRosters.
+const (
+	// watchStartTimeout covers the start of a server, which answers once it is ready.
+	watchStartTimeout = 15 * time.Second
+	// watchFailoverTimeout applies if the server has other URLs. It covers a node's wait for an election.
+	watchFailoverTimeout = 5 * time.Second
+)
+
+var errSilentWatch = errors.New("the server has sent nothing on the WatchRosters stream, not even a keep-alive")
+
+// openWatch is RoundTrip for a WatchRosters stream, which fails as UNAVAILABLE when its server is silent.
+func (a *authorizedClient) openWatch(request *http.Request) (*http.Response, error) {
+	timeout := watchStartTimeout
+	if len(a.options.FallbackURLs) > 0 {
+		timeout = watchFailoverTimeout
+	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	body := &watchBody{ctx: ctx, cancel: cancel, timer: time.AfterFunc(timeout, func() { cancel(errSilentWatch) })}
+	response, err := a.transport.RoundTrip(request.WithContext(ctx))
+	body.timer.Stop()
+	if err != nil {
+		defer cancel(nil)
+		return nil, body.convertError(err)
+	}
+	body.source, body.hasKeepAlives = response.Body, response.Header.Get(limits.WatchKeepAliveHeader) != ""
+	response.Body = body
+	return response, nil
+}
+
+// watchBody counts only the time in Read as silence, so a slow reader or a large response does not end the stream.
+type watchBody struct {
+	source io.ReadCloser
+	// hasKeepAlives is false for a server of an earlier release, whose idle stream is silent.
+	hasKeepAlives bool
+	// timer cancels ctx, the context of the request.
+	timer  *time.Timer
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+}
+
+func (b *watchBody) Read(buffer []byte) (int, error) {
+	if b.hasKeepAlives {
+		b.timer.Reset(limits.WatchTimeout)
+		defer b.timer.Stop()
+	}
+	count, err := b.source.Read(buffer)
+	return count, b.convertError(err)
+}
+
+func (b *watchBody) Close() error {
+	defer b.cancel(nil)
+	return b.source.Close()
+}
+
+// convertError keeps the timeout from being reported as a cancellation by the caller.
+func (b *watchBody) convertError(err error) error {
+	if err != nil && errors.Is(context.Cause(b.ctx), errSilentWatch) {
+		return connect.NewError(connect.CodeUnavailable, errSilentWatch)
+	}
+	return err
+}
