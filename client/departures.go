@@ -11,22 +11,23 @@ import (
 )
 
 // recordDeparture remembers that a member was removed, in case a server loses that leave with its disk.
-func (c *Call) recordDeparture(removed Member, reason pb.LeaveReason) {
+func (c *Call) recordDeparture(removed Member, reason pb.LeaveReason, proof uint64) {
 	// A resume reports only the members of the home server, since it cannot record the leave of another server's
 	// member.
 	isLocal := event.GetServerName(removed.UserID) == c.membership.serverName
 	if isLocal {
-		c.membership.departedPrefixes = appendDeparture(c.membership.departedPrefixes, removed.ID)
+		c.membership.departedPrefixes = appendDeparture(c.membership.departedPrefixes, removed.ID.GetPrefix())
+		c.membership.departureProofs = appendDeparture(c.membership.departureProofs, proof)
 	}
 	if isRecordedLeave(reason, isLocal) {
-		c.leftPrefixes = appendDeparture(c.leftPrefixes, removed.ID)
+		c.leftPrefixes = appendDeparture(c.leftPrefixes, removed.ID.GetPrefix())
 	}
 }
 
-// appendDeparture appends the prefix of id, and keeps the last limits.MaxDepartureCount prefixes. It overwrites no
+// appendDeparture appends value, and keeps the last limits.MaxDepartureCount values. It overwrites no
 // element, so earlier results stay valid.
-func appendDeparture(prefixes []uint64, id MembershipID) []uint64 {
-	return append(prefixes[max(len(prefixes)+1-limits.MaxDepartureCount, 0):], id.GetPrefix())
+func appendDeparture(values []uint64, value uint64) []uint64 {
+	return append(values[max(len(values)+1-limits.MaxDepartureCount, 0):], value)
 }
 
 // isRecordedLeave reports whether a removal proves that the member's home server committed its leave.
@@ -66,5 +67,6 @@ func (m *membership) recordConfirmations(update keyring.Update, keepAliveAt cloc
 func (m *membership) forgetDeparture(id MembershipID) {
 	if index := slices.Index(m.departedPrefixes, id.GetPrefix()); index >= 0 {
 		m.departedPrefixes = slices.Concat(m.departedPrefixes[:index], m.departedPrefixes[index+1:])
+		m.departureProofs = slices.Concat(m.departureProofs[:index], m.departureProofs[index+1:])
 	}
 }

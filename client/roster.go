@@ -159,7 +159,7 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 
 	for entry := range own.ring.ListMembers() {
 		if _, isListed := listed[entry.ID]; !isListed {
-			c.publishRemoval(entry, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
+			c.publishRemoval(entry, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED, 0)
 		}
 	}
 	for index, entry := range update.Members {
@@ -203,7 +203,7 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 	// published as added.
 	for _, removal := range delta.Removals {
 		if entry, isPresent := own.ring.GetMemberByHandle(removal.Handle); isPresent {
-			c.publishRemoval(entry, removal.Reason)
+			c.publishRemoval(entry, removal.Reason, removal.DepartureProof)
 			own.profiles.deleteProfile(removal.Handle)
 			arrivedAt := dating.WrittenAt
 			if removal.ArrivedAtUs != 0 {
@@ -290,9 +290,9 @@ func (c *Call) publishEntry(entry keyring.Member, member *pb.Member) {
 	}})
 }
 
-func (c *Call) publishRemoval(entry keyring.Member, reason pb.LeaveReason) {
+func (c *Call) publishRemoval(entry keyring.Member, reason pb.LeaveReason, departureProof uint64) {
 	delete(c.membership.identities, entry.ID)
 	removed := c.membership.describeMember(entry)
-	c.recordDeparture(removed, reason)
+	c.recordDeparture(removed, reason, departureProof)
 	c.publishChange(RosterChange{Kind: MemberRemoved, Member: removed, Reason: reason})
 }

@@ -36,9 +36,9 @@ type membership struct {
 	unresolved        map[MembershipID]struct{}
 	identityRequestAt clock.Time
 	// departedPrefixes has the ID prefixes of the home server's last removed members, which each resume reports.
-	// Its elements are never overwritten.
-	departedPrefixes []uint64
-	serverName       string
+	// departureProofs is parallel to it. Their elements are never overwritten.
+	departedPrefixes, departureProofs []uint64
+	serverName                        string
 	// confirmedAt is when the server wrote the last snapshot or delta with a confirmation. Until the first one, it
 	// is when the key pair was generated.
 	confirmedAt clock.Time
@@ -375,7 +375,8 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey,
 			AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1), DecidedAtUs: c.decidedAtUs,
 			RosterVersion:    &pb.RosterVersion{ReplicaId: own.replicaID, Counter: own.rosterCounter},
-			DepartedPrefixes: own.departedPrefixes, UnconfirmedMs: encodeAge(now.Sub(own.confirmedAt)), LeaseAgeMs: own.encodeLeaseAge(now),
+			DepartedPrefixes: own.departedPrefixes, DepartureProofs: own.departureProofs,
+			UnconfirmedMs: encodeAge(now.Sub(own.confirmedAt)), LeaseAgeMs: own.encodeLeaseAge(now),
 		}}
 	case c.update != nil:
 		c.request.kind, message.Body = requestUpdate, &pb.ClientMessage_Update{Update: c.update.entry}

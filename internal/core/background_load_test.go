@@ -178,6 +178,7 @@ func TestLoadLetsNoFurtherAccountReportADeparture(t *testing.T) {
 			reporter.session = must(a.edge.OpenSession(userID, "phone", reporter))
 			resume := reporter.newJoin(true)
 			resume.GetJoin().DepartedPrefixes = []uint64{event.ComputeMembershipID(subject.roomID, subject.userID, "phone", subject.publicKey).GetPrefix()}
+			resume.GetJoin().DepartureProofs = []uint64{callHost{a.engine}.ComputeDepartureProof(resume.GetJoin().DepartedPrefixes[0])}
 			reporter.send(resume)
 		}
 		time.Sleep(time.Second)

@@ -1,6 +1,9 @@
 package core
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -150,6 +153,12 @@ func (h callHost) FindLastRemoval(key event.MembershipID) *pb.LastRemoval {
 	removal, err := h.engine.getStore().FindLastRemoval(key)
 	h.engine.checkStore(err)
 	return removal
+}
+
+func (h callHost) ComputeDepartureProof(prefix uint64) uint64 {
+	mac := hmac.New(sha256.New, h.engine.options.GetSigningKey().Seed())
+	mac.Write(binary.BigEndian.AppendUint64([]byte("rollcall.v1 departure proof"), prefix))
+	return binary.BigEndian.Uint64(mac.Sum(nil))
 }
 
 func (h callHost) GetWallTime() time.Time { return h.engine.options.Clock.WallTime() }

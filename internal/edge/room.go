@@ -134,6 +134,7 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 	}
 	for _, removed := range update.Removals {
 		removal := &pb.Removal{Reason: removed.Removal.GetReason(), ConfirmedAtUs: int64(convertTime(clock.Time(removed.Removal.GetConfirmedAtUs())))}
+		removal.DepartureProof = removed.Removal.GetDepartureProof()
 		r.removeMember(event.MembershipID(removed.MembershipId), removal, now, &summary)
 	}
 	for _, entry := range update.Entries {

@@ -238,7 +238,7 @@ export class Membership {
     members: IdentifiedMember[],
     { writtenAt, convertTime }: FrameDates,
   ): RosterUpdate {
-    for (const { handle, reason } of removals) this.roster.removeMember(handle, reason);
+    for (const { handle, reason, departureProof } of removals) this.roster.removeMember(handle, reason, departureProof);
     if (confirmations.length > 0) this.#confirmedAt = Math.max(this.#confirmedAt, writtenAt);
     this.#leaseStartedAt = Math.max(this.#leaseStartedAt, convertTime(keepAliveAtUs));
     return {

@@ -51,8 +51,8 @@ export class Roster {
   /** The members whose identities a pin or the application needs. */
   readonly #unverifiedRecords = new Set<RosterRecord>();
   #changes: RosterChange[] = [];
-  /** The latest removals on the home server, oldest first. */
-  readonly #departedIds = new Set<MembershipId>();
+  /** The latest removals on the home server, oldest first, each with its proof or 0. */
+  readonly #departedIds = new Map<MembershipId, bigint>();
 
   constructor(
     private readonly ownId: MembershipId,
@@ -63,7 +63,12 @@ export class Roster {
 
   /** The removals that each resume reports, in case the home server has lost them with its disk. */
   get departedPrefixes(): bigint[] {
-    return Array.from(this.#departedIds, getPrefix);
+    return Array.from(this.#departedIds.keys(), getPrefix);
+  }
+
+  /** The server's proof of each of `departedPrefixes`. */
+  get departureProofs(): bigint[] {
+    return [...this.#departedIds.values()];
   }
 
   /** A server that lost a leave with its disk may list the member again, and the device ignores that. */
@@ -94,10 +99,10 @@ export class Roster {
     this.#recordsByHandle.clear();
   }
 
-  removeMember(handle: number, reason: LeaveReason): void {
+  removeMember(handle: number, reason: LeaveReason, departureProof = 0n): void {
     const record = this.#recordsByHandle.get(handle);
     if (!record || record.member.id === this.ownId) return;
-    this.#removeRecord(record, reason);
+    this.#removeRecord(record, reason, departureProof);
   }
 
   /** Adds or updates a member, and returns whether it is blocked. */
@@ -156,7 +161,7 @@ export class Roster {
     this.#changes.push({ kind: "updated", member });
   }
 
-  #removeRecord(record: RosterRecord, reason: LeaveReason): void {
+  #removeRecord(record: RosterRecord, reason: LeaveReason, departureProof = 0n): void {
     this.#recordsById.delete(record.member.id);
     this.#recordsByHandle.delete(record.handle);
     this.#unverifiedRecords.delete(record);
@@ -166,16 +171,16 @@ export class Roster {
     // member.
     const own = this.getMember(this.ownId);
     const isLocal = own && getServerName(own) === getServerName(record.member);
-    if (isLocal) addDeparture(this.#departedIds, record.member.id);
+    if (isLocal) trimDepartures(this.#departedIds.set(record.member.id, departureProof));
     if (homeServerReasons.includes(reason) || (isLocal && moderatorReasons.includes(reason))) {
-      addDeparture(this.leftIds, record.member.id);
+      trimDepartures(this.leftIds.add(record.member.id));
     }
   }
 }
 
 /** Keeps the last `maxDepartureCount` IDs. */
-function addDeparture(ids: Set<MembershipId>, id: MembershipId): void {
-  const [oldestId] = ids.add(id);
+function trimDepartures(ids: Set<MembershipId> | Map<MembershipId, bigint>): void {
+  const [oldestId] = ids.keys();
   if (oldestId && ids.size > maxDepartureCount) ids.delete(oldestId);
 }
 

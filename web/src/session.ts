@@ -312,7 +312,7 @@ export class Session implements TransportListener {
     const createJoin = (): MessageBody => {
       membership.detach();
       this.#isRequested = true;
-      const { departedPrefixes } = membership.roster;
+      const { departedPrefixes, departureProofs } = membership.roster;
       const history = {
         isResume: membership.hasHadSnapshot,
         isRejoin: this.#previousPublicKey !== undefined,
@@ -322,6 +322,7 @@ export class Session implements TransportListener {
         decidedAtUs: this.#decidedAtUs,
         rosterVersion: membership.rosterVersion,
         departedPrefixes,
+        departureProofs,
         unconfirmedMs: membership.getUnconfirmedMs(),
         leaseAgeMs: membership.getLeaseAgeMs(),
       };

@@ -338,8 +338,8 @@ func TestRollbackWithoutMirrorsRevivesNoMembershipThatASnapshotLacked(t *testing
 	})
 }
 
-func TestFalseDepartureReportsCostOneRejoinAndNoneIfTheReporterIsBanned(t *testing.T) {
-	for isBanned, expectedCount := range map[bool]int{false: 1, true: 0} {
+func TestFalseDepartureReportsEndNoMembership(t *testing.T) {
+	for _, isBanned := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isBanned=%t", isBanned), func(t *testing.T) {
 			simulateRoom(t, 3, func(f *fixture) {
 				a := f.join(serverA, "a")
@@ -351,15 +351,18 @@ func TestFalseDepartureReportsCostOneRejoinAndNoneIfTheReporterIsBanned(t *testi
 				f.restartServer(serverA, nil)
 				time.Sleep(2 * time.Second)
 				reporter := f.connectRawDevice(serverA, "reporter")
-				for range 4 {
+				for index := range uint64(4) {
 					join := f.newJoin(7)
+					if index > 0 {
+						join.GetJoin().DepartureProofs = []uint64{index - 1}
+					}
 					join.GetJoin().IsResume = true
 					join.GetJoin().DepartedPrefixes = []uint64{a.GetMembershipID().GetPrefix()}
 					f.requireNoError(reporter.send(join))
 					time.Sleep(1400 * time.Millisecond)
 				}
-				if reasons := a.getObservations().endReasons; len(reasons) != expectedCount {
-					f.Errorf("memberships ended with %v, expected %d", reasons, expectedCount)
+				if reasons := a.getObservations().endReasons; len(reasons) > 0 {
+					f.Errorf("memberships ended with %v, expected none", reasons)
 				}
 			})
 		})

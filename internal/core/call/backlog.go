@@ -2,6 +2,7 @@ package call
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -33,13 +34,19 @@ func (m *Machine) ObserveInputDelay(edge *Edge, createdAt clock.Time) {
 	edge.isBacklogged = edge.lateSince != 0 && m.now.Sub(edge.lateSince) >= maxLateDuration
 }
 
-// shedIfBacklogged reports whether it has refused j. It never refuses a resume or an automatic rejoin.
+// shedIfBacklogged reports whether it has refused j. It never refuses a resume, which creates no membership, or
+// the rejoin of a membership that has expired here. The edge cannot check is_rejoin and admits every Join that has it, so
+// any other such Join is refused here while that edge sheds joins.
 func (m *Machine) shedIfBacklogged(j *Join) bool {
-	if !j.session.edge.isBacklogged || j.message.IsResume || j.message.IsRejoin {
+	edge, isRejoin := j.session.edge, j.message.IsRejoin
+	if j.message.IsResume || (!edge.isBacklogged && (!isRejoin || !edge.isOverloaded)) || (isRejoin && j.continuesMembership(m.findExpiry(j))) {
 		return false
 	}
+	cause := fmt.Sprintf("its requests wait over %v for the event loop", maxInputDelay)
+	if !edge.isBacklogged {
+		cause = "it admits a rejoin as a new join, because it has no expired membership of the device"
+	}
 	m.addEffect(JoinShed)
-	m.failJoin(j, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, backlogRetryDelay,
-		"server %s is overloaded: its requests wait over %v for the event loop", m.options.ServerName, maxInputDelay))
+	m.failJoin(j, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, backlogRetryDelay, "server %s is overloaded: %s", m.options.ServerName, cause))
 	return true
 }

@@ -15,7 +15,8 @@ const maxReportedDepartureCount = 1 << 18
 // resumes. A device that was disconnected when its leave was recorded would get its membership back,
 // and new keys with it, which P4 forbids. The other
 // devices of the call hold the only reachable copy of such a leave, and report it when they
-// resume. A false report costs its subject one rejoin.
+// resume. Any account could send a report, so it counts only with the proof that this server sent with the
+// removal. Earlier SDKs return no proof, and their reports count only if the server has other evidence of a loss.
 type departure struct {
 	roomID string
 	prefix uint64
@@ -23,15 +24,29 @@ type departure struct {
 
 // departureReport waits for the load of its room, whose state says whether userID may report.
 type departureReport struct {
-	userID string
-	prefix uint64
+	userID        string
+	prefix, proof uint64
 }
 
 func validateDepartures(join *pb.Join) error {
 	if count := len(join.DepartedPrefixes); count > limits.MaxDepartureCount {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_TOO_LARGE, "departed_prefixes has %d elements, limit is %d", count, limits.MaxDepartureCount)
 	}
+	if count := len(join.DepartureProofs); count > 0 && count != len(join.DepartedPrefixes) {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "departure_proofs has %d elements, expected 0 or the %d of departed_prefixes", count, len(join.DepartedPrefixes))
+	}
 	return nil
+}
+
+func listDepartureReports(userID string, join *pb.Join) []departureReport {
+	reports := make([]departureReport, len(join.DepartedPrefixes))
+	for index, prefix := range join.DepartedPrefixes {
+		reports[index] = departureReport{userID: userID, prefix: prefix}
+		if len(join.DepartureProofs) > 0 {
+			reports[index].proof = join.DepartureProofs[index]
+		}
+	}
+	return reports
 }
 
 // recordDepartures records the departures that a resume reports. The next seal ends those memberships before it
@@ -40,14 +55,14 @@ func (m *Machine) recordDepartures(userID string, join *pb.Join) {
 	switch reports := m.loadReports[join.RoomId]; {
 	case !join.IsResume || len(join.DepartedPrefixes) == 0:
 	case reports != nil:
-		for _, prefix := range join.DepartedPrefixes {
-			if report := (departureReport{userID, prefix}); m.loadReportCount < maxReportedDepartureCount && !reports[report] {
+		for _, report := range listDepartureReports(userID, join) {
+			if m.loadReportCount < maxReportedDepartureCount && !reports[report] {
 				reports[report] = true
 				m.loadReportCount++
 			}
 		}
 	case m.reportedDepartures != nil:
-		m.addDepartures(join.RoomId, userID, join.DepartedPrefixes...)
+		m.addDepartures(join.RoomId, userID, listDepartureReports(userID, join)...)
 	}
 }
 
@@ -68,24 +83,38 @@ func (m *Machine) FinishLoad(r *Room) {
 		m.reportedDepartures = make(map[departure]bool)
 	}
 	for report := range reports {
-		m.addDepartures(r.ID, report.userID, report.prefix)
+		m.addDepartures(r.ID, report.userID, report)
 	}
 }
 
-func (m *Machine) addDepartures(roomID, userID string, prefixes ...uint64) {
+func (m *Machine) addDepartures(roomID, userID string, reports ...departureReport) {
 	// The reporter's own join of the room may have been lost with the disk, so it only needs permission to join.
 	r := m.rooms[roomID]
 	if r != nil && !r.state.MayJoin(userID) {
 		return
 	}
-	for _, prefix := range prefixes {
-		if len(m.reportedDepartures) < maxReportedDepartureCount {
-			m.reportedDepartures[departure{roomID, prefix}] = true
+	for _, report := range reports {
+		reported := departure{roomID, report.prefix}
+		isProven := m.reportedDepartures[reported] || (report.proof != 0 && report.proof == m.host.ComputeDepartureProof(report.prefix))
+		// Reports without a proof can fill only half of the map.
+		if count := len(m.reportedDepartures); count < maxReportedDepartureCount/2 || (isProven && count < maxReportedDepartureCount) {
+			m.reportedDepartures[reported] = isProven
 		}
 	}
 	if r != nil {
+		r.hasReportedDepartures = true
 		m.RecheckRoom(r)
 	}
+}
+
+// hasDeparted reports whether a report of its departure ends member.
+func (m *Machine) hasDeparted(member *membership) bool {
+	isProven, isReported := m.reportedDepartures[departure{member.room.ID, member.entry.ID.GetPrefix()}]
+	if !isReported || member.isNew {
+		return false
+	}
+	isKnown, isIntact := m.host.GetLogStatus()
+	return isProven || (isKnown && !isIntact)
 }
 
 // ExpireDepartures stops accepting reported departures once the recovery after a start is over. In a seal it must

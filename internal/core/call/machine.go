@@ -47,6 +47,8 @@ type Host interface {
 	FindExpiry(deviceKey []byte) *pb.Expiry
 	FindJoinRecord(event.MembershipID) *pb.JoinRecord
 	FindLastRemoval(key event.MembershipID) *pb.LastRemoval
+	// ComputeDepartureProof returns a MAC of a membership's ID prefix, which is the same in every run.
+	ComputeDepartureProof(prefix uint64) uint64
 	// GetWallTime returns the calendar time, which dates only what the monotonic clock of this run cannot.
 	GetWallTime() time.Time
 	// GetLogStatus reports whether the server knows yet if its disk has lost events, and if so, whether the disk
@@ -98,7 +100,7 @@ type Machine struct {
 	// awaitingLogStatus has the resumed memberships that wait for evidence of a disk loss.
 	awaitingLogStatus []*membership
 
-	// reportedDepartures is nil once recovery is over. loadReports has each load that began before that.
+	// reportedDepartures says whether each report has a proof, and is nil once recovery is over. loadReports has each load that began before that.
 	reportedDepartures map[departure]bool
 	loadReports        map[string]map[departureReport]bool
 	loadReportCount    int

@@ -165,18 +165,49 @@ func (s *transcript) checkIndexes(j *Join) {
 	}
 }
 
+// expireMember joins with key on the session number, and lets the lease fire.
+func (s *transcript) expireMember(number uint64, key byte) {
+	s.sendJoin(number, key, false)
+	s.seal()
+	s.SetTime(s.now.Add(limits.LeaseDelay))
+	s.seal()
+	s.lines = nil
+}
+
+func newRejoin(key, previousKey byte) *pb.ClientMessage {
+	rejoin := newJoin(1, key, false)
+	rejoin.GetJoin().IsRejoin, rejoin.GetJoin().PreviousPublicKey = true, newPublicKey(previousKey)
+	return rejoin
+}
+
+func TestOnlyTheFirstRejoinOfAnExpiredMembershipSkipsAdmission(t *testing.T) {
+	s := newTranscript(t, 10)
+	s.expireMember(1, 1)
+	s.FinishBatch(s.edge, &pb.EdgeBatch{IsOverloaded: true}, nil)
+	s.sendRequest(2, newRejoin(2, 1))
+	s.sendRequest(1, newRejoin(2, 7))
+	s.sendJoin(3, 1, true)
+	s.expectLines("to 2: ERROR_CODE_UNAVAILABLE", "to 1: ERROR_CODE_UNAVAILABLE", "to 3: LEAVE_REASON_LEASE_EXPIRED")
+	s.sendRequest(1, newRejoin(2, 1))
+	s.expectLines("commit entry @u1:a key 2", "to 1: attached")
+	s.sendRequest(11, newRejoin(3, 1))
+	s.expectLines("to 11: ERROR_CODE_UNAVAILABLE")
+	s.FinishBatch(s.edge, &pb.EdgeBatch{}, nil)
+	s.sendRequest(2, newRejoin(2, 1))
+	s.expectLines("commit entry @u2:a key 2", "to 2: attached")
+}
+
 func TestNewJoinsAreShedWhileAnEdgesInputsStayLate(t *testing.T) {
 	s := newTranscript(t, 10)
+	s.expireMember(3, 9)
 	s.ObserveInputDelay(s.edge, s.now.Add(-time.Minute))
 	s.sendJoin(1, 1, false)
 	s.expectLines("commit entry @u1:a key 1", "to 1: attached")
 
 	s.SetTime(s.now.Add(maxLateDuration))
 	s.ObserveInputDelay(s.edge, s.now.Add(-maxInputDelay))
-	rejoin := newJoin(1, 1, false)
-	rejoin.GetJoin().IsRejoin = true
 	s.sendJoin(2, 1, false)
-	s.sendRequest(3, rejoin)
+	s.sendRequest(3, newRejoin(1, 9))
 	s.sendJoin(11, 1, false)
 	s.expectLines("commit entry @u3:a key 1", "to 2: ERROR_CODE_UNAVAILABLE", "to 1: detached", "to 1: closed", "to 3: attached", "to 11: attached")
 	if !s.IsOverloaded() {

@@ -129,7 +129,8 @@ func (m *Machine) EndExcludedMemberships(r *Room) {
 		return
 	}
 	m.settleRemovals(r)
-	r.mayExcludeOwn = !m.isStateComplete(r)
+	// Evidence of a loss can follow a report of a departure.
+	r.mayExcludeOwn = !m.isStateComplete(r) || (r.hasReportedDepartures && m.reportedDepartures != nil)
 	for entry := range r.own.ListEntries() {
 		checked := m.memberships[entry.ID]
 		if reason := m.getOwnExclusion(checked); reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
@@ -157,7 +158,7 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.predecessor != nil {
 		reason = member.room.findRemovalSince(member.entry.UserID, member.predecessor, m.isStateComplete(member.room))
 	}
-	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !member.isNew && m.reportedDepartures[departure{member.room.ID, member.entry.ID.GetPrefix()}] {
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && m.hasDeparted(member) {
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
 	}
 	return reason

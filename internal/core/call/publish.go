@@ -32,6 +32,9 @@ func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*p
 	for _, change := range changes {
 		if change.IsRemoval() {
 			removal := &pb.Removal{Reason: change.LeaveReason, ConfirmedAtUs: int64(change.ConfirmedAt)}
+			if change.Entry.Origin == r.own && !m.HasMembership(change.Entry.ID) {
+				removal.DepartureProof = m.host.ComputeDepartureProof(change.Entry.ID.GetPrefix())
+			}
 			update.Removals = append(update.Removals, &pb.RoomRemoval{MembershipId: change.Entry.ID[:], Removal: removal})
 		} else {
 			update.Entries = append(update.Entries, newRoomEntry(change.Entry))

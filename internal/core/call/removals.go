@@ -39,8 +39,8 @@ func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, notBefore 
 	} else if notBefore == 0 {
 		return
 	}
-	pending := r.pendingRemovals[max(len(r.pendingRemovals)+1-maxPendingRemovalCount, 0):]
-	r.pendingRemovals = append(pending, removal{eventID: observed.ID, userID: userID, reason: reason, decidedAt: decidedAt})
+	r.pendingRemovals = r.pendingRemovals[max(len(r.pendingRemovals)+1-maxPendingRemovalCount, 0):]
+	r.pendingRemovals = append(r.pendingRemovals, removal{eventID: observed.ID, userID: userID, reason: reason, decidedAt: decidedAt})
 }
 
 // classifyRemoval returns the userID and the reason of a removal, or UNSPECIFIED for any other event.

@@ -51,7 +51,7 @@ type Room struct {
 	// has resumed needs a new confirmation.
 	holdEndsAt clock.Time
 	// mayExcludeOwn is set when a membership may have to end.
-	mayExcludeOwn bool
+	mayExcludeOwn, hasReportedDepartures bool
 	// pendingRemovals have arrived, but the resolved state has yet to accept them. removals has the last accepted
 	// one since the room was loaded, by removal.userID.
 	pendingRemovals []removal

@@ -20,12 +20,13 @@ const roomID = "!AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA:a"
 // those that matter and the edge's outputs as lines of text. Session n is the device of user n modulo 10.
 type transcript struct {
 	*Machine
-	t      testing.TB
-	edge   *Edge
-	room   *Room
-	source roster.Source
-	lines  []string
-	leaves map[event.MembershipID]pb.LeaveReason
+	t        testing.TB
+	edge     *Edge
+	room     *Room
+	source   roster.Source
+	lines    []string
+	leaves   map[event.MembershipID]pb.LeaveReason
+	expiries map[string]*pb.Expiry
 
 	// readyError and busyError are nil unless the server is unready, or the room is busy.
 	readyError, busyError error
@@ -35,7 +36,7 @@ type transcript struct {
 }
 
 func newTranscript(t testing.TB, maxCallSize int) *transcript {
-	s := &transcript{t: t, source: roster.Source{Name: "a"}, leaves: make(map[event.MembershipID]pb.LeaveReason)}
+	s := &transcript{t: t, source: roster.Source{Name: "a"}, leaves: make(map[event.MembershipID]pb.LeaveReason), expiries: make(map[string]*pb.Expiry)}
 	s.Machine = New(Options{ServerName: "a", Host: s, Recovery: s, Limits: Limits{MaxCallSize: maxCallSize, MaxDeviceCount: 100, MaxDevicesPerUser: 8}})
 	s.SetTime(clock.Epoch)
 	members := roster.New(s.GetExclusion)
@@ -48,7 +49,8 @@ func (*transcript) CheckLoad() error                                         { r
 func (*transcript) CheckAccess(_, _ string) error                            { return nil }
 func (s *transcript) FindRoom(string) (*Room, error)                         { return s.room, nil }
 func (*transcript) FindLocalTombstone(event.MembershipID) *pb.LocalTombstone { return nil }
-func (*transcript) FindExpiry([]byte) *pb.Expiry                             { return nil }
+func (*transcript) ComputeDepartureProof(prefix uint64) uint64               { return ^prefix }
+func (s *transcript) FindExpiry(key []byte) *pb.Expiry                       { return s.expiries[string(key)] }
 func (*transcript) GetLogStatus() (isKnown, isIntact bool)                   { return true, true }
 func (*transcript) FindJoinRecord(event.MembershipID) *pb.JoinRecord         { return nil }
 func (*transcript) FindLastRemoval(event.MembershipID) *pb.LastRemoval       { return nil }
@@ -122,6 +124,10 @@ func (s *transcript) executeEffects() {
 				s.bootstrapping = append(s.bootstrapping, effect.Join)
 				if !s.isBootstrapping {
 					s.finishEntry()
+				}
+			case Record:
+				for _, expiry := range effect.Decisions.Expiries {
+					s.expiries[string(expiry.DeviceKey)] = expiry
 				}
 			case JoinRoom:
 				s.HandleRoomJoin(effect.Join, nil)

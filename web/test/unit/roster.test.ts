@@ -13,13 +13,14 @@ test("a resume reports the last 256 removals on the home server", () => {
   const roster = new Roster(formatId(1), () => undefined);
   const addAndRemove = (handle: number, userId: string, reason: LeaveReason): void => {
     roster.setMember(formatId(handle), create(MemberSchema, { handle, userId }));
-    roster.removeMember(handle, reason);
+    roster.removeMember(handle, reason, BigInt(100 + handle));
   };
   roster.setMember(formatId(1), create(MemberSchema, { handle: 1, userId: "@own:a.test" }));
   addAndRemove(2, "@other:a.test", LeaveReason.HANG_UP);
   addAndRemove(3, "@other:b.test", LeaveReason.LEASE_EXPIRED);
   addAndRemove(4, "@other:a.test", LeaveReason.REMOVED_FROM_ROOM);
   assert.deepEqual(roster.departedPrefixes, [2n, 4n]);
+  assert.deepEqual(roster.departureProofs, [102n, 104n]);
   for (let handle = 5; handle < 5 + 256; handle++) addAndRemove(handle, "@other:a.test", LeaveReason.LEASE_EXPIRED);
   assert.deepEqual([roster.departedPrefixes.length, roster.departedPrefixes[0]], [256, 5n]);
 });

@@ -195,6 +195,7 @@ test("a rejoin names the expired membership, and has the age of the first join",
   const { body } = await waitUntil("a rejoin", 5_000, () => socket.listMessages("join")[1]);
   assert.equal(body.case, "join");
   assert.deepEqual([body.value.isRejoin, body.value.previousPublicKey, body.value.ageMs], [true, publicKey, 2_000]);
+  assert.ok(body.value.minAgeMs >= 1 && body.value.minAgeMs <= body.value.ageMs);
   const firstJoin = socket.listMessages("join")[0]?.body;
   assert.equal(firstJoin?.case, "join");
   assert.ok(firstJoin.value.decidedAtUs > 0n);

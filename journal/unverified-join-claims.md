@@ -1,0 +1,31 @@
+# The server believed what a Join claimed
+
+**Found by** the developers, who listed both cases in the threat model. Each needs only an ordinary account.
+
+## Reports of departures
+
+**How it showed.** In the first seconds after any start, an account that may join a room could name its other local members in `departed_prefixes`.
+They lost their memberships and had to rejoin (P6). Honest devices also reported a member that was merely hidden, or missing from a snapshot.
+
+**Cause.** The report repairs a leave that was lost with a disk, so the server had nothing to check it against.
+
+**Fix.** The removal of a local member that has left for good carries a 64-bit MAC of its ID prefix, keyed with the signing key's seed. Both SDKs return it.
+A report without that proof counts only if the server has other evidence of a disk loss, so that earlier SDKs still repair such a loss (P4).
+
+**Cost.** 9 bytes in each local removal, and up to 2 KiB in a resume. After a detected disk loss, a false report still costs its subject one rejoin. After an
+undetected rollback, the reports of earlier SDKs, and proofs from before a key rotation, no longer count.
+
+**Test.** `TestFalseDepartureReportsEndNoMembership` replaces a test that expected the rejoin.
+
+## `is_rejoin`
+
+**How it showed.** Any `Join` with that flag skipped admission in an overload.
+
+**Cause.** The edge admits joins, but only the core has the `Expiry`.
+
+**Fix.** While an edge sheds joins, the core refuses its rejoins unless the device's `Expiry` names the previous membership. A rejoin uses that record up.
+A false `is_resume` is ruled out: it creates nothing, and is answered with `LEASE_EXPIRED` within the account's request rate.
+
+**Cost.** A device whose join was lost with a disk waits like a new joiner in an overload.
+
+**Test.** `TestOnlyTheFirstRejoinOfAnExpiredMembershipSkipsAdmission`.
