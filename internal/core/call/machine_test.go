@@ -249,3 +249,12 @@ func TestLaterJoinWithAnInexactAgeReplacesAnEarlierOne(t *testing.T) {
 	s.sendRequest(11, later)
 	s.expectLines("commit leave @u1:a key 1 LEAVE_REASON_REPLACED", "commit entry @u1:a key 2", "to 1: detached", "to 1: LEAVE_REASON_REPLACED", "to 11: attached")
 }
+
+func TestLeaveOfASuspendedUserWithoutAMembershipWritesNoEvent(t *testing.T) {
+	s := newTranscript(t, 10)
+	s.sendLeave(1, 1)
+	s.expectLines("commit leave @u1:a key 1 LEAVE_REASON_HANG_UP")
+	s.accessError = apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "the user is suspended")
+	s.sendLeave(1, 2)
+	s.expectLines()
+}

@@ -30,6 +30,7 @@ type transcript struct {
 
 	// readyError and busyError are nil unless the server is unready, or the room is busy.
 	readyError, busyError error
+	accessError           error
 	// bootstrapping has the joins that wait for the room while isBootstrapping is set.
 	isBootstrapping bool
 	bootstrapping   []*Join
@@ -46,7 +47,7 @@ func newTranscript(t testing.TB, maxCallSize int) *transcript {
 
 func (s *transcript) CheckReady() error                                      { return s.readyError }
 func (*transcript) CheckLoad() error                                         { return nil }
-func (*transcript) CheckAccess(_, _ string) error                            { return nil }
+func (s *transcript) CheckAccess(_, _ string) error                          { return s.accessError }
 func (s *transcript) FindRoom(string) (*Room, error)                         { return s.room, nil }
 func (*transcript) FindLocalTombstone(event.MembershipID) *pb.LocalTombstone { return nil }
 func (*transcript) ComputeDepartureProof(prefix uint64) uint64               { return ^prefix }
