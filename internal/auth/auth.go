@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -56,8 +57,10 @@ type Options struct {
 	ServerName string
 	Secrets    *config.Secrets
 	OIDC       config.OIDC
-	Clock      clock.Clock
-	Logger     *slog.Logger
+	// DataDirectory, unless it is empty, keeps the OIDC provider's keys through a restart. MonitorProvider saves them.
+	DataDirectory string
+	Clock         clock.Clock
+	Logger        *slog.Logger
 }
 
 // Authenticator verifies tokens. It is safe for concurrent use, and its errors are *apierror.Error.
@@ -67,6 +70,8 @@ type Authenticator struct {
 	secrets    atomic.Pointer[config.Secrets]
 	// provider is nil without OIDC.
 	provider *provider
+	// keyFile is empty if the provider's keys are not saved.
+	keyFile string
 }
 
 // New returns an Authenticator. It starts no goroutine, and does not contact the OIDC provider
@@ -81,6 +86,10 @@ func New(options Options) *Authenticator {
 	a := &Authenticator{serverName: options.ServerName, clock: options.Clock}
 	if options.OIDC.Issuer != "" {
 		a.provider = newProvider(options.OIDC, options.Clock, options.Logger)
+		if options.DataDirectory != "" {
+			a.keyFile = filepath.Join(options.DataDirectory, keyFileName)
+			a.provider.loadKeys(a.keyFile)
+		}
 	}
 	a.SetSecrets(options.Secrets)
 	return a

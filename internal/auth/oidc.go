@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
@@ -40,6 +41,11 @@ func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSON
 
 // MonitorProvider fetches the OIDC provider's keys at once and then periodically, until ctx ends.
 func (a *Authenticator) MonitorProvider(ctx context.Context) {
+	if a.keyFile != "" {
+		var saver sync.WaitGroup
+		defer saver.Wait()
+		saver.Go(func() { a.provider.saveKeys(ctx, a.keyFile) })
+	}
 	for a.provider != nil && ctx.Err() == nil {
 		interval := monitorInterval
 		select {
@@ -57,7 +63,7 @@ func (a *Authenticator) MonitorProvider(ctx context.Context) {
 type ProviderStatus struct {
 	// KeyCount is the number of keys in use. They are from the last fetch that succeeded.
 	KeyCount int
-	// Failure is from the last fetch. Before the first one it is nil, and KeyCount is zero.
+	// Failure is from the last fetch. Before the first one it is nil, and the keys are those that were saved.
 	Failure error
 }
 

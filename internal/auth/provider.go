@@ -48,6 +48,8 @@ type provider struct {
 	// fetches runs one fetch at a time, and only a fetch stores to cache.
 	fetches singleflight.Group
 	cache   atomic.Pointer[keyCache]
+	// fetched has a value if a fetch has succeeded since saveKeys last read cache.
+	fetched chan struct{}
 }
 
 // keyCache is the provider's keys and the outcome of the last fetch. It is immutable.
@@ -61,7 +63,7 @@ type keyCache struct {
 }
 
 func newProvider(settings config.OIDC, clock clock.Clock, logger *slog.Logger) *provider {
-	p := &provider{settings: settings, clock: clock, logger: logger, client: &http.Client{
+	p := &provider{settings: settings, clock: clock, logger: logger, fetched: make(chan struct{}, 1), client: &http.Client{
 		CheckRedirect: func(request *http.Request, previous []*http.Request) error {
 			if len(previous) > 5 {
 				return errors.New("more than 5 redirects")
@@ -127,6 +129,12 @@ func (p *provider) refreshKeys(previous *keyCache) *keyCache {
 		p.logger.Warn("cannot fetch the keys of the OIDC provider", "issuer", p.settings.Issuer, "error", err)
 	}
 	p.cache.Store(&next)
+	if err == nil {
+		select {
+		case p.fetched <- struct{}{}:
+		default:
+		}
+	}
 	return &next
 }
 
@@ -146,6 +154,10 @@ func (p *provider) fetchKeys(ctx context.Context) ([]jose.JSONWebKey, error) {
 	}
 	if err := p.fetchDocument(ctx, discovery.KeysURL, &keySet); err != nil {
 		return nil, fmt.Errorf("jwks_uri: %w", err)
+	}
+	// A gateway can send an error document with status 200. Only an empty list withdraws every key.
+	if keySet.Keys == nil {
+		return nil, fmt.Errorf(`jwks_uri: GET %s: the document has no "keys" member`, discovery.KeysURL)
 	}
 	var keys []jose.JSONWebKey
 	for _, encoded := range keySet.Keys {

@@ -121,7 +121,9 @@ func Run(ctx context.Context, options Options) error {
 		nodes = gatewayNodes{s}
 	}
 	s.edge = edge.New(edge.Options{ServerName: s.Config.ServerName, HasOtherEdges: s.nodes != nil, Budget: packets, Clock: s.Clock, Logger: s.Logger, Registerer: registry})
-	authenticator := auth.New(auth.Options{ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, Clock: s.Clock, Logger: s.Logger})
+	authenticator := auth.New(auth.Options{
+		ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, DataDirectory: s.Config.DataDirectory, Clock: s.Clock, Logger: s.Logger,
+	})
 	s.health.authenticator = authenticator
 	deviceGateway, err = gateway.New(gateway.Options{
 		Config:        s.Config,

@@ -1,0 +1,64 @@
+package auth
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/oauth2-proxy/mockoidc"
+
+	"github.com/rollcall/rollcall/internal/config"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func TestDocumentWithoutAKeyListKeepsTheCachedKeys(t *testing.T) {
+	for document, isOutage := range map[string]bool{`{"error": "temporarily_unavailable"}`: true, `null`: true, `{"keys": null}`: true, `{"keys": []}`: false} {
+		p := startProvider(t)
+		authenticator, token := p.newAuthenticator("sub"), p.signToken(p.Keypair, nil)
+		checkToken(t, authenticator, "before the outage", token, accepted)
+		authenticator.provider.client.Transport = keyDocumentTransport(document)
+		p.clock.elapsed.Add(int64(maxKeyAge))
+		<-authenticator.provider.startFetch(authenticator.provider.cache.Load())
+		expected := unauthenticated
+		if isOutage {
+			expected = accepted
+		}
+		checkToken(t, authenticator, document, token, expected)
+	}
+}
+
+// keyDocumentTransport answers a request for the provider's keys with itself, and status 200.
+type keyDocumentTransport string
+
+func (document keyDocumentTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path != mockoidc.JWKSEndpoint {
+		return http.DefaultTransport.RoundTrip(request)
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(document)))}, nil
+}
+
+func TestKeysSurviveARestartDuringAnOutage(t *testing.T) {
+	p, dataDirectory := startProvider(t), filepath.Join(t.TempDir(), "data")
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	checkRun := func(name, issuer, token string, expected pb.ErrorCode) {
+		settings := config.OIDC{Issuer: issuer, Audience: p.ClientID, UserClaim: "sub"}
+		authenticator := New(Options{ServerName: "a.example", Secrets: config.GenerateSecrets(), OIDC: settings, DataDirectory: dataDirectory, Clock: &p.clock})
+		checkToken(t, authenticator, name, token, expected)
+		authenticator.MonitorProvider(ended)
+	}
+	oldToken, newKeys := p.signToken(p.Keypair, nil), generateKeys(t)
+	checkRun("first run", p.Issuer(), oldToken, accepted)
+	p.runLocked(func() { p.isDown = true })
+	checkRun("restart during an outage", p.Issuer(), oldToken, accepted)
+	checkRun("another issuer", p.Issuer()+"/other", p.signToken(p.Keypair, map[string]any{"iss": p.Issuer() + "/other"}), pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+
+	p.runLocked(func() { p.isDown, p.Keypair = false, newKeys })
+	checkRun("new key", p.Issuer(), p.signToken(newKeys, nil), accepted)
+	p.runLocked(func() { p.isDown = true })
+	checkRun("new key during an outage", p.Issuer(), p.signToken(newKeys, nil), accepted)
+	checkRun("withdrawn key during an outage", p.Issuer(), oldToken, pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+}
