@@ -112,7 +112,9 @@ func (p *Pipeline) ApplyWrites() error {
 		return nil
 	}
 	if open.record != nil {
-		open.mirrorIndex = p.options.Mirror.Append(open.writes, wire.Encode(open.record))
+		for _, payload := range SplitLogRecord(wire.Encode(open.record)) {
+			open.mirrorIndex = p.options.Mirror.Append(open.writes, payload)
+		}
 	}
 	err := p.options.Store.Apply(open.writes)
 	open.writes, open.record, open.recordSize, open.needsSync = nil, nil, 0, true
