@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/commit"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
@@ -168,12 +169,13 @@ func (w *Worker) waitForPurge(ctx context.Context) error {
 // compactLog removes the deleted events from the mirrored log, if there are any. The new log begins with the
 // deleted ranges, so that a replay does not wait for the missing sequence numbers.
 func (w *Worker) compactLog(ctx context.Context) error {
-	if isNeeded, err := w.Store.NeedsLogCompaction(); !isNeeded {
+	token, err := w.Store.BeginLogCompaction()
+	if token == nil || err != nil {
 		return err
 	}
 	filter := logFilter{store: w.Store, deletions: map[roomStream]*stream.Deletion{}}
 	var encoded []*pb.StreamDeletion
-	err := w.Store.ScanDeletions(func(roomID string, deletion *stream.Deletion) {
+	err = w.Store.ScanDeletions(func(roomID string, deletion *stream.Deletion) {
 		if deletion.Stream.Origin == w.ServerName {
 			filter.deletions[roomStream{roomID, deletion.Stream}], encoded = deletion, append(encoded, deletion.Encode(roomID))
 		}
@@ -181,7 +183,7 @@ func (w *Worker) compactLog(ctx context.Context) error {
 	var prologue [][]byte
 	for chunk := range slices.Chunk(encoded, prologueRecordLength) {
 		payload, encodeError := proto.Marshal(&pb.LogRecord{Deletions: chunk})
-		prologue, err = append(prologue, payload), errors.Join(err, encodeError)
+		prologue, err = append(prologue, commit.SplitLogRecord(payload)...), errors.Join(err, encodeError)
 	}
 	if err != nil {
 		return err
@@ -189,9 +191,7 @@ func (w *Worker) compactLog(ctx context.Context) error {
 	if err := w.CompactLog(ctx, prologue, filter.filterRecord); err != nil {
 		return err
 	}
-	batch := w.Store.NewBatch()
-	batch.SetLogNeedsCompaction(false)
-	return w.Store.Apply(batch)
+	return w.Store.FinishLogCompaction(token)
 }
 
 type roomStream struct {
