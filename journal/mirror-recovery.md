@@ -50,7 +50,7 @@ have to understand payloads.
 - A segment's header names its predecessor, and start times order the branches of a rollback.
 - The evidence of a loss, and the flag that a database needs a restore, survive restarts until the server has been ready. Only `rollcall init` creates a database without that flag.
 - Records that a receipt waits for are pushed at once, but at most every 10 ms, and all others every 250 ms.
-- A compaction uses at most half of a link. A mirror at its quota is emptied and refilled instead, one at a time.
+- A compaction uses at most half of a link. A mirror at its quota is emptied and refilled instead, [if the other covers it](last-copy-released.md).
 
 ## Figures of the store at version 0.1
 

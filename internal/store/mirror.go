@@ -47,13 +47,24 @@ func encodeLogRecordKey(owner string, incarnation event.Incarnation, index uint6
 	return binary.BigEndian.AppendUint64(encodeLogKey(logRecordPrefix, owner, incarnation[:]), index)
 }
 
+// GetLogRecordSize returns what a record of recordSize bytes adds to LogSegment.Size.
+func GetLogRecordSize(owner string, recordSize int) uint64 {
+	return uint64(2 + len(owner) + len(event.Incarnation{}) + 8 + recordSize)
+}
+
+// GetFreeSize returns the available bytes of the store's file system, if that reports them.
+func (s *Store) GetFreeSize() (size uint64, isKnown bool) {
+	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+	return usage.AvailBytes, err == nil
+}
+
 // AppendLogRecords writes records at the end of segment, and advances segment.
 func (b *Batch) AppendLogRecords(owner string, segment *LogSegment, records ...[]byte) {
 	for _, record := range records {
 		key := encodeLogRecordKey(owner, segment.Incarnation, segment.RecordCount)
 		_ = b.batch.Set(key, record, nil)
 		segment.RecordCount++
-		segment.Size += uint64(len(key) + len(record))
+		segment.Size += GetLogRecordSize(owner, len(record))
 	}
 	summary := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, segment.RecordCount), segment.Size)
 	_ = b.batch.Set(encodeLogKey(logSummaryPrefix, owner, segment.Incarnation[:]), summary, nil)

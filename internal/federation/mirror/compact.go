@@ -33,38 +33,73 @@ const (
 
 // Compact replaces the log with prologue, followed by what filter returns for each payload. It omits empty payloads.
 // Replaying the snapshot after any part of the old log must be harmless. Calls must be serial, and follow WaitRecovered.
+// It waits while there is no space for the snapshot, and CheckCompaction then returns the cause.
 func (m *Mirror) Compact(ctx context.Context, prologue [][]byte, filter func(payload []byte) ([]byte, error)) error {
+	if err := m.discardUnfinishedSnapshots(ctx); err != nil {
+		return err
+	}
 	inputs, err := m.closeCurrentSegment(ctx)
 	if err != nil || len(inputs) == 0 {
 		return err
 	}
-	last := inputs[len(inputs)-1].header
-	header := &pb.MirrorSegmentHeader{Predecessor: last.incarnation[:], Depth: last.depth, StartedAtUnixUs: last.startedAt + 1, IsSnapshot: true}
-	writer := &snapshotWriter{Mirror: m}
-	rand.Read(writer.segment.stored.Incarnation[:])
-	writer.segment.header, writer.sealer = newSegmentHeader(writer.segment.stored.Incarnation, header), m.newSealer(writer.segment.stored.Incarnation)
-	for _, payload := range slices.Concat([][]byte{encodeRecord(header)}, prologue) {
-		if err := writer.addPayload(ctx, payload); err != nil {
-			return err
-		}
-	}
-	for _, input := range inputs {
-		hasPredecessor := slices.ContainsFunc(inputs, func(other ownSegment) bool { return other.header.incarnation == input.header.predecessor })
-		if isRedundant := input.header.isSnapshot && !input.hasEnd && hasPredecessor; !isRedundant {
-			if err := writer.copySegment(ctx, input, filter); err != nil {
+	visitPayloads := func(visit func(payload []byte) error) error {
+		for _, payload := range prologue {
+			if err := visit(payload); err != nil {
 				return err
 			}
 		}
+		for _, input := range inputs {
+			if err := m.visitSegment(ctx, input, filter, visit); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
-	if err := writer.addPayload(ctx, m.encodeSnapshotEnd(inputs)); err != nil {
+	var maxSize uint64
+	for _, payload := range prologue {
+		maxSize += m.getStoredSize(payload)
+	}
+	for _, input := range inputs {
+		maxSize += input.stored.Size + input.stored.RecordCount*uint64(len(m.options.ServerName))
+	}
+	err = m.waitForSpace(ctx, maxSize, func() (size uint64, err error) {
+		err = visitPayloads(func(payload []byte) error { size += m.getStoredSize(payload); return nil })
+		return size, err
+	})
+	if err != nil {
 		return err
 	}
-	if err := writer.flush(ctx); err != nil {
+	writer := m.newSnapshotWriter(inputs[len(inputs)-1].header)
+	if err = visitPayloads(func(payload []byte) error { return writer.addPayload(ctx, payload) }); err == nil {
+		return writer.finish(ctx, inputs)
+	}
+	if ctx.Err() != nil {
 		return err
 	}
-	m.earlierLock <- struct{}{}
-	defer func() { <-m.earlierLock }()
-	return m.deleteSuperseded()
+	return errors.Join(err, m.discardUnfinishedSnapshots(ctx))
+}
+
+// getStoredSize returns the bytes that the record of payload takes on a mirror.
+func (m *Mirror) getStoredSize(payload []byte) uint64 {
+	return store.GetLogRecordSize(m.options.ServerName, len(payload)+tagSize)
+}
+
+// discardUnfinishedSnapshots deletes what interrupted compactions have left, here and on the mirrors. It writes an
+// empty snapshot that supersedes only those segments, so that no mirror's copy of one counts as a lost record. A
+// compaction never continues such a segment: after a rollback of the disk, that would reuse its nonces.
+func (m *Mirror) discardUnfinishedSnapshots(ctx context.Context) error {
+	m.mutex.Lock()
+	segments := m.log.copyEarlier()
+	m.mutex.Unlock()
+	unfinished := slices.DeleteFunc(slices.Clone(segments), func(segment ownSegment) bool {
+		// Without its predecessor, it is what a restore has recovered of a complete snapshot, and the only copy.
+		return !segment.header.isSnapshot || segment.hasEnd ||
+			!slices.ContainsFunc(segments, func(other ownSegment) bool { return other.header.incarnation == segment.header.predecessor })
+	})
+	if len(unfinished) == 0 {
+		return nil
+	}
+	return m.newSnapshotWriter(segments[len(segments)-1].header).finish(ctx, unfinished)
 }
 
 // encodeRecord encodes a message without strings, which cannot fail.
@@ -74,7 +109,7 @@ func encodeRecord(message proto.Message) []byte {
 }
 
 // closeCurrentSegment returns every segment that is closed afterwards.
-func (m *Mirror) closeCurrentSegment(ctx context.Context) (closed []ownSegment, err error) {
+func (m *Mirror) closeCurrentSegment(ctx context.Context) (_ []ownSegment, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.log.needsRotation = true
@@ -84,10 +119,14 @@ func (m *Mirror) closeCurrentSegment(ctx context.Context) (closed []ownSegment, 
 		err = m.options.Clock.Sleep(ctx, pollInterval)
 		m.mutex.Lock()
 	}
-	for _, segment := range m.log.earlier {
-		closed = append(closed, *segment)
+	return m.log.copyEarlier(), err
+}
+
+func (l *ownLog) copyEarlier() (segments []ownSegment) {
+	for _, segment := range l.earlier {
+		segments = append(segments, *segment)
 	}
-	return closed, err
+	return segments
 }
 
 // rotateIfDurable closes the current segment and starts a new one, if that was requested and all its records are
@@ -118,10 +157,31 @@ type snapshotWriter struct {
 	size     int
 }
 
-func (w *snapshotWriter) copySegment(ctx context.Context, input ownSegment, filter func([]byte) ([]byte, error)) error {
-	incarnation, opener := input.header.incarnation, w.newSealer(input.header.incarnation)
+// newSnapshotWriter starts a snapshot that sorts just after last.
+func (m *Mirror) newSnapshotWriter(last segmentHeader) *snapshotWriter {
+	header := &pb.MirrorSegmentHeader{Predecessor: last.incarnation[:], Depth: last.depth, StartedAtUnixUs: last.startedAt + 1, IsSnapshot: true}
+	writer := &snapshotWriter{Mirror: m, payloads: [][]byte{encodeRecord(header)}}
+	rand.Read(writer.segment.stored.Incarnation[:])
+	writer.segment.header, writer.sealer = newSegmentHeader(writer.segment.stored.Incarnation, header), m.newSealer(writer.segment.stored.Incarnation)
+	return writer
+}
+
+// finish completes the snapshot, and deletes the segments that it supersedes.
+func (w *snapshotWriter) finish(ctx context.Context, superseded []ownSegment) error {
+	w.payloads = append(w.payloads, w.encodeSnapshotEnd(superseded))
+	if err := w.flush(ctx); err != nil {
+		return err
+	}
+	w.earlierLock <- struct{}{}
+	defer func() { <-w.earlierLock }()
+	return w.deleteSuperseded()
+}
+
+// visitSegment passes the payloads of input through filter, and then to visit unless they are empty.
+func (m *Mirror) visitSegment(ctx context.Context, input ownSegment, filter func([]byte) ([]byte, error), visit func([]byte) error) error {
+	incarnation, opener := input.header.incarnation, m.newSealer(input.header.incarnation)
 	for index := uint64(1); index < input.stored.RecordCount; {
-		runs, _, err := w.readChunk(store.OwnLog, []recordRange{{incarnation, index, input.stored.RecordCount}}, pushChunkSize)
+		runs, _, err := m.readChunk(store.OwnLog, []recordRange{{incarnation, index, input.stored.RecordCount}}, pushChunkSize)
 		if err = errors.Join(err, ctx.Err()); err != nil || len(runs) == 0 {
 			return errors.Join(fmt.Errorf("read record %d of segment %x", index, incarnation), err)
 		}
@@ -135,7 +195,7 @@ func (w *snapshotWriter) copySegment(ctx context.Context, input ownSegment, filt
 				payload, err = filter(payload)
 			}
 			if err == nil && len(payload) > 0 {
-				err = w.addPayload(ctx, payload)
+				err = visit(payload)
 			}
 			if err != nil {
 				return fmt.Errorf("copy segment %x: %w", incarnation, err)
@@ -150,15 +210,16 @@ func (w *snapshotWriter) addPayload(ctx context.Context, payload []byte) error {
 	if w.size < snapshotChunkSize {
 		return nil
 	}
+	// Other writes may have taken the space that waitForSpace found.
+	if err := w.checkDiskSpace(0); err != nil {
+		return err
+	}
 	return w.flush(ctx)
 }
 
 // flush stores the payloads, waits until the mirrors that are up to date have them, and then sleeps for as long as
 // that took. A compaction thus uses at most half of each link.
 func (w *snapshotWriter) flush(ctx context.Context) error {
-	if len(w.payloads) == 0 {
-		return nil
-	}
 	batch, stored := w.options.Store.NewBatch(), &w.segment.stored
 	for _, payload := range w.payloads {
 		batch.AppendLogRecords(store.OwnLog, stored, w.sealer.seal(stored.RecordCount, payload))
@@ -268,12 +329,21 @@ func (l *ownLog) listSuperseded(counts recordCounts) (incarnations []event.Incar
 	return incarnations
 }
 
-// deleteSuperseded deletes the superseded segments from the store. The caller must hold m.earlierLock.
+// deleteSuperseded deletes the superseded segments from the store. It keeps the prefix of one that is being fetched
+// from a peer which has more of it than the snapshot. The caller must hold m.earlierLock.
 func (m *Mirror) deleteSuperseded() error {
 	batch := m.options.Store.NewBatch()
 	m.mutex.Lock()
+	isFetched := map[event.Incarnation]bool{}
+	for _, s := range m.sessions {
+		for _, listed := range s.source.segments {
+			if !s.source.isFaulty && !m.log.isSuperseded(listed.header.incarnation, listed.recordCount) {
+				isFetched[listed.header.incarnation] = true
+			}
+		}
+	}
 	m.log.earlier = slices.DeleteFunc(m.log.earlier, func(segment *ownSegment) bool {
-		isSuperseded := m.log.isSuperseded(segment.header.incarnation, segment.stored.RecordCount)
+		isSuperseded := m.log.isSuperseded(segment.header.incarnation, segment.stored.RecordCount) && !isFetched[segment.header.incarnation]
 		if isSuperseded {
 			batch.DeleteLogSegment(store.OwnLog, segment.header.incarnation)
 			m.log.earlierVersion++
@@ -286,22 +356,38 @@ func (m *Mirror) deleteSuperseded() error {
 }
 
 // emptyFullCopy handles a mirror that is over its quota only because it still holds superseded segments. It tells
-// that mirror to delete its copy, which is then pushed again. It does nothing while another mirror is being
-// refilled, so that one copy remains. The caller must hold m.mutex.
+// that mirror to delete its copy, which is then pushed again, if the other mirror is linked and covers that copy. The
+// caller must hold m.mutex.
 func (m *Mirror) emptyFullCopy() {
-	var full *session
 	for _, name := range m.chosen {
-		switch s := m.sessions[name]; {
-		case s == nil:
-		case s.push.stopReason == "" && !s.push.isCurrent:
-			return
-		case s.push.stopReason != "" && s.push.quota > m.log.getSize() && len(m.log.listSuperseded(m.acknowledged[name])) > 0:
-			full = s
+		full, counts := m.sessions[name], m.acknowledged[name]
+		if full == nil || full.push.stopReason == "" || full.push.quota <= m.log.getSize() || len(m.log.listSuperseded(counts)) == 0 || !m.isDrained(full) {
+			continue
+		}
+		if slices.ContainsFunc(m.chosen, func(other string) bool {
+			s := m.sessions[other]
+			return other != name && s != nil && s.push.sent != nil && m.log.isCovered(counts, m.acknowledged[other])
+		}) {
+			m.releaseCopy(full)
 		}
 	}
-	if full != nil {
-		m.releaseCopy(full)
+}
+
+// isCovered reports whether the copy other has each readable record of the copy counts, or a snapshot that supersedes
+// it. The store must have all those records too.
+func (l *ownLog) isCovered(counts, other recordCounts) bool {
+	hasSnapshots, isStored := true, map[event.Incarnation]bool{l.current.Incarnation: true}
+	for _, segment := range l.earlier {
+		isStored[segment.header.incarnation] = true
+		hasSnapshots = hasSnapshots && (!segment.hasEnd || other[segment.header.incarnation] >= segment.stored.RecordCount)
 	}
+	for incarnation, recordCount := range counts {
+		isSuperseded := l.isSuperseded(incarnation, recordCount)
+		if isReadable := isStored[incarnation] || isSuperseded; isReadable && other[incarnation] < recordCount && (!isSuperseded || !hasSnapshots) {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *ownLog) getSize() uint64 {
@@ -313,11 +399,13 @@ func (l *ownLog) getSize() uint64 {
 }
 
 // ListStaleMirrors returns the peers that hold a superseded segment, and the mirrors that have not said in this run what they hold.
+// It omits revoked peers, which can never be told to delete their copies.
 func (m *Mirror) ListStaleMirrors() (names []string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, name := range slices.Concat(m.chosen, slices.Collect(maps.Keys(m.acknowledged))) {
-		if counts := m.acknowledged[name]; counts == nil || len(m.log.listSuperseded(counts)) > 0 {
+		_, inactiveError := m.chosenFrom.GetActiveServer(name)
+		if counts := m.acknowledged[name]; inactiveError == nil && (counts == nil || len(m.log.listSuperseded(counts)) > 0) {
 			names = append(names, name)
 		}
 	}

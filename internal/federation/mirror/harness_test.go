@@ -223,7 +223,11 @@ func (f *testFederation) commit(name string, payloads ...string) (isMirrored boo
 	s.MarkDurable(index)
 	result := make(chan bool, 1)
 	s.NotifyMirrored(index, func(isMirrored bool) { result <- isMirrored })
-	return <-result
+	select {
+	case isMirrored = <-result:
+	case <-s.stopped:
+	}
+	return isMirrored
 }
 
 func (f *testFederation) commitMirrored(name string, payloads ...string) {

@@ -15,8 +15,9 @@ const (
 	// maxSegmentCount bounds the incarnations of one log, so that its inventory fits one message.
 	maxSegmentCount = 100_000
 	maxHeaderSize   = 96
-	// maxRecordSize is a payload and its AES-GCM tag.
-	maxRecordSize = MaxPayloadSize + 16
+	// A record is a payload and its AES-GCM tag.
+	tagSize       = 16
+	maxRecordSize = MaxPayloadSize + tagSize
 	// maxChunkRecordCount and maxChunkRunCount keep the framing of one push or fetch result under 1 MiB.
 	maxChunkRecordCount = 32 << 10
 	maxChunkRunCount    = 4 << 10

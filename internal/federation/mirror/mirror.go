@@ -134,6 +134,8 @@ type Mirror struct {
 	// hasLostRecords is set if the store or an inventory shows that the disk has lost records. hasSeenCompleteCopy
 	// is set once a mirror has sent the inventory of a complete copy.
 	hasLostRecords, hasSeenCompleteCopy bool
+	// spaceError is the result of CheckCompaction.
+	spaceError error
 	// fetchFailureCounts counts, by peer, the fetches that failed. Peers with fewer failures are asked first.
 	fetchFailureCounts map[string]int
 }

@@ -96,10 +96,13 @@ func (r *recovery) verifyResult(s *session, result *pb.MirrorFetchResult) ([]ver
 // that was not replayed.
 func (r *recovery) replayRun(run verifiedRun) error {
 	segment := run.segment
+	r.mutex.Lock()
+	supersededCount := r.log.superseded[segment.header.incarnation]
+	r.mutex.Unlock()
 	var payloads [][]byte
 	for offset, payload := range run.payloads {
-		isHeader := segment.stored.RecordCount == 0 && offset == 0
-		if !isHeader && len(payload) > 0 && decodeSnapshotEnd(segment.header, payload) == nil {
+		// Record 0 is the header, and a snapshot has been replayed in place of the superseded records.
+		if index := segment.stored.RecordCount + uint64(offset); index >= max(1, supersededCount) && len(payload) > 0 && decodeSnapshotEnd(segment.header, payload) == nil {
 			payloads = append(payloads, payload)
 		}
 	}
@@ -108,10 +111,15 @@ func (r *recovery) replayRun(run verifiedRun) error {
 	}
 	batch := r.options.Store.NewBatch()
 	batch.AppendLogRecords(store.OwnLog, &segment.stored, run.records...)
-	r.markHeldLogsIncomplete(batch)
-	// The record shows that the disk is old, and storing it destroys that evidence.
-	isLate := r.isRecovered()
-	if !isLate {
+	if supersededCount > 0 {
+		batch.SetLogNeedsCompaction(true) // The superseded records may have deleted events.
+	}
+	// A new record shows that the disk is old, and storing it destroys that evidence.
+	isEvidence, isLate := segment.stored.RecordCount > supersededCount, r.isRecovered()
+	if isEvidence {
+		r.markHeldLogsIncomplete(batch)
+	}
+	if isEvidence && !isLate {
 		batch.RequireRestore()
 	}
 	if err := r.options.Store.Apply(batch); err != nil {
@@ -122,7 +130,9 @@ func (r *recovery) replayRun(run verifiedRun) error {
 	r.progressedAt = r.options.Clock.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.needsRestore, r.hasLateEvidence = !isLate, isLate
+	if isEvidence {
+		r.needsRestore, r.hasLateEvidence = !isLate, isLate
+	}
 	r.log.recordSnapshotEnd(&segment, run.payloads[len(run.payloads)-1])
 	r.log.insertEarlier(&segment)
 	return nil

@@ -34,6 +34,14 @@ func (f *testFederation) addServer(name string) {
 	f.createServer(name)
 }
 
+// revokeServer also stops it.
+func (f *testFederation) revokeServer(name string) {
+	f.crash(name)
+	revoked, err := f.directory.Get().RevokeServer(f.authority, name)
+	requireNoError(f.t, err)
+	requireNoError(f.t, f.directory.Install(revoked.Encode()))
+}
+
 // mirrorOnlyOnB leaves the record "1" on a disk of a, which it returns, "2" on both mirrors and "ban" only on b. It
 // stops every server.
 func (f *testFederation) mirrorOnlyOnB() (oldDisk *vfs.MemFS) {

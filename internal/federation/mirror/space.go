@@ -1,0 +1,92 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The old log stays until its snapshot is complete, so a compaction needs space for both. This file postpones one
+// that would fill the disk, or the quota of the only mirror that can acknowledge records.
+
+const (
+	// minFreeSize is the disk space that a compaction leaves to the server's other writes.
+	minFreeSize = 8 << 20
+	// maxRewriteSize is how much of a new snapshot the store rewrites at once, and so holds twice.
+	maxRewriteSize    = 32 << 20
+	spacePollInterval = time.Second
+	// spaceTimeout ends the wait for space, so that the caller can delete more and try a smaller snapshot.
+	spaceTimeout = 10 * time.Minute
+)
+
+// CheckCompaction returns why a compaction of the log is postponed, or nil.
+func (m *Mirror) CheckCompaction() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.spaceError
+}
+
+// waitForSpace returns nil once there is space for a snapshot of at most maxSize bytes. It calls measureSize, which
+// reads the whole log, only if maxSize does not fit.
+func (m *Mirror) waitForSpace(ctx context.Context, maxSize uint64, measureSize func() (uint64, error)) (err error) {
+	size := maxSize
+	if m.checkSpace(size) != nil {
+		if size, err = measureSize(); err != nil {
+			return err
+		}
+	}
+	for elapsed := time.Duration(0); ; elapsed += spacePollInterval {
+		cause := m.checkSpace(size)
+		m.mutex.Lock()
+		m.spaceError = cause
+		m.mutex.Unlock()
+		if cause == nil {
+			return nil
+		}
+		if elapsed >= spaceTimeout {
+			return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "%v", cause)
+		}
+		if err := m.options.Clock.Sleep(ctx, spacePollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *Mirror) checkSpace(snapshotSize uint64) error {
+	if err := m.checkDiskSpace(snapshotSize + min(snapshotSize, maxRewriteSize)); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var linked []*session
+	for _, name := range m.chosen {
+		if s := m.sessions[name]; s != nil {
+			linked = append(linked, s)
+		}
+	}
+	// Two mirrors that run out of quota are emptied and refilled in turn, and one that refuses records already has
+	// no acknowledgement to lose. A mirror of version 0.1 reports no quota.
+	if len(linked) != 1 || linked[0].push.stopReason != "" || linked[0].push.quota == 0 {
+		return nil
+	}
+	state := linked[0].push
+	if neededSize := state.heldSize + snapshotSize; neededSize > state.quota {
+		return fmt.Errorf("erasures and retention wait for a compaction of the log, which needs %d MiB on %s, the only linked mirror; "+
+			"ask its operator to raise mirror_quota_mib from %d", roundUpToMiB(neededSize), linked[0].name, state.quota>>20)
+	}
+	return nil
+}
+
+// checkDiskSpace returns an error unless minFreeSize remains after size more bytes.
+func (m *Mirror) checkDiskSpace(size uint64) error {
+	if freeSize, isKnown := m.options.Store.GetFreeSize(); isKnown && freeSize < size+minFreeSize {
+		return fmt.Errorf("erasures and retention wait for a compaction of the log, which needs %d MiB of free space; data_directory has %d MiB",
+			roundUpToMiB(size+minFreeSize), freeSize>>20)
+	}
+	return nil
+}
+
+func roundUpToMiB(size uint64) uint64 { return (size + 1<<20 - 1) >> 20 }
