@@ -1,5 +1,7 @@
 package core
 
+import "cmp"
+
 // Other servers' call events reach a room some round trips after it was loaded or entered. Requests that read or name
 // them wait for that. Joins do not, since devices follow the roster's changes.
 
@@ -28,4 +30,6 @@ func (r roomState) CheckEntries() error {
 	return nil
 }
 
-func (r roomState) CheckHistory() error { return r.engine.replication.CheckHistory(r.Room) }
+func (r roomState) CheckHistory() error {
+	return cmp.Or(r.engine.checkResync(r.room), r.engine.replication.CheckHistory(r.Room))
+}

@@ -28,6 +28,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/resync"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
@@ -124,6 +125,7 @@ type Engine struct {
 	edges        map[*call.Edge]*EdgeLink
 	requestHooks requests.Hooks
 	erasures     *erasure.Table
+	resync       *resync.Table
 	// roomCountBounds has an upper bound of the rooms of each user who has joined one since the last unloading.
 	roomCountBounds map[string]int
 
@@ -186,7 +188,7 @@ func New(options Options) (*Engine, error) {
 		e.Close()
 		return nil, fmt.Errorf("load rooms: %w", err)
 	}
-	_ = e.stage(func() error { e.stepRecovery(recovery.Loaded{}); return nil }) // Run reports a failure.
+	_ = e.stage(func() error { e.startResync(); e.stepRecovery(recovery.Loaded{}); return nil }) // Run reports a failure.
 	return e, nil
 }
 
@@ -282,6 +284,7 @@ func (e *Engine) stop(cause error) {
 // runTimers does the work that only the passing of time causes. Leases and renewals are in seal.
 func (e *Engine) runTimers() error {
 	e.replication.Tick()
+	e.advanceResync()
 	e.executeEffects()
 	for timed := range e.timedRooms {
 		if !e.runRoomTimers(timed) {

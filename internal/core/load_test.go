@@ -1,6 +1,7 @@
 package core
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -75,8 +77,9 @@ func newDistinctRemoval(sender string, index int) *pb.Event {
 // loadEngine returns the Engine of server a, which has no peers and does not run.
 func loadEngine(opened *store.Store, tuning *graph.Tuning) *Engine {
 	runtimeClock := clock.NewRuntime()
+	holder := directory.NewHolder(must(directory.Create(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))), nil)
 	return must(New(Options{
-		ServerName: "a", Store: opened, GraphTuning: tuning, Mirror: absentMirror{},
+		ServerName: "a", Directory: holder, Store: opened, GraphTuning: tuning, Mirror: absentMirror{},
 		Limits: testLimits, Clock: runtimeClock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
 		RequireLink: func(string) func() { return func() {} },
 	}))

@@ -10,7 +10,6 @@ import (
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/federation"
-	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -65,6 +64,13 @@ func (e *Engine) applyInput(from *sender, input inbound.Input) error {
 		e.handleAnnouncement(from.peer, store.RoomHash(body.Announcement))
 	case *pb.ReplicationMessage_Offer:
 		e.replication.HandleOffer(from.Peer, body.Offer)
+		e.resync.HandleOffer(from.Peer, body.Offer)
+	case *pb.ReplicationMessage_RoomListRequest:
+		if e.recovery.HasReplayed() {
+			e.resync.ServePage(from.Peer, body.RoomListRequest)
+		}
+	case *pb.ReplicationMessage_RoomListPage:
+		e.resync.HandlePage(from.Peer, body.RoomListPage)
 	case *pb.ReplicationMessage_RosterReport:
 		e.requestHooks.HandleRosterReport(from.Name, body.RosterReport)
 	case *pb.ReplicationMessage_ErasureRequest:
@@ -85,12 +91,8 @@ func (e *Engine) handleRenewal(p *peer, renewal *pb.Renewal, kind replication.Re
 }
 
 func (e *Engine) handleAnnouncement(p *peer, hash store.RoomHash) {
-	events, _, err := e.getStore().ListEvents(hash, nil, 1, limits.MaxEventSize)
+	roomID, err := e.getStore().FindRoomID(hash)
 	e.checkStore(err)
-	var roomID string
-	if len(events) > 0 {
-		roomID = events[0].RoomID
-	}
 	e.replication.HandleAnnouncement(p.Peer, hash[:], roomID)
 }
 

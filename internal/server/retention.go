@@ -68,6 +68,15 @@ func (s *server) readStore(read func(*run) error) error {
 	return cmp.Or(current.store.Sync(), err)
 }
 
+// waitForResync precedes each page of an export, and delays only the first, whose pageToken is empty.
+func (s *server) waitForResync(ctx context.Context, pageToken []byte) error {
+	current, err := s.getRun()
+	if err != nil || len(pageToken) > 0 {
+		return err
+	}
+	return current.engine.WaitForResync(ctx)
+}
+
 func listLoginIDs(typedID string) ([]string, error) {
 	userIDs, err := event.ListLoginIDs(typedID)
 	if err != nil {
@@ -77,6 +86,9 @@ func listLoginIDs(typedID string) ([]string, error) {
 }
 
 func (s adminService) ListRooms(ctx context.Context, request *pb.ListRoomsRequest) (response *pb.ListRoomsResponse, err error) {
+	if err := s.waitForResync(ctx, request.PageToken); err != nil {
+		return nil, err
+	}
 	err = s.readStore(func(r *run) (err error) {
 		response, err = retention.ListRooms(ctx, r.store, request.PageToken)
 		return err
@@ -95,6 +107,9 @@ func (s *server) listUserEvents(ctx context.Context, userIDs []string, pageToken
 func (s adminService) ListUserEvents(ctx context.Context, request *pb.ListUserEventsRequest) (*pb.ListUserEventsResponse, error) {
 	userIDs, err := listLoginIDs(request.UserId)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.waitForResync(ctx, request.PageToken); err != nil {
 		return nil, err
 	}
 	page, err := s.listUserEvents(ctx, userIDs, request.PageToken)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/resync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/graph"
@@ -34,6 +35,10 @@ func (r *receiver) handleMessage(message *pb.ReplicationMessage) error {
 		err = validateRoomHash(body.Announcement)
 	case *pb.ReplicationMessage_Offer:
 		err = validateRoomHash(body.Offer.RoomHash)
+	case *pb.ReplicationMessage_RoomListRequest:
+		err = resync.ValidateCursor(body.RoomListRequest.FirstRoomHash)
+	case *pb.ReplicationMessage_RoomListPage:
+		err = resync.ValidatePage(body.RoomListPage)
 	case *pb.ReplicationMessage_ErasureRequest:
 		err = validateErasure(body.ErasureRequest)
 	case *pb.ReplicationMessage_ErasureConfirmation:

@@ -65,7 +65,12 @@ func (m *Machine) FinishEvent(a Arrival, isLocal bool) (changed *stream.Position
 			m.detachOrigin(writer)
 		}
 	}
-	writer.Room.mayOweEvents = writer.Room.mayOweEvents || a.IsNew && m.hasReplayed
+	switch {
+	case a.IsNew && (isLocal || a.event.Stream.Class == event.ClassControl && m.hasReplayed):
+		writer.Room.MarkOwing()
+	case a.IsNew:
+		m.markOwingUnlessResyncing(writer.Room)
+	}
 	if a.IsNew && !isLocal {
 		m.scheduleComparison(writer)
 	}

@@ -29,7 +29,7 @@ func (m *Machine) AskFormerServers(r *Room) {
 // askForWatermarks sends o a summary that needs an answer, now and on each new link, until o has answered.
 func (m *Machine) askForWatermarks(o *Origin) {
 	o.hasAskedForWatermarks, o.hasRepeatedAsk = false, false
-	o.Room.mayOweEvents = o.Room.mayOweEvents || m.hasReplayed
+	m.markOwingUnlessResyncing(o.Room)
 	m.setAwaitingWatermarks(o, true)
 	m.MarkDirty(o.Room)
 }

@@ -88,6 +88,9 @@ func (m *Machine) ListPeers() iter.Seq[*Peer] {
 // NeedsLink reports whether the owner must keep a link to the peer up.
 func (p *Peer) NeedsLink() bool { return p.retainCount > 0 }
 
+// IsLinked reports whether a link to the peer is up.
+func (p *Peer) IsLinked() bool { return p.isLinked }
+
 // GetSharedRoomCount counts the loaded rooms in which the peer is a participant.
 func (p *Peer) GetSharedRoomCount() int { return p.sharedRoomCount }
 

@@ -84,6 +84,8 @@ type exchange struct {
 	// hasAskedForWatermarks is set once the request for isAwaitingWatermarks has gone out, and hasRepeatedAsk once
 	// its answer has caused a second one.
 	hasAskedForWatermarks, hasRepeatedAsk bool
+	// isResyncing is set from StartResync until FinishResync.
+	isResyncing bool
 	// isPostponed says which queues of Peer.postponed have the origin.
 	isPostponed [priorityCount]bool
 	// hasQueriedRefusal is set once this server has asked why a participant stopped pushing.
@@ -177,6 +179,9 @@ func (r *Room) FindOrigin(serverName string) *Origin {
 	}
 	return nil
 }
+
+// HasSummary reports whether the peer has sent a summary on its present link.
+func (o *Origin) HasSummary() bool { return o.hasSummary }
 
 // ListRemoteOrigins returns every origin but Own.
 func (r *Room) ListRemoteOrigins() []*Origin { return r.Origins[1:] }

@@ -89,6 +89,8 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_RelayAcknowledgement
 	//	*ReplicationMessage_PartialRenewal
 	//	*ReplicationMessage_Absences
+	//	*ReplicationMessage_RoomListRequest
+	//	*ReplicationMessage_RoomListPage
 	//	*ReplicationMessage_ErasureRequest
 	//	*ReplicationMessage_ErasureConfirmation
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
@@ -295,6 +297,24 @@ func (x *ReplicationMessage) GetAbsences() *Absences {
 	return nil
 }
 
+func (x *ReplicationMessage) GetRoomListRequest() *RoomListRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_RoomListRequest); ok {
+			return x.RoomListRequest
+		}
+	}
+	return nil
+}
+
+func (x *ReplicationMessage) GetRoomListPage() *RoomListPage {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_RoomListPage); ok {
+			return x.RoomListPage
+		}
+	}
+	return nil
+}
+
 func (x *ReplicationMessage) GetErasureRequest() *Erasure {
 	if x != nil {
 		if x, ok := x.Body.(*ReplicationMessage_ErasureRequest); ok {
@@ -402,6 +422,15 @@ type ReplicationMessage_Absences struct {
 	Absences *Absences `protobuf:"bytes,19,opt,name=absences,proto3,oneof"`
 }
 
+type ReplicationMessage_RoomListRequest struct {
+	// A release that lacks these two ignores the request.
+	RoomListRequest *RoomListRequest `protobuf:"bytes,20,opt,name=room_list_request,json=roomListRequest,proto3,oneof"`
+}
+
+type ReplicationMessage_RoomListPage struct {
+	RoomListPage *RoomListPage `protobuf:"bytes,21,opt,name=room_list_page,json=roomListPage,proto3,oneof"`
+}
+
 type ReplicationMessage_ErasureRequest struct {
 	// Asks for an erasure of one of the sender's users. It is repeated on each link until it is confirmed.
 	ErasureRequest *Erasure `protobuf:"bytes,30,opt,name=erasure_request,json=erasureRequest,proto3,oneof"`
@@ -445,6 +474,10 @@ func (*ReplicationMessage_RelayAcknowledgement) isReplicationMessage_Body() {}
 func (*ReplicationMessage_PartialRenewal) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Absences) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_RoomListRequest) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_RoomListPage) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_ErasureRequest) isReplicationMessage_Body() {}
 
@@ -1263,6 +1296,169 @@ func (x *RoomOffer) GetProof() []byte {
 	return nil
 }
 
+// RoomListRequest asks for the stored rooms that have an event of the sender, in the order of their hashes.
+// A server that is replaying its mirrors ignores it.
+type RoomListRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the first page.
+	FirstRoomHash []byte `protobuf:"bytes,1,opt,name=first_room_hash,json=firstRoomHash,proto3" json:"first_room_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomListRequest) Reset() {
+	*x = RoomListRequest{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomListRequest) ProtoMessage() {}
+
+func (x *RoomListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomListRequest.ProtoReflect.Descriptor instead.
+func (*RoomListRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RoomListRequest) GetFirstRoomHash() []byte {
+	if x != nil {
+		return x.FirstRoomHash
+	}
+	return nil
+}
+
+type RoomListPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the request.
+	FirstRoomHash []byte        `protobuf:"bytes,1,opt,name=first_room_hash,json=firstRoomHash,proto3" json:"first_room_hash,omitempty"`
+	Rooms         []*RoomDigest `protobuf:"bytes,2,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	// Empty after the last page.
+	NextRoomHash  []byte `protobuf:"bytes,3,opt,name=next_room_hash,json=nextRoomHash,proto3" json:"next_room_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomListPage) Reset() {
+	*x = RoomListPage{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomListPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomListPage) ProtoMessage() {}
+
+func (x *RoomListPage) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomListPage.ProtoReflect.Descriptor instead.
+func (*RoomListPage) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RoomListPage) GetFirstRoomHash() []byte {
+	if x != nil {
+		return x.FirstRoomHash
+	}
+	return nil
+}
+
+func (x *RoomListPage) GetRooms() []*RoomDigest {
+	if x != nil {
+		return x.Rooms
+	}
+	return nil
+}
+
+func (x *RoomListPage) GetNextRoomHash() []byte {
+	if x != nil {
+		return x.NextRoomHash
+	}
+	return nil
+}
+
+type RoomDigest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	// A hash chain over the room's streams that have an event, in the order of their keys. It starts at 32 zero bytes,
+	// and each step is SHA-256(digest, key, sequence). The key is the class, the origin, a zero byte and the incarnation.
+	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomDigest) Reset() {
+	*x = RoomDigest{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomDigest) ProtoMessage() {}
+
+func (x *RoomDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomDigest.ProtoReflect.Descriptor instead.
+func (*RoomDigest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RoomDigest) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *RoomDigest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // HistoryRequest asks for the events after each mark's `sequence`.
 type HistoryRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1275,7 +1471,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1483,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1496,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryRequest) GetCursors() []*StreamMark {
@@ -1328,7 +1524,7 @@ type ParentRequest struct {
 
 func (x *ParentRequest) Reset() {
 	*x = ParentRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1536,7 @@ func (x *ParentRequest) String() string {
 func (*ParentRequest) ProtoMessage() {}
 
 func (x *ParentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1549,7 @@ func (x *ParentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentRequest.ProtoReflect.Descriptor instead.
 func (*ParentRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ParentRequest) GetEventIds() [][]byte {
@@ -1378,7 +1574,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1586,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1599,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProofRequest) GetEventIds() [][]byte {
@@ -1453,7 +1649,7 @@ type ProofPage struct {
 
 func (x *ProofPage) Reset() {
 	*x = ProofPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1661,7 @@ func (x *ProofPage) String() string {
 func (*ProofPage) ProtoMessage() {}
 
 func (x *ProofPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1674,7 @@ func (x *ProofPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofPage.ProtoReflect.Descriptor instead.
 func (*ProofPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProofPage) GetLinks() []*ProofLink {
@@ -1532,7 +1728,7 @@ type ProofLink struct {
 
 func (x *ProofLink) Reset() {
 	*x = ProofLink{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1740,7 @@ func (x *ProofLink) String() string {
 func (*ProofLink) ProtoMessage() {}
 
 func (x *ProofLink) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1753,7 @@ func (x *ProofLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofLink.ProtoReflect.Descriptor instead.
 func (*ProofLink) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProofLink) GetEvent() *SignedEvent {
@@ -1592,7 +1788,7 @@ type RosterReport struct {
 
 func (x *RosterReport) Reset() {
 	*x = RosterReport{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1800,7 @@ func (x *RosterReport) String() string {
 func (*RosterReport) ProtoMessage() {}
 
 func (x *RosterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1813,7 @@ func (x *RosterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterReport.ProtoReflect.Descriptor instead.
 func (*RosterReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RosterReport) GetRequestId() uint64 {
@@ -1659,7 +1855,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1867,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1880,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogRecord) GetEvents() []*SignedEvent {
@@ -1747,7 +1943,7 @@ type LocalTombstone struct {
 
 func (x *LocalTombstone) Reset() {
 	*x = LocalTombstone{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1955,7 @@ func (x *LocalTombstone) String() string {
 func (*LocalTombstone) ProtoMessage() {}
 
 func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1968,7 @@ func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalTombstone.ProtoReflect.Descriptor instead.
 func (*LocalTombstone) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LocalTombstone) GetMembershipId() []byte {
@@ -1810,7 +2006,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2018,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2031,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Expiry) GetDeviceKey() []byte {
@@ -1896,7 +2092,7 @@ type JoinRecord struct {
 
 func (x *JoinRecord) Reset() {
 	*x = JoinRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2104,7 @@ func (x *JoinRecord) String() string {
 func (*JoinRecord) ProtoMessage() {}
 
 func (x *JoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2117,7 @@ func (x *JoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRecord.ProtoReflect.Descriptor instead.
 func (*JoinRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *JoinRecord) GetMembershipId() []byte {
@@ -1965,7 +2161,7 @@ type LastRemoval struct {
 
 func (x *LastRemoval) Reset() {
 	*x = LastRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2173,7 @@ func (x *LastRemoval) String() string {
 func (*LastRemoval) ProtoMessage() {}
 
 func (x *LastRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2186,7 @@ func (x *LastRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
 func (*LastRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LastRemoval) GetReason() LeaveReason {
@@ -2020,7 +2216,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2228,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2241,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -2082,7 +2278,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"O\n" +
 	"\x10ReplicationFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xa7\t\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xb6\n" +
+	"\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -2103,7 +2300,9 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"proof_page\x18\x10 \x01(\v2\x16.rollcall.v1.ProofPageH\x00R\tproofPage\x125\n" +
 	"\x15relay_acknowledgement\x18\x11 \x01(\x04H\x00R\x14relayAcknowledgement\x12?\n" +
 	"\x0fpartial_renewal\x18\x12 \x01(\v2\x14.rollcall.v1.RenewalH\x00R\x0epartialRenewal\x123\n" +
-	"\babsences\x18\x13 \x01(\v2\x15.rollcall.v1.AbsencesH\x00R\babsences\x12?\n" +
+	"\babsences\x18\x13 \x01(\v2\x15.rollcall.v1.AbsencesH\x00R\babsences\x12J\n" +
+	"\x11room_list_request\x18\x14 \x01(\v2\x1c.rollcall.v1.RoomListRequestH\x00R\x0froomListRequest\x12A\n" +
+	"\x0eroom_list_page\x18\x15 \x01(\v2\x19.rollcall.v1.RoomListPageH\x00R\froomListPage\x12?\n" +
 	"\x0ferasure_request\x18\x1e \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x0eerasureRequest\x12I\n" +
 	"\x14erasure_confirmation\x18\x1f \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x13erasureConfirmation\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
@@ -2172,7 +2371,17 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\troom_hash\x18\x01 \x01(\fR\broomHash\x12\x1f\n" +
 	"\vis_resident\x18\x02 \x01(\bR\n" +
 	"isResident\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"p\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"9\n" +
+	"\x0fRoomListRequest\x12&\n" +
+	"\x0ffirst_room_hash\x18\x01 \x01(\fR\rfirstRoomHash\"\x8b\x01\n" +
+	"\fRoomListPage\x12&\n" +
+	"\x0ffirst_room_hash\x18\x01 \x01(\fR\rfirstRoomHash\x12-\n" +
+	"\x05rooms\x18\x02 \x03(\v2\x17.rollcall.v1.RoomDigestR\x05rooms\x12$\n" +
+	"\x0enext_room_hash\x18\x03 \x01(\fR\fnextRoomHash\"=\n" +
+	"\n" +
+	"RoomDigest\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"p\n" +
 	"\x0eHistoryRequest\x121\n" +
 	"\acursors\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\acursors\x12+\n" +
 	"\x11accepts_deletions\x18\x02 \x01(\bR\x10acceptsDeletions\",\n" +
@@ -2253,7 +2462,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -2267,67 +2476,73 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*SignedRenewal)(nil),      // 9: rollcall.v1.SignedRenewal
 	(*ForwardedRenewal)(nil),   // 10: rollcall.v1.ForwardedRenewal
 	(*RoomOffer)(nil),          // 11: rollcall.v1.RoomOffer
-	(*HistoryRequest)(nil),     // 12: rollcall.v1.HistoryRequest
-	(*ParentRequest)(nil),      // 13: rollcall.v1.ParentRequest
-	(*ProofRequest)(nil),       // 14: rollcall.v1.ProofRequest
-	(*ProofPage)(nil),          // 15: rollcall.v1.ProofPage
-	(*ProofLink)(nil),          // 16: rollcall.v1.ProofLink
-	(*RosterReport)(nil),       // 17: rollcall.v1.RosterReport
-	(*LogRecord)(nil),          // 18: rollcall.v1.LogRecord
-	(*LocalTombstone)(nil),     // 19: rollcall.v1.LocalTombstone
-	(*Expiry)(nil),             // 20: rollcall.v1.Expiry
-	(*JoinRecord)(nil),         // 21: rollcall.v1.JoinRecord
-	(*LastRemoval)(nil),        // 22: rollcall.v1.LastRemoval
-	(*AccessRule)(nil),         // 23: rollcall.v1.AccessRule
-	(*Error)(nil),              // 24: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 25: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 26: rollcall.v1.LeaveReason
+	(*RoomListRequest)(nil),    // 12: rollcall.v1.RoomListRequest
+	(*RoomListPage)(nil),       // 13: rollcall.v1.RoomListPage
+	(*RoomDigest)(nil),         // 14: rollcall.v1.RoomDigest
+	(*HistoryRequest)(nil),     // 15: rollcall.v1.HistoryRequest
+	(*ParentRequest)(nil),      // 16: rollcall.v1.ParentRequest
+	(*ProofRequest)(nil),       // 17: rollcall.v1.ProofRequest
+	(*ProofPage)(nil),          // 18: rollcall.v1.ProofPage
+	(*ProofLink)(nil),          // 19: rollcall.v1.ProofLink
+	(*RosterReport)(nil),       // 20: rollcall.v1.RosterReport
+	(*LogRecord)(nil),          // 21: rollcall.v1.LogRecord
+	(*LocalTombstone)(nil),     // 22: rollcall.v1.LocalTombstone
+	(*Expiry)(nil),             // 23: rollcall.v1.Expiry
+	(*JoinRecord)(nil),         // 24: rollcall.v1.JoinRecord
+	(*LastRemoval)(nil),        // 25: rollcall.v1.LastRemoval
+	(*AccessRule)(nil),         // 26: rollcall.v1.AccessRule
+	(*Error)(nil),              // 27: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 28: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 29: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	6,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	7,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	24, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	27, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	11, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
-	12, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
+	15, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
-	17, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
-	13, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
+	20, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
+	16, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
 	7,  // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
-	14, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
-	15, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
+	17, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
+	18, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
 	7,  // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
 	8,  // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
-	4,  // 15: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
-	4,  // 16: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	25, // 17: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	5,  // 18: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	3,  // 19: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
-	5,  // 20: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
-	5,  // 21: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	10, // 22: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	8,  // 23: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
-	9,  // 24: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	9,  // 25: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	5,  // 26: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	16, // 27: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	25, // 28: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	25, // 29: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	23, // 30: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	19, // 31: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	20, // 32: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	21, // 33: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
-	3,  // 34: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
-	4,  // 35: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	26, // 36: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	20, // 37: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	26, // 38: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	12, // 15: rollcall.v1.ReplicationMessage.room_list_request:type_name -> rollcall.v1.RoomListRequest
+	13, // 16: rollcall.v1.ReplicationMessage.room_list_page:type_name -> rollcall.v1.RoomListPage
+	4,  // 17: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
+	4,  // 18: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
+	28, // 19: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	5,  // 20: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	3,  // 21: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
+	5,  // 22: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
+	5,  // 23: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	10, // 24: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	8,  // 25: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
+	9,  // 26: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	9,  // 27: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	14, // 28: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
+	5,  // 29: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	19, // 30: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	28, // 31: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	28, // 32: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	26, // 33: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	22, // 34: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	23, // 35: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	24, // 36: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	3,  // 37: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
+	4,  // 38: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
+	29, // 39: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	23, // 40: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	29, // 41: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -2355,6 +2570,8 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_RelayAcknowledgement)(nil),
 		(*ReplicationMessage_PartialRenewal)(nil),
 		(*ReplicationMessage_Absences)(nil),
+		(*ReplicationMessage_RoomListRequest)(nil),
+		(*ReplicationMessage_RoomListPage)(nil),
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
@@ -2364,7 +2581,7 @@ func file_rollcall_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,40 @@
+package replication
+
+import "slices"
+
+// This file has the exchanges that package resync starts.
+
+// StartResync exchanges summaries with p, whose copy of a room differs. r is nil if the room is unknown.
+func (m *Machine) StartResync(r *Room, p *Peer, roomID string) {
+	if r == nil || !r.history.IsCreated() {
+		m.requestLostRoom(p, roomID)
+		return
+	}
+	switch remote := m.EnsureOrigin(r, p.Name); {
+	case remote.hasSummary:
+	case remote.wasAdmitted():
+		remote.isResyncing = true
+		m.askForWatermarks(remote)
+	case !remote.isPushing:
+		// The peer gets no watermarks until its events show that it has joined.
+		m.requestLostRoom(p, roomID)
+		m.sendRefusal(p, roomID, "", newNotResidentError(p.Name))
+	}
+}
+
+// FinishResync reports whether r has the events that p can serve. With isOverdue, a peer that has sent no summary has none.
+func (m *Machine) FinishResync(r *Room, p *Peer, isOverdue bool) bool {
+	if r == nil {
+		return isOverdue
+	}
+	remote := m.EnsureOrigin(r, p.Name)
+	isFinished := (remote.hasSummary || isOverdue) && !slices.ContainsFunc(remote.offers, r.isUnmetBacklog)
+	remote.isResyncing = remote.isResyncing && !isFinished
+	return isFinished
+}
+
+// markOwingUnlessResyncing keeps a server that is down from holding every compared room in memory. The peer from which
+// the events come has owed them to it.
+func (m *Machine) markOwingUnlessResyncing(r *Room) {
+	r.mayOweEvents = r.mayOweEvents || m.hasReplayed && !slices.ContainsFunc(r.Origins, func(o *Origin) bool { return o.isResyncing })
+}

@@ -1,0 +1,109 @@
+package core
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/resync"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file connects the engine to package resync.
+
+// maxResyncWait is how long WaitForResync waits for running comparisons.
+const maxResyncWait = 5 * time.Second
+
+// startResync precedes the replay, whose end clears Store.NeedsRestore.
+func (e *Engine) startResync() {
+	needsRestore, err := e.options.Store.NeedsRestore()
+	e.checkStore(err)
+	e.resync = resync.New(resync.Options{ServerName: e.options.ServerName, Directory: e.options.Directory, Replication: e.replication, Host: resyncHost{e}}, needsRestore)
+	e.resync.RecordStart()
+	e.applyWrites()
+}
+
+func (e *Engine) advanceResync() {
+	if e.recovery.HasLostEvents() {
+		e.resync.RecordLoss()
+	}
+	if e.recovery.IsServing() {
+		e.resync.Tick(e.now)
+	}
+}
+
+// WaitForResync precedes a read of all rooms' histories. It fails while a peer may have events that this server has
+// lost: one that is being compared, or an unreachable one that has an event in any stored room.
+func (e *Engine) WaitForResync(ctx context.Context) error {
+	var progress resync.Progress
+	for deadline := e.options.Clock.Now().Add(maxResyncWait); ; {
+		if err := e.stage(func() error { progress = e.resync.GetProgress(); return e.requireReady() }); err != nil {
+			return err
+		}
+		if !progress.IsRunning || e.options.Clock.Now() >= deadline {
+			break
+		}
+		if err := e.options.Clock.Sleep(ctx, tickInterval); err != nil {
+			return err
+		}
+	}
+	if len(progress.LinkedPeers) > 0 {
+		return e.newResyncError(progress.LinkedPeers...)
+	}
+	for cursor, hasMore := []byte(nil), len(progress.UnlinkedPeers) > 0; hasMore; hasMore = cursor != nil {
+		var rooms []store.RoomDigest
+		err := e.options.Store.RunRead(func() (err error) {
+			rooms, cursor, err = e.options.Store.ListRoomDigests(cursor, resync.MaxPageRoomCount)
+			return err
+		})
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		for _, stored := range rooms {
+			if names := slices.DeleteFunc(stored.Origins, func(name string) bool { return !slices.Contains(progress.UnlinkedPeers, name) }); len(names) > 0 {
+				return e.newResyncError(names...)
+			}
+		}
+	}
+	return nil
+}
+
+// checkResync fails if r may lack lost events, because no participant has been heard and some server of r is not compared.
+func (e *Engine) checkResync(r *room) error {
+	var names []string
+	for _, remote := range r.ListRemoteOrigins() {
+		switch {
+		case remote.HasSummary() && remote.IsParticipant:
+			return nil
+		case !remote.HasSummary() && len(remote.Streams) > 0 && e.resync.MayHaveLostEvents(remote.Peer.Name):
+			names = append(names, remote.Peer.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return e.newResyncError(names...)
+}
+
+func (e *Engine) newResyncError(peerNames ...string) error {
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
+		"the history is incomplete: server %s has lost data, and has yet to compare its rooms with %s; revoke a server that is gone for good",
+		e.options.ServerName, strings.Join(peerNames, ", "))
+}
+
+// resyncHost implements resync.Host.
+type resyncHost struct{ engine *Engine }
+
+func (h resyncHost) GetStore() *store.Store  { return h.engine.getStore() }
+func (h resyncHost) CheckStore(err error)    { h.engine.checkStore(err) }
+func (h resyncHost) GetWrites() *store.Batch { return h.engine.getWrites() }
+
+func (h resyncHost) FindRoom(roomID string) (*replication.Room, error) {
+	r, err := h.engine.findRoom(roomID)
+	return r.getReplication(), err
+}
