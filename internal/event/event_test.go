@@ -59,7 +59,7 @@ func TestLimitsAdmitTheBoundAndRefuseOneMore(t *testing.T) {
 		"reason": {limits.MaxReasonSize, func(body *pb.Event, size int) {
 			body.Content = &pb.Event_Member{Member: &pb.RoomMember{UserId: "@v:a", Membership: pb.RoomMembership_ROOM_MEMBERSHIP_BAN, Reason: strings.Repeat("r", size)}}
 		}},
-		"room_version": {RoomVersion, func(body *pb.Event, version int) {
+		"room_version": {LatestRoomVersion, func(body *pb.Event, version int) {
 			body.RoomId, body.ControlParents, body.Content = "", nil, &pb.Event_Create{Create: &pb.RoomCreate{RoomVersion: uint32(version)}}
 		}},
 		"control_parents": {limits.MaxControlParentCount, func(body *pb.Event, size int) {

@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// RoomVersion is the version of the auth rules of a room. The events of an earlier version decode, so that a store
-	// with such a room opens, but the room rejects them.
+	// RoomVersion is the room version that every release supports. The events of an earlier version decode, so that a
+	// store with such a room opens, but the room rejects them.
 	RoomVersion = 2
+	// LatestRoomVersion has the same auth rules, and a state resolution in which no event loses to its ancestor.
+	LatestRoomVersion = 3
 	// PublicKeySize is the size of a membership's X25519 public key.
 	PublicKeySize = 32
 	// maxSequence keeps arithmetic on sequence numbers from overflowing.
@@ -64,7 +66,12 @@ func validateParents(body *pb.Event) error {
 func ValidateContent(body *pb.Event) error {
 	switch content := body.Content.(type) {
 	case *pb.Event_Create:
-		return checkRange("room_version", content.Create.RoomVersion, RoomVersion)
+		return checkRange("room_version", content.Create.RoomVersion, LatestRoomVersion)
+	case *pb.Event_RoomUpgrade:
+		if version := content.RoomUpgrade.RoomVersion; version != LatestRoomVersion {
+			return fmt.Errorf("room_version of an upgrade is %d, expected %d", version, LatestRoomVersion)
+		}
+		return nil
 	case *pb.Event_PowerLevels:
 		return validatePowerLevels(content.PowerLevels)
 	case *pb.Event_JoinRules:
@@ -91,6 +98,11 @@ func ValidateContent(body *pb.Event) error {
 	default:
 		return errors.New("content is missing or of an unknown type")
 	}
+}
+
+// RequiresLatestVersion reports whether a release without LatestRoomVersion fails to decode body.
+func RequiresLatestVersion(body *pb.Event) bool {
+	return body.GetRoomUpgrade() != nil || body.GetCreate().GetRoomVersion() == LatestRoomVersion
 }
 
 // ValidateCallEntry checks the fields of entry. It does not verify the identity signature, which

@@ -60,4 +60,5 @@ func (n *Network) recordProbe(c *connection) {
 	defer n.mutex.Unlock()
 	p := n.ensurePeer(c.peerHello.ServerName)
 	p.directoryVersion, p.version = c.peerDirectoryVersion, c.peerHello.Version
+	p.roomSupport = readRoomSupport(c.peerHello)
 }

@@ -38,6 +38,9 @@ type Options struct {
 	Handler        Handler
 	// ConfirmLeadership is set on a server of several nodes, and must succeed in each handshake. A deposed leader's would replace its successor's link.
 	ConfirmLeadership func() error
+	// HasOlderNodes reports whether another node of this server may lack event.LatestRoomVersion. If it is nil, none does,
+	// and peers are not probed for their RoomSupport.
+	HasOlderNodes func() bool
 	// AddressOverrides replaces the directory's addresses of a peer. Spaces separate several.
 	AddressOverrides map[string]string
 
@@ -217,6 +220,7 @@ func (n *Network) runTimers(ctx context.Context) {
 			n.startDials(p, now)
 		}
 		n.propagateDirectory(current, now)
+		n.probeRoomSupport(now)
 		n.mutex.Unlock()
 
 		previous = now

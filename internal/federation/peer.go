@@ -36,6 +36,9 @@ type peer struct {
 	duplicate  duplicateProof
 	// version is the release in the latest authenticated hello.
 	version string
+	// roomSupport is from the same hello. supportProbedAt is when the last probe for it started, or zero.
+	roomSupport     RoomSupport
+	supportProbedAt clock.Time
 	// checkedDirectory is the directory under which session was last authenticated.
 	checkedDirectory *directory.Directory
 	// retiredKeySince is set while session runs under a key that is no longer current.
@@ -118,6 +121,7 @@ func (p *peer) isNeeded(now clock.Time) bool { return p.requireCount > 0 || now 
 // recordConnection notes that c now carries the link.
 func (p *peer) recordConnection(c *connection) {
 	p.hasOtherNodes, p.hasResponded = c.peerHello.HasOtherNodes, true
+	p.roomSupport = readRoomSupport(c.peerHello)
 	p.checkedDirectory, p.lastQueryAt, p.version = nil, 0, c.peerHello.Version
 	p.relayed.cancelDials()
 	if c.relayName == "" {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -158,7 +159,7 @@ func (n *Node) sendReports() {
 	report := &pb.NodeReport{
 		NodeId: n.log.state.NodeId, Term: n.log.state.Term, LastEntry: n.log.getLastEntry(), AppliedIndex: n.group.Applied.Index,
 		HasOwnDatabase: n.hasOwnDatabase, DirectoryVersion: current.GetVersion(), Version: n.options.Version, IsStopping: n.isStopping,
-		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, DeviceUrl: n.options.DeviceURL,
+		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, DeviceUrl: n.options.DeviceURL, RoomVersion: event.LatestRoomVersion,
 	}
 	if l := n.leadership; l != nil {
 		report.IsLeader, report.UnreadyReason, report.Nodes = true, *l.unreadyReason.Load(), n.listNodes()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -35,6 +36,9 @@ type Status struct {
 	Nodes []*pb.NodeStatus
 	// DeviceURLs are those of the nodes that this one has heard of, members or not yet. It is sorted and read-only.
 	DeviceURLs []string
+	// HasOlderNode is set if a member has reported a release without event.LatestRoomVersion, and HasUnheardNode if one
+	// has not reported since this node started.
+	HasOlderNode, HasUnheardNode bool
 }
 
 // GetStatus returns the node's status as of its last tick, without blocking.
@@ -109,6 +113,15 @@ func (n *Node) publishStatus() {
 	}
 	status.DeviceURLs = slices.DeleteFunc(status.DeviceURLs, func(url string) bool { return url == "" })
 	slices.Sort(status.DeviceURLs)
+	for _, member := range n.group.Members {
+		switch p := n.peers[member.Address]; {
+		case member.Address == n.options.Address:
+		case p == nil || p.report == nil:
+			status.HasUnheardNode = true
+		case p.report.RoomVersion < event.LatestRoomVersion:
+			status.HasOlderNode = true
+		}
+	}
 	n.status.Store(status)
 }
 

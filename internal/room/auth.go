@@ -23,10 +23,10 @@ func selectAuthKeys(checked *action, sender, key keyIndex) [len(authEvents{})]ke
 
 // CheckVersion fails if the create event states an earlier version than event.RoomVersion. Such a room accepts no other event.
 func (g *Graph) CheckVersion() error {
-	if g.creator == "" || g.roomVersion == event.RoomVersion {
+	if g.creator == "" || g.roomVersion >= event.RoomVersion {
 		return nil
 	}
-	return newForbiddenError("room %s has version %d, and only version %d is supported; use a new room", g.roomID, g.roomVersion, event.RoomVersion)
+	return newForbiddenError("room %s has version %d, and only version %d and later are supported; use a new room", g.roomID, g.roomVersion, event.RoomVersion)
 }
 
 // authorizeAt checks a new event against state, the resolution of parents, and returns its auth
@@ -34,10 +34,10 @@ func (g *Graph) CheckVersion() error {
 func (g *Graph) authorizeAt(checked *action, parents []nodeIndex, state stateSet) (authEvents, error) {
 	checked.followsCreate = isCreateOnly(parents)
 	auth := g.findAuthEvents(checked, state)
-	if err := cmp.Or(g.CheckVersion(), g.checkRules(checked, auth)); err != nil {
+	if err := cmp.Or(g.CheckVersion(), g.checkRules(checked, auth, g.isVersion3(state))); err != nil {
 		return auth, err
 	}
-	return auth, g.checkIntent(checked, auth)
+	return auth, g.checkIntent(checked, auth, state)
 }
 
 func (g *Graph) findAuthEvents(checked *action, state stateSet) (auth authEvents) {
@@ -48,19 +48,31 @@ func (g *Graph) findAuthEvents(checked *action, state stateSet) (auth authEvents
 			auth[role] = g.lookup(state, key)
 		}
 	}
+	if g.isVersion3(state) {
+		auth[authPowerLevels] = g.findLevelEvent(state, checked.sender)
+		if checked.hasRankedTarget() {
+			auth[authTargetLevel] = g.findLevelEvent(state, checked.getSubject())
+		}
+	}
 	return auth
 }
 
 func isCreateOnly(parents []nodeIndex) bool { return len(parents) > 0 && slices.Max(parents) == noNode }
 
 // checkRules applies the auth rules of Matrix room version 12.
-func (g *Graph) checkRules(checked *action, auth authEvents) error {
+func (g *Graph) checkRules(checked *action, auth authEvents, isVersion3 bool) error {
 	rules := authState{
-		powerLevels:      g.selectPowerLevels(auth[authPowerLevels], checked),
-		joinRule:         g.readJoinRule(auth[authJoinRules]),
 		senderMembership: g.nodes.At(auth[authSender]).getMembership(),
 		targetMembership: g.nodes.At(auth[authTarget]).getMembership(),
 	}
+	if checked.membership == membershipJoin {
+		rules.joinRule = g.readJoinRule(auth[authJoinRules])
+	}
+	if isVersion3 {
+		rules.powerLevels = g.combineLevels(auth[authPowerLevels], checked.sender, checked.selectTargetLevels(auth, true), checked.getSubject())
+		return rules.checkVersion3Rules(*checked)
+	}
+	rules.powerLevels = g.selectPowerLevels(auth[authPowerLevels], checked)
 	return rules.checkAction(checked)
 }
 
@@ -86,6 +98,8 @@ func (s *authState) checkAction(checked *action) error {
 	}
 
 	switch checked.kind {
+	case kindUpgrade:
+		return nil
 	case kindMember:
 		return s.checkModeration(sender, checked.keyName, checked.membership)
 	case kindCallRemoval:

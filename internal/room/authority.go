@@ -37,10 +37,11 @@ type Authority [AuthRoleCount]*pb.Event
 func (g *Graph) ListAuthEvents(listed *event.Event) [][]byte {
 	described := describeBody(listed.Body)
 	var auth authEvents
+	var isVersion3 bool
 	if index, isPresent := g.findNode(listed.ID); isPresent {
-		auth = g.nodes.At(index).auth
+		auth, isVersion3 = g.nodes.At(index).auth, index != noNode && g.followsVersion3(g.appendNodeParents(nil, index))
 	} else {
-		auth = g.findAuthEvents(&described, g.current)
+		auth, isVersion3 = g.findAuthEvents(&described, g.current), g.isVersion3(g.current)
 	}
 	named := [AuthRoleCount]nodeIndex{RoleSenderMembership: auth[authSender], RoleTargetMembership: auth[authTarget]}
 	if described.membership == membershipJoin && g.readJoinRule(auth[authJoinRules]) == pb.JoinRule_JOIN_RULE_PUBLIC {
@@ -49,7 +50,7 @@ func (g *Graph) ListAuthEvents(listed *event.Event) [][]byte {
 	if sender, levels := described.sender, auth[authPowerLevels]; sender != g.creator && sender != described.keyName {
 		named[RolePromotion] = g.findPromotion(levels, sender)
 		if target := described.getSubject(); target != sender && needsRank(listed.Body) {
-			named[RoleDemotion] = g.findDemotion(levels, target, g.readUserLevel(levels, sender))
+			named[RoleDemotion] = g.findDemotion(described.selectTargetLevels(auth, isVersion3), target, g.readUserLevel(levels, sender))
 		}
 	}
 	ids := make([][]byte, AuthRoleCount)
@@ -97,10 +98,19 @@ func (g *Graph) PermitsExclusion(body *pb.Event, authority Authority) bool {
 	return state.checkAction(&checked) == nil
 }
 
+// readCurrentLevels returns the part of the resolved power levels that the auth rules read for checked.
+func (g *Graph) readCurrentLevels(checked *action) powerLevels {
+	sender, subject := checked.sender, checked.getSubject()
+	if g.isVersion3(g.current) {
+		return g.combineLevels(g.findLevelEvent(g.current, sender), sender, g.findLevelEvent(g.current, subject), subject)
+	}
+	return powerLevels{creator: g.creator, content: g.readPartialLevels(g.keys.At(powerLevelsKey).current, sender, subject, checked.keyName)}
+}
+
 func (g *Graph) overlayState(checked *action, authority Authority) *authState {
 	sender, subject := checked.sender, checked.getSubject()
 	state := &authState{
-		powerLevels: powerLevels{creator: g.creator, content: g.readPartialLevels(g.keys.At(powerLevelsKey).current, sender, subject, checked.keyName)},
+		powerLevels: g.readCurrentLevels(checked),
 		joinRule:    g.GetJoinRule(), senderMembership: g.GetMembership(sender), targetMembership: g.GetMembership(checked.keyName),
 	}
 	if promotion := authority[RolePromotion]; hasLevelIntent(promotion, pb.Intent_INTENT_PROMOTE, sender) && getIntendedLevel(promotion) > state.getUserLevel(sender) {

@@ -12,7 +12,7 @@ func TestLevelChangeIndexAgreesWithALinearSearch(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 0))
 	drawUser := func() string { return fmt.Sprintf("@%d:a", random.IntN(20)) }
 	searchLinearly := func(index nodeIndex, userID string, isMatch func(previous, next int64) bool) nodeIndex {
-		for index != noNode && !isMatch(f.readLevelChange(index, userID)) {
+		for index != noNode && !isMatch(f.readUserLevel(f.nodes.At(index).auth[authPowerLevels], userID), f.readUserLevel(index, userID)) {
 			index = f.nodes.At(index).auth[authPowerLevels]
 		}
 		return index

@@ -1,6 +1,6 @@
 // Package room holds one room's control graph: the hash-linked events that set its members, permissions and name.
-// It applies the auth rules of Matrix room version 12 and state resolution v2.1, and uses that specification's
-// terms, such as auth events, conflicted set and mainline. A head is an accepted event without an accepted
+// It applies the auth rules of Matrix room version 12, and uses that specification's terms, such as auth events,
+// conflicted set and mainline. Rooms of version 2 use state resolution v2.1, and those of version 3 revocation.go. A head is an accepted event without an accepted
 // descendant, which Matrix calls a forward extremity.
 //
 // Every answer of a Graph is a pure function of the events added to it. An event is authorised against the
@@ -53,7 +53,7 @@ type Change struct {
 
 // Graph is the control graph of one room and its resolved state.
 type Graph struct {
-	// LocalServer affects only Result.Changes.
+	// LocalServer affects only Result.Changes and PopRevertedEvent.
 	LocalServer string
 	// Yield is nil, or is called regularly while Add or Prepare does work in proportion to the graph, so that the
 	// owner can serve other requests. During the callback the owner may trim the cache and read the graph, in
@@ -75,6 +75,15 @@ type Graph struct {
 	// contents holds the variable-size contents that nodes refer to.
 	contents     paged.Bytes
 	levelChanges paged.Array[levelChangeIndex, levelChange]
+	// lineages is empty in a room of version 2, and otherwise indexed like nodes.
+	lineages paged.Array[nodeIndex, lineage]
+	// levelKeys has the key of each user whose level an event with a lineage has changed.
+	levelKeys []keyIndex
+	// upgradeKey is noKey until an upgrade is accepted.
+	upgradeKey keyIndex
+	// displaced is the input of PopRevertedEvent. lastReplaced is the event that the last accepted one replaced at its parents.
+	displaced    []nodeIndex
+	lastReplaced nodeIndex
 
 	keys       paged.Array[keyIndex, stateKey]
 	keyNames   paged.Strings
@@ -127,7 +136,7 @@ type pagedArray interface {
 }
 
 func (g *Graph) listArrays() []pagedArray {
-	arrays := []pagedArray{&g.nodes, &g.nodesByID, &g.parents, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks, &g.contents, &g.levelChanges, &g.removals}
+	arrays := []pagedArray{&g.nodes, &g.nodesByID, &g.parents, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks, &g.contents, &g.levelChanges, &g.lineages, &g.removals}
 	for _, origin := range g.origins {
 		if origin.surplus != nil {
 			arrays = append(arrays, &origin.surplus.indexes)
@@ -253,6 +262,8 @@ type outcome struct {
 	auth       authEvents
 	// state is the frozen state after the event.
 	state stateSet
+	// dropped is the value for lineage.dropped.
+	dropped stateSet
 }
 
 // insert implements Add for an event that has been decoded to an action and parent indexes.
@@ -274,15 +285,29 @@ func (g *Graph) insert(id event.ID, createdAtMs int64, added action, parents []n
 
 // computeOutcome authorises the event that is about to be appended. The error is the auth rule that it breaks.
 func (g *Graph) computeOutcome(added *action, parents []nodeIndex) (outcome, error) {
-	state := g.resolveEvents(parents)
+	state, dropped := g.resolveWithDropped(parents)
 	auth, rejection := g.authorizeAt(added, parents, state)
 	if rejection != nil {
-		return outcome{isRejected: true, state: g.sets.freeze(state)}, rejection
+		return outcome{isRejected: true, state: g.sets.freeze(state), dropped: g.sets.freeze(dropped)}, rejection
 	}
-	if replaced := g.lookup(state, g.findKey(added.keyName)); replaced != noNode {
-		state = g.sets.toggle(state, replaced)
+	if added.kind == kindUpgrade {
+		state, dropped = g.convertState(state, parents)
 	}
-	return outcome{auth: auth, state: g.sets.freeze(g.sets.toggle(state, g.nodes.Len()))}, nil
+	g.lastReplaced = g.findReplacedEvent(added, state)
+	state = g.replaceEvent(state, g.lastReplaced, g.nodes.Len())
+	return outcome{auth: auth, state: g.sets.freeze(state), dropped: g.sets.freeze(dropped)}, nil
+}
+
+// findReplacedEvent returns the event of state that the accepted event added replaces, or noNode.
+func (g *Graph) findReplacedEvent(added *action, state stateSet) nodeIndex {
+	if added.kind != kindPowerLevels || !g.isVersion3(state) {
+		return g.lookup(state, g.findKey(added.keyName))
+	}
+	userID := added.intentUserID
+	if added.intent == pb.Intent_INTENT_UNSPECIFIED {
+		userID = "" // The event changes no level.
+	}
+	return g.findKeyEvent(state, g.findKey(formatLevelKey(userID)))
 }
 
 // appendEvent stores an event and updates everything except the resolved state. It invalidates pointers into
@@ -293,6 +318,7 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	if added.kind == kindCreate {
 		appended.sender, g.creator, g.roomVersion = g.internKey(added.sender), added.sender, added.roomVersion
 		g.heads = append(g.heads, g.appendNode(appended))
+		g.appendLineage(0)
 		return
 	}
 	for _, parent := range parents {
@@ -302,20 +328,29 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	appended.parentsEnd = g.parents.Len()
 	if result.isRejected {
 		g.appendNode(node{id: id, kind: kindRejected, depth: appended.depth, parentsEnd: appended.parentsEnd, state: result.state})
+		g.appendLineage(result.dropped)
 		return
 	}
 
+	if added.kind == kindUpgrade {
+		g.extendLineages()
+	}
 	appended.sender, appended.key = g.internKey(added.sender), g.internKey(added.keyName)
 	appended.auth, appended.state = result.auth, result.state
 	appended.content = g.storeContent(added.content)
 	if added.kind == kindCallRemoval {
 		g.internRemovedUser(added.getSubject()) // Key indexes must not depend on when the heads are resolved.
 	}
+	isVersion3 := g.followsVersion3(parents)
+	if added.kind == kindUpgrade {
+		g.upgradeKey = appended.key
+	}
 	index := g.appendNode(appended)
 	g.linkNode(index)
 	if added.kind == kindPowerLevels {
-		g.indexLevelChange(index, added.intentUserID)
+		g.indexLevelChange(index, added.selectTargetLevels(result.auth, isVersion3), added.intentUserID)
 	}
+	g.appendLineage(result.dropped)
 	if serverName := event.GetServerName(added.sender); added.membership == membershipJoin && !g.WasAdmitted(serverName) {
 		g.admittedServers = append(g.admittedServers, serverName)
 	}

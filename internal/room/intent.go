@@ -3,6 +3,7 @@ package room
 import (
 	"maps"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -15,7 +16,11 @@ import (
 
 // BuildLevelChange returns the content and the intent of power levels that give userID level in the resolved state.
 func (g *Graph) BuildLevelChange(userID string, level int64) *pb.Event {
-	return buildLevelChange(g.GetPowerLevels(), userID, level)
+	content := g.GetPowerLevels()
+	if previousLevel, isListed := content.Users[userID]; isListed && len(content.Users) > limits.MaxPowerLevelCount {
+		content.Users = map[string]int64{userID: previousLevel} // See checkRepeatedLevels.
+	}
+	return buildLevelChange(content, userID, level)
 }
 
 // buildLevelChange sets the level of userID in content, and returns it as an event with the matching intent. It
@@ -41,12 +46,14 @@ func getLevelIntent(previousLevel, nextLevel int64) pb.Intent {
 	}
 }
 
-// checkIntent compares the intent of checked with the change that it makes to auth, its auth events.
-func (g *Graph) checkIntent(checked *action, auth authEvents) error {
+// checkIntent compares the intent of checked with the change that it makes to auth, its auth events in state.
+func (g *Graph) checkIntent(checked *action, auth authEvents, state stateSet) error {
 	var expected pb.Intent
 	switch {
 	case g.skipsIntents:
 		return nil
+	case checked.kind == kindPowerLevels && g.isVersion3(state):
+		return g.checkRepeatedLevels(checked, state)
 	case checked.kind == kindPowerLevels:
 		return checkLevelIntent(checked, g.readPowerLevels(auth[authPowerLevels]))
 	case !checked.isKickOrUnban():

@@ -83,7 +83,7 @@ func TestStateResolutionIgnoresIntents(t *testing.T) {
 
 func TestBuiltLevelChangeIsAccepted(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		g := drawGenerator(t)
+		g := drawUpgradingGenerator(t)
 		for range 40 {
 			if body := g.generateBody(g.current); body.GetPowerLevels() != nil && g.Authorize(body) == nil {
 				g.send(body)
@@ -137,6 +137,7 @@ func (r *proofReplay) collectAuthority(checked *event.Event) (authority Authorit
 // any prefix of it must be able to apply each later ban, kick and removal.
 func checkProofCompleteness(t *rapid.T) {
 	g := newGenerator(t, rapid.Uint64().Draw(t, "seed"), 1, 1)
+	g.upgradeInterval = rapid.SampledFrom([]int{0, 2, 200}).Draw(t, "upgradeInterval")
 	prefixLength, isExclusion := len(g.events), map[event.ID]bool{}
 	for range 400 {
 		if body := g.generateBody(g.current); g.Authorize(body) == nil {

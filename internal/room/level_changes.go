@@ -15,6 +15,8 @@ type levelChangeIndex uint32
 type levelChange struct {
 	previousLevel, nextLevel int64
 	event                    nodeIndex
+	// user is the member key of the user whose level changed.
+	user keyIndex
 	// hash covers the user and the direction. previous is the last earlier change with that hash.
 	hash     uint32
 	previous levelChangeIndex
@@ -38,20 +40,16 @@ func (g *Graph) linkLevelChange(root levelChangeIndex, userID string, isPromotio
 	return linked
 }
 
-// indexLevelChange sets lastLevelChange of the accepted power levels at index, whose intent names userID.
-func (g *Graph) indexLevelChange(index nodeIndex, userID string) {
-	replaced := g.nodes.At(index).auth[authPowerLevels]
+// indexLevelChange sets lastLevelChange of the accepted power levels at index, whose intent names userID. replaced
+// is the auth event that has that user's previous level.
+func (g *Graph) indexLevelChange(index, replaced nodeIndex, userID string) {
 	root := g.nodes.At(replaced).lastLevelChange
-	if previousLevel, nextLevel := g.readLevelChange(index, userID); userID != "" && previousLevel != nextLevel {
+	if previousLevel, nextLevel := g.readUserLevel(replaced, userID), g.readUserLevel(index, userID); userID != "" && previousLevel != nextLevel {
 		change := g.linkLevelChange(root, userID, previousLevel < nextLevel)
-		change.event, change.previousLevel, change.nextLevel = index, previousLevel, nextLevel
+		change.event, change.user, change.previousLevel, change.nextLevel = index, g.internKey(userID), previousLevel, nextLevel
 		root = g.levelChanges.Append(change) + 1
 	}
 	g.nodes.At(index).lastLevelChange = root
-}
-
-func (g *Graph) readLevelChange(index nodeIndex, userID string) (previousLevel, nextLevel int64) {
-	return g.readUserLevel(g.nodes.At(index).auth[authPowerLevels], userID), g.readUserLevel(index, userID)
 }
 
 // findPromotion returns the last promotion of userID up to the power levels at index, or noNode.
@@ -69,7 +67,7 @@ func (g *Graph) findLevelChange(index nodeIndex, userID string, isPromotion bool
 	for next := g.linkLevelChange(g.nodes.At(index).lastLevelChange, userID, isPromotion).previous; next != 0; g.countStep() {
 		change := g.levelChanges.At(next - 1)
 		// The second check excludes a collision of hashes.
-		if isMatch(change.previousLevel, change.nextLevel) && isMatch(g.readLevelChange(change.event, userID)) {
+		if isMatch(change.previousLevel, change.nextLevel) && g.getKeyName(change.user) == userID {
 			return change.event
 		}
 		next = change.previous

@@ -16,6 +16,7 @@ const (
 	TypeMember      = "m.room.member"
 	TypeName        = "m.room.name"
 	TypeCallRemoval = "m.rtc.removal"
+	TypeUpgrade     = "m.room.upgrade"
 )
 
 const (
@@ -63,6 +64,7 @@ const (
 	kindMember                       // the reason as a string, or no content
 	kindCallRemoval                  // *callRemoval
 	kindGeneric                      // a string: the room name
+	kindUpgrade                      // no content
 	kindRejected                     // only the ID, the state, the depth and the parents are set
 )
 
@@ -74,6 +76,9 @@ const (
 	authJoinRules
 	authSender
 	authTarget
+	// In version 3, authPowerLevels has the sender's level, and authTargetLevel that of a target whose rank is checked.
+	// No such event reads the join rules.
+	authTargetLevel = authJoinRules
 )
 
 // node is what the graph retains of an event: 96 bytes with no pointer.
@@ -154,6 +159,8 @@ func describeBody(body *pb.Event) action {
 		described.intentUserID = string(body.IntentUserId)
 	case *pb.Event_JoinRules:
 		described.kind, described.keyName, described.content = kindJoinRules, TypeJoinRules, content.JoinRules.GetJoinRule()
+	case *pb.Event_RoomUpgrade:
+		described.kind, described.keyName = kindUpgrade, TypeUpgrade
 	case *pb.Event_Name:
 		described.kind, described.keyName, described.content = kindGeneric, TypeName, content.Name.GetName()
 	case *pb.Event_Member:

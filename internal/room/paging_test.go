@@ -39,7 +39,7 @@ func enablePaging(graph *Graph, maxPageCount int) (*memoryPageFile, *paged.Cache
 
 func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		g := drawGenerator(t)
+		g := drawUpgradingGenerator(t)
 		pagedGraph := replayGraph(t, g.events)
 		file, cache := enablePaging(pagedGraph, rapid.SampledFrom([]int{0, 8, 1 << 20}).Draw(t, "maxPageCount"))
 		var yield func()

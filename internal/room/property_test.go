@@ -24,6 +24,8 @@ type generator struct {
 	users  []string
 	// window is how many of the latest events can be parents.
 	window, maxParentCount int
+	// upgradeInterval is the average number of bodies for each upgrade, or 0 for none.
+	upgradeInterval int
 }
 
 func newGenerator(t failer, seed uint64, window, maxParentCount int) *generator {
@@ -41,6 +43,13 @@ func drawGenerator(t *rapid.T) *generator {
 		rapid.SampledFrom([]int{3, 5, 8, 20, 1000}).Draw(t, "window"), rapid.IntRange(1, 4).Draw(t, "maxParentCount"))
 }
 
+// drawUpgradingGenerator returns a generator whose room stays at version 2, or is upgraded early or late.
+func drawUpgradingGenerator(t *rapid.T) *generator {
+	g := drawGenerator(t)
+	g.upgradeInterval = rapid.SampledFrom([]int{0, 2, 40}).Draw(t, "upgradeInterval")
+	return g
+}
+
 func pick[Element any](random *rand.Rand, elements ...Element) Element {
 	return elements[random.IntN(len(elements))]
 }
@@ -48,6 +57,9 @@ func pick[Element any](random *rand.Rand, elements ...Element) Element {
 // generateBody returns a body for the parents whose state is given.
 func (g *generator) generateBody(state stateSet) *pb.Event {
 	sender, target := pick(g.random, g.users...), pick(g.random, g.users...)
+	if g.upgradeInterval > 0 && g.random.IntN(g.upgradeInterval) == 0 && !g.isVersion3(state) {
+		return NewUpgradeBody(sender)
+	}
 	levels := map[string]int64{}
 	for _, userID := range g.users[1:] {
 		levels[userID] = pick[int64](g.random, 0, 50, 50, 100)
@@ -66,7 +78,11 @@ func (g *generator) generateBody(state stateSet) *pb.Event {
 func (g *generator) generateIntent(body *pb.Event, target string, state stateSet) *pb.Event {
 	if levels := body.GetPowerLevels(); levels != nil {
 		sender := body.Sender
-		body = buildLevelChange(cmp.Or(g.readPowerLevels(g.lookup(state, powerLevelsKey)), &pb.PowerLevels{}), target, levels.Users[target])
+		previous := cmp.Or(g.readPowerLevels(g.lookup(state, powerLevelsKey)), &pb.PowerLevels{})
+		if g.isVersion3(state) {
+			previous = g.collectPowerLevels(state)
+		}
+		body = buildLevelChange(previous, target, levels.Users[target])
 		body.Sender = sender
 		switch changed := (powerLevels{content: body.GetPowerLevels()}); g.random.IntN(16) {
 		case 0:
@@ -159,7 +175,7 @@ func TestWideGraphAgreesWithReference(t *testing.T) {
 
 func TestDeliveryOrderDoesNotMatter(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		g := drawGenerator(t)
+		g := drawUpgradingGenerator(t)
 		for range 60 {
 			g.addEvent(g.generateEvent())
 		}
@@ -202,7 +218,7 @@ func TestDeliveryOrderDoesNotMatter(t *testing.T) {
 
 func TestLoadAgreesWithIncrementalResolution(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		g := drawGenerator(t)
+		g := drawUpgradingGenerator(t)
 		for range 60 {
 			g.addEvent(g.generateEvent())
 		}
@@ -234,7 +250,7 @@ func (g *generator) checkAuthorizedEvents(eventCount int) {
 
 func TestAuthorizedEventIsAccepted(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		drawGenerator(t).checkAuthorizedEvents(rapid.SampledFrom([]int{10, 40, 160}).Draw(t, "eventCount"))
+		drawUpgradingGenerator(t).checkAuthorizedEvents(rapid.SampledFrom([]int{10, 40, 160}).Draw(t, "eventCount"))
 	})
 }
 

@@ -9,11 +9,21 @@ import (
 
 // resolveEvents returns the resolution of the states after events. The caller owns the result.
 func (g *Graph) resolveEvents(events []nodeIndex) stateSet {
+	state, dropped := g.resolveWithDropped(events)
+	g.sets.release(dropped)
+	return state
+}
+
+// resolveWithDropped is resolveEvents, and also returns the value for lineage.dropped. The caller owns both.
+func (g *Graph) resolveWithDropped(events []nodeIndex) (state, dropped stateSet) {
+	if g.followsVersion3(events) {
+		return g.resolveRevocations(events)
+	}
 	states := make([]stateSet, 0, limits.MaxControlParentCount)
 	for _, index := range events {
 		states = append(states, g.nodes.At(index).state)
 	}
-	return g.resolveStates(states)
+	return g.resolveStates(states), 0
 }
 
 // resolveStates is state resolution v2.1. It starts from the union of the frozen states and removes the conflicted
@@ -109,7 +119,7 @@ func (g *Graph) replayEvents(events []nodeIndex) map[keyIndex]nodeIndex {
 			// An event is known to be valid under its own auth events.
 			if auth != replayed.auth {
 				checked.content = g.readAuthContent(index)
-				if g.checkRules(&checked, auth) != nil {
+				if g.checkRules(&checked, auth, false) != nil {
 					continue
 				}
 			}

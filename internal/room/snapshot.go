@@ -17,7 +17,7 @@ import (
 // The encoding has little-endian words of 32 bits:
 //
 //	header      snapshotVersion, the number of nodes
-//	each node   the event ID, the state, 1 if it is rejected, the auth events
+//	each node   the event ID, the state, twice the dropped set plus 1 if it is rejected, the auth events
 //	each block  its words
 
 const (
@@ -72,11 +72,14 @@ func (s *SnapshotEncoder) EncodeChunk(sizeLimit int) (chunk []byte, isLast bool)
 		chunk = appendWords(chunk, snapshotVersion, uint32(s.nodeCount))
 	}
 	for ; s.nextNode < s.nodeCount && len(chunk) < sizeLimit; s.nextNode++ {
-		source, rejectedFlag := s.graph.nodes.At(s.nextNode), uint32(0)
-		if source.kind == kindRejected {
-			rejectedFlag = 1
+		source, flags := s.graph.nodes.At(s.nextNode), uint32(0)
+		if s.nextNode < s.graph.lineages.Len() {
+			flags = uint32(s.graph.lineages.At(s.nextNode).dropped) << 1
 		}
-		chunk = appendWords(append(chunk, source.id[:]...), uint32(source.state), rejectedFlag)
+		if source.kind == kindRejected {
+			flags++
+		}
+		chunk = appendWords(append(chunk, source.id[:]...), uint32(source.state), flags)
 		chunk = appendWords(chunk, source.auth[:]...)
 	}
 	for ; s.nextBlock < s.blockCount && len(chunk) < sizeLimit; s.nextBlock++ {
@@ -109,7 +112,8 @@ func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *even
 	for encoded := range slices.Chunk(body[:nodesSize], snapshotNodeSize) {
 		id, result := decodeNode(encoded)
 		found := findEvent(id)
-		isRestored := found != nil && g.restoreNode(found, result) && g.validateState(result.state, maxHeight, 0, positions)
+		isRestored := found != nil && g.restoreNode(found, result) && g.validateState(result.state, maxHeight, 0, positions) &&
+			g.validateState(result.dropped, maxHeight, 0, positions)
 		if !isRestored {
 			g.ReleasePages()
 			return nil, fmt.Errorf("%w: event %s is absent or inconsistent", errMalformedSnapshot, id)
@@ -127,7 +131,7 @@ func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *even
 func decodeNode(encoded []byte) (id event.ID, result outcome) {
 	var fields [2]uint32
 	readWords(readWords(encoded[len(id):], fields[:]), result.auth[:])
-	result.state, result.isRejected = stateSet(fields[0]), fields[1] != 0
+	result.state, result.dropped, result.isRejected = stateSet(fields[0]), stateSet(fields[1]>>1), fields[1]&1 != 0
 	return event.ID(encoded), result
 }
 
@@ -139,7 +143,11 @@ func (g *Graph) restoreNode(restored *event.Event, result outcome) bool {
 	}
 	described := describeBody(restored.Body)
 	described.followsCreate = isCreateOnly(parents)
-	for role, key := range selectAuthKeys(&described, g.findKey(described.sender), g.findKey(described.keyName)) {
+	keys := selectAuthKeys(&described, g.findKey(described.sender), g.findKey(described.keyName))
+	if described.hasRankedTarget() && g.followsVersion3(parents) {
+		keys[authTargetLevel] = powerLevelsKey
+	}
+	for role, key := range keys {
 		if auth := result.auth[role]; auth != noNode && (auth >= g.nodes.Len() || key == noKey || g.nodes.At(auth).key != key) {
 			return false
 		}
@@ -161,7 +169,7 @@ func (g *Graph) validateState(set stateSet, heightLimit int, offset nodeIndex, p
 		return true
 	}
 	blockIndex, height := set&blockMask-1, set.getHeight()
-	if set.isMutable() || height > heightLimit || blockIndex >= g.sets.blocks.Len() {
+	if set.isMutable() || height > heightLimit || int(blockIndex) >= len(positions) {
 		return false
 	}
 	if positions[blockIndex].set != 0 {

@@ -46,7 +46,7 @@ func expectEqualGraphs(t failer, actual, expected *Graph) {
 
 func TestRestoredGraphEqualsTheOriginalAndGrowsAlike(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		g := drawGenerator(t)
+		g := drawUpgradingGenerator(t)
 		restored := replayGraph(t, g.events)
 		for range 3 {
 			for range 20 {

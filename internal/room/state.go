@@ -29,6 +29,9 @@ func (g *Graph) GetJoinRule() pb.JoinRule {
 
 // GetPowerLevels returns a copy of the power levels, which is empty when the room has none.
 func (g *Graph) GetPowerLevels() *pb.PowerLevels {
+	if g.isVersion3(g.current) {
+		return g.collectPowerLevels(g.current)
+	}
 	return cmp.Or(g.readPowerLevels(g.keys.At(powerLevelsKey).current), &pb.PowerLevels{})
 }
 
@@ -86,7 +89,7 @@ func (g *Graph) findCurrent(keyName string) nodeIndex { return g.keys.At(g.findK
 
 // replaceCurrent takes ownership of state as the resolved state, and returns the changes.
 func (g *Graph) replaceCurrent(state stateSet) []Change {
-	changes := changeList{localServer: g.LocalServer}
+	changes, isVersion3 := changeList{localServer: g.LocalServer}, g.isVersion3(state)
 	g.sets.visitDifference(g.current, state, 0, func(index nodeIndex) {
 		g.countStep()
 		keyIndex := g.nodes.At(index).key
@@ -97,6 +100,9 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 			return // The other event of this key was visited first.
 		}
 		key.current = current
+		if !isVersion3 {
+			g.recordDisplaced(previous, current)
+		}
 		g.countEvent(previous, -1)
 		g.countEvent(current, +1)
 		change := Change{Type: g.copyKeyName(keyIndex), Previous: g.nodes.At(previous).getMembership(), Current: g.nodes.At(current).getMembership()}

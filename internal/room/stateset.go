@@ -1,6 +1,7 @@
 package room
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/rollcall/rollcall/internal/limits"
@@ -189,6 +190,25 @@ func (a *setArena) visitDifference(first, second stateSet, offset nodeIndex, vis
 			a.visitDifference(stateSet(word), stateSet(secondBlock[i]), wordOffset, visit)
 		}
 	}
+}
+
+// findFirstDifference returns the least index that exactly one of two sets holds, plus offset, or math.MaxUint32.
+func (a *setArena) findFirstDifference(first, second stateSet, offset nodeIndex) nodeIndex {
+	height := max(first.getHeight(), second.getHeight())
+	firstBlock, secondBlock := a.loadBlock(first, height), a.loadBlock(second, height)
+	for i, word := range firstBlock {
+		wordOffset := offset + nodeIndex(i)*getSpan(height)
+		if word == secondBlock[i] {
+			continue
+		}
+		if height == 0 {
+			return wordOffset + nodeIndex(bits.TrailingZeros32(word^secondBlock[i]))
+		}
+		if found := a.findFirstDifference(stateSet(word), stateSet(secondBlock[i]), wordOffset); found != math.MaxUint32 {
+			return found
+		}
+	}
+	return math.MaxUint32
 }
 
 func visitBits(word uint32, offset nodeIndex, visit func(nodeIndex)) {

@@ -198,6 +198,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Handler:           r,
 		InstanceID:        instanceID,
 		ConfirmLeadership: confirmLeadership,
+		HasOlderNodes:     func() bool { return s.hasOlderNodes(r) },
 		Logger:            s.Logger,
 		Registerer:        r.registry,
 	})

@@ -66,7 +66,7 @@ func (b *Batch) PutDeletion(roomID string, position *stream.Position) {
 	room := HashRoomID(roomID)
 	b.PutPosition(room, position)
 	b.putMessage(encodeStreamKey(prefixDeletion, room, position.Stream), position.Deletion.Encode(roomID))
-	b.putRow([]byte(formatVersionKey), []byte(strconv.Itoa(deletionsFormatVersion)))
+	b.raiseFormat(deletionsFormatVersion)
 }
 
 // ScanDeletions visits the Deletion of every stream.

@@ -14,6 +14,8 @@ const (
 	FormatVersion = 3
 	// deletionsFormatVersion marks a store from its first deleted event on. A build without deletions would misread its streams.
 	deletionsFormatVersion = 4
+	// latestRoomsFormatVersion marks a store from its first event of event.LatestRoomVersion on, which earlier builds cannot decode.
+	latestRoomsFormatVersion = 5
 )
 
 // ErrUnsupportedFormat means that the store has another format version. Its rows are unchanged.
@@ -40,8 +42,8 @@ func (s *Store) checkFormat() error {
 		return fmt.Errorf("format version %.40q is not a number", value)
 	}
 	switch {
-	case version > deletionsFormatVersion:
-		return fmt.Errorf("%w: a newer version of rollcall wrote format version %d, and this build reads up to %d", ErrUnsupportedFormat, version, deletionsFormatVersion)
+	case version > latestRoomsFormatVersion:
+		return fmt.Errorf("%w: a newer version of rollcall wrote format version %d, and this build reads up to %d", ErrUnsupportedFormat, version, latestRoomsFormatVersion)
 	case version < FormatVersion:
 		return fmt.Errorf("%w: a development build wrote format version %d, and this build reads %d; start the first release on it once to migrate it", ErrUnsupportedFormat, version, FormatVersion)
 	}
@@ -55,6 +57,26 @@ func (s *Store) writeFormat(needsRestore bool) error {
 		_ = b.batch.Set([]byte(needsRestoreKey), nil, nil)
 	}
 	return s.applyAndSync(b)
+}
+
+// HasLatestRooms reports whether the store has, or an open batch adds, an event of event.LatestRoomVersion. It is false after a read error.
+func (s *Store) HasLatestRooms() bool {
+	if !s.hasLatestRooms.Load() {
+		if value, _ := s.getRow([]byte(formatVersionKey)); string(value) == strconv.Itoa(latestRoomsFormatVersion) {
+			s.hasLatestRooms.Store(true)
+		}
+	}
+	return s.hasLatestRooms.Load()
+}
+
+// raiseFormat makes the store's format version at least version, which is above FormatVersion.
+func (b *Batch) raiseFormat(version int) {
+	if version == latestRoomsFormatVersion {
+		b.store.hasLatestRooms.Store(true)
+	} else if b.store.HasLatestRooms() {
+		return
+	}
+	b.putRow([]byte(formatVersionKey), []byte(strconv.Itoa(version)))
 }
 
 // RequireRestore marks the database as one that may lack acknowledged writes. It sets NeedsRestore, and records the

@@ -68,6 +68,8 @@ type Store struct {
 	// overlay is nil unless the store is the result of NewOverlay.
 	overlay *Overlay
 	watch   atomic.Pointer[RoomWatch]
+	// hasLatestRooms caches a true result of HasLatestRooms.
+	hasLatestRooms atomic.Bool
 	// iterators is nil outside a RoomReader.
 	iterators map[byte]*rowIterator
 
@@ -159,10 +161,11 @@ func openDatabase(options Options, mustBeNew bool) (*Store, error) {
 // cannot fail: Pebble returns errors only for indexed batches.
 type Batch struct {
 	batch *pebble.Batch
+	store *Store
 }
 
 // NewBatch returns an empty batch.
-func (s *Store) NewBatch() *Batch { return &Batch{batch: s.db.NewBatch()} }
+func (s *Store) NewBatch() *Batch { return &Batch{batch: s.db.NewBatch(), store: s} }
 
 // Apply makes batch visible to reads, but not durable, and consumes it.
 func (s *Store) Apply(batch *Batch) error {

@@ -358,6 +358,7 @@ type Event struct {
 	//	*Event_CallRemoval
 	//	*Event_CallEntry
 	//	*Event_CallLeave
+	//	*Event_RoomUpgrade
 	Content       isEvent_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -556,6 +557,15 @@ func (x *Event) GetCallLeave() *CallLeave {
 	return nil
 }
 
+func (x *Event) GetRoomUpgrade() *RoomUpgrade {
+	if x != nil {
+		if x, ok := x.Content.(*Event_RoomUpgrade); ok {
+			return x.RoomUpgrade
+		}
+	}
+	return nil
+}
+
 type isEvent_Content interface {
 	isEvent_Content()
 }
@@ -592,6 +602,10 @@ type Event_CallLeave struct {
 	CallLeave *CallLeave `protobuf:"bytes,23,opt,name=call_leave,json=callLeave,proto3,oneof"`
 }
 
+type Event_RoomUpgrade struct {
+	RoomUpgrade *RoomUpgrade `protobuf:"bytes,24,opt,name=room_upgrade,json=roomUpgrade,proto3,oneof"`
+}
+
 func (*Event_Create) isEvent_Content() {}
 
 func (*Event_PowerLevels) isEvent_Content() {}
@@ -608,10 +622,12 @@ func (*Event_CallEntry) isEvent_Content() {}
 
 func (*Event_CallLeave) isEvent_Content() {}
 
+func (*Event_RoomUpgrade) isEvent_Content() {}
+
 // RoomCreate is m.room.create. Its sender outranks every power level.
 type RoomCreate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of the auth rules: 2, or 1 in an older room, whose rules ignore intents.
+	// 3, or 2 while a server of the federation lacks that version. The rules of 1, in an older room, ignore intents.
 	RoomVersion uint32 `protobuf:"varint,1,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// Makes the event ID, and so the room ID, unique.
 	Nonce         []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -663,6 +679,53 @@ func (x *RoomCreate) GetNonce() []byte {
 	return nil
 }
 
+// RoomUpgrade moves a room from version 2 to the state resolution of version 3, and changes no value of its
+// state. A server writes it by itself, in the name of one of its joined users.
+type RoomUpgrade struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Always 3.
+	RoomVersion   uint32 `protobuf:"varint,1,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomUpgrade) Reset() {
+	*x = RoomUpgrade{}
+	mi := &file_rollcall_v1_event_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomUpgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomUpgrade) ProtoMessage() {}
+
+func (x *RoomUpgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_event_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomUpgrade.ProtoReflect.Descriptor instead.
+func (*RoomUpgrade) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RoomUpgrade) GetRoomVersion() uint32 {
+	if x != nil {
+		return x.RoomVersion
+	}
+	return 0
+}
+
 // PowerLevels is m.room.power_levels. An absent level has its Matrix default. From room version 2 on,
 // only `users` may be set.
 type PowerLevels struct {
@@ -681,7 +744,7 @@ type PowerLevels struct {
 
 func (x *PowerLevels) Reset() {
 	*x = PowerLevels{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[3]
+	mi := &file_rollcall_v1_event_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +756,7 @@ func (x *PowerLevels) String() string {
 func (*PowerLevels) ProtoMessage() {}
 
 func (x *PowerLevels) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[3]
+	mi := &file_rollcall_v1_event_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +769,7 @@ func (x *PowerLevels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PowerLevels.ProtoReflect.Descriptor instead.
 func (*PowerLevels) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{3}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PowerLevels) GetUsers() map[string]int64 {
@@ -768,7 +831,7 @@ type JoinRules struct {
 
 func (x *JoinRules) Reset() {
 	*x = JoinRules{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[4]
+	mi := &file_rollcall_v1_event_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +843,7 @@ func (x *JoinRules) String() string {
 func (*JoinRules) ProtoMessage() {}
 
 func (x *JoinRules) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[4]
+	mi := &file_rollcall_v1_event_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +856,7 @@ func (x *JoinRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRules.ProtoReflect.Descriptor instead.
 func (*JoinRules) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JoinRules) GetJoinRule() JoinRule {
@@ -815,7 +878,7 @@ type RoomMember struct {
 
 func (x *RoomMember) Reset() {
 	*x = RoomMember{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[5]
+	mi := &file_rollcall_v1_event_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +890,7 @@ func (x *RoomMember) String() string {
 func (*RoomMember) ProtoMessage() {}
 
 func (x *RoomMember) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[5]
+	mi := &file_rollcall_v1_event_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +903,7 @@ func (x *RoomMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomMember.ProtoReflect.Descriptor instead.
 func (*RoomMember) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RoomMember) GetUserId() string {
@@ -874,7 +937,7 @@ type RoomName struct {
 
 func (x *RoomName) Reset() {
 	*x = RoomName{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[6]
+	mi := &file_rollcall_v1_event_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +949,7 @@ func (x *RoomName) String() string {
 func (*RoomName) ProtoMessage() {}
 
 func (x *RoomName) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[6]
+	mi := &file_rollcall_v1_event_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +962,7 @@ func (x *RoomName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomName.ProtoReflect.Descriptor instead.
 func (*RoomName) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RoomName) GetName() string {
@@ -926,7 +989,7 @@ type CallRemoval struct {
 
 func (x *CallRemoval) Reset() {
 	*x = CallRemoval{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[7]
+	mi := &file_rollcall_v1_event_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1001,7 @@ func (x *CallRemoval) String() string {
 func (*CallRemoval) ProtoMessage() {}
 
 func (x *CallRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[7]
+	mi := &file_rollcall_v1_event_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1014,7 @@ func (x *CallRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRemoval.ProtoReflect.Descriptor instead.
 func (*CallRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CallRemoval) GetUserId() string {
@@ -991,7 +1054,7 @@ type CallEntry struct {
 
 func (x *CallEntry) Reset() {
 	*x = CallEntry{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[8]
+	mi := &file_rollcall_v1_event_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1066,7 @@ func (x *CallEntry) String() string {
 func (*CallEntry) ProtoMessage() {}
 
 func (x *CallEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[8]
+	mi := &file_rollcall_v1_event_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1079,7 @@ func (x *CallEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallEntry.ProtoReflect.Descriptor instead.
 func (*CallEntry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CallEntry) GetDeviceId() string {
@@ -1095,7 +1158,7 @@ type CallLeave struct {
 
 func (x *CallLeave) Reset() {
 	*x = CallLeave{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[9]
+	mi := &file_rollcall_v1_event_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1170,7 @@ func (x *CallLeave) String() string {
 func (*CallLeave) ProtoMessage() {}
 
 func (x *CallLeave) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[9]
+	mi := &file_rollcall_v1_event_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1183,7 @@ func (x *CallLeave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallLeave.ProtoReflect.Descriptor instead.
 func (*CallLeave) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CallLeave) GetDeviceId() string {
@@ -1151,7 +1214,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x17rollcall/v1/event.proto\x12\vrollcall.v1\"?\n" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xdd\x06\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x9c\a\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1176,12 +1239,15 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\n" +
 	"call_entry\x18\x16 \x01(\v2\x16.rollcall.v1.CallEntryH\x00R\tcallEntry\x127\n" +
 	"\n" +
-	"call_leave\x18\x17 \x01(\v2\x16.rollcall.v1.CallLeaveH\x00R\tcallLeaveB\t\n" +
+	"call_leave\x18\x17 \x01(\v2\x16.rollcall.v1.CallLeaveH\x00R\tcallLeave\x12=\n" +
+	"\froom_upgrade\x18\x18 \x01(\v2\x18.rollcall.v1.RoomUpgradeH\x00R\vroomUpgradeB\t\n" +
 	"\acontent\"E\n" +
 	"\n" +
 	"RoomCreate\x12!\n" +
 	"\froom_version\x18\x01 \x01(\rR\vroomVersion\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"\xdc\x03\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"0\n" +
+	"\vRoomUpgrade\x12!\n" +
+	"\froom_version\x18\x01 \x01(\rR\vroomVersion\"\xdc\x03\n" +
 	"\vPowerLevels\x129\n" +
 	"\x05users\x18\x01 \x03(\v2#.rollcall.v1.PowerLevels.UsersEntryR\x05users\x12(\n" +
 	"\rusers_default\x18\x02 \x01(\x03H\x00R\fusersDefault\x88\x01\x01\x12<\n" +
@@ -1274,7 +1340,7 @@ func file_rollcall_v1_event_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rollcall_v1_event_proto_goTypes = []any{
 	(Intent)(0),         // 0: rollcall.v1.Intent
 	(JoinRule)(0),       // 1: rollcall.v1.JoinRule
@@ -1283,36 +1349,38 @@ var file_rollcall_v1_event_proto_goTypes = []any{
 	(*SignedEvent)(nil), // 4: rollcall.v1.SignedEvent
 	(*Event)(nil),       // 5: rollcall.v1.Event
 	(*RoomCreate)(nil),  // 6: rollcall.v1.RoomCreate
-	(*PowerLevels)(nil), // 7: rollcall.v1.PowerLevels
-	(*JoinRules)(nil),   // 8: rollcall.v1.JoinRules
-	(*RoomMember)(nil),  // 9: rollcall.v1.RoomMember
-	(*RoomName)(nil),    // 10: rollcall.v1.RoomName
-	(*CallRemoval)(nil), // 11: rollcall.v1.CallRemoval
-	(*CallEntry)(nil),   // 12: rollcall.v1.CallEntry
-	(*CallLeave)(nil),   // 13: rollcall.v1.CallLeave
-	nil,                 // 14: rollcall.v1.PowerLevels.UsersEntry
-	nil,                 // 15: rollcall.v1.PowerLevels.EventsEntry
+	(*RoomUpgrade)(nil), // 7: rollcall.v1.RoomUpgrade
+	(*PowerLevels)(nil), // 8: rollcall.v1.PowerLevels
+	(*JoinRules)(nil),   // 9: rollcall.v1.JoinRules
+	(*RoomMember)(nil),  // 10: rollcall.v1.RoomMember
+	(*RoomName)(nil),    // 11: rollcall.v1.RoomName
+	(*CallRemoval)(nil), // 12: rollcall.v1.CallRemoval
+	(*CallEntry)(nil),   // 13: rollcall.v1.CallEntry
+	(*CallLeave)(nil),   // 14: rollcall.v1.CallLeave
+	nil,                 // 15: rollcall.v1.PowerLevels.UsersEntry
+	nil,                 // 16: rollcall.v1.PowerLevels.EventsEntry
 }
 var file_rollcall_v1_event_proto_depIdxs = []int32{
 	0,  // 0: rollcall.v1.Event.intent:type_name -> rollcall.v1.Intent
 	6,  // 1: rollcall.v1.Event.create:type_name -> rollcall.v1.RoomCreate
-	7,  // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
-	8,  // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
-	9,  // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
-	10, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
-	11, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
-	12, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
-	13, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
-	14, // 9: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
-	15, // 10: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
-	1,  // 11: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
-	2,  // 12: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
-	3,  // 13: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
+	9,  // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
+	10, // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
+	11, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
+	12, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
+	13, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
+	14, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
+	7,  // 9: rollcall.v1.Event.room_upgrade:type_name -> rollcall.v1.RoomUpgrade
+	15, // 10: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
+	16, // 11: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
+	1,  // 12: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
+	2,  // 13: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
+	3,  // 14: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_event_proto_init() }
@@ -1329,15 +1397,16 @@ func file_rollcall_v1_event_proto_init() {
 		(*Event_CallRemoval)(nil),
 		(*Event_CallEntry)(nil),
 		(*Event_CallLeave)(nil),
+		(*Event_RoomUpgrade)(nil),
 	}
-	file_rollcall_v1_event_proto_msgTypes[3].OneofWrappers = []any{}
+	file_rollcall_v1_event_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_event_proto_rawDesc), len(file_rollcall_v1_event_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

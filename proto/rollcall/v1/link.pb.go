@@ -109,7 +109,11 @@ type LinkHello struct {
 	// The writer is the leader of several nodes, so another may take over within seconds when it falls silent.
 	HasOtherNodes bool `protobuf:"varint,17,opt,name=has_other_nodes,json=hasOtherNodes,proto3" json:"has_other_nodes,omitempty"`
 	// The writer's wall clock. It only confirms the reader's own, before stays expire.
-	WallTimeMs    int64 `protobuf:"varint,20,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
+	WallTimeMs int64 `protobuf:"varint,20,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
+	// The latest room version that the writer's release supports. Zero means 2.
+	RoomVersion uint32 `protobuf:"varint,30,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
+	// Another node of the writer's server may lack `room_version`.
+	HasOlderNodes bool `protobuf:"varint,31,opt,name=has_older_nodes,json=hasOlderNodes,proto3" json:"has_older_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +272,20 @@ func (x *LinkHello) GetWallTimeMs() int64 {
 		return x.WallTimeMs
 	}
 	return 0
+}
+
+func (x *LinkHello) GetRoomVersion() uint32 {
+	if x != nil {
+		return x.RoomVersion
+	}
+	return 0
+}
+
+func (x *LinkHello) GetHasOlderNodes() bool {
+	if x != nil {
+		return x.HasOlderNodes
+	}
+	return false
 }
 
 // LinkInstanceChange says that one instance of a server replaced the open link of another.
@@ -578,7 +596,7 @@ var File_rollcall_v1_link_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xab\x05\n" +
+	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xf6\x05\n" +
 	"\tLinkHello\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x1b\n" +
@@ -604,7 +622,9 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\x0fduplicate_proof\x18\x10 \x01(\fR\x0eduplicateProof\x12&\n" +
 	"\x0fhas_other_nodes\x18\x11 \x01(\bR\rhasOtherNodes\x12 \n" +
 	"\fwall_time_ms\x18\x14 \x01(\x03R\n" +
-	"wallTimeMs\"X\n" +
+	"wallTimeMs\x12!\n" +
+	"\froom_version\x18\x1e \x01(\rR\vroomVersion\x12&\n" +
+	"\x0fhas_older_nodes\x18\x1f \x01(\bR\rhasOlderNodes\"X\n" +
 	"\x12LinkInstanceChange\x12\x1f\n" +
 	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
 	"replacedId\x12!\n" +

@@ -251,8 +251,10 @@ type NodeReport struct {
 	DeviceUrl string `protobuf:"bytes,13,opt,name=device_url,json=deviceUrl,proto3" json:"device_url,omitempty"`
 	// The node has followed a leader since its start.
 	HasHeardLeader bool `protobuf:"varint,14,opt,name=has_heard_leader,json=hasHeardLeader,proto3" json:"has_heard_leader,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest room version that the node's release supports. Zero means 2.
+	RoomVersion   uint32 `protobuf:"varint,30,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -381,6 +383,13 @@ func (x *NodeReport) GetHasHeardLeader() bool {
 		return x.HasHeardLeader
 	}
 	return false
+}
+
+func (x *NodeReport) GetRoomVersion() uint32 {
+	if x != nil {
+		return x.RoomVersion
+	}
+	return 0
 }
 
 // NodeState is what a node stores of itself.
@@ -824,7 +833,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x84\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa7\x04\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -845,7 +854,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"has_leader\x18\f \x01(\bR\thasLeader\x12\x1d\n" +
 	"\n" +
 	"device_url\x18\r \x01(\tR\tdeviceUrl\x12(\n" +
-	"\x10has_heard_leader\x18\x0e \x01(\bR\x0ehasHeardLeader\"\xbe\x02\n" +
+	"\x10has_heard_leader\x18\x0e \x01(\bR\x0ehasHeardLeader\x12!\n" +
+	"\froom_version\x18\x1e \x01(\rR\vroomVersion\"\xbe\x02\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/event.proto.
  */
 export const file_rollcall_v1_event: GenFile = /*@__PURE__*/
-  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiLgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwihAUKBUV2ZW50Eg8KB3Jvb21faWQYASABKAkSDgoGb3JpZ2luGAIgASgJEg4KBmtleV9pZBgDIAEoBxITCgtpbmNhcm5hdGlvbhgEIAEoDBIQCghzZXF1ZW5jZRgFIAEoBBIWCg5wcmV2aW91c19ldmVudBgGIAEoDBIXCg9jb250cm9sX3BhcmVudHMYByADKAwSDgoGc2VuZGVyGAggASgJEhUKDWNyZWF0ZWRfYXRfbXMYCSABKAMSIwoGaW50ZW50GAogASgOMhMucm9sbGNhbGwudjEuSW50ZW50EhYKDmludGVudF91c2VyX2lkGAsgASgMEhgKEGVyYXNlZF9iZWZvcmVfbXMYDyABKAMSKQoGY3JlYXRlGBAgASgLMhcucm9sbGNhbGwudjEuUm9vbUNyZWF0ZUgAEjAKDHBvd2VyX2xldmVscxgRIAEoCzIYLnJvbGxjYWxsLnYxLlBvd2VyTGV2ZWxzSAASLAoKam9pbl9ydWxlcxgSIAEoCzIWLnJvbGxjYWxsLnYxLkpvaW5SdWxlc0gAEikKBm1lbWJlchgTIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21NZW1iZXJIABIlCgRuYW1lGBQgASgLMhUucm9sbGNhbGwudjEuUm9vbU5hbWVIABIwCgxjYWxsX3JlbW92YWwYFSABKAsyGC5yb2xsY2FsbC52MS5DYWxsUmVtb3ZhbEgAEiwKCmNhbGxfZW50cnkYFiABKAsyFi5yb2xsY2FsbC52MS5DYWxsRW50cnlIABIsCgpjYWxsX2xlYXZlGBcgASgLMhYucm9sbGNhbGwudjEuQ2FsbExlYXZlSABCCQoHY29udGVudCIxCgpSb29tQ3JlYXRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDRINCgVub25jZRgCIAEoDCKGAwoLUG93ZXJMZXZlbHMSMgoFdXNlcnMYASADKAsyIy5yb2xsY2FsbC52MS5Qb3dlckxldmVscy5Vc2Vyc0VudHJ5EhoKDXVzZXJzX2RlZmF1bHQYAiABKANIAIgBARI0CgZldmVudHMYAyADKAsyJC5yb2xsY2FsbC52MS5Qb3dlckxldmVscy5FdmVudHNFbnRyeRIaCg1zdGF0ZV9kZWZhdWx0GAQgASgDSAGIAQESEwoGaW52aXRlGAUgASgDSAKIAQESEQoEa2ljaxgGIAEoA0gDiAEBEhAKA2JhbhgHIAEoA0gEiAEBGiwKClVzZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ARotCgtFdmVudHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBQhAKDl91c2Vyc19kZWZhdWx0QhAKDl9zdGF0ZV9kZWZhdWx0QgkKB19pbnZpdGVCBwoFX2tpY2tCBgoEX2JhbiI1CglKb2luUnVsZXMSKAoJam9pbl9ydWxlGAEgASgOMhUucm9sbGNhbGwudjEuSm9pblJ1bGUiXgoKUm9vbU1lbWJlchIPCgd1c2VyX2lkGAEgASgJEi8KCm1lbWJlcnNoaXAYAiABKA4yGy5yb2xsY2FsbC52MS5Sb29tTWVtYmVyc2hpcBIOCgZyZWFzb24YAyABKAkiGAoIUm9vbU5hbWUSDAoEbmFtZRgBIAEoCSI7CgtDYWxsUmVtb3ZhbBIPCgd1c2VyX2lkGAEgASgJEhsKE21lbWJlcnNoaXBfcHJlZml4ZXMYAiADKAYiywEKCUNhbGxFbnRyeRIRCglkZXZpY2VfaWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIUCgxpZGVudGl0eV9rZXkYAyABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAQgASgMEhEKCWlzX3NlbmRlchgFIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAYgASgMEhAKCHJldmlzaW9uGAcgASgEEhYKDmxlYXNlX2RlbGF5X21zGAggASgNEg4KBnR0bF9tcxgJIAEoDSJcCglDYWxsTGVhdmUSEQoJZGV2aWNlX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSKAoGcmVhc29uGAMgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24qagoGSW50ZW50EhYKEklOVEVOVF9VTlNQRUNJRklFRBAAEhIKDklOVEVOVF9QUk9NT1RFEAESEQoNSU5URU5UX0RFTU9URRACEhAKDElOVEVOVF9VTkJBThADEg8KC0lOVEVOVF9LSUNLEAQqUQoISm9pblJ1bGUSGQoVSk9JTl9SVUxFX1VOU1BFQ0lGSUVEEAASFAoQSk9JTl9SVUxFX1BVQkxJQxABEhQKEEpPSU5fUlVMRV9JTlZJVEUQAiqbAQoOUm9vbU1lbWJlcnNoaXASHwobUk9PTV9NRU1CRVJTSElQX1VOU1BFQ0lGSUVEEAASGgoWUk9PTV9NRU1CRVJTSElQX0lOVklURRABEhgKFFJPT01fTUVNQkVSU0hJUF9KT0lOEAISGQoVUk9PTV9NRU1CRVJTSElQX0xFQVZFEAMSFwoTUk9PTV9NRU1CRVJTSElQX0JBThAEKqYCCgtMZWF2ZVJlYXNvbhIcChhMRUFWRV9SRUFTT05fVU5TUEVDSUZJRUQQABIYChRMRUFWRV9SRUFTT05fSEFOR19VUBABEh4KGkxFQVZFX1JFQVNPTl9MRUFTRV9FWFBJUkVEEAISGQoVTEVBVkVfUkVBU09OX1JFUExBQ0VEEAMSIgoeTEVBVkVfUkVBU09OX1JFTU9WRURfRlJPTV9ST09NEAQSIgoeTEVBVkVfUkVBU09OX1JFTU9WRURfRlJPTV9DQUxMEAUSGwoXTEVBVkVfUkVBU09OX0NBTExfRU5ERUQQBhIfChtMRUFWRV9SRUFTT05fQUNDRVNTX1JFVk9LRUQQBxIeChpMRUFWRV9SRUFTT05fRU5UUllfRVhQSVJFRBAIYgZwcm90bzM");
+  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiLgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwitgUKBUV2ZW50Eg8KB3Jvb21faWQYASABKAkSDgoGb3JpZ2luGAIgASgJEg4KBmtleV9pZBgDIAEoBxITCgtpbmNhcm5hdGlvbhgEIAEoDBIQCghzZXF1ZW5jZRgFIAEoBBIWCg5wcmV2aW91c19ldmVudBgGIAEoDBIXCg9jb250cm9sX3BhcmVudHMYByADKAwSDgoGc2VuZGVyGAggASgJEhUKDWNyZWF0ZWRfYXRfbXMYCSABKAMSIwoGaW50ZW50GAogASgOMhMucm9sbGNhbGwudjEuSW50ZW50EhYKDmludGVudF91c2VyX2lkGAsgASgMEhgKEGVyYXNlZF9iZWZvcmVfbXMYDyABKAMSKQoGY3JlYXRlGBAgASgLMhcucm9sbGNhbGwudjEuUm9vbUNyZWF0ZUgAEjAKDHBvd2VyX2xldmVscxgRIAEoCzIYLnJvbGxjYWxsLnYxLlBvd2VyTGV2ZWxzSAASLAoKam9pbl9ydWxlcxgSIAEoCzIWLnJvbGxjYWxsLnYxLkpvaW5SdWxlc0gAEikKBm1lbWJlchgTIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21NZW1iZXJIABIlCgRuYW1lGBQgASgLMhUucm9sbGNhbGwudjEuUm9vbU5hbWVIABIwCgxjYWxsX3JlbW92YWwYFSABKAsyGC5yb2xsY2FsbC52MS5DYWxsUmVtb3ZhbEgAEiwKCmNhbGxfZW50cnkYFiABKAsyFi5yb2xsY2FsbC52MS5DYWxsRW50cnlIABIsCgpjYWxsX2xlYXZlGBcgASgLMhYucm9sbGNhbGwudjEuQ2FsbExlYXZlSAASMAoMcm9vbV91cGdyYWRlGBggASgLMhgucm9sbGNhbGwudjEuUm9vbVVwZ3JhZGVIAEIJCgdjb250ZW50IjEKClJvb21DcmVhdGUSFAoMcm9vbV92ZXJzaW9uGAEgASgNEg0KBW5vbmNlGAIgASgMIiMKC1Jvb21VcGdyYWRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDSKGAwoLUG93ZXJMZXZlbHMSMgoFdXNlcnMYASADKAsyIy5yb2xsY2FsbC52MS5Qb3dlckxldmVscy5Vc2Vyc0VudHJ5EhoKDXVzZXJzX2RlZmF1bHQYAiABKANIAIgBARI0CgZldmVudHMYAyADKAsyJC5yb2xsY2FsbC52MS5Qb3dlckxldmVscy5FdmVudHNFbnRyeRIaCg1zdGF0ZV9kZWZhdWx0GAQgASgDSAGIAQESEwoGaW52aXRlGAUgASgDSAKIAQESEQoEa2ljaxgGIAEoA0gDiAEBEhAKA2JhbhgHIAEoA0gEiAEBGiwKClVzZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ARotCgtFdmVudHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBQhAKDl91c2Vyc19kZWZhdWx0QhAKDl9zdGF0ZV9kZWZhdWx0QgkKB19pbnZpdGVCBwoFX2tpY2tCBgoEX2JhbiI1CglKb2luUnVsZXMSKAoJam9pbl9ydWxlGAEgASgOMhUucm9sbGNhbGwudjEuSm9pblJ1bGUiXgoKUm9vbU1lbWJlchIPCgd1c2VyX2lkGAEgASgJEi8KCm1lbWJlcnNoaXAYAiABKA4yGy5yb2xsY2FsbC52MS5Sb29tTWVtYmVyc2hpcBIOCgZyZWFzb24YAyABKAkiGAoIUm9vbU5hbWUSDAoEbmFtZRgBIAEoCSI7CgtDYWxsUmVtb3ZhbBIPCgd1c2VyX2lkGAEgASgJEhsKE21lbWJlcnNoaXBfcHJlZml4ZXMYAiADKAYiywEKCUNhbGxFbnRyeRIRCglkZXZpY2VfaWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIUCgxpZGVudGl0eV9rZXkYAyABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAQgASgMEhEKCWlzX3NlbmRlchgFIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAYgASgMEhAKCHJldmlzaW9uGAcgASgEEhYKDmxlYXNlX2RlbGF5X21zGAggASgNEg4KBnR0bF9tcxgJIAEoDSJcCglDYWxsTGVhdmUSEQoJZGV2aWNlX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSKAoGcmVhc29uGAMgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24qagoGSW50ZW50EhYKEklOVEVOVF9VTlNQRUNJRklFRBAAEhIKDklOVEVOVF9QUk9NT1RFEAESEQoNSU5URU5UX0RFTU9URRACEhAKDElOVEVOVF9VTkJBThADEg8KC0lOVEVOVF9LSUNLEAQqUQoISm9pblJ1bGUSGQoVSk9JTl9SVUxFX1VOU1BFQ0lGSUVEEAASFAoQSk9JTl9SVUxFX1BVQkxJQxABEhQKEEpPSU5fUlVMRV9JTlZJVEUQAiqbAQoOUm9vbU1lbWJlcnNoaXASHwobUk9PTV9NRU1CRVJTSElQX1VOU1BFQ0lGSUVEEAASGgoWUk9PTV9NRU1CRVJTSElQX0lOVklURRABEhgKFFJPT01fTUVNQkVSU0hJUF9KT0lOEAISGQoVUk9PTV9NRU1CRVJTSElQX0xFQVZFEAMSFwoTUk9PTV9NRU1CRVJTSElQX0JBThAEKqYCCgtMZWF2ZVJlYXNvbhIcChhMRUFWRV9SRUFTT05fVU5TUEVDSUZJRUQQABIYChRMRUFWRV9SRUFTT05fSEFOR19VUBABEh4KGkxFQVZFX1JFQVNPTl9MRUFTRV9FWFBJUkVEEAISGQoVTEVBVkVfUkVBU09OX1JFUExBQ0VEEAMSIgoeTEVBVkVfUkVBU09OX1JFTU9WRURfRlJPTV9ST09NEAQSIgoeTEVBVkVfUkVBU09OX1JFTU9WRURfRlJPTV9DQUxMEAUSGwoXTEVBVkVfUkVBU09OX0NBTExfRU5ERUQQBhIfChtMRUFWRV9SRUFTT05fQUNDRVNTX1JFVk9LRUQQBxIeChpMRUFWRV9SRUFTT05fRU5UUllfRVhQSVJFRBAIYgZwcm90bzM");
 
 /**
  * SignedEvent is the unit of storage and replication. Its ID is the SHA-256 of `body`.
@@ -186,6 +186,12 @@ export type Event = Message<"rollcall.v1.Event"> & {
      */
     value: CallLeave;
     case: "callLeave";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.RoomUpgrade room_upgrade = 24;
+     */
+    value: RoomUpgrade;
+    case: "roomUpgrade";
   } | { case: undefined; value?: undefined };
 };
 
@@ -203,7 +209,7 @@ export const EventSchema: GenMessage<Event> = /*@__PURE__*/
  */
 export type RoomCreate = Message<"rollcall.v1.RoomCreate"> & {
   /**
-   * The version of the auth rules: 2, or 1 in an older room, whose rules ignore intents.
+   * 3, or 2 while a server of the federation lacks that version. The rules of 1, in an older room, ignore intents.
    *
    * @generated from field: uint32 room_version = 1;
    */
@@ -223,6 +229,28 @@ export type RoomCreate = Message<"rollcall.v1.RoomCreate"> & {
  */
 export const RoomCreateSchema: GenMessage<RoomCreate> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_event, 2);
+
+/**
+ * RoomUpgrade moves a room from version 2 to the state resolution of version 3, and changes no value of its
+ * state. A server writes it by itself, in the name of one of its joined users.
+ *
+ * @generated from message rollcall.v1.RoomUpgrade
+ */
+export type RoomUpgrade = Message<"rollcall.v1.RoomUpgrade"> & {
+  /**
+   * Always 3.
+   *
+   * @generated from field: uint32 room_version = 1;
+   */
+  roomVersion: number;
+};
+
+/**
+ * Describes the message rollcall.v1.RoomUpgrade.
+ * Use `create(RoomUpgradeSchema)` to create a new message.
+ */
+export const RoomUpgradeSchema: GenMessage<RoomUpgrade> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_event, 3);
 
 /**
  * PowerLevels is m.room.power_levels. An absent level has its Matrix default. From room version 2 on,
@@ -274,7 +302,7 @@ export type PowerLevels = Message<"rollcall.v1.PowerLevels"> & {
  * Use `create(PowerLevelsSchema)` to create a new message.
  */
 export const PowerLevelsSchema: GenMessage<PowerLevels> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 3);
+  messageDesc(file_rollcall_v1_event, 4);
 
 /**
  * JoinRules is m.room.join_rules.
@@ -293,7 +321,7 @@ export type JoinRules = Message<"rollcall.v1.JoinRules"> & {
  * Use `create(JoinRulesSchema)` to create a new message.
  */
 export const JoinRulesSchema: GenMessage<JoinRules> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 4);
+  messageDesc(file_rollcall_v1_event, 5);
 
 /**
  * RoomMember is m.room.member. A kick or an unban is a LEAVE sent by another user.
@@ -322,7 +350,7 @@ export type RoomMember = Message<"rollcall.v1.RoomMember"> & {
  * Use `create(RoomMemberSchema)` to create a new message.
  */
 export const RoomMemberSchema: GenMessage<RoomMember> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 5);
+  messageDesc(file_rollcall_v1_event, 6);
 
 /**
  * RoomName is m.room.name.
@@ -341,7 +369,7 @@ export type RoomName = Message<"rollcall.v1.RoomName"> & {
  * Use `create(RoomNameSchema)` to create a new message.
  */
 export const RoomNameSchema: GenMessage<RoomName> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 6);
+  messageDesc(file_rollcall_v1_event, 7);
 
 /**
  * CallRemoval is m.rtc.removal, a control event by which a moderator ends memberships on any
@@ -373,7 +401,7 @@ export type CallRemoval = Message<"rollcall.v1.CallRemoval"> & {
  * Use `create(CallRemovalSchema)` to create a new message.
  */
 export const CallRemovalSchema: GenMessage<CallRemoval> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 7);
+  messageDesc(file_rollcall_v1_event, 8);
 
 /**
  * CallEntry is an m.rtc.member join (revision 0) or update. The sender is the device's user.
@@ -442,7 +470,7 @@ export type CallEntry = Message<"rollcall.v1.CallEntry"> & {
  * Use `create(CallEntrySchema)` to create a new message.
  */
 export const CallEntrySchema: GenMessage<CallEntry> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 8);
+  messageDesc(file_rollcall_v1_event, 9);
 
 /**
  * CallLeave is an m.rtc.member leave. It is final for the membership. It repeats the inputs of the
@@ -472,7 +500,7 @@ export type CallLeave = Message<"rollcall.v1.CallLeave"> & {
  * Use `create(CallLeaveSchema)` to create a new message.
  */
 export const CallLeaveSchema: GenMessage<CallLeave> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 9);
+  messageDesc(file_rollcall_v1_event, 10);
 
 /**
  * Intent states a change that an event's content does not show without the state that it replaces.

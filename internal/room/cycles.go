@@ -1,0 +1,80 @@
+package room
+
+import (
+	"cmp"
+	"slices"
+)
+
+// cycleSearch is Tarjan's search for the strongly connected components of the dependencies among undecided events.
+type cycleSearch struct {
+	*resolution
+	vertices map[nodeIndex]*cycleVertex
+	stack    []*cycleVertex
+	// victims has one event of each component that depends on no other.
+	victims []nodeIndex
+}
+
+type cycleVertex struct {
+	index          nodeIndex
+	order, lowLink int
+	isOnStack      bool
+	// isRevoker is set if a concurrent event of the same component waits for this one.
+	isRevoker bool
+	// isBlocked is set if the event waits for another component.
+	isBlocked bool
+}
+
+// breakCycles drops the revoker of the lowest priority in each group of pending events that wait only for each other,
+// as two moderators do who ban each other. Such groups are independent, so their order does not matter.
+func (r *resolution) breakCycles(pending []nodeIndex) {
+	search := cycleSearch{resolution: r, vertices: make(map[nodeIndex]*cycleVertex)}
+	for _, index := range pending {
+		search.visitEvent(index)
+	}
+	for _, victim := range search.victims {
+		r.statuses[victim-r.floor] = statusDropped
+	}
+}
+
+func (s *cycleSearch) visitEvent(index nodeIndex) *cycleVertex {
+	if visited := s.vertices[index]; visited != nil {
+		return visited
+	}
+	vertex, stackLength := &cycleVertex{index: index, order: len(s.vertices), lowLink: len(s.vertices), isOnStack: true}, len(s.stack)
+	s.vertices[index], s.stack = vertex, append(s.stack, vertex)
+	var awaited dependencies
+	s.decideEvent(index, &awaited)
+	for position, next := range slices.Concat(awaited.concurrent, awaited.ancestors) {
+		if dependency := s.visitEvent(next); dependency.isOnStack {
+			vertex.lowLink = min(vertex.lowLink, dependency.lowLink)
+			dependency.isRevoker = dependency.isRevoker || position < len(awaited.concurrent)
+		} else {
+			vertex.isBlocked = true
+		}
+	}
+	if vertex.lowLink == vertex.order {
+		s.finishComponent(s.stack[stackLength:])
+		s.stack = s.stack[:stackLength]
+	}
+	return vertex
+}
+
+func (s *cycleSearch) finishComponent(component []*cycleVertex) {
+	var revokers []nodeIndex
+	isBlocked := false
+	for _, vertex := range component {
+		vertex.isOnStack, isBlocked = false, isBlocked || vertex.isBlocked
+		if vertex.isRevoker {
+			revokers = append(revokers, vertex.index)
+		}
+	}
+	// Ancestors form no cycle, so a component that is not blocked has a revoker.
+	if !isBlocked {
+		s.victims = append(s.victims, slices.MinFunc(revokers, s.comparePriorities))
+	}
+}
+
+// comparePriorities orders events by their sender's level, and then the later one first.
+func (g *Graph) comparePriorities(a, b nodeIndex) int {
+	return cmp.Or(cmp.Compare(g.readSenderLevel(g.nodes.At(a)), g.readSenderLevel(g.nodes.At(b))), g.compareTimes(b, a))
+}

@@ -1,0 +1,315 @@
+package room
+
+import (
+	"cmp"
+	"slices"
+)
+
+// The state resolution of version 3 is a function of a set of events that includes their ancestors:
+//
+//  1. A ban, kick, join rule or level change revokes each concurrent event that it would have forbidden.
+//  2. An event is dropped if a kept event revokes it, or if the kept ones of its ancestors do not authorise it.
+//  3. Events that wait for each other are decided by cycles.go.
+//  4. Each key gets one of its kept events that have no kept descendant of that key; see winners.go.
+//
+// docs/rooms.md has the details.
+
+type eventStatus uint8
+
+const (
+	statusUndecided eventStatus = iota
+	statusKept
+	statusDropped
+)
+
+// resolution decides the events of ancestors from index floor on. No such event can affect an earlier one, so those
+// have the status that they have at one of the resolved events.
+type resolution struct {
+	*Graph
+	ancestors stateSet
+	upgrades  upgradeSet
+	// base has the outcome at that resolved event, and baseState its state. Both are zero if all events are decided again.
+	base      lineage
+	baseState stateSet
+	floor     nodeIndex
+	// statuses is indexed from floor.
+	statuses []eventStatus
+	// revokers caches listRevokers.
+	revokers map[keyIndex][]nodeIndex
+}
+
+// resolveRevocations returns the resolution of events under version 3, and the events that it drops. The caller owns
+// both.
+func (g *Graph) resolveRevocations(events []nodeIndex) (state, dropped stateSet) {
+	deepest := slices.MaxFunc(events, func(a, b nodeIndex) int { return cmp.Compare(g.nodes.At(a).depth, g.nodes.At(b).depth) })
+	r := resolution{Graph: g, base: *g.lineages.At(deepest), baseState: g.nodes.At(deepest).state}
+	if len(events) == 1 {
+		return r.baseState, r.base.dropped
+	}
+	r.ancestors, r.revokers = g.mergeAncestors(events), make(map[keyIndex][]nodeIndex)
+	defer g.sets.release(r.ancestors)
+	r.upgrades = upgradeSet{g, g.listKeyEvents(g.upgradeKey, r.ancestors)}
+	if slices.ContainsFunc(r.upgrades.events, func(upgrade nodeIndex) bool { return !g.descendsFrom(deepest, upgrade) }) {
+		r.base, r.baseState = lineage{}, 0
+	}
+	decided := r.selectEvents()
+	r.decideEvents(decided)
+	return r.applyStatuses(decided)
+}
+
+// selectEvents sets floor, and returns the events from it on, oldest first.
+func (r *resolution) selectEvents() (selected []nodeIndex) {
+	r.floor = min(r.nodes.Len(), r.sets.findFirstDifference(r.ancestors, r.base.ancestors, 0))
+	for index := r.nodes.Len() - 1; index >= r.floor; index-- {
+		r.totalCost++
+		r.countStep()
+		if !r.sets.contains(r.ancestors, index) {
+			continue
+		}
+		selected = append(selected, index)
+		if r.canRevoke(index) {
+			r.floor = min(r.floor, r.sets.findFirstDifference(r.ancestors, r.lineages.At(index).ancestors, 0))
+		}
+	}
+	r.totalCost += decisionCost * int64(len(selected))
+	r.statuses = make([]eventStatus, r.nodes.Len()-r.floor)
+	slices.Reverse(selected)
+	return selected
+}
+
+// decisionCost is the cost of deciding one event, in the unit of replayCost.
+const decisionCost = 8
+
+func (r *resolution) getStatus(index nodeIndex) eventStatus {
+	switch {
+	case index >= r.floor:
+		return r.statuses[index-r.floor]
+	case r.sets.contains(r.base.dropped, index):
+		return statusDropped
+	}
+	return statusKept
+}
+
+func (r *resolution) decideEvents(events []nodeIndex) {
+	for pending := slices.Clone(events); len(pending) > 0; {
+		previousCount := len(pending)
+		pending = slices.DeleteFunc(pending, func(index nodeIndex) bool {
+			if r.getStatus(index) == statusUndecided {
+				r.statuses[index-r.floor] = r.decideEvent(index, &dependencies{})
+			}
+			return r.getStatus(index) != statusUndecided
+		})
+		if len(pending) == previousCount {
+			r.breakCycles(pending)
+		}
+	}
+}
+
+// dependencies is the undecided events on which an event's status depends.
+type dependencies struct {
+	concurrent, ancestors []nodeIndex
+}
+
+// decideEvent returns the status of index. If that is statusUndecided, awaited has the reasons.
+func (r *resolution) decideEvent(index nodeIndex, awaited *dependencies) eventStatus {
+	r.countStep()
+	if r.nodes.At(index).kind == kindUpgrade {
+		return statusKept
+	}
+	if r.upgrades.hasLost(index) {
+		return statusDropped
+	}
+	checked := r.newCheckedEvent(index)
+	checked.isSettled = r.upgrades.isSettled(index)
+	auth := checked.auth
+	for role, key := range checked.keys {
+		if key == noKey {
+			continue
+		}
+		if checked.isRevocableBy(role) && r.isRevoked(&checked, role, awaited) {
+			return statusDropped
+		}
+		auth[role] = r.findKeptAuthEvent(&checked, role, awaited)
+	}
+	// Otherwise a backdated lock, which drops the join of a higher moderator, would drop that moderator's bans too.
+	if r.nodes.At(index).isPowerEvent() && (r.nodes.At(auth[inputSender]).getMembership() != membershipBan || r.isPromotedAfterJoin(&checked, auth)) {
+		auth[inputSender] = checked.auth[inputSender]
+	}
+	switch {
+	case len(awaited.ancestors) == 0 && auth != checked.auth && !r.permitsEvent(&checked, auth):
+		return statusDropped
+	case len(awaited.ancestors)+len(awaited.concurrent) == 0:
+		return statusKept
+	}
+	return statusUndecided
+}
+
+// isPromotedAfterJoin reports whether the sender's level in auth was set by a moderator who had seen the sender's join.
+// The sender's authority then does not rest on the unban that preceded the join, whose signer could still revoke it.
+func (r *resolution) isPromotedAfterJoin(checked *checkedEvent, auth authInputs) bool {
+	return r.descendsFrom(auth[inputSenderLevel], checked.auth[inputSender])
+}
+
+// isRevoked reports whether a kept concurrent event of the key in role forbids checked.
+func (r *resolution) isRevoked(checked *checkedEvent, role int, awaited *dependencies) bool {
+	// reversals has the concurrent events that permit checked. Each cancels the revokers that it descends from: after
+	// a lock and an unlock, or a demotion and a promotion, nothing forbids checked any more.
+	var reversals []nodeIndex
+	for _, revoker := range r.listRevokers(checked.keys[role]) {
+		r.totalCost++
+		r.countStep()
+		if !r.isConcurrent(revoker, checked.index) || r.getStatus(revoker) == statusDropped {
+			continue
+		}
+		auth := checked.auth
+		auth[role] = revoker
+		if r.permitsEvent(checked, auth) {
+			if r.nodes.At(revoker).kind != kindMember {
+				reversals = append(reversals, revoker)
+			}
+			continue
+		}
+		if (checked.isSettled && r.upgrades.isSettled(revoker)) || slices.ContainsFunc(reversals, func(reversal nodeIndex) bool {
+			return r.getStatus(reversal) == statusKept && r.descendsFrom(reversal, revoker)
+		}) {
+			continue
+		}
+		previousCount := len(awaited.concurrent)
+		for _, other := range append(slices.Clip(reversals), revoker) {
+			if r.getStatus(other) == statusUndecided && r.descendsFrom(other, revoker) {
+				awaited.concurrent = append(awaited.concurrent, other)
+			}
+		}
+		if len(awaited.concurrent) == previousCount {
+			return true
+		}
+	}
+	return false
+}
+
+// findKeptAuthEvent returns the event that the kept ancestors of checked give to the key in role. The result is
+// meaningless if it adds to awaited.
+func (r *resolution) findKeptAuthEvent(checked *checkedEvent, role int, awaited *dependencies) nodeIndex {
+	key, original := checked.keys[role], checked.auth[role]
+	// A restriction that was dropped at the event's parents can be kept in this resolution.
+	mayOverride := func(revoker nodeIndex) bool {
+		r.countStep()
+		return revoker != checked.index && r.descendsFrom(checked.index, revoker) && !r.descendsFrom(original, revoker) && r.getStatus(revoker) != statusDropped
+	}
+	switch status := r.getStatus(original); {
+	case checked.isSettled && (status == statusKept || r.upgrades.hasLost(original)):
+		return original
+	case status == statusUndecided:
+		awaited.ancestors = append(awaited.ancestors, original)
+		return original
+	case status == statusKept && !slices.ContainsFunc(r.listRevokers(key), mayOverride):
+		return original
+	}
+	return r.selectWinner(key, r.lineages.At(checked.index).ancestors, func(index nodeIndex) bool {
+		if index != checked.index && r.getStatus(index) == statusUndecided {
+			awaited.ancestors = append(awaited.ancestors, index)
+		}
+		return index != checked.index && r.getStatus(index) == statusKept
+	})
+}
+
+// listRevokers returns the events of key for which canRevoke holds, newest first.
+func (r *resolution) listRevokers(key keyIndex) []nodeIndex {
+	if latest := r.keys.At(key).latest; r.lineages.At(latest).previousOfKey == noNode && !r.canRevoke(latest) {
+		return nil
+	}
+	revokers, isCached := r.revokers[key]
+	if !isCached {
+		revokers = slices.DeleteFunc(r.listKeyEvents(key, r.ancestors), func(index nodeIndex) bool {
+			r.countStep()
+			return !r.canRevoke(index)
+		})
+		r.revokers[key] = revokers
+	}
+	return revokers
+}
+
+// canRevoke reports whether an event can affect the status of a concurrent one.
+func (g *Graph) canRevoke(index nodeIndex) bool {
+	source := g.nodes.At(index)
+	return source.isPowerEvent() && source.kind != kindCallRemoval && !g.isUnban(source)
+}
+
+func (g *Graph) isUnban(source *node) bool {
+	return source.getMembership() == membershipLeave && g.nodes.At(source.auth[authTarget]).getMembership() == membershipBan
+}
+
+// authInputs holds, by role, the events whose values the auth rules read. An unused role is noNode.
+type authInputs [inputCount]nodeIndex
+
+const (
+	inputSender = iota
+	inputTarget
+	inputJoinRules
+	inputSenderLevel
+	inputTargetLevel
+	inputCount
+)
+
+// checkedEvent is an accepted event with the keys that authorise it, and their events at its parents.
+type checkedEvent struct {
+	action
+	index nodeIndex
+	// keys has noKey for a role that the event does not read, or that has no event in the graph.
+	keys      [inputCount]keyIndex
+	auth      authInputs
+	isSettled bool
+}
+
+func (g *Graph) newCheckedEvent(index nodeIndex) checkedEvent {
+	source := *g.nodes.At(index)
+	checked := checkedEvent{action: g.describeNode(index), index: index}
+	checked.keys[inputSender], checked.auth[inputSender] = source.sender, source.auth[authSender]
+	if source.key == source.sender {
+		if checked.membership == membershipJoin {
+			checked.keys[inputJoinRules], checked.auth[inputJoinRules] = joinRulesKey, source.auth[authJoinRules]
+		}
+		return checked
+	}
+	switch checked.kind {
+	case kindMember:
+		if checked.membership != membershipBan {
+			checked.keys[inputTarget], checked.auth[inputTarget] = source.key, source.auth[authTarget]
+		}
+	case kindPowerLevels:
+		checked.intentUserID = g.readLevelUser(index)
+		checked.content = g.readPartialLevels(index, checked.intentUserID)
+	default:
+		checked.content = g.readAuthContent(index)
+	}
+	setLevelInput := func(role int, levels nodeIndex, userID string) {
+		checked.keys[role], checked.auth[role] = g.findKey(formatLevelKey(userID)), g.findLastLevelChange(levels, userID)
+	}
+	setLevelInput(inputSenderLevel, source.auth[authPowerLevels], checked.sender)
+	if target := checked.getSubject(); checked.hasRankedTarget() && target != checked.sender && target != "" {
+		setLevelInput(inputTargetLevel, checked.selectTargetLevels(source.auth, g.lineages.At(index).isVersion3), target)
+	}
+	return checked
+}
+
+// isRevocableBy reports whether a concurrent event of the key in role can revoke the event. Nothing forbids a user's
+// own leave. A concurrent change of a target's membership competes with a kick or an unban, and does not revoke it.
+func (e *checkedEvent) isRevocableBy(role int) bool {
+	return e.membership != membershipLeave || (e.isKickOrUnban() && role != inputTarget)
+}
+
+// permitsEvent reports whether auth authorises the stated effect of checked.
+func (g *Graph) permitsEvent(checked *checkedEvent, auth authInputs) bool {
+	g.totalCost += replayCost
+	rules := authState{
+		joinRule:         g.readJoinRule(auth[inputJoinRules]),
+		senderMembership: g.nodes.At(auth[inputSender]).getMembership(),
+		targetMembership: g.nodes.At(auth[inputTarget]).getMembership(),
+	}
+	rules.powerLevels = g.combineLevels(auth[inputSenderLevel], checked.sender, auth[inputTargetLevel], checked.getSubject())
+	wasBanned := g.nodes.At(checked.auth[inputTarget]).getMembership() == membershipBan
+	if checked.isKickOrUnban() && wasBanned != (rules.targetMembership == membershipBan) {
+		return false // A kick lifts no ban, and an unban removes no member.
+	}
+	return rules.checkVersion3Rules(checked.action) == nil
+}

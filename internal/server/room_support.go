@@ -1,0 +1,15 @@
+package server
+
+// hasOlderNodes reports whether another node of the server may lack event.LatestRoomVersion. A node that has not
+// reported counts as one until the store has a room of that version, which all nodes then supported.
+func (s *server) hasOlderNodes(r *run) bool {
+	if s.nodes == nil {
+		return false
+	}
+	local := s.nodes.current.Load()
+	if local == nil {
+		return true
+	}
+	status := local.GetStatus()
+	return status.HasOlderNode || (status.HasUnheardNode && !r.store.HasLatestRooms())
+}
