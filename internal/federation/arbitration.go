@@ -56,9 +56,9 @@ func (n *Network) adoptConnection(c *connection, guard *socketGuard, verdict *pb
 	case verdict.IsMigration:
 		current.migrateTo(c)
 	default:
-		n.checkInstanceChange(p, c)
+		checked := n.checkInstanceChange(p, c)
 		p.incarnation, p.lastLinkNumber = c.peerHello.Incarnation, verdict.LinkNumber
-		n.startSession(p, c)
+		n.startSession(p, c, checked)
 	}
 	p.recordConnection(c)
 	n.options.Logger.Info("federation link is up", "peer", p.name, "relay", c.relayName, "is_migration", verdict.IsMigration)
@@ -87,13 +87,14 @@ func (n *Network) computeVerdict(p *peer, c *connection) *pb.LinkVerdict {
 }
 
 // startSession replaces the session of p. The caller holds n.mutex.
-func (n *Network) startSession(p *peer, c *connection) {
+func (n *Network) startSession(p *peer, c *connection, checked <-chan struct{}) {
 	var previousDone <-chan struct{}
 	if p.session != nil {
 		p.session.Close(errReplaced)
 		previousDone = p.session.done
 	}
 	s := newSession(n, p, c)
+	s.instanceChecked = checked
 	p.session, p.retiredKeySince, p.checkedDirectory = s, 0, nil
 	n.goroutines.Go(func() { s.run(previousDone) })
 }

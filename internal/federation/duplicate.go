@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -12,14 +13,22 @@ import (
 
 // Two copies of one server take each link from each other. The copy that answers at the server's address is the real one:
 //
-//  1. A peer accepts a new instance at once, as it must after a crash, and then probes the address.
+//  1. A peer accepts a new instance at once, as it must after a crash, and then probes the address. If the old
+//     link was still receiving, it holds the new one's messages meanwhile.
 //  2. If the replaced instance answers, both are alive. It signs a proof of that with the server's key.
 //  3. The peer adds the proof to its hellos, and the instance that it names stops.
 //
 // A dead instance signs nothing, so a restarted, restored or wiped server always takes over. No peer can forge a proof.
 
-// duplicateAlertDuration is how long HasSeenDuplicate holds.
-const duplicateAlertDuration = 15 * time.Minute
+const (
+	// duplicateAlertDuration is how long HasSeenDuplicate holds.
+	duplicateAlertDuration = 15 * time.Minute
+	// maxHoldDuration covers the probe, a handshake of 3.5 round trips, between any two connected servers.
+	maxHoldDuration = 4 * time.Second
+	// proofLifetime lets an instance serve again once the other is gone, although it keeps its ID. While both run, each
+	// new link brings a new proof.
+	proofLifetime = 10 * time.Second
+)
 
 // ErrDuplicateInstance ends Run.
 var ErrDuplicateInstance = errors.New("another process with this server's name and key answers at the server's address in the directory, so this copy does not serve; " +
@@ -31,20 +40,51 @@ type duplicateProof struct {
 	signature []byte
 }
 
+// instanceCheck is a probe about the instance change.ReplacingId, whose messages wait until done is closed.
+type instanceCheck struct {
+	change *pb.LinkInstanceChange
+	done   <-chan struct{}
+}
+
 func encodeDuplicateStatement(change *pb.LinkInstanceChange) []byte {
 	statement := binary.BigEndian.AppendUint64([]byte("rollcall.v1 duplicate instance"), change.GetReplacedId())
 	return binary.BigEndian.AppendUint64(statement, change.GetReplacingId())
 }
 
-// checkInstanceChange starts the probe if c comes from another instance than the open link of p. The caller holds n.mutex.
-func (n *Network) checkInstanceChange(p *peer, c *connection) {
+// checkInstanceChange starts the probe if c comes from another instance than the open link of p. It returns a
+// channel for which the messages of c must wait, or nil. The caller holds n.mutex.
+func (n *Network) checkInstanceChange(p *peer, c *connection) <-chan struct{} {
 	change := &pb.LinkInstanceChange{ReplacedId: p.instanceID, ReplacingId: c.peerHello.InstanceId}
 	p.instanceID = change.ReplacingId
-	if p.getOpenSession() == nil || change.ReplacedId == change.ReplacingId || change.ReplacedId == 0 || change.ReplacingId == 0 {
-		return
+	if open := p.getOpenSession(); open != nil && change.ReplacedId != change.ReplacingId && change.ReplacedId != 0 && change.ReplacingId != 0 {
+		ctx := n.ctx
+		holding, endHold := context.WithTimeout(ctx, maxHoldDuration)
+		if open.getState(n.options.Clock.Now()).silence < suspectSilence {
+			p.instanceChecks = append(p.instanceChecks, instanceCheck{change, holding.Done()})
+		}
+		n.goroutines.Go(func() {
+			n.requestDuplicateProof(ctx, p, change)
+			endHold()
+			n.forgetInstanceChange(ctx, p, change)
+		})
 	}
-	ctx := n.ctx
-	n.goroutines.Go(func() { n.requestDuplicateProof(ctx, p, change) })
+	for _, check := range slices.Backward(p.instanceChecks) {
+		if check.change.ReplacingId == change.ReplacingId {
+			return check.done
+		}
+	}
+	return nil
+}
+
+// forgetInstanceChange drops the check and the proof of change after proofLifetime.
+func (n *Network) forgetInstanceChange(ctx context.Context, p *peer, change *pb.LinkInstanceChange) {
+	_ = n.options.Clock.Sleep(ctx, proofLifetime) // A stopping Network needs neither.
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	p.instanceChecks = slices.DeleteFunc(p.instanceChecks, func(check instanceCheck) bool { return check.change == change })
+	if p.duplicate.change == change {
+		p.duplicate = duplicateProof{}
+	}
 }
 
 func (n *Network) requestDuplicateProof(ctx context.Context, p *peer, change *pb.LinkInstanceChange) {

@@ -34,6 +34,8 @@ type peer struct {
 	// instanceID is that of the latest session. duplicate is the latest proof against an instance, if any.
 	instanceID uint64
 	duplicate  duplicateProof
+	// instanceChecks are the recent probes about a change of instance.
+	instanceChecks []instanceCheck
 	// version is the release in the latest authenticated hello.
 	version string
 	// roomSupport is from the same hello. supportProbedAt is when the last probe for it started, or zero.

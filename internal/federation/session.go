@@ -28,6 +28,8 @@ type session struct {
 	announced, closed, done chan struct{}
 	isClosed                atomic.Bool
 	goroutines              sync.WaitGroup
+	// instanceChecked is nil, or closed once the peer is not found to be a second copy of its server.
+	instanceChecked <-chan struct{}
 
 	inbound [laneCount]inboundLane
 

@@ -189,6 +189,12 @@ func (s *session) waitForSuccessor() *connection {
 func (s *session) runLane(laneIndex Lane) {
 	const maxIdleCapacity, maxBatchCost = 256, 256 << 10
 	<-s.announced
+	if s.instanceChecked != nil {
+		select {
+		case <-s.instanceChecked:
+		case <-s.closed:
+		}
+	}
 	lane := &s.inbound[laneIndex]
 	var messages []Message
 	var reportedCost int64

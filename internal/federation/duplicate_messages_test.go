@@ -1,0 +1,46 @@
+package federation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestMessagesOfACopyAreNeverDelivered(t *testing.T) {
+	for index := range 2 { // The server with the lower name arbitrates.
+		t.Run(fmt.Sprint("server ", index), func(t *testing.T) {
+			runFederation(t, 2, func(t *testing.T, f *testFederation) {
+				f.connectPair()
+				first, peer := f.servers[index], f.servers[1-index]
+				second, sentCount := f.startCopy(first, peer, 0), 0
+				waitUntil(t, "the stop", 3*time.Second, func() bool {
+					if link := second.getLink(peer); link != nil && link.Send(LaneEvents, []byte("leave")) {
+						sentCount++
+					}
+					return second.hasStoppedAsDuplicate.Load()
+				})
+				if delivered := peer.listDeliveries(LaneEvents); sentCount == 0 || len(delivered) > 0 {
+					t.Errorf("the peer got %d of the copy's %d messages, expected none of several", len(delivered), sentCount)
+				}
+			})
+		})
+	}
+}
+
+// The nodes of a server keep their instance ID through a restart.
+func TestStoppedInstanceServesOnceTheOtherIsGone(t *testing.T) {
+	runFederation(t, 2, func(t *testing.T, f *testFederation) {
+		const instanceID = 7
+		peer, first := f.connectPair()
+		second := f.startCopy(first, peer, instanceID)
+		waitUntil(t, "the stop", 3*time.Second, second.hasStoppedAsDuplicate.Load)
+		first.stop()
+		second.stop()
+		time.Sleep(15 * time.Second)
+		restarted := f.startCopy(first, peer, instanceID)
+		time.Sleep(5 * time.Second)
+		if restarted.hasStoppedAsDuplicate.Load() || !hasPath(restarted, peer, direct) {
+			t.Errorf("the link has the status %v", peer.getPeerStatus(restarted))
+		}
+	})
+}
