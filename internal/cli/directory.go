@@ -160,18 +160,28 @@ func (c *directoryRevokeCommand) Run(console *Console) error {
 	})
 }
 
-type directoryReplaceAuthorityCommand struct{ authorityFlags }
+type directoryReplaceAuthorityCommand struct {
+	authorityFlags
+	Installed []string `placeholder:"FILE" sep:"none" help:"A directory file that a server has installed, if a thief may have published it. Its further servers stay listed as revoked, and its further keys as retired. Repeatable."`
+}
 
 func (c *directoryReplaceAuthorityCommand) Run(console *Console) error {
 	current, err := directory.ReadFile(c.File, nil)
 	if err = cmp.Or(err, checkAbsent(c.AuthorityKey)); err != nil {
 		return err
 	}
+	installed := make([]*directory.Directory, len(c.Installed))
+	for index, path := range c.Installed {
+		installed[index], err = directory.ReadFile(path, nil)
+		if err != nil {
+			return err
+		}
+	}
 	_, authority, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return err
 	}
-	replaced, err := current.ReplaceAuthority(authority)
+	replaced, err := current.ReplaceAuthority(authority, installed...)
 	if err != nil {
 		return err
 	}

@@ -183,7 +183,7 @@ func validateKeys(server Server, keyOwners map[string]string) error {
 		return fmt.Errorf("it has %d retired keys, limit is %d", count, MaxRetiredKeyCount)
 	}
 	keyIDs := map[uint32]bool{}
-	for _, key := range append(slices.Clip(server.RetiredKeys), server.CurrentKey) {
+	for _, key := range server.listKeys() {
 		if len(key) != ed25519.PublicKeySize {
 			return fmt.Errorf("a public key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)
 		}

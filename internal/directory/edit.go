@@ -35,10 +35,15 @@ func (d *Directory) RevokeServer(authority ed25519.PrivateKey, name string) (*Di
 	return d.editServer(authority, name, func(server *Server) { server.IsRevoked = true })
 }
 
-// ReplaceAuthority returns the same version under another authority. Servers exchange only newer
-// versions, so their links stay up while they change to it one by one.
-func (d *Directory) ReplaceAuthority(authority ed25519.PrivateKey) (*Directory, error) {
-	return sign(authority, d.version, d.ListServers())
+// ReplaceAuthority returns d under another authority, with the keys of the untrusted directories that servers have installed.
+// It has the greatest version of them all. Servers exchange only newer versions, so their links stay up while they change
+// to it one by one.
+func (d *Directory) ReplaceAuthority(authority ed25519.PrivateKey, untrusted ...*Directory) (*Directory, error) {
+	version, servers := d.version, d.ListServers()
+	for _, installed := range untrusted {
+		version, servers = max(version, installed.version), addForVerification(servers, installed)
+	}
+	return sign(authority, version, servers)
 }
 
 func (d *Directory) editServer(authority ed25519.PrivateKey, name string, edit func(*Server)) (*Directory, error) {

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"sync/atomic"
 )
@@ -11,6 +12,8 @@ type Holder struct {
 	current   atomic.Pointer[Directory]
 	persist   func(content []byte) error
 	saveError atomic.Pointer[error]
+	// omission is why the latest newer directory of another server or node was refused.
+	omission atomic.Pointer[error]
 	// installSemaphore serializes Install. It is not a mutex, because persist waits for I/O.
 	installSemaphore chan struct{}
 }
@@ -26,9 +29,19 @@ func NewHolder(initial *Directory, persist func(content []byte) error) *Holder {
 // Get returns the current directory without blocking.
 func (h *Holder) Get() *Directory { return h.current.Load() }
 
-// Install verifies a signed file and makes it current. Installing the current directory again does
-// nothing. An older version, or other content under the current version, gives ErrOutdated.
+// Install is Publish for a file from another server or node. No operator sees its error, so GetOmission reports an ErrOmission.
 func (h *Holder) Install(content []byte) error {
+	err := h.Publish(content)
+	if errors.Is(err, ErrOmission) {
+		omission := fmt.Errorf("another server or node runs a directory that this one refuses: %w", err)
+		h.omission.Store(&omission)
+	}
+	return err
+}
+
+// Publish verifies a signed file and makes it current. Publishing the current directory again does nothing. An older
+// version, other content under the current version, or a file that omits a key or a revocation, gives ErrOutdated.
+func (h *Holder) Publish(content []byte) error {
 	if bytes.Equal(content, h.Get().encoded) {
 		return nil
 	}
@@ -46,8 +59,20 @@ func (h *Holder) Install(content []byte) error {
 	case next.version < current.version:
 		return fmt.Errorf("%w: version %d is older than the installed version %d", ErrOutdated, next.version, current.version)
 	}
+	if err := next.checkSuccession(h.Get()); err != nil {
+		return err
+	}
 	h.current.Store(next)
+	h.omission.Store(nil)
 	h.saveCurrent()
+	return nil
+}
+
+// GetOmission returns the last ErrOmission of Install, or nil if a version has been installed since.
+func (h *Holder) GetOmission() error {
+	if omission := h.omission.Load(); omission != nil {
+		return *omission
+	}
 	return nil
 }
 

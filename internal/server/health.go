@@ -35,6 +35,7 @@ type healthState struct {
 func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 	checks := []*pb.HealthCheck{
 		newHealthCheck("directory", s.Directory.GetSaveError(), "saved"),
+		newHealthCheck("directory_conflict", s.Directory.GetOmission(), "no newer version has been refused"),
 		s.checkRetention(),
 		newHealthCheck("single_instance", s.checkSingleInstance(current), "no other copy of this server has been seen"),
 	}
