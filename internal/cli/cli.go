@@ -4,12 +4,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"runtime"
 	"runtime/debug"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -65,6 +67,9 @@ type Console struct {
 	Stdout, Stderr io.Writer
 	// Version is the release. Empty means the version in the build information.
 	Version string
+
+	// outputError is the first failure of printLine.
+	outputError atomic.Pointer[error]
 }
 
 // Run runs the command in arguments until it ends or ctx does, and returns the exit code.
@@ -78,6 +83,7 @@ func Run(ctx context.Context, arguments []string, console *Console) int {
 		kong.Exit(func(int) { hasPrintedHelp = true }),
 		kong.Vars{"version": console.describeVersion()},
 		kong.Bind(console),
+		withDecimalIntegers(),
 	)
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
@@ -96,7 +102,7 @@ func Run(ctx context.Context, arguments []string, console *Console) int {
 		defer cancel()
 	}
 	selected.BindTo(ctx, (*context.Context)(nil))
-	if err := selected.Run(); err != nil {
+	if err := cmp.Or(selected.Run(), console.getOutputError()); err != nil {
 		console.printError(err)
 		return exitFailure
 	}
@@ -111,7 +117,16 @@ func (c *Console) printError(err error) {
 
 // printLine writes one escaped line to standard output.
 func (c *Console) printLine(format string, arguments ...any) {
-	fmt.Fprintln(c.Stdout, terminal.Escape(fmt.Sprintf(format, arguments...)))
+	if _, err := fmt.Fprintln(c.Stdout, terminal.Escape(fmt.Sprintf(format, arguments...))); err != nil {
+		c.outputError.CompareAndSwap(nil, &err)
+	}
+}
+
+func (c *Console) getOutputError() error {
+	if err := c.outputError.Load(); err != nil {
+		return fmt.Errorf("the command was executed, but its output is lost: %w", *err)
+	}
+	return nil
 }
 
 // printNotice writes one escaped line to standard error.

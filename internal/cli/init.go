@@ -133,11 +133,11 @@ func (c *initCommand) checkInputs(created config.Config, entry directory.Server)
 	if c.isSelfSigned() {
 		newPaths = append(newPaths, c.resolvePath(created.Devices.CertificateFile), c.resolvePath(created.Devices.PrivateKeyFile))
 	}
-	if err := cmp.Or(created.Validate(), directory.ValidateAddress(entry.Address), checkAbsent(newPaths...)); err != nil {
-		return err
-	}
 	if c.DevicePort == c.FederationPort {
 		return fmt.Errorf("--device-port and --federation-port are both %d", c.DevicePort)
+	}
+	if err := cmp.Or(created.Validate(), directory.ValidateAddress(entry.Address), checkAbsent(newPaths...)); err != nil {
+		return err
 	}
 	if c.CertificateFile != "" {
 		_, err := gateway.LoadCertificate(created.Devices)

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -64,7 +65,7 @@ func (c Config) findProblems() []problem {
 		add("oidc.audience", checkPresent(c.OIDC.Audience))
 		add("oidc.user_claim", checkPresent(c.OIDC.UserClaim))
 	}
-	problems = append(problems, c.Nodes.findProblems()...)
+	problems = slices.Concat(problems, c.Nodes.findProblems(), c.findSharedPorts())
 	if c.Log.Format != "text" && c.Log.Format != "json" {
 		add("log.format", fmt.Errorf(`expected "text" or "json", not %q`, c.Log.Format))
 	}
@@ -72,6 +73,25 @@ func (c Config) findProblems() []problem {
 		add("debug.pprof_address", fmt.Errorf("expected a loopback address such as 127.0.0.1:6060, not %q", address))
 	}
 	return slices.DeleteFunc(problems, func(p problem) bool { return p.cause == nil })
+}
+
+// findSharedPorts reports each listener that could not bind its address after an earlier one.
+func (c Config) findSharedPorts() (problems []problem) {
+	listeners := []struct{ key, address string }{
+		{"devices.listen_address", c.Devices.ListenAddress}, {"federation.listen_address", c.Federation.ListenAddress},
+		{"nodes.listen_address", cmp.Or(c.Nodes.ListenAddress, c.Nodes.Address)}, {"debug.pprof_address", c.Debug.PprofAddress},
+	}
+	isWildcard := func(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+	for index, listener := range listeners {
+		host, port, err := net.SplitHostPort(listener.address)
+		for _, earlier := range listeners[:index] {
+			earlierHost, earlierPort, _ := net.SplitHostPort(earlier.address) // Another check reports a malformed address.
+			if err == nil && port != "0" && port == earlierPort && (host == earlierHost || isWildcard(host) || isWildcard(earlierHost)) {
+				problems = append(problems, problem{listener.key, fmt.Errorf("port %s is also that of %s", port, earlier.key)})
+			}
+		}
+	}
+	return problems
 }
 
 func (d Devices) checkListenAddress() error {
