@@ -3,6 +3,9 @@ package core
 import (
 	"cmp"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/limits"
 )
 
 // Status is the engine's part of the server's status.
@@ -18,19 +21,33 @@ type PeerStatus struct {
 	SharedRoomCount int
 	// RenewalAge counts from the start of this server until the peer's first renewal.
 	RenewalAge time.Duration
+	// HasRenewalAge is false for a peer that has no reason to renew, and does not. It unloads a shared room without call entries
+	// when that is idle there, whatever happens here.
+	HasRenewalAge bool
 }
 
-// GetStatus returns the present Status.
+// GetStatus returns the present Status. Each scrape of the metrics calls it first, so it also removes the lag of a peer
+// that has stopped renewing for no fault.
 func (e *Engine) GetStatus() Status {
 	status := Status{Peers: make(map[string]PeerStatus)}
 	status.Unready = e.stage(func() error {
 		status.DeviceCount, status.LoadedRoomCount = e.calls.CountMemberships(), len(e.rooms)
+		hasEntries := map[*replication.Peer]bool{}
 		for _, r := range e.rooms {
 			status.CallCount += min(r.Roster.Len(), 1)
+			for _, o := range r.Origins {
+				if o.IsParticipant && o.Entries.CountEntries() > 0 {
+					hasEntries[o.Peer] = true
+				}
+			}
 		}
 		for p := range e.replication.ListPeers() {
 			age := e.now.Sub(cmp.Or(p.ConfirmedAt, e.options.StartedAt))
-			status.Peers[p.Name] = PeerStatus{SharedRoomCount: p.GetSharedRoomCount(), RenewalAge: age}
+			isRenewing := hasEntries[p] || age < limits.LinkTimeout
+			status.Peers[p.Name] = PeerStatus{SharedRoomCount: p.GetSharedRoomCount(), RenewalAge: age, HasRenewalAge: isRenewing && p.GetSharedRoomCount() > 0}
+			if !isRenewing {
+				e.options.Metrics.replicationLag.DeleteLabelValues(p.Name)
+			}
 		}
 		return e.requireReady()
 	})

@@ -38,7 +38,7 @@ func (s *server) getStatus() *pb.GetStatusResponse {
 		for _, peer := range response.Peers {
 			known := status.Peers[peer.ServerName]
 			peer.SharedRoomCount = uint32(known.SharedRoomCount)
-			if known.SharedRoomCount > 0 {
+			if known.HasRenewalAge {
 				peer.RenewalAgeMs = proto.Float64(float64(known.RenewalAge) / float64(time.Millisecond))
 			}
 		}
