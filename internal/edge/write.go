@@ -18,11 +18,13 @@ import (
 const (
 	// maxMessagesSize bounds the answers that wait for a device which sends requests and does not read.
 	maxMessagesSize = 4 << 20
+	// maxUnattachedMessagesSize applies without a membership, since an account can have many such connections.
+	maxUnattachedMessagesSize = 64 << 10
 	// defaultSegmentSize applies where the socket states none.
 	defaultSegmentSize = 1448
 )
 
-var errOverflow = apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the device has left more than %d bytes of answers unread; reconnect and resume", maxMessagesSize)
+var errOverflow = apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the device has left too many answers unread; reconnect and resume")
 
 // sessionOutput is the part of a session that decides and makes its writes.
 type sessionOutput struct {
@@ -65,7 +67,7 @@ type frameBuffer struct {
 func (s *session) Send(message *pb.ServerMessage, maxDelay time.Duration) {
 	now := s.edge.options.Clock.Now()
 	s.mutex.Lock()
-	isOverflow := len(s.messages) > maxMessagesSize
+	isOverflow := len(s.messages) > maxMessagesSize || s.outbox == nil && len(s.messages) > maxUnattachedMessagesSize
 	if !s.isClosed && !isOverflow {
 		s.messages = appendMessage(s.messages, message)
 		isAllowed := s.answerLimiter.allowPacket(now)

@@ -22,6 +22,9 @@ type Nodes interface {
 	RouteRequest(request *http.Request) *Leader
 	// Listen returns the connections on which other nodes forward requests.
 	Listen() net.Listener
+	// ListOtherAddresses returns those of the other nodes, and Dial connects to the result of Listen on one of them.
+	ListOtherAddresses() []string
+	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Leader is another node.
@@ -31,7 +34,23 @@ type Leader struct {
 	Transport http.RoundTripper
 }
 
-// NewForwardingProtocols returns those of Leader.Transport. HTTP/2 needs one connection for all requests, and only the device
+const (
+	nodeIdleTimeout = 30 * time.Second
+	// nodePingTimeout is the silence on a connection to another node before a ping, and then before its close.
+	nodePingTimeout = 2 * time.Second
+)
+
+// NewNodeTransport returns a transport for requests to other nodes, such as Leader.Transport.
+func NewNodeTransport(dial func(ctx context.Context, address string) (net.Conn, error)) *http.Transport {
+	return &http.Transport{
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+		Protocols:   NewForwardingProtocols(), MaxConnsPerHost: 1,
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: nodePingTimeout, PingTimeout: nodePingTimeout},
+		IdleConnTimeout: nodeIdleTimeout, DisableCompression: true,
+	}
+}
+
+// NewForwardingProtocols returns those between nodes. HTTP/2 needs one connection for all requests, and only the device
 // listener's connections count towards the limit on open files.
 func NewForwardingProtocols() *http.Protocols {
 	protocols := &http.Protocols{}
@@ -88,11 +107,14 @@ func convertForwardingError(err error) error {
 
 // serveForwardedRequests answers the other nodes with handler until ctx ends.
 func (g *Gateway) serveForwardedRequests(ctx context.Context, handler http.Handler) {
+	router := http.NewServeMux()
+	router.HandleFunc(connectionCountPath, g.serveConnectionCount)
+	router.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		request.RemoteAddr = net.JoinHostPort(request.Header.Get("X-Forwarded-For"), "0")
+		handler.ServeHTTP(writer, request)
+	})
 	server := &http.Server{
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			request.RemoteAddr = net.JoinHostPort(request.Header.Get("X-Forwarded-For"), "0")
-			handler.ServeHTTP(writer, request)
-		}),
+		Handler:           router,
 		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, forwardedKey{}, true) },
 		Protocols:         NewForwardingProtocols(),
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: math.MaxInt32},

@@ -59,6 +59,8 @@ type Gateway struct {
 	marks    *markAuthority
 	cpu      cpuQueues
 	poller   tcp.Poller
+	// nodeTransport is nil for a server of one node.
+	nodeTransport *http.Transport
 	// certificate is nil for plain HTTP.
 	certificate *certificateReloader
 
@@ -117,6 +119,8 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		ErrorLog: slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelDebug),
 	}
 	if g.options.Nodes != nil {
+		g.nodeTransport = NewNodeTransport(func(_ context.Context, address string) (net.Conn, error) { return g.options.Nodes.Dial(ctx, address) })
+		defer g.nodeTransport.CloseIdleConnections()
 		g.tasks.Go(func() { g.serveForwardedRequests(ctx, server.Handler) })
 	}
 	serve := server.Serve

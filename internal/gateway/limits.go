@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/limits"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	maxHelloFrameSize   = 2 * auth.MaxTokenSize
 	maxRoomRequestSize  = 64 << 10
 	maxAdminRequestSize = 8 << 20
+	// maxAccountFrameMemory bounds the frames above maxHelloFrameSize that are being read from one account's connections.
+	maxAccountFrameMemory = 4 * limits.MaxClientFrameSize
 	// maxFrameMessageCount bounds what decoding allocates: an empty message takes 2 bytes in a frame
 	// and about 80 in memory.
 	maxFrameMessageCount = 4096

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	semaphores "golang.org/x/sync/semaphore"
+
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -35,6 +37,10 @@ type accountTable struct {
 type account struct {
 	connectionCount int
 	requests        allowance
+	// isAboveShareElsewhere is set while another node may have more than its share of the account's connections.
+	isAboveShareElsewhere bool
+	// frameMemory has maxAccountFrameMemory units. It is nil until the account's first large frame.
+	frameMemory *semaphores.Weighted
 }
 
 func newAccountTable(limits config.Limits) *accountTable {
@@ -58,28 +64,38 @@ func (t *accountTable) admitRequest(userID string, now clock.Time) error {
 	return nil
 }
 
-func (t *accountTable) addConnection(userID string) error {
+// updateAccount applies change to the account of userID, and returns the result.
+func (t *accountTable) updateAccount(userID string, change func(*account)) account {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	account := t.accounts[userID]
-	if account.connectionCount >= t.limits.MaxConnectionsPerUser {
-		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "%s has reached its limit of %d connections", userID, t.limits.MaxConnectionsPerUser)
-	}
-	account.connectionCount++
-	t.accounts[userID] = account
-	return nil
+	updated := t.accounts[userID]
+	change(&updated)
+	t.accounts[userID] = updated
+	return updated
+}
+
+// addConnection counts a connection until removeConnection, whether or not it is within the limit.
+func (t *accountTable) addConnection(userID string) account {
+	return t.updateAccount(userID, func(a *account) { a.connectionCount++ })
 }
 
 func (t *accountTable) removeConnection(userID string) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	account := t.accounts[userID]
-	account.connectionCount--
-	t.accounts[userID] = account
+	t.updateAccount(userID, func(a *account) { a.connectionCount-- })
+}
+
+// getFrameMemory needs a counted connection of userID, which keeps the account in the table.
+func (t *accountTable) getFrameMemory(userID string) *semaphores.Weighted {
+	return t.updateAccount(userID, func(a *account) {
+		if a.frameMemory == nil {
+			a.frameMemory = semaphores.NewWeighted(maxAccountFrameMemory)
+		}
+	}).frameMemory
 }
 
 func (t *accountTable) removeIdle(now clock.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.accounts, func(_ string, a account) bool { return a.connectionCount == 0 && a.requests.fullAt <= now })
+	maps.DeleteFunc(t.accounts, func(_ string, a account) bool {
+		return a.connectionCount == 0 && !a.isAboveShareElsewhere && a.requests.fullAt <= now
+	})
 }

@@ -29,7 +29,9 @@ type reader struct {
 	webSocket webSocketReader
 	// frame holds the fragments read so far, and is nil between frames.
 	frame *inboundFrame
-	input allowance
+	// frameMemory is what frame has taken of the account's maxAccountFrameMemory.
+	frameMemory int64
+	input       allowance
 	// registration is nil if the connection keeps its goroutine.
 	registration *tcp.Registration
 
@@ -129,6 +131,9 @@ func (r *reader) handleFragment(ctx context.Context, header ws.Header) (messageC
 	if int64(r.frame.Len())+header.Length > maxSmallFrameSize {
 		r.registration.Detach()
 	}
+	if err := r.reserveFrameMemory(ctx, header); err != nil {
+		return 0, err
+	}
 	if err := r.webSocket.readPayload(header, &r.frame.Buffer); err != nil || !header.Fin {
 		return 0, err
 	}
@@ -143,7 +148,28 @@ func (r *reader) handleFragment(ctx context.Context, header ws.Header) (messageC
 	return len(frame.GetMessages()), r.handleFrame(ctx, frame)
 }
 
+// reserveFrameMemory waits until the account may buffer the frame that header continues. The rest of the frame stays in the
+// socket meanwhile. A frame reserves once, for its greatest possible size, so no two frames wait for each other.
+func (r *reader) reserveFrameMemory(ctx context.Context, header ws.Header) error {
+	size := int64(r.frame.Len()) + header.Length
+	if size <= maxHelloFrameSize || r.frameMemory > 0 {
+		return nil
+	}
+	if !header.Fin {
+		size = limits.MaxClientFrameSize
+	}
+	if r.gateway.accounts.getFrameMemory(r.userID).Acquire(ctx, size) != nil {
+		return errStopping
+	}
+	r.frameMemory = size
+	return nil
+}
+
 func (r *reader) releaseFrame() {
+	if r.frameMemory > 0 {
+		r.gateway.accounts.getFrameMemory(r.userID).Release(r.frameMemory)
+		r.frameMemory = 0
+	}
 	r.frame.Reset()
 	inboundFrames.Put(r.frame)
 	r.frame = nil
@@ -158,7 +184,7 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 		if len(messages) == 0 || messages[0].GetHello() == nil {
 			return apierror.New(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the first message must be Hello")
 		}
-		if err := r.openSession(ctx, messages[0].GetHello(), len(messages) > 1); err != nil {
+		if err := r.openSession(ctx, messages[0].GetHello(), messages[1:]); err != nil {
 			return err
 		}
 		messages = messages[1:]
@@ -187,7 +213,8 @@ func isRequest(message *pb.ClientMessage) bool {
 	return message.GetJoin() != nil || message.GetUpdate() != nil || message.GetLeave() != nil
 }
 
-func (r *reader) openSession(ctx context.Context, hello *pb.Hello, isPipelined bool) error {
+// openSession takes the messages that follow hello in its frame as pipelined.
+func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*pb.ClientMessage) error {
 	r.registration.Detach() // The token may need a key of its issuer.
 	options := &r.gateway.options
 	identity, err := options.Authenticator.AuthenticateUser(ctx, hello.GetToken())
@@ -197,10 +224,11 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, isPipelined b
 	if err := event.ValidateDeviceID(hello.GetDeviceId()); err != nil {
 		return newInvalidError("%v", err)
 	}
-	if err := r.gateway.accounts.addConnection(identity.UserID); err != nil {
+	r.userID = identity.UserID
+	isResume := slices.ContainsFunc(pipelined, func(message *pb.ClientMessage) bool { return message.GetJoin().GetIsResume() })
+	if err := r.gateway.countConnection(ctx, r.userID, isResume); err != nil {
 		return err
 	}
-	r.userID = identity.UserID
 	tcp.ForbidEviction(unwrapSocket(r.socket))
 
 	session, err := options.Backend.OpenSession(identity.UserID, hello.GetDeviceId(), r.connection)
@@ -218,7 +246,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, isPipelined b
 		welcome.NodeUrls = options.Nodes.ListURLs()
 	}
 	var delay time.Duration
-	if isPipelined {
+	if len(pipelined) > 0 {
 		delay = welcomeDelay
 	}
 	session.Send(&pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: welcome}}, delay)
@@ -228,6 +256,9 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, isPipelined b
 func (r *reader) closeSession() {
 	if r.session != nil {
 		r.session.Close()
+	}
+	if r.frame != nil {
+		r.releaseFrame()
 	}
 	if r.userID != "" {
 		r.gateway.accounts.removeConnection(r.userID)

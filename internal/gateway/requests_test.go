@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"io"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -72,21 +74,31 @@ func TestGRPCWorksWithoutTLS(t *testing.T) {
 	})
 }
 
-// selfForwarding makes a gateway the follower of itself.
-type selfForwarding struct {
+// fakeNodes forwards every request to leader, unless that is nil.
+type fakeNodes struct {
 	listener *pipeListener
 	leader   *Leader
+	others   map[string]*fakeNodes
 }
 
-func (*selfForwarding) ListURLs() []string                   { return nil }
-func (n *selfForwarding) RouteRequest(*http.Request) *Leader { return n.leader }
-func (n *selfForwarding) Listen() net.Listener               { return n.listener }
+func newFakeNodes() *fakeNodes {
+	return &fakeNodes{listener: &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}}
+}
+
+func (*fakeNodes) ListURLs() []string                   { return nil }
+func (n *fakeNodes) RouteRequest(*http.Request) *Leader { return n.leader }
+func (n *fakeNodes) Listen() net.Listener               { return n.listener }
+func (n *fakeNodes) ListOtherAddresses() []string       { return slices.Collect(maps.Keys(n.others)) }
+
+func (n *fakeNodes) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return n.others[address].listener.dial(ctx, "", "")
+}
 
 func TestFollowerAnswersAsItsLeaderDoes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		nodes := &selfForwarding{listener: &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}, leader: &Leader{Context: t.Context()}}
+		nodes := newFakeNodes()
 		h := startHarness(t, func(o *Options) { o.Nodes = nodes })
-		nodes.leader.Transport = h.newHTTP2Transport(nodes.listener.dial)
+		nodes.leader = &Leader{Context: t.Context(), Transport: h.newHTTP2Transport(nodes.listener.dial)} // It is its own leader.
 		user, header := h.issueToken("alice", time.Hour), http.Header{"Content-Type": {"application/json"}}
 		for size, expected := range map[int]int{maxRoomRequestSize: http.StatusOK, maxRoomRequestSize + 1: http.StatusTooManyRequests, maxRoomRequestSize + 500: http.StatusTooManyRequests} {
 			if status, text := h.postJSON(getRoomPath, user, "{}"+strings.Repeat(" ", size-2), header); status != expected {

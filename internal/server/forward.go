@@ -20,9 +20,6 @@ const (
 	failoverTimeout = 4 * time.Second
 	// maxForwardedPeerCount bounds the connections of other servers, which only the leader authenticates.
 	maxForwardedPeerCount = 4096
-	idleConnectionTimeout = 30 * time.Second
-	// pingTimeout is the silence on the connection for API requests before a ping, and then before its close.
-	pingTimeout = 2 * time.Second
 )
 
 // forwardPeers passes the connections of other servers to the leader's run, until ctx ends. It closes listener.
@@ -83,6 +80,19 @@ func (s gatewayNodes) Listen() net.Listener { return s.nodes.links.Listen(link.P
 
 func (s gatewayNodes) ListURLs() []string { return s.getNodeStatus().DeviceURLs }
 
+func (s gatewayNodes) ListOtherAddresses() (addresses []string) {
+	for _, listed := range s.getNodeStatus().Nodes {
+		if listed.Address != s.Config.Nodes.Address {
+			addresses = append(addresses, listed.Address)
+		}
+	}
+	return addresses
+}
+
+func (s gatewayNodes) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return s.nodes.links.Dial(ctx, address, link.PurposeAPI)
+}
+
 func (s gatewayNodes) RouteRequest(request *http.Request) *gateway.Leader {
 	ctx, cancel := context.WithTimeout(request.Context(), failoverTimeout)
 	defer cancel()
@@ -112,14 +122,9 @@ func (s *server) isTakingOver() bool {
 func (n *nodeState) getRoute(leader *node.Leader) *gateway.Leader {
 	route := n.forwarding.Load()
 	if route == nil || route.leader != leader {
-		transport := &http.Transport{
-			DialContext: func(context.Context, string, string) (net.Conn, error) {
-				return n.links.Dial(leader.Context, leader.Address, link.PurposeAPI)
-			},
-			Protocols: gateway.NewForwardingProtocols(), MaxConnsPerHost: 1,
-			HTTP2:           &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
-			IdleConnTimeout: idleConnectionTimeout, DisableCompression: true,
-		}
+		transport := gateway.NewNodeTransport(func(context.Context, string) (net.Conn, error) {
+			return n.links.Dial(leader.Context, leader.Address, link.PurposeAPI)
+		})
 		context.AfterFunc(leader.Context, transport.CloseIdleConnections)
 		route = &forwardingRoute{leader, gateway.Leader{Context: leader.Context, Transport: transport}}
 		n.forwarding.Store(route)

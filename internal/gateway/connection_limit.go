@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// An account can exceed max_connections_per_user only if some node has more than an equal share of that limit. Such a node asks
+// the others for their counts at each new connection, and they then ask too. An account within its shares costs no message.
+
+const (
+	// connectionCountPath is served only to other nodes.
+	connectionCountPath = "/v1/nodes/connection-count"
+	// connectionCountTimeout is the wait for a node, whose connections count as none afterwards.
+	connectionCountTimeout = 500 * time.Millisecond
+)
+
+// countConnection adds a connection to the account of userID, and fails if that exceeds its limit. The caller must call
+// removeConnection in either case.
+func (g *Gateway) countConnection(ctx context.Context, userID string, isResume bool) error {
+	bounds, counted := g.options.Config.Limits, g.accounts.addConnection(userID)
+	count := counted.connectionCount
+	if isResume {
+		// P6: the connection that the device has lost counts until its resume closes it, so each membership needs a second.
+		count -= bounds.MaxDevicesPerUser
+	} else if g.options.Nodes != nil && count <= bounds.MaxConnectionsPerUser {
+		count += g.countRemoteConnections(ctx, userID, counted)
+	}
+	if count > bounds.MaxConnectionsPerUser {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "%s has reached its limit of %d connections", userID, bounds.MaxConnectionsPerUser)
+	}
+	return nil
+}
+
+// countRemoteConnections returns the connections of userID on the other nodes, or zero if every node is within its share.
+func (g *Gateway) countRemoteConnections(ctx context.Context, userID string, local account) (total int) {
+	addresses := g.options.Nodes.ListOtherAddresses()
+	share := g.options.Config.Limits.MaxConnectionsPerUser / (len(addresses) + 1)
+	isAboveShare := local.connectionCount > share
+	if !isAboveShare && !local.isAboveShareElsewhere {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectionCountTimeout)
+	defer cancel()
+	query, counts := url.Values{"user_id": {userID}, "is_above_share": {strconv.FormatBool(isAboveShare)}}.Encode(), make([]int, len(addresses))
+	var queries sync.WaitGroup
+	for index, address := range addresses {
+		queries.Go(func() { counts[index] = g.fetchConnectionCount(ctx, address, query) })
+	}
+	queries.Wait()
+	g.accounts.updateAccount(userID, func(a *account) {
+		a.isAboveShareElsewhere = slices.ContainsFunc(counts, func(count int) bool { return count > share })
+	})
+	for _, count := range counts {
+		total += count
+	}
+	return total
+}
+
+// fetchConnectionCount returns zero for a node that is down, or of a release that does not answer.
+func (g *Gateway) fetchConnectionCount(ctx context.Context, address, query string) (count int) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+connectionCountPath+"?"+query, nil)
+	if err != nil {
+		return 0
+	}
+	response, err := g.nodeTransport.RoundTrip(request)
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		_, _ = fmt.Fscan(response.Body, &count) // count stays zero.
+	}
+	return count
+}
+
+func (g *Gateway) serveConnectionCount(writer http.ResponseWriter, request *http.Request) {
+	query := request.URL.Query()
+	local := g.accounts.updateAccount(query.Get("user_id"), func(a *account) {
+		a.isAboveShareElsewhere = a.isAboveShareElsewhere || query.Get("is_above_share") == "true"
+	})
+	fmt.Fprintln(writer, local.connectionCount)
+}
