@@ -28,6 +28,8 @@ type attendanceRow struct {
 	DurationSeconds *float64  `json:"duration_s,omitempty"`
 	LeaveReason     string    `json:"leave_reason,omitempty"`
 	MembershipID    string    `json:"membership_id"`
+	// hasJoined is false if the membership has only a hang-up, which is how a device cancels a join that was not admitted.
+	hasJoined bool
 }
 
 // attendanceRecord derives attendance from a room's events, in any order. It reads only signed
@@ -76,6 +78,7 @@ func (r *attendanceRecord) addEvent(signed *pb.SignedEvent) error {
 		// A server that was restored from an old disk may sign a second leave.
 		row.DeviceID, row.LeftAt, row.LeaveReason = leave.DeviceId, createdAt, terminal.FormatEnum(leave.Reason)
 	}
+	row.hasJoined = row.hasJoined || verified.Body.GetCallLeave().GetReason() != pb.LeaveReason_LEAVE_REASON_HANG_UP
 	if !row.JoinedAt.IsZero() && !row.LeftAt.IsZero() {
 		row.DurationSeconds = new(row.LeftAt.Sub(row.JoinedAt).Seconds())
 	}
@@ -97,9 +100,10 @@ func (r *attendanceRecord) countMissingPredecessors() int {
 	return count
 }
 
-// listRows returns the rows in the order of their joins, and never nil.
+// listRows returns the rows of the memberships that joined, in the order of their joins, and never nil.
 func (r *attendanceRecord) listRows() []attendanceRow {
 	rows := slices.AppendSeq([]attendanceRow{}, maps.Values(r.rows))
+	rows = slices.DeleteFunc(rows, func(row attendanceRow) bool { return !row.hasJoined })
 	slices.SortFunc(rows, func(a, b attendanceRow) int {
 		return cmp.Or(a.JoinedAt.Compare(b.JoinedAt), cmp.Compare(a.MembershipID, b.MembershipID))
 	})

@@ -125,3 +125,13 @@ func TestRosterAgreementNeedsEqualAnswersFromAll(t *testing.T) {
 		}
 	}
 }
+
+func TestCancelledJoinHasNoAttendanceRow(t *testing.T) {
+	stream := signStream(t, "cancelled")
+	if rows := buildRecord(t, stream[2:]...).listRows(); len(rows) != 1 || rows[0].DeviceID != "second" {
+		t.Errorf("a hang-up without an entry and a join give the rows %+v, expected only that of the join", rows)
+	}
+	if rows := buildRecord(t, stream[1:]...).listRows(); len(rows) != 2 {
+		t.Errorf("with an update before the hang-up, the rows are %+v, expected 2", rows)
+	}
+}
