@@ -25,6 +25,9 @@ const (
 
 // leaseReplica has the leases of all the server's memberships, on the edge's clock. It is safe for concurrent use.
 type leaseReplica struct {
+	// sealedAt is the clock.Time at which the core made the last update.
+	sealedAt atomic.Int64
+
 	mutex sync.Mutex // guards the fields below
 	byID  map[event.MembershipID]*replicatedLease
 	// timeline is the last LeaseUpdate without its leases, or nil.
@@ -100,6 +103,7 @@ func (r *leaseReplica) applyUpdate(update *pb.LeaseUpdate, isComplete bool, conv
 		AsOfUs: convert(update.AsOfUs), StartedAtUs: convert(update.StartedAtUs), RenewedAtUs: convert(update.RenewedAtUs),
 		GraceStartedAtUs: convert(update.GraceStartedAtUs), GraceDurationUs: update.GraceDurationUs,
 	}
+	r.sealedAt.Store(r.timeline.AsOfUs)
 	return lagging
 }
 

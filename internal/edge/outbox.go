@@ -214,6 +214,10 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 		own.activeAt = now
 		r.trimChanges(now)
 	}
+	if !s.isBlocked && r.hasStaleAddition(own, now) {
+		s.isBlocked, own.dueAt = true, never
+		own.writeBy(now.Add(staleRetryDelay), own.class, now)
+	}
 	if s.isBlocked {
 		return
 	}
