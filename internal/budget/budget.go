@@ -338,6 +338,8 @@ type Status struct {
 	Pace time.Duration
 	// WaitingJoinCount may include joins that have just given up.
 	WaitingJoinCount int
+	// HasLateHandshakes is set while a connection that may be a device's has waited for over lateResumeWait.
+	HasLateHandshakes bool
 	// RestartDuration is how long all devices would take to resume.
 	RestartDuration time.Duration
 	// Shortage is CPUShortage if IsCPUExhausted, and otherwise what last lowered the rate.
@@ -354,6 +356,7 @@ func (b *Budget) GetStatus() Status {
 	status := Status{
 		Rate: b.controller.rate, Pace: b.getPace(now), WaitingJoinCount: len(b.queues[Join].tasks),
 		RestartDuration: b.estimateResumeDuration(b.deviceCount), Shortage: b.controller.shortage, IsCPUExhausted: b.isCPUExhausted(),
+		HasLateHandshakes: max(b.getWait(Resume, now), b.getWait(Handshake, now)) > lateResumeWait,
 	}
 	if status.IsCPUExhausted {
 		status.Shortage = CPUShortage

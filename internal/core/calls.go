@@ -39,8 +39,11 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 			e.stop(err)
 		}
 	case call.Record:
+		e.getWrites() // A record is appended with the batch's writes, even if it adds none.
 		e.applyDecisions(effect.Decisions)
 		proto.Merge(e.getLogRecord(proto.Size(effect.Decisions)), effect.Decisions)
+	case call.StoreJoinRecord:
+		e.getWrites().PutJoinRecord(effect.Record)
 	case call.DeleteJoinRecord:
 		e.getWrites().DeleteJoinRecord(effect.ID)
 	case call.StoreRemoval:
@@ -60,6 +63,8 @@ func (e *Engine) executeCallNotice(notice call.Notice) {
 	switch notice {
 	case call.Resumed:
 		e.stepRecovery(recovery.Resumed{})
+	case call.ResumesDelayed:
+		e.stepRecovery(recovery.ResumesDelayed{})
 	case call.AbsencesChanged:
 		e.signalReadiness()
 	case call.LeaseFired:

@@ -43,6 +43,7 @@ type overloadState struct {
 	// pace and redialInterval are of type time.Duration, for the devices' frames.
 	pace, redialInterval atomic.Int64
 	isOverloaded         atomic.Bool
+	hasWaitingHandshakes atomic.Bool
 	// overloadedAt and retryAt are of type clock.Time: the last sign of overload, and the last retry that was suggested.
 	overloadedAt, retryAt atomic.Int64
 }
@@ -142,6 +143,10 @@ func (e *Edge) checkOverload() {
 	state.pace.Store(int64(status.Pace))
 	state.redialInterval.Store(int64(computeRedialInterval(status)))
 	e.keys.SetPace(status.Pace)
+	state.hasWaitingHandshakes.Store(status.HasLateHandshakes)
+	if link := e.link.Load(); link != nil && status.HasLateHandshakes {
+		link.scheduleBatch()
+	}
 	if status.Pace >= overloadPace || status.IsCPUExhausted {
 		state.overloadedAt.Store(int64(now))
 	}

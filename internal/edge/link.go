@@ -95,6 +95,14 @@ func (l *Link) sendKeepAlive(session uint64, writtenAt clock.Time) {
 	l.startTimer()
 }
 
+// scheduleBatch has a batch sent even if it has no inputs.
+func (l *Link) scheduleBatch() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.ensureBatch()
+	l.startTimer()
+}
+
 // waitForCapacity makes the reader of a connection wait while the core is far behind.
 func (l *Link) waitForCapacity() {
 	l.mutex.Lock()
@@ -134,6 +142,7 @@ func (l *Link) startSender() {
 func (l *Link) sendBatches() {
 	for batch := l.takeBatch(); batch != nil; batch = l.takeBatch() {
 		batch.IsOverloaded = l.edge.overload.isOverloaded.Load()
+		batch.HasWaitingHandshakes = l.edge.overload.hasWaitingHandshakes.Load()
 		l.core.SendBatch(batch)
 	}
 }

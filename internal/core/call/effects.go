@@ -39,6 +39,9 @@ type Commit struct {
 // join record to ApplyJoinRecord.
 type Record struct{ Decisions *pb.LogRecord }
 
+// StoreJoinRecord replaces the record of a live membership in the store only.
+type StoreJoinRecord struct{ Record *pb.JoinRecord }
+
 // DeleteJoinRecord follows the end of a membership.
 type DeleteJoinRecord struct{ ID event.MembershipID }
 
@@ -72,6 +75,8 @@ type Notice uint8
 const (
 	// Resumed is the first resume of a membership in a grace period.
 	Resumed Notice = iota
+	// ResumesDelayed means that devices may be waiting for this server to take their resumes.
+	ResumesDelayed
 	// AbsencesChanged may complete a roster that the API waits for.
 	AbsencesChanged
 	LeaseFired
@@ -82,6 +87,7 @@ func (BootstrapRoom) isEffect()    {}
 func (JoinRoom) isEffect()         {}
 func (*Commit) isEffect()          {}
 func (Record) isEffect()           {}
+func (StoreJoinRecord) isEffect()  {}
 func (DeleteJoinRecord) isEffect() {}
 func (StoreRemoval) isEffect()     {}
 func (Acknowledge) isEffect()      {}

@@ -71,7 +71,7 @@ func (m *Machine) ApplyJoinRecord(record *pb.JoinRecord) bool {
 // restoreJoin accepts a nil record. The restored decision has no lower bound, so another Join precedes it only by
 // both the server's and the device's wall clock.
 func (m *Machine) restoreJoin(member *membership, record *pb.JoinRecord) {
-	member.predecessor = record.GetPredecessor()
+	member.predecessor, member.usedGrace = record.GetPredecessor(), time.Duration(record.GetUsedGraceMs())*time.Millisecond
 	if member.decidedAt == unknownDecisionTime && record.GetDecidedAtUs() != 0 {
 		if latest, isPast := m.convertFromWallTime(record.DecidedByUnixUs); isPast {
 			member.decidedAt.latest, member.decidedAt.wallTimeUs = latest, record.DecidedAtUs

@@ -50,6 +50,9 @@ func (m *Machine) takeInheritedKeepAlive(id event.MembershipID) clock.Time {
 // extendLease records a keep-alive. It has no effect on the lease while the membership is unresumed (resume.go).
 func (m *Machine) extendLease(member *membership, writtenAt clock.Time) {
 	member.keepAliveAt = max(member.keepAliveAt, writtenAt)
+	if m.now.Sub(writtenAt) < limits.LeaseDelay {
+		m.setUsedGrace(member, 0)
+	}
 	if !member.isUnresumed {
 		member.lease.Extend(member.keepAliveAt)
 		m.markLeaseChanged(member)

@@ -44,7 +44,8 @@ func (m *Machine) handleLeave(s *session, requestID uint32, leave *pb.Leave) err
 			return err
 		}
 	}
-	if !isLive && (!r.isJoined(s.userID) || m.host.CheckAccess(s.userID, s.deviceID) != nil) {
+	hasAccess := m.host.CheckAccess(s.userID, s.deviceID) == nil
+	if !isLive && (!r.isJoined(s.userID) || !hasAccess) {
 		// A user who is not in the room or is suspended, and a revoked device, can send no event to it.
 		m.recordTombstone(id[:], pb.LeaveReason_LEAVE_REASON_HANG_UP)
 		m.acknowledge(s, requestID, nil)

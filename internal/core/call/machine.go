@@ -7,6 +7,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/lease"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -67,6 +68,7 @@ type Recovery interface {
 	HasDecidedMemberships() bool
 	MayRecoverLostEvents(now clock.Time) bool
 	IsLeaseProven(keepAliveAt clock.Time) bool
+	HasEntryExpired(now clock.Time, absence roster.Absence) bool
 	GetGraceStartTime() clock.Time
 	GetGraceEndTime() clock.Time
 	GetHoldEndTime() clock.Time
@@ -97,6 +99,11 @@ type Machine struct {
 	leaseReplication
 	// absences has the rooms with a membership that holds no running lease.
 	absences map[*Room]*roomAbsences
+	// resumesDelayedAt is the last ResumesDelayed.
+	resumesDelayedAt clock.Time
+	graceCounter     graceCounter
+	// nextSilenceCheckAt is the next run of markSilence.
+	nextSilenceCheckAt clock.Time
 	// awaitingLogStatus has the resumed memberships that wait for evidence of a disk loss.
 	awaitingLogStatus []*membership
 
@@ -153,4 +160,6 @@ func (m *Machine) Tick() {
 		m.unjoinedLeaveCounts, m.unjoinedLeavesResetAt = make(map[string]int), m.now.Add(unjoinedLeavePeriod)
 	}
 	m.expireParkedJoins()
+	m.countGrace()
+	m.markSilence()
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/lease"
@@ -37,6 +38,8 @@ type membership struct {
 	decidedAt decisionTime
 	// predecessor is that of the JoinRecord.
 	predecessor *pb.Expiry
+	// usedGrace is zero unless the device has missed a part of a grace period since its last keep-alive (silence.go).
+	usedGrace time.Duration
 	// joinDelay is empty unless a first Join created the membership in this run.
 	joinDelay joinDelay
 	// countedGraceStart is the start of the last grace period that a resume of this membership extended, so that

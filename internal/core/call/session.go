@@ -88,6 +88,10 @@ func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt cloc
 // clock, of a time on the edge's.
 func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) {
 	edge.isOverloaded = batch.IsOverloaded
+	if batch.HasWaitingHandshakes || edge.isBacklogged {
+		m.resumesDelayedAt = m.now
+		m.addEffect(ResumesDelayed)
+	}
 	for index, number := range batch.KeepAliveSessions {
 		if s := edge.sessions[number]; s != nil {
 			m.recordKeepAlive(s, convertTime(clock.Time(batch.KeepAliveTimesUs[index])))

@@ -59,16 +59,17 @@ func (*transcript) FindControlEvent(event.ID) (isAttached, isCurrent bool)   { r
 func (s *transcript) GetWallTime() time.Time                                 { return time.UnixMicro(int64(s.now)) }
 func (*transcript) HasLegacyPeer() bool                                      { return false }
 
-func (*transcript) HasReplayed() bool                    { return true }
-func (*transcript) IsRenewing() bool                     { return true }
-func (s *transcript) IsServing() bool                    { return s.readyError == nil }
-func (*transcript) HasLostEvents() bool                  { return false }
-func (*transcript) HasDecidedMemberships() bool          { return true }
-func (*transcript) MayRecoverLostEvents(clock.Time) bool { return false }
-func (*transcript) IsLeaseProven(clock.Time) bool        { return true }
-func (*transcript) GetGraceStartTime() clock.Time        { return 0 }
-func (*transcript) GetGraceEndTime() clock.Time          { return 0 }
-func (*transcript) GetHoldEndTime() clock.Time           { return 0 }
+func (*transcript) HasReplayed() bool                               { return true }
+func (*transcript) IsRenewing() bool                                { return true }
+func (s *transcript) IsServing() bool                               { return s.readyError == nil }
+func (*transcript) HasLostEvents() bool                             { return false }
+func (*transcript) HasDecidedMemberships() bool                     { return true }
+func (*transcript) MayRecoverLostEvents(clock.Time) bool            { return false }
+func (*transcript) IsLeaseProven(clock.Time) bool                   { return true }
+func (*transcript) HasEntryExpired(clock.Time, roster.Absence) bool { return false }
+func (*transcript) GetGraceStartTime() clock.Time                   { return 0 }
+func (*transcript) GetGraceEndTime() clock.Time                     { return 0 }
+func (*transcript) GetHoldEndTime() clock.Time                      { return 0 }
 
 func (s *transcript) FindLeave(id event.MembershipID) (pb.LeaveReason, event.ID) {
 	return s.leaves[id], event.ID{}

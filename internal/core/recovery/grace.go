@@ -7,7 +7,7 @@ import (
 )
 
 // In the grace period after a start or a stall, no lease fires (P6). That extends nobody's stay (P2): on every
-// server, an absent membership's TTL counts from the last full renewal.
+// server, an absent membership's TTL counts from the last full renewal, and package call limits a series of periods.
 
 func (m *Machine) startGrace(now clock.Time) {
 	m.graceStartedAt, m.graceEndsAt, m.graceCredit = now, max(m.graceEndsAt, now.Add(limits.GracePeriod)), 0
@@ -15,8 +15,17 @@ func (m *Machine) startGrace(now clock.Time) {
 
 // extendGrace lets a storm of resumes finish. Each is authenticated and counts once, so no flood extends the period.
 func (m *Machine) extendGrace(now clock.Time) {
+	m.resumedAt = now
 	if now < m.graceEndsAt {
 		m.graceEndsAt = max(m.graceEndsAt, min(m.graceEndsAt.Add(limits.GracePerResume), now.Add(limits.MaxResumeGap)))
+	}
+}
+
+// holdGrace keeps the period from ending while the server itself delays the resumes, at whatever rate it takes them (P6). The
+// waiting connections may all be joiners, so the hold ends one lease after the last resume.
+func (m *Machine) holdGrace(now clock.Time) {
+	if now < m.GetGraceEndTime() {
+		m.graceEndsAt = max(m.graceEndsAt, min(now.Add(limits.MaxResumeGap), max(m.graceStartedAt, m.resumedAt).Add(limits.LeaseDelay)))
 	}
 }
 
@@ -34,15 +43,25 @@ func (m *Machine) GetGraceEndTime() clock.Time { return m.graceEndsAt.Add(m.grac
 // GetHoldEndTime returns until when a call may wait for its unresumed devices, before it goes on without them.
 func (m *Machine) GetHoldEndTime() clock.Time { return m.startedAt.Add(limits.ResumeGrace) }
 
+// getRenewalTime returns the last full renewal that covered an absent entry, or zero if it is unknown.
+func (m *Machine) getRenewalTime(absence roster.Absence) clock.Time {
+	if absence == roster.Overdue {
+		return max(m.returnedAt, m.renewedAt)
+	}
+	return m.returnedAt
+}
+
+// HasEntryExpired reports whether the TTL of an absent entry is known to have ended.
+func (m *Machine) HasEntryExpired(now clock.Time, absence roster.Absence) bool {
+	renewedAt := m.getRenewalTime(absence)
+	return renewedAt != 0 && now >= renewedAt.Add(limits.EntryTTL)
+}
+
 // GetAudience returns who is shown this server's own absent entries. The API lists them exactly as other
 // servers do. An unresumed one may have left, so it needs canListUnresumed too.
 // The devices, which were cut off with them, keep them for one grace period in any case.
 func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, canListUnresumed bool) roster.Audience {
-	renewedAt := m.returnedAt
-	if absence == roster.Overdue {
-		renewedAt = max(renewedAt, m.renewedAt)
-	}
-	isUnexpired := renewedAt != 0 && now < renewedAt.Add(limits.EntryTTL)
+	isUnexpired := m.getRenewalTime(absence) != 0 && !m.HasEntryExpired(now, absence)
 	switch {
 	case isUnexpired && (absence == roster.Overdue || canListUnresumed):
 		return roster.AudienceAll
@@ -53,9 +72,12 @@ func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, canListUnr
 	}
 }
 
-// IsListingIncomplete reports whether the API should wait for a room's unresumed devices: it cannot list them,
-// although their entries may well be unexpired.
+// OmitsUnresumed reports whether the API cannot list a room's unresumed devices, although their entries may well be unexpired.
+func (m *Machine) OmitsUnresumed(now clock.Time, canListUnresumed bool) bool {
+	return !m.HasEntryExpired(now, roster.Unresumed) && m.GetAudience(now, roster.Unresumed, canListUnresumed) != roster.AudienceAll
+}
+
+// IsListingIncomplete is OmitsUnresumed for the time in which even an answer that names those devices as absent should wait for them.
 func (m *Machine) IsListingIncomplete(now clock.Time, canListUnresumed bool) bool {
-	hasExpired := m.returnedAt != 0 && now >= m.returnedAt.Add(limits.EntryTTL)
-	return now.Sub(m.startedAt) < limits.MaxListingDelay && !hasExpired && m.GetAudience(now, roster.Unresumed, canListUnresumed) != roster.AudienceAll
+	return now.Sub(m.startedAt) < limits.MaxListingDelay && m.OmitsUnresumed(now, canListUnresumed)
 }

@@ -42,6 +42,8 @@ type (
 	Stalled struct{ Duration time.Duration }
 	// Resumed reports a membership's first resume in a grace period.
 	Resumed struct{}
+	// ResumesDelayed reports that connections wait for the server, which cannot tell yet whose they are.
+	ResumesDelayed struct{}
 	// ReturnedRenewal is a peer's date of the last full renewal of an earlier run.
 	ReturnedRenewal struct{ RenewedAt clock.Time }
 	// LostEvent precedes the storing of an own event that the disk lacked.
@@ -56,6 +58,7 @@ func (PeerStatus) isInput()      {}
 func (Renewed) isInput()         {}
 func (Stalled) isInput()         {}
 func (Resumed) isInput()         {}
+func (ResumesDelayed) isInput()  {}
 func (ReturnedRenewal) isInput() {}
 func (LostEvent) isInput()       {}
 func (LostRoom) isInput()        {}
@@ -99,6 +102,8 @@ type Machine struct {
 	// returnedAt is the last full renewal of the earlier runs, and renewedAt that of this run. Zero means unknown.
 	returnedAt, renewedAt       clock.Time
 	graceStartedAt, graceEndsAt clock.Time
+	// resumedAt is the last Resumed.
+	resumedAt clock.Time
 	// graceCredit delays the end of an inherited grace period. It is not passed on, so failovers do not add up.
 	graceCredit time.Duration
 	ready       Ready
@@ -144,6 +149,8 @@ func (m *Machine) Step(now clock.Time, input Input) {
 		}
 	case Resumed:
 		m.extendGrace(now)
+	case ResumesDelayed:
+		m.holdGrace(now)
 	case ReturnedRenewal:
 		m.returnedAt = max(m.returnedAt, min(input.RenewedAt, m.startedAt), 1)
 	case LostEvent:

@@ -138,3 +138,16 @@ func TestAudienceOfAbsentEntries(t *testing.T) {
 		}
 	}
 }
+
+func TestGraceLastsWhileResumesAreDelayedAndEndsOneLeaseAfterTheLast(t *testing.T) {
+	m := startMachine()
+	for second := 1.0; second < 200; second++ {
+		m.Step(getTime(second), ResumesDelayed{})
+		if second <= 60 && int(second)%10 == 0 {
+			m.Step(getTime(second), Resumed{})
+		}
+	}
+	if actual, expected := m.GetGraceEndTime(), getTime(80); actual != expected {
+		t.Errorf("the grace period ends after %v, expected %v", actual.Sub(getTime(0)), expected.Sub(getTime(0)))
+	}
+}

@@ -2085,7 +2085,9 @@ type JoinRecord struct {
 	// An upper bound of the same time, on the server's wall clock.
 	DecidedByUnixUs int64 `protobuf:"varint,3,opt,name=decided_by_unix_us,json=decidedByUnixUs,proto3" json:"decided_by_unix_us,omitempty"`
 	// Set for an automatic rejoin.
-	Predecessor   *Expiry `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	Predecessor *Expiry `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// The time in grace periods for which the device has failed to resume. It is stored, but not mirrored.
+	UsedGraceMs   uint32 `protobuf:"varint,5,opt,name=used_grace_ms,json=usedGraceMs,proto3" json:"used_grace_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2146,6 +2148,13 @@ func (x *JoinRecord) GetPredecessor() *Expiry {
 		return x.Predecessor
 	}
 	return nil
+}
+
+func (x *JoinRecord) GetUsedGraceMs() uint32 {
+	if x != nil {
+		return x.UsedGraceMs
+	}
+	return 0
 }
 
 // LastRemoval dates the last end of a room's call, or the last removal of a local user from the call or the room.
@@ -2432,13 +2441,14 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0fcall_end_digest\x18\x03 \x01(\x06R\rcallEndDigest\x12+\n" +
 	"\x12room_join_event_id\x18\x04 \x01(\fR\x0froomJoinEventId\x12,\n" +
 	"\x12user_removal_count\x18\x05 \x01(\rR\x10userRemovalCount\x121\n" +
-	"\x14predecessor_prefixes\x18\x06 \x03(\x06R\x13predecessorPrefixes\"\xb9\x01\n" +
+	"\x14predecessor_prefixes\x18\x06 \x03(\x06R\x13predecessorPrefixes\"\xdd\x01\n" +
 	"\n" +
 	"JoinRecord\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +
 	"\rdecided_at_us\x18\x02 \x01(\x03R\vdecidedAtUs\x12+\n" +
 	"\x12decided_by_unix_us\x18\x03 \x01(\x03R\x0fdecidedByUnixUs\x125\n" +
-	"\vpredecessor\x18\x04 \x01(\v2\x13.rollcall.v1.ExpiryR\vpredecessor\"l\n" +
+	"\vpredecessor\x18\x04 \x01(\v2\x13.rollcall.v1.ExpiryR\vpredecessor\x12\"\n" +
+	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMs\"l\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
 	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"{\n" +

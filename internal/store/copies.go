@@ -1,0 +1,75 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rollcall/rollcall/internal/platform/birthtime"
+)
+
+// identityFileName is a file whose content is its own birth time. No program can set that time, so a copy of the
+// file differs from its content.
+const identityFileName = "IDENTITY"
+
+// DetectCopy reports whether the store's files have been copied since the last call. The original may have gone on
+// and acknowledged writes, so a copy is durably marked by RequireRestore. It cannot detect a snapshot of a block
+// device or a file system, nor anything on a file system without birth times.
+func (s *Store) DetectCopy() (isCopy bool, err error) {
+	path := s.options.FS.PathJoin(s.options.Directory, identityFileName)
+	recorded, actual, err := readIdentity(s.options.FS, path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, fmt.Errorf("read %s: %w", path, err)
+	}
+	if err == nil && recorded == actual {
+		return false, nil
+	}
+	if isCopy = recorded != "" && actual != ""; isCopy {
+		batch := s.NewBatch()
+		batch.RequireRestore()
+		if err := s.applyAndSync(batch); err != nil {
+			return false, fmt.Errorf("mark the store as a copy: %w", err)
+		}
+	}
+	if err := writeIdentity(s.options.FS, path); err != nil {
+		return false, fmt.Errorf("write %s: %w", path, err)
+	}
+	return isCopy, nil
+}
+
+func readIdentity(files vfs.FS, path string) (recorded, actual string, err error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return "", "", err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	return string(content), formatBirthTime(file), err
+}
+
+// writeIdentity replaces the file atomically. A crash can leave the previous file, which only repeats the detection.
+func writeIdentity(files vfs.FS, path string) error {
+	file, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.WriteString(file, formatBirthTime(file))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return files.Rename(path+".new", path)
+}
+
+// formatBirthTime returns "" if the time is unknown.
+func formatBirthTime(file vfs.File) string {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		if bornAt, isKnown := birthtime.Read(descriptor); isKnown {
+			return strconv.FormatInt(bornAt.UnixNano(), 10)
+		}
+	}
+	return ""
+}
