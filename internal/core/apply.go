@@ -129,6 +129,7 @@ func (e *Engine) applyPeerEvents(r *room, o *replication.Origin, input inbound.E
 		return isNew
 	})
 	e.applyGraphUpdate(r)
+	e.repeatRevertedEvents(r)
 }
 
 // isWithinQuota bounds the memory and the graph that one origin can fill. A control event that another origin

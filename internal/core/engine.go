@@ -31,6 +31,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/resync"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -79,6 +80,8 @@ type Options struct {
 	Preloaded preload.Rooms
 	// RequireLink keeps a link to peer up until release is called. It must not block.
 	RequireLink func(peer string) (release func())
+	// GetRoomSupport returns what is known of a server, which may be this one. It must not block.
+	GetRoomSupport func(serverName string) federation.RoomSupport
 	// GraphTuning is nil outside tests and the simulation.
 	GraphTuning *graph.Tuning
 	Limits      Limits
@@ -118,8 +121,9 @@ type Engine struct {
 	// joiningRooms have a bootstrap that waits for replication.Machine.ConfirmBootstrap.
 	joiningRooms map[*room]struct{}
 
-	replication *replication.Machine
-	peers       map[string]*peer
+	replication  *replication.Machine
+	peers        map[string]*peer
+	roomVersions roomVersions
 
 	calls        *call.Machine
 	edges        map[*call.Edge]*EdgeLink
@@ -283,6 +287,7 @@ func (e *Engine) stop(cause error) {
 
 // runTimers does the work that only the passing of time causes. Leases and renewals are in seal.
 func (e *Engine) runTimers() error {
+	e.refreshRoomVersions()
 	e.replication.Tick()
 	e.advanceResync()
 	e.executeEffects()

@@ -43,6 +43,7 @@ func (r *room) convertGraphError(err error) error {
 func (e *Engine) observeGraph(control *graph.Graph) {
 	r := e.rooms[control.GetRoomID()]
 	e.applyGraphUpdate(r)
+	e.repeatRevertedEvents(r)
 	e.replication.HandleGraphChange(r.Room)
 	e.advanceRoomCatchUp(r)
 	e.resumeWaiting(r.ID)

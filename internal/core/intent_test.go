@@ -36,21 +36,28 @@ func TestStalePowerLevelsAuthorizeNoBan(t *testing.T) {
 		"repeated level of the target": {levelChange{"@target:b", 70}, levelChange{"@other:a", -1}},
 		"smaller promotion":            {levelChange{"@target:b", 70}, levelChange{"@target:b", 10}},
 	} {
-		runFederation(t, abm, func(f *testFederation) {
-			a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
-			roomID := f.startPartitionedCall(60)
-			must(b.engine.SetPowerLevel(ctx, roomID, "@u:b", test.attached.userID, test.attached.level))
-			levels := a.findEventOfReceipt(roomID, must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", test.concurrent.userID, test.concurrent.level)))
-			ban := f.signUnattachable(roomID, newBan("@u:m", "@target:b"))
-			must(0, f.injectProof("m", "b", roomID, true, newLink(ban, levels, nil, nil, nil, levels), newLink(levels)))
-			if time.Sleep(time.Second); b.isExcluded(roomID, "@target:b") {
-				t.Errorf("%s: the ban applies during the partition", name)
-			}
-			f.connect("a", "b")
-			if time.Sleep(5 * time.Second); a.isExcluded(roomID, "@target:b") || b.isExcluded(roomID, "@target:b") {
-				t.Errorf("%s: the ban applies after the partition", name)
-			}
-		})
+		for _, roomVersion := range []uint32{event.RoomVersion, event.LatestRoomVersion} {
+			runFederation(t, abm, func(f *testFederation) {
+				a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
+				if roomVersion == event.RoomVersion {
+					f.keepRoomVersion2()
+				}
+				roomID := f.startPartitionedCall(60)
+				must(b.engine.SetPowerLevel(ctx, roomID, "@u:b", test.attached.userID, test.attached.level))
+				levels := a.findEventOfReceipt(roomID, must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", test.concurrent.userID, test.concurrent.level)))
+				ban := f.signUnattachable(roomID, newBan("@u:m", "@target:b"))
+				must(0, f.injectProof("m", "b", roomID, true, newLink(ban, levels, nil, nil, nil, levels), newLink(levels)))
+				if time.Sleep(time.Second); b.isExcluded(roomID, "@target:b") {
+					t.Errorf("%s: the ban applies during the partition", name)
+				}
+				f.connect("a", "b")
+				// The lower of two concurrent levels of one user wins, so the resolved state itself authorises this ban.
+				expected := name == "smaller promotion"
+				if time.Sleep(5 * time.Second); a.isExcluded(roomID, "@target:b") != expected || b.isExcluded(roomID, "@target:b") != expected {
+					t.Errorf("%s, version %d: after the partition, expected that the ban applies: %t", name, roomVersion, expected)
+				}
+			})
+		}
 	}
 }
 

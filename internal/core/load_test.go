@@ -16,6 +16,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -81,7 +82,8 @@ func loadEngine(opened *store.Store, tuning *graph.Tuning) *Engine {
 	return must(New(Options{
 		ServerName: "a", Directory: holder, Store: opened, GraphTuning: tuning, Mirror: absentMirror{},
 		Limits: testLimits, Clock: runtimeClock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
-		RequireLink: func(string) func() { return func() {} },
+		GetRoomSupport: func(string) federation.RoomSupport { return federation.SupportFull },
+		RequireLink:    func(string) func() { return func() {} },
 	}))
 }
 

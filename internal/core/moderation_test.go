@@ -79,6 +79,7 @@ func TestRestoredServerAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testin
 				names := []string{"a", "b", "c", "m"}
 				runFederation(t, names, func(f *testFederation) {
 					b := f.servers["b"]
+					f.keepRoomVersion2() // Version 3 resolves the slow chain within the budget of a replay.
 					slow := b.restartWithSlowClock()
 					roomID, _ := f.startCall(names)
 					events := f.signAfterSlowChain(roomID, 800, listBodies("@excluded:b"))

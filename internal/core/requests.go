@@ -119,7 +119,7 @@ func (e requestHost) CreateRoom(userID string) (*requests.Room, *event.Event, er
 	if err := e.checkRoomCount(userID); err != nil {
 		return nil, nil, err
 	}
-	content := &pb.RoomCreate{RoomVersion: event.RoomVersion, Nonce: make([]byte, 16)}
+	content := &pb.RoomCreate{RoomVersion: e.selectRoomVersion(), Nonce: make([]byte, 16)}
 	rand.Read(content.Nonce)
 	create, err := e.signEvent(nil, &pb.Event{Sender: userID, Content: &pb.Event_Create{Create: content}})
 	if err != nil {

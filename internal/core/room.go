@@ -33,7 +33,9 @@ type room struct {
 	awaitingRevocation []string
 	// isPublished is set once a seal has told the edges of the roster.
 	isPublished bool
-	usedAt      clock.Time
+	// hasFailedUpgrade is set if this server cannot write an upgrade, for example for lack of quota.
+	hasFailedUpgrade bool
+	usedAt           clock.Time
 }
 
 func (e *Engine) addRoom(roomID string, stored store.Room, control *graph.Graph) *room {

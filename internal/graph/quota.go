@@ -145,7 +145,7 @@ func (q Quota) selectLimits(body *pb.Event, creator string) (serverLimit, userLi
 	isLeaveOrBan := member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE
 	isModeration := isLeaveOrBan || body.GetPowerLevels() != nil || body.GetJoinRules() != nil || (removal != nil && removal.UserId != body.Sender)
 	switch {
-	case !isModeration:
+	case !isModeration && body.GetRoomUpgrade() == nil:
 		return q.getOrdinaryLimit(), q.getUserLimit()
 	case body.Sender == creator || member.GetUserId() == body.Sender:
 		// Nobody outranks the creator, and a user cannot repeat a leave without a join or an invite.

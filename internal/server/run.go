@@ -244,6 +244,7 @@ func (s *server) loadEngine(r *run, incarnation event.Incarnation, startedAt clo
 		InheritedLeases:  inheritedLeases,
 		GetPublishedRoom: getPublishedRoom,
 		Preloaded:        r.preloaded,
+		GetRoomSupport:   r.network.GetRoomSupport,
 		RequireLink:      r.network.Require,
 		Limits: core.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,

@@ -1,37 +1,65 @@
 package store
 
 import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/stream"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-func TestRoomOfTheLatestVersionRaisesTheFormatForGood(t *testing.T) {
-	fileSystem := vfs.NewCrashableMem()
+func TestShortPositionRowsOpenWithStaleDigests(t *testing.T) {
+	fileSystem, room := vfs.NewMem(), HashRoomID("room")
+	expected := stream.Position{Stream: event.Stream{Origin: "a"}, Complete: 3, Applied: 3, Highest: 4, TipCreatedAtMs: 5, Tip: event.ID{6}}
+	row := slices.Concat([]byte{7: 3, 15: 4, 23: 5}, expected.Tip[:], bytes.Repeat([]byte{7}, 32))
 	s := openTestStore(t, fileSystem)
-	expectFormat := func(expected string, write func(*Batch)) {
-		t.Helper()
-		batch := s.NewBatch()
-		write(batch)
-		requireNoError(t, s.applyAndSync(batch))
-		fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
-		s = openTestStore(t, fileSystem)
-		if value, _, err := s.readMetadata(formatVersionKey); err != nil || string(value) != expected || s.HasLatestRooms() != (expected == "5") {
-			t.Fatalf("the format is %q with error %v and HasLatestRooms %t, expected %q", value, err, s.HasLatestRooms(), expected)
-		}
-	}
-	putCreate := func(batch *Batch, roomVersion uint32) {
-		body := &pb.Event{Content: &pb.Event_Create{Create: &pb.RoomCreate{RoomVersion: roomVersion}}}
-		batch.PutEvent(RoomHash{}, &event.Event{Body: body, Signed: &pb.SignedEvent{}})
-	}
-	putDeletion := func(batch *Batch) { batch.PutDeletion("!room:a", &stream.Position{Deletion: &stream.Deletion{}}) }
+	requireNoError(t, s.db.Set(encodeStreamKey(prefixPosition, room, expected.Stream), row, nil))
+	requireNoError(t, s.Close())
 
-	expectFormat("3", func(batch *Batch) { putCreate(batch, event.RoomVersion) })
-	expectFormat("4", putDeletion)
-	expectFormat("5", func(batch *Batch) { putCreate(batch, event.LatestRoomVersion); putDeletion(batch) })
-	expectFormat("5", putDeletion)
+	s = openTestStore(t, fileSystem)
+	reader := s.NewRoomReader()
+	defer reader.Close()
+	stored, err := reader.ReadRoom(room, 1<<20)
+	if requireNoError(t, err); len(stored.Positions) != 1 || *stored.Positions[0] != expected {
+		t.Errorf("positions are %+v, expected %+v", stored.Positions, expected)
+	}
+}
+
+func TestEarlierFormatsAreRefusedAndUnchanged(t *testing.T) {
+	for _, version := range []string{"1", "2"} {
+		fileSystem := vfs.NewMem()
+		s := openTestStore(t, fileSystem)
+		requireNoError(t, s.db.Set([]byte(formatVersionKey), []byte(version), nil))
+		expected := readAllRows(t, s.db)
+		requireNoError(t, s.Close())
+
+		_, err := Open(Options{Directory: testDirectory, FS: fileSystem})
+		if !errors.Is(err, ErrUnsupportedFormat) || !strings.Contains(err.Error(), "format version "+version) {
+			t.Errorf("Open returned %v, expected ErrUnsupportedFormat for format version %s", err, version)
+		}
+		db, err := pebble.Open(s.options.Directory, &pebble.Options{FS: fileSystem, ReadOnly: true})
+		requireNoError(t, err)
+		if actual := readAllRows(t, db); !maps.Equal(actual, expected) {
+			t.Errorf("format version %s: the rows are %q, expected %q", version, actual, expected)
+		}
+		requireNoError(t, db.Close())
+	}
+}
+
+func readAllRows(t *testing.T, db *pebble.DB) map[string]string {
+	iterator, err := db.NewIter(nil)
+	requireNoError(t, err)
+	rows := map[string]string{}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		rows[string(iterator.Key())] = string(iterator.Value())
+	}
+	requireNoError(t, iterator.Close())
+	return rows
 }

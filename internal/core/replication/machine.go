@@ -41,6 +41,8 @@ type History interface {
 	WasAdmitted(serverName string) bool
 	// IsSuspended reports whether the server has exceeded its quota of control events.
 	IsSuspended(serverName string) bool
+	// IsWithheld reports whether the server's release cannot decode the room's events.
+	IsWithheld(serverName string) bool
 	AuthorizeJoin(userID string) error
 	HasMissingParents() bool
 	ListMissingParents(serverName string, countLimit int) [][]byte

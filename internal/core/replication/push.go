@@ -32,7 +32,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 	}
 	var watermarks []*pb.StreamMark
 	for _, remote := range r.ListRemoteOrigins() {
-		if !remote.Peer.isLinked {
+		if !remote.Peer.isLinked || r.history.IsWithheld(remote.Peer.Name) {
 			continue
 		}
 		mayRead, enteringUserID := m.MayRead(remote), r.bootstrap.getUserFor(remote)
@@ -107,7 +107,9 @@ func (o *Origin) wasAdmitted() bool {
 }
 
 // MayRead reports whether a server is sent the room's events.
-func (m *Machine) MayRead(o *Origin) bool { return o.IsParticipant || m.now < o.guestUntil }
+func (m *Machine) MayRead(o *Origin) bool {
+	return (o.IsParticipant || m.now < o.guestUntil) && !o.Room.history.IsWithheld(o.Peer.Name)
+}
 
 func newNotResidentError(serverName string) error {
 	return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "server %s is not in the room", serverName)

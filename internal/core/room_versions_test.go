@@ -1,0 +1,150 @@
+package core
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func (s *testServer) getRoomVersion(roomID string) (version uint32) {
+	must(0, s.engine.update(func() error {
+		version = s.engine.rooms[roomID].getState().GetVersion()
+		return nil
+	}))
+	return version
+}
+
+// keepRoomVersion2 makes every later room one of version 2.
+func (f *testFederation) keepRoomVersion2() { f.roomSupports.Store("a", federation.SupportPartial) }
+
+func (f *testFederation) expectRoomVersion(roomID string, serverNames []string, expected uint32) {
+	f.t.Helper()
+	for _, name := range serverNames {
+		if actual := f.servers[name].getRoomVersion(roomID); actual != expected {
+			f.t.Fatalf("the room has version %d on %s, expected %d", actual, name, expected)
+		}
+	}
+}
+
+// startModeratedRoom returns a public room of a and b, which @owner:a created, with @anna:a and @bob:b at level 50.
+// Server c has the given support.
+func (f *testFederation) startModeratedRoom(support federation.RoomSupport) string {
+	f.roomSupports.Store("c", support)
+	a, ctx := f.servers["a"], context.Background()
+	roomID := a.createRoom()
+	must(0, a.joinRoom("anna", roomID))
+	must(0, f.servers["b"].joinRoom("bob", roomID))
+	time.Sleep(time.Second)
+	must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@anna:a", 50))
+	must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@bob:b", 50))
+	must(a.engine.SetJoinRule(ctx, roomID, "@anna:a", pb.JoinRule_JOIN_RULE_PUBLIC))
+	time.Sleep(time.Second)
+	return roomID
+}
+
+func TestModerationSurvivesConcurrentEvents(t *testing.T) {
+	for name, supports := range map[string][2]federation.RoomSupport{
+		"version 3": {federation.SupportFull, federation.SupportFull},
+		"upgraded":  {federation.SupportNone, federation.SupportFull},
+		"version 2": {federation.SupportNone, federation.SupportNone},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
+				roomID := f.startModeratedRoom(supports[0])
+				must(0, a.joinRoom("troll", roomID))
+				f.roomSupports.Store("c", supports[1])
+				time.Sleep(time.Second)
+
+				f.cut("a", "b")
+				a.applyMemberAction("owner", roomID, "@troll:a", requests.ActionBan)
+				must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+				must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@anna:a", 0))
+				b.applyMemberAction("bob", roomID, "@troll:a", requests.ActionLeave)
+				must(b.engine.SetPowerLevel(ctx, roomID, "@bob:b", "@troll:a", 10))
+				f.connect("a", "b")
+				time.Sleep(3 * time.Second)
+				for server, userID := range map[*testServer]string{a: "@owner:a", b: "@bob:b"} {
+					server.expectMembership(roomID, "@troll:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
+					state := must(server.engine.GetRoom(ctx, roomID, userID))
+					if levels := state.PowerLevels.Users; state.JoinRule != pb.JoinRule_JOIN_RULE_INVITE || levels["@anna:a"] != 0 || levels["@troll:a"] != 10 {
+						t.Errorf("%s has the join rule %v and the levels %v, expected the lock and both changes", server.name, state.JoinRule, levels)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestRepetitionNeedsThePermissionOfItsSender(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b := f.servers["a"], f.servers["b"]
+		roomID := f.startModeratedRoom(federation.SupportNone)
+		must(0, a.joinRoom("member", roomID))
+		time.Sleep(time.Second)
+		f.cut("a", "b")
+		b.applyMemberAction("bob", roomID, "@member:a", requests.ActionBan)
+		must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@bob:b", 0))
+		f.connect("a", "b")
+		time.Sleep(3 * time.Second)
+		b.expectMembership(roomID, "@member:a", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+	})
+}
+
+func TestRoomIsUpgradedOnlyOnceEveryServerSupportsIt(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID := f.startModeratedRoom(federation.SupportNone)
+		for _, support := range []federation.RoomSupport{federation.SupportUnknown, federation.SupportUnreachable, federation.SupportPartial} {
+			f.roomSupports.Store("c", support)
+			time.Sleep(time.Second)
+			f.expectRoomVersion(roomID, abc[:2], event.RoomVersion)
+			f.expectRoomVersion(f.servers["a"].createRoom(), abc[:1], event.RoomVersion)
+		}
+		f.roomSupports.Delete("c")
+		time.Sleep(time.Second)
+		f.expectRoomVersion(roomID, abc[:2], event.LatestRoomVersion)
+
+		f.roomSupports.Store("c", federation.SupportUnreachable)
+		f.servers["a"].restart()
+		time.Sleep(5 * time.Second)
+		f.expectRoomVersion(f.servers["a"].createRoom(), abc[:1], event.LatestRoomVersion)
+	})
+}
+
+func TestRoomOfAnUnreachableServerIsNotUpgraded(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		f.servers["a"].createRoom() // It has the latest version.
+		roomID := f.startModeratedRoom(federation.SupportNone)
+		must(0, f.servers["c"].joinRoom("carol", roomID))
+		time.Sleep(time.Second)
+		f.roomSupports.Store("c", federation.SupportUnreachable)
+		time.Sleep(time.Second)
+		f.expectRoomVersion(roomID, abc, event.RoomVersion)
+	})
+}
+
+func TestRoomOfVersion3IsRefusedToAnEarlierRelease(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b := f.servers["a"], f.servers["b"]
+		roomID := f.shareRoom("a", "b")
+		f.cut("a", "b")
+		f.roomSupports.Store("b", federation.SupportNone)
+		f.roomSupports.Store("c", federation.SupportNone)
+		f.connect("a", "b")
+		eventCount := b.countStoredEvents(roomID)
+		must(0, a.joinRoom("late", roomID))
+		if err := f.servers["c"].joinRoom("u", roomID); err == nil || !strings.Contains(err.Error(), "has version 3") {
+			t.Errorf("the join returned %v, expected a refusal that names the version", err)
+		}
+		time.Sleep(5 * time.Second)
+		if actual := b.countStoredEvents(roomID); actual != eventCount {
+			t.Errorf("the server of an earlier release has %d events, expected %d", actual, eventCount)
+		}
+	})
+}
