@@ -177,10 +177,11 @@ func (o *Origin) ApplyForwarded(renewedAt clock.Time, prefixes map[uint64]bool, 
 
 // Inherit gives a detached origin the dates and the shown entries that it had under the server's previous leader.
 func (o *Origin) Inherit(confirmedAt, renewedAt clock.Time, isUnconfirmedByID map[event.MembershipID]bool, now clock.Time) {
-	if now.Sub(renewedAt) >= limits.EntryTTL {
+	// After the TTL, fresh partial renewals still keep entries shown; see GetExpiryTime.
+	if now.Sub(renewedAt) >= limits.EntryTTL && now.Sub(confirmedAt) >= limits.RosterFreshness {
 		return
 	}
-	o.confirmedAt, o.forwardedAt = max(o.confirmedAt, confirmedAt), max(o.forwardedAt, renewedAt)
+	o.confirmedAt, o.coveredAt, o.forwardedAt = max(o.confirmedAt, confirmedAt), max(o.coveredAt, confirmedAt), max(o.forwardedAt, renewedAt)
 	o.admit(func(entry *Entry) bool {
 		isUnconfirmed, wasShown := isUnconfirmedByID[entry.ID]
 		entry.isUnconfirmed, o.hasAppliedAbsences = isUnconfirmed, o.hasAppliedAbsences || isUnconfirmed
