@@ -3,6 +3,8 @@ package core
 import (
 	"context"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -257,14 +259,14 @@ func TestIdleRoomAnswersOnceItsPeersHaveAnsweredOrTimedOut(t *testing.T) {
 	})
 }
 
-func TestWatchNamesTheOwnMembersOfALoadingRoomAsAbsent(t *testing.T) {
+func TestWatchNamesTheMembersOfALoadingRoomAsAbsent(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, _ := f.startCall(abc[:2])
 		b := f.servers["b"]
 		release := b.restartWithBlockedLoad(roomID)
 		defer release()
 		b.engine.MarkRecovered()
-		b.expectOnlyAbsentMember(roomID, "@u:b")
+		b.expectOnlyAbsentMembers(roomID, "@u:a", "@u:b")
 	})
 }
 
@@ -279,15 +281,43 @@ func TestWatchNamesAResumedMemberAsAbsentUntilItsReplayIsAttached(t *testing.T) 
 		must(0, a.engine.Replay(wire.Encode(record)))
 		devices[0].connect(true)
 		time.Sleep(5 * time.Second)
-		a.expectOnlyAbsentMember(roomID, "@u:a")
+		a.expectOnlyAbsentMembers(roomID, "@u:a", "@u:b")
 	})
 }
 
-// expectOnlyAbsentMember checks the first response of a watch.
-func (s *testServer) expectOnlyAbsentMember(roomID, userID string) {
+func TestWatchReportsWhetherTheRemoteMembersOfALoadingRoomReturn(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID, _ := f.startCall(abc)
+		f.servers["c"].crash()
+		time.Sleep(limits.EntryTTL)
+		b := f.servers["b"]
+		release := b.restartWithBlockedLoad(roomID)
+		b.engine.MarkRecovered()
+		time.AfterFunc(3*time.Second, release)
+		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		defer cancel()
+		reasons := make(map[string][]pb.LeaveReason)
+		_ = b.engine.WatchRosters(ctx, nil, func(response *pb.WatchRostersResponse) error { // It ends with ctx.
+			for _, change := range response.Changes {
+				reasons[change.UserId] = append(reasons[change.UserId], change.LeaveReason)
+			}
+			return nil
+		})
+		if !slices.Equal(reasons["@u:a"], []pb.LeaveReason{0}) || !slices.Contains(reasons["@u:c"], pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED) {
+			t.Errorf("the changes are %v, expected only an addition for @u:a, and an expiry for @u:c", reasons)
+		}
+	})
+}
+
+// expectOnlyAbsentMembers checks the first response of a watch. userIDs are sorted.
+func (s *testServer) expectOnlyAbsentMembers(roomID string, userIDs ...string) {
 	var first *pb.WatchRostersResponse
 	err := s.engine.WatchRosters(context.Background(), nil, func(response *pb.WatchRostersResponse) error { first = response; return io.EOF })
-	if absent := first.GetAbsentMembers(); len(absent) != 1 || absent[0].UserId != userID || absent[0].RoomId != roomID || len(first.Changes) > 0 {
-		s.federation.t.Errorf("the first response is %v with error %v, expected only %s, as absent", first, err, userID)
+	isSame := func(absent *pb.RosterChange, userID string) bool {
+		return absent.UserId == userID && absent.RoomId == roomID
+	}
+	absent := slices.SortedFunc(slices.Values(first.GetAbsentMembers()), func(a, b *pb.RosterChange) int { return strings.Compare(a.UserId, b.UserId) })
+	if !slices.EqualFunc(absent, userIDs, isSame) || len(first.GetChanges()) > 0 {
+		s.federation.t.Errorf("the first response is %v with error %v, expected only %v, as absent", first, err, userIDs)
 	}
 }

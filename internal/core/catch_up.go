@@ -19,6 +19,7 @@ func (e *Engine) advanceRosterCatchUp(r *room) bool {
 		return true
 	}
 	r.rosterCatchUpStartedAt = 0
+	e.markDirty(r)
 	e.resumeWaiting(r.ID)
 	return r.rosterCatchUpStartedAt != 0
 }

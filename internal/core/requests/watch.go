@@ -1,11 +1,13 @@
 package requests
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
@@ -27,6 +29,8 @@ type watcher struct {
 	roomIDs map[string]bool
 	// available has a value when the fields below have changed.
 	available chan struct{}
+	// awaited has, by room ID and membership ID, the other servers' absent members that no change has named yet. Only turns use it.
+	awaited map[string]map[string]*roster.Entry
 
 	mu      sync.Mutex
 	changes []*pb.RosterChange
@@ -57,7 +61,7 @@ func (w *watcher) enqueue(changes []*pb.RosterChange, isOutdated bool) {
 // WatchRosters passes send every member of the rooms' rosters, and then each change, until ctx ends.
 // Without roomIDs it watches every room. An empty response after the first is a keep-alive.
 func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(*pb.WatchRostersResponse) error) error {
-	w := &watcher{roomIDs: make(map[string]bool, len(roomIDs)), available: make(chan struct{}, 1)}
+	w := &watcher{roomIDs: make(map[string]bool, len(roomIDs)), available: make(chan struct{}, 1), awaited: make(map[string]map[string]*roster.Entry)}
 	for _, roomID := range roomIDs {
 		w.roomIDs[roomID] = true
 	}
@@ -66,11 +70,11 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 	var readAt clock.Time
 	err := s.host.RunWithRosters(ctx, w.isWatching, func() {
 		for r := range s.host.ListRooms(w.isWatching) {
-			s.appendRoster(response, r)
+			s.appendRoster(w, response, r)
 		}
 		for roomID := range s.host.ListLoadingRooms() {
 			if w.isWatching(roomID) {
-				s.appendStoredMembers(response, roomID)
+				s.appendStoredMembers(w, response, roomID)
 			}
 		}
 		s.watchers[w], released, readAt = struct{}{}, s.options.Pipeline.GetReleased(), s.host.GetTime()
@@ -123,13 +127,16 @@ func (s *Service) newRosterChange(roomID string, entry *roster.Entry, reason pb.
 	return &pb.RosterChange{RoomId: roomID, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), LeaveReason: reason, ChangedAtUs: int64(s.host.GetTime())}
 }
 
-func (s *Service) appendRoster(response *pb.WatchRostersResponse, r *Room) {
-	// While the room catches up, its roster hides local members that still have a running lease. They are reported
+func (s *Service) appendRoster(w *watcher, response *pb.WatchRostersResponse, r *Room) {
+	// While the room catches up, its roster hides members that may still have a running lease. They are reported
 	// as absent, so that an SFU keeps forwarding for them.
 	isCatchingUp := r.CheckCaughtUp() != nil
-	for entry := range r.Own.Entries.ListEntries() {
-		if !entry.WasListed() && (isCatchingUp || r.Own.Entries.IsAbsent(entry)) {
-			response.AbsentMembers = append(response.AbsentMembers, s.newRosterChange(r.ID, entry, 0))
+	for entry := range r.Roster.ListEntries() {
+		isOwn := entry.Origin == r.Own.Entries
+		switch {
+		case entry.WasListed():
+		case isOwn && (isCatchingUp || r.Own.Entries.IsAbsent(entry)), isCatchingUp && r.getState().GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_BAN:
+			s.appendAbsentMember(w, response, r.ID, entry)
 		}
 	}
 	for entry := range r.Roster.ListPublished() {
@@ -139,21 +146,52 @@ func (s *Service) appendRoster(response *pb.WatchRostersResponse, r *Room) {
 	}
 }
 
-// appendStoredMembers reports this server's members of a room that is still loading as absent. If they were
+// appendStoredMembers reports the members of a room that is still loading as absent. If they were
 // omitted, the watcher would conclude that they had left.
-func (s *Service) appendStoredMembers(response *pb.WatchRostersResponse, roomID string) {
+func (s *Service) appendStoredMembers(w *watcher, response *pb.WatchRostersResponse, roomID string) {
 	stored, err := s.host.GetStore().ReadRoomWithoutGraph(store.HashRoomID(roomID))
 	s.host.CheckStore(err)
 	for _, live := range stored.LiveEntries {
-		if live.Stream.Origin == s.options.ServerName {
-			entry := &roster.Entry{ID: live.MembershipID, UserID: live.Body.Sender, Content: live.Body.GetCallEntry()}
-			response.AbsentMembers = append(response.AbsentMembers, s.newRosterChange(roomID, entry, 0))
-		}
+		s.appendAbsentMember(w, response, roomID, &roster.Entry{ID: live.MembershipID, UserID: live.Body.Sender, Content: live.Body.GetCallEntry()})
+	}
+}
+
+func (s *Service) appendAbsentMember(w *watcher, response *pb.WatchRostersResponse, roomID string, entry *roster.Entry) {
+	response.AbsentMembers = append(response.AbsentMembers, s.newRosterChange(roomID, entry, 0))
+	if event.GetServerName(entry.UserID) == s.options.ServerName {
+		return // Its lease ends in a resume or a leave.
+	}
+	if w.awaited[roomID] == nil {
+		w.awaited[roomID] = make(map[string]*roster.Entry)
+	}
+	w.awaited[roomID][string(entry.ID[:])] = entry
+}
+
+// expireAwaitedMembers follows the changes of a room. Once the room has caught up, it reports the absent members of
+// other servers that have not returned as expired.
+func (s *Service) expireAwaitedMembers(w *watcher, roomID string, changes []*pb.RosterChange) {
+	awaited := w.awaited[roomID]
+	if awaited == nil {
+		return
+	}
+	for _, change := range changes {
+		delete(awaited, string(change.MembershipId))
+	}
+	if r, _ := s.host.FindRoom(roomID); r == nil || cmp.Or(r.CheckCaughtUp(), r.CheckEntries()) != nil {
+		return
+	}
+	delete(w.awaited, roomID)
+	var expired []*pb.RosterChange
+	for _, entry := range awaited {
+		expired = append(expired, s.newRosterChange(roomID, entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED))
+	}
+	if len(expired) > 0 {
+		s.options.Pipeline.AddEffect(func() { w.enqueue(expired, false) })
 	}
 }
 
 func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
-	if len(s.watchers) == 0 || len(changes) == 0 {
+	if len(s.watchers) == 0 {
 		return
 	}
 	var encoded []*pb.RosterChange
@@ -165,6 +203,9 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 			change.LeaveReason = pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
 		}
 		encoded = append(encoded, s.newRosterChange(roomID, change.Entry, change.LeaveReason))
+	}
+	for w := range s.watchers {
+		s.expireAwaitedMembers(w, roomID, encoded)
 	}
 	if len(encoded) == 0 {
 		return
