@@ -209,14 +209,7 @@ func TestFormerServerFetchesTheRestOfATruncatedAnswer(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, a, b := f.shareRoom("a", "b"), f.servers["a"], f.servers["b"]
 		f.cut("a", "b")
-		// These are over twice replication.MaxAnswerSize, and precede the ban in its stream.
-		for range 30 {
-			must(0, a.engine.update(func() error {
-				body := &pb.Event{Sender: "@owner:a", Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{MembershipPrefixes: make([]uint64, 20_000)}}}
-				_, err := a.engine.commitEvent(a.engine.rooms[roomID], body)
-				return err
-			}))
-		}
+		a.addLargeControlEvents(roomID)
 		a.applyMemberAction("owner", roomID, "@u:b", requests.ActionBan)
 		f.connect("a", "b")
 		time.Sleep(5 * time.Second)

@@ -221,6 +221,11 @@ func (m *Machine) checkBootstrap(r *Room) BootstrapProgress {
 	for p, server := range state.servers {
 		if server.target != nil {
 			isReached := r.hasControlEvents(server.target)
+			if !isReached && !r.FindOrigin(p.Name).hasControlBacklog() {
+				// The server's link has failed, or it has stopped serving the events. It is asked again like any other.
+				server.isAsked, server.hasReplied, server.target = false, false, nil
+				continue
+			}
 			hasReachedAny, hasUnreached = hasReachedAny || isReached, hasUnreached || !isReached
 			hasReachedParticipant = hasReachedParticipant || isReached && (r.Own.IsParticipant || r.FindOrigin(p.Name).IsParticipant)
 		}
@@ -362,7 +367,12 @@ func (m *Machine) advanceBootstrap(r *Room) bool {
 			return false
 		}
 	}
-	if m.now >= state.announceAt && !state.hasAnswer {
+	switch {
+	case m.now < state.announceAt:
+	case state.hasAnswer:
+		// The fetch is slow. It moves on to another source if it has one.
+		m.askKnownServers(r)
+	default:
 		m.startAnnouncing(r)
 	}
 	if !state.isAnnouncing {

@@ -26,9 +26,14 @@ func (r *Room) MayLackControlEvents(elapsed time.Duration) bool {
 		if !remote.hasSummary {
 			return remote.IsParticipant && elapsed < limits.RecoveryTimeout
 		}
-		return slices.ContainsFunc(remote.offers, func(offer historyOffer) bool {
-			return offer.stream.Class == event.ClassControl && r.isUnmetBacklog(offer)
-		})
+		return remote.hasControlBacklog()
+	})
+}
+
+// hasControlBacklog reports whether control events are being fetched from the peer.
+func (o *Origin) hasControlBacklog() bool {
+	return slices.ContainsFunc(o.offers, func(offer historyOffer) bool {
+		return offer.stream.Class == event.ClassControl && o.Room.isUnmetBacklog(offer)
 	})
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -210,7 +211,10 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Water
 			return !mayRead && cursor.Stream.Class != event.ClassControl ||
 				r.GetWatermark(cursor.Stream).Complete <= cursor.Complete || !acceptsDeletions && r.hasDeletionAfter(cursor)
 		}
-		page.Events = m.readEvents(reader, slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isUseless), MaxPageSize)
+		served := slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isUseless)
+		// Control events go first, since joins wait for them.
+		slices.SortStableFunc(served, func(a, b stream.Watermark) int { return cmp.Compare(a.Stream.Class, b.Stream.Class) })
+		page.Events = m.readEvents(reader, served, MaxPageSize)
 		if acceptsDeletions && mayRead {
 			page.Deletions = r.encodeDeletions(cursors)
 		}

@@ -133,7 +133,9 @@ func (m *Machine) IsIdle(r *Room, minLinkAge time.Duration) bool {
 	}
 	return !slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
 		isAwaited, isAsked := remote.IsParticipant || remote.isAwaitingWatermarks, remote.isPushing || remote.hasAskedForWatermarks
-		if slices.Contains(remote.isPostponed[:], true) {
+		// Renewals name no room, so nothing would load it again when late ones return on the same link.
+		awaitsRenewal := r.Own.IsParticipant && remote.IsParticipant && remote.Peer.isLinked && remote.Entries.CountEntries() > 0 && !r.history.IsSuspended(remote.Peer.Name)
+		if awaitsRenewal || slices.Contains(remote.isPostponed[:], true) {
 			return true
 		}
 		return r.mayOweEvents && isAwaited && (!isAsked || m.now.Sub(remote.Peer.linkedAt) < minLinkAge) && m.options.Directory.IsActive(remote.Peer.Name)
