@@ -45,7 +45,7 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 		err = atomicfile.CreateFrom(c.File, archive, 0o600)
 	}
 	if err == nil {
-		console.printNotice("Saved %d bytes. A restore also needs the configuration, directory and key files, which the archive omits.", archive.size)
+		console.printNotice("Saved %d bytes. A restore also needs the configuration and key files, which the archive omits, and a directory file.", archive.size)
 	}
 	return err
 }

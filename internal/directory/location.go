@@ -9,11 +9,14 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/textfile"
 )
 
+// FallbackFileName is the name of the copy in Location.DataDirectory.
+const FallbackFileName = "directory.toml"
+
 // Location is where a server keeps its directory: in File, which may be read-only, and in DataDirectory, where the
 // operator does not replace it.
 type Location struct{ File, DataDirectory string }
 
-func (l Location) getFallbackFile() string { return filepath.Join(l.DataDirectory, "directory.toml") }
+func (l Location) getFallbackFile() string { return filepath.Join(l.DataDirectory, FallbackFileName) }
 
 // Read returns the newest stored version that authority signed. File must hold a valid one, which omits nothing of an
 // earlier one in DataDirectory.

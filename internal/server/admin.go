@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -115,7 +117,8 @@ func (s adminService) CreateBackup(_ context.Context, _ *pb.CreateBackupRequest,
 		return err
 	}
 	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)
-	err = current.store.Backup(output)
+	// A read-only directory_file lacks the later versions, which may list the mirrors or revoke a server.
+	err = current.store.Backup(output, store.Attachment{Name: directory.FallbackFileName, Content: s.Directory.Get().Encode()})
 	if isDiskFull(err) {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, "the server's data_directory has no space for the backup: %v", err)
 	}

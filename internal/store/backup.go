@@ -2,6 +2,7 @@ package store
 
 import (
 	"archive/tar"
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -28,15 +29,26 @@ const (
 	maxCheckpointAttemptCount = 5
 )
 
+// Attachment is a file of a backup that is not part of the database. Restore puts it in the store's directory.
+type Attachment struct {
+	Name    string
+	Content []byte
+}
+
 // Backup writes a consistent copy of the store to output as a tar archive, while writes continue.
 // The copy has every batch that was applied before the call, and valid checksums throughout.
 // A slow output does not delay Close.
-func (s *Store) Backup(output io.Writer) error {
+func (s *Store) Backup(output io.Writer, attachments ...Attachment) error {
 	fileSystem := s.options.FS
 	checkpoint := fileSystem.PathJoin(s.options.Directory, checkpointDirectory, rand.Text())
 	defer func() { _ = fileSystem.RemoveAll(checkpoint) }() // otherwise the next Open removes it
 	if err := s.createVerifiedCheckpoint(checkpoint); err != nil {
 		return err
+	}
+	for _, attachment := range attachments {
+		if err := writeFile(fileSystem, fileSystem.PathJoin(checkpoint, attachment.Name), bytes.NewReader(attachment.Content)); err != nil {
+			return fmt.Errorf("attach %s: %w", attachment.Name, err)
+		}
 	}
 	names, err := fileSystem.List(checkpoint)
 	if err != nil {
