@@ -121,6 +121,7 @@ func (e *Engine) applyPeerEvents(r *room, o *replication.Origin, input inbound.E
 	if input.IsCheckpoint {
 		source = fromCheckpoint
 	}
+	e.upgradeRoom(r)
 	e.replication.HandleEvents(o, input.Events, lane == federation.LaneHistory, func(received *event.Event, mayStore bool) bool {
 		isNew := mayStore && e.applyEvent(r, received, source)
 		if !isNew {

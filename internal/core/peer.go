@@ -50,6 +50,7 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 	_ = e.update(func() error { // The links of a stopped engine are about to close.
 		p := e.ensurePeer(link.GetPeerName())
 		p.link = link
+		e.refreshRoomVersions()
 		e.replication.HandleLinkUp(p.Peer)
 		e.erasures.RepeatRequests(p.Peer)
 		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.

@@ -42,7 +42,7 @@ func (e *Engine) readRoomVersions() roomVersions {
 	return next
 }
 
-// refreshRoomVersions runs at each tick.
+// refreshRoomVersions runs at each tick and for each new link.
 func (e *Engine) refreshRoomVersions() {
 	previous, next := e.roomVersions, e.readRoomVersions()
 	e.roomVersions = next
@@ -51,7 +51,7 @@ func (e *Engine) refreshRoomVersions() {
 	}
 	if next.isSupported && (!previous.isSupported || !slices.Equal(next.unheardServers, previous.unheardServers)) {
 		for _, r := range e.rooms {
-			if r.getState().GetVersion() == event.RoomVersion {
+			if r.getState().NeedsUpgrade() {
 				e.markDirty(r)
 			}
 		}
@@ -70,9 +70,9 @@ func (e *Engine) mayMaintain(r *room) bool {
 	return e.recovery.IsServing() && r.Own.IsParticipant && !r.control.IsBusy() && !r.hasPendingReplay()
 }
 
-// upgradeRoom runs in each seal of a dirty room.
+// upgradeRoom runs in each seal of a dirty room, and ahead of a peer's events, so that version 3 merges them.
 func (e *Engine) upgradeRoom(r *room) {
-	if !e.roomVersions.isSupported || r.hasFailedUpgrade || r.getState().GetVersion() != event.RoomVersion || !e.mayMaintain(r) || r.catchUp != nil || r.control.HasWork() {
+	if !e.roomVersions.isSupported || r.hasFailedUpgrade || !r.getState().NeedsUpgrade() || !e.mayMaintain(r) || r.catchUp != nil || r.control.HasWork() {
 		return
 	}
 	// The directory or a link may have changed since the last tick.

@@ -148,3 +148,40 @@ func TestRoomOfVersion3IsRefusedToAnEarlierRelease(t *testing.T) {
 		}
 	})
 }
+
+// The last server is first heard with its new release when the cut ends.
+func TestForkFromBeforeTheUpgradeDropsNoEarlierJoinOrBan(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
+		roomID := f.startModeratedRoom(federation.SupportNone)
+		f.cut("a", "b")
+		f.roomSupports.Store("b", federation.SupportUnreachable)
+		f.roomSupports.Delete("c")
+		must(0, b.joinRoom("late", roomID))
+		must(0, a.joinRoom("early", roomID))
+		a.applyMemberAction("anna", roomID, "@troll:a", requests.ActionBan)
+		must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@anna:a", 0))
+		f.roomSupports.Delete("b")
+		f.connect("a", "b")
+		time.Sleep(3 * time.Second)
+		for _, server := range []*testServer{a, b} {
+			server.expectMembership(roomID, "@early:a", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+			server.expectMembership(roomID, "@troll:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
+			server.expectMembership(roomID, "@late:b", pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED)
+		}
+	})
+}
+
+func TestRoomIsUpgradedWithItsFirstModerationEvent(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		f.keepRoomVersion2()
+		roomID := f.shareRoom("a", "b")
+		f.roomSupports.Clear()
+		time.Sleep(time.Second)
+		f.expectRoomVersion(roomID, abc[:2], event.RoomVersion)
+		f.servers["a"].applyMemberAction("owner", roomID, "@troll:a", requests.ActionBan)
+		time.Sleep(time.Second)
+		f.expectRoomVersion(roomID, abc[:2], event.LatestRoomVersion)
+	})
+}

@@ -81,6 +81,8 @@ type Graph struct {
 	levelKeys []keyIndex
 	// upgradeKey is noKey until an upgrade is accepted.
 	upgradeKey keyIndex
+	// hasModeration is set by the first accepted event for which isModeration holds.
+	hasModeration bool
 	// displaced is the input of PopRevertedEvent. lastReplaced is the event that the last accepted one replaced at its parents.
 	displaced    []nodeIndex
 	lastReplaced nodeIndex
@@ -347,6 +349,7 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	}
 	index := g.appendNode(appended)
 	g.linkNode(index)
+	g.hasModeration = g.hasModeration || g.nodes.At(index).isModeration()
 	if added.kind == kindPowerLevels {
 		g.indexLevelChange(index, added.selectTargetLevels(result.auth, isVersion3), added.intentUserID)
 	}
