@@ -7,7 +7,7 @@ again at every start.
 
 **Cause.** A peer kept the proof for good, and several nodes keep their instance ID through restarts.
 
-**Fix.** A peer drops a proof after 10 s. While both copies run, each takeover of the link brings a new one.
+**Fix.** A peer drops a proof after 10 s, or with the next directory. The lifetime alone was my first fix, and the reproduction restarted within it. While both copies run, each takeover of the link brings a new one.
 
 **Cost.** A peer of the earlier release still keeps the proof until it restarts.
 

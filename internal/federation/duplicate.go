@@ -38,6 +38,8 @@ var ErrDuplicateInstance = errors.New("another process with this server's name a
 type duplicateProof struct {
 	change    *pb.LinkInstanceChange
 	signature []byte
+	// directoryVersion ends the proof, since the next directory may give the server another address.
+	directoryVersion uint64
 }
 
 // instanceCheck is a probe about the instance change.ReplacingId, whose messages wait until done is closed.
@@ -95,7 +97,7 @@ func (n *Network) requestDuplicateProof(ctx context.Context, p *peer, change *pb
 	n.options.Logger.Error("two copies of a peer are running; telling the one that is not at its address to stop", "peer", p.name)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	p.duplicate = duplicateProof{change: change, signature: answer.DuplicateProof}
+	p.duplicate = duplicateProof{change: change, signature: answer.DuplicateProof, directoryVersion: n.options.Directory.Get().GetVersion()}
 	if s := p.getOpenSession(); s != nil && p.instanceID == change.ReplacingId {
 		s.Close(errReplaced) // The instance dials again, and gets the proof.
 	}

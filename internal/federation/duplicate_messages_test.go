@@ -29,18 +29,26 @@ func TestMessagesOfACopyAreNeverDelivered(t *testing.T) {
 
 // The nodes of a server keep their instance ID through a restart.
 func TestStoppedInstanceServesOnceTheOtherIsGone(t *testing.T) {
-	runFederation(t, 2, func(t *testing.T, f *testFederation) {
-		const instanceID = 7
-		peer, first := f.connectPair()
-		second := f.startCopy(first, peer, instanceID)
-		waitUntil(t, "the stop", 3*time.Second, second.hasStoppedAsDuplicate.Load)
-		first.stop()
-		second.stop()
-		time.Sleep(15 * time.Second)
-		restarted := f.startCopy(first, peer, instanceID)
-		time.Sleep(5 * time.Second)
-		if restarted.hasStoppedAsDuplicate.Load() || !hasPath(restarted, peer, direct) {
-			t.Errorf("the link has the status %v", peer.getPeerStatus(restarted))
-		}
-	})
+	for _, hasAddressMoved := range []bool{false, true} {
+		t.Run(fmt.Sprint("address moved: ", hasAddressMoved), func(t *testing.T) {
+			runFederation(t, 2, func(t *testing.T, f *testFederation) {
+				const instanceID = 7
+				peer, first := f.connectPair()
+				second := f.startCopy(first, peer, instanceID)
+				waitUntil(t, "the stop", 3*time.Second, second.hasStoppedAsDuplicate.Load)
+				first.stop()
+				second.stop()
+				if hasAddressMoved {
+					peer.installVersion(mustEdit(f.directory.ChangeAddress(authority, first.name, "elsewhere:1")))
+				} else {
+					time.Sleep(15 * time.Second)
+				}
+				restarted := f.startCopy(first, peer, instanceID)
+				time.Sleep(5 * time.Second)
+				if restarted.hasStoppedAsDuplicate.Load() || !hasPath(restarted, peer, direct) {
+					t.Errorf("the link has the status %v", peer.getPeerStatus(restarted))
+				}
+			})
+		})
+	}
 }

@@ -78,7 +78,7 @@ func TestDuplicateProofNeedsTheServersOwnKey(t *testing.T) {
 		peer, server := f.servers[0], f.servers[1]
 		change := &pb.LinkInstanceChange{ReplacedId: 1, ReplacingId: server.options.InstanceID}
 		peer.Network.mutex.Lock()
-		peer.ensurePeer(server.name).duplicate = duplicateProof{change, ed25519.Sign(deriveKey(peer.name), encodeDuplicateStatement(change))}
+		peer.ensurePeer(server.name).duplicate = duplicateProof{change, ed25519.Sign(deriveKey(peer.name), encodeDuplicateStatement(change)), f.directory.GetVersion()}
 		peer.Network.mutex.Unlock()
 		f.connectPair()
 	})

@@ -62,7 +62,7 @@ func (n *Network) completeHello(c *connection, hello *pb.LinkHello, current *dir
 	n.mutex.Lock()
 	if p := n.peers[hello.PeerName]; p != nil {
 		hello.LinkNumber, hello.IsLinkOpen = p.lastLinkNumber, p.getOpenSession() != nil
-		if hello.InstanceChange == nil && hello.DuplicateProof == nil {
+		if hello.InstanceChange == nil && hello.DuplicateProof == nil && p.duplicate.directoryVersion == current.GetVersion() {
 			hello.InstanceChange, hello.DuplicateProof = p.duplicate.change, p.duplicate.signature
 		}
 	}
