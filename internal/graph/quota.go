@@ -21,9 +21,11 @@ type Quota int
 const UnitSize = 1 << 10
 
 // An honest server stops well below its quota, since a restored disk may not know all that it wrote.
-// Moderation has a reserve, the last part of which is for the creator and for leaves. One user gets a
-// small share of each other part.
+// Moderation has a reserve. Its last three parts are for the creator's settings, for the creator's bans and
+// removals, and for leaves. One user gets a small share of each other part.
+func (q Quota) getLeaveLimit() int      { return int(q) / 16 * 15 }
 func (q Quota) getReserveLimit() int    { return int(q) / 8 * 7 }
+func (q Quota) getSettingsLimit() int   { return int(q) / 16 * 13 }
 func (q Quota) getModerationLimit() int { return int(q) / 4 * 3 }
 func (q Quota) getModeratorLimit() int  { return int(q) / 8 }
 func (q Quota) getOrdinaryLimit() int   { return int(q) / 2 }
@@ -143,12 +145,16 @@ func (u *Usage) CheckLocalEvent(checked *event.Event, creator string) error {
 func (q Quota) selectLimits(body *pb.Event, creator string) (serverLimit, userLimit int) {
 	member, removal := body.GetMember(), body.GetCallRemoval()
 	isLeaveOrBan := member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE
-	isModeration := isLeaveOrBan || body.GetPowerLevels() != nil || body.GetJoinRules() != nil || (removal != nil && removal.UserId != body.Sender)
+	isSetting := body.GetPowerLevels() != nil || body.GetJoinRules() != nil
+	isModeration := isLeaveOrBan || isSetting || (removal != nil && removal.UserId != body.Sender)
 	switch {
 	case !isModeration && body.GetRoomUpgrade() == nil:
 		return q.getOrdinaryLimit(), q.getUserLimit()
-	case body.Sender == creator || member.GetUserId() == body.Sender:
-		// Nobody outranks the creator, and a user cannot repeat a leave without a join or an invite.
+	case member.GetUserId() == body.Sender: // A user cannot repeat a leave without a join or an invite.
+		return q.getLeaveLimit(), q.getLeaveLimit()
+	case body.Sender == creator && isSetting:
+		return q.getSettingsLimit(), q.getSettingsLimit()
+	case body.Sender == creator: // Nobody outranks the creator.
 		return q.getReserveLimit(), q.getReserveLimit()
 	}
 	return q.getModerationLimit(), q.getModeratorLimit()
