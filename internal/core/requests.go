@@ -11,6 +11,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -156,6 +157,10 @@ func (r *room) newRequestRoom() *requests.Room {
 }
 
 func (r roomState) CheckRoster() error { return r.engine.requireRoster(r.room) }
+
+func (r roomState) IsRevoked(entry *roster.Entry) bool {
+	return !r.engine.options.Directory.IsActive(event.GetServerName(entry.UserID))
+}
 
 func (r roomState) CommitEvent(body *pb.Event) (*event.Event, error) {
 	return r.engine.commitEvent(r.room, body)
