@@ -92,6 +92,13 @@ func (s *server) serveStore(ctx context.Context) error {
 	if err := node.CheckDetached(opened); err != nil {
 		return startError{error: err, isPermanent: errors.Is(err, node.ErrMisconfigured)}
 	}
+	isCopy, err := opened.DetectCopy()
+	if err != nil {
+		return startError{error: err}
+	}
+	if isCopy {
+		s.Logger.Warn("the data directory is a copy and may be old, so this start waits for every mirror", "data_directory", s.Config.DataDirectory)
+	}
 	return s.executeRun(ctx, &run{store: opened}, startedAt)
 }
 

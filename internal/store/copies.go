@@ -12,15 +12,15 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/birthtime"
 )
 
-// identityFileName is a file whose content is its own birth time. No program can set that time, so a copy of the
+// IdentityFileName is a file whose content is its own birth time. No program can set that time, so a copy of the
 // file differs from its content.
-const identityFileName = "IDENTITY"
+const IdentityFileName = "IDENTITY"
 
 // DetectCopy reports whether the store's files have been copied since the last call. The original may have gone on
 // and acknowledged writes, so a copy is durably marked by RequireRestore. It cannot detect a snapshot of a block
 // device or a file system, nor anything on a file system without birth times.
 func (s *Store) DetectCopy() (isCopy bool, err error) {
-	path := s.options.FS.PathJoin(s.options.Directory, identityFileName)
+	path := s.options.FS.PathJoin(s.options.Directory, IdentityFileName)
 	recorded, actual, err := readIdentity(s.options.FS, path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, fmt.Errorf("read %s: %w", path, err)

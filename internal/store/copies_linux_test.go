@@ -33,7 +33,7 @@ func TestOnlyTheFirstStartFromACopyNeedsARestore(t *testing.T) {
 	if isCopy, _ := startFromDirectory(t, original); isCopy {
 		t.Error("a new store counts as a copy")
 	}
-	if identity, _ := os.ReadFile(filepath.Join(original, identityFileName)); len(identity) == 0 {
+	if identity, _ := os.ReadFile(filepath.Join(original, IdentityFileName)); len(identity) == 0 {
 		t.Skipf("the file system of %s records no birth times", root)
 	}
 	time.Sleep(20 * time.Millisecond) // File times advance with the kernel's tick.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/platform/atomicfile"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -74,6 +76,10 @@ func (s *localServer) CopyData(copyID int) error {
 
 func (s *localServer) RestoreData(copyID int) error {
 	if err := s.WipeData(); err != nil {
+		return err
+	}
+	// A rollback stands for the snapshot of a device, which the server cannot tell from its original.
+	if err := os.RemoveAll(filepath.Join(s.getCopyPath(copyID), store.IdentityFileName)); err != nil {
 		return err
 	}
 	return os.Rename(s.getCopyPath(copyID), s.Config.DataDirectory)
