@@ -165,9 +165,23 @@ func (e *Engine) canListUnresumed(r *replication.Room) bool {
 	return !r.LacksOwnEvents() && (e.replication.HasWitness(r) || e.recovery.IsGraceProlonged() && e.getLogStatus() != recovery.LogTruncated)
 }
 
-// requireRoster fails while the API would omit members of r that are expected back within seconds.
+// requireRoster fails while the API would omit members of r that are expected back within seconds. After a disk loss,
+// no prolonged grace period makes it list them, so it fails for as long as requireWholeRoster.
 func (e *Engine) requireRoster(r *room) error {
+	if e.getLogStatus() == recovery.LogTruncated {
+		if err := e.requireWholeRoster(r); err != nil {
+			return err
+		}
+	}
 	if e.calls.HasUnresumedMember(r.call) && e.recovery.IsListingIncomplete(e.now, e.canListUnresumed(r.Room) && !e.calls.HasUnlistedMember(r.call)) {
+		return e.newUnreadyError("the room's devices to resume")
+	}
+	return nil
+}
+
+// requireWholeRoster fails until each member of r that the API cannot list has resumed or expired.
+func (e *Engine) requireWholeRoster(r *room) error {
+	if e.calls.HasUnresumedMember(r.call) && e.recovery.OmitsUnresumed(e.now, e.canListUnresumed(r.Room)) {
 		return e.newUnreadyError("the room's devices to resume")
 	}
 	return nil
