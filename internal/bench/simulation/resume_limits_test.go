@@ -1,0 +1,66 @@
+//go:build knownissues
+
+package simulation
+
+import (
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// P6: a browser needs three more round trips than the Go SDK, which the late upgrade stands for.
+func TestDistantBrowserKeepsItsMembershipThroughARestart(t *testing.T) {
+	const roundTrip = 900 * time.Millisecond
+	simulateRoom(t, 1, func(f *fixture) {
+		var isRestarted atomic.Bool
+		distant := f.startDevice(deviceOptions{id: "distant", latency: roundTrip / 2, wrapConnection: func(connection net.Conn) net.Conn {
+			if !isRestarted.Load() {
+				return connection
+			}
+			return &lateUpgradeConnection{Conn: connection, delay: 3 * roundTrip}
+		}}).waitJoined()
+		distant.disconnect()
+		isRestarted.Store(true)
+		f.restartServer(serverA, nil)
+		time.Sleep(limits.ResumeGrace)
+		f.Network.HealAll()
+		time.Sleep(limits.LeaseDelay)
+		f.requireSameMembership(distant)
+	})
+}
+
+// P6: the devices' proxies dial without a resume mark, like a browser without a wildcard domain.
+func TestDeviceWithoutAResumeMarkKeepsItsMembershipInAnOverload(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		f.Servers[serverA].identity.Config.Limits.MaxPacketsPerSecond = 200
+		f.restartServer(serverA, nil)
+		time.Sleep(limits.GracePeriod)
+		var members []*device
+		var isOverloaded atomic.Bool
+		for index := range 100 {
+			var hasReconnected atomic.Bool
+			endOneConnection := func(*pb.ServerFrame) bool { return !isOverloaded.Load() || hasReconnected.Swap(true) }
+			options := deviceOptions{id: fmt.Sprint("member", index), isListener: true, filterFrame: endOneConnection}
+			members = append(members, f.startDevice(options).waitJoined())
+		}
+		joiners, endsAt := f.Network.GetHost("joiners"), time.Now().Add(45*time.Second)
+		for range 2000 {
+			go func() {
+				for ; time.Now().Before(endsAt) && f.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+					if socket, err := f.dialWebSocket(joiners, serverA); err == nil {
+						closeSocket(socket)
+					}
+				}
+			}()
+		}
+		time.Sleep(8 * time.Second)
+		isOverloaded.Store(true)
+		time.Sleep(time.Until(endsAt) + 15*time.Second)
+		f.requireSameMembership(members...)
+	})
+}
