@@ -12,6 +12,8 @@ then ask too. Counting on the leader would have added a round trip to every `Hel
 **Cost.** For such an account, a round trip between nodes, or 0.5 s while one is silent. Resumes never wait. A node that is silent, or of
 the previous release, counts as empty, and one that has restarted accepts its share before it asks.
 
-**What remains.** Each node still has its own rate for an account's joins, updates and identity requests. API calls are counted on the leader.
+**The request rate** had the same fault for joins, updates and identity requests. A node now reports them to the others without waiting, once
+it has a twentieth of `request_burst`. Each node can thus exceed the limit by one such batch. The leader counts every API call as before, but
+a follower does not charge its devices for the API calls that reached other nodes.
 
-**Test.** `TestConnectionLimitCountsEveryNode` in `internal/gateway`.
+**Tests.** `TestConnectionLimitCountsEveryNode` and `TestRequestRateOfDevicesCountsEveryNode` in `internal/gateway`.

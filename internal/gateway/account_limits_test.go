@@ -10,6 +10,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -38,16 +39,22 @@ func TestConnectionLimitLeavesRoomForAResumeOfEachMembership(t *testing.T) {
 	})
 }
 
+// startNodes returns the gateways of three nodes, by address.
+func startNodes(t *testing.T, changeLimits func(*config.Limits)) map[string]*harness {
+	all, harnesses := map[string]*fakeNodes{"node0:1": newFakeNodes(), "node1:1": newFakeNodes(), "node2:1": newFakeNodes()}, map[string]*harness{}
+	for address, nodes := range all {
+		nodes.others = maps.Clone(all)
+		delete(nodes.others, address)
+		harnesses[address] = startHarness(t, func(o *Options) { o.Nodes = nodes; changeLimits(&o.Config.Limits) })
+	}
+	return harnesses
+}
+
 func TestConnectionLimitCountsEveryNode(t *testing.T) {
 	const limit = 8
 	for _, order := range []string{"012012012012", "000000000000", "000000001212", "001111122222", "000112222222"} {
 		synctest.Test(t, func(t *testing.T) {
-			all, harnesses := map[string]*fakeNodes{"node0:1": newFakeNodes(), "node1:1": newFakeNodes(), "node2:1": newFakeNodes()}, map[string]*harness{}
-			for address, nodes := range all {
-				nodes.others = maps.Clone(all)
-				delete(nodes.others, address)
-				harnesses[address] = startHarness(t, func(o *Options) { o.Nodes, o.Config.Limits.MaxConnectionsPerUser = nodes, limit })
-			}
+			harnesses := startNodes(t, func(bounds *config.Limits) { bounds.MaxConnectionsPerUser = limit })
 			for index, node := range order {
 				if isAccepted := harnesses[fmt.Sprintf("node%c:1", node)].isConnectionAccepted(); isAccepted != (index < limit) {
 					t.Errorf("order %s: connection %d has accepted %v", order, index, isAccepted)
@@ -93,4 +100,41 @@ func TestLargeFramesOfOneAccountWaitForEachOther(t *testing.T) {
 			t.Errorf("the gateway has read %d frames after one connection closed, expected %d", ownCount.Load(), expected+1)
 		}
 	})
+}
+
+func TestRequestRateOfDevicesCountsEveryNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate, burst, secondCount = 10, 100, 30
+		var sessions []*fakeSession
+		var devices []*device
+		for _, h := range startNodes(t, func(bounds *config.Limits) { bounds.RequestsPerSecond, bounds.RequestBurst = rate, burst }) {
+			d := h.connect(binarySubprotocol, "phone")
+			d.discardInput()
+			devices, sessions = append(devices, d), append(sessions, h.getSession("phone"))
+		}
+		for range secondCount * rate {
+			for _, d := range devices {
+				d.send(&pb.ClientMessage{Body: &pb.ClientMessage_Update{Update: &pb.Update{}}})
+				synctest.Wait()
+			}
+			time.Sleep(time.Second / rate)
+		}
+		acceptedCount := 0
+		for _, session := range sessions {
+			messageCount, _, _ := session.getState()
+			acceptedCount += messageCount
+		}
+		// Each node may have one report's worth that the others do not know of.
+		if expected := burst + secondCount*rate; acceptedCount < expected-rate || acceptedCount > expected+len(devices)*burst/reportsPerBurst {
+			t.Errorf("the nodes accepted %d updates, expected about %d", acceptedCount, expected)
+		}
+	})
+}
+
+func (d *device) discardInput() {
+	go func() {
+		for err := error(nil); err == nil; {
+			_, _, err = d.conn.Read(d.Context())
+		}
+	}()
 }

@@ -20,8 +20,8 @@ import (
 const (
 	// connectionCountPath is served only to other nodes.
 	connectionCountPath = "/v1/nodes/connection-count"
-	// connectionCountTimeout is the wait for a node, whose connections count as none afterwards.
-	connectionCountTimeout = 500 * time.Millisecond
+	// nodeQueryTimeout is the wait for a node, whose connections count as none afterwards.
+	nodeQueryTimeout = 500 * time.Millisecond
 )
 
 // countConnection adds a connection to the account of userID, and fails if that exceeds its limit. The caller must call
@@ -49,12 +49,10 @@ func (g *Gateway) countRemoteConnections(ctx context.Context, userID string, loc
 	if !isAboveShare && !local.isAboveShareElsewhere {
 		return 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectionCountTimeout)
-	defer cancel()
-	query, counts := url.Values{"user_id": {userID}, "is_above_share": {strconv.FormatBool(isAboveShare)}}.Encode(), make([]int, len(addresses))
+	query, counts := url.Values{"user_id": {userID}, "is_above_share": {strconv.FormatBool(isAboveShare)}}, make([]int, len(addresses))
 	var queries sync.WaitGroup
 	for index, address := range addresses {
-		queries.Go(func() { counts[index] = g.fetchConnectionCount(ctx, address, query) })
+		queries.Go(func() { counts[index] = g.queryNode(ctx, address, connectionCountPath, query) })
 	}
 	queries.Wait()
 	g.accounts.updateAccount(userID, func(a *account) {
@@ -66,9 +64,11 @@ func (g *Gateway) countRemoteConnections(ctx context.Context, userID string, loc
 	return total
 }
 
-// fetchConnectionCount returns zero for a node that is down, or of a release that does not answer.
-func (g *Gateway) fetchConnectionCount(ctx context.Context, address, query string) (count int) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+connectionCountPath+"?"+query, nil)
+// queryNode returns the number in a node's answer. It is zero for a node that is down, or of a release that lacks path.
+func (g *Gateway) queryNode(ctx context.Context, address, path string, query url.Values) (count int) {
+	ctx, cancel := context.WithTimeout(ctx, nodeQueryTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+path+"?"+query.Encode(), nil)
 	if err != nil {
 		return 0
 	}

@@ -37,6 +37,8 @@ type accountTable struct {
 type account struct {
 	connectionCount int
 	requests        allowance
+	// unreportedCount is the requests of devices that the other nodes have not been told of.
+	unreportedCount int
 	// isAboveShareElsewhere is set while another node may have more than its share of the account's connections.
 	isAboveShareElsewhere bool
 	// frameMemory has maxAccountFrameMemory units. It is nil until the account's first large frame.
@@ -47,9 +49,13 @@ func newAccountTable(limits config.Limits) *accountTable {
 	return &accountTable{limits: limits, accounts: map[string]account{}}
 }
 
+func (t *accountTable) getRequestCost() time.Duration {
+	return (time.Second / time.Duration(t.limits.RequestsPerSecond)).Truncate(time.Microsecond)
+}
+
 // admitRequest counts one request of userID, or refuses it without counting.
 func (t *accountTable) admitRequest(userID string, now clock.Time) error {
-	cost := (time.Second / time.Duration(t.limits.RequestsPerSecond)).Truncate(time.Microsecond)
+	cost := t.getRequestCost()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	account := t.accounts[userID]

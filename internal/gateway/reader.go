@@ -281,7 +281,7 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 		isRateLimited = true
 	}
 	if isRateLimited {
-		if err := r.gateway.accounts.admitRequest(r.userID, now); err != nil {
+		if err := r.gateway.admitDeviceRequest(ctx, r.userID, now); err != nil {
 			return err
 		}
 	}
