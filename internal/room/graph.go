@@ -366,6 +366,9 @@ func (g *Graph) linkNode(index nodeIndex) {
 	linked := g.nodes.At(index)
 	key := g.keys.At(linked.key)
 	linked.previousOfKey, key.latest = key.latest, index
+	if linked.sender != linked.key {
+		g.keys.At(linked.sender).hasSentForOtherKey = true
+	}
 	linked.isIsolatedJoin = linked.getMembership() == membershipJoin && linked.previousOfKey == noNode && !linked.followsCreate()
 	g.nodes.At(linked.previousOfKey).isIsolatedJoin = false
 	g.nodes.At(linked.auth[authSender]).isIsolatedJoin = false

@@ -52,6 +52,8 @@ type stateKey struct {
 	latest nodeIndex
 	// current is the event in the resolved state.
 	current nodeIndex
+	// hasSentForOtherKey is set for a member who is the sender of an accepted event of another key.
+	hasSentForOtherKey bool
 }
 
 // eventKind selects an auth rule and the type of the content.

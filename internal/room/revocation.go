@@ -68,13 +68,30 @@ func (r *resolution) selectEvents() (selected []nodeIndex) {
 		}
 		selected = append(selected, index)
 		if r.canRevoke(index) {
-			r.floor = min(r.floor, r.sets.findFirstDifference(r.ancestors, r.lineages.At(index).ancestors, 0))
+			r.floor = min(r.floor, r.findOldestAffected(index))
 		}
 	}
 	r.totalCost += decisionCost * int64(len(selected))
 	r.statuses = make([]eventStatus, r.nodes.Len()-r.floor)
 	slices.Reverse(selected)
 	return selected
+}
+
+// findOldestAffected returns a lower bound of the events whose status revoker can change. Most bans concern a user
+// with no concurrent event. A looser bound would join overlapping bans into a range that spans the room's history.
+func (r *resolution) findOldestAffected(revoker nodeIndex) nodeIndex {
+	firstConcurrent, source := r.sets.findFirstDifference(r.ancestors, r.lineages.At(revoker).ancestors, 0), *r.nodes.At(revoker)
+	if source.kind != kindMember || r.keys.At(source.key).hasSentForOtherKey {
+		return firstConcurrent
+	}
+	oldest := revoker
+	for index := source.previousOfKey; index >= firstConcurrent; index = r.nodes.At(index).previousOfKey {
+		r.countStep()
+		if !r.descendsFrom(revoker, index) {
+			oldest = index
+		}
+	}
+	return oldest
 }
 
 // decisionCost is the cost of deciding one event, in the unit of replayCost.

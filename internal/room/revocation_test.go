@@ -200,3 +200,16 @@ func TestLevelsAboveTheLimitOfOneEventCanBeLowered(t *testing.T) {
 		t.Errorf("%d users have a level, expected %d", len(f.GetPowerLevels().Users), limits.MaxPowerLevelCount+1)
 	}
 }
+
+func TestOverlappingBansCostTimeInProportionToTheRoom(t *testing.T) {
+	var stepCounts []int
+	for _, eventCount := range []int{1000, 4000} {
+		f := newFixture(t)
+		f.send(NewUpgradeBody(creator))
+		f.sendJoinsAndBans(eventCount, 40)
+		stepCounts = append(stepCounts, f.GetStepCount())
+	}
+	if stepCounts[1] > 6*stepCounts[0] {
+		t.Errorf("1,000 and 4,000 events took %v steps, expected at most 6 times as many", stepCounts)
+	}
+}
