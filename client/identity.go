@@ -19,11 +19,20 @@ import (
 
 const (
 	identityRetryInterval = 2 * time.Second
-	safetyCodeLabel       = "rollcall.v1 safety code"
+	// pinTimeout is how long a member that is already in the call has to prove a new pin.
+	pinTimeout      = 2 * time.Second
+	safetyCodeLabel = "rollcall.v1 safety code"
 )
 
 // ErrInvalidIdentity means that a member's entry is not signed by the identity key that it names.
 var ErrInvalidIdentity = errors.New("the member's identity signature is invalid")
+
+// identityFetch is the wait for one member's identity.
+type identityFetch struct {
+	isRequested bool
+	// blockAt is when a new pin blocks the member unless the answer has come, or zero.
+	blockAt clock.Time
+}
 
 type deviceName struct{ userID, deviceID string }
 
@@ -34,6 +43,7 @@ func (c *Client) GetIdentityKey() ed25519.PublicKey {
 
 // PinIdentity requires every membership of a device, in present and future calls, to be signed by
 // key. One that is not gets no media key, its frames are refused, and MemberRejected is published.
+// For a member that is already in a call, that begins with the server's answer, within 2 s.
 // The application stores its pins, and sets them again on a new Client.
 func (c *Client) PinIdentity(userID, deviceID string, key ed25519.PublicKey) error {
 	if err := cmp.Or(event.ValidateUserID(userID), event.ValidateDeviceID(deviceID)); err != nil {
@@ -75,10 +85,23 @@ func (c *Call) handlePin(name deviceName) {
 	now := c.readClock()
 	for _, member := range c.listMembers() {
 		if (deviceName{member.UserID, member.DeviceID}) == name {
+			c.deferPin(member, now)
 			c.enforcePin(member, now)
 		}
 	}
 	c.advance(now)
+}
+
+// deferPin keeps a new pin from blocking a member while its identity is fetched, which would lose frames of both
+// devices. The member has the present keys anyway.
+func (c *Call) deferPin(member Member, now clock.Time) {
+	entry, _ := c.findEntry(member.ID)
+	if entry.IsBlocked || !c.checkPin(member.ID, member.UserID, member.DeviceID) {
+		return
+	}
+	if fetch := c.membership.unresolved[member.ID]; fetch != nil {
+		fetch.blockAt = now.Add(pinTimeout)
+	}
 }
 
 func (c *Call) enforcePin(member Member, now clock.Time) {
@@ -97,6 +120,9 @@ func (c *Call) checkPin(id MembershipID, userID, deviceID string) (isBlocked boo
 		return false
 	}
 	key, _ := c.membership.resolveIdentity(id)
+	if fetch := c.membership.unresolved[id]; fetch != nil && fetch.blockAt != 0 {
+		return false
+	}
 	return !bytes.Equal(key, pin)
 }
 
@@ -109,40 +135,54 @@ func (c *Call) isRejected(member Member) bool {
 // resolveIdentity returns the checked identity key of a member, or schedules a request for it.
 func (m *membership) resolveIdentity(id MembershipID) (key ed25519.PublicKey, isResolved bool) {
 	if m.identities == nil {
-		m.identities, m.unresolved = map[MembershipID]ed25519.PublicKey{}, map[MembershipID]struct{}{}
+		m.identities, m.unresolved = map[MembershipID]ed25519.PublicKey{}, map[MembershipID]*identityFetch{}
 	}
 	key, isResolved = m.identities[id]
-	if _, isScheduled := m.unresolved[id]; !isResolved && !isScheduled {
-		m.unresolved[id], m.identityRequestAt = struct{}{}, 0
+	if !isResolved && m.unresolved[id] == nil {
+		m.unresolved[id] = &identityFetch{}
 	}
 	return key, isResolved
 }
 
-// requestIdentities asks for the unresolved identities, and returns when to ask again.
+// requestIdentities asks for the unresolved identities, blocks the members whose pins have timed out, and returns
+// when to call it again.
 func (c *Call) requestIdentities(now clock.Time) clock.Time {
-	own := c.membership
-	if len(own.unresolved) == 0 || !c.isSynchronized {
+	own, wakeAt := c.membership, never
+	if len(own.unresolved) == 0 {
 		return never
 	}
-	if now >= own.identityRequestAt {
-		request := &pb.IdentityRequest{}
-		for id := range own.unresolved {
-			if entry, isPresent := own.ring.GetMemberByID(id); isPresent {
-				request.Members = append(request.Members, entry.Handle)
-			} else {
-				delete(own.unresolved, id)
-			}
+	isRetry := now >= own.identityRequestAt
+	mayRequest := c.isSynchronized && (isRetry || !own.isAwaitingIdentities)
+	request := &pb.IdentityRequest{}
+	for id, fetch := range own.unresolved {
+		entry, isPresent := own.ring.GetMemberByID(id)
+		switch {
+		case !isPresent:
+			delete(own.unresolved, id)
+			continue
+		case fetch.blockAt > now:
+			wakeAt = min(wakeAt, fetch.blockAt)
+		case fetch.blockAt != 0:
+			fetch.blockAt = 0
+			c.enforcePin(own.describeMember(entry), now)
 		}
-		own.identityRequestAt = now.Add(identityRetryInterval)
-		if len(request.Members) > 0 {
-			c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_IdentityRequest{IdentityRequest: request}})
+		if mayRequest && (isRetry || !fetch.isRequested) {
+			request.Members, fetch.isRequested = append(request.Members, entry.Handle), true
 		}
 	}
-	return own.identityRequestAt
+	if len(request.Members) > 0 {
+		own.identityRequestAt, own.isAwaitingIdentities = now.Add(identityRetryInterval), true
+		c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_IdentityRequest{IdentityRequest: request}})
+	}
+	if c.isSynchronized && len(own.unresolved) > 0 {
+		wakeAt = min(wakeAt, own.identityRequestAt)
+	}
+	return wakeAt
 }
 
 func (c *Call) applyIdentities(list *pb.IdentityList, now clock.Time) {
 	own := c.membership
+	own.isAwaitingIdentities = false
 	for _, identity := range list.Identities {
 		entry, isPresent := own.ring.GetMemberByHandle(identity.Handle)
 		if _, isRequested := own.unresolved[entry.ID]; !isPresent || !isRequested {

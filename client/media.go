@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/keyring"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -73,8 +75,8 @@ func (c *Call) EncryptTrack(track Track, plaintext []byte) (Frame, error) {
 }
 
 // ExportSenderKey returns the current key for a media engine that encrypts frames itself, and
-// reserves it 2^32 frame counters from firstCounter. The engine must stop at key.ValidUntil on the
-// Client's Clock. Export again before then, and after each Observer.SenderKeyChanged.
+// reserves it 2^32 frame counters from firstCounter. The engine must stop at key.ValidUntil; see
+// GetRemainingValidity. Export again before then, and after each Observer.SenderKeyChanged.
 //
 // A reservation lasts for its generation. So if an export has the Sender and the generation of the
 // previous one, the engine takes the new key and validity, and keeps counting. It may instead restart
@@ -92,8 +94,14 @@ func (c *Call) ExportTrackKey(track Track) (key Key, firstCounter uint64, err er
 		return Key{}, 0, err
 	}
 	defer c.observeSenderKey()
-	return c.membership.ring.ExportSenderKey(c.readClock(), track)
+	key, firstCounter, err = c.membership.ring.ExportSenderKey(c.readClock(), track)
+	c.membership.exportedUntil = max(c.membership.exportedUntil, key.ValidUntil)
+	return key, firstCounter, err
 }
+
+// GetRemainingValidity returns the time until key.ValidUntil, for a key from ExportSenderKey. It does not wait for
+// the call, so an engine can check it for each frame.
+func (c *Call) GetRemainingValidity(key Key) time.Duration { return key.ValidUntil.Sub(c.readClock()) }
 
 func (c *Call) checkSender() error {
 	switch {
@@ -174,11 +182,18 @@ func (c *Call) observeBundle(bundle keyring.Bundle) {
 	c.observer.KeyEncrypted(bundle.Index, recipients)
 }
 
+// observeSenderKey reports a new key index, and a validity that has fallen below that of an exported key (P4).
 func (c *Call) observeSenderKey() {
-	if index, _ := c.membership.ring.GetSenderIndex(); index != 0 && index != c.membership.observedIndex {
-		c.membership.observedIndex = index
+	own := c.membership
+	index, validUntil := own.ring.GetSenderIndex()
+	isRevoked := validUntil < own.exportedUntil
+	if isRevoked {
+		own.exportedUntil = 0
+	}
+	if isRevoked || index != 0 && index != own.observedIndex {
+		own.observedIndex = cmp.Or(index, own.observedIndex)
 		if c.observer.SenderKeyChanged != nil {
-			c.observer.SenderKeyChanged(index)
+			c.observer.SenderKeyChanged(own.observedIndex)
 		}
 	}
 }

@@ -34,6 +34,7 @@ type Observer struct {
 	KeyEncrypted func(index KeyIndex, recipients []MembershipID)
 	// KeyReceived runs for each key that authenticates, duplicates included.
 	KeyReceived func(Key)
-	// SenderKeyChanged runs before the first frame under index: after a switch or a ratchet step.
+	// SenderKeyChanged runs before the first frame under index: after a switch or a ratchet step. It also runs, with
+	// the same index, when an exported key must no longer be used up to its ValidUntil.
 	SenderKeyChanged func(index KeyIndex)
 }

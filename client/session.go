@@ -31,10 +31,12 @@ type membership struct {
 	previousPublicKey []byte
 	profiles          profileTable
 	// identities has the checked identity key of each member that was asked for; nil for a bad
-	// signature. unresolved are the members still to be asked for, at identityRequestAt.
-	identities        map[MembershipID]ed25519.PublicKey
-	unresolved        map[MembershipID]struct{}
-	identityRequestAt clock.Time
+	// signature. unresolved are the members without an answer. One request is in flight at a time, while
+	// isAwaitingIdentities is set, and all are asked for again at identityRequestAt.
+	identities           map[MembershipID]ed25519.PublicKey
+	unresolved           map[MembershipID]*identityFetch
+	identityRequestAt    clock.Time
+	isAwaitingIdentities bool
 	// departedPrefixes has the ID prefixes of the home server's last removed members, which each resume reports.
 	// departureProofs is parallel to it. Their elements are never overwritten.
 	departedPrefixes, departureProofs []uint64
@@ -53,6 +55,8 @@ type membership struct {
 	receipt                  *Receipt
 	// observedIndex is the last one passed to Observer.SenderKeyChanged.
 	observedIndex KeyIndex
+	// exportedUntil is the ValidUntil of the last exported key, until Observer.SenderKeyChanged has revoked it.
+	exportedUntil clock.Time
 	ring          keyring.Ring
 }
 
@@ -338,7 +342,7 @@ func (c *Call) advance(now clock.Time) {
 	wakeAt := never
 	if c.membership != nil {
 		if c.leave == nil {
-			wakeAt = min(c.pollKeys(now), c.requestIdentities(now))
+			wakeAt = min(c.requestIdentities(now), c.pollKeys(now))
 		}
 		if c.connection != nil {
 			wakeAt = min(wakeAt, c.sendRequest(now))

@@ -21,7 +21,10 @@ import (
 // newOfflineCall returns a call that has sent its Join and has a roster of itself. It has no
 // goroutines: its connection only queues.
 func newOfflineCall(t testing.TB) *Call {
-	device, err := New(Options{ServerURL: "https://a.test", Token: NewStaticToken(""), UserID: "@own:a.test", DeviceID: "device", Clock: clock.NewRuntime()})
+	device, err := New(Options{
+		ServerURL: "https://a.test", Token: NewStaticToken(""), UserID: "@own:a.test", DeviceID: "device", Clock: clock.NewRuntime(),
+		Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed },
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

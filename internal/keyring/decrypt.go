@@ -69,7 +69,7 @@ func (r *Ring) Decrypt(now clock.Time, senderID event.MembershipID, frame []byte
 
 func (r *Ring) decryptWithChecks(now clock.Time, senderID *event.MembershipID, header sframe.Header, frame []byte) (plaintext []byte, err error) {
 	slot := r.findSlotByID(senderID)
-	if slot == noSlot || now >= r.members[slot].expiresAt {
+	if slot == noSlot || now >= r.members[slot].expiresAt || r.members[slot].isAbsent {
 		return nil, ErrUnknownSender
 	}
 	source, index := &r.members[slot], Index(header.KeyID)

@@ -160,7 +160,7 @@ func (r *Ring) dropKeys(source *member, link *keyReference) {
 func (r *Ring) ExportReceiverKeys(now clock.Time) (keys []Key) {
 	for slot := range r.members {
 		source := &r.members[slot]
-		if now >= source.expiresAt || source.IsBlocked {
+		if now >= source.expiresAt || source.IsBlocked || source.isAbsent {
 			continue
 		}
 		r.pruneKeys(now, source)

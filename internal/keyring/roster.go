@@ -71,6 +71,8 @@ type member struct {
 	requestCount uint8
 	// isOwed and isUnreported are true while the member is in origin.owedHandles and origin.unreportedHandles.
 	isOwed, isUnreported bool
+	// isAbsent is true after a snapshot omitted the member. It may be banned, so its keys are unused unless it returns.
+	isAbsent bool
 }
 
 func (m *member) isPresent() bool { return m.expiresAt == Never }
@@ -310,7 +312,7 @@ func (r *Ring) addMember(now clock.Time, entry Member) {
 		r.slotsByID.addSlot(hashID(&entry.ID), slot)
 	}
 	added := &r.members[slot]
-	added.slot = slot
+	added.slot, added.isAbsent = slot, false
 	added.Member, added.expiresAt = Member{ID: entry.ID, PublicKey: entry.PublicKey}, Never
 	if entry.ID == r.options.ID {
 		r.ownSlot = slot
@@ -414,7 +416,7 @@ func (r *Ring) removeMember(now clock.Time, slot int32, departed departure) {
 	if slot == r.ownSlot {
 		r.ownSlot = noSlot
 	}
-	removed.expiresAt = now.Add(departedRetention)
+	removed.expiresAt, removed.isAbsent = now.Add(departedRetention), departed.cause == causeAbsence
 	if departed.cause == causeModerator {
 		r.freeMember(slot)
 	} else {

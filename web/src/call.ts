@@ -45,7 +45,7 @@ export interface CallEvents {
   roster: readonly RosterChange[];
   /** The own key or its validity has changed, so it must be exported again. Adding a listener emits it too. */
   senderKey: undefined;
-  /** A key of this sender has arrived. */
+  /** The keys of this sender must be exported again: one has arrived, a pin has taken effect, or the call is closed. */
   receiverKey: MembershipId;
 }
 

@@ -10,9 +10,11 @@ import { startKeyWorkers } from "./key-workers.js";
 import { encryptBundle, KeyRing, type RosterUpdate } from "./keyring/key-ring.js";
 import { smallCallSize } from "./keyring/policy.js";
 import type { BundlePlan } from "./keyring/sender.js";
-import { type FindPin, Roster } from "./roster.js";
+import { type FindPin, Roster, type RosterRecord } from "./roster.js";
 
 const identityRetryInterval = 2 * second;
+/** How long a member that is already in the call has to prove a new pin. */
+const pinTimeout = 2 * second;
 const maxUint32 = 2 ** 32 - 1;
 const unmoderatedReasons = [
   LeaveReason.HANG_UP,
@@ -34,6 +36,8 @@ export interface MembershipOptions {
   readonly sendKeepAlive: () => void;
   /** Runs after each poll, when the roster or the own key may have changed. */
   readonly onChange: () => void;
+  /** Runs when a pin has blocked or unblocked a member, which changes the keys that can be exported. */
+  readonly onPinChange: (id: MembershipId) => void;
   readonly onError: (error: unknown) => void;
 }
 
@@ -68,6 +72,8 @@ export class Membership {
    */
   #leaseStartedAt = 0;
   #isStopped = false;
+  /** Set while a request for identities is in flight. Further ones wait for its answer. */
+  #isAwaitingIdentities = false;
   #wakeAt = Infinity;
   readonly #wakeTimer: Timer;
   readonly #identityTimer: Timer;
@@ -86,7 +92,7 @@ export class Membership {
     this.roster = new Roster(id, options.findPin, options.leftIds);
     this.#confirmedAt = clock.getTime();
     this.#wakeTimer = new Timer(clock, () => this.poll());
-    this.#identityTimer = new Timer(clock, () => this.requestIdentities());
+    this.#identityTimer = new Timer(clock, () => this.#repeatIdentityRequest());
     this.#bundleQueue = new TaskQueue(options.onError);
   }
 
@@ -138,7 +144,7 @@ export class Membership {
     this.#attachment = { connection };
     this.hasHadSnapshot = true;
     this.rosterVersion = { replicaId: snapshot.version?.replicaId ?? 0n, counter: snapshot.version?.counter ?? 0n };
-    this.requestIdentities();
+    this.#repeatIdentityRequest();
     // In a large call, applying the snapshot and the poll that follows are each long, so they get separate tasks.
     if (members.length > smallCallSize) await yieldToEventLoop();
   }
@@ -149,7 +155,7 @@ export class Membership {
     await this.applyDelta(delta, dates);
     if (this.#isStopped) return;
     this.#attachment = { connection };
-    this.requestIdentities();
+    this.#repeatIdentityRequest();
   }
 
   forgetVersion(): void {
@@ -161,32 +167,67 @@ export class Membership {
     if (this.#isStopped) return;
     this.ring.applyDelta(this.#applyToRoster(delta, members, dates));
     this.rosterVersion.counter = delta.counter || this.rosterVersion.counter;
-    if (!this.#identityTimer.isRunning) this.requestIdentities();
+    this.requestIdentities();
   }
 
   async applyIdentities({ identities }: IdentityList): Promise<void> {
     for (const record of await mapInBatches(identities, (identity) => this.roster.setIdentity(identity))) {
-      if (record) this.ring.setBlocked(record.handle, this.roster.checkPin(record));
+      if (record) this.#enforcePin(record);
     }
-    if (this.roster.listUnverifiedHandles().length === 0) this.#identityTimer.stop();
+    this.#isAwaitingIdentities = false;
+    if (this.roster.listUnverifiedRecords().length === 0) this.#identityTimer.stop();
+    this.requestIdentities();
   }
 
   /** Applies a change of the pin of one device. */
   applyPin(userId: string, deviceId: string): void {
     for (const record of this.roster.listRecords()) {
       if (record.member.userId !== userId || record.member.deviceId !== deviceId) continue;
-      this.ring.setBlocked(record.handle, this.roster.checkPin(record));
+      this.#deferPin(record);
+      this.#enforcePin(record);
       this.requestIdentities();
     }
     this.poll();
   }
 
-  /** Asks for the identities that are needed, and repeats that until they have arrived. */
+  /**
+   * Keeps a new pin from blocking a member while its identity is fetched, which would lose frames of both devices.
+   * The member has the present keys anyway.
+   */
+  #deferPin(record: RosterRecord): void {
+    if (record.isBlocked || record.isPinDeferred || record.identityKey !== undefined) return;
+    record.isPinDeferred = true;
+    new Timer(this.options.clock, () => {
+      record.isPinDeferred = false;
+      if (this.#isStopped || this.roster.getMember(record.member.id) !== record.member) return;
+      this.#enforcePin(record);
+      this.poll();
+    }).start(pinTimeout);
+  }
+
+  #enforcePin(record: RosterRecord): void {
+    const wasBlocked = record.isBlocked;
+    const isBlocked = this.roster.checkPin(record);
+    this.ring.setBlocked(record.handle, isBlocked);
+    if (isBlocked !== wasBlocked) this.options.onPinChange(record.member.id);
+  }
+
+  /** Asks for the identities that are needed and not yet requested, and repeats that until they have arrived. */
   requestIdentities(): void {
-    const members = this.roster.listUnverifiedHandles();
-    if (members.length === 0 || !this.#attachment) return;
+    if (this.#isAwaitingIdentities || !this.#attachment) return;
+    const records = this.roster.listUnverifiedRecords().filter((record) => !record.isIdentityRequested);
+    if (records.length === 0) return;
+    for (const record of records) record.isIdentityRequested = true;
+    this.#isAwaitingIdentities = true;
+    const members = records.map((record) => record.handle);
     this.#attachment.connection.send({ case: "identityRequest", value: { members } });
     this.#identityTimer.start(identityRetryInterval);
+  }
+
+  #repeatIdentityRequest(): void {
+    for (const record of this.roster.listUnverifiedRecords()) record.isIdentityRequested = false;
+    this.#isAwaitingIdentities = false;
+    this.requestIdentities();
   }
 
   /** Makes sure of a poll within `delay`. */

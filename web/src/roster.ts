@@ -29,6 +29,11 @@ export interface RosterRecord {
   identityKey?: Bytes | null;
   /** Exists while the application waits for `identityKey`. */
   identityFetch?: Deferred<Bytes> | undefined;
+  isIdentityRequested?: boolean;
+  /** The last result of `checkPin`. */
+  isBlocked?: boolean;
+  /** Set while a new pin waits for `identityKey` without blocking the member. */
+  isPinDeferred?: boolean;
 }
 
 const maxDepartureCount = 256;
@@ -84,8 +89,8 @@ export class Roster {
     return [...this.#recordsById.values()];
   }
 
-  listUnverifiedHandles(): number[] {
-    return Array.from(this.#unverifiedRecords, (record) => record.handle);
+  listUnverifiedRecords(): RosterRecord[] {
+    return [...this.#unverifiedRecords];
   }
 
   /** Returns the changes since the previous call. */
@@ -132,7 +137,7 @@ export class Roster {
     const isRejected = isBlocked && identityKey !== undefined;
     if (isBlocked && !isRejected) this.#unverifiedRecords.add(record);
     if (isRejected !== member.isRejected) this.#updateMember(record, { ...member, isRejected });
-    return isBlocked;
+    return (record.isBlocked = isRejected || (isBlocked && !record.isPinDeferred));
   }
 
   /** Returns the member's record, unless its handle is unknown. */

@@ -130,7 +130,9 @@ export class Session implements TransportListener {
 
   close(): void {
     this.#end(new Error("the call is closed"));
+    const senders = this.membership?.ring.receiver.listSenders() ?? [];
     this.membership = undefined;
+    for (const { id } of senders) this.listener.handleKey(id);
   }
 
   handleStatus(): void {
@@ -304,6 +306,7 @@ export class Session implements TransportListener {
       identityKey: await this.device.getIdentityKey(),
       sendKeepAlive: () => this.transport.requestKeepAlive(),
       onChange: () => this.listener.handleChange(),
+      onPinChange: (id) => this.listener.handleKey(id),
       onError: (error) => this.#end(convertToError(error)),
     });
   }

@@ -102,7 +102,10 @@ export class KeyRing {
     if (!isFirstSnapshot) this.#resumedAt = now;
     // The snapshot does not say why a member is absent, so it may have been banned.
     const absence = { confirmedAt: 0, limit: snapshot.writtenAt - replicationAllowance, isModerated: false };
-    for (const peer of table.peersById.values()) if (!entries.has(peer.id)) this.#removePeer(now, peer, absence);
+    for (const peer of table.peersById.values()) {
+      peer.isAbsent = !entries.has(peer.id);
+      if (peer.isAbsent) this.#removePeer(now, peer, absence);
+    }
 
     table.origins.clear();
     table.peersByHandle.clear();

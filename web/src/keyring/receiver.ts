@@ -36,7 +36,7 @@ export class Receiver {
     const peers = [this.table.peersById, this.#departedPeers].flatMap((map) =>
       id ? (map.get(id) ?? []) : [...map.values()],
     );
-    return peers.filter((peer) => !peer.isBlocked && now < peer.keptUntil);
+    return peers.filter((peer) => !peer.isBlocked && !peer.isAbsent && now < peer.keptUntil);
   }
 
   handleRemoval(now: number, peer: Peer, isModerated: boolean): void {
@@ -50,6 +50,7 @@ export class Receiver {
     this.#departedPeers.delete(id);
     if (!peer || now >= peer.keptUntil) return undefined;
     peer.keptUntil = Infinity;
+    peer.isAbsent = false;
     return peer;
   }
 
@@ -108,7 +109,7 @@ export class Receiver {
 
   #getSender(now: number, id: MembershipId): Peer {
     const peer = this.table.peersById.get(id) ?? this.#departedPeers.get(id);
-    if (!peer || now >= peer.keptUntil) throw new FrameError("unknown-sender");
+    if (!peer || peer.isAbsent || now >= peer.keptUntil) throw new FrameError("unknown-sender");
     if (peer.isBlocked) throw new FrameError("rejected-sender");
     peer.keys.prune(now);
     return peer;

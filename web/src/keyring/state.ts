@@ -39,6 +39,8 @@ export class Peer {
   handle = 0;
   isSender = false;
   isBlocked = false;
+  /** A snapshot has omitted it. It may be banned, so its keys are unused unless it returns. */
+  isAbsent = false;
   /** The end of the backoff after the latest of `requestCount` unanswered requests. */
   requestableAt = 0;
   requestCount = 0;

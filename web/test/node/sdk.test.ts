@@ -158,3 +158,39 @@ test("every frame decrypts when the key is exported on each senderKey and video 
     assert.deepEqual(await receiver.decrypt({ sender: sender.getMembershipId() ?? "", data }), plaintext);
   }
 });
+
+/** Follows the keys of `call` as a media engine does, and returns the count that it holds. */
+function followKeyCount(call: Call): () => number {
+  let keyCount = 0;
+  call.on("receiverKey", (sender) => void call.exportReceiverKeys(sender).then((keys) => (keyCount = keys.length)));
+  return () => keyCount;
+}
+
+test("an engine gets the key of a pinned sender, and loses it when the call is closed after a hang-up", async () => {
+  const roomId = await createRoom();
+  const [client, peerClient] = [createClient(0), createClient(1, { identityKey: await generateIdentityKey() })];
+  const peerUserId = cluster.getServer(1).user_id;
+  client.pinIdentity(peerUserId, "node", await client.getIdentityKey());
+  const call = await joinCall(client, roomId, false);
+  const getKeyCount = followKeyCount(call);
+  await waitForResult(await joinCall(peerClient, roomId), call, "rejected-sender");
+  await waitUntil("a key for the blocked member", 5_000, () => call.getRoster().some(({ isRejected }) => isRejected));
+  await new Promise((resolve) => setTimeout(resolve, 500));
+  assert.equal(getKeyCount(), 0);
+  client.pinIdentity(peerUserId, "node", await peerClient.getIdentityKey());
+  await waitUntil("the key", 5_000, getKeyCount);
+
+  await call.leave();
+  call.close();
+  await waitUntil("the removal of the key", 5_000, () => getKeyCount() === 0);
+});
+
+test("a correct pin of a present member loses no frame", async () => {
+  const roomId = await createRoom();
+  const [client, peerClient] = [createClient(0), createClient(1)];
+  const [call, peer] = [await joinCall(client, roomId), await joinCall(peerClient, roomId)];
+  await waitForResult(peer, call);
+  const frame = await peer.encrypt(plaintext);
+  client.pinIdentity(cluster.getServer(1).user_id, "node", await peerClient.getIdentityKey());
+  assert.deepEqual(await call.decrypt(frame), plaintext);
+});

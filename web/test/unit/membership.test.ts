@@ -7,7 +7,7 @@ import { second } from "../../src/clock.js";
 import { Connection } from "../../src/connection.js";
 import { MemberSchema, RosterDeltaSchema, RosterSnapshotSchema } from "../../src/generated/rollcall/v1/device_pb.js";
 import { LeaveReason } from "../../src/generated/rollcall/v1/event_pb.js";
-import { generateIdentityKey } from "../../src/identity.js";
+import { computeMembershipId, generateIdentityKey } from "../../src/identity.js";
 import { Membership } from "../../src/membership.js";
 
 async function createFixture() {
@@ -27,6 +27,7 @@ async function createFixture() {
     findPin: () => undefined,
     sendKeepAlive: () => undefined,
     onChange: () => undefined,
+    onPinChange: () => undefined,
     onError: assert.ifError,
   });
   const members = [
@@ -86,4 +87,18 @@ test("the lease counts from the last keep-alive that the server dates", async ()
   clock.now += second;
   await membership.applyDelta(create(RosterDeltaSchema, { confirmations: [{ origin: 1 }] }), getDates());
   assert.equal(membership.getLeaseAgeMs(), 5_001);
+});
+
+test("the keys of a member that a snapshot omits are unused until it returns", async () => {
+  const { membership, members, applySnapshot } = await createFixture();
+  await applySnapshot();
+  const senderCount = membership.ring.receiver.listSenders().length;
+  const omitted = members.splice(1);
+  await applySnapshot();
+  assert.equal(membership.ring.receiver.listSenders().length, senderCount - 1);
+  const id = await computeMembershipId("!room:a.test", omitted[0] ?? assert.fail());
+  await assert.rejects(membership.ring.receiver.decrypt(id, new Uint8Array(32)), { code: "unknown-sender" });
+  members.push(...omitted);
+  await applySnapshot();
+  assert.equal(membership.ring.receiver.listSenders().length, senderCount);
 });
