@@ -106,7 +106,16 @@ func (c *Call) deferPin(member Member, now clock.Time) {
 
 func (c *Call) enforcePin(member Member, now clock.Time) {
 	entry, _ := c.findEntry(member.ID)
-	c.membership.ring.SetBlocked(now, entry.Handle, c.checkPin(member.ID, member.UserID, member.DeviceID))
+	isBlocked := c.checkPin(member.ID, member.UserID, member.DeviceID)
+	c.membership.ring.SetBlocked(now, entry.Handle, isBlocked)
+	if entry.IsBlocked && !isBlocked && c.observer.KeyReceived != nil {
+		// ExportReceiverKeys has omitted these keys so far.
+		for _, key := range c.membership.ring.ExportReceiverKeys(now) {
+			if key.Sender == member.ID {
+				c.observer.KeyReceived(key)
+			}
+		}
+	}
 	if c.isRejected(member) {
 		c.publishChange(RosterChange{Kind: MemberRejected, Member: member})
 	}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,5 +45,19 @@ func TestMemberThatASnapshotOmitsIsNotDecrypted(t *testing.T) {
 		}
 		requireError(t, passFrame(bob, alice), client.ErrUnknownSender)
 		requireEqual(t, "exported key count", len(alice.ExportReceiverKeys()), 0)
+	})
+}
+
+func TestKeyOfAnUnblockedMemberIsReportedAgain(t *testing.T) {
+	runWithFederation(t, func(t *testing.T, f *testFederation) {
+		var keyCount atomic.Int64
+		observer := &client.Observer{KeyReceived: func(client.Key) { keyCount.Add(1) }}
+		alice, bob := f.joinWith(f.newOptions(0, "alice"), client.JoinOptions{Observer: observer}), f.joinSender(1, "bob")
+		requireSuccess(alice.client.PinIdentity(bob.client.GetUserID(), "laptop", alice.client.GetIdentityKey()))
+		time.Sleep(time.Second)
+		requireEqual(t, "exported key count", len(alice.ExportReceiverKeys()), 0)
+		keyCount.Store(0)
+		requireSuccess(alice.client.PinIdentity(bob.client.GetUserID(), "laptop", bob.client.GetIdentityKey()))
+		requireEqual(t, "reported key count", keyCount.Load(), 1)
 	})
 }

@@ -6,9 +6,10 @@
 
 **Cause.** A blocked member's keys are not exported, and unblocking it emitted no event.
 
-**Fix.** A pin that blocks or unblocks a member emits `receiverKey`. In Go, `KeyReceived` reports a key whether or not its sender is blocked, so the engine is
-not left without one.
+**Fix.** A pin that blocks or unblocks a member emits `receiverKey`. The Go SDK had the same gap, and now
+runs `KeyReceived` again for an unblocked member.
 
 **Cost.** None found.
 
 **Test.** "an engine gets the key of a pinned sender, and loses it when the call is closed after a hang-up" in `web/test/node/sdk.test.ts`.
+`TestKeyOfAnUnblockedMemberIsReportedAgain`.
