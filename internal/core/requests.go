@@ -156,7 +156,9 @@ func (r *room) newRequestRoom() *requests.Room {
 	return &requests.Room{Room: r.Room, RoomHost: roomState{r}, Call: r.call, Control: r.control}
 }
 
-func (r roomState) CheckRoster() error { return cmp.Or(r.engine.requireRoster(r.room), r.engine.requireWholeRoster(r.room)) }
+func (r roomState) CheckRoster() error {
+	return cmp.Or(r.engine.requireRoster(r.room), r.engine.requireWholeRoster(r.room))
+}
 
 func (r roomState) IsRevoked(entry *roster.Entry) bool {
 	return !r.engine.options.Directory.IsActive(event.GetServerName(entry.UserID))
