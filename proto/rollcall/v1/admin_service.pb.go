@@ -2158,9 +2158,11 @@ type NodeStatus struct {
 	IsVoter bool `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
 	// Whether the leader hears the node. Without a leader, whether the answering node does.
 	IsReachable bool `protobuf:"varint,4,opt,name=is_reachable,json=isReachable,proto3" json:"is_reachable,omitempty"`
-	// Committed log entries that the node has not acknowledged.
+	// Committed log entries that the node has not acknowledged. It is zero while no node leads.
 	LagEntryCount uint64 `protobuf:"varint,5,opt,name=lag_entry_count,json=lagEntryCount,proto3" json:"lag_entry_count,omitempty"`
 	Version       string `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
+	// Why the server cannot rely on a reachable node, such as a stalled disk or a missing signing key. It is usually empty.
+	Problem       string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2233,6 +2235,13 @@ func (x *NodeStatus) GetLagEntryCount() uint64 {
 func (x *NodeStatus) GetVersion() string {
 	if x != nil {
 		return x.Version
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
 	}
 	return ""
 }
@@ -2550,7 +2559,7 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\fserver_names\x18\x01 \x03(\tR\vserverNames\x122\n" +
 	"\x15allows_empty_database\x18\x02 \x01(\bR\x13allowsEmptyDatabase\";\n" +
 	"\x12AcceptLossResponse\x12%\n" +
-	"\x0eremaining_wait\x18\x01 \x01(\tR\rremainingWait\"\xc3\x01\n" +
+	"\x0eremaining_wait\x18\x01 \x01(\tR\rremainingWait\"\xdd\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
@@ -2558,7 +2567,8 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12!\n" +
 	"\fis_reachable\x18\x04 \x01(\bR\visReachable\x12&\n" +
 	"\x0flag_entry_count\x18\x05 \x01(\x04R\rlagEntryCount\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"\x12\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\x12\x18\n" +
+	"\aproblem\x18\a \x01(\tR\aproblem\"\x12\n" +
 	"\x10ListNodesRequest\"_\n" +
 	"\x11ListNodesResponse\x12\x1b\n" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12-\n" +

@@ -34,13 +34,18 @@ type NodeMessage struct {
 	//	*NodeMessage_RaftMessage
 	//	*NodeMessage_Lost
 	//	*NodeMessage_Directory
+	//	*NodeMessage_IsWaitingForDisk
 	Body isNodeMessage_Body `protobuf_oneof:"body"`
 	// With a leader's raft_message: the last entry that the recipient has acknowledged. The term is zero if it is compacted.
 	Acknowledged *LogPosition `protobuf:"bytes,7,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// The sender has every entry that it ever acknowledged.
-	IsVerified    bool `protobuf:"varint,8,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsVerified bool `protobuf:"varint,8,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	// With a report: a random number for each stream. Earlier releases send zero.
+	StreamId uint64 `protobuf:"fixed64,21,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// With a report: the stream_id of streams from the recipient, which only the node that answers at `address` knows.
+	EchoedStreamIds []uint64 `protobuf:"fixed64,22,rep,packed,name=echoed_stream_ids,json=echoedStreamIds,proto3" json:"echoed_stream_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeMessage) Reset() {
@@ -130,6 +135,15 @@ func (x *NodeMessage) GetDirectory() []byte {
 	return nil
 }
 
+func (x *NodeMessage) GetIsWaitingForDisk() bool {
+	if x != nil {
+		if x, ok := x.Body.(*NodeMessage_IsWaitingForDisk); ok {
+			return x.IsWaitingForDisk
+		}
+	}
+	return false
+}
+
 func (x *NodeMessage) GetAcknowledged() *LogPosition {
 	if x != nil {
 		return x.Acknowledged
@@ -142,6 +156,20 @@ func (x *NodeMessage) GetIsVerified() bool {
 		return x.IsVerified
 	}
 	return false
+}
+
+func (x *NodeMessage) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *NodeMessage) GetEchoedStreamIds() []uint64 {
+	if x != nil {
+		return x.EchoedStreamIds
+	}
+	return nil
 }
 
 type isNodeMessage_Body interface {
@@ -167,6 +195,11 @@ type NodeMessage_Directory struct {
 	Directory []byte `protobuf:"bytes,6,opt,name=directory,proto3,oneof"`
 }
 
+type NodeMessage_IsWaitingForDisk struct {
+	// The sender runs, and waits for its disk. Only a node that has sent a stream_id gets this body.
+	IsWaitingForDisk bool `protobuf:"varint,20,opt,name=is_waiting_for_disk,json=isWaitingForDisk,proto3,oneof"`
+}
+
 func (*NodeMessage_Report) isNodeMessage_Body() {}
 
 func (*NodeMessage_RaftMessage) isNodeMessage_Body() {}
@@ -174,6 +207,8 @@ func (*NodeMessage_RaftMessage) isNodeMessage_Body() {}
 func (*NodeMessage_Lost) isNodeMessage_Body() {}
 
 func (*NodeMessage_Directory) isNodeMessage_Body() {}
+
+func (*NodeMessage_IsWaitingForDisk) isNodeMessage_Body() {}
 
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -251,6 +286,8 @@ type NodeReport struct {
 	DeviceUrl string `protobuf:"bytes,13,opt,name=device_url,json=deviceUrl,proto3" json:"device_url,omitempty"`
 	// The node has followed a leader since its start.
 	HasHeardLeader bool `protobuf:"varint,14,opt,name=has_heard_leader,json=hasHeardLeader,proto3" json:"has_heard_leader,omitempty"`
+	// Why the node should not lead, or empty.
+	Problem string `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The latest room version that the node's release supports. Zero means 2.
 	RoomVersion   uint32 `protobuf:"varint,30,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -383,6 +420,13 @@ func (x *NodeReport) GetHasHeardLeader() bool {
 		return x.HasHeardLeader
 	}
 	return false
+}
+
+func (x *NodeReport) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 func (x *NodeReport) GetRoomVersion() uint32 {
@@ -819,21 +863,24 @@ var File_rollcall_v1_node_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\"\xd1\x02\n" +
+	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\"\xcb\x03\n" +
 	"\vNodeMessage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.rollcall.v1.NodeReportH\x00R\x06report\x12#\n" +
 	"\fraft_message\x18\x04 \x01(\fH\x00R\vraftMessage\x12.\n" +
 	"\x04lost\x18\x05 \x01(\v2\x18.rollcall.v1.LogPositionH\x00R\x04lost\x12\x1e\n" +
-	"\tdirectory\x18\x06 \x01(\fH\x00R\tdirectory\x12<\n" +
+	"\tdirectory\x18\x06 \x01(\fH\x00R\tdirectory\x12/\n" +
+	"\x13is_waiting_for_disk\x18\x14 \x01(\bH\x00R\x10isWaitingForDisk\x12<\n" +
 	"\facknowledged\x18\a \x01(\v2\x18.rollcall.v1.LogPositionR\facknowledged\x12\x1f\n" +
 	"\vis_verified\x18\b \x01(\bR\n" +
-	"isVerifiedB\x06\n" +
+	"isVerified\x12\x1b\n" +
+	"\tstream_id\x18\x15 \x01(\x06R\bstreamId\x12*\n" +
+	"\x11echoed_stream_ids\x18\x16 \x03(\x06R\x0fechoedStreamIdsB\x06\n" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa7\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc1\x04\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -854,7 +901,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"has_leader\x18\f \x01(\bR\thasLeader\x12\x1d\n" +
 	"\n" +
 	"device_url\x18\r \x01(\tR\tdeviceUrl\x12(\n" +
-	"\x10has_heard_leader\x18\x0e \x01(\bR\x0ehasHeardLeader\x12!\n" +
+	"\x10has_heard_leader\x18\x0e \x01(\bR\x0ehasHeardLeader\x12\x18\n" +
+	"\aproblem\x18\x14 \x01(\tR\aproblem\x12!\n" +
 	"\froom_version\x18\x1e \x01(\rR\vroomVersion\"\xbe\x02\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
@@ -960,6 +1008,7 @@ func file_rollcall_v1_node_proto_init() {
 		(*NodeMessage_RaftMessage)(nil),
 		(*NodeMessage_Lost)(nil),
 		(*NodeMessage_Directory)(nil),
+		(*NodeMessage_IsWaitingForDisk)(nil),
 	}
 	file_rollcall_v1_node_proto_msgTypes[6].OneofWrappers = []any{
 		(*EdgeLinkMessage_EdgeBatch)(nil),
