@@ -36,6 +36,8 @@ type resolution struct {
 	statuses []eventStatus
 	// revokers caches listRevokers.
 	revokers map[keyIndex][]nodeIndex
+	// finalJoinRule is the join rule that descends from all others, or noNode.
+	finalJoinRule nodeIndex
 }
 
 // resolveRevocations returns the resolution of events under version 3, and the events that it drops. The caller owns
@@ -108,6 +110,9 @@ func (r *resolution) getStatus(index nodeIndex) eventStatus {
 }
 
 func (r *resolution) decideEvents(events []nodeIndex) {
+	if rules := r.listRevokers(joinRulesKey); len(rules) > 0 && !slices.ContainsFunc(rules, func(rule nodeIndex) bool { return !r.descendsFrom(rules[0], rule) }) {
+		r.finalJoinRule = rules[0]
+	}
 	for pending := slices.Clone(events); len(pending) > 0; {
 		previousCount := len(pending)
 		pending = slices.DeleteFunc(pending, func(index nodeIndex) bool {
@@ -135,6 +140,10 @@ func (r *resolution) decideEvent(index nodeIndex, awaited *dependencies) eventSt
 	}
 	if r.upgrades.hasLost(index) {
 		return statusDropped
+	}
+	// Most events are first joins, which depend on nothing but the join rule.
+	if source := r.nodes.At(index); source.isIsolatedJoin && source.auth[authJoinRules] == r.finalJoinRule && r.getStatus(r.finalJoinRule) == statusKept {
+		return statusKept
 	}
 	checked := r.newCheckedEvent(index)
 	checked.isSettled = r.upgrades.isSettled(index)
