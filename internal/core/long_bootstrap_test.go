@@ -1,12 +1,18 @@
 package core
 
 import (
+	"crypto/rand"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -35,6 +41,58 @@ func TestBootstrapMovesToAnotherServerWhenItsSourceDies(t *testing.T) {
 		time.Sleep(2*linkDelay + linkDelay/2)
 		f.servers["a"].crash()
 		joiner.Wait()
+	})
+}
+
+// addInvites commits count invites as the room's owner, each in a stream of its own if hasOwnStreams is set.
+func (s *testServer) addInvites(roomID string, count int, hasOwnStreams bool) {
+	writer := s.newForger(roomID)
+	for range count {
+		if hasOwnStreams {
+			writer = s.newForger(roomID)
+		}
+		invite := writer.signEvent(event.NewMemberBody(s.getUserID("owner"), s.getUserID(rand.Text()), pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""), s.listHeads(roomID)...)
+		must(0, s.engine.Replay(wire.Encode(&pb.LogRecord{Events: []*pb.SignedEvent{invite.Signed}})))
+	}
+	time.Sleep(time.Second)
+}
+
+func TestBootstrapLeavesALongHistoryToTheHistoryLane(t *testing.T) {
+	for _, hasManyStreams := range []bool{false, true} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			a := f.servers["a"]
+			roomID := a.createRoom()
+			a.addInvites(roomID, 700, hasManyStreams)
+			// After a restart the streams are in the order of their incarnations, so any may have the create event.
+			a.restart()
+			time.Sleep(time.Second)
+			link, largestSize := f.getLink("a", "b"), 0
+			link.configure(func() {
+				link.isDropped = func(message *pb.ReplicationMessage) bool {
+					largestSize = max(largestSize, proto.Size(message.GetEvents()))
+					return false
+				}
+			})
+			startedAt := time.Now()
+			must(0, f.servers["b"].joinRoom("u", roomID))
+			link.configure(func() {
+				if elapsed := time.Since(startedAt); largestSize > 40<<10 || elapsed > time.Second {
+					t.Errorf("the events lane carried an answer of %d bytes, and the join took %v; expected at most 40 KiB and 1s", largestSize, elapsed)
+				}
+			})
+		})
+	}
+}
+
+func TestLostRoomIsRestoredFromATruncatedAnswer(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, a, b := f.shareRoom("b", "a"), f.servers["a"], f.servers["b"]
+		b.addLargeControlEvents(roomID)
+		a.crash()
+		a.disk = vfs.NewCrashableMem()
+		a.start()
+		time.Sleep(10 * time.Second)
+		f.expectSameEventCount(roomID)
 	})
 }
 

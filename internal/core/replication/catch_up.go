@@ -32,7 +32,7 @@ func (r *Room) MayLackControlEvents(elapsed time.Duration) bool {
 
 // hasControlBacklog reports whether control events are being fetched from the peer.
 func (o *Origin) hasControlBacklog() bool {
-	return slices.ContainsFunc(o.offers, func(offer historyOffer) bool {
+	return o.hasOmittedControlOffers || slices.ContainsFunc(o.offers, func(offer historyOffer) bool {
 		return offer.stream.Class == event.ClassControl && o.Room.isUnmetBacklog(offer)
 	})
 }
@@ -60,7 +60,7 @@ func (r *Room) MayLackEntries(elapsed time.Duration) bool {
 		if elapsed < limits.RecoveryTimeout || remote.hasStated {
 			return elapsed < limits.RecoveryTimeout || !remote.isCovered()
 		}
-		return r.findBacklogSource(func(offer historyOffer) bool { return offer.stream.Origin == remote.Peer.Name }) != nil
+		return r.hasBacklogOf(remote.Peer.Name)
 	})
 }
 
@@ -70,27 +70,25 @@ func (r *Room) isUnmetBacklog(offer historyOffer) bool {
 	return offer.isBacklog && isUnmet
 }
 
-// findBacklogSource returns a linked server with a selected offer for which isUnmetBacklog holds, or nil.
-func (r *Room) findBacklogSource(isSelected func(historyOffer) bool) *Origin {
-	for _, remote := range r.ListRemoteOrigins() {
-		if slices.ContainsFunc(remote.offers, func(offer historyOffer) bool { return isSelected(offer) && r.isUnmetBacklog(offer) }) {
-			return remote
-		}
-	}
-	return nil
+// hasBacklog reports whether any events are being fetched from the peer.
+func (o *Origin) hasBacklog() bool {
+	return o.hasOmittedOffers || slices.ContainsFunc(o.offers, o.Room.isUnmetBacklog)
+}
+
+// hasBacklogOf reports whether events that the server originName signed may be being fetched from any peer.
+func (r *Room) hasBacklogOf(originName string) bool {
+	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
+		return remote.hasOmittedOffers || slices.ContainsFunc(remote.offers, func(offer historyOffer) bool { return offer.stream.Origin == originName && r.isUnmetBacklog(offer) })
+	})
 }
 
 // CheckHistory returns a retryable error if a peer is known to have events of r that the store lacks.
 func (m *Machine) CheckHistory(r *Room) error {
-	source := r.findBacklogSource(func(historyOffer) bool { return true })
 	for _, remote := range r.ListRemoteOrigins() {
-		if source == nil && m.options.Directory.IsActive(remote.Peer.Name) && slices.ContainsFunc(remote.interruptedOffers, r.isUnmetBacklog) {
-			source = remote
+		if remote.hasBacklog() || m.options.Directory.IsActive(remote.Peer.Name) && slices.ContainsFunc(remote.interruptedOffers, r.isUnmetBacklog) {
+			return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
+				"the history of room %s is incomplete: server %s has yet to fetch events from server %s", r.ID, m.self.Name, remote.Peer.Name)
 		}
 	}
-	if source == nil {
-		return nil
-	}
-	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
-		"the history of room %s is incomplete: server %s has yet to fetch events from server %s", r.ID, m.self.Name, source.Peer.Name)
+	return nil
 }

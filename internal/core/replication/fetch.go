@@ -64,27 +64,40 @@ func (m *Machine) collectOffers(sender *Origin, watermarks map[string][]stream.W
 	}
 	hasSameEvents = true
 	sender.dropMetOffers()
+	isBacklog := isAnswer || !sender.hasSummary
+	if isBacklog {
+		sender.hasOmittedOffers, sender.hasOmittedControlOffers, sender.hasAskedForOmittedOffers = false, false, false
+	}
 	offerCount := 0
-	for _, originWatermarks := range watermarks {
-		for _, theirs := range originWatermarks {
-			ours := r.GetWatermark(theirs.Stream)
-			if ours == theirs {
-				unmatchedCount--
-				continue
-			}
-			hasSameEvents = false
-			if r.isRefused(theirs.Stream) {
-				continue
-			}
-			delay := fetchDelay
-			if theirs.Stream.Origin == m.self.Name || (isAnswer && ours.Applied < theirs.Complete && (theirs.Stream.Class == event.ClassControl || theirs.Stream.Origin == sender.Peer.Name)) {
-				// Fetch at once, because no push is in flight: these are this server's own lost events, or the
-				// rest of a truncated answer.
-				delay = 0
-			}
-			if isAudit := ours.ConflictsWith(theirs); offerCount < maxOfferCount && (isAudit || ours.Complete < theirs.Complete) {
+	// Control streams go first, since joins wait for them.
+	for _, class := range []event.Class{event.ClassControl, event.ClassCall} {
+		for _, originWatermarks := range watermarks {
+			for _, theirs := range originWatermarks {
+				if theirs.Stream.Class != class {
+					continue
+				}
+				ours := r.GetWatermark(theirs.Stream)
+				if ours == theirs {
+					unmatchedCount--
+					continue
+				}
+				hasSameEvents = false
+				isAudit := ours.ConflictsWith(theirs)
+				if r.isRefused(theirs.Stream) || !isAudit && ours.Complete >= theirs.Complete {
+					continue
+				}
+				delay := fetchDelay
+				if theirs.Stream.Origin == m.self.Name || (isAnswer && ours.Applied < theirs.Complete && (class == event.ClassControl || theirs.Stream.Origin == sender.Peer.Name)) {
+					// Fetch at once, because no push is in flight: these are this server's own lost events, or the
+					// rest of a truncated answer.
+					delay = 0
+				}
 				offerCount++
-				m.addOffer(sender, historyOffer{stream: theirs.Stream, target: theirs.Complete, isBacklog: isAnswer || !sender.hasSummary, isAudit: isAudit, conflict: theirs}, delay)
+				offer := historyOffer{stream: theirs.Stream, target: theirs.Complete, isBacklog: isBacklog, isAudit: isAudit, conflict: theirs}
+				isAdded := offerCount <= maxOfferCount && m.addOffer(sender, offer, delay)
+				if !isAdded && isBacklog && !isAudit {
+					sender.hasOmittedOffers, sender.hasOmittedControlOffers = true, sender.hasOmittedControlOffers || class == event.ClassControl
+				}
 			}
 		}
 	}
@@ -92,7 +105,9 @@ func (m *Machine) collectOffers(sender *Origin, watermarks map[string][]stream.W
 	return hasSameEvents && unmatchedCount == 0
 }
 
-func (m *Machine) addOffer(sender *Origin, offer historyOffer, delay time.Duration) {
+// addOffer reports whether the offer fits.
+func (m *Machine) addOffer(sender *Origin, offer historyOffer, delay time.Duration) bool {
+	m.scheduleTick(sender.Room)
 	if dueAt := m.now.Add(delay); len(sender.offers) == 0 || dueAt < sender.offersDueAt {
 		sender.offersDueAt = dueAt
 	}
@@ -104,8 +119,22 @@ func (m *Machine) addOffer(sender *Origin, offer historyOffer, delay time.Durati
 		known.target, known.isAudit, known.isBacklog = max(known.target, offer.target), known.isAudit || offer.isAudit, known.isBacklog || offer.isBacklog
 	} else if len(sender.offers) < maxOfferCount {
 		sender.offers = append(sender.offers, offer)
+	} else {
+		return false
 	}
-	m.scheduleTick(sender.Room)
+	return true
+}
+
+// askForOmittedOffers asks for another summary once the offers that fitted are met.
+func (m *Machine) askForOmittedOffers(source *Origin) {
+	if !source.hasOmittedOffers || source.hasAskedForOmittedOffers {
+		return
+	}
+	source.hasAskedForOmittedOffers, source.needsAnswer = true, true
+	if !source.isPushing {
+		m.askForWatermarks(source)
+	}
+	m.MarkDirty(source.Room)
 }
 
 // getCursor returns the sequence number after which to fetch, and whether anything is left.
@@ -148,6 +177,8 @@ func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
 		}
 		source.dropMetOffers()
 		if len(source.offers) == 0 {
+			m.askForOmittedOffers(source)
+			m.requestMissingParents(source)
 			continue
 		}
 		request := &pb.HistoryRequest{AcceptsDeletions: true}
@@ -193,11 +224,12 @@ func (m *Machine) FinishFetch(source *Origin, page []*event.Event) {
 	}
 	if r.fetch.source == source {
 		if source.sumCursors() == r.fetch.progressBefore {
-			source.offers = nil
+			source.offers, source.hasOmittedOffers, source.hasOmittedControlOffers = nil, false, false
 		}
 		r.fetch.source = nil
 		m.advanceFetch(r)
 	}
+	m.requestMissingParents(source)
 }
 
 // ServeHistory answers a history request on the history lane, where it delays no event and no key.

@@ -14,6 +14,9 @@ import (
 const (
 	// MaxAnswerSize bounds the events in an answer. The peer fetches the rest on the history lane.
 	MaxAnswerSize = 2 << 20
+	// maxOutsideAnswerSize replaces it for the control events of a server that is no participant. It may lack the room's
+	// whole history, which would delay the renewals of every other room on the link.
+	maxOutsideAnswerSize = 32 << 10
 	// CheckpointThreshold is how many call events a peer may lack, beyond twice the live entries,
 	// before it gets a checkpoint instead.
 	CheckpointThreshold = 64
@@ -136,17 +139,46 @@ func listSigned(events []*event.Event) []*pb.SignedEvent {
 
 // sendControlEvents sends the control events, of any origin, that the peer's watermarks lack.
 func (m *Machine) sendControlEvents(recipient *Origin, watermarks map[string][]stream.Watermark) {
-	r := recipient.Room
-	events := m.readEvents(recipient, r.listControlCursors(recipient, watermarks), MaxAnswerSize)
+	r, sizeLimit := recipient.Room, maxOutsideAnswerSize
+	if recipient.IsParticipant {
+		sizeLimit = MaxAnswerSize
+	}
+	cursors := r.listControlCursors(recipient, watermarks)
+	events := m.readEvents(recipient, cursors, sizeLimit)
+	var missingCount uint64
+	for _, cursor := range cursors {
+		missingCount += r.GetWatermark(cursor.Stream).Complete - cursor.Complete
+	}
+	if uint64(len(events)) < missingCount {
+		events = append(m.readFirstEvents(recipient, cursors), events...)
+	}
 	if len(events) > 0 {
 		m.SendToPeer(recipient.Peer, NewEventsMessage(r.ID, &pb.EventBatch{Events: events}))
 	}
 }
 
+// readFirstEvents returns the create event and one of the recipient's own, if cursors lack them. A truncated answer
+// must have both: a room begins with the first, and a server that lost its disk accepts it only with the second.
+func (m *Machine) readFirstEvents(recipient *Origin, cursors []stream.Watermark) (events []*pb.SignedEvent) {
+	creator, hasCreate, hasOwn := event.GetServerName(recipient.Room.ID), false, false
+	for _, cursor := range cursors {
+		mayBeCreate, isOwn := !hasCreate && cursor.Stream.Origin == creator, !hasOwn && cursor.Stream.Origin == recipient.Peer.Name
+		if cursor.Complete > 0 || !mayBeCreate && !isOwn {
+			continue
+		}
+		for _, signed := range m.readEvents(recipient, []stream.Watermark{cursor}, 1) {
+			first, err := event.Decode(signed)
+			if isCreate := err == nil && first.Body.GetCreate() != nil; isCreate || isOwn {
+				events, hasCreate, hasOwn = append(events, signed), hasCreate || isCreate, hasOwn || isOwn
+			}
+		}
+	}
+	return events
+}
+
 // listControlCursors returns the recipient's watermark in each control stream of which it lacks events.
 func (r *Room) listControlCursors(recipient *Origin, watermarks map[string][]stream.Watermark) (cursors []stream.Watermark) {
-	// The create event and the recipient's own events go first, so that a truncated answer still has them. A
-	// server that lost its disk needs them to accept the room.
+	// The events of the creator's server and the recipient's own go first, since the others depend on them.
 	getRank := func(o *Origin) int {
 		return slices.Index([]string{recipient.Peer.Name, event.GetServerName(r.ID)}, o.Peer.Name)
 	}

@@ -28,7 +28,7 @@ func (m *Machine) FinishResync(r *Room, p *Peer, isOverdue bool) bool {
 		return isOverdue
 	}
 	remote := m.EnsureOrigin(r, p.Name)
-	isFinished := (remote.hasSummary || isOverdue) && !slices.ContainsFunc(remote.offers, r.isUnmetBacklog)
+	isFinished := (remote.hasSummary || isOverdue) && !remote.hasBacklog()
 	remote.isResyncing = remote.isResyncing && !isFinished
 	return isFinished
 }

@@ -92,9 +92,14 @@ type exchange struct {
 	hasQueriedRefusal bool
 	// isParentFetchDue is set when the peer sent an event with a missing parent.
 	isParentFetchDue bool
+	// isParentRequestDue is set from an answer until its missing parents have been asked for.
+	isParentRequestDue bool
 	// offers has the events that the peer has and this server lacks, to be fetched from offersDueAt on.
 	offers      []historyOffer
 	offersDueAt clock.Time
+	// hasOmittedOffers is set if the last answer named more streams than offers holds, and hasOmittedControlOffers if
+	// a control stream was among those.
+	hasOmittedOffers, hasOmittedControlOffers, hasAskedForOmittedOffers bool
 	// refetchAt is zero unless a history request to the peer is unanswered.
 	refetchAt clock.Time
 }

@@ -82,9 +82,8 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 	for _, renewal := range summary.ForwardedRenewals {
 		m.handleForwardedRenewal(sender, renewal, watermarks, dating)
 	}
-	if summary.IsAnswer {
-		m.requestMissingParents(sender)
-	}
+	sender.isParentRequestDue = sender.isParentRequestDue || summary.IsAnswer
+	m.requestMissingParents(sender)
 	m.observeBootstrapSummary(sender, watermarks, summary.IsAnswer)
 }
 
@@ -231,8 +230,13 @@ func (m *Machine) advanceParentFetch(r *Room) bool {
 // MaxRequestedParentCount bounds a ParentRequest. The rest follow the next answer.
 const MaxRequestedParentCount = 64
 
-// requestMissingParents asks sender for the parents that are still missing after its answer.
+// requestMissingParents asks sender for the parents that are still missing after its answer. It waits for the rest of a
+// truncated answer, which would otherwise come twice.
 func (m *Machine) requestMissingParents(sender *Origin) {
+	if !sender.isParentRequestDue || sender.hasControlBacklog() {
+		return
+	}
+	sender.isParentRequestDue = false
 	r := sender.Room
 	if ids := r.history.ListMissingParents(sender.Peer.Name, MaxRequestedParentCount); len(ids) > 0 && m.hasReplayed {
 		m.SendToPeer(sender.Peer, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_ParentRequest{ParentRequest: &pb.ParentRequest{EventIds: ids}}})
