@@ -31,6 +31,13 @@ func (r roomState) CheckEntries() error {
 	return nil
 }
 
+func (r roomState) GetExpectedRemoteCount() int {
+	if r.rosterCatchUpStartedAt == 0 {
+		return 0
+	}
+	return r.GetReportedMemberCount()
+}
+
 func (r roomState) CheckHistory() error {
 	return cmp.Or(r.engine.checkResync(r.room), r.engine.replication.CheckHistory(r.Room))
 }

@@ -161,6 +161,8 @@ func (e *Engine) handleSummary(p *peer, r *room, input inbound.Input, summary in
 // applyOriginInput applies an input about the part o of its sender in r.
 func (e *Engine) applyOriginInput(r *room, o *replication.Origin, body any) {
 	switch body := body.(type) {
+	case inbound.SummaryChanges:
+		e.replication.HandleSummaryChanges(o, body.SummaryChanges, body.WatermarksByOrigin)
 	case inbound.Absences:
 		e.replication.SetAbsences(o, body.Absences)
 	case inbound.Refusal:

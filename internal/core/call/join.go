@@ -187,7 +187,7 @@ func (m *Machine) checkCapacity(r *Room, userID string) error {
 	switch bounds := m.options.Limits; {
 	case len(m.membershipsOf[userID]) >= bounds.MaxDevicesPerUser:
 		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "user %s has %d devices in calls, which is max_devices_per_user", userID, bounds.MaxDevicesPerUser)
-	case r.roster.Len()-r.own.CountShown()+r.own.CountEntries() >= bounds.MaxCallSize:
+	case max(r.roster.Len()-r.own.CountShown(), r.state.GetExpectedRemoteCount())+r.own.CountEntries() >= bounds.MaxCallSize:
 		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the call has %d members, which is max_call_size", bounds.MaxCallSize)
 	case len(m.memberships) >= bounds.MaxDeviceCount:
 		m.addEffect(JoinShed)

@@ -30,6 +30,9 @@ type RoomState interface {
 	IsResolving() bool
 	// IsCatchingUp reports whether the resolved state may lack a ban, so that no device may get a snapshot.
 	IsCatchingUp() bool
+	// GetExpectedRemoteCount returns the members of other servers that a peer has counted while their entries are still
+	// arriving, and otherwise 0.
+	GetExpectedRemoteCount() int
 	// GetAudience returns who may be shown the room's absent members.
 	GetAudience(roster.Absence) roster.Audience
 	// IsOmittedByPeers reports whether the other servers are known not to show a membership of an earlier run.

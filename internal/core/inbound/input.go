@@ -26,6 +26,12 @@ type Summary struct {
 	WatermarksByOrigin map[string][]stream.Watermark
 }
 
+// SummaryChanges has the decoded Marks in WatermarksByOrigin.
+type SummaryChanges struct {
+	*pb.SummaryChanges
+	WatermarksByOrigin map[string][]stream.Watermark
+}
+
 // Absences are the memberships that the peer's partial renewals omit.
 type Absences struct{ Absences *roster.Absences }
 

@@ -63,6 +63,12 @@ func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
 		return r.handleEvents(body.HistoryPage)
 	case *pb.ReplicationMessage_Summary:
 		return r.handleSummary(body.Summary)
+	case *pb.ReplicationMessage_SummaryChanges:
+		watermarks, err := r.decodeWatermarks(body.SummaryChanges.Marks)
+		if err != nil {
+			return err
+		}
+		return r.addInput(SummaryChanges{body.SummaryChanges, watermarks})
 	case *pb.ReplicationMessage_Absences:
 		return r.addInput(Absences{roster.DecodeAbsences(body.Absences)})
 	case *pb.ReplicationMessage_Refusal:

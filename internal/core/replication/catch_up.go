@@ -64,6 +64,16 @@ func (r *Room) MayLackEntries(elapsed time.Duration) bool {
 	})
 }
 
+// GetReportedMemberCount returns the most members of other servers that a participant's answer has counted.
+func (r *Room) GetReportedMemberCount() (count int) {
+	for _, remote := range r.ListRemoteOrigins() {
+		if remote.IsParticipant {
+			count = max(count, remote.reportedMemberCount)
+		}
+	}
+	return count
+}
+
 // isUnmetBacklog reports whether offer has events that no push will bring, and that have yet to be fetched.
 func (r *Room) isUnmetBacklog(offer historyOffer) bool {
 	_, isUnmet := r.getCursor(offer)

@@ -77,7 +77,7 @@ func (m *Machine) AddDeletion(writer *Origin, position *stream.Position, ranges 
 		writer.Entries.EndCheckpoint()
 	}
 	m.awaitRenewal(writer)
-	m.scheduleComparison(writer)
+	m.scheduleComparison(writer, position)
 	m.scheduleTick(writer.Room)
 }
 

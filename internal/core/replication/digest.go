@@ -46,7 +46,7 @@ func (m *Machine) advanceDigests(r *Room, budget *int) bool {
 			effects := m.getEffects()
 			effects.Positions = append(effects.Positions, RoomPosition{r, position})
 			m.awaitRenewal(writer)
-			m.scheduleComparison(writer)
+			m.scheduleComparison(writer, position)
 		}
 	}
 	return false

@@ -72,7 +72,7 @@ func (m *Machine) FinishEvent(a Arrival, isLocal bool) (changed *stream.Position
 		m.markOwingUnlessResyncing(writer.Room)
 	}
 	if a.IsNew && !isLocal {
-		m.scheduleComparison(writer)
+		m.scheduleComparison(writer, position)
 	}
 	return changed
 }

@@ -28,6 +28,8 @@ type Room struct {
 	fetch     historyFetch
 	// compareAt and parentFetchAt are timers of summary.go, and zero when unset.
 	compareAt, parentFetchAt clock.Time
+	// changedPositions has the streams that the comparison at compareAt must name.
+	changedPositions map[*stream.Position]struct{}
 	// hashingIndex is the index in Origins at which advanceDigests stopped.
 	hashingIndex int
 	// hasWaitingGuest is set if an origin may have a waitingUserID.
@@ -69,8 +71,10 @@ type exchange struct {
 	// own streams.
 	hasStated bool
 	stated    []stream.Watermark
-	// hasSummary is set once the peer has sent a summary.
-	hasSummary bool
+	// hasSummary is set once the peer has sent a summary. acceptsChanges is from the last one.
+	hasSummary, acceptsChanges bool
+	// reportedMemberCount is the member_count of the peer's last answer.
+	reportedMemberCount int
 	// request is the peer's summary that this server has yet to answer. With needsControlEvents it comes from a
 	// former server, which gets a part of the answer at once.
 	request            *summaryRequest

@@ -42,6 +42,10 @@ func (r *Room) encodeWatermarks() (watermarks []*pb.StreamMark) {
 func (m *Machine) sendSummary(recipient *Origin, summary *pb.RoomSummary) {
 	summary.RosterDigest, summary.ForwardedRenewals = recipient.Room.Roster.GetDigest(), m.listForwardedRenewals(recipient)
 	summary.Absences = recipient.Room.Own.Entries.GetAbsences().Encode()
+	summary.AcceptsChanges = true
+	if summary.IsAnswer {
+		summary.MemberCount = uint32(recipient.Room.Roster.Len() - recipient.Entries.CountShown())
+	}
 	mayHaveRestarted := !recipient.Entries.IsCovered() || recipient.Entries.GetAbsences() != nil
 	if mayHaveRestarted && (summary.NeedsAnswer || summary.IsAnswer) {
 		summary.ShownPrefixes = recipient.Entries.ListShownPrefixes()
@@ -75,7 +79,10 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 		m.handleRequest(sender, summary.EnteringUserId, watermarks)
 	}
 	hasSameEvents := m.collectOffers(sender, watermarks, summary.IsAnswer)
-	sender.hasSummary, sender.interruptedOffers = true, nil
+	sender.hasSummary, sender.acceptsChanges, sender.interruptedOffers = true, summary.AcceptsChanges, nil
+	if summary.IsAnswer {
+		sender.reportedMemberCount = int(summary.MemberCount)
+	}
 	if hasSameEvents && !summary.IsAnswer && !summary.NeedsAnswer && sender.Entries.IsCovered() && !r.Roster.HasAbsences() && summary.RosterDigest != r.Roster.GetDigest() {
 		m.getEffects().DisagreementCount++
 	}
@@ -166,12 +173,13 @@ func (m *Machine) HandleRefusal(sender *Origin, refusal *pb.Error, refusedUserID
 
 // scheduleComparison schedules an exchange of summaries after a new event that this server did not just write. Its
 // origin may have crashed before it reached the other servers, or have signed another event under the same number.
-func (m *Machine) scheduleComparison(writer *Origin) {
+func (m *Machine) scheduleComparison(writer *Origin, changed *stream.Position) {
 	if r := writer.Room; writer == r.Own {
 		// This server has recovered one of its own events, and announces its new watermarks at once. Otherwise its
 		// next renewal could cover a member whose leave it had lost.
 		m.compareRoom(r)
 	} else if len(r.Origins) > 2 {
+		r.recordChange(changed)
 		m.queueComparison(r)
 	}
 }
@@ -189,7 +197,7 @@ func (m *Machine) StartComparisons() {
 	for m.now >= m.nextRenewalAt && len(m.comparisons) > 0 && m.now >= m.comparisons[0].compareAt {
 		r := m.comparisons[0]
 		r.compareAt, m.comparisons[0], m.comparisons = 0, nil, m.comparisons[1:]
-		m.compareRoom(r)
+		m.runPeriodicComparison(r)
 	}
 }
 

@@ -91,6 +91,7 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_Absences
 	//	*ReplicationMessage_RoomListRequest
 	//	*ReplicationMessage_RoomListPage
+	//	*ReplicationMessage_SummaryChanges
 	//	*ReplicationMessage_ErasureRequest
 	//	*ReplicationMessage_ErasureConfirmation
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
@@ -315,6 +316,15 @@ func (x *ReplicationMessage) GetRoomListPage() *RoomListPage {
 	return nil
 }
 
+func (x *ReplicationMessage) GetSummaryChanges() *SummaryChanges {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_SummaryChanges); ok {
+			return x.SummaryChanges
+		}
+	}
+	return nil
+}
+
 func (x *ReplicationMessage) GetErasureRequest() *Erasure {
 	if x != nil {
 		if x, ok := x.Body.(*ReplicationMessage_ErasureRequest); ok {
@@ -431,6 +441,10 @@ type ReplicationMessage_RoomListPage struct {
 	RoomListPage *RoomListPage `protobuf:"bytes,21,opt,name=room_list_page,json=roomListPage,proto3,oneof"`
 }
 
+type ReplicationMessage_SummaryChanges struct {
+	SummaryChanges *SummaryChanges `protobuf:"bytes,22,opt,name=summary_changes,json=summaryChanges,proto3,oneof"`
+}
+
 type ReplicationMessage_ErasureRequest struct {
 	// Asks for an erasure of one of the sender's users. It is repeated on each link until it is confirmed.
 	ErasureRequest *Erasure `protobuf:"bytes,30,opt,name=erasure_request,json=erasureRequest,proto3,oneof"`
@@ -478,6 +492,8 @@ func (*ReplicationMessage_Absences) isReplicationMessage_Body() {}
 func (*ReplicationMessage_RoomListRequest) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_RoomListPage) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_SummaryChanges) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_ErasureRequest) isReplicationMessage_Body() {}
 
@@ -834,6 +850,10 @@ type RoomSummary struct {
 	// The ID prefixes of the receiver's memberships that the sender's roster shows, if the receiver may have
 	// restarted. Only with `needs_answer` or `is_answer`.
 	ShownPrefixes []uint64 `protobuf:"fixed64,8,rep,packed,name=shown_prefixes,json=shownPrefixes,proto3" json:"shown_prefixes,omitempty"`
+	// The sender takes SummaryChanges in this room, on this link.
+	AcceptsChanges bool `protobuf:"varint,9,opt,name=accepts_changes,json=acceptsChanges,proto3" json:"accepts_changes,omitempty"`
+	// With `is_answer`: the members of the sender's roster who are not on the receiver's server.
+	MemberCount   uint32 `protobuf:"varint,10,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -924,6 +944,83 @@ func (x *RoomSummary) GetShownPrefixes() []uint64 {
 	return nil
 }
 
+func (x *RoomSummary) GetAcceptsChanges() bool {
+	if x != nil {
+		return x.AcceptsChanges
+	}
+	return false
+}
+
+func (x *RoomSummary) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+// SummaryChanges replaces a periodic RoomSummary in a room with many streams. It states nothing for renewals.
+type SummaryChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The streams of other servers that have changed since the sender's previous comparison.
+	Marks []*StreamMark `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
+	// The XOR of the SHA-256 of each encoded mark of a whole summary.
+	MarksDigest   []byte `protobuf:"bytes,2,opt,name=marks_digest,json=marksDigest,proto3" json:"marks_digest,omitempty"`
+	RosterDigest  uint64 `protobuf:"fixed64,3,opt,name=roster_digest,json=rosterDigest,proto3" json:"roster_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummaryChanges) Reset() {
+	*x = SummaryChanges{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummaryChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummaryChanges) ProtoMessage() {}
+
+func (x *SummaryChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummaryChanges.ProtoReflect.Descriptor instead.
+func (*SummaryChanges) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SummaryChanges) GetMarks() []*StreamMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *SummaryChanges) GetMarksDigest() []byte {
+	if x != nil {
+		return x.MarksDigest
+	}
+	return nil
+}
+
+func (x *SummaryChanges) GetRosterDigest() uint64 {
+	if x != nil {
+		return x.RosterDigest
+	}
+	return 0
+}
+
 // Renewal says that, in every room summarised on this link, the receiver has been sent each event
 // that the sender committed before `as_of_us`, and each live entry of the sender holds a lease.
 type Renewal struct {
@@ -948,7 +1045,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1057,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1070,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Renewal) GetAsOfUs() int64 {
@@ -1042,7 +1139,7 @@ type Absences struct {
 
 func (x *Absences) Reset() {
 	*x = Absences{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1151,7 @@ func (x *Absences) String() string {
 func (*Absences) ProtoMessage() {}
 
 func (x *Absences) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1164,7 @@ func (x *Absences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absences.ProtoReflect.Descriptor instead.
 func (*Absences) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Absences) GetOverduePrefixes() []uint64 {
@@ -1107,7 +1204,7 @@ type SignedRenewal struct {
 
 func (x *SignedRenewal) Reset() {
 	*x = SignedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1216,7 @@ func (x *SignedRenewal) String() string {
 func (*SignedRenewal) ProtoMessage() {}
 
 func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1229,7 @@ func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRenewal.ProtoReflect.Descriptor instead.
 func (*SignedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SignedRenewal) GetOrigin() string {
@@ -1185,7 +1282,7 @@ type ForwardedRenewal struct {
 
 func (x *ForwardedRenewal) Reset() {
 	*x = ForwardedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1294,7 @@ func (x *ForwardedRenewal) String() string {
 func (*ForwardedRenewal) ProtoMessage() {}
 
 func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1307,7 @@ func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRenewal.ProtoReflect.Descriptor instead.
 func (*ForwardedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ForwardedRenewal) GetSignedRenewal() *SignedRenewal {
@@ -1247,7 +1344,7 @@ type RoomOffer struct {
 
 func (x *RoomOffer) Reset() {
 	*x = RoomOffer{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1356,7 @@ func (x *RoomOffer) String() string {
 func (*RoomOffer) ProtoMessage() {}
 
 func (x *RoomOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1369,7 @@ func (x *RoomOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomOffer.ProtoReflect.Descriptor instead.
 func (*RoomOffer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RoomOffer) GetRoomHash() []byte {
@@ -1308,7 +1405,7 @@ type RoomListRequest struct {
 
 func (x *RoomListRequest) Reset() {
 	*x = RoomListRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1417,7 @@ func (x *RoomListRequest) String() string {
 func (*RoomListRequest) ProtoMessage() {}
 
 func (x *RoomListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1430,7 @@ func (x *RoomListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomListRequest.ProtoReflect.Descriptor instead.
 func (*RoomListRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RoomListRequest) GetFirstRoomHash() []byte {
@@ -1356,7 +1453,7 @@ type RoomListPage struct {
 
 func (x *RoomListPage) Reset() {
 	*x = RoomListPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1465,7 @@ func (x *RoomListPage) String() string {
 func (*RoomListPage) ProtoMessage() {}
 
 func (x *RoomListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1478,7 @@ func (x *RoomListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomListPage.ProtoReflect.Descriptor instead.
 func (*RoomListPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RoomListPage) GetFirstRoomHash() []byte {
@@ -1417,7 +1514,7 @@ type RoomDigest struct {
 
 func (x *RoomDigest) Reset() {
 	*x = RoomDigest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1526,7 @@ func (x *RoomDigest) String() string {
 func (*RoomDigest) ProtoMessage() {}
 
 func (x *RoomDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1539,7 @@ func (x *RoomDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomDigest.ProtoReflect.Descriptor instead.
 func (*RoomDigest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RoomDigest) GetRoomId() string {
@@ -1471,7 +1568,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1580,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1593,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HistoryRequest) GetCursors() []*StreamMark {
@@ -1524,7 +1621,7 @@ type ParentRequest struct {
 
 func (x *ParentRequest) Reset() {
 	*x = ParentRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1633,7 @@ func (x *ParentRequest) String() string {
 func (*ParentRequest) ProtoMessage() {}
 
 func (x *ParentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1646,7 @@ func (x *ParentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentRequest.ProtoReflect.Descriptor instead.
 func (*ParentRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ParentRequest) GetEventIds() [][]byte {
@@ -1574,7 +1671,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1683,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1696,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProofRequest) GetEventIds() [][]byte {
@@ -1649,7 +1746,7 @@ type ProofPage struct {
 
 func (x *ProofPage) Reset() {
 	*x = ProofPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1758,7 @@ func (x *ProofPage) String() string {
 func (*ProofPage) ProtoMessage() {}
 
 func (x *ProofPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1771,7 @@ func (x *ProofPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofPage.ProtoReflect.Descriptor instead.
 func (*ProofPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProofPage) GetLinks() []*ProofLink {
@@ -1728,7 +1825,7 @@ type ProofLink struct {
 
 func (x *ProofLink) Reset() {
 	*x = ProofLink{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1837,7 @@ func (x *ProofLink) String() string {
 func (*ProofLink) ProtoMessage() {}
 
 func (x *ProofLink) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1850,7 @@ func (x *ProofLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofLink.ProtoReflect.Descriptor instead.
 func (*ProofLink) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProofLink) GetEvent() *SignedEvent {
@@ -1788,7 +1885,7 @@ type RosterReport struct {
 
 func (x *RosterReport) Reset() {
 	*x = RosterReport{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1897,7 @@ func (x *RosterReport) String() string {
 func (*RosterReport) ProtoMessage() {}
 
 func (x *RosterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1910,7 @@ func (x *RosterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterReport.ProtoReflect.Descriptor instead.
 func (*RosterReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RosterReport) GetRequestId() uint64 {
@@ -1855,7 +1952,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1964,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1977,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogRecord) GetEvents() []*SignedEvent {
@@ -1943,7 +2040,7 @@ type LocalTombstone struct {
 
 func (x *LocalTombstone) Reset() {
 	*x = LocalTombstone{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2052,7 @@ func (x *LocalTombstone) String() string {
 func (*LocalTombstone) ProtoMessage() {}
 
 func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2065,7 @@ func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalTombstone.ProtoReflect.Descriptor instead.
 func (*LocalTombstone) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocalTombstone) GetMembershipId() []byte {
@@ -2006,7 +2103,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2115,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2128,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Expiry) GetDeviceKey() []byte {
@@ -2094,7 +2191,7 @@ type JoinRecord struct {
 
 func (x *JoinRecord) Reset() {
 	*x = JoinRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2203,7 @@ func (x *JoinRecord) String() string {
 func (*JoinRecord) ProtoMessage() {}
 
 func (x *JoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2216,7 @@ func (x *JoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRecord.ProtoReflect.Descriptor instead.
 func (*JoinRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *JoinRecord) GetMembershipId() []byte {
@@ -2170,7 +2267,7 @@ type LastRemoval struct {
 
 func (x *LastRemoval) Reset() {
 	*x = LastRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2279,7 @@ func (x *LastRemoval) String() string {
 func (*LastRemoval) ProtoMessage() {}
 
 func (x *LastRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2292,7 @@ func (x *LastRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
 func (*LastRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LastRemoval) GetReason() LeaveReason {
@@ -2225,7 +2322,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2334,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2347,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -2287,7 +2384,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"O\n" +
 	"\x10ReplicationFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xb6\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xfe\n" +
 	"\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
@@ -2311,7 +2408,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0fpartial_renewal\x18\x12 \x01(\v2\x14.rollcall.v1.RenewalH\x00R\x0epartialRenewal\x123\n" +
 	"\babsences\x18\x13 \x01(\v2\x15.rollcall.v1.AbsencesH\x00R\babsences\x12J\n" +
 	"\x11room_list_request\x18\x14 \x01(\v2\x1c.rollcall.v1.RoomListRequestH\x00R\x0froomListRequest\x12A\n" +
-	"\x0eroom_list_page\x18\x15 \x01(\v2\x19.rollcall.v1.RoomListPageH\x00R\froomListPage\x12?\n" +
+	"\x0eroom_list_page\x18\x15 \x01(\v2\x19.rollcall.v1.RoomListPageH\x00R\froomListPage\x12F\n" +
+	"\x0fsummary_changes\x18\x16 \x01(\v2\x1b.rollcall.v1.SummaryChangesH\x00R\x0esummaryChanges\x12?\n" +
 	"\x0ferasure_request\x18\x1e \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x0eerasureRequest\x12I\n" +
 	"\x14erasure_confirmation\x18\x1f \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x13erasureConfirmation\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
@@ -2344,7 +2442,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0eis_call_stream\x18\x03 \x01(\bR\fisCallStream\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12/\n" +
 	"\x13checkpoint_sequence\x18\x05 \x01(\x04R\x12checkpointSequence\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xf3\x02\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xbf\x03\n" +
 	"\vRoomSummary\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\x12!\n" +
 	"\fneeds_answer\x18\x02 \x01(\bR\vneedsAnswer\x12(\n" +
@@ -2353,7 +2451,14 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\rroster_digest\x18\x05 \x01(\x06R\frosterDigest\x12\x1b\n" +
 	"\tis_answer\x18\x06 \x01(\bR\bisAnswer\x121\n" +
 	"\babsences\x18\a \x01(\v2\x15.rollcall.v1.AbsencesR\babsences\x12%\n" +
-	"\x0eshown_prefixes\x18\b \x03(\x06R\rshownPrefixes\"\xb5\x02\n" +
+	"\x0eshown_prefixes\x18\b \x03(\x06R\rshownPrefixes\x12'\n" +
+	"\x0faccepts_changes\x18\t \x01(\bR\x0eacceptsChanges\x12!\n" +
+	"\fmember_count\x18\n" +
+	" \x01(\rR\vmemberCount\"\x87\x01\n" +
+	"\x0eSummaryChanges\x12-\n" +
+	"\x05marks\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\x12!\n" +
+	"\fmarks_digest\x18\x02 \x01(\fR\vmarksDigest\x12#\n" +
+	"\rroster_digest\x18\x03 \x01(\x06R\frosterDigest\"\xb5\x02\n" +
 	"\aRenewal\x12\x18\n" +
 	"\bas_of_us\x18\x01 \x01(\x03R\x06asOfUs\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12A\n" +
@@ -2472,7 +2577,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -2481,78 +2586,81 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*Erasure)(nil),            // 4: rollcall.v1.Erasure
 	(*StreamMark)(nil),         // 5: rollcall.v1.StreamMark
 	(*RoomSummary)(nil),        // 6: rollcall.v1.RoomSummary
-	(*Renewal)(nil),            // 7: rollcall.v1.Renewal
-	(*Absences)(nil),           // 8: rollcall.v1.Absences
-	(*SignedRenewal)(nil),      // 9: rollcall.v1.SignedRenewal
-	(*ForwardedRenewal)(nil),   // 10: rollcall.v1.ForwardedRenewal
-	(*RoomOffer)(nil),          // 11: rollcall.v1.RoomOffer
-	(*RoomListRequest)(nil),    // 12: rollcall.v1.RoomListRequest
-	(*RoomListPage)(nil),       // 13: rollcall.v1.RoomListPage
-	(*RoomDigest)(nil),         // 14: rollcall.v1.RoomDigest
-	(*HistoryRequest)(nil),     // 15: rollcall.v1.HistoryRequest
-	(*ParentRequest)(nil),      // 16: rollcall.v1.ParentRequest
-	(*ProofRequest)(nil),       // 17: rollcall.v1.ProofRequest
-	(*ProofPage)(nil),          // 18: rollcall.v1.ProofPage
-	(*ProofLink)(nil),          // 19: rollcall.v1.ProofLink
-	(*RosterReport)(nil),       // 20: rollcall.v1.RosterReport
-	(*LogRecord)(nil),          // 21: rollcall.v1.LogRecord
-	(*LocalTombstone)(nil),     // 22: rollcall.v1.LocalTombstone
-	(*Expiry)(nil),             // 23: rollcall.v1.Expiry
-	(*JoinRecord)(nil),         // 24: rollcall.v1.JoinRecord
-	(*LastRemoval)(nil),        // 25: rollcall.v1.LastRemoval
-	(*AccessRule)(nil),         // 26: rollcall.v1.AccessRule
-	(*Error)(nil),              // 27: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 28: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 29: rollcall.v1.LeaveReason
+	(*SummaryChanges)(nil),     // 7: rollcall.v1.SummaryChanges
+	(*Renewal)(nil),            // 8: rollcall.v1.Renewal
+	(*Absences)(nil),           // 9: rollcall.v1.Absences
+	(*SignedRenewal)(nil),      // 10: rollcall.v1.SignedRenewal
+	(*ForwardedRenewal)(nil),   // 11: rollcall.v1.ForwardedRenewal
+	(*RoomOffer)(nil),          // 12: rollcall.v1.RoomOffer
+	(*RoomListRequest)(nil),    // 13: rollcall.v1.RoomListRequest
+	(*RoomListPage)(nil),       // 14: rollcall.v1.RoomListPage
+	(*RoomDigest)(nil),         // 15: rollcall.v1.RoomDigest
+	(*HistoryRequest)(nil),     // 16: rollcall.v1.HistoryRequest
+	(*ParentRequest)(nil),      // 17: rollcall.v1.ParentRequest
+	(*ProofRequest)(nil),       // 18: rollcall.v1.ProofRequest
+	(*ProofPage)(nil),          // 19: rollcall.v1.ProofPage
+	(*ProofLink)(nil),          // 20: rollcall.v1.ProofLink
+	(*RosterReport)(nil),       // 21: rollcall.v1.RosterReport
+	(*LogRecord)(nil),          // 22: rollcall.v1.LogRecord
+	(*LocalTombstone)(nil),     // 23: rollcall.v1.LocalTombstone
+	(*Expiry)(nil),             // 24: rollcall.v1.Expiry
+	(*JoinRecord)(nil),         // 25: rollcall.v1.JoinRecord
+	(*LastRemoval)(nil),        // 26: rollcall.v1.LastRemoval
+	(*AccessRule)(nil),         // 27: rollcall.v1.AccessRule
+	(*Error)(nil),              // 28: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 29: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 30: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	6,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
-	7,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	27, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
-	11, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
-	15, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
+	8,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
+	28, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	12, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
+	16, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
-	20, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
-	16, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
-	7,  // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
-	17, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
-	18, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
-	7,  // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
-	8,  // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
-	12, // 15: rollcall.v1.ReplicationMessage.room_list_request:type_name -> rollcall.v1.RoomListRequest
-	13, // 16: rollcall.v1.ReplicationMessage.room_list_page:type_name -> rollcall.v1.RoomListPage
-	4,  // 17: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
-	4,  // 18: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	28, // 19: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	5,  // 20: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	3,  // 21: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
-	5,  // 22: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
-	5,  // 23: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	10, // 24: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	8,  // 25: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
-	9,  // 26: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	9,  // 27: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	14, // 28: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
-	5,  // 29: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	19, // 30: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	28, // 31: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	28, // 32: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	26, // 33: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	22, // 34: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	23, // 35: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	24, // 36: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
-	3,  // 37: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
-	4,  // 38: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	29, // 39: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	23, // 40: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	29, // 41: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	21, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
+	17, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
+	8,  // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
+	18, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
+	19, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
+	8,  // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
+	9,  // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
+	13, // 15: rollcall.v1.ReplicationMessage.room_list_request:type_name -> rollcall.v1.RoomListRequest
+	14, // 16: rollcall.v1.ReplicationMessage.room_list_page:type_name -> rollcall.v1.RoomListPage
+	7,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
+	4,  // 18: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
+	4,  // 19: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
+	29, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	5,  // 21: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	3,  // 22: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
+	5,  // 23: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
+	5,  // 24: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	11, // 25: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	9,  // 26: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
+	5,  // 27: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
+	10, // 28: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	10, // 29: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	15, // 30: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
+	5,  // 31: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	20, // 32: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	29, // 33: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	29, // 34: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	27, // 35: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	23, // 36: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	24, // 37: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	25, // 38: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	3,  // 39: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
+	4,  // 40: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
+	30, // 41: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	24, // 42: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	30, // 43: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -2582,6 +2690,7 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_Absences)(nil),
 		(*ReplicationMessage_RoomListRequest)(nil),
 		(*ReplicationMessage_RoomListPage)(nil),
+		(*ReplicationMessage_SummaryChanges)(nil),
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
@@ -2591,7 +2700,7 @@ func file_rollcall_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
