@@ -14,6 +14,6 @@ A release without room lists ignores the request. An announcement follows it, wh
 **Rejected.** Loading every room on both sides costs memory on a healthy peer, and is too slow to do at every start. A mark for each room and peer would need a write for every room, and cannot name a room that was lost.
 
 **Cost.** Each start or failover dials every server of the directory once, and each of those scans its positions, about 10,000 a second. A room that either server has left differs for good, and is loaded after each start.
-After a loss, exports fail while a server that shares a room is unreachable and not revoked. After a lost disk they fail for about a second for each 50 rooms beyond 1,024. A room that only a peer has is unknown until its turn.
+After a loss, exports fail while a server that shares a room is unreachable and not revoked. After a lost disk they fail for about a second for each 50 rooms beyond 1,024. A room that only a peer has is unknown to its members until its turn, and the operator's history of an unknown room fails meanwhile.
 
 **Tests.** `resync_test.go` in `internal/core`.

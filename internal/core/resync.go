@@ -90,6 +90,13 @@ func (e *Engine) checkResync(r *room) error {
 	return e.newResyncError(names...)
 }
 
+func (e requestHost) CheckUnknownRooms() error {
+	if names := e.resync.GetProgress().LinkedPeers; len(names) > 0 {
+		return e.newResyncError(names...)
+	}
+	return nil
+}
+
 func (e *Engine) newResyncError(peerNames ...string) error {
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
 		"the history is incomplete: server %s has lost data, and has yet to compare its rooms with %s; revoke a server that is gone for good",

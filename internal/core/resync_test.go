@@ -79,6 +79,23 @@ func TestServerThatLostItsDiskFetchesRoomsThatOnlyAPeerHas(t *testing.T) {
 	})
 }
 
+func TestHistoryOfALostRoomWaitsForThePeerThatHasIt(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, a := f.shareRoom("a", "b"), f.servers["a"]
+		f.waitForUnloading("a", "b")
+		a.crash()
+		a.disk = vfs.NewCrashableMem()
+		a.start()
+		for a.engine.CheckReady() != nil {
+			time.Sleep(time.Millisecond)
+		}
+		page := must(a.engine.ListRoomEvents(context.Background(), &pb.ListEventsRequest{RoomId: roomID}))
+		if expected := f.servers["b"].countStoredEvents(roomID); len(page.Events) != expected {
+			f.t.Errorf("the history has %d events, expected %d", len(page.Events), expected)
+		}
+	})
+}
+
 func TestRestartLoadsNoIdleRoomThatItsPeersAgreeOn(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		f.shareRoom("a", "b")

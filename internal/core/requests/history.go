@@ -79,7 +79,11 @@ func (s *Service) readHistory(ctx context.Context, request *pb.ListEventsRequest
 		var incomplete error
 		err := s.host.Read(ctx, func() error {
 			r, err := findRoom()
-			if err == nil && r != nil && len(request.PageToken) == 0 {
+			switch {
+			case err != nil || len(request.PageToken) > 0:
+			case r == nil:
+				incomplete = s.host.CheckUnknownRooms()
+			default:
 				incomplete = r.CheckHistory()
 			}
 			if err == nil && incomplete == nil {

@@ -43,6 +43,8 @@ type Host interface {
 	GetTime() clock.Time
 	CheckReady() error
 	CheckLoad() error
+	// CheckUnknownRooms returns a retryable error while a peer may be about to return a room that was lost with the disk.
+	CheckUnknownRooms() error
 	// GetStore returns the store with every write so far visible. CheckStore stops the core unless err is nil.
 	GetStore() *store.Store
 	CheckStore(err error)
