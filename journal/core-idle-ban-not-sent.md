@@ -5,7 +5,8 @@
 **Cause.** The ban was pushed only if this server was already pushing to the peer. A room that the request had just loaded pushed to nobody, and the ban then released the link. The peer answered its next
 request from the stored copy, and asked its peers only afterwards.
 
-**Fix.** Each side has one, and either is enough, which matters beside a server of the previous release.
+**Fix.** Each side has one, which matters beside a server of the previous release. With the banned user's server on that release, all five rooms of the script pass. With the banning server on it, four do: a
+room that stays loaded on the other server learns of the ban only at its next load or link.
 
 - A server that sees another stop being a participant awaits its watermarks, and sends it the control events that they lack (`replication/former.go`).
 - After a load, requests, joins and other servers' bootstraps wait until the participants have stated their watermarks, and their control events have arrived (`replication/catch_up.go`).

@@ -19,7 +19,7 @@ func (f *testFederation) blockFetches(reader, source string) {
 	link := f.getLink(reader, source)
 	link.configure(func() {
 		link.isDropped = func(message *pb.ReplicationMessage) bool {
-			return message.GetSummary() != nil || message.GetHistoryRequest() != nil || message.GetParentRequest() != nil
+			return message.GetSummary() != nil || message.GetSummaryChanges() != nil || message.GetHistoryRequest() != nil || message.GetParentRequest() != nil
 		}
 	})
 }
