@@ -241,6 +241,7 @@ func TestBanOfALinkedOriginThatDoesNotAnswerIsProvedByAnotherServer(t *testing.T
 func TestReplayOfAMirrorLeavesSlowEventsWaitingAndAttachesOwnEventsBeforeAnyRead(t *testing.T) {
 	runFederation(t, []string{"a", "m"}, func(f *testFederation) {
 		a := f.servers["a"]
+		f.keepRoomVersion2() // Version 3 resolves the slow events within the budget of a replay.
 		slow := a.restartWithSlowClock()
 		roomID, _ := f.startCall([]string{"a", "m"})
 		f.muteServer("m")
