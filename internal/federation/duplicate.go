@@ -19,6 +19,9 @@ import (
 //  3. The peer adds the proof to its hellos, and the instance that it names stops.
 //
 // A dead instance signs nothing, so a restarted, restored or wiped server always takes over. No peer can forge a proof.
+//
+// Two copies of a server of several nodes share their instance ID, so there the incarnations of their leaders take its
+// place. A deposed leader completes no handshake, and so signs nothing against its successor.
 
 const (
 	// duplicateAlertDuration is how long HasSeenDuplicate holds.
@@ -28,6 +31,8 @@ const (
 	// proofLifetime lets an instance serve again once the other is gone, although it keeps its ID. While both run, each
 	// new link brings a new proof.
 	proofLifetime = 10 * time.Second
+	// minFailoverSilence is the least silence of a lost leader before its successor connects.
+	minFailoverSilence = time.Second
 )
 
 // ErrDuplicateInstance ends Run.
@@ -58,10 +63,14 @@ func encodeDuplicateStatement(change *pb.LinkInstanceChange) []byte {
 func (n *Network) checkInstanceChange(p *peer, c *connection) <-chan struct{} {
 	change := &pb.LinkInstanceChange{ReplacedId: p.instanceID, ReplacingId: c.peerHello.InstanceId}
 	p.instanceID = change.ReplacingId
+	maxSilence := suspectSilence
+	if change.ReplacedId == change.ReplacingId && c.peerHello.HasOtherNodes {
+		change, maxSilence = &pb.LinkInstanceChange{ReplacedId: p.incarnation, ReplacingId: c.peerHello.Incarnation}, minFailoverSilence
+	}
 	if open := p.getOpenSession(); open != nil && change.ReplacedId != change.ReplacingId && change.ReplacedId != 0 && change.ReplacingId != 0 {
 		ctx := n.ctx
 		holding, endHold := context.WithTimeout(ctx, maxHoldDuration)
-		if open.getState(n.options.Clock.Now()).silence < suspectSilence {
+		if open.getState(n.options.Clock.Now()).silence < maxSilence {
 			p.instanceChecks = append(p.instanceChecks, instanceCheck{change, holding.Done()})
 		}
 		n.goroutines.Go(func() {
@@ -98,15 +107,17 @@ func (n *Network) requestDuplicateProof(ctx context.Context, p *peer, change *pb
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	p.duplicate = duplicateProof{change: change, signature: answer.DuplicateProof, directoryVersion: n.options.Directory.Get().GetVersion()}
-	if s := p.getOpenSession(); s != nil && p.instanceID == change.ReplacingId {
+	if s := p.getOpenSession(); s != nil && (p.instanceID == change.ReplacingId || p.incarnation == change.ReplacingId) {
 		s.Close(errReplaced) // The instance dials again, and gets the proof.
 	}
 }
 
+func (n *Network) isOwnID(id uint64) bool { return id == n.options.InstanceID || id == n.incarnation }
+
 // proveDuplicate adds a proof to answer if the authenticated probe on c names this instance as the replaced one.
 func (n *Network) proveDuplicate(c *connection, answer *pb.LinkHello) {
 	change := c.peerHello.InstanceChange
-	if c.peerHello.DuplicateProof != nil || change.GetReplacedId() != n.options.InstanceID || change.GetReplacingId() == n.options.InstanceID {
+	if c.peerHello.DuplicateProof != nil || !n.isOwnID(change.GetReplacedId()) || n.isOwnID(change.GetReplacingId()) {
 		return
 	}
 	n.mutex.Lock()
@@ -121,13 +132,13 @@ func (n *Network) proveDuplicate(c *connection, answer *pb.LinkHello) {
 // checkDuplicateProof stops the Network if the hello on c proves that this instance is the duplicate.
 func (n *Network) checkDuplicateProof(c *connection) error {
 	change, signature := c.peerHello.InstanceChange, c.peerHello.DuplicateProof
-	if change.GetReplacingId() != n.options.InstanceID || !ed25519.Verify(c.localKey, encodeDuplicateStatement(change), signature) {
+	if !n.isOwnID(change.GetReplacingId()) || !ed25519.Verify(c.localKey, encodeDuplicateStatement(change), signature) {
 		return nil
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	// Peers can disagree about the address while it changes. If each instance has signed against the other, the higher ID stays.
-	if n.provenDuplicateID == change.ReplacedId && n.options.InstanceID > change.ReplacedId {
+	if n.provenDuplicateID == change.ReplacedId && change.ReplacingId > change.ReplacedId {
 		return nil
 	}
 	n.isDuplicate = true

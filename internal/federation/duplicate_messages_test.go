@@ -52,3 +52,26 @@ func TestStoppedInstanceServesOnceTheOtherIsGone(t *testing.T) {
 		})
 	}
 }
+
+// A copy of several nodes' disks has their instance ID, and each copy's leader is confirmed by its own majority.
+func TestCopyOfSeveralNodesStops(t *testing.T) {
+	runFederation(t, 2, func(t *testing.T, f *testFederation) {
+		const instanceID = 7
+		peer, name := f.servers[0], f.servers[1].name
+		f.servers[1].stop()
+		startLeader := func(hostName string) *testServer {
+			started := f.startInstance(name, hostName, f.directory, instanceID, func(options *Options) { options.ConfirmLeadership = func() error { return nil } })
+			started.isCopy, f.servers = true, append(f.servers, started)
+			started.Require(peer.name)
+			return started
+		}
+		first := startLeader(name)
+		time.Sleep(5 * time.Second)
+		second := startLeader("elsewhere")
+		waitUntil(t, "the stop", 3*time.Second, second.hasStoppedAsDuplicate.Load)
+		time.Sleep(5 * time.Second)
+		if first.hasStoppedAsDuplicate.Load() || !hasPath(first, peer, direct) {
+			t.Errorf("the link has the status %v", peer.getPeerStatus(first))
+		}
+	})
+}
