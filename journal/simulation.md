@@ -163,7 +163,7 @@ forwarders. Its roster lost the members 15 s before theirs. The ledger now ties 
 
 In multi-disk seed 9430947, a wiped server shows a member 0.35 s after its allowance, when the cap ends. Its only reachable mirror is also the server that it mirrors, so 28 KB of
 refill precede 17 KB of its own log and 22 KB of the room's events, at 8 KB a second. This is the known limit of a link with too little bandwidth for its events.
-Restoring first would save 3.4 s here. It was not built: the refill is the other server's only copy, and any log of twice the size misses the 10 s in either order.
+Restoring first would save 3.4 s here. It was built only [later](refill-delays-restore.md): the refill is the other server's only copy, and any log of twice the size misses the 10 s in either order.
 
 ## A first dial that a power loss takes
 

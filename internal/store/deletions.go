@@ -132,12 +132,6 @@ func (s *Store) ReadSweepTime() (time.Time, error) {
 // SetLogNeedsCompaction records whether the server's own log has deleted events.
 func (b *Batch) SetLogNeedsCompaction(isNeeded bool) { b.setFlag([]byte(needsCompactionKey), isNeeded) }
 
-// NeedsLogCompaction returns the value of SetLogNeedsCompaction.
-func (s *Store) NeedsLogCompaction() (bool, error) {
-	value, err := s.getRow([]byte(needsCompactionKey))
-	return value != nil, err
-}
-
 // RunRead delays Close until read has returned, for a reader that does not own the store.
 func (s *Store) RunRead(read func() error) error {
 	if err := s.beginOperation(); err != nil {

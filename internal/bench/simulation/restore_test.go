@@ -128,3 +128,60 @@ func TestRolledBackServerWaitsForDistantMirrors(t *testing.T) {
 		})
 	}
 }
+
+func TestLateEvidenceOfARollbackStopsEveryNode(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		for _, node := range f.nodes {
+			f.requireNoError(node.CopyData(0))
+		}
+		f.suspendUser("first")
+		time.Sleep(time.Second)
+		f.Servers[serverC].CutPower()
+		f.suspendUser("second")
+		f.Servers[serverB].CutPower()
+		for _, node := range f.nodes {
+			node.CutPower()
+		}
+		for _, node := range f.nodes {
+			f.requireNoError(errors.Join(node.RestoreData(0), node.Start()))
+		}
+		time.Sleep(30 * time.Second)
+		f.requireNoError(f.Servers[serverC].Start())
+		f.waitUntil(15*time.Second, f.verifyWaitForMirror(serverB))
+		f.requireThroughout(time.Minute, f.verifyWaitForMirror(serverB))
+		f.requireNoError(f.Servers[serverB].Start())
+		f.requireFirstDenialCount(2)
+	})
+}
+
+// Each of the two servers is the other's mirror, so the refill of B and its restore share one direction of the link.
+func TestRestoreAndKeysOvertakeARefillOnAThinLink(t *testing.T) {
+	for name, fillLog := range map[string]func(*fixture){
+		"few large records": func(f *fixture) { f.churnDevices(serverA, 1000) },
+		"many small records": func(f *fixture) {
+			for index := range 1500 {
+				f.suspendUser(fmt.Sprint(strings.Repeat("user", 40), index))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				fillLog(f)
+				f.createRoom()
+				a, b := f.join(serverA, "a"), f.join(serverB, "b")
+				f.waitUntil(10*time.Second, f.verifyCall(a, b))
+				f.degradeLinks(serverB, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: 128_000 / 8})
+				f.restartServer(serverB, (*Server).WipeData)
+				joiner := f.startDevice(deviceOptions{server: serverB, id: "joiner"})
+				f.waitUntil(10*time.Second, f.verifyCall(a, b, joiner))
+				f.waitUntil(2*time.Minute, func() error {
+					status, err := f.newOperatorClient(serverA).GetStatus(f.Context(), &pb.GetStatusRequest{})
+					if err == nil && status.Mirrors[0].LagRecordCount > 0 {
+						return fmt.Errorf("the mirror lacks %d records", status.Mirrors[0].LagRecordCount)
+					}
+					return err
+				})
+			})
+		})
+	}
+}

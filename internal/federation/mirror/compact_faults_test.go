@@ -188,3 +188,26 @@ func TestRevokedMirrorIsNotListedAsStale(t *testing.T) {
 		}
 	})
 }
+
+func TestReleaseOvertakesNoRefusedPush(t *testing.T) {
+	runFederation(t, 3, func(f *testFederation) {
+		f.commitMirrored("a", makePayloads("expired", 1000, 1000)...)
+		time.Sleep(time.Second)
+		f.crash("b")
+		kept := makePayloads("kept", 2*maxLiveLag, 500)
+		f.commitMirrored("a", kept...)
+		f.compactLog("a")
+		f.interceptMessages(func(_, _ string, lane federation.Lane, _ *pb.MirrorMessage) bool {
+			if lane == federation.LaneMirrorBacklog {
+				time.Sleep(2 * tickInterval)
+			}
+			return true
+		})
+		f.restartWithQuota("b", 1_200_000)
+		time.Sleep(10 * time.Second)
+		f.expectLogSize(1_200_000, "b")
+		f.wipe("c")
+		f.start("c")
+		f.expectRestore(kept...)
+	})
+}

@@ -44,7 +44,7 @@ func (r *recovery) fetchMissing(pending recordCounts) {
 	if len(plans) == 0 {
 		return
 	}
-	plan, fetch := choosePlan(plans), new(pb.MirrorFetch)
+	plan, fetch := choosePlan(plans), &pb.MirrorFetch{IsUrgent: !r.isRecovered()}
 	for _, next := range plan.ranges {
 		fetch.Ranges = append(fetch.Ranges, &pb.MirrorRange{Incarnation: next.header.incarnation[:], FirstIndex: next.firstIndex, EndIndex: next.endIndex})
 	}

@@ -181,7 +181,11 @@ func (m *Mirror) handleFetch(s *session, fetch *pb.MirrorFetch) error {
 	if err != nil {
 		return err
 	}
-	s.send(federation.LaneMirrorBacklog, &pb.MirrorMessage{Body: &pb.MirrorMessage_FetchResult{FetchResult: &pb.MirrorFetchResult{Runs: runs}}})
+	lane := federation.LaneMirrorBacklog
+	if fetch.GetIsUrgent() {
+		lane = federation.LaneMirror
+	}
+	s.send(lane, &pb.MirrorMessage{Body: &pb.MirrorMessage_FetchResult{FetchResult: &pb.MirrorFetchResult{Runs: runs}}})
 	return nil
 }
 

@@ -27,6 +27,8 @@ const (
 	// maxLiveLag is the most records that a reconnected mirror may lack and still get them on LaneMirror instead
 	// of the slower LaneMirrorBacklog.
 	maxLiveLag = 1024
+	// maxLiveRefillSize is the largest log that an empty mirror may get on LaneMirror, where it delays keys and history.
+	maxLiveRefillSize = 4 << 10
 )
 
 // pushState is the owner's side of a link to a mirror. The mirror is sent the log in replay order. Pushes use
@@ -39,6 +41,8 @@ type pushState struct {
 	// sentDirectoryVersion is the directory of that push.
 	sentDirectoryVersion uint64
 	isLive               bool
+	// isRefill is set if the peer's copy was empty, and the log larger than maxLiveRefillSize.
+	isRefill bool
 	// nextPushAt is the earliest time of the next push.
 	nextPushAt clock.Time
 	// inFlight has the unacknowledged pushes, oldest first. They all took the same lane.
@@ -46,6 +50,8 @@ type pushState struct {
 	inFlightSize      int
 	inFlightLane      federation.Lane
 	acknowledgedCount uint64
+	// followsRelease is set while the last message on inFlightLane is a release.
+	followsRelease bool
 	// isCurrent is set once the peer has acknowledged a complete copy.
 	isCurrent bool
 	// stopReason is set when the peer refuses pushes, or a record cannot be sent.
@@ -139,8 +145,11 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	missing := m.log.listMissing(state.sent, state.sentVersion != version)
 	missingCount := countRecords(missing)
 	lane := federation.LaneMirrorBacklog
-	if state.isLive || state.sentVersion < 0 && len(state.inFlight) == 0 && missingCount <= maxLiveLag {
+	if state.isLive || !state.isRefill && state.sentVersion < 0 && len(state.inFlight) == 0 && missingCount <= maxLiveLag {
 		lane = federation.LaneMirror
+	}
+	if state.followsRelease {
+		lane = state.inFlightLane
 	}
 	// Lanes can overtake each other, so a change of lane waits for the acknowledgements.
 	mustWait := len(state.inFlight) > 0 && lane != state.inFlightLane
@@ -185,6 +194,7 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 		push.SupersededIncarnations = append(push.SupersededIncarnations, incarnation[:])
 	}
 	state.inFlight, state.inFlightSize, state.inFlightLane = append(state.inFlight, pushed), state.inFlightSize+size, lane
+	state.followsRelease = false
 	if pushed.isComplete {
 		if state.isLive {
 			state.nextPushAt = now.Add(minPushInterval)
@@ -202,6 +212,7 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 // startPushes sets the position of s from its first inventory. The caller must hold m.mutex.
 func (m *Mirror) startPushes(s *session, counts recordCounts) {
 	s.push.sent, s.push.sentVersion = counts, -1
+	s.push.isRefill = len(counts) == 0 && m.log.getSize() > maxLiveRefillSize
 	m.acknowledged[s.name] = maps.Clone(counts)
 	m.pushSignal.raise()
 }
@@ -274,8 +285,14 @@ func (m *Mirror) releaseFormerMirrors() {
 
 // releaseCopy tells s to delete its copy of this server's log. The caller must hold m.mutex.
 func (m *Mirror) releaseCopy(s *session) {
-	s.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_Release{Release: &pb.MirrorRelease{}}})
-	s.push = pushState{acknowledgedCount: s.push.acknowledgedCount}
+	// The release shares a lane with the refused pushes before it and with the push after it. Otherwise the peer could
+	// apply or ignore the wrong ones, and acknowledge records that it lacks.
+	lane := federation.LaneMirror
+	if len(s.push.inFlight) > 0 {
+		lane = s.push.inFlightLane
+	}
+	s.send(lane, &pb.MirrorMessage{Body: &pb.MirrorMessage_Release{Release: &pb.MirrorRelease{}}})
+	s.push = pushState{acknowledgedCount: s.push.acknowledgedCount, inFlightLane: lane, followsRelease: true}
 	m.startPushes(s, recordCounts{})
 	s.source.segments = nil
 }

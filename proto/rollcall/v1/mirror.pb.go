@@ -619,8 +619,10 @@ func (x *MirrorAcknowledgement) GetQuota() uint64 {
 
 // MirrorFetch asks for records, in order. The result may stop early.
 type MirrorFetch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ranges        []*MirrorRange         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ranges []*MirrorRange         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The owner serves nothing until it has the records, so the result takes the faster lane and overtakes a refill.
+	IsUrgent      bool `protobuf:"varint,2,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +662,13 @@ func (x *MirrorFetch) GetRanges() []*MirrorRange {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *MirrorFetch) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
 }
 
 type MirrorRange struct {
@@ -854,9 +863,10 @@ const file_rollcall_v1_mirror_proto_rawDesc = "" +
 	"push_count\x18\x01 \x01(\x04R\tpushCount\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x1b\n" +
 	"\theld_size\x18\x03 \x01(\x04R\bheldSize\x12\x14\n" +
-	"\x05quota\x18\x04 \x01(\x04R\x05quota\"?\n" +
+	"\x05quota\x18\x04 \x01(\x04R\x05quota\"\\\n" +
 	"\vMirrorFetch\x120\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x18.rollcall.v1.MirrorRangeR\x06ranges\"m\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x18.rollcall.v1.MirrorRangeR\x06ranges\x12\x1b\n" +
+	"\tis_urgent\x18\x02 \x01(\bR\bisUrgent\"m\n" +
 	"\vMirrorRange\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\fR\vincarnation\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
