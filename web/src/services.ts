@@ -1,5 +1,6 @@
-import { type Client, Code, ConnectError, createClient, type Interceptor } from "@connectrpc/connect";
+import { type Client, createClient, type Interceptor } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
+import { createFailoverFetch, placeholderUrl } from "./failover-fetch.js";
 import { AdminService } from "./generated/rollcall/v1/admin_service_pb.js";
 import { RoomService } from "./generated/rollcall/v1/room_service_pb.js";
 import { ServerUrls } from "./server-urls.js";
@@ -28,18 +29,12 @@ export function createServices(options: ServerOptions): Services {
     return next(request);
   };
   const urls = new ServerUrls(options.serverUrl, options.fallbackUrls);
-  const baseUrl = urls.getFirst();
-  // `fetch` does not say whether a failed request was sent, so only the next one goes to another URL.
-  const selectUrl: Interceptor = (next) => async (request) => {
-    const serverUrl = urls.getFirst();
-    try {
-      return await next({ ...request, url: serverUrl + request.url.slice(baseUrl.length) });
-    } catch (error) {
-      if (!(error instanceof ConnectError) || error.code === Code.Unavailable) urls.avoid(serverUrl);
-      throw error;
-    }
-  };
-  const transport = createConnectTransport({ baseUrl, useBinaryFormat: true, interceptors: [addToken, selectUrl] });
+  const transport = createConnectTransport({
+    baseUrl: placeholderUrl,
+    useBinaryFormat: true,
+    interceptors: [addToken],
+    fetch: createFailoverFetch(urls),
+  });
   return { rooms: createClient(RoomService, transport), admin: createClient(AdminService, transport) };
 }
 

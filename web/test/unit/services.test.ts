@@ -1,0 +1,86 @@
+// `createServices` against local HTTP servers that hang or fail.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Code } from "@connectrpc/connect";
+import { createServices } from "../../src/index.js";
+
+type Handler = (response: ServerResponse) => void;
+
+const emptyMessage = new Uint8Array(5);
+const streamHeaders = { "Content-Type": "application/connect+proto" };
+const keepAliveHeaders = { ...streamHeaders, "Rollcall-Keep-Alive-Ms": "1000" };
+const hang: Handler = () => undefined;
+const answer: Handler = (response) => response.writeHead(200, { "Content-Type": "application/proto" }).end();
+
+async function startNode(context: TestContext, handler: Handler): Promise<string> {
+  const server = createServer((_, response) => handler(response)).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+/** Returns the clients of a server whose first node has `handler`, and whose second answers unary requests. */
+async function startServer(context: TestContext, handler: Handler) {
+  const [serverUrl, fallbackUrl] = [await startNode(context, handler), await startNode(context, answer)];
+  return createServices({ serverUrl, fallbackUrls: [fallbackUrl], token: "token" });
+}
+
+async function readToEnd(stream: AsyncIterable<unknown>): Promise<void> {
+  for await (const response of stream) assert.ok(response);
+}
+
+describe("createServices", { concurrency: true }, () => {
+  test("leaves a node on which a request timed out", async (context) => {
+    const { rooms } = await startServer(context, hang);
+    await assert.rejects(rooms.getRoster({}, { timeoutMs: 200 }), { code: Code.DeadlineExceeded });
+    await rooms.getRoster({}, { timeoutMs: 5_000 });
+  });
+
+  test("leaves a node on which a request without a timeout still waits", async (context) => {
+    const { rooms } = await startServer(context, hang);
+    rooms.getRoster({}).catch(() => undefined);
+    await sleep(4_000);
+    await rooms.getRoster({}, { timeoutMs: 5_000 });
+  });
+
+  test("leaves a node after status 502, but not after a refusal", async (context) => {
+    const statuses = [403, 502];
+    const { rooms } = await startServer(context, (response) => response.writeHead(statuses.shift() ?? 500).end());
+    await assert.rejects(rooms.getRoster({}), { code: Code.PermissionDenied });
+    await assert.rejects(rooms.getRoster({}), { code: Code.Unavailable });
+    await rooms.getRoster({});
+  });
+
+  const silentHandlers: Record<string, Handler> = {
+    "before its headers": hang,
+    "after a response": (response) => response.writeHead(200, keepAliveHeaders).write(emptyMessage),
+  };
+  for (const [name, handler] of Object.entries(silentHandlers)) {
+    test(`ends a stream that is silent ${name}, and leaves its node`, async (context) => {
+      const { rooms, admin } = await startServer(context, handler);
+      await assert.rejects(readToEnd(admin.watchRosters({}, { timeoutMs: 9_000 })), { code: Code.Unavailable });
+      await rooms.getRoster({}, { timeoutMs: 5_000 });
+    });
+  }
+
+  test("keeps the idle stream of a server that sends no keep-alives", async (context) => {
+    const { admin } = await startServer(context, (response) => {
+      response.writeHead(200, streamHeaders).write(emptyMessage);
+    });
+    await assert.rejects(readToEnd(admin.watchRosters({}, { timeoutMs: 6_000 })), { code: Code.DeadlineExceeded });
+  });
+
+  test("keeps a stream whose response arrives slowly", async (context) => {
+    const { admin } = await startServer(context, (response) => {
+      response.writeHead(200, keepAliveHeaders).flushHeaders();
+      const timer = setInterval(() => response.write(Uint8Array.of(0)), 800);
+      response.on("close", () => clearInterval(timer));
+    });
+    assert.equal((await admin.watchRosters({})[Symbol.asyncIterator]().next()).done, false);
+  });
+});
