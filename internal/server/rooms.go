@@ -43,8 +43,10 @@ func (s roomService) JoinRoom(ctx context.Context, request *pb.JoinRoomRequest) 
 }
 
 func (s roomService) LeaveRoom(ctx context.Context, request *pb.LeaveRoomRequest) (*pb.LeaveRoomResponse, error) {
-	receipt, err := s.changeMember(ctx, request.RoomId, auth.GetIdentity(ctx).UserID, requests.ActionLeave, "")
-	return &pb.LeaveRoomResponse{Receipt: receipt}, err
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.LeaveRoomResponse, error) {
+		receipt, err := e.LeaveRoom(ctx, request.RoomId, userID)
+		return &pb.LeaveRoomResponse{Receipt: receipt}, err
+	})
 }
 
 func (s roomService) InviteUser(ctx context.Context, request *pb.InviteUserRequest) (*pb.InviteUserResponse, error) {

@@ -1,0 +1,26 @@
+package core
+
+import (
+	"cmp"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// DeclineInvite bootstraps the room if this server is not in it, because only the room's servers know of the invite.
+func (e requestHost) DeclineInvite(roomID, userID string, finish func(*event.Event, error)) {
+	e.withResidentRoom(roomID, userID, func(r *room, err error) {
+		if err == nil && r.getState().GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE {
+			err = cmp.Or[error](r.checkIdle(), apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not invited to room %s", userID, roomID))
+		}
+		if err == nil && r.hasPendingReplay() {
+			err = newBusyError(roomID)
+		}
+		if err != nil {
+			finish(nil, err)
+			return
+		}
+		finish(e.commitEvent(r, event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "")))
+	})
+}

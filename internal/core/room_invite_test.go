@@ -1,0 +1,61 @@
+package core
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/requests"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func TestInviteIsDeclinedOnAnyServer(t *testing.T) {
+	for _, fault := range []string{"none", "cut", "cut and restart"} {
+		t.Run(fault, func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				a, b, c, ctx := f.servers["a"], f.servers["b"], f.servers["c"], context.Background()
+				roomID := a.createPrivateRoom()
+				invitees := map[string]*testServer{"@anna:a": a, "@carol:c": c}
+				for _, userID := range []string{"@anna:a", "@bob:b", "@carol:c"} {
+					a.applyMemberAction("owner", roomID, userID, requests.ActionInvite)
+				}
+				must(0, b.joinRoom("bob", roomID))
+				time.Sleep(time.Second)
+				must(a.engine.LeaveRoom(ctx, roomID, "@anna:a"))
+				must(c.engine.LeaveRoom(ctx, roomID, "@carol:c"))
+				if fault != "none" {
+					c.isolate() // The leave is in flight.
+					if time.Sleep(2 * idleTimeout); fault == "cut and restart" {
+						c.restart()
+					} else {
+						f.connect("a", "c")
+					}
+				}
+				time.Sleep(10 * time.Second)
+				for userID, home := range invitees {
+					for _, server := range []*testServer{a, b} {
+						server.expectMembership(roomID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
+					}
+					if _, err := home.engine.JoinRoom(ctx, roomID, userID); err == nil {
+						t.Errorf("%s joined with a declined invite", userID)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestLeaveWithoutAnInviteDoesNotShowWhetherTheRoomExists(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		publicID, privateID := f.servers["a"].createRoom(), f.servers["a"].createPrivateRoom()
+		for _, server := range f.servers {
+			for _, roomID := range []string{publicID, privateID, "!" + strings.Repeat("A", 43) + ":a"} {
+				_, err := server.engine.LeaveRoom(context.Background(), roomID, server.getUserID("outsider"))
+				if err == nil || !strings.Contains(err.Error(), "is not in room") {
+					t.Errorf("LeaveRoom on %s returned %v, expected that the user is not in the room", server.name, err)
+				}
+			}
+		}
+	})
+}
