@@ -112,10 +112,15 @@ var conflictCases = map[string]conflictCase{
 	"mutual bans": func(h *history, base int) (held, lost []int) {
 		return []int{h.sendStep(opBan, 2, 1, h.sendLevel(0, 2, 200, base))}, []int{h.sendStep(opBan, 1, 2, base)}
 	},
-	"mutual bans after demotions by each other's superiors": func(h *history, base int) (held, lost []int) {
+	"ban of a moderator that revokes its concurrent ban": func(h *history, base int) (held, lost []int) {
 		return []int{h.sendStep(opBan, 2, 3, h.sendLevel(1, 3, 0, base))}, []int{h.sendStep(opBan, 3, 4, base)}
 	},
-	"demotion against the promotion that would forbid it": func(h *history, base int) (held, lost []int) {
+	"lock and ban that would revoke each other": func(h *history, base int) (held, lost []int) {
+		base = h.sendLevel(0, 5, 100, base)
+		joined := h.sendStep(opJoin, 5, 5, base)
+		return []int{joined, h.sendStep(opBan, 5, 2, joined)}, []int{h.sendStep(opLock, 2, 0, base)}
+	},
+	"demotion against its target's change of a level": func(h *history, base int) (held, lost []int) {
 		base = h.sendLevel(0, 3, 75, base)
 		return []int{h.sendLevel(1, 3, 0, base)}, []int{h.sendLevel(3, 2, 0, base)}
 	},

@@ -63,6 +63,7 @@ func TestStateResolutionVectors(t *testing.T) {
 	}
 	for _, vector := range cases {
 		t.Run(vector.Name, vector.run)
+		t.Run(vector.Name+"/version 3", vector.runWithVersion3)
 	}
 }
 
