@@ -112,7 +112,7 @@ func (s *Store) readMetadata(key string) (value []byte, isPresent bool, err erro
 		return nil, false, nil
 	}
 	if err != nil {
-		return nil, false, fmt.Errorf("read %s: %w", key, err)
+		return nil, false, s.recordReadError(fmt.Errorf("read %s: %w", key, err))
 	}
 	defer closer.Close()
 	return bytes.Clone(value), true, nil

@@ -10,6 +10,15 @@ import (
 
 // Every read goes through this file, which merges the overlay with the database.
 
+// recordReadError fails the store if err, from the database, is not nil. It returns err. Pebble reports an I/O error of a read
+// only to its caller, which may be unable to act on it.
+func (s *Store) recordReadError(err error) error {
+	if err != nil {
+		s.failure.record(err)
+	}
+	return err
+}
+
 // getRow returns a copy of a value, or nil if the key is absent.
 func (s *Store) getRow(key []byte) ([]byte, error) {
 	if s.overlay != nil {
@@ -22,7 +31,7 @@ func (s *Store) getRow(key []byte) ([]byte, error) {
 		return nil, nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read key %x: %w", key, err)
+		return nil, s.recordReadError(fmt.Errorf("read key %x: %w", key, err))
 	}
 	return append([]byte{}, value...), closer.Close()
 }
@@ -100,7 +109,7 @@ func (s *Store) scanRange(start, end []byte, visit func(key, value []byte) (bool
 		default:
 			key = iterator.Key()
 			value, err = iterator.ValueAndErr()
-			if err == nil {
+			if s.recordReadError(err) == nil {
 				hasMore, err = visit(key, value)
 				isValid = hasMore && iterator.Next()
 			}
@@ -110,7 +119,7 @@ func (s *Store) scanRange(start, end []byte, visit func(key, value []byte) (bool
 		}
 	}
 	if s.iterators == nil || iterator.Error() != nil {
-		return errors.Join(err, iterator.Close())
+		return errors.Join(err, s.recordReadError(iterator.Close()))
 	}
 	s.iterators[start[0]] = iterator
 	return err
@@ -129,5 +138,5 @@ func (s *Store) findLastKey(start, end []byte) (lastKey []byte, _ error) {
 	if count := len(pending.rows); count > 0 && bytes.Compare(pending.rows[count-1].key, lastKey) > 0 {
 		lastKey = pending.rows[count-1].key
 	}
-	return lastKey, iterator.Close()
+	return lastKey, s.recordReadError(iterator.Close())
 }

@@ -27,12 +27,15 @@ const (
 )
 
 // Export is the shared rows at one instant. It must be closed before its store.
-type Export struct{ iterator *pebble.Iterator }
+type Export struct {
+	store    *Store
+	iterator *pebble.Iterator
+}
 
 // StartExport returns the shared rows as they are now.
 func (s *Store) StartExport() (*Export, error) {
 	iterator, _, err := s.openRange([]byte(sharedStart), []byte(sharedEnd), nil)
-	return &Export{iterator.Iterator}, err
+	return &Export{s, iterator.Iterator}, err
 }
 
 // WriteRows writes the input of StageImport.
@@ -40,7 +43,7 @@ func (e *Export) WriteRows(output io.Writer) error {
 	buffered := bufio.NewWriterSize(output, transferBufferSize)
 	for isValid := e.iterator.First(); isValid; isValid = e.iterator.Next() {
 		value, err := e.iterator.ValueAndErr()
-		if err == nil {
+		if e.store.recordReadError(err) == nil {
 			err = errors.Join(writeField(buffered, e.iterator.Key()), writeField(buffered, value))
 		}
 		if err != nil {
@@ -48,7 +51,7 @@ func (e *Export) WriteRows(output io.Writer) error {
 		}
 	}
 	if err := e.iterator.Error(); err != nil {
-		return err
+		return e.store.recordReadError(err)
 	}
 	return errors.Join(writeField(buffered, nil), buffered.Flush())
 }
