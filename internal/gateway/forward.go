@@ -70,6 +70,9 @@ func (g *Gateway) forwardToLeader(local http.Handler) http.Handler {
 	}
 	errorLog := slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelDebug)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if socket := getSocket(request); socket != nil {
+			defer context.AfterFunc(g.getAbortContext(), func() { socket.Close() })()
+		}
 		leader := g.options.Nodes.RouteRequest(request)
 		if leader == nil || request.Context().Value(forwardedKey{}) != nil {
 			local.ServeHTTP(writer, request)
@@ -95,6 +98,20 @@ func (g *Gateway) forwardToLeader(local http.Handler) http.Handler {
 		}
 		proxy.ServeHTTP(writer, request.WithContext(ctx))
 	})
+}
+
+// AbortRequests closes the connections of the running API requests, for a node whose handlers cannot return.
+func (g *Gateway) AbortRequests() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.abort()
+	g.abortContext, g.abort = context.WithCancel(context.Background())
+}
+
+func (g *Gateway) getAbortContext() context.Context {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.abortContext
 }
 
 // convertForwardingError returns what the caller is told of a request that the leader has not answered.

@@ -70,6 +70,9 @@ type Gateway struct {
 	mutex       sync.Mutex
 	isStopping  bool
 	connections map[*connection]struct{}
+	// abortContext ends with the next call of AbortRequests.
+	abortContext context.Context
+	abort        context.CancelFunc
 }
 
 var errStopping = apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the server is shutting down")
@@ -89,6 +92,7 @@ func New(options Options) (*Gateway, error) {
 		accounts:    newAccountTable(options.Config.Limits),
 		connections: map[*connection]struct{}{},
 	}
+	g.abortContext, g.abort = context.WithCancel(context.Background())
 	if options.Config.Devices.HasTLS() {
 		var err error
 		g.certificate, err = newCertificateReloader(options)
