@@ -123,12 +123,12 @@ func (e *Edge) applyLeases(update *pb.LeaseUpdate, isComplete bool, convertTime 
 }
 
 // DescribeLeases returns the complete replica, from which a new leader on this node continues. It returns nil if the
-// replica is older than limits.MaxHandoverAge, since the server has then been down.
-func (e *Edge) DescribeLeases() *pb.LeaseUpdate {
+// replica is older than maxAge.
+func (e *Edge) DescribeLeases(maxAge time.Duration) *pb.LeaseUpdate {
 	r := &e.leases
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if e.options.Clock.Now().Sub(clock.Time(r.timeline.GetAsOfUs())) > limits.MaxHandoverAge {
+	if e.options.Clock.Now().Sub(clock.Time(r.timeline.GetAsOfUs())) > maxAge {
 		return nil
 	}
 	described := proto.CloneOf(r.timeline)

@@ -75,13 +75,13 @@ func TestLateKeepAliveIsDatedOnceItIsApplied(t *testing.T) {
 func TestLeaseReplicaIsCompleteOrAbsent(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
 		a := c.servers["a"]
-		if described := a.edge.DescribeLeases(); described != nil {
+		if described := a.edge.DescribeLeases(limits.MaxHandoverAge); described != nil {
 			c.Errorf("an edge without an update describes %v, expected nil", described)
 		}
 		ended, omitted, unresumed := c.addLeasedDevice(false), c.addLeasedDevice(false), c.addLeasedDevice(false)
 		requireLeaseCount := func(expected int) {
 			c.Helper()
-			if described := a.edge.DescribeLeases(); len(described.GetLeases()) != expected {
+			if described := a.edge.DescribeLeases(limits.MaxHandoverAge); len(described.GetLeases()) != expected {
 				c.Fatalf("the replica is %v, expected %d leases", described, expected)
 			}
 		}
@@ -93,7 +93,7 @@ func TestLeaseReplicaIsCompleteOrAbsent(t *testing.T) {
 		a.connectCore()
 		a.applyBatch(&pb.CoreBatch{IsComplete: true, Leases: &pb.LeaseUpdate{AsOfUs: asOf, Leases: []*pb.Lease{{MembershipId: unresumed.id[:]}}}})
 		requireLeaseCount(1)
-		if keepAliveAt := a.edge.DescribeLeases().Leases[0].KeepAliveAtUs; keepAliveAt != 0 {
+		if keepAliveAt := a.edge.DescribeLeases(limits.MaxHandoverAge).Leases[0].KeepAliveAtUs; keepAliveAt != 0 {
 			c.Errorf("the unresumed membership has the keep-alive %d, expected 0", keepAliveAt)
 		}
 		time.Sleep(limits.MaxHandoverAge + time.Millisecond)

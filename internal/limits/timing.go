@@ -20,6 +20,10 @@ const (
 	// MaxHandoverAge is the longest gap between two leaders across which leases continue. P6: 15 s + 5 s <= LeaseDelay.
 	MaxHandoverAge = 5 * time.Second
 
+	// MaxFailoverSeriesDuration replaces MaxHandoverAge while a majority of the nodes has been up throughout, and so has taken
+	// the keep-alives. P6: 15 s + 8.5 s <= LeaseDelay + LossCredit.
+	MaxFailoverSeriesDuration = MaxHandoverAge + LossCredit
+
 	// MaxLeaderStall is the longest election timeout. A leader that keeps its term through a longer stall had no running
 	// majority. A shorter stall counts as the loss of one node, and begins no grace period (P8).
 	MaxLeaderStall = 2 * time.Second

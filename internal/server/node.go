@@ -47,6 +47,7 @@ type nodeState struct {
 	// current is nil while the store is closed.
 	current    atomic.Pointer[node.Node]
 	isDraining atomic.Bool
+	majority   majorityHistory
 	// forwarding is where API requests go, for the latest leader that got one.
 	forwarding atomic.Pointer[forwardingRoute]
 }
@@ -160,6 +161,7 @@ func (s *server) watchMajority(ctx context.Context, local *node.Node) {
 		now, status := s.Clock.Now(), local.GetStatus()
 		if !status.IsCutOff {
 			connectedAt = now
+			s.nodes.majority.recordContact(now)
 		}
 		if !s.isUnlinked(status) || status.Term != term {
 			linkedAt, term = now, status.Term

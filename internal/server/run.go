@@ -232,7 +232,7 @@ func (s *server) loadEngine(r *run, incarnation event.Incarnation, startedAt clo
 	var inheritedLeases *pb.LeaseUpdate
 	var getPublishedRoom func(roomID string) *pb.RoomUpdate
 	if r.isFailover() {
-		inheritedLeases = s.edge.DescribeLeases()
+		inheritedLeases = s.edge.DescribeLeases(s.nodes.majority.getMaxHandoverAge(s.Clock.Now()))
 	}
 	if inheritedLeases != nil {
 		getPublishedRoom = s.edge.DescribeRoom

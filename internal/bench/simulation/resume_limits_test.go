@@ -64,3 +64,7 @@ func TestDeviceWithoutAResumeMarkKeepsItsMembershipInAnOverload(t *testing.T) {
 		f.requireSameMembership(members...)
 	})
 }
+
+func TestLongSeriesOfFailoversExtendsNoLease(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) { f.verifyFailoverSeries(10 * time.Second) })
+}
