@@ -205,6 +205,14 @@ func (o *Origin) Expire(now clock.Time) {
 	}
 }
 
+// ExpireEarly hides every entry before its TTL has ended. A later renewal shows it again.
+func (o *Origin) ExpireEarly() {
+	o.Detach()
+	for _, entry := range o.entries {
+		o.hide(entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
+	}
+}
+
 func (o *Origin) admit(isCovered func(*Entry) bool) {
 	for entry := range o.hidden {
 		if !entry.isWithheld && isCovered(entry) && o.roster.getExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {

@@ -32,9 +32,10 @@ func (r *Room) MayLackControlEvents(elapsed time.Duration) bool {
 
 // hasControlBacklog reports whether control events are being fetched from the peer.
 func (o *Origin) hasControlBacklog() bool {
-	return o.hasOmittedControlOffers || slices.ContainsFunc(o.offers, func(offer historyOffer) bool {
+	isControl := func(offer historyOffer) bool {
 		return offer.stream.Class == event.ClassControl && o.Room.isUnmetBacklog(offer)
-	})
+	}
+	return !o.isOutsider() && (o.hasOmittedControlOffers || slices.ContainsFunc(o.offers, isControl))
 }
 
 // IsCatchingUp reports whether the room may still lack its peers' own events.
@@ -80,22 +81,23 @@ func (r *Room) isUnmetBacklog(offer historyOffer) bool {
 	return offer.isBacklog && isUnmet
 }
 
-// hasBacklog reports whether any events are being fetched from the peer.
+// hasBacklog reports whether any events are being fetched from the peer. Nothing waits for an outsider, since any
+// server that knows the room's ID can name events.
 func (o *Origin) hasBacklog() bool {
-	return o.hasOmittedOffers || slices.ContainsFunc(o.offers, o.Room.isUnmetBacklog)
+	return !o.isOutsider() && (o.hasOmittedOffers || slices.ContainsFunc(o.offers, o.Room.isUnmetBacklog))
 }
 
 // hasBacklogOf reports whether events that the server originName signed may be being fetched from any peer.
 func (r *Room) hasBacklogOf(originName string) bool {
 	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
-		return remote.hasOmittedOffers || slices.ContainsFunc(remote.offers, func(offer historyOffer) bool { return offer.stream.Origin == originName && r.isUnmetBacklog(offer) })
+		return remote.hasBacklog() && (remote.hasOmittedOffers || slices.ContainsFunc(remote.offers, func(offer historyOffer) bool { return offer.stream.Origin == originName && r.isUnmetBacklog(offer) }))
 	})
 }
 
 // CheckHistory returns a retryable error if a peer is known to have events of r that the store lacks.
 func (m *Machine) CheckHistory(r *Room) error {
 	for _, remote := range r.ListRemoteOrigins() {
-		if remote.hasBacklog() || m.options.Directory.IsActive(remote.Peer.Name) && slices.ContainsFunc(remote.interruptedOffers, r.isUnmetBacklog) {
+		if remote.hasBacklog() || remote.wasAdmitted() && m.options.Directory.IsActive(remote.Peer.Name) && slices.ContainsFunc(remote.interruptedOffers, r.isUnmetBacklog) {
 			return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
 				"the history of room %s is incomplete: server %s has yet to fetch events from server %s", r.ID, m.self.Name, remote.Peer.Name)
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/rollcall/rollcall/internal/stream"
 )
 
-// MaxOutsiderEventCount bounds what a server can store in a room to which it was never admitted.
+// MaxOutsiderEventCount bounds what a server can push into a room to which it was never admitted.
 const MaxOutsiderEventCount = 256
 
 // Arrival is an event between BeginEvent and FinishEvent.
@@ -104,7 +104,7 @@ func (m *Machine) HandleEvents(sender *Origin, events []*event.Event, isFetched 
 		}
 		isSendersOwn := received.Stream.Origin == sender.Peer.Name
 		isGuest := isSendersOwn && !sender.IsParticipant && m.MayRead(sender)
-		isAllowed := !isSendersOwn || !sender.isOutsider() || sender.isWithinOutsiderQuota(received)
+		isAllowed := !isSendersOwn || !sender.isOutsider() || sender.isWithinOutsiderQuota(received, isFetched)
 		// Until the mirrors are replayed, a pushed event is not stored. It only raises the sender's watermark, and
 		// is fetched afterwards.
 		isNew := apply(received, isAllowed && m.hasReplayed)
@@ -175,12 +175,18 @@ func (o *Origin) isOutsider() bool {
 	return !o.wasAdmitted() && (o.Room.bootstrap == nil || o.Room.bootstrap.phase != bootstrapFetching)
 }
 
-// isWithinOutsiderQuota admits an outsider's first small events, one for each sequence number.
-func (o *Origin) isWithinOutsiderQuota(candidate *event.Event) bool {
+// isWithinOutsiderQuota admits an outsider's first small events, one for each sequence number. Of those that were
+// fetched it admits only the first of each control stream, one of which is the server's join. They have a quota of the
+// same size beyond the pushed ones, which therefore cannot keep that join out.
+func (o *Origin) isWithinOutsiderQuota(candidate *event.Event, isFetched bool) bool {
 	var eventCount uint64
 	for _, position := range o.Streams {
 		eventCount += position.Complete
 	}
 	isNext := candidate.Body.Sequence == o.Streams.GetWatermark(candidate.Stream).Complete+1
-	return isNext && eventCount < MaxOutsiderEventCount && len(candidate.Signed.Body) <= event.MaxSmallEventSize
+	hasCapacity := eventCount < MaxOutsiderEventCount
+	if isFetched {
+		hasCapacity = eventCount < 2*MaxOutsiderEventCount && candidate.Body.Sequence == 1 && candidate.Stream.Class == event.ClassControl
+	}
+	return isNext && hasCapacity && len(candidate.Signed.Body) <= event.MaxSmallEventSize
 }

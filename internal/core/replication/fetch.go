@@ -125,9 +125,9 @@ func (m *Machine) addOffer(sender *Origin, offer historyOffer, delay time.Durati
 	return true
 }
 
-// askForOmittedOffers asks for another summary once the offers that fitted are met.
+// askForOmittedOffers asks for another summary once the offers that were kept are met.
 func (m *Machine) askForOmittedOffers(source *Origin) {
-	if !source.hasOmittedOffers || source.hasAskedForOmittedOffers {
+	if !source.hasOmittedOffers || source.hasAskedForOmittedOffers || len(source.offers) > 0 || source.isOutsider() {
 		return
 	}
 	source.hasAskedForOmittedOffers, source.needsAnswer = true, true
@@ -176,13 +176,15 @@ func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
 			continue
 		}
 		source.dropMetOffers()
-		if len(source.offers) == 0 {
+		offers := source.selectOffers()
+		if len(offers) == 0 {
+			source.offers, source.hasOmittedOffers = nil, source.hasOmittedOffers || len(source.offers) > 0
 			m.askForOmittedOffers(source)
 			m.requestMissingParents(source)
 			continue
 		}
 		request := &pb.HistoryRequest{AcceptsDeletions: true}
-		for _, offer := range source.offers {
+		for _, offer := range offers {
 			cursor, _ := r.getCursor(offer)
 			if offer.isAudit && cursor == 0 && offer.stream.Origin == source.Peer.Name {
 				m.pushLiveEntries(source, offer.stream)
@@ -195,6 +197,30 @@ func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
 		return true
 	}
 	return hasOffers
+}
+
+// selectOffers returns the offers to request next. An outsider may be a server that joined while this one was away, and
+// its other events would fill each page only to be refused. So it is asked for other servers' control events, which
+// include the parents of its join, and then for the beginnings of its own control streams. The rest is offered again
+// once its join is attached.
+func (o *Origin) selectOffers() []historyOffer {
+	if !o.isOutsider() {
+		return o.offers
+	}
+	var parents, beginnings []historyOffer
+	for _, offer := range o.offers {
+		switch cursor, _ := o.Room.getCursor(offer); {
+		case offer.stream.Class != event.ClassControl:
+		case offer.stream.Origin != o.Peer.Name:
+			parents = append(parents, offer)
+		case cursor == 0:
+			beginnings = append(beginnings, offer)
+		}
+	}
+	if len(parents) > 0 {
+		return parents
+	}
+	return beginnings
 }
 
 // sumCursors is a measure of progress through the offers.

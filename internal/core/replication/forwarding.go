@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -35,13 +37,30 @@ func (m *Machine) scheduleForwarding() {
 			}
 			for candidate := range smaller.origins {
 				r := candidate.Room
-				if counterpart := r.FindOrigin(other.Name); counterpart != nil && m.canForward(r.FindOrigin(name)) {
-					r.FindOrigin(recipient.Name).needsSummary = true
-					m.MarkDirty(r)
+				if r.FindOrigin(other.Name) == nil || !m.canForward(r.FindOrigin(name)) {
+					continue
 				}
+				if o := r.FindOrigin(name); m.hasUnservableEntries(o) {
+					m.detachOrigin(o)
+					m.awaitRenewal(o)
+					o.Entries.ExpireEarly()
+				} else {
+					r.FindOrigin(recipient.Name).needsSummary = true
+				}
+				m.MarkDirty(r)
 			}
 		}
 	}
+}
+
+// hasUnservableEntries reports whether this server shows entries of o that it got by a checkpoint, and can get the
+// history below it neither from o nor from another server. No peer can fetch those entries from here, so the rosters
+// agree only if this server hides them too.
+func (m *Machine) hasUnservableEntries(o *Origin) bool {
+	isSilent := m.now.Sub(max(o.Entries.GetRenewedAt(), o.Peer.ConfirmedAt)) > limits.RosterFreshness
+	return isSilent && !o.Streams.IsComplete() && !slices.ContainsFunc(o.Room.ListRemoteOrigins(), func(source *Origin) bool {
+		return source != o && slices.ContainsFunc(source.offers, func(offer historyOffer) bool { return offer.stream.Origin == o.Peer.Name })
+	})
 }
 
 func (m *Machine) canForward(o *Origin) bool {

@@ -38,6 +38,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 		if !remote.Peer.isLinked || r.history.IsWithheld(remote.Peer.Name) {
 			continue
 		}
+		m.askForOmittedOffers(remote) // It may have been an outsider.
 		mayRead, enteringUserID := m.MayRead(remote), r.bootstrap.getUserFor(remote)
 		startsPushing := !remote.isPushing && (mayRead || enteringUserID != "")
 		isAnswer := remote.request != nil && (mayRead || remote.needsControlEvents)
@@ -48,7 +49,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 		}
 		if startsPushing {
 			remote.isPushing, remote.needsSummary = true, true
-			remote.needsAnswer = remote.needsAnswer || remote.request == nil || len(remote.offers) > 0
+			remote.needsAnswer = remote.needsAnswer || remote.request == nil || len(remote.offers) > 0 || !remote.isCovered()
 		}
 		if remote.isPushing && len(outgoing) > 0 {
 			readable := pushes

@@ -214,6 +214,10 @@ func (m *Machine) ExpireOrigins() {
 		for o := range p.detached {
 			shownCount := o.Entries.CountShown()
 			o.Entries.Expire(m.now)
+			if shownCount > 0 && !m.options.Directory.IsActive(p.Name) {
+				// A server that restarts or enters the room would not show them, since it trusts no renewal of a revoked server.
+				o.Entries.ExpireEarly()
+			}
 			p.hasHiddenAbsentEntry = p.hasHiddenAbsentEntry || o.Entries.HasHiddenAbsentEntry()
 			if o.Entries.CountShown() == 0 && (o.Entries.GetAbsences() == nil || !p.isLinked) {
 				delete(p.detached, o)

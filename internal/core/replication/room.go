@@ -101,7 +101,7 @@ type exchange struct {
 	// offers has the events that the peer has and this server lacks, to be fetched from offersDueAt on.
 	offers      []historyOffer
 	offersDueAt clock.Time
-	// hasOmittedOffers is set if the last answer named more streams than offers holds, and hasOmittedControlOffers if
+	// hasOmittedOffers is set if the last answer named streams that offers has not kept, and hasOmittedControlOffers if
 	// a control stream was among those.
 	hasOmittedOffers, hasOmittedControlOffers, hasAskedForOmittedOffers bool
 	// refetchAt is zero unless a history request to the peer is unanswered.
