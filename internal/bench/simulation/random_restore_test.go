@@ -65,7 +65,8 @@ func (h *mirroredHistory) replaceMirror() {
 		return
 	}
 	time.Sleep(5 * time.Second)
-	_, err := h.newOperatorClient(serverA).PublishDirectory(h.Context(), &pb.PublishDirectoryRequest{Directory: h.revokeServerC().Encode()})
+	h.cluster.Directory = h.revokeServerC() // A simulated server saves no directory, and starts with this one.
+	_, err := h.newOperatorClient(serverA).PublishDirectory(h.Context(), &pb.PublishDirectoryRequest{Directory: h.cluster.Directory.Encode()})
 	h.requireNoError(err)
 	if !h.isDown[serverC] {
 		h.toggleServer(serverC)
