@@ -43,7 +43,7 @@ func (c *nodeListCommand) Run(ctx context.Context, console *Console) error {
 }
 
 func addNodeRows(table terminal.Table, nodes []*pb.NodeStatus) {
-	table.AddRow("NODE", "ROLE", "REACHABLE", "ENTRIES BEHIND", "VERSION")
+	table.AddRow("NODE", "ROLE", "REACHABLE", "ENTRIES BEHIND", "VERSION", "PROBLEM")
 	for _, listed := range nodes {
 		role := "joining"
 		if listed.IsLeader {
@@ -51,7 +51,7 @@ func addNodeRows(table terminal.Table, nodes []*pb.NodeStatus) {
 		} else if listed.IsVoter {
 			role = "follower"
 		}
-		table.AddRow(listed.Address, role, listed.IsReachable, listed.LagEntryCount, listed.Version)
+		table.AddRow(listed.Address, role, listed.IsReachable, listed.LagEntryCount, listed.Version, listed.Problem)
 	}
 }
 

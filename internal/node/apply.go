@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -85,7 +86,7 @@ func (n *Node) saveLog(batch *store.Batch, needsSync bool) error {
 	return n.options.Store.Sync()
 }
 
-// applyEntries applies committed entries to the store. It needs no fsync: the log has the entries, and the applied
+// applyEntries applies committed entries to the store. Their writes need no fsync: the log has the entries, and the applied
 // position is in the same batch as their writes.
 func (n *Node) applyEntries(entries []*raftpb.Entry) error {
 	if len(entries) > 0 {
@@ -97,14 +98,20 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) error {
 		}
 		batch.PutGroupState(encodeMessage(n.group))
 		n.compactLog(batch)
-		if err := n.options.Store.Apply(batch); err != nil {
+		err := n.options.Store.Apply(batch)
+		if err == nil && slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }) {
+			err = n.options.Store.Sync() // The guard waits for the stored members before any entry is applied again.
+		}
+		if err != nil {
 			return err
 		}
 	}
 	if l := n.getLeadership(); l != nil {
 		l.releaseEntries(entries)
 	} else if status := n.raft.BasicStatus(); status.RaftState == raft.StateLeader && status.GetTerm() == n.group.Applied.Term && !n.isStopping {
-		n.startLeadership()
+		if !n.hasResigned() && !n.resignForProblem() {
+			n.startLeadership()
+		}
 	}
 	return nil
 }

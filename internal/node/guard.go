@@ -163,7 +163,8 @@ func (n *Node) isFirstCandidate() bool {
 		if heardCount > len(voters)/2 {
 			order = cmp.Or(leaseOrder, order)
 		}
-		if p.report.HasLeader || cmp.Or(order, cmp.Compare(n.options.Address, p.address)) > 0 {
+		problemOrder := countTrue(n.getProblem() != "") - countTrue(p.report.Problem != "")
+		if p.report.HasLeader || cmp.Or(order, problemOrder, cmp.Compare(n.options.Address, p.address)) > 0 {
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,8 @@ type machine struct {
 	secret                    []byte
 	host                      *memnet.Host
 	files                     *vfs.MemFS
+	// listenAddress replaces address for a machine that the others cannot dial.
+	listenAddress string
 	// The fields below belong to the latest process. exited gets its result.
 	node   *Node
 	store  *store.Store
@@ -124,7 +127,7 @@ func (m *machine) start() {
 		m.exited <- errors.Join(err, opened.Close())
 		return
 	}
-	listener, err := m.host.Listen("tcp", m.address)
+	listener, err := m.host.Listen("tcp", cmp.Or(m.listenAddress, m.address))
 	requireNoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	m.node, m.cancel = started, cancel

@@ -69,7 +69,7 @@ func (n *Node) startLeadership() {
 // leads.
 func (n *Node) getLeadership() *Leadership {
 	if n.leadership != nil {
-		if status := n.raft.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != n.leadership.term {
+		if status := n.raft.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != n.leadership.term || n.leadership.HasEnded() {
 			n.endLeadership()
 		}
 	}
@@ -80,7 +80,7 @@ func (n *Node) endLeadership() {
 	if l := n.leadership; l != nil {
 		n.options.Logger.Info("this node no longer leads", "term", l.term)
 		l.cancel(ErrDeposed)
-		n.leadership = nil
+		n.leadership, n.endedTerm, n.endedAt = nil, l.term, n.now
 	}
 }
 
@@ -101,7 +101,10 @@ func (l *Leadership) Confirm() error { return l.awaitQuorum(false) }
 
 func (l *Leadership) awaitQuorum(includesWrites bool) error {
 	done := make(chan struct{})
-	l.node.post(func() error { return l.addWaiter(includesWrites, done) })
+	select {
+	case l.node.inputs <- func() error { return l.addWaiter(includesWrites, done) }:
+	case <-l.ctx.Done():
+	}
 	select {
 	case <-done:
 		return nil

@@ -129,19 +129,9 @@ func (n *Node) transferLeadership() bool {
 	if n.raft == nil || n.getLeadership() == nil {
 		return false
 	}
-	var successorID, successorIndex uint64
-	for _, member := range n.group.Members {
-		if p := n.peers[member.Address]; member.IsVoter && p != nil && n.isInGroup(p) && !p.report.IsStopping {
-			if index := n.getProgress(member.NodeId).Match; index > successorIndex {
-				successorID, successorIndex = member.NodeId, index
-			}
-		}
+	successor := n.findSuccessor()
+	if successor != nil {
+		n.resignTo(successor)
 	}
-	if successorID == raft.None {
-		return false
-	}
-	n.endLeadership()
-	n.publishLeader()
-	n.raft.TransferLeader(successorID)
-	return true
+	return successor != nil
 }

@@ -7,7 +7,8 @@
 // its disk may have forgotten (guard.go). The first node with a database creates the group, and the leader adds
 // every node that reports to it (join.go, members.go). docs/nodes.md has the operator's view.
 //
-// One goroutine, Run, owns all state. Other goroutines pass it functions.
+// One goroutine, Run, owns all state. Other goroutines pass it functions, and act for it while it waits for the disk
+// (watchdog.go). A leader that cannot do its work hands over to another node (resign.go).
 package node
 
 import (
@@ -81,9 +82,13 @@ type Node struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	// leader and status are what other goroutines see.
-	leader atomic.Pointer[Leader]
-	status atomic.Pointer[Status]
+	// leader and status are what other goroutines see. publishMutex orders the changes of leader.
+	leader       atomic.Pointer[Leader]
+	status       atomic.Pointer[Status]
+	publishMutex sync.Mutex
+	watchdog     watchdog
+	// problem is the argument of SetProblem.
+	problem atomic.Pointer[string]
 
 	log   *raftLog
 	group *pb.GroupState
@@ -95,6 +100,9 @@ type Node struct {
 	peers          map[string]*peer
 	// leadership is set from the first entry of its term that this node commits as the leader.
 	leadership *Leadership
+	// endedTerm is the last term in which this node stopped serving as the leader, at endedAt.
+	endedTerm uint64
+	endedAt   clock.Time
 	// staged is the copy of the store that belongs to the snapshot message in this round of inputs.
 	staged *store.Import
 	// isStopping is set by HandOver.
@@ -118,7 +126,8 @@ func New(options Options) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.guard.lastLeaderContactAt, n.waitReason = n.now, "it is waiting for the other nodes"
-	n.leader.Store(n.newLeader("", 0))
+	n.SetProblem("")
+	n.leader.Store(n.newLeader("", 0, nil))
 	n.publishStatus()
 	return n, nil
 }
@@ -128,6 +137,7 @@ func New(options Options) (*Node, error) {
 func (n *Node) Run(ctx context.Context) (err error) {
 	defer n.goroutines.Wait()
 	defer n.cancel()
+	defer n.status.Store(&Status{IsCutOff: true, UnreadyReason: "this node has stopped taking part"})
 	defer n.endLeadership()
 	defer func() {
 		// Raft panics when it cannot read its log.
@@ -144,6 +154,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		}
 	})
 	n.goroutines.Go(n.runPurges)
+	n.goroutines.Go(n.runWatchdog)
 	for _, address := range n.options.Addresses {
 		n.ensurePeer(address)
 	}
@@ -151,6 +162,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		select {
 		case input := <-n.inputs:
 			err = n.runRound(input)
+			n.watchdog.intervalCount.Store(0)
 		case <-n.options.Store.Failed():
 			err = n.options.Store.GetError()
 		case <-ctx.Done():
@@ -210,17 +222,21 @@ func (n *Node) tick() error {
 		if err := n.advanceGuard(); err != nil {
 			return err
 		}
-		// A stopping leader whose transfer has failed sends no heartbeat, so that the others hold an election.
-		if n.mayCampaign() || n.getLeadership() != nil {
+		if err := n.completeResignation(); err != nil {
+			return err
+		}
+		switch isLeading := n.getLeadership() != nil; {
+		case n.extendDiskWaits() || n.hasResigned():
+		case n.mayCampaign() || isLeading:
 			n.raft.Tick()
 			if n.isFirstCandidate() {
 				_ = n.raft.Campaign() // It is a pre-vote, which changes nothing if it fails.
 			}
-		} else if n.now.Sub(n.guard.lastLeaderContactAt) > electionTimeout {
+		case n.now.Sub(n.guard.lastLeaderContactAt) > electionTimeout:
 			_ = n.raft.ForgetLeader() // Without ticks, a dead leader's lease would block this node's vote. It cannot fail.
 		}
 	}
-	if l := n.getLeadership(); l != nil {
+	if l := n.getLeadership(); l != nil && !n.resignForProblem() {
 		n.reconcileMembers()
 		// A write that nobody syncs must not stay in memory.
 		if _, err := l.proposeWrites(); err != nil {

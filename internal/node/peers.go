@@ -33,13 +33,19 @@ type peer struct {
 	closeStream context.CancelFunc
 	dialedAt    clock.Time
 	dialError   error
+	// streamID is that of the latest dial, and offeredStreamID that of the latest stream from the peer that was not admitted.
+	streamID, offeredStreamID uint64
 
-	// accepted is the latest stream from the peer. report, groupID and isVerified are from its latest report.
-	accepted   net.Conn
+	// accepted is the latest admitted stream from the peer. The fields up to reportedAt are from its latest report.
+	accepted   *acceptedStream
 	report     *pb.NodeReport
 	groupID    uint64
 	isVerified bool
+	reportedAt clock.Time
 	heardAt    clock.Time
+	// hasDiskNotice is set if the latest message, at diskNoticeAt, said that the peer waits for its disk.
+	hasDiskNotice bool
+	diskNoticeAt  clock.Time
 
 	// lostTerm is the term in which the peer lacked an entry that it had acknowledged.
 	lostTerm uint64
@@ -100,7 +106,7 @@ func (n *Node) checkPeers() {
 			delete(n.peers, address)
 		case n.now.Sub(p.dialedAt) >= redialDelay:
 			ctx, cancel := context.WithCancel(n.ctx)
-			p.closeStream, p.dialedAt = cancel, n.now
+			p.closeStream, p.dialedAt, p.streamID = cancel, n.now, drawID()
 			n.goroutines.Go(func() {
 				err := n.writeMessages(ctx, cancel, p)
 				cancel()
@@ -160,6 +166,7 @@ func (n *Node) sendReports() {
 		NodeId: n.log.state.NodeId, Term: n.log.state.Term, LastEntry: n.log.getLastEntry(), AppliedIndex: n.group.Applied.Index,
 		HasOwnDatabase: n.hasOwnDatabase, DirectoryVersion: current.GetVersion(), Version: n.options.Version, IsStopping: n.isStopping,
 		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, DeviceUrl: n.options.DeviceURL, RoomVersion: event.LatestRoomVersion,
+		Problem: n.getProblem(),
 	}
 	if l := n.leadership; l != nil {
 		report.IsLeader, report.UnreadyReason, report.Nodes = true, *l.unreadyReason.Load(), n.listNodes()
@@ -169,7 +176,7 @@ func (n *Node) sendReports() {
 		if p.writer == nil {
 			continue
 		}
-		message.Body = &pb.NodeMessage_Report{Report: report}
+		message.Body, message.StreamId, message.EchoedStreamIds = &pb.NodeMessage_Report{Report: report}, p.streamID, p.listEchoedStreamIDs()
 		p.writer.Send(message)
 		if n.isReachable(p) && p.report.DirectoryVersion < current.GetVersion() {
 			message.Body = &pb.NodeMessage_Directory{Directory: current.Encode()}
@@ -181,7 +188,9 @@ func (n *Node) sendReports() {
 // readMessages runs on its own goroutine for each accepted stream.
 func (n *Node) readMessages(accepted net.Conn) {
 	reader := link.NewReader(link.WithTimeout(accepted, streamTimeout))
-	for isFirst := true; ; isFirst = false {
+	stream := &acceptedStream{connection: accepted}
+	defer n.postMessage(func() error { stream.isProven = false; return nil })
+	for {
 		message := &pb.NodeMessage{}
 		if err := link.ReadMessage(reader, message); err != nil {
 			return
@@ -192,38 +201,30 @@ func (n *Node) readMessages(accepted net.Conn) {
 			}
 			continue
 		}
-		decoded, replacesStream := &raftpb.Message{}, isFirst
+		decoded := &raftpb.Message{}
 		if err := proto.Unmarshal(message.GetRaftMessage(), decoded); err != nil {
 			return
 		}
-		n.post(func() error {
-			p := n.ensurePeer(message.Address)
-			if p != nil && replacesStream {
-				n.replaceAcceptedStream(p, accepted)
-			}
-			if p != nil && p.accepted == accepted {
+		n.checkReplacement(message)
+		n.postMessage(func() error {
+			if p := n.ensurePeer(message.Address); p == nil {
+				accepted.Close()
+			} else if n.admitMessage(p, stream, message) {
 				return n.handleMessage(p, message, decoded)
 			}
-			accepted.Close()
 			return nil
 		})
 	}
 }
 
-// replaceAcceptedStream records a new stream from p. It also dials p again, unless the last dial is recent: a node
-// dials again when it has found this one silent, and its new stream would hide the broken outgoing one from
-// checkPeers.
-func (n *Node) replaceAcceptedStream(p *peer, accepted net.Conn) {
-	if p.accepted != nil && p.closeStream != nil && n.now.Sub(p.dialedAt) > silenceTimeout {
-		p.closeStream()
-	}
-	p.accepted = accepted
-}
-
 func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.Message) error {
+	if p.hasDiskNotice = message.GetIsWaitingForDisk(); p.hasDiskNotice {
+		p.diskNoticeAt = n.now
+		return nil
+	}
 	p.heardAt = n.now
 	if report := message.GetReport(); report != nil {
-		p.report, p.groupID, p.isVerified = report, message.GroupId, message.IsVerified
+		p.report, p.groupID, p.isVerified, p.reportedAt = report, message.GroupId, message.IsVerified, n.now
 		if report.IsLeader {
 			n.publishStatus()
 		}

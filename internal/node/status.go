@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/node/link"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -30,7 +31,9 @@ type Status struct {
 	IsCutOff bool
 	// IsLeaderUnready is set while another node leads, and is not ready.
 	IsLeaderUnready bool
-	// UnreadyReason is empty if the node votes and has caught up, and its leader is ready.
+	// HasHealthyLeader is set while another node leads, and reports no problem.
+	HasHealthyLeader bool
+	// UnreadyReason is empty if the node votes, has caught up and has no problem under a healthy leader, and its leader is ready.
 	UnreadyReason string
 	// Nodes is sorted by address, and read-only.
 	Nodes []*pb.NodeStatus
@@ -39,6 +42,10 @@ type Status struct {
 	// HasOlderNode is set if a member has reported a release without event.LatestRoomVersion, and HasUnheardNode if one
 	// has not reported since this node started.
 	HasOlderNode, HasUnheardNode bool
+
+	// The fields below are for the watchdog. noticeWriters are the streams to the nodes whose release reads its notices.
+	groupID       uint64
+	noticeWriters []*link.Writer
 }
 
 // GetStatus returns the node's status as of its last tick, without blocking.
@@ -65,32 +72,39 @@ func (n *Node) AwaitLeader(ctx context.Context) (*Leader, error) {
 	}
 }
 
-func (n *Node) newLeader(address string, term uint64) *Leader {
-	leader := &Leader{Address: address, Leadership: n.leadership, term: term}
+func (n *Node) newLeader(address string, term uint64, leadership *Leadership) *Leader {
+	leader := &Leader{Address: address, Leadership: leadership, term: term}
 	leader.Context, leader.cancel = context.WithCancel(n.ctx)
 	return leader
 }
 
 func (n *Node) publishLeader() {
-	var address string
-	var term uint64
-	if l := n.leadership; l != nil {
-		address, term = n.options.Address, l.term
+	n.publishMutex.Lock()
+	defer n.publishMutex.Unlock()
+	if l := n.leadership; l != nil && !l.HasEnded() {
+		n.replaceLeader(n.options.Address, l.term, l)
 	} else if p := n.findLeaderPeer(); p != nil {
-		address, term = p.address, p.report.Term
+		n.replaceLeader(p.address, p.report.Term, nil)
+	} else {
+		n.replaceLeader("", 0, nil)
 	}
+}
+
+// replaceLeader needs publishMutex.
+func (n *Node) replaceLeader(address string, term uint64, leadership *Leadership) {
 	if previous := n.leader.Load(); previous.Address != address || previous.term != term {
-		n.leader.Store(n.newLeader(address, term))
+		n.leader.Store(n.newLeader(address, term, leadership))
 		previous.cancel()
 	}
 }
 
 func (n *Node) publishStatus() {
 	defer n.publishLeader()
-	status := &Status{IsLeader: n.leadership != nil, Term: n.log.state.Term, Nodes: n.listNodes(), IsCutOff: n.isCutOff()}
+	status := &Status{IsLeader: n.getLeadership() != nil, Term: n.log.state.Term, Nodes: n.listNodes(), IsCutOff: n.isCutOff(), groupID: n.log.state.GroupId}
 	leader, own := n.findLeaderPeer(), n.findMember(n.options.Address)
 	if leader != nil {
 		status.Nodes, status.IsLeaderUnready = leader.report.Nodes, leader.report.UnreadyReason != ""
+		status.HasHealthyLeader = leader.report.Problem == ""
 	}
 	switch {
 	case n.isStopping:
@@ -101,6 +115,8 @@ func (n *Node) publishStatus() {
 		status.UnreadyReason = *n.leadership.unreadyReason.Load()
 	case leader == nil:
 		status.UnreadyReason = "this node reaches no leader; a majority of the nodes must be up"
+	case status.HasHealthyLeader && n.getProblem() != "":
+		status.UnreadyReason = n.getProblem()
 	default:
 		status.UnreadyReason = leader.report.UnreadyReason
 		if !n.guard.isVerified || !own.GetIsVoter() || own.GetNodeId() != n.log.state.NodeId {
@@ -110,6 +126,9 @@ func (n *Node) publishStatus() {
 	status.DeviceURLs = []string{n.options.DeviceURL}
 	for _, p := range n.peers {
 		status.DeviceURLs = append(status.DeviceURLs, p.report.GetDeviceUrl())
+		if p.writer != nil && p.accepted != nil && p.accepted.id != 0 {
+			status.noticeWriters = append(status.noticeWriters, p.writer)
+		}
 	}
 	status.DeviceURLs = slices.DeleteFunc(status.DeviceURLs, func(url string) bool { return url == "" })
 	slices.Sort(status.DeviceURLs)
@@ -130,7 +149,7 @@ func (n *Node) isCutOff() bool {
 		return false
 	}
 	if leader := n.findLeaderPeer(); leader != nil {
-		return slices.ContainsFunc(leader.report.Nodes, func(listed *pb.NodeStatus) bool { return listed.Address == n.options.Address && !listed.IsReachable })
+		return n.isListedAsUnreachable(leader.report)
 	}
 	for _, p := range n.peers {
 		if n.isInGroup(p) && p.report.HasLeader {
@@ -154,16 +173,44 @@ func (n *Node) listVoters() (addresses []string) {
 	return addresses
 }
 
+// describeProblem returns why the server cannot rely on member, at whose address the reachable p reports, or "".
+func (n *Node) describeProblem(p *peer, member *pb.GroupMember) string {
+	switch {
+	case p.report.Problem != "":
+		return p.report.Problem
+	case p.report.NodeId != member.NodeId:
+		return "it has not joined with its new database yet"
+	case n.isWaitingForDisk(p) && p.diskNoticeAt.Sub(p.reportedAt) >= silenceTimeout:
+		return slowProblem
+	default:
+		return ""
+	}
+}
+
+// getStoredIndex returns the last entry that member is known to have. A new leader has no acknowledgement from a node that
+// is down, so it takes that node's last report.
+func (n *Node) getStoredIndex(member *pb.GroupMember) uint64 {
+	index := n.getProgress(member.NodeId).Match
+	if p := n.peers[member.Address]; index == 0 && p != nil && p.report.GetNodeId() == member.NodeId {
+		return p.report.GetAppliedIndex()
+	}
+	return index
+}
+
 func (n *Node) listNodes() (nodes []*pb.NodeStatus) {
 	for _, member := range n.group.Members {
 		listed := &pb.NodeStatus{Address: member.Address, IsVoter: member.IsVoter}
 		if p := n.peers[member.Address]; p != nil {
 			listed.IsReachable, listed.Version = n.isReachable(p), p.report.GetVersion()
+			if listed.IsReachable {
+				listed.Problem = n.describeProblem(p, member)
+			}
 		} else if member.Address == n.options.Address {
 			listed.IsReachable, listed.IsLeader, listed.Version = true, n.leadership != nil, n.options.Version
+			listed.Problem = n.getProblem()
 		}
 		if applied := n.group.Applied.Index; n.leadership != nil {
-			listed.LagEntryCount = applied - min(applied, n.getProgress(member.NodeId).Match)
+			listed.LagEntryCount = applied - min(applied, n.getStoredIndex(member))
 		}
 		nodes = append(nodes, listed)
 	}

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -29,6 +31,8 @@ const (
 	// unlinkedTimeout includes that second, in which a dead leader still counts as ready.
 	unlinkedTimeout = time.Second + cutOffTimeout
 	relinkDelay     = 50 * time.Millisecond
+	// minNodeCount is the smallest group that survives the loss of a node.
+	minNodeCount = 3
 	// drainDuration, twice over, and the transfer of the leadership fit in the 10 s that service managers allow by default.
 	drainDuration = 3 * time.Second
 )
@@ -50,6 +54,12 @@ type nodeState struct {
 	majority   majorityHistory
 	// forwarding is where API requests go, for the latest leader that got one.
 	forwarding atomic.Pointer[forwardingRoute]
+	// stalls has the reads of the store and the probes of the core.
+	stalls stallMonitor
+	// keyProblem is empty while the key file has the current signing key.
+	keyProblem atomic.Pointer[string]
+	// readyMembers are the members when this node was last ready. Only executeNode and its watchNode use it.
+	readyMembers []*pb.NodeStatus
 }
 
 // startNodeListeners returns nil for a server of one node.
@@ -71,6 +81,8 @@ func (s *server) startNodeListeners(ctx context.Context, group *errgroup.Group) 
 		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), nodeListener.Close())
 	}
 	state := &nodeState{links: links, edgeID: rand.Uint64()}
+	state.keyProblem.Store(new(""))
+	s.FS = monitoredFS{cmp.Or(s.FS, vfs.Default), &state.stalls}
 	group.Go(func() error { links.Serve(ctx, nodeListener); return nil })
 	group.Go(func() error { state.forwardPeers(ctx, peerListener); return nil })
 	for _, address := range settings.Addresses {
@@ -89,7 +101,7 @@ func (s *server) getEdgeLinkOptions() edgelink.Options {
 func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 	settings := s.Config.Nodes
 	local, err := node.New(node.Options{
-		ServerName: s.Config.ServerName, Address: settings.Address, Addresses: settings.Addresses, Version: s.Version, DeviceURL: settings.DeviceURL,
+		ServerName: s.Config.ServerName, Address: settings.Address, Addresses: s.listNodeAddresses(), Version: s.Version, DeviceURL: settings.DeviceURL,
 		Store: opened, Links: s.nodes.links, Directory: s.Directory, Clock: s.Clock, Logger: s.Logger,
 	})
 	if err != nil {
@@ -99,6 +111,13 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 	defer s.nodes.current.Store(nil)
 	defer s.edge.CloseConnections(errCutOff)
 	s.setRun(nil, errNoLeader)
+
+	// The watch outlasts the group, whose end a blocked read can delay.
+	watchContext, stopWatch := context.WithCancel(ctx)
+	var watch sync.WaitGroup
+	defer watch.Wait()
+	defer stopWatch()
+	watch.Go(func() { s.watchNode(watchContext, local) })
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -111,8 +130,21 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 	group.Go(func() error { return s.serveTerms(ctx, local, opened) })
 	group.Go(func() error { s.returnOrphanedRecords(ctx, opened); return nil })
 	group.Go(func() error { s.serveOrphanedRuns(ctx); return nil })
-	group.Go(func() error { s.watchMajority(ctx, local); return nil })
+	group.Go(func() error { s.probeCore(ctx); return nil })
+	group.Go(func() error { s.watchSigningKey(ctx); return nil })
 	return group.Wait()
+}
+
+// listNodeAddresses returns the nodes that this one waits for when it opens its store. Nodes are added and removed without
+// a restart, so the members in memory replace nodes.addresses. Unlike the stored ones, they cannot have been rolled back.
+func (s *server) listNodeAddresses() (addresses []string) {
+	for _, listed := range s.nodes.readyMembers {
+		addresses = append(addresses, listed.Address)
+	}
+	if len(addresses) == 0 {
+		return s.Config.Nodes.Addresses
+	}
+	return addresses
 }
 
 // serveTerms runs the core while this node leads, and follows the leader otherwise.
@@ -150,31 +182,6 @@ func (s *server) followLeaders(ctx context.Context, local *node.Node) *node.Lead
 		err = edgelink.Follow(leader.Context, s.getEdgeLinkOptions(), leader.Address)
 		s.Logger.Debug("the link to the leader has ended", "leader", leader.Address, "error", err)
 		_ = s.Clock.Sleep(leader.Context, relinkDelay) // The next leader needs no delay.
-	}
-}
-
-// watchMajority sends the devices to other nodes while this one is cut off or unlinked. It still accepts them first, so that
-// their resumes count if no other node is up either.
-func (s *server) watchMajority(ctx context.Context, local *node.Node) {
-	connectedAt, linkedAt, term := s.Clock.Now(), s.Clock.Now(), uint64(0)
-	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
-		now, status := s.Clock.Now(), local.GetStatus()
-		if !status.IsCutOff {
-			connectedAt = now
-			s.nodes.majority.recordContact(now)
-		}
-		if !s.isUnlinked(status) || status.Term != term {
-			linkedAt, term = now, status.Term
-		}
-		switch {
-		case now.Sub(connectedAt) >= cutOffTimeout:
-			s.edge.ShedConnections(nodePollInterval, errCutOff)
-		case now.Sub(linkedAt) >= unlinkedTimeout:
-			s.edge.ShedConnections(nodePollInterval, errUnlinked)
-		}
-		if current, err := s.peekRun(); err == nil {
-			current.leadership.SetUnreadyReason(describeError(current.engine.CheckReady()))
-		}
 	}
 }
 

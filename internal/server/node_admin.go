@@ -71,6 +71,8 @@ func checkNodes(status node.Status) *pb.HealthCheck {
 		switch {
 		case !listed.IsReachable:
 			details = append(details, listed.Address+" is unreachable")
+		case listed.Problem != "":
+			details = append(details, listed.Address+": "+listed.Problem)
 		case !listed.IsVoter || listed.LagEntryCount > maxLagEntryCount:
 			details = append(details, listed.Address+" is catching up")
 		default:

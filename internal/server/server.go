@@ -73,6 +73,7 @@ type server struct {
 	secrets    atomic.Pointer[config.Secrets]
 	signingKey atomic.Pointer[ed25519.PrivateKey]
 	edge       *edge.Edge
+	gateway    *gateway.Gateway
 	health     healthState
 	// nodes is nil for a server of one node.
 	nodes *nodeState
@@ -94,7 +95,6 @@ func Run(ctx context.Context, options Options) error {
 	s := &server{Options: options, loaded: make(chan struct{})}
 	s.secrets.Store(options.Secrets)
 	budgetOptions := budget.Options{MaxRate: s.Config.Limits.MaxPacketsPerSecond, ReadCPUUsage: s.ReadCPUUsage}
-	var deviceGateway *gateway.Gateway
 	// The monitor waits for the operating system's poller, which another network does not use.
 	if s.Listen == nil {
 		monitor, err := admission.NewBacklogMonitor()
@@ -102,7 +102,7 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 		defer monitor.Close()
-		budgetOptions.WaitForBacklog = func() { s.waitForBacklog(monitor, deviceGateway) }
+		budgetOptions.WaitForBacklog = func() { s.waitForBacklog(monitor, s.gateway) }
 	}
 	if err := s.applyDefaults(); err != nil {
 		return err
@@ -125,7 +125,7 @@ func Run(ctx context.Context, options Options) error {
 		ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, DataDirectory: s.Config.DataDirectory, Clock: s.Clock, Logger: s.Logger,
 	})
 	s.health.authenticator = authenticator
-	deviceGateway, err = gateway.New(gateway.Options{
+	s.gateway, err = gateway.New(gateway.Options{
 		Config:        s.Config,
 		Backend:       s,
 		Rooms:         roomService{s},
@@ -168,7 +168,7 @@ func Run(ctx context.Context, options Options) error {
 	})
 	group.Go(func() error { packets.Run(groupContext); return nil })
 	group.Go(func() error { s.edge.Run(groupContext); return nil })
-	group.Go(func() error { return deviceGateway.Serve(groupContext, listener) })
+	group.Go(func() error { return s.gateway.Serve(groupContext, listener) })
 	group.Go(func() error { return s.supervise(groupContext) })
 	group.Go(func() error { s.monitorHealth(groupContext); return nil })
 	group.Go(func() error { return s.serveProfiles(groupContext) })
@@ -251,6 +251,9 @@ func (s *server) peekRun() (*run, error) {
 	defer s.mu.Unlock()
 	if s.current == nil && s.failure == nil {
 		return nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, reopenInterval, "server %s is not ready: it is loading its store", s.Config.ServerName)
+	}
+	if s.current != nil && s.current.leadership != nil && s.current.leadership.HasEnded() {
+		return nil, errNoLeader
 	}
 	return s.current, s.failure
 }

@@ -23,6 +23,7 @@ type diskConditions struct {
 	syncDelay, writeCount atomic.Int64
 	// writeError, if set, is the result of every write.
 	writeError atomic.Pointer[error]
+	fault      atomic.Pointer[activeDiskFault]
 }
 
 // wrapFileSystem returns files as a process with these ctx and clock sees them.
@@ -33,7 +34,10 @@ func (d *diskConditions) wrapFileSystem(ctx context.Context, files *vfs.MemFS, p
 			if info, err := files.Stat(operation.Path); err == nil && strings.HasSuffix(operation.Path, ".log") && info.Size() < maxDelayedLogSize {
 				// Once the process is killed, nothing reads these files again.
 				_ = processClock.Sleep(ctx, time.Duration(d.syncDelay.Load()))
+				d.delaySync(ctx, processClock)
 			}
+		case errorfs.OpFileReadAt:
+			return d.injectReadFault(ctx, processClock, operation)
 		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
 			d.writeCount.Add(1)
 		default:

@@ -1,0 +1,196 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/scenario"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	hangDelay = time.Hour
+	// slowDelay exceeds the longest election timeout.
+	slowDelay = 2500 * time.Millisecond
+)
+
+func (f *nodeFixture) newNodeServices(nodeIndex int, token string) *client.Services {
+	options := client.Options{ServerURL: f.nodes[nodeIndex].URL, Token: client.NewStaticToken(token), Dial: f.nodes[0].dialAPI}
+	for _, node := range slices.Delete(slices.Clone(f.nodes), nodeIndex, nodeIndex+1) {
+		options.FallbackURLs = append(options.FallbackURLs, node.URL)
+	}
+	services, err := client.NewServices(options)
+	f.requireNoError(err)
+	f.Cleanup(services.Close)
+	return services
+}
+
+func (f *nodeFixture) renameRoom(nodeIndex int, roomID string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(f.Context(), timeout)
+	defer cancel()
+	_, err := f.newNodeServices(nodeIndex, f.issueToken(serverA, creatorName)).Rooms.SetRoomName(ctx, &pb.SetRoomNameRequest{RoomId: roomID, Name: time.Now().String()})
+	return err
+}
+
+// createUncachedRoom returns a room that is unloaded, and whose rows every node has only in a table.
+func (f *nodeFixture) createUncachedRoom() string {
+	callRoomID := f.roomID
+	f.createRoom()
+	roomID := f.roomID
+	for range 100 {
+		f.requireNoError(f.renameRoom(0, roomID, time.Second))
+		time.Sleep(200 * time.Millisecond)
+	}
+	f.roomID = callRoomID
+	time.Sleep(2 * time.Minute)
+	for _, node := range f.nodes {
+		node.Terminate()
+		f.requireNoError(errors.Join(node.Start(), node.WaitUntilReady(5*time.Second)))
+	}
+	time.Sleep(limits.ResumeGrace)
+	return roomID
+}
+
+func (f *nodeFixture) findLeaderIndex() int {
+	return slices.IndexFunc(f.nodes, func(node *Server) bool { return node.isLeader(f.Context()) })
+}
+
+// requireNodeReplaced begins fault on a node and calls trigger. The call must go on without that node (P8), which must say so.
+func (f *nodeFixture) requireNodeReplaced(nodeIndex int, fault DiskFault, trigger func()) {
+	node, all := f.nodes[nodeIndex], append(slices.Clone(f.devices), f.joinNode(nodeIndex, "resident"))
+	ctx, cancel := context.WithTimeout(f.Context(), 16*time.Second)
+	defer cancel()
+	services, watchResults := f.newNodeServices(nodeIndex, node.identity.Secrets.AdminToken), make(chan error, 1)
+	go func() { _, err := waitForWatchedDevice(ctx, services, "joiner"); watchResults <- err }()
+	time.Sleep(time.Second)
+
+	endFault := node.BeginDiskFault(fault)
+	trigger()
+	all = append(all, f.startDevice(deviceOptions{nodeIndex: nodeIndex, id: "joiner"}))
+	f.waitUntil(10*time.Second, func() error { return errors.Join(all[len(all)-1].verifyResumed(), verifyDevices(all...)()) })
+	f.requireNoError(<-watchResults)
+	f.requireMediaDuringRotations(limits.EntryTTL+5*time.Second, all...)
+	if node.WaitUntilReady(time.Second) == nil || node.isLeader(f.Context()) {
+		f.Error("the node with the failing disk is ready or leads")
+	}
+
+	endFault()
+	f.requireNoError(errors.Join(node.WaitUntilReady(5*time.Second), f.verifyRosters(all...)))
+	f.requireMediaDuringRotations(2*time.Second, all...)
+	f.requireSameMembership(all...)
+}
+
+func TestNodeWithAHungFsyncIsReplaced(t *testing.T) {
+	t.Parallel()
+	for nodeIndex, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) {
+				f.requireNodeReplaced(nodeIndex, DiskFault{SyncDelay: hangDelay}, func() { f.join(serverB, "writer").hangUp() })
+			})
+		})
+	}
+}
+
+func TestLeaderWithAHungReadIsReplaced(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		roomID := f.createUncachedRoom()
+		leaderIndex := f.findLeaderIndex()
+		f.requireNodeReplaced(leaderIndex, DiskFault{ReadDelay: hangDelay}, func() {
+			if f.renameRoom(leaderIndex, roomID, 100*time.Millisecond) == nil {
+				f.Fatal("the request has read no table")
+			}
+		})
+	})
+}
+
+func TestSlowDisksElectALeaderAndKeepTheCall(t *testing.T) {
+	t.Parallel()
+	for name, firstSlowIndex := range map[string]int{"all disks and a lost leader": 0, "the followers' disks": 1} {
+		t.Run(name, func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) {
+				for _, node := range f.nodes[firstSlowIndex:] {
+					defer node.BeginDiskFault(DiskFault{SyncDelay: slowDelay})()
+				}
+				f.requireNoError(f.renameRoom(1, f.roomID, 4*slowDelay))
+				if firstSlowIndex == 0 {
+					f.nodes[0].Crash()
+				}
+				f.waitUntil(8*slowDelay, func() error { return f.renameRoom(1, f.roomID, 4*slowDelay) })
+				f.waitUntil(4*slowDelay, verifyDevices(f.devices...))
+				f.requireThroughout(limits.EntryTTL, verifyDevices(f.devices...))
+				f.requireSameMembership(f.devices...)
+			})
+		})
+	}
+}
+
+func TestStatusHasTheProblemOfANode(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		for _, node := range f.nodes[1:] {
+			defer node.BeginDiskFault(DiskFault{SyncDelay: hangDelay})()
+		}
+		if f.renameRoom(0, f.roomID, 3*time.Second) == nil {
+			f.Fatal("a write was acknowledged without a majority")
+		}
+		listed, err := newNodeAdmin(f.nodes[0]).ListNodes(f.Context(), &pb.ListNodesRequest{})
+		f.requireNoError(err)
+		for _, node := range listed.Nodes {
+			if (node.Problem == "") != node.IsLeader {
+				f.Errorf("node %v, expected a problem for exactly the followers", node)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		for _, node := range f.nodes {
+			if node.WaitUntilReady(time.Second) == nil {
+				f.Errorf("node %s is ready without a majority of working disks", node.Name)
+			}
+		}
+	})
+}
+
+// TestNodeDiskSchedules turns the node faults of a scenario into faults of one disk at a time. The checker is not told
+// of them, so it grants no exemption.
+func TestNodeDiskSchedules(t *testing.T) {
+	t.Parallel()
+	faults := []DiskFault{
+		{SyncDelay: hangDelay}, {ReadDelay: hangDelay}, {SyncDelay: hangDelay, ReadDelay: hangDelay},
+		{SyncDelay: slowDelay}, {SyncDelay: 400 * time.Millisecond, ReadDelay: 100 * time.Millisecond},
+		{ReadError: syscall.EIO}, {WriteError: syscall.EIO}, {ReadError: syscall.EIO, WriteError: syscall.EIO},
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			s := GenerateScenario(seed, SeveralNodes)
+			nodeFaults := slices.DeleteFunc(slices.Clone(s.Faults), func(f scenario.Fault) bool { return f.Node == "" })
+			s.Faults = nil
+			simulate(t, Options{Seed: seed, ServerCount: s.Servers.Count, NodeCounts: s.Servers.NodeCounts}, func(f *fixture) {
+				var injector sync.WaitGroup
+				defer injector.Wait()
+				injector.Go(func() {
+					random, startedAt := rand.New(rand.NewPCG(uint64(seed), 1)), time.Now()
+					for _, drawn := range nodeFaults {
+						if time.Until(startedAt.Add(drawn.At.ToDuration())) < 0 {
+							continue
+						}
+						time.Sleep(time.Until(startedAt.Add(drawn.At.ToDuration())))
+						nodes := f.Servers[drawn.Servers[0]].Nodes
+						index := slices.IndexFunc(nodes, func(node *Server) bool { return node.isLeader(f.Context()) == (drawn.Node == scenario.NodeLeader) })
+						endFault := nodes[max(index, 0)].BeginDiskFault(faults[random.IntN(len(faults))])
+						time.Sleep(drawn.For.ToDuration())
+						endFault()
+						time.Sleep(nodeRecoveryDuration.ToDuration())
+					}
+				})
+				f.verifyScenario(s)
+			})
+		})
+	}
+}

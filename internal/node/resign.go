@@ -1,0 +1,73 @@
+package node
+
+import "go.etcd.io/raft/v3"
+
+// SetProblem sets why this node should not lead, or nothing if problem is empty. It then leads only while no other
+// voter is free of problems. Under such a leader it is not ready.
+func (n *Node) SetProblem(problem string) { n.problem.Store(&problem) }
+
+// getProblem returns the problem for this node's report.
+func (n *Node) getProblem() string {
+	if n.raft == nil {
+		return "it does not vote, because " + n.waitReason
+	}
+	return *n.problem.Load()
+}
+
+// findSuccessor returns the responsive voter with the longest log, preferring one without a problem, or nil.
+func (n *Node) findSuccessor() (successor *peer) {
+	var successorIndex uint64
+	for _, member := range n.group.Members {
+		p := n.peers[member.Address]
+		if !member.IsVoter || p == nil || !n.isInGroup(p) || p.report.IsStopping || p.report.NodeId != member.NodeId {
+			continue
+		}
+		index, order := n.getProgress(member.NodeId).Match, 0
+		if successor != nil {
+			order = countTrue(successor.report.Problem != "") - countTrue(p.report.Problem != "")
+		}
+		if index > 0 && (order > 0 || order == 0 && index > successorIndex) {
+			successor, successorIndex = p, index
+		}
+	}
+	return successor
+}
+
+// resignForProblem makes another node the leader if this one has a problem, and the other has none and has caught up. The
+// node must be Raft's leader.
+func (n *Node) resignForProblem() bool {
+	problem := n.getProblem()
+	if problem == "" {
+		return false
+	}
+	successor := n.findSuccessor()
+	if successor == nil || successor.report.Problem != "" || n.getProgress(successor.report.NodeId).Match < n.group.Applied.Index {
+		return false
+	}
+	n.options.Logger.Warn("handing the leadership to another node", "problem", problem, "successor", successor.address)
+	n.resignTo(successor)
+	return true
+}
+
+func (n *Node) resignTo(successor *peer) {
+	n.endLeadership()
+	n.endedTerm, n.endedAt = n.raft.BasicStatus().GetTerm(), n.now
+	n.publishLeader()
+	n.raft.TransferLeader(successor.report.NodeId)
+}
+
+// hasResigned reports whether the node is Raft's leader in a term in which it serves no more. It then sends no heartbeat, so
+// that the others hold an election if the transfer fails.
+func (n *Node) hasResigned() bool {
+	status := n.raft.BasicStatus()
+	return status.RaftState == raft.StateLeader && status.GetTerm() == n.endedTerm
+}
+
+// completeResignation makes the node a follower if no other has taken over, since a leader gives no vote. Raft has no call for
+// that, so it starts again from the stored state.
+func (n *Node) completeResignation() error {
+	if n.hasResigned() && n.now.Sub(n.endedAt) >= electionTimeout && !n.raft.HasReady() {
+		return n.startRaft()
+	}
+	return nil
+}

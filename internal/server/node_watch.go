@@ -1,0 +1,101 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/node"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// stallTimeout is the wait for a read or for the core from which a node hands over its work.
+	stallTimeout = 3 * time.Second
+	// repeatedStallTimeout applies for stallMemory after a stall, so that nodes whose disks are all slow do not pass the
+	// leadership around. A failover after it still completes a join in 10 s (P8).
+	repeatedStallTimeout = 6 * time.Second
+	stallMemory          = time.Minute
+
+	stallProblem = "a read of its disk or a turn of its core does not return"
+)
+
+var errStalled = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server is not ready: this node has stalled")
+
+// probeCore passes the readiness of the core to the other nodes while this one leads, until ctx ends. It blocks with the core.
+func (s *server) probeCore(ctx context.Context) {
+	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
+		if current, err := s.peekRun(); err == nil {
+			startedAt := s.nodes.stalls.beginOperation()
+			current.leadership.SetUnreadyReason(describeError(current.engine.CheckReady()))
+			s.nodes.stalls.endOperation(startedAt)
+		}
+	}
+}
+
+// watchSigningKey keeps keyProblem current until ctx ends. A newer directory can arrive from another node at any time.
+func (s *server) watchSigningKey(ctx context.Context) {
+	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
+		current, problem := s.Directory.Get(), ""
+		_, err := current.SelectSigningKey(s.Config.ServerName, s.secrets.Load().SigningKeys)
+		if err != nil {
+			_, err = current.SelectSigningKey(s.Config.ServerName, s.listSigningKeys())
+		}
+		if errors.Is(err, directory.ErrKeyNotCurrent) {
+			problem = "its key file is out of date: " + err.Error()
+		}
+		s.nodes.keyProblem.Store(&problem)
+	}
+}
+
+// watchNode sends the devices to other nodes while this one is cut off, unlinked or stalled, until ctx ends. It still accepts
+// them first, so that their resumes count if no other node is up either. It waits for neither the disk nor the core.
+func (s *server) watchNode(ctx context.Context, local *node.Node) {
+	connectedAt, linkedAt, term := s.Clock.Now(), s.Clock.Now(), uint64(0)
+	stalledAt, isStalled := s.Clock.Now().Add(-stallMemory), false
+	var endedRunDuration time.Duration
+	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
+		now, status, wait := s.Clock.Now(), local.GetStatus(), s.nodes.stalls.pollLongestWait()
+		isStalled = wait >= repeatedStallTimeout || wait >= stallTimeout && (isStalled || now.Sub(stalledAt) >= stallMemory)
+		if isStalled {
+			stalledAt = now
+			local.SetProblem(stallProblem)
+		} else {
+			local.SetProblem(*s.nodes.keyProblem.Load())
+		}
+		if !status.IsCutOff {
+			connectedAt = now
+			s.nodes.majority.recordContact(now)
+		}
+		if !s.isUnlinked(status) || status.Term != term {
+			linkedAt, term = now, status.Term
+		}
+		switch {
+		case now.Sub(connectedAt) >= cutOffTimeout:
+			s.edge.ShedConnections(nodePollInterval, errCutOff)
+		case now.Sub(linkedAt) >= unlinkedTimeout:
+			s.edge.ShedConnections(nodePollInterval, errUnlinked)
+		case status.HasHealthyLeader && (isStalled || endedRunDuration >= cutOffTimeout):
+			s.edge.ShedConnections(nodePollInterval, errStalled)
+		}
+		// The requests and roster streams of a run that cannot stop would neither be answered nor fail.
+		if !s.hasEndedRun() {
+			endedRunDuration = 0
+		} else if endedRunDuration += nodePollInterval; endedRunDuration == cutOffTimeout {
+			s.gateway.AbortRequests()
+		}
+		// A new group has too few members at first, as has one that replaces a node.
+		if status.UnreadyReason == "" && len(status.Nodes) >= minNodeCount {
+			s.nodes.readyMembers = status.Nodes
+		}
+	}
+}
+
+// hasEndedRun reports whether the run of a Leadership that has ended is still stopping.
+func (s *server) hasEndedRun() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.current != nil && s.current.leadership.HasEnded()
+}
