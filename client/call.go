@@ -8,12 +8,16 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// shutdownLeaveTimeout replaces the deadline of a Leave whose context has ended before it is called.
+const shutdownLeaveTimeout = 3 * time.Second
 
 // JoinOptions configure a Call.
 type JoinOptions struct {
@@ -39,10 +43,11 @@ type Call struct {
 	startedAt clock.Time
 	// decidedAtUs is startedAt in Unix time.
 	decidedAtUs int64
-	// wasWelcomed is true once the server has accepted a token. tokenRefusedAt is when it first refused one since
-	// it last accepted one, or zero.
-	wasWelcomed    bool
-	tokenRefusedAt clock.Time
+	// wasWelcomed is true once the server has accepted a token. tokenRefusedAt is when it last refused one since
+	// it last accepted one, or zero, and tokenRefusalDuration how long it has been refusing them.
+	wasWelcomed          bool
+	tokenRefusedAt       clock.Time
+	tokenRefusalDuration time.Duration
 	// entry is what the next Join states: the options, or the last acknowledged Update.
 	entry *pb.Update
 	// membership points to membershipStorage. It is nil until the user ID is known, and after Close.
@@ -59,6 +64,10 @@ type Call struct {
 	request request
 	// update and leave are the application's unfinished operations, or nil.
 	update, leave *operation
+	// leaveWaiterCount counts the calls of Leave that still wait.
+	leaveWaiterCount int
+	// failure is set if the SDK hangs up by itself. It becomes endErr.
+	failure error
 
 	// endErr is non-nil once the call has ended.
 	endErr     error
@@ -91,17 +100,17 @@ func (c *Client) Join(ctx context.Context, roomID string, options JoinOptions) (
 		return nil, err
 	}
 	if _, err := call.WaitJoined(ctx); err != nil {
+		call.mutex.Lock()
+		defer call.mutex.Unlock()
 		call.abandon()
 		return nil, err
 	}
 	return call, nil
 }
 
-// abandon hangs up in the background, for as long as a lease could run, and then closes the call.
+// abandon hangs up in the background, for as long as a lease could run, and then closes the call. It needs c.mutex.
 func (c *Call) abandon() {
-	c.mutex.Lock()
 	c.startLeave()
-	c.mutex.Unlock()
 	stopTimer := clock.AfterFunc(c.clock, limits.LeaseDelay, c.Close)
 	context.AfterFunc(c.connector.ctx, func() {
 		stopTimer()
@@ -189,15 +198,28 @@ func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte
 }
 
 // Leave stops encrypting at once, hangs up, and ends the call. It retries until ctx ends; the
-// membership then expires with its lease. Decrypt and ExportReceiverKeys keep the keys that the
-// device had, until they expire or Close is called.
+// membership then expires with its lease. If ctx has ended already, as at an application's shutdown,
+// it tries for 3 s. Decrypt and ExportReceiverKeys keep the keys that the device had, until they
+// expire or Close is called.
 func (c *Call) Leave(ctx context.Context) (Receipt, error) {
-	defer c.connector.goroutines.Wait()
+	if ctx.Err() != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), shutdownLeaveTimeout)
+		defer cancel()
+	}
+	defer func() {
+		if c.connector.ctx.Err() != nil {
+			c.connector.goroutines.Wait()
+		}
+	}()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.startLeave()
+	c.leaveWaiterCount++
 	err := c.waitUntil(ctx, func() bool { return c.leave.isDone })
-	c.endCall(ErrLeft)
+	if c.leaveWaiterCount--; c.leaveWaiterCount == 0 {
+		c.endCall(ErrLeft)
+	}
 	if err = cmp.Or(err, c.leave.err); err != nil {
 		return Receipt{}, fmt.Errorf("leave: %w", err)
 	}
@@ -327,7 +349,7 @@ func (c *Call) endCall(cause error) {
 	if c.endErr != nil {
 		return
 	}
-	c.endErr = cause
+	c.endErr = cmp.Or(c.failure, cause)
 	c.connector.stop()
 	c.notifyWaiters()
 	c.client.mutex.Lock()

@@ -46,6 +46,8 @@ type connection struct {
 	close     context.CancelCauseFunc
 	startedAt clock.Time
 	serverURL string
+	// history is the owner's at startedAt.
+	history transport.History
 	// raw and socket are set before the connection becomes the owner's active one.
 	raw    net.Conn
 	socket transport.WebSocket
@@ -112,7 +114,7 @@ func (c *connection) dialTCP(_ context.Context, network, address string) (net.Co
 	if dial := c.owner.options.Dial; dial != nil {
 		result.Socket, result.Err = dial(c.ctx, network, address)
 	} else {
-		result = c.owner.addresses.DialHost(c.ctx, address)
+		result = c.owner.addresses.DialHost(c.ctx, address, c.history...)
 	}
 	if result.Err != nil {
 		return nil, result.Err

@@ -100,6 +100,8 @@ type connector struct {
 	previous *connection
 	// dials are the handshakes in progress, oldest first: at most three.
 	dials []*connection
+	// history has what the call has dialled or lost since a connection last answered.
+	history transport.History
 	// reachedDialCount counts the dials that got a TCP connection since the call last had a responsive connection.
 	reachedDialCount int
 	// mayHaveLease is true from a connection on, unless its Join is shed. Without a lease to lose, dials can be rare.
@@ -201,15 +203,22 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 		c.cancelDial(c.dials[0])
 	}
 	if c.active != nil {
-		c.addresses.Avoid(c.active.serverURL, c.active.ipAddress)
+		c.avoidNode(c.active)
 	}
-	urls := c.addresses.ListURLs()
-	dialled := &connection{owner: c, serverURL: urls[0], hasAlternative: len(urls) > 1, startedAt: now, echo: clock.NewEcho(now)}
-	c.addresses.Avoid(dialled.serverURL)
+	urls := c.addresses.ListURLs(c.history...)
+	dialled := &connection{owner: c, serverURL: urls[0], history: c.history, hasAlternative: len(urls) > 1, startedAt: now, echo: clock.NewEcho(now)}
+	c.avoidNode(dialled)
 	dialled.ctx, dialled.close = context.WithCancelCause(c.ctx)
 	c.dials, c.dialAt = append(c.dials, dialled), now.Add(dialSpacing)
 	c.goroutines.Go(func() { c.runDial(dialled) })
 	return c.dialAt
+}
+
+// avoidNode moves every known address of the node of tried to the back. Its own URL is last, so that aliases take turns.
+func (c *connector) avoidNode(tried *connection) {
+	addresses := append(c.addresses.ListAliases(tried.serverURL), tried.serverURL, tried.ipAddress)
+	c.addresses.Avoid(addresses...)
+	c.history = c.history.Append(addresses...)
 }
 
 // getHandshakeSpacing returns how long the newest dial runs alone once it has its TCP connection.
@@ -234,7 +243,7 @@ func (c *connector) recordTCPConnection(reached *connection, ipAddress string, h
 	}
 	reached.isReached, reached.ipAddress, reached.hasAlternative = true, ipAddress, reached.hasAlternative || hasAlternative
 	c.reachedDialCount++
-	c.addresses.Avoid(ipAddress)
+	c.avoidNode(reached)
 	for _, dialled := range c.dials {
 		if !dialled.isReached {
 			c.cancelDial(dialled)
@@ -440,6 +449,7 @@ func (c *connector) recordAnswer(source *connection) {
 		return
 	}
 	c.addresses.Prefer(source.serverURL, source.ipAddress)
+	c.history = nil
 	if c.previous != nil {
 		c.previous.close(errSilent)
 		c.previous = nil
@@ -489,7 +499,7 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 		c.active, c.lastErr, c.timerAt = nil, cause, now
 		c.redialInterval, c.hasRedialPhase = time.Duration(ended.redialInterval.Load()), false
 		if c.ctx.Err() == nil {
-			c.addresses.Avoid(ended.serverURL, ended.ipAddress)
+			c.avoidNode(ended)
 		}
 		if len(c.dials) == 0 {
 			c.dialAt = max(c.dialAt, now.Add(rand.N(firstRedialJitter)))

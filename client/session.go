@@ -22,6 +22,10 @@ import (
 // minRetryDelay applies to a retryable refusal without a longer hint.
 const minRetryDelay = 200 * time.Millisecond
 
+// maxTokenRefusalGap bounds what the time between two refusals of a token adds to their duration. A longer gap is an
+// outage or a suspend, during which the server has refused nothing.
+const maxTokenRefusalGap = limits.MaxRedialInterval
+
 // membership is the state that a rejoin replaces.
 type membership struct {
 	id        MembershipID
@@ -190,7 +194,7 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	case *pb.ServerMessage_MembershipEnded:
 		c.applyMembershipEnded(body.MembershipEnded)
 	case *pb.ServerMessage_Snapshot:
-		if c.membership != nil && c.membership.isRequested {
+		if c.membership != nil && c.membership.isRequested && c.failure == nil {
 			return c.applySnapshot(body.Snapshot, now, dating)
 		}
 	case *pb.ServerMessage_Delta:
@@ -216,11 +220,18 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 
 func (c *Call) applyWelcome(welcome *pb.Welcome) {
 	if err := c.client.confirmUserID(welcome.UserId); err != nil {
-		c.endCall(err)
+		// The Join was in the frame of the Hello, so the server has admitted the device under the token's user.
+		if c.leave == nil {
+			c.failure = err
+			c.abandon()
+		} else if c.failure == nil {
+			c.endCall(err) // The application's Leave cannot succeed under another user's token.
+		}
 		return
 	}
 	c.client.addresses.SetNodeURLs(welcome.NodeUrls)
-	c.wasWelcomed, c.tokenRefusedAt = true, 0
+	c.client.addresses.SetAnsweringNode(c.connection.serverURL, welcome.OwnNodeUrl)
+	c.wasWelcomed, c.tokenRefusedAt, c.tokenRefusalDuration = true, 0, 0
 	c.notifyWaiters()
 	if c.membership == nil && c.roomID != "" {
 		c.startMembership(welcome.UserId)
@@ -239,8 +250,9 @@ func (c *Call) applyError(refusal *ServerError, now clock.Time) error {
 	case pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, pb.ErrorCode_ERROR_CODE_TOKEN_EXPIRED:
 		// A running call redials until its lease has expired, because the TokenSource may return a valid token by
 		// then.
-		c.tokenRefusedAt = cmp.Or(c.tokenRefusedAt, now)
-		if !c.hasJoined() || now.Sub(c.tokenRefusedAt) >= limits.LeaseDelay {
+		c.tokenRefusalDuration += min(now.Sub(cmp.Or(c.tokenRefusedAt, now)), maxTokenRefusalGap)
+		c.tokenRefusedAt = now
+		if !c.hasJoined() || c.tokenRefusalDuration >= limits.LeaseDelay {
 			c.endCall(refusal)
 		}
 		return refusal

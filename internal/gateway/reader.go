@@ -241,9 +241,9 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	r.handleWritable = session.HandleWritable
 	r.outputMutex.Unlock()
 
-	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName}
+	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName, HasCrossOriginHealthCheck: true}
 	if options.Nodes != nil {
-		welcome.NodeUrls = options.Nodes.ListURLs()
+		welcome.NodeUrls, welcome.OwnNodeUrl = options.Nodes.ListURLs(), options.Config.Nodes.DeviceURL
 	}
 	var delay time.Duration
 	if len(pipelined) > 0 {

@@ -41,7 +41,10 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeAdmin, admin)))
 	router.Handle(rollcallv1connect.AdminServiceWatchRostersProcedure, crossOrigin.Handler(g.requireScope(auth.ScopeRoster, admin)))
 
-	router.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	router.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Access-Control-Allow-Origin", "*") // See Welcome.has_cross_origin_health_check.
+		fmt.Fprintln(writer, "ok")
+	})
 	router.HandleFunc("GET /readyz", g.serveReadiness)
 	if g.options.Gatherer != nil {
 		router.Handle("GET /metrics", g.requireScope(auth.ScopeMetrics, promhttp.HandlerFor(g.options.Gatherer, promhttp.HandlerOpts{})))

@@ -38,6 +38,8 @@ type AddressBook struct {
 	// urls starts with the configuredCount URLs of NewAddressBook. The server's own list follows.
 	urls            []string
 	configuredCount int
+	// nodeURLs maps a URL to the server's own URL for the node that last answered at it.
+	nodeURLs map[string]string
 	// ranks orders URLs and IP addresses, ascending. lastRank is the greatest absolute value.
 	ranks    map[string]int
 	lastRank int
@@ -58,7 +60,7 @@ func parseServerURL(serverURL string) (string, error) {
 
 // NewAddressBook fails for a URL that is invalid, or would send the token in plain text.
 func NewAddressBook(firstURL string, fallbackURLs []string) (*AddressBook, error) {
-	book := &AddressBook{lookUp: net.DefaultResolver.LookupHost, dial: tcp.Dial}
+	book := &AddressBook{lookUp: net.DefaultResolver.LookupHost, dial: tcp.Dial, nodeURLs: map[string]string{}}
 	for _, text := range append([]string{firstURL}, shuffle(fallbackURLs)...) {
 		serverURL, err := parseServerURL(text)
 		if err != nil {
@@ -91,16 +93,46 @@ func (b *AddressBook) SetNodeURLs(nodeURLs []string) {
 	}
 }
 
-// ListURLs returns the URLs in the order in which to dial them.
-func (b *AddressBook) ListURLs() []string {
+// SetAnsweringNode records that the node with the URL nodeURL, which may be empty, has answered at serverURL.
+func (b *AddressBook) SetAnsweringNode(serverURL, nodeURL string) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.sortByRank(b.urls)
+	if slices.Contains(b.urls[:b.configuredCount], serverURL) {
+		b.nodeURLs[serverURL], _ = parseServerURL(nodeURL) // An invalid URL counts as empty.
+	}
+}
+
+// ListAliases returns the other URLs that are known to reach the same node as serverURL.
+func (b *AddressBook) ListAliases(serverURL string) []string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(b.urls), func(other string) bool {
+		return other == serverURL || cmp.Or(b.nodeURLs[other], other) != cmp.Or(b.nodeURLs[serverURL], serverURL)
+	})
+}
+
+// History has the URLs and IP addresses that one call has tried or lost, oldest first. They follow all others,
+// whatever the other calls have done to the AddressBook meanwhile.
+type History []string
+
+// Append returns a copy of h that ends with addresses.
+func (h History) Append(addresses ...string) History {
+	earlier := slices.DeleteFunc(slices.Clone(h), func(address string) bool { return slices.Contains(addresses, address) })
+	return append(earlier[max(len(earlier)-maxRankCount, 0):], addresses...)
+}
+
+// ListURLs returns the URLs in the order in which to dial them. history is a History.
+func (b *AddressBook) ListURLs(history ...string) []string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.sortByRank(b.urls, history)
 }
 
 // sortByRank needs b.mutex.
-func (b *AddressBook) sortByRank(addresses []string) []string {
-	return slices.SortedStableFunc(slices.Values(addresses), func(x, y string) int { return cmp.Compare(b.ranks[x], b.ranks[y]) })
+func (b *AddressBook) sortByRank(addresses []string, history History) []string {
+	return slices.SortedStableFunc(slices.Values(addresses), func(x, y string) int {
+		return cmp.Or(cmp.Compare(slices.Index(history, x), slices.Index(history, y)), cmp.Compare(b.ranks[x], b.ranks[y]))
+	})
 }
 
 // Prefer moves URLs or IP addresses to the front.
@@ -132,8 +164,8 @@ type Attempt struct {
 
 // DialHost connects to the IP addresses of hostPort in their order, attemptDelay apart or as soon as one fails, and
 // returns the first connection. The standard dialer would always begin with the same address, and wait for it.
-func (b *AddressBook) DialHost(ctx context.Context, hostPort string) (result Attempt) {
-	addresses, err := b.resolveHost(ctx, hostPort)
+func (b *AddressBook) DialHost(ctx context.Context, hostPort string, history ...string) (result Attempt) {
+	addresses, err := b.resolveHost(ctx, hostPort, history)
 	if err != nil {
 		return Attempt{Err: err}
 	}
@@ -178,7 +210,7 @@ func hasAlternative(addresses []string, address string) bool {
 }
 
 // resolveHost returns the IP addresses of hostPort with its port, in their order.
-func (b *AddressBook) resolveHost(ctx context.Context, hostPort string) ([]string, error) {
+func (b *AddressBook) resolveHost(ctx context.Context, hostPort string, history History) ([]string, error) {
 	host, port, err := net.SplitHostPort(hostPort)
 	if err != nil {
 		return nil, err
@@ -189,5 +221,5 @@ func (b *AddressBook) resolveHost(ctx context.Context, hostPort string) ([]strin
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.sortByRank(addresses), err
+	return b.sortByRank(addresses, history), err
 }

@@ -1203,9 +1203,13 @@ type Welcome struct {
 	UserId     string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
 	ServerName string                 `protobuf:"bytes,2,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
 	// The URLs of the server's nodes, in the form of the SDKs' server URL. After a loss, a device dials another one first.
-	NodeUrls      []string `protobuf:"bytes,3,rep,name=node_urls,json=nodeUrls,proto3" json:"node_urls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeUrls []string `protobuf:"bytes,3,rep,name=node_urls,json=nodeUrls,proto3" json:"node_urls,omitempty"`
+	// The element of `node_urls` that names the answering node, if it has one. A device that loses the connection avoids it too.
+	OwnNodeUrl string `protobuf:"bytes,4,opt,name=own_node_url,json=ownNodeUrl,proto3" json:"own_node_url,omitempty"`
+	// `/healthz` allows every origin, so a browser can tell the server's answer from a proxy's error page.
+	HasCrossOriginHealthCheck bool `protobuf:"varint,5,opt,name=has_cross_origin_health_check,json=hasCrossOriginHealthCheck,proto3" json:"has_cross_origin_health_check,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -1257,6 +1261,20 @@ func (x *Welcome) GetNodeUrls() []string {
 		return x.NodeUrls
 	}
 	return nil
+}
+
+func (x *Welcome) GetOwnNodeUrl() string {
+	if x != nil {
+		return x.OwnNodeUrl
+	}
+	return ""
+}
+
+func (x *Welcome) GetHasCrossOriginHealthCheck() bool {
+	if x != nil {
+		return x.HasCrossOriginHealthCheck
+	}
+	return false
 }
 
 // ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
@@ -2188,12 +2206,15 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\vresume_mark\x18\n" +
 	" \x01(\v2\x17.rollcall.v1.ResumeMarkH\x00R\n" +
 	"resumeMarkB\x06\n" +
-	"\x04body\"`\n" +
+	"\x04body\"\xc4\x01\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
 	"serverName\x12\x1b\n" +
-	"\tnode_urls\x18\x03 \x03(\tR\bnodeUrls\"C\n" +
+	"\tnode_urls\x18\x03 \x03(\tR\bnodeUrls\x12 \n" +
+	"\fown_node_url\x18\x04 \x01(\tR\n" +
+	"ownNodeUrl\x12@\n" +
+	"\x1dhas_cross_origin_health_check\x18\x05 \x01(\bR\x19hasCrossOriginHealthCheck\"C\n" +
 	"\n" +
 	"ResumeMark\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12!\n" +

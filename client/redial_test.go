@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// recordHungDials makes each dial of call get a TCP connection that never answers, and returns their addresses.
+func recordHungDials(call *Call) <-chan string {
+	addresses := make(chan string, 16)
+	call.client.options.Dial = func(_ context.Context, _, address string) (net.Conn, error) {
+		addresses <- address
+		dialled, _ := net.Pipe()
+		return dialled, nil
+	}
+	return addresses
+}
+
+// loseConnection ends a connection to https://a.test that has delivered welcome.
+func loseConnection(call *Call, welcome *pb.Welcome) {
+	lost := call.connection
+	lost.serverURL, welcome.UserId = "https://a.test", "@own:a.test"
+	call.connector.activateConnection(lost)
+	_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: welcome}})
+	call.connector.forgetConnection(lost, net.ErrClosed)
+}
+
+func TestRedialAvoidsTheLostNodeUnderItsOwnURL(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := newOfflineCall(t)
+		defer call.Close()
+		addresses := recordHungDials(call)
+		call.client.addresses.Prefer("https://node1.test")
+		loseConnection(call, &pb.Welcome{NodeUrls: []string{"https://node1.test/", "https://node2.test"}, OwnNodeUrl: "https://node1.test/"})
+		actual := []string{<-addresses, <-addresses, <-addresses, <-addresses}
+		if expected := []string{"node2.test:443", "node1.test:443", "node2.test:443", "a.test:443"}; !slices.Equal(actual, expected) {
+			t.Errorf("the dials went to %q, expected %q", actual, expected)
+		}
+	})
+}
+
+func TestRedialSkipsAHungNodeThatAnotherCallHasMovedToTheFront(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := newOfflineCall(t)
+		defer call.Close()
+		addresses := recordHungDials(call)
+		loseConnection(call, &pb.Welcome{NodeUrls: []string{"https://node2.test", "https://node3.test"}})
+		hungAddress := <-addresses
+		synctest.Wait()
+		for _, serverURL := range call.client.addresses.ListURLs()[:2] {
+			call.client.addresses.Avoid(serverURL) // Two other calls dial.
+		}
+		if address := <-addresses; address == hungAddress || address == "a.test:443" {
+			t.Errorf("the dial after the one to %s went to %s, expected the third node", hungAddress, address)
+		}
+	})
+}
+
+func TestOutageBetweenTwoTokenRefusalsEndsNoCall(t *testing.T) {
+	call := newOfflineCall(t)
+	defer call.Close()
+	refusal, now := &ServerError{Code: pb.ErrorCode_ERROR_CODE_TOKEN_EXPIRED}, call.readClock()
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	_ = call.applyError(refusal, now)
+	now = now.Add(time.Minute)
+	for elapsed := time.Duration(0); elapsed <= limits.LeaseDelay; elapsed += time.Second {
+		_ = call.applyError(refusal, now.Add(elapsed))
+		if elapsed <= limits.LeaseDelay/2 && call.endErr != nil {
+			t.Fatalf("the call ended %v after the outage", elapsed)
+		}
+	}
+	if call.endErr == nil {
+		t.Errorf("the call still runs after %v of refusals", limits.LeaseDelay)
+	}
+}
