@@ -123,10 +123,8 @@ function formatPinKey(userId: string, deviceId: string): string {
   return JSON.stringify([userId, deviceId]);
 }
 
-async function probeServer(url: string, signal: AbortSignal): Promise<void> {
-  const response = await fetch(url, { method: "HEAD", mode: "no-cors", cache: "no-store", signal }).catch(
-    () => undefined,
-  );
-  // A response from another origin is opaque, and has status 0.
+async function probeServer(url: string, signal: AbortSignal, mode: RequestMode): Promise<void> {
+  const response = await fetch(url, { method: "HEAD", mode, cache: "no-store", signal }).catch(() => undefined);
+  // In mode "no-cors", a response from another origin is opaque, and has status 0.
   if (!response || response.status >= 500) throw new Error(`${new URL(url).origin} is unreachable`);
 }

@@ -1,3 +1,4 @@
+import { millisecond } from "./clock.js";
 import { convertToError, ServerError } from "./errors.js";
 import { Deferred } from "./events.js";
 import type { ServerFrame } from "./generated/rollcall/v1/device_pb.js";
@@ -62,6 +63,7 @@ export class Lobby {
         } else if (body.case === "error") {
           const refusal = new ServerError(body.value);
           if (!refusal.isRetryable) throw refusal;
+          this.#transport?.delayRedial(refusal.retryAfterMs * millisecond);
         }
       }
     } catch (error) {

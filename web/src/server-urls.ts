@@ -1,9 +1,13 @@
+import type { Welcome } from "./generated/rollcall/v1/device_pb.js";
+
 const maxNodeCount = 32;
 
 /** The URLs of one server, in the order in which to try them. */
 export class ServerUrls {
   readonly #configured: readonly string[];
   #urls: string[];
+  /** For each URL, what the node that last answered there has stated. */
+  readonly #nodes = new Map<string, { nodeUrl: string | undefined; hasCrossOriginHealthCheck: boolean }>();
 
   constructor(serverUrl: string, fallbackUrls: readonly string[] = []) {
     this.#configured = [parseServerUrl(serverUrl), ...shuffle(fallbackUrls).map(parseServerUrl)];
@@ -14,8 +18,23 @@ export class ServerUrls {
     return this.#urls.length;
   }
 
-  getFirst(): string {
-    return this.#urls[0] ?? "";
+  /** `history` has the URLs that one call has tried, oldest first. They follow all others, whatever other calls do. */
+  getFirst(history: readonly string[] = []): string {
+    return [...this.#urls].sort((left, right) => history.indexOf(left) - history.indexOf(right))[0] ?? "";
+  }
+
+  recordWelcome(url: string, { ownNodeUrl, hasCrossOriginHealthCheck }: Welcome): void {
+    this.#nodes.set(url, { nodeUrl: normalizeUrl(ownNodeUrl), hasCrossOriginHealthCheck });
+  }
+
+  hasCrossOriginHealthCheck(url: string): boolean {
+    return this.#nodes.get(url)?.hasCrossOriginHealthCheck ?? false;
+  }
+
+  /** Returns the other URLs that are known to reach the same node as `url`. */
+  listAliases(url: string): string[] {
+    const getNodeUrl = (listed: string) => this.#nodes.get(listed)?.nodeUrl ?? listed;
+    return this.#urls.filter((other) => other !== url && getNodeUrl(other) === getNodeUrl(url));
   }
 
   /** Moves a URL that has answered to the front. */

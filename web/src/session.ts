@@ -19,6 +19,8 @@ const minRetryDelay = 200 * millisecond;
 const maxResumeDelay = 750 * millisecond;
 /** Bounds the retries of a hang-up and of a refused token: by then the lease has ended the membership anyway. */
 const leaseDelay = 20 * second;
+/** A longer gap between two refusals of a token is an outage or a suspend, during which the server has refused nothing. */
+const maxTokenRefusalGap = 5 * second;
 /** A WebSocket has no flow control. Past these backlogs the device reconnects, and gets their net effect instead. */
 const maxQueuedFrameCount = 8_192;
 const maxQueuedKeyCount = 200_000;
@@ -83,8 +85,8 @@ export class Session implements TransportListener {
   /** `#startedAt` in active time, which no step of the wall clock advances. */
   readonly #startedAtActiveTime: number;
   readonly #decidedAtUs = BigInt(Math.floor(Date.now() * millisecond));
-  /** The server's first refusal of a token since it last accepted one. */
-  #tokenRefusedAt: number | undefined;
+  /** The server's last refusal of a token since it last accepted one, and how long it has been refusing them. */
+  #tokenRefusal: { readonly refusedAt: number; readonly duration: number } | undefined;
   /** Resolves once every key record received so far is installed. */
   #keysInstalled: Promise<unknown> = Promise.resolve();
   readonly #leftIds = new Set<MembershipId>();
@@ -208,8 +210,14 @@ export class Session implements TransportListener {
   }
 
   async #handleWelcome(connection: Connection, welcome: Welcome): Promise<void> {
-    applyWelcome(this.device, welcome);
-    this.#tokenRefusedAt = undefined;
+    try {
+      applyWelcome(this.device, welcome);
+    } catch (error) {
+      // The Join was in the frame of the Hello, so the server has admitted the device under the token's user.
+      if (this.membership) void connection.sendRequest(this.#createLeave(this.membership));
+      throw error;
+    }
+    this.#tokenRefusal = undefined;
     if (!this.membership) await this.#startConnection(connection);
   }
 
@@ -256,8 +264,9 @@ export class Session implements TransportListener {
   #recordTokenRefusal({ code }: ServerError): boolean {
     if (code !== ErrorCode.UNAUTHENTICATED && code !== ErrorCode.TOKEN_EXPIRED) return false;
     const now = this.device.clock.getTime();
-    this.#tokenRefusedAt ??= now;
-    return typeof this.device.token === "string" || now >= this.#tokenRefusedAt + leaseDelay;
+    const { refusedAt, duration } = this.#tokenRefusal ?? { refusedAt: now, duration: 0 };
+    this.#tokenRefusal = { refusedAt: now, duration: duration + Math.min(now - refusedAt, maxTokenRefusalGap) };
+    return typeof this.device.token === "string" || this.#tokenRefusal.duration >= leaseDelay;
   }
 
   #showRefusal(error: ServerError): void {
@@ -366,9 +375,13 @@ export class Session implements TransportListener {
     });
   }
 
-  #sendLeave(connection: Connection, { credentials }: Membership): void {
+  #createLeave({ credentials }: Membership): MessageBody {
+    return { case: "leave", value: { roomId: this.roomId, publicKey: credentials.publicKey } };
+  }
+
+  #sendLeave(connection: Connection, membership: Membership): void {
     this.#sendRequest(connection, {
-      createBody: () => ({ case: "leave", value: { roomId: this.roomId, publicKey: credentials.publicKey } }),
+      createBody: () => this.#createLeave(membership),
       isNeeded: () => this.stage === "leaving",
       onReceipt: (receipt) => {
         this.#left.resolve(receipt);

@@ -11,11 +11,15 @@ const backoffDuration = 30 * second;
 const largeFrameSize = 4_096;
 const minBytesPerSecond = 2_000;
 const maxDoublingCount = 4;
+/** Bounds what a transfer time adds on a link that is not known to be slow. P8: a device leaves a hung node within 10 s. */
+const maxFailoverTimeout = 5 * second;
 
 /**
  * Decides how long a connection may be silent. A script sees no bytes until a whole frame has arrived, so on a slow
  * link a large frame looks like silence. The timeout therefore includes twice the transfer time of the last large
  * frame, and doubles for each connection in a row that was replaced before it had shown that it keeps up.
+ * One slow frame may have been a stall, so the transfer time counts in full only after a replacement, and for as long
+ * as large frames follow each other.
  */
 export class SilencePolicy {
   #pace = 0;
@@ -23,6 +27,8 @@ export class SilencePolicy {
   #replacementCount = 0;
   #backoff = 0;
   #replacedAt = -Infinity;
+  /** Until then, the link counts as slow. */
+  #slowUntil = -Infinity;
 
   getTimeout(now: number, needsRoster: boolean): number {
     const backoff = now < this.#replacedAt + backoffDuration ? this.#backoff : 0;
@@ -30,13 +36,15 @@ export class SilencePolicy {
       ? rosterTimeout * 2 ** Math.min(this.#replacementCount, maxDoublingCount)
       : Math.min(baseTimeout + 2 * this.#pace + backoff, maxTimeout) *
         2 ** Math.min(Math.max(this.#replacementCount - 1, 0), maxDoublingCount);
-    return timeout + 2 * this.#transferTime;
+    const limit = needsRoster || now < this.#slowUntil ? Infinity : Math.max(timeout, maxFailoverTimeout);
+    return Math.min(timeout + 2 * this.#transferTime, limit);
   }
 
   /** A new connection has replaced a silent one. */
   observeReplacement(now: number): void {
     this.#replacementCount++;
     this.#replacedAt = now;
+    this.#slowUntil = now + backoffDuration;
     this.#backoff = (maxTimeout - baseTimeout) * (1 - Math.random() / 2);
   }
 
@@ -44,6 +52,7 @@ export class SilencePolicy {
     const isLarge = frame.size >= largeFrameSize;
     this.#pace = frame.pace;
     if (isLarge) this.#transferTime = Math.min(now - frame.writtenAt, (frame.size / minBytesPerSecond) * second);
+    if (isLarge && frame.writtenAt < this.#slowUntil) this.#slowUntil = now + backoffDuration;
     if (isLarge || (frame.followsRoster && now >= this.#replacedAt + baseTimeout)) this.#replacementCount = 0;
   }
 }

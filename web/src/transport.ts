@@ -21,6 +21,8 @@ const firstDialTimeout = 15 * second;
 const overlapInterval = 0.9 * second;
 /** Without a lease to lose, a dial that hangs gets this long before one to another URL starts. */
 const failoverInterval = 3 * second;
+/** Replaces `failoverInterval` if there is one URL, which may be a load balancer. An overloaded server ends a dial after 7 s. */
+const firstDialInterval = 8.5 * second;
 /** A first dial that fails after more than this was queued by an overloaded server, or dropped. A script cannot tell which. */
 const maxUnqueuedDialDuration = 5.5 * second;
 const maxFirstDialBackoff = 60 * second;
@@ -35,9 +37,10 @@ export interface TransportOptions extends Pick<ServerOptions, "token"> {
   readonly socketConstructor: SocketConstructor;
   /**
    * Rejects unless the server answers HTTP. Browsers delay each WebSocket by up to 5 s after repeated
-   * failures, so a redial probes first and opens one only when it can succeed.
+   * failures, so a redial probes first and opens one only when it can succeed. Only `mode` "cors" shows the status of
+   * another origin's answer, and so a proxy's error page, but it needs a server that allows it.
    */
-  readonly probeServer: ((url: string, signal: AbortSignal) => Promise<void>) | undefined;
+  readonly probeServer: ((url: string, signal: AbortSignal, mode: "cors" | "no-cors") => Promise<void>) | undefined;
 }
 
 export interface TransportListener {
@@ -80,6 +83,8 @@ export class Transport implements ConnectionListener {
   /** The dials in progress. The first to open ends the others. */
   readonly #dials = new Set<Dial>();
   #dialCount = 0;
+  /** The URLs that were dialled or lost since the last frame, oldest first. */
+  #history: string[] = [];
   #earliestDialTime = 0;
   /** True from the first connection on, unless its Join is shed. */
   #mayHaveLease = false;
@@ -106,7 +111,7 @@ export class Transport implements ConnectionListener {
     const { clock } = options;
     this.#keepAliveTimer = new Timer(clock, () => this.sendKeepAlive());
     this.#silenceTimer = new Timer(clock, () => {
-      options.serverUrls.avoid(this.#activeUrl);
+      this.#avoidNode(this.#activeUrl);
       this.#handleFailure(new Error("the server does not answer keep-alives"));
     });
     this.#redialTimer = new Timer(clock, () => this.#startNextDial());
@@ -191,6 +196,10 @@ export class Transport implements ConnectionListener {
     };
     this.#silence.observeFrame(this.options.clock.getTime(), observed);
     this.options.serverUrls.prefer(this.#activeUrl);
+    this.#history = [];
+    for (const { body } of frame.messages) {
+      if (body.case === "welcome") this.options.serverUrls.recordWelcome(this.#activeUrl, body.value);
+    }
     this.#silenceTimer.stop();
     this.#cancelDials();
     this.#standby?.close();
@@ -214,7 +223,7 @@ export class Transport implements ConnectionListener {
       this.#standby = undefined;
     } else if (connection === this.active) {
       this.active = undefined;
-      this.options.serverUrls.avoid(this.#activeUrl);
+      this.#avoidNode(this.#activeUrl);
       this.#silenceTimer.stop();
       this.#handleFailure(error);
     }
@@ -246,10 +255,17 @@ export class Transport implements ConnectionListener {
     this.#earliestDialTime = this.options.clock.getTime() + ((1 + Math.random()) * maxRedialInterval) / 2;
     const { serverUrls } = this.options;
     if (this.#mayHaveLease) this.#redialTimer.start(overlapInterval);
-    else if (serverUrls.count > 1) this.#redialTimer.start(failoverInterval);
-    const nodeUrl = serverUrls.getFirst();
-    serverUrls.avoid(nodeUrl);
+    else this.#redialTimer.start(serverUrls.count > 1 ? failoverInterval : firstDialInterval);
+    const nodeUrl = serverUrls.getFirst(this.#history);
+    this.#avoidNode(nodeUrl);
     void this.#runDial(this.#dialCount++, nodeUrl, this.#addMark(nodeUrl));
+  }
+
+  /** Moves every known URL of a node to the back. `nodeUrl` is last, so that aliases take turns. */
+  #avoidNode(nodeUrl: string): void {
+    const urls = [...this.options.serverUrls.listAliases(nodeUrl), nodeUrl];
+    for (const url of urls) this.options.serverUrls.avoid(url);
+    this.#history = [...this.#history.filter((url) => !urls.includes(url)), ...urls];
   }
 
   #addMark(nodeUrl: string): string {
@@ -274,7 +290,8 @@ export class Transport implements ConnectionListener {
     try {
       if (probeServer && index % unprobedDialPeriod >= serverUrls.count) {
         dial.probe = "pending";
-        await probeServer(`${serverUrl}/healthz${this.#markQuery}`, dial.abortController.signal);
+        const mode = serverUrls.hasCrossOriginHealthCheck(nodeUrl) ? "cors" : "no-cors";
+        await probeServer(`${serverUrl}/healthz${this.#markQuery}`, dial.abortController.signal, mode);
         if (this.#dials.has(dial)) this.#handleProbeAnswer(dial);
         if (!this.#dials.has(dial)) return;
       }
@@ -292,10 +309,12 @@ export class Transport implements ConnectionListener {
   /**
    * Keeps one dial, because a browser connects one WebSocket at a time. An earlier WebSocket to the same name stays
    * if its own probe or the next one was answered. Otherwise the server has just returned, and it may have been dropped.
+   * One that has hung for `maxUnqueuedDialDuration` never stays, because a load balancer may have sent it to another node.
    */
   #handleProbeAnswer(answered: Dial): void {
-    const isReachable = ({ serverUrl, probe, index }: Dial) =>
+    const isReachable = ({ serverUrl, probe, index, startedAt }: Dial) =>
       serverUrl === answered.serverUrl &&
+      answered.startedAt - startedAt <= maxUnqueuedDialDuration &&
       (probe === "answered" || (probe === "skipped" && index === answered.index - this.options.serverUrls.count));
     const kept = [...this.#dials].find(isReachable) ?? answered;
     kept.probe = "answered";

@@ -263,13 +263,15 @@ test("dials have the server's resume mark, even before a snapshot and after a lo
   assert.deepEqual([sockets[0]?.url, sockets[1]?.url], [unmarkedUrl, markedUrl]);
 });
 
-test("the dials of a shed join have no resume mark, and do not overlap", async () => {
+test("the dials of a shed join have no resume mark, and are 8.5 s apart", async () => {
   const { clock, sockets, shedJoin } = await startShedJoin();
   await shedJoin();
-  await clock.advance(70 * second);
+  await clock.advance(68.4 * second);
+  assert.equal(sockets.length, 2);
+  await clock.advance(1.6 * second);
   assert.deepEqual(
     sockets.map(({ url }) => url),
-    [unmarkedUrl, unmarkedUrl],
+    [unmarkedUrl, unmarkedUrl, unmarkedUrl],
   );
 });
 
@@ -324,7 +326,7 @@ test("first dials that the server ends late back off from the second on, by up t
 });
 
 test("first dials that time out do not back off, so that a join completes soon after an outage", async (context) => {
-  assert.equal((await listFirstDialTimes(context, 60 * second)).length, 10);
+  assert.equal((await listFirstDialTimes(context, 60 * second)).length, 18);
 });
 
 test("first dials that fail quickly do not back off", async (context) => {

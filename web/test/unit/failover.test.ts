@@ -1,0 +1,91 @@
+// The SDK's choice of node and its timeouts, against a scripted server in virtual time.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { second } from "../../src/clock.js";
+import { ServerUrls } from "../../src/server-urls.js";
+import { SilencePolicy } from "../../src/silence.js";
+import { Transport, type TransportOptions } from "../../src/transport.js";
+import { createSocketClass, joinCall, options, VirtualClock } from "../support/scripted-server.js";
+
+async function startTransport(changes: Partial<TransportOptions>) {
+  const clock = new VirtualClock();
+  const { sockets, WebSocket: socketConstructor } = createSocketClass();
+  const serverUrls = new ServerUrls(options.serverUrl);
+  const ignore = () => undefined;
+  new Transport(
+    { ...options, serverUrls, clock, socketConstructor, probeServer: undefined, ...changes },
+    { needsRoster: true, handleConnection: ignore, handleFrame: ignore, handleStatus: ignore, handleSignOut: ignore },
+  );
+  await clock.advance(0);
+  return { clock, sockets };
+}
+
+for (const [runtime, probeServer] of [
+  ["Node", undefined],
+  ["a browser", () => Promise.resolve()],
+] as const) {
+  test(`in ${runtime}, a first dial to the only URL runs alone for 8.5 s`, async () => {
+    const { clock, sockets } = await startTransport({ probeServer });
+    await clock.advance(8.4 * second);
+    assert.equal(sockets.length, 1);
+    await clock.advance(0.2 * second);
+    // A browser connects one WebSocket to a host at a time.
+    assert.deepEqual(
+      sockets.map(({ isClosed }) => isClosed),
+      [probeServer !== undefined, false],
+    );
+  });
+}
+
+test("a probe can see a proxy's error page if the server allows it", async () => {
+  for (const hasCrossOriginHealthCheck of [true, false]) {
+    const modes = new Set<string>();
+    const probeServer = (_url: string, _signal: AbortSignal, mode: string) => {
+      modes.add(mode);
+      return Promise.reject(new Error("unreachable"));
+    };
+    const { clock, sockets } = await startTransport({ probeServer });
+    sockets[0]?.dispatchEvent(new Event("open"));
+    sockets[0]?.deliver({ case: "welcome", value: { hasCrossOriginHealthCheck } });
+    sockets[0]?.dispatchEvent(new Event("close"));
+    await clock.advance(5 * second);
+    assert.deepEqual([...modes], [hasCrossOriginHealthCheck ? "cors" : "no-cors"]);
+  }
+});
+
+test("a redial avoids the lost node under its own URL", async (context) => {
+  context.mock.method(Math, "random", () => 0.5);
+  const { clock, sockets, socket } = await joinCall();
+  const nodeUrls = ["https://node1.example", "https://node2.example"];
+  socket.deliver({ case: "welcome", value: { userId: options.userId, nodeUrls, ownNodeUrl: "https://node1.example" } });
+  await clock.advance(second);
+  socket.dispatchEvent(new Event("close"));
+  await clock.advance(0.25 * second);
+  assert.equal(sockets[1]?.url, "wss://node2.example/v1/device");
+});
+
+test("a redial skips a hung node that other calls have moved to the front", async () => {
+  const serverUrls = new ServerUrls(options.serverUrl, ["https://b.example"]);
+  const { clock, sockets } = await startTransport({ serverUrls });
+  serverUrls.avoid("https://b.example");
+  await clock.advance(3 * second);
+  assert.deepEqual(
+    sockets.map(({ url }) => new URL(url).host),
+    ["a.example", "b.example"],
+  );
+});
+
+test("one slow frame delays no failover, and a link that stays slow gets the time for its frames", () => {
+  const policy = new SilencePolicy();
+  const observeSlowFrame = (now: number) =>
+    policy.observeFrame(now, { size: 20_000, writtenAt: now - 9 * second, pace: 0, followsRoster: true });
+  observeSlowFrame(10 * second);
+  assert.equal(policy.getTimeout(11 * second, false), 5 * second);
+  policy.observeReplacement(20 * second);
+  for (const now of [30 * second, 55 * second, 80 * second]) {
+    observeSlowFrame(now);
+    assert.ok(policy.getTimeout(now + second, false) > 18 * second);
+  }
+  assert.equal(policy.getTimeout(111 * second, false), 5 * second);
+});
