@@ -274,6 +274,30 @@ func (h *history) hasConcurrentValue(index int, value int64) bool {
 	return false
 }
 
+// expectRevocations requires that the state has no event that a concurrent ban, kick, lock or level of the state forbids.
+// It returns the number of such events.
+func (h *history) expectRevocations(seed uint64) (forbiddenCount int) {
+	h.t.Helper()
+	for winnerIndex, winner := range h.steps {
+		if !h.sets.contains(h.current, nodeIndex(winnerIndex)) || !slices.Contains([]operation{opBan, opKick, opLock, opLevel}, winner.operation) {
+			continue
+		}
+		key, value := winner.getEffect()
+		for index, step := range h.steps {
+			values := step.values
+			values[key] = value
+			ownKey, _ := step.getEffect()
+			if ownKey == key || ownKey < 0 || step.operation == opLeave || h.isAncestor(index, winnerIndex) || h.isAncestor(winnerIndex, index) || step.isPermitted(values) {
+				continue
+			}
+			if forbiddenCount++; h.sets.contains(h.current, nodeIndex(index)) {
+				h.t.Fatalf("seed %d: the state has event %d (%s), which event %d (%s) forbids", seed, index, step.operation, winnerIndex, winner.operation)
+			}
+		}
+	}
+	return forbiddenCount
+}
+
 const historySeedCount = 1000
 
 func generateHistory(t failer, roomVersion uint32, seed uint64) *history {
@@ -283,18 +307,18 @@ func generateHistory(t failer, roomVersion uint32, seed uint64) *history {
 }
 
 func TestUncontestedEventsHold(t *testing.T) {
-	totalCount := 0
+	totalCount, forbiddenCount := 0, 0
 	for seed := range uint64(historySeedCount) {
 		h := generateHistory(t, event.LatestRoomVersion, seed)
 		checkedCount, err := h.findViolation(1)
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		totalCount += checkedCount - h.base
+		totalCount, forbiddenCount = totalCount+checkedCount-h.base, forbiddenCount+h.expectRevocations(seed)
 		h.expectOrderIndependence(seed)
 	}
-	if totalCount < 4*historySeedCount {
-		t.Errorf("%d generated events were uncontested, expected at least %d", totalCount, 4*historySeedCount)
+	if totalCount < 4*historySeedCount || forbiddenCount < historySeedCount {
+		t.Errorf("%d generated events were uncontested and %d forbidden, expected at least %d and %d", totalCount, forbiddenCount, 4*historySeedCount, historySeedCount)
 	}
 }
 
