@@ -155,13 +155,16 @@ func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.
 	userID, expiry := j.session.userID, m.findExpiry(j)
 	relation, eventID := r.state.GetMember(userID)
 	// While the state is incomplete, a rejoin waits for it, and is checked again.
-	switch isStateComplete := r.state.CheckIdle() == nil; {
+	switch isStateComplete := r.state.CheckIdle() == nil && !r.state.IsCatchingUp(); {
 	case !bytes.Equal(expiry.GetMembershipId(), id[:]):
 		reason = r.state.GetModeration(userID, id)
 	case isStateComplete && len(expiry.RoomJoinEventId) > 0 && relation != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED && !bytes.Equal(expiry.RoomJoinEventId, eventID[:]):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	default:
 		reason = r.findRemovalSince(userID, expiry, isStateComplete)
+	}
+	if m.mayAttachLostJoin(r) {
+		reason = omitRoomRemoval(reason)
 	}
 	if time.Duration(j.message.UnconfirmedMs)*time.Millisecond >= limits.MinRetentionPeriod && !r.hasLeave(id) {
 		// Retention may have deleted the Expiry with the stay. Without it nothing proves that no later decision

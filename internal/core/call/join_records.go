@@ -138,5 +138,5 @@ func (r *Room) findRemovalSince(userID string, expiry *pb.Expiry, isStateComplet
 
 // isStateComplete reports whether the resolved state has every event that this server had when it wrote an Expiry.
 func (m *Machine) isStateComplete(r *Room) bool {
-	return r.state.CheckIdle() == nil && !r.state.IsCatchingUp() && !m.mayAttachLostJoin(r)
+	return r.state.CheckIdle() == nil && !m.mayAttachLostJoin(r)
 }

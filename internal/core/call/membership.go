@@ -142,10 +142,19 @@ func (m *Machine) EndExcludedMemberships(r *Room) {
 	}
 }
 
-// mayAttachLostJoin reports whether the room's graph may still be missing the room join of a user whose entry has
-// been recovered. The roster hides such an entry, but it must not get a leave (P6).
+// mayAttachLostJoin reports whether the room's graph may still be missing the last room join of a user whose entry
+// has been recovered, and so may apply an earlier kick or ban. The roster hides such an entry, but it must not get a leave (P6).
 func (m *Machine) mayAttachLostJoin(r *Room) bool {
-	return m.recovery.HasLostEvents() && r.state.IsResolving()
+	return r.state.IsCatchingUp() || (m.recovery.HasLostEvents() && r.state.IsResolving())
+}
+
+// omitRoomRemoval returns reason, unless it is REMOVED_FROM_ROOM. Only a removal from the call names a membership, and so
+// holds whatever events follow it.
+func omitRoomRemoval(reason pb.LeaveReason) pb.LeaveReason {
+	if reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
+		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+	}
+	return reason
 }
 
 // getOwnExclusion returns why a local membership must end, or UNSPECIFIED.
@@ -155,11 +164,11 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 	}
 	reason := member.room.state.GetExclusion(member.entry)
 	if !member.isNew && m.mayAttachLostJoin(member.room) {
-		reason = member.room.state.GetModeration(member.entry.UserID, member.entry.ID)
+		reason = omitRoomRemoval(member.room.state.GetModeration(member.entry.UserID, member.entry.ID))
 	}
 	reason = cmp.Or(reason, member.getLateRemoval())
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.predecessor != nil {
-		reason = member.room.findRemovalSince(member.entry.UserID, member.predecessor, m.isStateComplete(member.room))
+		reason = omitRoomRemoval(member.room.findRemovalSince(member.entry.UserID, member.predecessor, m.isStateComplete(member.room)))
 	}
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && m.hasDeparted(member) {
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
