@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 func TestGracePeriodGoesOnOnlyWhileDevicesResume(t *testing.T) {
@@ -109,9 +111,9 @@ func TestDeviceWithALatePathAndALongRoundTripKeepsItsMembership(t *testing.T) {
 }
 
 // P3: the API must list a live member 10 s after a start, also in a room without another server. After a detected disk
-// loss, that member's leave may be among the lost events.
+// loss, that member's leave may be among the lost events. While it cannot list the member, it refuses.
 func TestProlongedGracePeriodListsTheMembersThatHaveYetToResume(t *testing.T) {
-	for isLeaveLost, expectedCount := range map[bool]int{false: 1, true: 0} {
+	for _, isLeaveLost := range []bool{false, true} {
 		runFederation(t, abc[:2], func(f *testFederation) {
 			const deviceCount, stormDuration = 400, 4 * time.Second
 			a := f.servers["a"]
@@ -137,14 +139,23 @@ func TestProlongedGracePeriodListsTheMembersThatHaveYetToResume(t *testing.T) {
 					f.t.Errorf("isLeaveLost %t: the roster has %d members and the error %v, expected %d", isLeaveLost, len(roster.GetEntries()), err, expected)
 				}
 			}
+			expectRefusal := func() {
+				if roster, err := a.engine.GetRoster(f.t.Context(), localRoomID, last.userID); err == nil || apierror.Encode(err).Code != pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+					f.t.Errorf("isLeaveLost %t: the roster has %d members and the error %v, expected UNAVAILABLE", isLeaveLost, len(roster.GetEntries()), err)
+				}
+			}
 			time.Sleep(limits.ResumeGrace)
-			expectMemberCount(0)
+			expectRefusal()
 			for _, device := range devices {
 				time.Sleep(stormDuration / deviceCount)
 				device.connect(true)
 			}
 			time.Sleep(time.Second)
-			expectMemberCount(expectedCount)
+			if isLeaveLost {
+				expectRefusal()
+			} else {
+				expectMemberCount(1)
+			}
 			time.Sleep(limits.MaxResumeGap)
 			expectMemberCount(0)
 		})
