@@ -21,11 +21,16 @@ var (
 
 // listAddresses returns the addresses at which this server dials the unrevoked server name.
 func (n *Network) listAddresses(name string) ([]string, error) {
-	server, err := n.options.Directory.Get().GetActiveServer(name)
+	return ListAddresses(n.options.Directory.Get(), n.options.AddressOverrides, name)
+}
+
+// ListAddresses returns the addresses of the unrevoked server name, in the order in which a new Network dials them.
+func ListAddresses(current *directory.Directory, overrides map[string]string, name string) ([]string, error) {
+	server, err := current.GetActiveServer(name)
 	if err != nil {
 		return nil, err
 	}
-	if addresses, ok := n.options.AddressOverrides[name]; ok {
+	if addresses, ok := overrides[name]; ok {
 		return strings.Split(addresses, " "), nil
 	}
 	return server.ListAddresses(), nil
@@ -44,6 +49,15 @@ func (n *Network) dialSocket(ctx context.Context, name string) (net.Conn, error)
 	p.socketCount++
 	n.mutex.Unlock()
 	return n.options.Dial(ctx, "tcp", address)
+}
+
+func (n *Network) takeOrDialSocket(ctx context.Context, name string) (net.Conn, error) {
+	if n.options.TakeSocket != nil {
+		if socket := n.options.TakeSocket(ctx, name); socket != nil {
+			return socket, nil
+		}
+	}
+	return n.dialSocket(ctx, name)
 }
 
 // explainFailure replaces the error of an operation that failed because ctx closed its socket.

@@ -36,6 +36,8 @@ type Options struct {
 	GetSigningKeys func() []ed25519.PrivateKey
 	Directory      *directory.Holder
 	Handler        Handler
+	// TakeSocket, if set, returns a socket to the server name that was dialled in advance for a link, or nil.
+	TakeSocket func(ctx context.Context, name string) net.Conn
 	// ConfirmLeadership is set on a server of several nodes, and must succeed in each handshake. A deposed leader's would replace its successor's link.
 	ConfirmLeadership func() error
 	// HasOlderNodes reports whether another node of this server may lack event.LatestRoomVersion. If it is nil, none does,

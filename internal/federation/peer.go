@@ -235,7 +235,7 @@ func (n *Network) dialLink(ctx context.Context, name, relayName string, endPendi
 	if relayName != "" {
 		firstHop = relayName
 	}
-	socket, err := n.dialSocket(ctx, firstHop)
+	socket, err := n.takeOrDialSocket(ctx, firstHop)
 	if err != nil {
 		return err
 	}

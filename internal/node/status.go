@@ -31,6 +31,8 @@ type Status struct {
 	IsCutOff bool
 	// IsLeaderUnready is set while another node leads, and is not ready.
 	IsLeaderUnready bool
+	// IsLeaderSilent is set while the last leader that this node has followed misses its heartbeats, so an election may follow.
+	IsLeaderSilent bool
 	// HasHealthyLeader is set while another node leads, and reports no problem.
 	HasHealthyLeader bool
 	// UnreadyReason is empty if the node votes, has caught up and has no problem under a healthy leader, and its leader is ready.
@@ -101,6 +103,7 @@ func (n *Node) replaceLeader(address string, term uint64, leadership *Leadership
 func (n *Node) publishStatus() {
 	defer n.publishLeader()
 	status := &Status{IsLeader: n.getLeadership() != nil, Term: n.log.state.Term, Nodes: n.listNodes(), IsCutOff: n.isCutOff(), groupID: n.log.state.GroupId}
+	status.IsLeaderSilent = !status.IsLeader && n.guard.hasHeardLeader && n.now.Sub(n.guard.lastLeaderContactAt) >= 3*heartbeatTickCount*tickInterval
 	leader, own := n.findLeaderPeer(), n.findMember(n.options.Address)
 	if leader != nil {
 		status.Nodes, status.IsLeaderUnready = leader.report.Nodes, leader.report.UnreadyReason != ""

@@ -56,6 +56,8 @@ type nodeState struct {
 	forwarding atomic.Pointer[forwardingRoute]
 	// stalls has the reads of the store and the probes of the core.
 	stalls stallMonitor
+	// predialed maps the name of a peer to a *predialedSocket.
+	predialed sync.Map
 	// keyProblem is empty while the key file has the current signing key.
 	keyProblem atomic.Pointer[string]
 	// readyMembers are the members when this node was last ready. Only executeNode and its watchNode use it.
@@ -130,6 +132,7 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 	group.Go(func() error { return s.serveTerms(ctx, local, opened) })
 	group.Go(func() error { s.returnOrphanedRecords(ctx, opened); return nil })
 	group.Go(func() error { s.serveOrphanedRuns(ctx); return nil })
+	group.Go(func() error { s.predialPeers(ctx, func() bool { return local.GetStatus().IsLeaderSilent }); return nil })
 	group.Go(func() error { s.probeCore(ctx); return nil })
 	group.Go(func() error { s.watchSigningKey(ctx); return nil })
 	return group.Wait()

@@ -201,6 +201,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Directory:         s.Directory,
 		Clock:             s.Clock,
 		Dial:              s.Dial,
+		TakeSocket:        s.takeSocket,
 		AddressOverrides:  s.Config.Federation.AddressOverrides,
 		Handler:           r,
 		InstanceID:        instanceID,
