@@ -6,11 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"strings"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
-	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/media"
 	"github.com/rollcall/rollcall/internal/platform/terminal"
 )
@@ -49,7 +50,7 @@ func (p *terminalParticipant) run(parent context.Context) error {
 	// Ending the context of a WebSocket read would discard frames that are still being sent, so
 	// the frame reader ends when the caller closes the connection.
 	go func() { stop(p.receiveFrames(context.WithoutCancel(ctx), emit)) }()
-	go p.reportRosterChanges(ctx, emit)
+	go reportRosterChanges(p.call.WatchRoster(ctx), p.call.GetRoster, emit)
 	if p.isSender {
 		go func() { stop(p.sendLines(ctx, emit)) }()
 	}
@@ -105,15 +106,41 @@ func (p *terminalParticipant) reportStates(ctx context.Context, emit emitFunc) e
 	return cmp.Or(ctx.Err(), p.call.GetState().Err)
 }
 
-func (p *terminalParticipant) reportRosterChanges(ctx context.Context, emit emitFunc) {
-	for change := range p.call.WatchRoster(ctx) {
+// reportRosterChanges prints each change. After a reset, it also prints the removal of each member that getRoster lacks.
+func reportRosterChanges(changes iter.Seq[client.RosterChange], getRoster func() []client.Member, emit emitFunc) {
+	printed, wasReset := map[client.MembershipID]client.Member{}, false
+	for change := range changes {
 		switch change.Kind {
+		case client.RosterReset:
+			wasReset = true
 		case client.MemberAdded:
+			// The new roster exists from its first addition on. It is empty again only if another reset or the end follows.
+			if wasReset {
+				wasReset = !reportMissedLeaves(printed, getRoster(), emit)
+			}
+			printed[change.Member.ID] = change.Member
 			emit("+ %s", describeMember(change.Member))
 		case client.MemberRemoved:
+			delete(printed, change.Member.ID)
 			emit("- %s: %s", describeMember(change.Member), terminal.FormatEnum(change.Reason))
 		}
 	}
+}
+
+// reportMissedLeaves removes from printed the members that roster lacks. It does nothing and returns false for an empty roster.
+func reportMissedLeaves(printed map[client.MembershipID]client.Member, roster []client.Member, emit emitFunc) bool {
+	if len(roster) == 0 {
+		return false
+	}
+	missing := maps.Clone(printed)
+	for _, member := range roster {
+		delete(missing, member.ID)
+	}
+	for id, member := range missing {
+		delete(printed, id)
+		emit("- %s: no longer in the roster", describeMember(member))
+	}
+	return true
 }
 
 func describeMember(member client.Member) string {
@@ -124,47 +151,30 @@ func describeMember(member client.Member) string {
 	return description
 }
 
-// receiveFrames prints the received messages. If a sender's frames do not decrypt, it reports that once, and does
-// not wait for that sender's keys again until a frame decrypts. Such a sender thus neither fills the terminal nor
-// delays the others.
+// receiveFrames prints the received messages. It goes on reading while frames wait for their keys.
 func (p *terminalParticipant) receiveFrames(ctx context.Context, emit emitFunc) error {
-	isFailing := map[client.MembershipID]bool{}
+	frames, failure := make(chan client.Frame), make(chan error, 1)
+	go func() {
+		for {
+			sender, data, err := p.connection.Receive(ctx)
+			if err != nil {
+				failure <- fmt.Errorf("receive from the media forwarder: %w", err)
+				return
+			}
+			frames <- client.Frame{Sender: sender, Data: data}
+		}
+	}()
+	printer := newFramePrinter(p.call, emit)
+	retries := time.NewTicker(keyRetryInterval)
+	defer retries.Stop()
 	for {
-		sender, data, err := p.connection.Receive(ctx)
-		if err != nil {
-			return fmt.Errorf("receive from the media forwarder: %w", err)
-		}
-		timeout := keyTimeout
-		if isFailing[sender] {
-			timeout = 0
-		}
-		name, text, err := p.decryptFrame(client.Frame{Sender: sender, Data: data}, timeout)
-		if err == nil {
-			delete(isFailing, sender)
-			// The call page sends empty frames in place of silence.
-			if len(text) > 0 {
-				emit("<%s> %s", name, text)
-			}
-		} else if !isFailing[sender] {
-			if len(isFailing) >= limits.MaxCallSize {
-				clear(isFailing) // Anybody can invent sender IDs.
-			}
-			isFailing[sender] = true
-			emit("? frames from %s do not decrypt: %v", name, err)
-		}
-	}
-}
-
-// decryptFrame waits up to timeout for the sender's roster entry and key.
-func (p *terminalParticipant) decryptFrame(frame client.Frame, timeout time.Duration) (senderName string, text []byte, err error) {
-	senderName = fmt.Sprintf("%.8x", frame.Sender[:])
-	for deadline := time.Now().Add(timeout); ; time.Sleep(keyRetryInterval) {
-		if member, ok := p.call.GetMember(frame.Sender); ok {
-			senderName = member.UserID
-		}
-		text, err = p.call.Decrypt(frame)
-		if !errors.Is(err, client.ErrMissingKey) && !errors.Is(err, client.ErrUnknownSender) || !time.Now().Before(deadline) {
-			return senderName, text, err
+		select {
+		case frame := <-frames:
+			printer.addFrame(frame, time.Now())
+		case <-retries.C:
+			printer.retryFrames(time.Now())
+		case err := <-failure:
+			return err
 		}
 	}
 }
