@@ -37,6 +37,8 @@ const (
 // Identity is an authenticated user of this server.
 type Identity struct {
 	UserID string
+	// ValidUntil is the token's expiry plus ExpiryLeeway.
+	ValidUntil time.Time
 }
 
 type identityKey struct{}
@@ -138,6 +140,13 @@ func (c claimSet) decodeClaim(name, expectedType string, target any) error {
 		return refuseToken("the token's %q claim is %.80s, expected %s", name, value, expectedType)
 	}
 	return nil
+}
+
+// newIdentity needs claims that readClaims has accepted.
+func (c claimSet) newIdentity(userID string) (Identity, error) {
+	var expiry jwt.NumericDate
+	err := c.decodeClaim("exp", "a number", &expiry)
+	return Identity{UserID: userID, ValidUntil: expiry.Time().Add(ExpiryLeeway)}, err
 }
 
 // readClaims returns the claims of a token whose signature is valid, after it has checked the issuer, the audience and the times.

@@ -41,5 +41,5 @@ func (a *Authenticator) verifyLocalToken(token *jwt.JSONWebToken) (Identity, err
 	if event.ValidateUserID(userID) != nil || event.GetServerName(userID) != a.serverName {
 		return Identity{}, refuseToken("the token's subject %.80q is not a user ID of %s", userID, a.serverName)
 	}
-	return Identity{UserID: userID}, nil
+	return claims.newIdentity(userID)
 }

@@ -36,7 +36,7 @@ func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSON
 	if settings.UserClaim == "email" && !slices.Contains([]string{`true`, `"true"`}, string(claims["email_verified"])) {
 		return Identity{}, refuseToken(`the token's "email_verified" claim is not true`)
 	}
-	return Identity{UserID: event.MapUserID(name, a.serverName)}, nil
+	return claims.newIdentity(event.MapUserID(name, a.serverName))
 }
 
 // MonitorProvider fetches the OIDC provider's keys at once and then periodically, until ctx ends.

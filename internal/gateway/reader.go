@@ -39,6 +39,9 @@ type reader struct {
 	userID     string
 	session    Session
 	hasResumed bool
+	// After tokenValidUntil, the connection may join only the call of joinedRoomID, which its last Join named.
+	tokenValidUntil time.Time
+	joinedRoomID    string
 	// markSentAt is zero until the connection has had a resume mark.
 	markSentAt clock.Time
 }
@@ -224,7 +227,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	if err := event.ValidateDeviceID(hello.GetDeviceId()); err != nil {
 		return newInvalidError("%v", err)
 	}
-	r.userID = identity.UserID
+	r.userID, r.tokenValidUntil = identity.UserID, identity.ValidUntil
 	isResume := slices.ContainsFunc(pipelined, func(message *pb.ClientMessage) bool { return message.GetJoin().GetIsResume() })
 	if err := r.gateway.countConnection(ctx, r.userID, isResume); err != nil {
 		return err
@@ -275,6 +278,9 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 	case *pb.ClientMessage_Hello:
 		return newInvalidError("Hello is allowed only as the first message")
 	case *pb.ClientMessage_Join:
+		if err := r.checkTokenExpiry(body.Join.GetRoomId()); err != nil {
+			return err
+		}
 		isRateLimited = !body.Join.GetIsResume() || r.hasResumed
 		r.hasResumed = r.hasResumed || body.Join.GetIsResume()
 	case *pb.ClientMessage_Update, *pb.ClientMessage_IdentityRequest:
@@ -299,6 +305,19 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 		r.sendMark(now, NoWrite)
 	}
 	return r.session.HandleMessage(message, writtenAt)
+}
+
+// checkTokenExpiry closes a connection that asks for another call than its own after its token has expired. The
+// refusal is retryable, so that the SDKs of every release dial again with a new token.
+func (r *reader) checkTokenExpiry(roomID string) error {
+	if roomID != r.joinedRoomID && r.gateway.options.Clock.WallTime().After(r.tokenValidUntil) {
+		err := apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the token of this connection has expired: connect again with a new one")
+		r.session.Close()
+		r.beginClose(reasonRefused, err)
+		return err
+	}
+	r.joinedRoomID = roomID
+	return nil
 }
 
 // closeIfCPUExhausted sends a shed joiner back to the listener's queue. Its keep-alives and retries would cost half as
