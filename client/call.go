@@ -173,7 +173,8 @@ func (c *Call) WaitJoined(ctx context.Context) (Receipt, error) {
 }
 
 // Update makes the device a sender or a listener and replaces its application data. If ctx ends
-// first, the update may still take effect.
+// first, the update may still take effect. A listener becomes a sender once the members have its key,
+// or after 5 s.
 func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte) (Receipt, error) {
 	entry, err := newEntry(isSender, applicationData)
 	if err != nil {
@@ -190,7 +191,7 @@ func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte
 	// Encrypt checks the own roster entry, and the Reply can arrive before the delta that updates it. Wait for
 	// both.
 	if err := c.waitUntil(ctx, func() bool {
-		return update.isDone && (update.err != nil || c.entry != entry || (c.membership != nil && c.membership.ring.IsSender() == isSender))
+		return update.isDone && (update.err != nil || c.entry != entry || c.membership.canSend() == isSender)
 	}); err != nil {
 		return Receipt{}, fmt.Errorf("update: %w", err)
 	}

@@ -109,8 +109,10 @@ func (c *Call) checkSender() error {
 		return c.endErr
 	case c.leave != nil:
 		return ErrLeft
-	case c.membership != nil && c.membership.ring.IsSender():
+	case c.membership.canSend():
 		return nil
+	case c.membership != nil && c.membership.firstKeyDeadline != 0:
+		return ErrNotSender
 	case c.entry.IsSender:
 		return ErrMuted
 	}
@@ -145,7 +147,9 @@ func (c *Call) ExportReceiverKeys() []Key {
 // pollKeys carries out the ring's effects, and returns when to poll it again.
 func (c *Call) pollKeys(now clock.Time) clock.Time {
 	effects := c.membership.ring.Poll(now)
+	firstKeyDeadline := c.awaitFirstKey(now)
 	for _, bundle := range effects.Bundles {
+		bundle.CanDeferReport = bundle.CanDeferReport && firstKeyDeadline == never
 		c.observeBundle(bundle)
 		c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_KeyBundle{KeyBundle: &pb.KeyBundle{
 			KeyIndex: uint64(bundle.Index), Recipients: bundle.Recipients, Ciphertexts: bundle.Ciphertexts, ReportId: bundle.ReportID, CanDeferReport: bundle.CanDeferReport,
@@ -158,7 +162,22 @@ func (c *Call) pollKeys(now clock.Time) clock.Time {
 		c.connector.requestKeepAlive(now)
 	}
 	c.observeSenderKey()
-	return effects.WakeAt
+	return min(effects.WakeAt, firstKeyDeadline)
+}
+
+// awaitFirstKey keeps a listener that has become a sender from encrypting until the members have its key (P5). It
+// returns when that wait times out, or never if there is none.
+func (c *Call) awaitFirstKey(now clock.Time) clock.Time {
+	own := c.membership
+	if own.isListener && own.ring.IsSender() {
+		own.firstKeyDeadline = now.Add(keyring.FirstKeyTimeout)
+	}
+	own.isListener = own.hasSnapshot && !own.ring.IsSender()
+	if own.firstKeyDeadline != 0 && (own.isListener || now >= own.firstKeyDeadline || own.ring.IsCurrentKeyReported()) {
+		own.firstKeyDeadline = 0
+		c.notifyWaiters()
+	}
+	return cmp.Or(own.firstKeyDeadline, never)
 }
 
 // sendWithHandles sends a message that names members by their handles. Handles are valid only once the connection
@@ -190,7 +209,7 @@ func (c *Call) observeSenderKey() {
 	if isRevoked {
 		own.exportedUntil = 0
 	}
-	if isRevoked || index != 0 && index != own.observedIndex {
+	if isRevoked || index != 0 && index != own.observedIndex && own.canSend() {
 		own.observedIndex = cmp.Or(index, own.observedIndex)
 		if c.observer.SenderKeyChanged != nil {
 			c.observer.SenderKeyChanged(own.observedIndex)

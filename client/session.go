@@ -57,6 +57,10 @@ type membership struct {
 	// isRequested is true once a Join was queued, so the server may know the membership.
 	isRequested, hasSnapshot bool
 	receipt                  *Receipt
+	// isListener is whether the own roster entry was a listener at the last poll of the ring.
+	isListener bool
+	// firstKeyDeadline is nonzero while a former listener waits for the delivery of its first key.
+	firstKeyDeadline clock.Time
 	// observedIndex is the last one passed to Observer.SenderKeyChanged.
 	observedIndex KeyIndex
 	// exportedUntil is the ValidUntil of the last exported key, until Observer.SenderKeyChanged has revoked it.
@@ -95,6 +99,11 @@ func (c *Call) startMembership(userID string) {
 		id: options.ID, publicKey: publicKey[:], signature: signature, ring: *keyring.New(options),
 		serverName: event.GetServerName(userID), confirmedAt: c.readClock(),
 	}
+}
+
+// canSend reports whether the application may use the own key. m may be nil.
+func (m *membership) canSend() bool {
+	return m != nil && m.ring.IsSender() && m.firstKeyDeadline == 0
 }
 
 // forgetVersion makes the next resume request a snapshot instead of a delta. m may be nil.

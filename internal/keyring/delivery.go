@@ -76,6 +76,22 @@ func (d *delivery) applyReport(reportID uint32, isConfirmed bool) {
 	}
 }
 
+// FirstKeyTimeout bounds the wait for IsCurrentKeyReported.
+const FirstKeyTimeout = deliveryTimeout
+
+// IsCurrentKeyReported reports whether there is a current key, and no member's delivery report for it is outstanding.
+func (r *Ring) IsCurrentKeyReported() bool {
+	if r.current == nil {
+		return false
+	}
+	for slot := range r.members {
+		if holder := &r.members[slot]; holder.isPresent() && r.current.isHeldBy(holder) && holder.reportIDs[r.current.generationSlot] != 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // isPendingDelivered reports whether switching to the pending generation would interrupt no receiver. A member
 // without the current key loses nothing by the switch, so neither a joiner nor a long-unreachable member delays
 // it.
