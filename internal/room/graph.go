@@ -401,9 +401,13 @@ func (g *Graph) appendNodeParents(parents []nodeIndex, child nodeIndex) []nodeIn
 // lookup returns the event that state has for key, or noNode. It walks the key's events from the newest, so it
 // visits only those newer than the result.
 func (g *Graph) lookup(state stateSet, key keyIndex) nodeIndex {
+	return g.searchKey(state, key, func(index nodeIndex) nodeIndex { return g.nodes.At(index).previousOfKey })
+}
+
+func (g *Graph) searchKey(state stateSet, key keyIndex, getPrevious func(nodeIndex) nodeIndex) nodeIndex {
 	index := g.keys.At(key).latest
 	for index != noNode && !g.sets.contains(state, index) {
-		index = g.nodes.At(index).previousOfKey
+		index = getPrevious(index)
 		g.totalCost++
 		g.countStep()
 	}

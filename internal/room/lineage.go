@@ -93,11 +93,5 @@ func (g *Graph) listKeyEvents(key keyIndex, set stateSet) (events []nodeIndex) {
 
 // findKeyEvent is lookup for a lineage.key.
 func (g *Graph) findKeyEvent(state stateSet, key keyIndex) nodeIndex {
-	index := g.keys.At(key).latest
-	for index != noNode && !g.sets.contains(state, index) {
-		index = g.lineages.At(index).previousOfKey
-		g.totalCost++
-		g.countStep()
-	}
-	return index
+	return g.searchKey(state, key, func(index nodeIndex) nodeIndex { return g.lineages.At(index).previousOfKey })
 }
