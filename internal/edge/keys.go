@@ -210,6 +210,7 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 	// (P5).
 	isOverdue := now.Sub(sender.origin.relinkedAt) < limits.KeyFreshness
 	joinerInterval := min(r.getRoundInterval(), maxJoinerInterval)
+	isWithinPairRate := sender.bundleLimiter.trySpend(now, costPerPairKey, pairBurst)
 	var absentPrefixes []uint64
 	for index, prefix := range bundle.Targets {
 		recipient, ciphertext := r.findRecipient(prefix, now), keyroute.GetCiphertext(bundle.Ciphertexts, index)
@@ -219,6 +220,10 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 			r.edge.metrics.countDrop(dropRecipientAbsent)
 			continue
 		case recipient.lastSequence == r.reports.sequence:
+			continue
+		case !isWithinPairRate && !recipient.allowKey(sender, now):
+			absentPrefixes = append(absentPrefixes, prefix)
+			r.edge.metrics.countDrop(dropRateLimited)
 			continue
 		case now.Sub(recipient.createdAt) < joinDuration && recipient.createdAt >= sender.addedAt:
 			recipient.writeBy(max(now, recipient.keysWrittenAt.Add(joinerInterval)), budget.Key, now)

@@ -245,14 +245,12 @@ func TestRequestsToABackloggedServerAreDropped(t *testing.T) {
 
 func TestOverflowingOutboxEndsInASnapshotAndConfirmsNoLostKey(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
-		senders, stalled := c.addDevices("a", 2, true), c.addDevice("a")
+		senders, stalled := c.addDevices("a", 400, true), c.addDevice("a")
 		stalled.setBlocked(true)
 		senders[0].sendBundle(1, 1, stalled)
-		for _, sender := range senders {
-			bundle := sender.newBundle(2, 0, stalled)
-			for range maxKeysSize/limits.KeyRecordSize/2 + 1 {
-				sender.send(bundle)
-			}
+		bundle := senders[0].newBundle(2, 0, stalled)
+		for index := range maxKeysSize/limits.KeyRecordSize + 1 {
+			senders[index%len(senders)].send(bundle)
 		}
 		stalled.setBlocked(false)
 		view, reports := stalled.waitForView(time.Second), senders[0].getView().reports

@@ -57,6 +57,7 @@ type outbox struct {
 	// last bundle before the device was asked for an acknowledgement, at askedAt.
 	lastSequence, askedSequence uint64
 	askedAt                     clock.Time
+	keyLimiters                 pairLimiters
 	senderState
 }
 
@@ -213,6 +214,7 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	if s.needsConfirmations {
 		own.activeAt = now
 		r.trimChanges(now)
+		own.keyLimiters.releaseIfIdle(now)
 	}
 	if !s.isBlocked && r.hasStaleAddition(own, now) {
 		s.isBlocked, own.dueAt = true, never

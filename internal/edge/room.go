@@ -87,7 +87,8 @@ type member struct {
 	// The versions that added the member, changed its origin, and last changed it in any way.
 	addedVersion, movedVersion, version uint64
 	addedAt                             clock.Time
-	limiter                             rateLimiter
+	// limiter counts its bundles and requests, and bundleLimiter its bundles at the rate of one pair (pair_rate.go).
+	limiter, bundleLimiter rateLimiter
 }
 
 type change struct {
