@@ -9,7 +9,7 @@ import { computeSafetyCode, type MembershipId } from "./identity.js";
 import type { Lobby } from "./lobby.js";
 import type { Membership } from "./membership.js";
 import type { Member, RosterChange } from "./roster.js";
-import { type Device, type Entry, Session } from "./session.js";
+import { type Device, type Entry, Session, type SessionListener } from "./session.js";
 
 const maxApplicationDataSize = 256;
 /** Frames that lack their keys within this time share one key request. */
@@ -20,6 +20,12 @@ export interface EntryOptions {
   readonly isSender?: boolean;
   /** At most 256 bytes that all members and their servers can read. */
   readonly applicationData?: Uint8Array;
+}
+
+/** @internal */
+export interface RejoinOptions extends EntryOptions {
+  /** From `Call.getRejoinKey`. The join ends if a moderator has removed that membership, or ended its call. */
+  readonly previousPublicKey?: Bytes | undefined;
 }
 
 /** An encrypted frame and the membership that sent it. The application carries both. */
@@ -60,18 +66,19 @@ export class Call {
   constructor(
     private readonly device: Device,
     roomId: string,
-    options: EntryOptions,
+    options: RejoinOptions,
     lobby: Lobby | undefined,
   ) {
     const entry = { isSender: false, applicationData: new Uint8Array(), ...copyEntryFields(options) };
-    this.#session = new Session(device, roomId, entry, lobby?.takeTransport(), {
+    const listener: SessionListener = {
       handleChange: () => this.#publishChanges(),
       handleKey: (sender) => this.#events.emit("receiverKey", sender),
       handleExpiry: (membership) => {
         membership.roster.retainMembers(new Set());
         this.#publishChanges(membership);
       },
-    });
+    };
+    this.#session = new Session(device, roomId, entry, lobby?.takeTransport(), listener, options.previousPublicKey);
     lobby?.followJoin(this.waitJoined());
   }
 
@@ -197,6 +204,14 @@ export class Call {
         keys.generations.map(({ key, expiresAt }) => exportKey(id, key, Math.min(expiresAt, keptUntil) - now)),
       ),
     );
+  }
+
+  /**
+   * Returns the `previousPublicKey` with which another Client of this device continues the call.
+   * @internal
+   */
+  getRejoinKey(): Bytes | undefined {
+    return this.#session.getRejoinKey();
   }
 
   /** @internal */

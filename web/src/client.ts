@@ -62,6 +62,14 @@ export class Client {
     return this.#device.userId;
   }
 
+  /**
+   * Returns the URL of the node that last answered a connection, or of the next one to try.
+   * @internal
+   */
+  getPreferredUrl(): string {
+    return this.#device.serverUrls.getFirst();
+  }
+
   /** Returns the public key that others pin for this device. */
   async getIdentityKey(): Promise<Bytes> {
     return exportPublicKey(await this.#device.getIdentityKey());

@@ -97,7 +97,9 @@ export class Session implements TransportListener {
     private entry: Entry,
     lobbyTransport: Transport | undefined,
     private readonly listener: SessionListener,
+    previousPublicKey?: Bytes,
   ) {
+    this.#previousPublicKey = previousPublicKey;
     this.#leaveTimer = new Timer(device.clock, () =>
       this.#end(new Error("the server did not acknowledge the hang-up")),
     );
@@ -107,6 +109,11 @@ export class Session implements TransportListener {
     if (device.userId) void this.#queue.add(() => this.#ensureMembership());
     this.transport = lobbyTransport ?? new Transport(device, this);
     lobbyTransport?.replaceListener(this);
+  }
+
+  /** The public key of the last membership that had a snapshot, or else of the one that the call continues. */
+  getRejoinKey(): Bytes | undefined {
+    return this.membership?.hasHadSnapshot ? this.membership.credentials.publicKey : this.#previousPublicKey;
   }
 
   update(changes: Partial<Entry>): Deferred<Receipt> {
