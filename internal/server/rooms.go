@@ -7,6 +7,7 @@ import (
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/core"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -50,8 +51,21 @@ func (s roomService) LeaveRoom(ctx context.Context, request *pb.LeaveRoomRequest
 }
 
 func (s roomService) InviteUser(ctx context.Context, request *pb.InviteUserRequest) (*pb.InviteUserResponse, error) {
+	if err := s.checkInviteeServer(request.UserId); err != nil {
+		return nil, err
+	}
 	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, requests.ActionInvite, "")
 	return &pb.InviteUserResponse{Receipt: receipt}, err
+}
+
+// checkInviteeServer refuses an invite that no user could accept. It leaves a malformed typedID to the engine.
+func (s roomService) checkInviteeServer(typedID string) error {
+	if loginIDs, _ := event.ListLoginIDs(typedID); len(loginIDs) > 0 {
+		if serverName := event.GetServerName(loginIDs[0]); serverName != s.Config.ServerName && !s.Directory.IsActive(serverName) {
+			return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "server %q of user %.80q is not a member of the federation", serverName, typedID)
+		}
+	}
+	return nil
 }
 
 func (s roomService) KickUser(ctx context.Context, request *pb.KickUserRequest) (*pb.KickUserResponse, error) {
