@@ -17,15 +17,26 @@ const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
 	"connect-src 'self' wss: ws://127.0.0.1:* ws://localhost:*"
 
+// nodeSources lets the SDK probe the other nodes of a server, and the page send them its requests. A page outlives any
+// list of nodes, so these are the hosts that contentSecurityPolicy already allows for WebSockets.
+const nodeSources = " https: http://127.0.0.1:* http://localhost:*"
+
 // hostPattern excludes the separators and wildcards of a policy, which net/http accepts in a Host header.
 var hostPattern = regexp.MustCompile(`^[A-Za-z0-9.-]+(:\d+)?$`)
 
 //go:embed static
 var files embed.FS
 
-// NewHandler returns the handler of the pages, for the root of a server. With hasWildcardDomain, they may
-// also send requests to its subdomains, as the SDK does with a resume mark.
-func NewHandler(hasWildcardDomain bool) http.Handler {
+// Options says where the pages may send requests, besides their own origin.
+type Options struct {
+	// HasWildcardDomain allows its subdomains, which the SDK uses with a resume mark.
+	HasWildcardDomain bool
+	// HasOtherNodes allows every URL that a node can have.
+	HasOtherNodes bool
+}
+
+// NewHandler returns the handler of the pages, for the root of a server.
+func NewHandler(options Options) http.Handler {
 	root, err := fs.Sub(files, "static")
 	if err != nil {
 		panic(err) // fs.Sub fails only for an invalid path.
@@ -34,7 +45,10 @@ func NewHandler(hasWildcardDomain bool) http.Handler {
 	router := http.NewServeMux()
 	router.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) {
 		header, policy := writer.Header(), contentSecurityPolicy
-		if hasWildcardDomain && hostPattern.MatchString(request.Host) {
+		if options.HasOtherNodes {
+			policy += nodeSources
+		}
+		if options.HasWildcardDomain && hostPattern.MatchString(request.Host) {
 			policy += " https://*." + request.Host
 		}
 		header.Set("Content-Security-Policy", policy)

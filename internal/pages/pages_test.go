@@ -24,7 +24,7 @@ func TestHandler(t *testing.T) {
 		{http.MethodPost, "/", http.StatusMethodNotAllowed, "text/plain"},
 	} {
 		response := httptest.NewRecorder()
-		NewHandler(false).ServeHTTP(response, httptest.NewRequest(test.method, test.path, nil))
+		NewHandler(Options{}).ServeHTTP(response, httptest.NewRequest(test.method, test.path, nil))
 		contentType := response.Header().Get("Content-Type")
 		if response.Code != test.expectedStatus || !strings.HasPrefix(contentType, test.expectedType) {
 			t.Errorf("%s %s: got %d %q, expected %d %q", test.method, test.path, response.Code, contentType, test.expectedStatus, test.expectedType)
@@ -39,7 +39,7 @@ func TestHandler(t *testing.T) {
 func TestOnlyAWildcardDomainAllowsRequestsToSubdomains(t *testing.T) {
 	for _, hasWildcardDomain := range []bool{false, true} {
 		response := httptest.NewRecorder()
-		NewHandler(hasWildcardDomain).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "https://a.example:8443/", nil))
+		NewHandler(Options{HasWildcardDomain: hasWildcardDomain}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "https://a.example:8443/", nil))
 		_, sources, _ := strings.Cut(response.Header().Get("Content-Security-Policy"), "connect-src")
 		if sources, _, _ = strings.Cut(sources, ";"); strings.Contains(sources, " https://*.a.example:8443") != hasWildcardDomain {
 			t.Errorf("hasWildcardDomain is %t, and connect-src is %q", hasWildcardDomain, sources)
@@ -51,7 +51,7 @@ func TestOnlyAHostNameEntersThePolicy(t *testing.T) {
 	for _, host := range []string{"", "example;.a.example", "a.example,sandbox", "*", "a.example:*", "[::1]:8443"} {
 		request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
 		request.Host = host
-		NewHandler(true).ServeHTTP(response, request)
+		NewHandler(Options{HasWildcardDomain: true}).ServeHTTP(response, request)
 		if policy := response.Header().Get("Content-Security-Policy"); policy != contentSecurityPolicy {
 			t.Errorf("host %q: the policy is %q, expected contentSecurityPolicy", host, policy)
 		}

@@ -136,7 +136,7 @@ func Run(ctx context.Context, options Options) error {
 		Nodes:         nodes,
 		CheckReady:    s.checkReady,
 		Gatherer:      prometheus.Gatherers{registry, prometheus.GathererFunc(s.gatherRunMetrics)},
-		Pages:         pages.NewHandler(s.Config.Devices.HasWildcardDomain),
+		Pages:         pages.NewHandler(pages.Options{HasWildcardDomain: s.Config.Devices.HasWildcardDomain, HasOtherNodes: s.nodes != nil}),
 		Clock:         s.Clock,
 		Logger:        s.Logger,
 		Registerer:    registry,
