@@ -2,6 +2,7 @@
 
 import { Code, ConnectError } from "@connectrpc/connect";
 import { createServices, type Services } from "@rollcall/client";
+import { type GetStatusResponse, HealthLevel } from "../../src/generated/rollcall/v1/admin_service_pb.js";
 import { getElement, setBadge, setText, setVisible } from "../dom.js";
 import { getServerUrl, isWellFormedToken, takeLinkParameters } from "../link.js";
 import { IdlePeerMonitor } from "./idle-peers.js";
@@ -15,20 +16,32 @@ const readiness = getElement("readiness", HTMLElement);
 async function refreshStatus(admin: Services["admin"], idlePeers: IdlePeerMonitor): Promise<void> {
   const status = await admin.getStatus({}, callOptions);
   setText("server-summary", `${status.serverName} · version ${status.version}`);
-  setBadge(
-    readiness,
-    status.isReady ? { severity: "success", label: "Ready" } : { severity: "warning", label: "Not ready" },
+  renderHealth(status);
+  // A server that is not ready may report 0 for a count that it does not know.
+  const formatTotal = (count: number, text = count.toLocaleString("en")) => (status.isReady || count > 0 ? text : "–");
+  setText("device-count", formatTotal(status.deviceCount));
+  setText("call-count", formatTotal(status.callCount));
+  setText(
+    "peer-count",
+    formatTotal(status.peers.length, `${status.peers.filter(isConnected).length} of ${status.peers.length}`),
   );
-  setText("device-count", status.deviceCount.toLocaleString("en"));
-  setText("call-count", status.callCount.toLocaleString("en"));
-  setText("peer-count", `${status.peers.filter(isConnected).length} of ${status.peers.length}`);
   setText("directory-version", status.directoryVersion.toString());
   idlePeers.setPeers(status.peers);
-  renderPeers(status.peers, idlePeers);
-  renderNodes(status.nodes);
-  renderMirrors(status.mirrors);
-  setText("notice", status.isReady ? "" : `The server is not ready: ${status.unreadyReason}`);
+  renderPeers(status.peers, idlePeers, status.isReady);
+  renderNodes(status.nodes, status.isReady);
+  renderMirrors(status.mirrors, status.isReady);
   setVisible("dashboard", true);
+}
+
+function renderHealth({ isReady, unreadyReason, checks }: GetStatusResponse): void {
+  const describeChecks = (level: HealthLevel, verb: string) =>
+    checks.filter((check) => check.level === level).map(({ name, detail }) => `The check ${name} ${verb}: ${detail}`);
+  const failures = describeChecks(HealthLevel.FAILED, "failed");
+  setText("notice", (isReady ? failures : [`The server is not ready: ${unreadyReason}`, ...failures]).join("\n"));
+  setText("warnings", describeChecks(HealthLevel.WARNING, "warns").join("\n"));
+  if (!isReady) setBadge(readiness, { severity: "warning", label: "Not ready" });
+  else if (failures.length > 0) setBadge(readiness, { severity: "error", label: "Check failed" });
+  else setBadge(readiness, { severity: "success", label: "Ready" });
 }
 
 async function refreshCalls(admin: Services["admin"]): Promise<void> {

@@ -7,10 +7,14 @@ const staleRenewalAgeMs = 6_000;
 
 type Cell = (Node | string)[];
 
+/** A server that is not ready may list nothing, whatever it has. */
+const unknownText = "Unknown while the server is not ready.";
+
 const rowElementsByTable = new Map<string, Map<string, HTMLElement>>();
 
-export function renderPeers(peers: PeerStatus[], idlePeers: IdlePeerMonitor): void {
-  renderTable("peers", peers, (peer) => peer.serverName, "The directory lists no other server.", {
+export function renderPeers(peers: PeerStatus[], idlePeers: IdlePeerMonitor, isReady: boolean): void {
+  const emptyText = isReady ? "The directory lists no other server." : unknownText;
+  renderTable("peers", peers, (peer) => peer.serverName, emptyText, {
     Server: (peer) => [peer.serverName],
     Path: (peer) => describePath(peer, idlePeers.getReachability(peer.serverName)),
     "Round trip": (peer) => [isConnected(peer) ? formatDuration(peer.roundTripMs) : "–"],
@@ -19,16 +23,16 @@ export function renderPeers(peers: PeerStatus[], idlePeers: IdlePeerMonitor): vo
       const label = formatDuration(renewalAgeMs);
       return [renewalAgeMs > staleRenewalAgeMs ? createBadge({ severity: "error", label: `${label}, stale` }) : label];
     },
-    "Shared rooms": (peer) => [peer.sharedRoomCount.toLocaleString("en")],
+    "Shared rooms in use": (peer) => [peer.sharedRoomCount.toLocaleString("en")],
   });
 }
 
-export function renderMirrors(mirrors: MirrorStatus[]): void {
+export function renderMirrors(mirrors: MirrorStatus[], isReady: boolean): void {
   renderTable(
     "mirrors",
     mirrors,
     (mirror) => mirror.serverName,
-    "No mirror: this server's events may exist on one disk only.",
+    isReady ? "No mirror: this server's events may exist on one disk only." : unknownText,
     {
       Server: (mirror) => [mirror.serverName],
       Link: (mirror) => [
@@ -41,11 +45,12 @@ export function renderMirrors(mirrors: MirrorStatus[]): void {
   );
 }
 
-export function renderNodes(nodes: NodeStatus[]): void {
-  renderTable("nodes", nodes, (node) => node.address, "This server has one node.", {
+export function renderNodes(nodes: NodeStatus[], isReady: boolean): void {
+  const hasLeader = nodes.some((node) => node.isLeader);
+  renderTable("nodes", nodes, (node) => node.address, isReady ? "This server has one node." : unknownText, {
     Node: (node) => [node.address],
-    Role: (node) => [createBadge(describeRole(node))],
-    Lag: (node) => [formatCount(node.lagEntryCount, "commit")],
+    Role: (node) => [createBadge(describeRole(node)), createDetail(node.problem)],
+    Lag: (node) => [hasLeader && node.isReachable ? formatCount(node.lagEntryCount, "commit") : "–"],
     Version: (node) => [node.version],
   });
 }
@@ -53,7 +58,7 @@ export function renderNodes(nodes: NodeStatus[]): void {
 function describeRole(node: NodeStatus): Status {
   if (!node.isReachable) return { severity: "error", label: "Unreachable" };
   if (!node.isVoter) return { severity: "warning", label: "Joining" };
-  return { severity: "success", label: node.isLeader ? "Leader" : "Follower" };
+  return { severity: node.problem ? "warning" : "success", label: node.isLeader ? "Leader" : "Follower" };
 }
 
 export function renderCalls(calls: CallStatus[]): void {
