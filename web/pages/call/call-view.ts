@@ -103,7 +103,7 @@ export class CallView {
       isPinned: this.context.pins.isPinned(member),
     }));
     let decryptedCount = 0;
-    for (const reception of receptions.values()) if (reception.isDecrypted) decryptedCount++;
+    for (const reception of receptions.values()) if (reception.isDecrypted && isRecent(reception)) decryptedCount++;
     const total = `${members.size.toLocaleString("en")} ${hasEnded ? "when you left" : "in the call"}`;
     setText("roster-summary", `${total} · you decrypt ${decryptedCount.toLocaleString("en")}`);
   }

@@ -9,6 +9,10 @@ export class Dialog {
     this.#element = getElement(`${name}-dialog`, HTMLDialogElement);
   }
 
+  get isOpen(): boolean {
+    return this.#element.open;
+  }
+
   open(): void {
     this.showError("");
     this.#element.showModal();
@@ -23,13 +27,13 @@ export class Dialog {
   }
 
   /** Runs `request` and shows its failure. `button` is disabled meanwhile, so that it sends no second one. */
-  async runRequest(request: () => Promise<unknown>, button?: HTMLButtonElement): Promise<void> {
-    if (button?.ariaDisabled) return;
+  async runRequest(request: () => Promise<unknown>, button: HTMLButtonElement): Promise<void> {
+    if (button.ariaDisabled) return;
     this.showError("");
     // A button with the property `disabled` would lose the focus.
-    if (button) button.ariaDisabled = "true";
+    button.ariaDisabled = "true";
     await request().catch((error: unknown) => this.showError(describeRequestFailure(error)));
-    if (button) button.ariaDisabled = null;
+    button.ariaDisabled = null;
   }
 }
 
@@ -41,20 +45,44 @@ export interface Confirmation {
   readonly action: (reason: string) => Promise<unknown>;
 }
 
+/** All confirmations share one dialog, so the answer to an earlier one must not touch it. */
+let confirmationCount = 0;
+
 /** Asks before an action that affects others. Cancel has the focus, so a repeated Enter confirms nothing. */
 export function confirmAction({ question, consequence, buttonLabel, hasReason = false, action }: Confirmation): void {
+  const confirmationNumber = ++confirmationCount;
   const dialog = new Dialog("confirmation");
+  const element = getElement("confirmation-dialog", HTMLDialogElement);
   const reasonInput = getElement("reason", HTMLInputElement);
   const button = getElement("confirm", HTMLButtonElement);
+  // A request cannot be withdrawn, so the dialog offers no way to cancel while one is in flight.
+  const setPending = (isPending: boolean) => {
+    button.ariaDisabled = isPending ? "true" : null;
+    setText(button, isPending ? "Waiting for your server…" : buttonLabel);
+    setVisible("cancel", !isPending);
+    element.setAttribute("closedby", isPending ? "none" : "closerequest");
+    element.oncancel = isPending ? (event) => event.preventDefault() : null; // For browsers without "closedby".
+  };
+  const runAction = async () => {
+    dialog.showError("");
+    setPending(true);
+    const failure = await action(reasonInput.value.trim()).then(() => "", describeRequestFailure);
+    if (confirmationNumber !== confirmationCount) return;
+    setPending(false);
+    setText("cancel", "Close");
+    if (failure) dialog.showError(failure);
+    else dialog.close();
+  };
   setText("confirmation-heading", question);
   setText("confirmation-text", consequence);
-  setText(button, buttonLabel);
+  setText("cancel", "Cancel");
+  setPending(false);
   setVisible("reason-field", hasReason);
   reasonInput.value = "";
   getElement("cancel", HTMLButtonElement).onclick = () => dialog.close();
   getElement("confirmation-form", HTMLFormElement).onsubmit = (event) => {
     event.preventDefault();
-    void dialog.runRequest(() => action(reasonInput.value.trim()).then(() => dialog.close()), button);
+    if (!button.ariaDisabled) void runAction();
   };
   dialog.open();
 }

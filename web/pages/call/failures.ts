@@ -86,10 +86,16 @@ export function describeStartFailure(error: unknown): Notice {
   };
 }
 
-/** Describes the failure of a dialog's request. */
-export function describeRequestFailure(error: unknown): string {
+/** After these, a request may still have changed the room. */
+const inconclusiveCodes = [ErrorCode.UNAVAILABLE, ErrorCode.STORAGE_FAILED, ErrorCode.INTERNAL];
+
+/** Describes the failure of a dialog's request. `isChange` is false for a request that only reads. */
+export function describeRequestFailure(error: unknown, isChange = true): string {
+  if (error instanceof NoticeError) return error.notice.text;
   const code = getErrorCode(error);
+  const outcome = isChange ? " The request may or may not have taken effect." : "";
   if (code === ErrorCode.TOKEN_EXPIRED) return "Your link has expired. Open a new one to moderate.";
-  if (code === ErrorCode.UNSPECIFIED) return "Your server did not answer. Check your connection, and try again.";
+  if (code === ErrorCode.UNSPECIFIED) return `Your server did not answer.${outcome} Check your connection.`;
+  if (inconclusiveCodes.includes(code)) return `Your server reported: ${formatError(error)}.${outcome}`;
   return `Your server refused this: ${formatError(error)}.`;
 }

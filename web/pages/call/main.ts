@@ -1,6 +1,6 @@
 // The call page. It reads its link, and connects the controls to the present call.
 
-import { Client, createServices, SystemClock } from "@rollcall/client";
+import { type Bytes, Client, createServices, SystemClock } from "@rollcall/client";
 import { addClickListener, getElement, setText, setVisible } from "../dom.js";
 import { getServerUrl } from "../link.js";
 import { type CallLink, takeCallLink } from "./call-link.js";
@@ -26,6 +26,8 @@ const clock = new SystemClock();
 const nameInput = getElement("display-name", HTMLInputElement);
 const messageInput = getElement("message", HTMLInputElement);
 let view: CallView | undefined;
+/** Resolves once every submitted message is with the media worker, or has failed. */
+let pendingSends: Promise<unknown> = Promise.resolve();
 
 async function startPage(): Promise<void> {
   const link = takeCallLink();
@@ -36,14 +38,18 @@ async function startPage(): Promise<void> {
   bindControls(context);
   bindLifecycle(link, context);
   sendSilenceFrames();
-  setInterval(() => view?.render(), renderIntervalMs);
+  setInterval(() => {
+    context.room.renderAccess();
+    view?.render();
+  }, renderIntervalMs);
   setInterval(() => pollRoom(context.room), roomPollIntervalMs);
+  document.addEventListener("visibilitychange", () => pollRoom(context.room));
 
   nameInput.value = sessionStorage.getItem("name") ?? localStorage.getItem("name") ?? "";
   const interrupted = takeInterruptedCall(link);
   context.isMutedByUser = interrupted?.isMuted ?? false;
-  if (interrupted?.shouldRejoin) {
-    joinCall(context);
+  if (interrupted?.previousPublicKey) {
+    joinCall(context, interrupted.previousPublicKey);
     return;
   }
   if (interrupted) showNotice("warning", { text: "You left the call when this page was reloaded or closed." });
@@ -56,7 +62,7 @@ async function createContext({ roomId, token, mediaUrl }: CallLink): Promise<Pag
   const client = new Client({ ...server, deviceId: device.id, identityKey: device.identityKey, clock });
   return {
     client,
-    room: new Room(createServices(server).rooms, roomId),
+    room: new Room(() => createServices({ serverUrl: client.getPreferredUrl(), token }).rooms, roomId),
     pins: new PinStore(client),
     media: new MediaConnection(mediaUrl, roomId, (frame) => view?.handleFrame(frame)),
     messages: new MessageLog(),
@@ -81,18 +87,15 @@ async function showLobby({ client, room }: PageContext): Promise<void> {
   }
 }
 
-function joinCall(context: PageContext): void {
+function joinCall(context: PageContext, previousPublicKey?: Bytes): void {
   const { client, room } = context;
   const name = nameInput.value.trim();
   for (const storage of [sessionStorage, localStorage]) storage.setItem("name", name);
   view?.call.close();
-  const call = client.startJoin(room.roomId, { isSender: true, applicationData: new TextEncoder().encode(name) });
+  const options = { isSender: true, applicationData: new TextEncoder().encode(name), previousPublicKey };
+  const call = client.startJoin(room.roomId, options);
   view = new CallView(call, name, context);
-  // The state shows a failed join, and the call works without the room's settings.
-  call
-    .waitJoined()
-    .then(() => room.refreshSettings())
-    .catch(console.warn);
+  call.on("state", () => pollRoom(room));
   setVisible("join-form", false);
   view.render();
   // On a phone, focusing the input would open the keyboard over the roster.
@@ -108,11 +111,12 @@ function bindControls(context: PageContext): void {
   getElement("message-form", HTMLFormElement).addEventListener("submit", (event) => {
     event.preventDefault();
     context.messages.scrollToEnd();
-    void sendMessage();
+    pendingSends = Promise.all([pendingSends, sendMessage()]);
   });
   addClickListener("rejoin", () => joinCall(context));
   addClickListener("mute", () => (context.isMutedByUser = !context.isMutedByUser));
   addClickListener("hang-up", async () => {
+    await pendingSends;
     await hangUp();
     // Not the button "Join again", which a repeated Enter would press.
     getElement("notice", HTMLElement).focus();
@@ -128,8 +132,9 @@ function bindLifecycle(link: CallLink, context: PageContext): void {
   const handleUnload = () => {
     const phase = view?.call.getState().phase ?? "ended";
     if (phase === "leaving" || phase === "ended") return;
+    const rejoinKey = phase === "reconnecting" ? undefined : view?.call.getRejoinKey();
     void hangUp();
-    saveInterruptedCall(link, phase === "joined", context.isMutedByUser);
+    saveInterruptedCall(link, rejoinKey, context.isMutedByUser);
   };
   // Firefox closes a page's WebSockets before "pagehide", and Safari on iOS has no "beforeunload".
   addEventListener("beforeunload", handleUnload);

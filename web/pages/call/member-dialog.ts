@@ -9,6 +9,7 @@ import { callOptions, type Room } from "./room.js";
 import { getDisplayName } from "./roster-view.js";
 
 const dialog = getElement("member-dialog", HTMLDialogElement);
+const lockoutText = "It can still read messages for up to 15 s.";
 let selectedMember: Member | undefined;
 
 export function showMemberDialog(context: PageContext, call: Call, member: Member): void {
@@ -27,26 +28,28 @@ export function showMemberDialog(context: PageContext, call: Call, member: Membe
   void showIdentity(context, call, member);
 }
 
-function confirmRemoval({ service, roomId }: Room, member: Member): void {
+function confirmRemoval(room: Room, member: Member): void {
+  const { roomId } = room;
   const { userId, deviceId } = member;
   dialog.close();
   confirmAction({
     question: `Remove ${getDisplayName(member)} from the call?`,
-    consequence: `This device of ${userId} leaves the call at once. It can join again.`,
+    consequence: `This device of ${userId} leaves the call, and can join again. ${lockoutText}`,
     buttonLabel: "Remove",
-    action: () => service.removeFromCall({ roomId, userId, deviceId }, callOptions),
+    action: () => room.service.removeFromCall({ roomId, userId, deviceId }, callOptions),
   });
 }
 
-function confirmBan({ service, roomId }: Room, member: Member): void {
+function confirmBan(room: Room, member: Member): void {
+  const { roomId } = room;
   const { userId } = member;
   dialog.close();
   confirmAction({
     question: `Ban ${getDisplayName(member)}?`,
-    consequence: `Every device of ${userId} leaves the call, and cannot return until you lift the ban under Moderate.`,
+    consequence: `Every device of ${userId} leaves the call, and cannot return until you lift the ban under Moderate. ${lockoutText}`,
     buttonLabel: "Ban",
     hasReason: true,
-    action: (reason) => service.banUser({ roomId, userId, reason }, callOptions),
+    action: (reason) => room.service.banUser({ roomId, userId, reason }, callOptions),
   });
 }
 

@@ -1,7 +1,8 @@
 import { createElement, getElement } from "../dom.js";
 
 const maxMessageCount = 200;
-const maxDisplayedLength = 2_000;
+/** In UTF-16 code units. It covers the 2,000 characters of the message box. */
+const maxDisplayedLength = 4_000;
 const timeFormat = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
 
 export interface Message {
@@ -46,6 +47,8 @@ function createMessageElement({ name, userId, text, isError, delivery }: Message
   const details = createElement("span", "secondary", `${userId} · ${timeFormat.format()}`);
   const element = createElement("div", "message", createElement("bdi", "", name), details, body);
   element.classList.toggle("error", isError);
+  if (text.length > maxDisplayedLength)
+    element.append(createElement("small", "detail", "The rest is too long to show."));
   if (delivery) void showDelivery(element, delivery);
   return element;
 }

@@ -8,6 +8,7 @@ import {
   type FrameHeader,
   getGeneration,
   type KeyIndex,
+  LeaveReason,
   type Member,
   type MembershipId,
   parseFrameHeader,
@@ -15,6 +16,8 @@ import {
 
 /** How long a frame waits for its key, which takes another path than the frame. */
 const keyTimeoutMs = 2_000;
+/** How long the SDK keeps the keys of a sender that has left. */
+const departedRetentionMs = 10_000;
 const maxPendingSenderCount = 16_384;
 const maxPendingFramesPerSender = 4;
 
@@ -29,12 +32,20 @@ interface ReceivedFrame extends Frame, FrameHeader {
   readonly receivedAtMs: number;
 }
 
+interface Departure {
+  readonly member: Member;
+  readonly reason: LeaveReason;
+  readonly leftAtMs: number;
+}
+
 /** Decrypts the frames of one call, and goes on trying after the device has left it. */
 export class FrameReceiver {
   /** The roster. Once the call has ended, its last version. */
   readonly members = new Map<MembershipId, Member>();
   /** Has only keys that `members` has. */
   readonly receptions = new Map<MembershipId, Reception>();
+  /** Oldest first. A sender's last frames take another path than its leave, and can arrive after it. */
+  readonly #departures = new Map<MembershipId, Departure>();
   readonly #pendingFrames = new Map<MembershipId, ReceivedFrame[]>();
   /** Every key that the device held when it left, by sender and generation. */
   #retainedKeys: Promise<Map<string, FrameDecryptor>> | undefined;
@@ -45,9 +56,9 @@ export class FrameReceiver {
     private readonly onMessage: (sender: Member, text: string | undefined) => void,
   ) {
     call.on("roster", (changes) => {
-      for (const { kind, member } of changes) {
-        if (kind === "removed") this.#removeMember(member.id);
-        else this.members.set(member.id, member);
+      for (const change of changes) {
+        if (change.kind === "removed") this.#removeMember(change.member, change.reason);
+        else this.members.set(change.member.id, change.member);
       }
     });
     call.on("receiverKey", (sender) => this.#retryFrames(sender));
@@ -64,16 +75,22 @@ export class FrameReceiver {
     }
   }
 
-  /** Gives up on the frames whose key has not arrived in time. */
+  /** Gives up on the frames whose key has not arrived in time, and forgets old departures. */
   expireFrames(): void {
     for (const [sender, frames] of this.#pendingFrames) {
       if (frames.some(isOverdue)) this.#retryFrames(sender);
     }
+    for (const [id, { leftAtMs }] of this.#departures) {
+      if (performance.now() - leftAtMs <= departedRetentionMs) break;
+      this.#departures.delete(id);
+    }
   }
 
-  #removeMember(id: MembershipId): void {
-    this.members.delete(id);
-    this.receptions.delete(id);
+  #removeMember(member: Member, reason: LeaveReason): void {
+    this.members.delete(member.id);
+    this.receptions.delete(member.id);
+    this.#departures.delete(member.id);
+    this.#departures.set(member.id, { member, reason, leftAtMs: performance.now() });
   }
 
   #retryFrames(sender: MembershipId): void {
@@ -92,10 +109,13 @@ export class FrameReceiver {
       const isEarly = code === "missing-key" || code === "unknown-sender";
       if (isEarly && !this.#retainedKeys && !isOverdue(frame) && this.#holdFrame(frame)) return;
     }
-    const sender = this.members.get(frame.sender);
+    const departure = this.#departures.get(frame.sender);
+    // The SDK refuses the frames of a member that a moderator has removed, and the page does not announce them.
+    const isReportable = plaintext !== undefined || departure?.reason === LeaveReason.HANG_UP;
+    const sender = this.members.get(frame.sender) ?? (isReportable ? departure?.member : undefined);
     if (!sender) return;
     const { keyIndex, receivedAtMs } = frame;
-    if (receivedAtMs >= (this.receptions.get(sender.id)?.receivedAtMs ?? 0)) {
+    if (this.members.has(sender.id) && receivedAtMs >= (this.receptions.get(sender.id)?.receivedAtMs ?? 0)) {
       this.receptions.set(sender.id, { keyIndex, receivedAtMs, isDecrypted: plaintext !== undefined });
     }
     if (frame.plaintextSize > 0) this.onMessage(sender, plaintext && new TextDecoder().decode(plaintext));

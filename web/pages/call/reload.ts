@@ -1,5 +1,6 @@
 // Carries a call across a reload of its tab. Unloading hangs up, because a page cannot know that it will return.
 
+import type { Bytes } from "@rollcall/client";
 import type { CallLink } from "./call-link.js";
 
 const storageKey = `call ${location.pathname}`;
@@ -10,18 +11,19 @@ interface SavedCall {
   readonly roomId: string;
   readonly token: string;
   readonly unloadedAtMs: number;
-  readonly wasConnected: boolean;
+  readonly previousPublicKey: number[] | undefined;
   readonly isMuted: boolean;
 }
 
 export interface InterruptedCall {
   readonly isMuted: boolean;
-  /** False if the page was disconnected, and so may have missed a moderator's removal. */
-  readonly shouldRejoin: boolean;
+  /** Set if the page rejoins. It names the membership, whose removal the page may have missed, to the server. */
+  readonly previousPublicKey: Bytes | undefined;
 }
 
-export function saveInterruptedCall({ roomId, token }: CallLink, wasConnected: boolean, isMuted: boolean): void {
-  const saved: SavedCall = { roomId, token, unloadedAtMs: Date.now(), wasConnected, isMuted };
+export function saveInterruptedCall({ roomId, token }: CallLink, rejoinKey: Bytes | undefined, isMuted: boolean): void {
+  const previousPublicKey = rejoinKey && [...rejoinKey];
+  const saved: SavedCall = { roomId, token, unloadedAtMs: Date.now(), previousPublicKey, isMuted };
   sessionStorage.setItem(storageKey, JSON.stringify(saved));
 }
 
@@ -31,5 +33,6 @@ export function takeInterruptedCall({ roomId, token }: CallLink): InterruptedCal
   sessionStorage.removeItem(storageKey);
   if (saved?.roomId !== roomId || saved.token !== token) return undefined;
   const isRecent = Math.abs(Date.now() - saved.unloadedAtMs) < maxReloadDurationMs;
-  return { isMuted: saved.isMuted, shouldRejoin: saved.wasConnected && isRecent };
+  const previousPublicKey = isRecent && saved.previousPublicKey ? Uint8Array.from(saved.previousPublicKey) : undefined;
+  return { isMuted: saved.isMuted, previousPublicKey };
 }

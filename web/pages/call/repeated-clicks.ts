@@ -14,8 +14,12 @@ export function ignoreRepeatedClicks(): void {
       previous !== undefined &&
       event.timeStamp - previous.timeStamp < maxIntervalMs &&
       Math.hypot(event.clientX - previous.clientX, event.clientY - previous.clientY) < maxDistancePx;
+    // Send empties the message box, so a second click sends only what was typed since the first.
+    const isRepeatedSend = [previous, event].every(
+      (click) => click?.target instanceof Element && click.target.closest("#message-form"),
+    );
     previous = event;
-    if (event.detail === 1 && !isNearPrevious) return;
+    if (isRepeatedSend || (event.detail === 1 && !isNearPrevious)) return;
     event.preventDefault();
     event.stopPropagation();
   };

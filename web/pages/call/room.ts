@@ -3,6 +3,8 @@ import type { GetRoomResponse } from "../../src/generated/rollcall/v1/room_servi
 import { getElement, setBadge, setText } from "../dom.js";
 
 export const callOptions = { timeoutMs: 10_000 };
+/** Longer than the interval of the polls. */
+const maxSettingsAgeMs = 15_000;
 const defaultModeratorLevel = 50n;
 
 /** The room's settings, as last read. They decide only what is shown: the server authorises each action. */
@@ -11,14 +13,17 @@ export class Room {
   #requestCount = 0;
   /** Responses can overtake each other. */
   #appliedRequestNumber = 0;
+  /** When `#settings` arrived, unless a later request has failed. */
+  #refreshedAtMs = -Infinity;
 
   constructor(
-    readonly service: Services["rooms"],
+    private readonly createService: () => Services["rooms"],
     readonly roomId: string,
   ) {}
 
-  get isLocked(): boolean {
-    return this.#settings?.joinRule === JoinRule.INVITE;
+  /** Uses the node that the call is connected to, so it must not be kept for a later request. */
+  get service(): Services["rooms"] {
+    return this.createService();
   }
 
   isModerator(userId: string): boolean {
@@ -29,20 +34,27 @@ export class Room {
     return this.isModerator(userId) && (userId === targetId || this.#getLevel(userId) > this.#getLevel(targetId));
   }
 
-  /** Reads the settings, and shows the name and the lock in the header. */
+  /** Reads the settings, and shows the name in the header. */
   async refreshSettings(view = RoomView.SETTINGS): Promise<GetRoomResponse> {
     const requestNumber = ++this.#requestCount;
-    const settings = await this.service.getRoom({ roomId: this.roomId, view }, callOptions);
+    const settings = await this.service.getRoom({ roomId: this.roomId, view }, callOptions).catch((error: unknown) => {
+      if (requestNumber > this.#appliedRequestNumber) this.#refreshedAtMs = -Infinity;
+      throw error;
+    });
     if (requestNumber < this.#appliedRequestNumber) return settings;
     this.#appliedRequestNumber = requestNumber;
     this.#settings = settings;
+    this.#refreshedAtMs = Date.now();
     document.title = `${settings.name || "Call"} · Rollcall`;
     setText("room-name", settings.name || "Unnamed room");
-    setBadge(getElement("room-access", HTMLElement), {
-      severity: "neutral",
-      label: this.isLocked ? "Locked" : "Public",
-    });
     return settings;
+  }
+
+  /** Shows the lock in the header while the settings are current. */
+  renderAccess(): void {
+    const isCurrent = Math.abs(Date.now() - this.#refreshedAtMs) <= maxSettingsAgeMs;
+    const label = this.#settings?.joinRule === JoinRule.INVITE ? "Locked" : "Public";
+    setBadge(getElement("room-access", HTMLElement), { severity: "neutral", label: isCurrent ? label : "" });
   }
 
   #getLevel(userId: string): number {

@@ -1,6 +1,6 @@
 // The words in which the page states the call's condition.
 
-import { type CallState, LeaveReason } from "@rollcall/client";
+import { type CallState, LeaveReason, ServerError } from "@rollcall/client";
 import type { Status } from "../dom.js";
 import { describeDenial, describeJoinFailure } from "./failures.js";
 import type { MediaState } from "./media.js";
@@ -37,7 +37,7 @@ export function describeCall(state: CallState, mediaState: MediaState, isMutedBy
   if (mediaState === "connecting") return { severity: "neutral", label: "Joining" };
   if (mediaState === "failed") {
     const text =
-      "The media server does not answer, so you cannot send or receive messages. This page keeps trying. If it lasts, tell the organiser.";
+      "The media server does not answer, so you cannot send or receive messages. This page keeps trying. Check that you copied the whole link. If it lasts, tell the organiser.";
     return { severity: "error", label: "No media", notice: { text } };
   }
   return isMutedByUser ? { severity: "neutral", label: "Muted" } : { severity: "success", label: "Connected" };
@@ -50,7 +50,10 @@ function describeJoin({ reason, error }: CallState): CallStatus {
     return { severity: "warning", label: "Rejoining", notice: { text, detail } };
   }
   if (!error) return { severity: "neutral", label: "Joining" };
-  const text = "Your server is busy or cannot be reached. Check your connection. This page keeps trying.";
+  const text =
+    error instanceof ServerError
+      ? "Your server answers, but cannot admit you yet: it is busy, or cannot reach the room's servers. This page keeps trying. If it lasts, check the link with the organiser."
+      : "Your server is busy or cannot be reached. Check your connection. This page keeps trying.";
   return { severity: "warning", label: "Joining", notice: { text, detail } };
 }
 

@@ -23,6 +23,7 @@ export interface ServerDescription {
   admin_token: string;
   call_page_url: string;
   federation_view_url: string;
+  other_nodes?: { url: string; pid: number }[];
 }
 
 interface ClusterDescription {
@@ -57,14 +58,14 @@ export class Cluster {
     readonly description: ClusterDescription,
   ) {}
 
-  static async start({ hasTls = false, serverCount = 3 } = {}): Promise<Cluster> {
+  static async start({ hasTls = false, serverCount = 3, nodeCount = 1 } = {}): Promise<Cluster> {
     const binaryDirectory = await mkdtemp(join(tmpdir(), "rollcall-web-"));
     await runCommand("go", ["build", "-o", `${binaryDirectory}/`, "./cmd/rollcall", "./web/test/godevices"], {
       cwd: repositoryRoot,
       // The Makefile's settings, so that its compiled packages are reused.
       env: { ...process.env, CGO_ENABLED: "0", GOFLAGS: `${process.env.GOFLAGS ?? ""} -trimpath` },
     });
-    const flags = ["--json", `--servers=${serverCount}`, ...(hasTls ? [] : ["--plain-http"])];
+    const flags = ["--json", `--servers=${serverCount}`, `--nodes=${nodeCount}`, ...(hasTls ? [] : ["--plain-http"])];
     const child = spawn(join(binaryDirectory, "rollcall"), ["cluster", ...flags], {
       stdio: ["ignore", "pipe", "inherit"],
     });

@@ -1,0 +1,59 @@
+// A reload continues the user's stay, and never undoes a moderator's decision.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { findMember, waitForStatus } from "../support/browser.js";
+import { startPageSuite } from "../support/page-suite.js";
+import type { TestRoom } from "../support/test-room.js";
+import { waitUntil } from "../support/wait.js";
+
+const { cluster, createRoom } = await startPageSuite();
+const userId = "@bob:server1.test";
+
+const decisions = {
+  "the removal of the device": async ({ service, roomId }: TestRoom) => {
+    const { entries } = await service.getRoster({ roomId });
+    const deviceId = entries[0]?.deviceId ?? "";
+    return () => service.removeFromCall({ roomId, userId, deviceId });
+  },
+  "the end of the call": ({ service, roomId }: TestRoom) => Promise.resolve(() => service.endCall({ roomId })),
+};
+
+for (const [name, prepareRequest] of Object.entries(decisions)) {
+  test(`a reload does not undo ${name} that a paused server has yet to report`, async (context) => {
+    const room = await createRoom(context);
+    const page = await room.addMember(1, "bob");
+    await waitUntil("server 0 has the member", 5_000, async () => (await room.listUserIds()).includes(userId));
+    const sendRequest = await prepareRequest(room);
+    const { pid } = cluster.getServer(1);
+    process.kill(pid, "SIGSTOP");
+    let reload: Promise<unknown>;
+    try {
+      await sendRequest();
+      const unloading = page.waitForRequest((request) => request.isNavigationRequest());
+      reload = page.reload();
+      await unloading;
+    } finally {
+      process.kill(pid, "SIGCONT");
+    }
+    await reload;
+    // A page that had noticed the pause before it unloaded does not try to return.
+    await page.getByText(/A moderator (removed you from|ended) the call|You left the call when/).waitFor();
+    await sleep(1_000);
+    assert.deepEqual(await room.listUserIds(), []);
+  });
+}
+
+test("a second reload during the first one's join returns to the call", async (context) => {
+  const room = await createRoom(context);
+  const [alice, bob] = [await room.addMember(0, "alice"), await room.addMember(1, "bob")];
+  let isReachable = false;
+  await bob.routeWebSocket(/\/v1\/device/, (socket) => isReachable && socket.connectToServer());
+  await bob.reload();
+  await waitForStatus(bob, "Joining", 10_000);
+  isReachable = true;
+  await bob.reload();
+  await waitForStatus(bob, "Connected", 10_000);
+  await findMember(alice, "@bob:").getByText("Decrypts").waitFor();
+});
