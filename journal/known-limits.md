@@ -24,6 +24,6 @@ excuses the rejoin after a disk loss, and does not time the restart of a bare ma
 | --- | --- |
 | A server loses another server's leave, cannot reach that server, and reaches one that missed the leave | It lists the member again until that expires, without keys. Devices that saw the leave ignore the member. |
 | A server starts from an old disk, and no copy of a device's join is reachable | The device rejoins. |
-| A server starts with a database | It waits 2 s for a silent mirror, and 6 s for one that has answered a dial. A `record_count` above 0 in the log line "recovery from mirrors ended" shows an old disk. |
+| A server starts with a database | It waits 2 s for a silent mirror, and 7 s for one that has answered a dial. A `record_count` above 0 in the log line "recovery from mirrors ended" shows an old disk. |
 | A device vanishes during a rotation | After 9 s without a keep-alive or an acknowledgement, it delays a lockout by only 600 ms. |
 | A browser's dial to the mark's subdomain fails | The SDK at once dials the host itself, without priority. A lookup that hangs delays that by 6 s, which can cost the membership in a restart. |

@@ -29,3 +29,7 @@ func TestLateEvidenceOfARollbackEndsNoRunningLease(t *testing.T) {
 		f.requireSameMembership(offline)
 	})
 }
+
+func TestRolledBackServerWaitsForMirrorsBehindADistantRelay(t *testing.T) {
+	simulateRoom(t, 6, func(f *fixture) { f.rollBackBehindRelay(940*time.Millisecond, defaultRoundTrip) })
+}

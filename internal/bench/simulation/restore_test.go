@@ -185,3 +185,29 @@ func TestRestoreAndKeysOvertakeARefillOnAThinLink(t *testing.T) {
 		})
 	}
 }
+
+// rollBackBehindRelay requires that serverA recovers a suspension from mirrors that only the fourth server reaches.
+func (f *fixture) rollBackBehindRelay(firstRoundTrip, secondRoundTrip time.Duration) {
+	const relay = 3
+	time.Sleep(3 * time.Minute) // The links that no server needs have closed.
+	f.requireNoError(f.Servers[serverA].CopyData(0))
+	f.suspendUser("suspended")
+	f.degradeLinks(relay, memnet.Conditions{Latency: secondRoundTrip / 2})
+	f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[relay].Name, memnet.Conditions{Latency: firstRoundTrip / 2})
+	f.cutServer(serverA)
+	f.Network.Heal(f.Servers[serverA].Name, f.Servers[relay].Name)
+	f.restartServer(serverA, restoreFirstCopy)
+	f.requireFirstDenialCount(1)
+}
+
+func TestRolledBackServerWaitsForMirrorsBehindARelay(t *testing.T) {
+	for _, roundTrip := range []time.Duration{40 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond, 450 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			simulateRoom(t, 4, func(f *fixture) { f.rollBackBehindRelay(roundTrip, roundTrip) })
+		})
+	}
+	// Among six servers, the fourth shares no log with serverA, which has to search for it.
+	t.Run("the relay has no link", func(t *testing.T) {
+		simulateRoom(t, 6, func(f *fixture) { f.rollBackBehindRelay(300*time.Millisecond, defaultRoundTrip) })
+	})
+}

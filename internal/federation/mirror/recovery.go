@@ -16,9 +16,11 @@ const (
 	// fetchTimeout is how long a peer that listed missing records may take to serve a chunk before another peer is
 	// asked, and before a server that has no other evidence of a loss stops waiting for it.
 	fetchTimeout = 10 * time.Second
-	// inventoryTimeout replaces limits.RecoveryTimeout for a mirror that has answered a dial. A link and an inventory
-	// take five round trips of under 1 s, of which the answer takes two.
-	inventoryTimeout = 3 * limits.RecoveryTimeout
+	// inventoryTimeout replaces limits.RecoveryTimeout for a mirror that has answered a dial, or that a relay has offered
+	// to reach. A link and an inventory take five round trips of under 1 s, and the search for a relay 2 s more.
+	inventoryTimeout = 7 * time.Second
+	// relayOfferTimeout replaces it while no mirror has responded, if the directory has a server that could relay.
+	relayOfferTimeout = 2 * limits.RecoveryTimeout
 )
 
 // sourceState is the owner's side of a link to a peer that may hold records which the owner lacks.
@@ -121,7 +123,7 @@ func (m *Mirror) runRecoveryTimeout(ctx context.Context) error {
 	if err := m.options.Clock.Sleep(ctx, limits.RecoveryTimeout); err != nil {
 		return err
 	}
-	for elapsed := limits.RecoveryTimeout; elapsed < inventoryTimeout && m.isInventoryExpected(); elapsed += tickInterval {
+	for elapsed := limits.RecoveryTimeout; elapsed < m.getAnswerTimeout(); elapsed += tickInterval {
 		if err := m.options.Clock.Sleep(ctx, tickInterval); err != nil {
 			return err
 		}
@@ -136,12 +138,20 @@ func (m *Mirror) runRecoveryTimeout(ctx context.Context) error {
 	return nil
 }
 
-// isInventoryExpected reports whether a mirror has answered a dial, and has yet to send its first inventory.
-func (m *Mirror) isInventoryExpected() bool {
+// getAnswerTimeout returns how long after the start to wait for the mirrors that have sent no inventory yet.
+func (m *Mirror) getAnswerTimeout() time.Duration {
 	m.mutex.Lock()
 	pending := slices.DeleteFunc(slices.Clone(m.chosen), func(name string) bool { return m.acknowledged[name] != nil })
+	mayNeedRelay := len(pending) == len(m.chosen) && len(listPeers(m.chosenFrom, m.options.ServerName)) > len(m.chosen)
 	m.mutex.Unlock()
-	return m.options.HasResponded != nil && slices.ContainsFunc(pending, m.options.HasResponded)
+	switch {
+	case m.options.HasResponded != nil && slices.ContainsFunc(pending, m.options.HasResponded):
+		return inventoryTimeout
+	case mayNeedRelay:
+		return relayOfferTimeout
+	default:
+		return limits.RecoveryTimeout
+	}
 }
 
 func (m *Mirror) runRecovery(ctx context.Context) error {
