@@ -11,9 +11,12 @@ Meanwhile the server sent no full renewal, so after 35 s each start hid its live
 keep-alive resets it. The lease fires at 15 s, or, once the entry's TTL has ended, at 5 s from earlier periods. Full renewals then return. One period
 counts for at most 9 s, and time in which handshakes wait does not count.
 
+That first fix was incomplete, as another model developer found with a crash loop under churn: if devices keep vanishing, one is always absent, and no renewal is full.
+While partial renewals arrive, a peer now keeps an unresumed entry for 35 s from the last one that covered it.
+
 **Rejected.** Firing at a sum of 9 s would evict a device 3 s after a second restart. Only hiding the entry would leave the renewals partial, and the attendance too long.
 
 **Cost.** A write each second for each absent membership. A device that missed 5 s or more after earlier returns can lose its membership less than 5 s after
-the next one; a true roster wins there. In a crash loop that is up for under half the time, the TTL can still end first, and hide live members on other servers until the lease has fired.
+the next one; a true roster wins there. After 35 s without a full renewal, an outage of over 5 s still hides live members on other servers until they resume, and so does every start on a server of an earlier release.
 
-**Tests.** `TestSeriesOfFaultsKeepsNoSilentDeviceAndExpiresNoLiveOne`. `TestDeviceThatResumesLateAfterEachRestartKeepsItsMembership` guards P6.
+**Tests.** `TestSeriesOfFaultsKeepsNoSilentDeviceAndExpiresNoLiveOne` and `TestCrashLoopInWhichDevicesKeepVanishingExpiresNoLiveOne`. `TestDeviceThatResumesLateAfterEachRestartKeepsItsMembership` guards P6.

@@ -1,10 +1,12 @@
 package roster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -119,14 +121,25 @@ func (o *Origin) getAbsence(entry *Entry) Absence {
 	return o.absences.ByPrefix[entry.ID.GetPrefix()]
 }
 
+// isAwaitingResume reports whether only a start of the origin has made entry absent, within the TTL of a partial renewal
+// that covered it. In a crash loop, other entries can keep every renewal partial. P2: its lease was running at that renewal.
+func (o *Origin) isAwaitingResume(entry *Entry, now clock.Time) bool {
+	return o.getAbsence(entry) == Unresumed && now.Sub(cmp.Or(entry.absentSince, o.getCoveredAt())) < limits.EntryTTL
+}
+
 // applyAbsences applies the absences to the entries. It must precede the confirmation that they belong to.
-func (o *Origin) applyAbsences() {
+func (o *Origin) applyAbsences(previousRenewalAt clock.Time) {
 	if o.absences == nil && !o.hasAppliedAbsences {
 		return
 	}
 	o.hasAppliedAbsences = o.absences != nil
 	for _, entry := range o.entries {
 		absence := o.getAbsence(entry)
+		if absence == Present {
+			entry.absentSince = 0
+		} else {
+			entry.absentSince = cmp.Or(entry.absentSince, previousRenewalAt, 1)
+		}
 		// A hold confirms nobody, so it need not make an entry unconfirmed.
 		isUnconfirmed := absence == Unresumed && (entry.isUnconfirmed || !o.absences.IsHeld)
 		isUnlisted := absence != Present && (o.absences.Audience == AudienceDevices || o.absences.Unlisted[entry.ID.GetPrefix()])

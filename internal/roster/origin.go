@@ -158,10 +158,11 @@ func (o *Origin) Follow(now clock.Time) bool {
 	if now.Sub(o.Source.ConfirmedAt) > limits.RosterFreshness {
 		return false
 	}
+	previousRenewalAt := o.getCoveredAt()
 	if !o.isCovered {
 		o.isCovered, o.coveredAt = true, o.Source.ConfirmedAt
 	}
-	o.applyAbsences()
+	o.applyAbsences(previousRenewalAt)
 	o.admit(func(entry *Entry) bool { return !o.IsAbsent(entry) || o.absences.Audience > AudienceNone })
 	return true
 }
@@ -189,7 +190,8 @@ func (o *Origin) Inherit(confirmedAt, renewedAt clock.Time, isUnconfirmedByID ma
 	})
 }
 
-// Expire hides the entries whose TTL has ended, except those that a fresh partial renewal covers.
+// Expire hides the entries whose TTL has ended, except those that a fresh partial renewal covers, or
+// covered before the origin restarted.
 func (o *Origin) Expire(now clock.Time) {
 	if o.CountShown() == 0 || now.Sub(o.GetRenewedAt()) < limits.EntryTTL {
 		return
@@ -199,7 +201,7 @@ func (o *Origin) Expire(now clock.Time) {
 		o.Detach()
 	}
 	for _, entry := range o.entries {
-		if hasExpired || o.IsAbsent(entry) {
+		if hasExpired || (o.IsAbsent(entry) && !o.isAwaitingResume(entry, now)) {
 			o.hide(entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
 		}
 	}

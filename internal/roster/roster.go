@@ -38,6 +38,8 @@ type Entry struct {
 	hiddenReason          pb.LeaveReason
 	// hiddenConfirmedAt is the last first-hand renewal that covered a hidden entry.
 	hiddenConfirmedAt clock.Time
+	// absentSince is zero unless the last renewal excepted the entry. It is then the last one that did not, or 1.
+	absentSince clock.Time
 }
 
 // IsShown reports whether the entry is in the roster.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -95,5 +96,24 @@ func TestDeviceIsSentNoDepartedMemberAfterASlowCommit(t *testing.T) {
 		if count := viewer.countChanges(client.MemberAdded, "leaver"); count != 0 {
 			f.Errorf("the viewer added the member %d times after its leave, expected 0", count)
 		}
+	})
+}
+
+// Some device is absent throughout, so no renewal is full.
+func TestCrashLoopInWhichDevicesKeepVanishingExpiresNoLiveOne(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		for index := range 15 {
+			f.join(serverA, fmt.Sprint("silent", index)).Close()
+			f.restartServer(serverA, func(*Server) error { time.Sleep(time.Second); return nil })
+			time.Sleep(5 * time.Second)
+			if oldID := fmt.Sprint("silent", index-9); slices.Contains(b.listRoster(), oldID) {
+				f.Errorf("b lists device %s after a minute of silence", oldID)
+			}
+		}
+		if count := b.countChanges(client.MemberRemoved, "a"); count != 0 {
+			f.Errorf("b removed the live device %d times, expected 0", count)
+		}
+		f.requireSameMembership(a, b)
 	})
 }
