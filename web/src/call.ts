@@ -6,10 +6,13 @@ import { type ExportedKey, type ExportedSenderKey, exportKey, reservedCounterCou
 import type { Receipt } from "./generated/rollcall/v1/common_pb.js";
 import type { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import { computeSafetyCode, type MembershipId } from "./identity.js";
+import { getTrack } from "./keyring/media-key.js";
 import type { Lobby } from "./lobby.js";
+import { MemberHistory } from "./member-history.js";
 import type { Membership } from "./membership.js";
 import type { Member, RosterChange } from "./roster.js";
 import { type Device, type Entry, Session, type SessionListener } from "./session.js";
+import { decodeHeader } from "./sframe.js";
 
 const maxApplicationDataSize = 256;
 /** Frames that lack their keys within this time share one key request. */
@@ -59,6 +62,7 @@ export interface CallEvents {
 export class Call {
   readonly #events = new Emitter<CallEvents>();
   readonly #session: Session;
+  readonly #history = new MemberHistory();
   #publishedState: CallState | undefined;
   #publishedKey = "";
 
@@ -95,7 +99,8 @@ export class Call {
     if (stage !== "active")
       return { phase: stage, isMuted: false, reason, error: stage === "ended" ? error : undefined };
     const failure = error ?? transport.failure;
-    if (!membership?.hasHadSnapshot) return { phase: "joining", isMuted: false, reason, error: failure };
+    if (!membership?.hasHadSnapshot)
+      return { phase: "joining", isMuted: this.#session.isSender, reason, error: failure };
     const isMuted = membership.ring.isSender && !membership.ring.sender.hasValidKey(this.device.clock.getTime());
     const isResponsive = !transport.failure && membership.isAttached(transport.active);
     return {
@@ -144,7 +149,10 @@ export class Call {
     return this.#session.joined.wait(signal);
   }
 
-  /** Changes the given fields of the device's entry. If `signal` aborts first, the update may still take effect. */
+  /**
+   * Changes the given fields of the device's entry. If `signal` aborts first, the update may still take effect.
+   * A listener becomes a sender once the members have its key, or after 5 s.
+   */
   async update(options: EntryOptions, signal?: AbortSignal): Promise<Receipt> {
     return this.#session.update(copyEntryFields(options)).wait(signal);
   }
@@ -178,7 +186,10 @@ export class Call {
     const { membership } = this.#session;
     if (!membership) throw new FrameError("unknown-sender");
     try {
-      return await membership.ring.receiver.decrypt(sender, data);
+      const plaintext = await membership.ring.receiver.decrypt(sender, data);
+      if (!this.#history.claimTrack(sender, getTrack(decodeHeader(data).counter), "call"))
+        throw new FrameError("replay");
+      return plaintext;
     } finally {
       if (membership.ring.requester.hasRequests) membership.schedulePoll(keyRequestDelay);
     }
@@ -219,6 +230,22 @@ export class Call {
     this.#session.membership?.applyPin(userId, deviceId);
   }
 
+  /** @internal */
+  claimWorkerTrack(sender: MembershipId, track: number): boolean {
+    return this.#history.claimTrack(sender, track, "worker");
+  }
+
+  /**
+   * Returns the member `id`. If that has left, it returns the present membership of its device, or else its last entry.
+   * @internal
+   */
+  findLatestMember(id: MembershipId): Member | undefined {
+    const departed = this.#history.findDeparted(id);
+    if (!departed) return this.getMember(id);
+    const { userId, deviceId } = departed;
+    return this.getRoster().find((member) => member.userId === userId && member.deviceId === deviceId) ?? departed;
+  }
+
   #getActiveMembership(): Membership | undefined {
     return this.#session.stage === "active" ? this.#session.membership : undefined;
   }
@@ -226,12 +253,13 @@ export class Call {
   #getSendingMembership(): Membership {
     const membership = this.#getActiveMembership();
     if (!membership?.hasHadSnapshot) throw new FrameError("muted");
-    if (!membership.ring.isSender) throw new FrameError("not-sender");
+    if (!membership.canSend) throw new FrameError("not-sender");
     return membership;
   }
 
   #publishChanges(rosterOwner = this.#session.membership): void {
     const changes = rosterOwner?.roster.takeChanges() ?? [];
+    this.#history.applyChanges(changes);
     if (changes.length > 0) this.#events.emit("roster", changes);
 
     const state = this.getState();
@@ -241,7 +269,8 @@ export class Call {
       previous?.phase === state.phase && previous.isMuted === state.isMuted && previous.reason === state.reason;
     if (!isSame || previous.error?.message !== state.error?.message) this.#events.emit("state", state);
 
-    const current = this.#getActiveMembership()?.ring.sender.current;
+    const membership = this.#getActiveMembership();
+    const current = membership?.canSend ? membership.ring.sender.current : undefined;
     const key = current ? `${current.key.index.toString()} ${current.validUntil}` : "";
     if (key !== this.#publishedKey) this.#events.emit("senderKey", undefined);
     this.#publishedKey = key;

@@ -9,6 +9,7 @@ import { computeMembershipId, exportPublicKey, type MembershipId, signMembership
 import { startKeyWorkers } from "./key-workers.js";
 import { encryptBundle, KeyRing, type RosterUpdate } from "./keyring/key-ring.js";
 import { smallCallSize } from "./keyring/policy.js";
+import { firstKeyTimeout } from "./keyring/policy.js";
 import type { BundlePlan } from "./keyring/sender.js";
 import { type FindPin, Roster, type RosterRecord } from "./roster.js";
 
@@ -72,6 +73,10 @@ export class Membership {
    */
   #leaseStartedAt = 0;
   #isStopped = false;
+  /** Whether the own roster entry was a listener at the last poll. */
+  #isListener = false;
+  /** Finite while a former listener waits for the delivery of its first key. */
+  #firstKeyDeadline = Infinity;
   /** Set while a request for identities is in flight. Further ones wait for its answer. */
   #isAwaitingIdentities = false;
   #wakeAt = Infinity;
@@ -103,6 +108,11 @@ export class Membership {
     const identityKey = await exportPublicKey(options.identityKey);
     const identitySignature = await signMembership(options.identityKey, id);
     return new Membership(options, id, { publicKey, identityKey, identitySignature }, keyPair.privateKey);
+  }
+
+  /** Whether the application may use the own key. */
+  get canSend(): boolean {
+    return this.ring.isSender && !this.#isListener && this.#firstKeyDeadline === Infinity;
   }
 
   isAttached(connection: Connection | undefined): boolean {
@@ -241,15 +251,28 @@ export class Membership {
   /** Sends what the ring asks for in one frame, once that is encrypted and `acknowledgement` has been queued. */
   poll(acknowledgement?: Promise<void>): void {
     if (this.#isStopped) return;
-    const { bundles, requests, needsKeepAlive, wakeAt } = this.ring.poll();
+    const { bundles, requests, needsKeepAlive, wakeAt: ringWakeAt } = this.ring.poll();
+    this.#awaitFirstKey();
+    const wakeAt = Math.min(ringWakeAt, this.#firstKeyDeadline);
     const connection = this.#attachment?.connection;
-    const sealings = bundles.map((bundle) => this.#enqueueBundle(bundle));
+    const sealings = bundles.map((bundle) =>
+      this.#enqueueBundle({ ...bundle, canDeferReport: bundle.canDeferReport && this.canSend }),
+    );
     for (const value of requests) connection?.enqueue({ case: "keyRequest", value });
     void Promise.all([acknowledgement, ...sealings]).then(() => connection?.flush());
     if (needsKeepAlive) this.options.sendKeepAlive();
     // An earlier timer is left to run: it costs one idle poll, and a new one costs a message to the worker.
     if (wakeAt < Infinity) this.schedulePoll(wakeAt - this.options.clock.getTime());
     this.options.onChange();
+  }
+
+  /** Keeps a listener that has become a sender from encrypting until the members have its key (P5). */
+  #awaitFirstKey(): void {
+    const now = this.options.clock.getTime();
+    if (this.#isListener && this.ring.isSender) this.#firstKeyDeadline = now + firstKeyTimeout;
+    this.#isListener = this.hasHadSnapshot && !this.ring.isSender;
+    const isReported = this.ring.sender.current?.reportIds.size === 0;
+    if (this.#isListener || isReported || now >= this.#firstKeyDeadline) this.#firstKeyDeadline = Infinity;
   }
 
   /** Drops the bundle if its handles become invalid. The next resume makes the ring plan it again. */

@@ -74,6 +74,8 @@ export class Session implements TransportListener {
   readonly #queue = new TaskQueue((error) => this.#end(convertToError(error)));
   /** Oldest first. Only the first is in flight. */
   readonly #updates: { readonly changes: Partial<Entry>; readonly result: Deferred<Receipt> }[] = [];
+  /** The acknowledged updates of a sender that cannot encrypt yet. */
+  readonly #unfinishedUpdates: { readonly result: Deferred<Receipt>; readonly receipt: Receipt }[] = [];
   #queuedKeyCount = 0;
   /** Whether any membership of this call has had a snapshot. */
   #hasJoined = false;
@@ -114,6 +116,11 @@ export class Session implements TransportListener {
   /** The public key of the last membership that had a snapshot, or else of the one that the call continues. */
   getRejoinKey(): Bytes | undefined {
     return this.membership?.hasHadSnapshot ? this.membership.credentials.publicKey : this.#previousPublicKey;
+  }
+
+  /** What the options or the last acknowledged update have stated. */
+  get isSender(): boolean {
+    return this.entry.isSender;
   }
 
   update(changes: Partial<Entry>): Deferred<Receipt> {
@@ -321,7 +328,10 @@ export class Session implements TransportListener {
       leftIds: this.#leftIds,
       identityKey: await this.device.getIdentityKey(),
       sendKeepAlive: () => this.transport.requestKeepAlive(),
-      onChange: () => this.listener.handleChange(),
+      onChange: () => {
+        this.#finishUpdates();
+        this.listener.handleChange();
+      },
       onPinChange: (id) => this.listener.handleKey(id),
       onError: (error) => this.#end(convertToError(error)),
     });
@@ -372,7 +382,8 @@ export class Session implements TransportListener {
       isNeeded: () => this.#updates[0] === update && membership.isAttached(connection),
       onReceipt: (receipt) => {
         this.entry = entry;
-        update.result.resolve(receipt);
+        this.#unfinishedUpdates.push({ result: update.result, receipt });
+        this.#finishUpdates();
         sendNext();
       },
       onRefusal: (error) => {
@@ -380,6 +391,11 @@ export class Session implements TransportListener {
         sendNext();
       },
     });
+  }
+
+  #finishUpdates(): void {
+    if (this.entry.isSender && !this.membership?.canSend) return;
+    for (const { result, receipt } of this.#unfinishedUpdates.splice(0)) result.resolve(receipt);
   }
 
   #createLeave({ credentials }: Membership): MessageBody {
@@ -432,7 +448,7 @@ export class Session implements TransportListener {
     this.membership?.stop();
     const error = cause ?? new Error("the device left the call");
     this.joined.reject(error);
-    for (const { result } of this.#updates.splice(0)) result.reject(error);
+    for (const { result } of [...this.#unfinishedUpdates.splice(0), ...this.#updates.splice(0)]) result.reject(error);
     for (const record of this.membership?.roster.listRecords() ?? []) record.identityFetch?.reject(error);
     this.listener.handleChange();
   }

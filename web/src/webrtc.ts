@@ -5,6 +5,7 @@ import type { Call } from "./call.js";
 import { convertToError, FrameError } from "./errors.js";
 import type { MembershipId } from "./identity.js";
 import { trackCount } from "./keyring/media-key.js";
+import type { Member } from "./roster.js";
 import { findLayout } from "./webrtc/codecs.js";
 import type { CallEndMessage, PageMessage, TransformOptions, WorkerMessage } from "./webrtc/messages.js";
 
@@ -87,7 +88,11 @@ class Attachment {
     target.transform = new RTCRtpScriptTransform(used, options, [port2]);
     port1.onmessage = ({ data: message }: MessageEvent<WorkerMessage>) => {
       if (message.type === "codecRequest") this.#answerCodecRequest(message.payloadType);
-      else onMissingKey?.(message.data);
+      else if (message.type === "missingKey") onMissingKey?.(message.data);
+      else {
+        const isGranted = call.claimWorkerTrack(message.sender, message.track);
+        port1.postMessage({ type: "track", isGranted } satisfies PageMessage);
+      }
     };
     this.#port = port1;
     this.#queue = new TaskQueue((error) => onError(convertToError(error)));
@@ -153,10 +158,10 @@ export function attachReceiver(
   // `data` is only the start of a frame, so decrypting it fails. The attempt makes the call request the missing key.
   const requestKey = (data: Uint8Array<ArrayBuffer>) => void call.decrypt({ sender, data }).catch(() => undefined);
   const attachment = new Attachment(call, connection, rtpReceiver, "decrypt", options, requestKey);
-  let device = call.getMember(sender);
+  let device: Member | undefined;
   const setSender = (id: MembershipId) => {
-    device = call.getMember(id) ?? (id === sender ? device : undefined);
-    sender = id;
+    device = call.findLatestMember(id) ?? (id === sender ? device : undefined);
+    sender = device?.id ?? id;
     attachment.sendKeys(async () => ({ type: "receiverKeys", keys: await call.exportReceiverKeys(sender) }));
   };
   attachment.cleanups.push(

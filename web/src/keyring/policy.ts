@@ -7,6 +7,8 @@ import type { Generation, PeerTable } from "./state.js";
 /** The time that a new key needs to reach every member, even over a link that is failing over. */
 const deliveryAllowance = 5 * second;
 const switchMargin = 250 * millisecond;
+/** Bounds the wait of a former listener for the delivery reports of its first key. */
+export const firstKeyTimeout = deliveryAllowance - switchMargin;
 /** The least lifetime of a generation that is replaced early because of a removal. */
 const minRotationSpacing = 250 * millisecond;
 /** A call up to this size rotates after a leave as soon as its cost allows, instead of near the deadline. */

@@ -4,7 +4,8 @@ import { type Bytes, concatBytes } from "../bytes.js";
 import { FrameError } from "../errors.js";
 import { Deferred } from "../events.js";
 import { type ExportedKey, FrameDecryptor, FrameEncryptor, parseFrameHeader } from "../exported-key.js";
-import { getGeneration } from "../keyring/media-key.js";
+import { getGeneration, getTrack } from "../keyring/media-key.js";
+import { decodeHeader } from "../sframe.js";
 import type { CallWindows } from "./call-windows.js";
 import { findLayout, type FrameLayout } from "./codecs.js";
 import type { PageMessage, TransformOptions, WorkerMessage } from "./messages.js";
@@ -18,6 +19,9 @@ const maxSframeHeaderSize = 17;
 export class FrameTransform {
   readonly #layouts = new Map<number | undefined, FrameLayout | undefined>();
   #codecAnswer = new Deferred<FrameLayout | undefined>();
+  #trackAnswer = new Deferred<boolean>();
+  /** The tracks of `#sender` that the page has granted. */
+  #grantedTracks = new Set<number>();
   /** Resumes the frame that waits for a key, if one does. */
   #wakeFrame: (() => void) | undefined;
   /** Whether a wait for a key has timed out, and no frame has passed since. */
@@ -68,8 +72,16 @@ export class FrameTransform {
       this.#postMessage({ type: "missingKey", data: ciphertext.slice(0, maxSframeHeaderSize) });
     }
     const decryptor = await this.#waitForKey(findDecryptor);
-    if (!decryptor) throw new FrameError("missing-key");
-    return decryptor.decrypt(ciphertext, header);
+    const [sender, grantedTracks] = [this.#sender, this.#grantedTracks];
+    if (!decryptor || !sender) throw new FrameError("missing-key");
+    const plaintext = await decryptor.decrypt(ciphertext, header);
+    const track = getTrack(decodeHeader(ciphertext).counter);
+    if (grantedTracks.has(track)) return plaintext;
+    this.#trackAnswer = new Deferred();
+    this.#postMessage({ type: "trackClaim", sender, track });
+    if (!(await this.#trackAnswer.promise)) throw new FrameError("replay");
+    grantedTracks.add(track);
+    return plaintext;
   }
 
   async #waitForKey<Cipher>(findCipher: () => Cipher | undefined): Promise<Cipher | undefined> {
@@ -103,7 +115,8 @@ export class FrameTransform {
       this.#codecAnswer.resolve(layout instanceof Error ? undefined : layout);
       return;
     }
-    if (message.type === "receiverKeys") this.#setReceiverKeys(message.keys);
+    if (message.type === "track") this.#trackAnswer.resolve(message.isGranted);
+    else if (message.type === "receiverKeys") this.#setReceiverKeys(message.keys);
     else if (message.key && this.#encryptor) this.#encryptor.updateKey(message.key);
     else this.#encryptor = message.key && new FrameEncryptor(message.key);
     this.#wakeFrame?.();
@@ -113,6 +126,7 @@ export class FrameTransform {
   #setReceiverKeys(keys: readonly ExportedKey[]): void {
     const sender = keys[0]?.sender;
     const previousDecryptors = sender === this.#sender ? this.#decryptors : undefined;
+    if (sender !== this.#sender) this.#grantedTracks = new Set();
     this.#sender = sender;
     this.#decryptors = new Map();
     for (const key of keys) {

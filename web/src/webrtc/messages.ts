@@ -2,6 +2,7 @@
 
 import type { Bytes } from "../bytes.js";
 import type { ExportedKey, ExportedSenderKey } from "../exported-key.js";
+import type { MembershipId } from "../identity.js";
 import type { Codec } from "./codecs.js";
 
 export interface TransformOptions {
@@ -22,9 +23,13 @@ export type PageMessage =
   /** All the keys that may decrypt, which are of one sender. */
   | { readonly type: "receiverKeys"; readonly keys: readonly ExportedKey[] }
   /** Answers "codecRequest". It has no codec if the payload type has none that is supported. */
-  | { readonly type: "codec"; readonly codec: Codec | undefined };
+  | { readonly type: "codec"; readonly codec: Codec | undefined }
+  /** Answers "trackClaim". */
+  | { readonly type: "track"; readonly isGranted: boolean };
 
 export type WorkerMessage =
   | { readonly type: "codecRequest"; readonly payloadType: number | undefined }
+  /** Asks whether the worker, and not `Call.decrypt`, may pass on the frames of a sender's track. */
+  | { readonly type: "trackClaim"; readonly sender: MembershipId; readonly track: number }
   /** `data` is the start of an SFrame. */
   | { readonly type: "missingKey"; readonly data: Bytes };

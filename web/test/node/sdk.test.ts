@@ -49,6 +49,35 @@ async function waitForResult(sender: Call, receiver: Call, expected = "frame"): 
   await waitUntil(`the result "${expected}"`, 10_000, async () => (await getResult()) === expected);
 }
 
+test("a track decrypts either in the call or in the transform worker", async () => {
+  const roomId = await createRoom();
+  const [sender, receiver] = [await joinCall(createClient(0), roomId), await joinCall(createClient(1), roomId)];
+  await waitForResult(sender, receiver);
+  const frame = await sender.encrypt(plaintext, 255);
+  assert.equal(receiver.claimWorkerTrack(frame.sender, 0), false);
+  assert.equal(receiver.claimWorkerTrack(frame.sender, 255), true);
+  await assert.rejects(receiver.decrypt(frame), { code: "replay" });
+});
+
+test("a membership that was replaced leads to its device's present one", async () => {
+  const roomId = await createRoom();
+  const firstId = (await joinCall(createClient(0), roomId)).getMembershipId() ?? "";
+  const receiver = await joinCall(createClient(1), roomId);
+  await waitUntil("the first membership", 10_000, () => receiver.getMember(firstId));
+  const secondId = (await joinCall(createClient(0), roomId)).getMembershipId() ?? "";
+  await waitUntil("the replacement", 10_000, () => !receiver.getMember(firstId) && receiver.getMember(secondId));
+  assert.equal(receiver.findLatestMember(firstId)?.id, secondId);
+});
+
+test("a sender is muted while it joins", () => {
+  for (const isSender of [true, false]) {
+    const call = createClient(0).startJoin("!room:a", { isSender });
+    const { isMuted } = call.getState();
+    call.close();
+    assert.equal(isMuted, isSender);
+  }
+});
+
 test("a listener becomes a sender, and others see its new entry", async () => {
   const roomId = await createRoom();
   const sender = await joinCall(createClient(0), roomId);

@@ -28,13 +28,21 @@ function createKey(sender = "00".repeat(32)): ExportedSenderKey {
 }
 
 /** Returns a transform, and plays its page. */
-function createTransform(direction: "encrypt" | "decrypt", codec: Codec, windows = new CallWindows()) {
+function createTransform(
+  direction: "encrypt" | "decrypt",
+  codec: Codec,
+  windows = new CallWindows(),
+  isGranted = true,
+) {
   const reports: WorkerMessage[] = [];
   const sendMessage = (data: PageMessage) => port.onmessage?.({ data });
   const port = {
     onmessage: undefined as ((event: { data: PageMessage }) => void) | undefined,
-    postMessage: (message: WorkerMessage) =>
-      message.type === "codecRequest" ? sendMessage({ type: "codec", codec }) : reports.push(message),
+    postMessage: (message: WorkerMessage) => {
+      if (message.type === "codecRequest") sendMessage({ type: "codec", codec });
+      else if (message.type === "trackClaim") sendMessage({ type: "track", isGranted });
+      else reports.push(message);
+    },
   };
   const transform = new FrameTransform({ direction, callId: 0, port: port as unknown as MessagePort }, windows);
   sendMessage(
@@ -73,6 +81,13 @@ for (const [name, codec, header] of [
     assert.equal(await receiver.transformFrame(encrypted), undefined);
   });
 }
+
+test("the worker drops the frames of a track that call.decrypt has", async () => {
+  const opus = { mimeType: "audio/opus" };
+  const encrypted = await createTransform("encrypt", opus).transformFrame(Uint8Array.of(1));
+  assert.ok(await createTransform("decrypt", opus).transformFrame(encrypted));
+  assert.equal(await createTransform("decrypt", opus, new CallWindows(), false).transformFrame(encrypted), undefined);
+});
 
 test("an H.264 header does not depend on the size of start codes, or on a delimiter", () => {
   const { header, payload } = splitAccessUnit(
