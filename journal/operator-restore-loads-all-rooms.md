@@ -12,6 +12,7 @@
 
 **Rejected.** A fixed rate of summaries still fills the queue of a thin link. A window of unanswered summaries stalls, because a peer does not answer for a room that it lacks.
 
-**Cost.** A replay loads a room again if its records are over 1,024 rooms apart in the log.
+**Cost.** A replay loads a room again if its records are over 1,024 rooms apart in the log. The script is the worst case, since it writes to 5,000 rooms in turn: the server was ready after 146 s on four
+cores, with 961 rooms in 228 MiB. The time before the fix was not measured.
 
 **Tests.** `TestReplayOfALongHistoryKeepsFewRoomsLoaded`, `TestSummariesOfIdleRoomsWaitForTheQueueOfALink` and `TestUnchangedRoomIsUnloadedWhileAPeerIsDown` in `internal/core`.

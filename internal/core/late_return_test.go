@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -44,9 +42,7 @@ func TestRecoveredServerFetchesMoreStreamsThanOneSummaryOffers(t *testing.T) {
 		}
 		c.crash()
 		time.Sleep(10 * time.Second)
-		a.crash()
-		a.disk = vfs.NewCrashableMem()
-		a.start()
+		a.restartWithEmptyDisk()
 		time.Sleep(10 * time.Second)
 		f.expectSameEventCount(roomID)
 	})

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
@@ -88,9 +87,7 @@ func TestLostRoomIsRestoredFromATruncatedAnswer(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, a, b := f.shareRoom("b", "a"), f.servers["a"], f.servers["b"]
 		b.addLargeControlEvents(roomID)
-		a.crash()
-		a.disk = vfs.NewCrashableMem()
-		a.start()
+		a.restartWithEmptyDisk()
 		time.Sleep(10 * time.Second)
 		f.expectSameEventCount(roomID)
 	})

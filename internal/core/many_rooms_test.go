@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -39,9 +37,7 @@ func TestReplayOfALongHistoryKeepsFewRoomsLoaded(t *testing.T) {
 		for _, roomID := range roomIDs {
 			records = append(records, wire.Encode(&pb.LogRecord{Events: listSigned(a.listHistory(roomID))}))
 		}
-		a.crash()
-		a.disk = vfs.NewCrashableMem()
-		a.start()
+		a.restartWithEmptyDisk()
 		must(0, a.engine.Replay(records...))
 		if count := a.engine.GetStatus().LoadedRoomCount; count > 1100 {
 			f.t.Errorf("%d rooms are loaded after the replay, expected at most 1100", count)

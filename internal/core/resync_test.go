@@ -14,6 +14,12 @@ import (
 // finishRestore does what the mirrors' replay would, so that the next start has no evidence of a loss.
 func (s *testServer) finishRestore() { must(0, s.engine.options.Store.FinishRestore()) }
 
+func (s *testServer) restartWithEmptyDisk() {
+	s.crash()
+	s.disk = vfs.NewCrashableMem()
+	s.start()
+}
+
 // rollBackIdleRoom returns an idle room of a and b, and a disk of a that lacks a later stay of a user of b.
 func (f *testFederation) rollBackIdleRoom(needsRestore bool) (roomID string) {
 	a, b := f.servers["a"], f.servers["b"]
@@ -69,9 +75,7 @@ func TestServerThatLostItsDiskFetchesRoomsThatOnlyAPeerHas(t *testing.T) {
 		// These need several pages, and more loads than one burst.
 		roomIDs := a.createRooms(1200, f.servers["b"])
 		f.waitForUnloading("a", "b")
-		a.crash()
-		a.disk = vfs.NewCrashableMem()
-		a.start()
+		a.restartWithEmptyDisk()
 		time.Sleep(10 * time.Second)
 		for _, roomID := range roomIDs {
 			f.expectSameEventCount(roomID)
@@ -83,9 +87,7 @@ func TestHistoryOfALostRoomWaitsForThePeerThatHasIt(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, a := f.shareRoom("a", "b"), f.servers["a"]
 		f.waitForUnloading("a", "b")
-		a.crash()
-		a.disk = vfs.NewCrashableMem()
-		a.start()
+		a.restartWithEmptyDisk()
 		for a.engine.CheckReady() != nil {
 			time.Sleep(time.Millisecond)
 		}

@@ -236,12 +236,18 @@ func TestEndCallJustAfterAnEntryEndsEveryMembership(t *testing.T) {
 	}
 }
 
+// createRoomWithFormerVisitor returns a room of a, whose call a user of b has attended before leaving the room.
+func (f *testFederation) createRoomWithFormerVisitor() string {
+	roomID := f.servers["a"].createRoom()
+	f.servers["b"].visitCall("u", roomID)
+	f.servers["b"].leaveRoom("u", roomID)
+	time.Sleep(5 * time.Second)
+	return roomID
+}
+
 func TestHistoryJustAfterAnEntryHasTheStaysOfAFormerServer(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
-		roomID, c := f.servers["a"].createRoom(), f.servers["c"]
-		f.servers["b"].visitCall("u", roomID)
-		f.servers["b"].leaveRoom("u", roomID)
-		time.Sleep(5 * time.Second)
+		roomID, c := f.createRoomWithFormerVisitor(), f.servers["c"]
 		must(0, c.joinRoom("clerk", roomID))
 		page := must(c.engine.ListRoomEvents(context.Background(), &pb.ListEventsRequest{RoomId: roomID}))
 		calls := slices.DeleteFunc(page.Events, func(listed *pb.HistoryEvent) bool { return event.GetClass(listed.Event) != event.ClassCall })
@@ -253,10 +259,7 @@ func TestHistoryJustAfterAnEntryHasTheStaysOfAFormerServer(t *testing.T) {
 
 func TestHistoryFailsWhileItsOnlySourceIsUnreachable(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
-		roomID, c := f.servers["a"].createRoom(), f.servers["c"]
-		f.servers["b"].visitCall("u", roomID)
-		f.servers["b"].leaveRoom("u", roomID)
-		time.Sleep(5 * time.Second)
+		roomID, c := f.createRoomWithFormerVisitor(), f.servers["c"]
 		f.servers["b"].crash()
 		must(0, c.joinRoom("clerk", roomID))
 		f.cut("a", "c")
