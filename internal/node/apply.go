@@ -133,7 +133,7 @@ func hasWrites(entry *raftpb.Entry) bool {
 }
 
 // compactLog removes old log entries, a tenth of the retained count at a time. A leader keeps the entries that a
-// reachable node still needs after its snapshot, because that node could otherwise never catch up.
+// responsive node still needs after its snapshot, because that node could otherwise never catch up.
 func (n *Node) compactLog(batch *store.Batch) {
 	retainedCount, applied := n.options.RetainedEntryCount, n.group.Applied.Index
 	if applied <= n.log.getCompactedIndex()+retainedCount+retainedCount/10 {
@@ -142,7 +142,7 @@ func (n *Node) compactLog(batch *store.Batch) {
 	index := applied - retainedCount
 	if n.leadership != nil {
 		n.raft.WithProgress(func(nodeID uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if p := n.findPeerByID(nodeID); p != nil && n.isReachable(p) && max(progress.Match, progress.PendingSnapshot) >= n.log.getCompactedIndex() {
+			if n.isFollowing(n.findPeerByID(nodeID)) && max(progress.Match, progress.PendingSnapshot) >= n.log.getCompactedIndex() {
 				index = min(index, max(progress.Match, progress.PendingSnapshot))
 			}
 		})

@@ -43,6 +43,8 @@ type peer struct {
 	isVerified bool
 	reportedAt clock.Time
 	heardAt    clock.Time
+	// answeredAt is the latest Raft message.
+	answeredAt clock.Time
 	// hasDiskNotice is set if the latest message, at diskNoticeAt, said that the peer waits for its disk.
 	hasDiskNotice bool
 	diskNoticeAt  clock.Time
@@ -63,6 +65,11 @@ func (n *Node) ensurePeer(address string) *peer {
 
 func (n *Node) isReachable(p *peer) bool {
 	return p.report != nil && n.now.Sub(p.heardAt) < silenceTimeout
+}
+
+// isFollowing reports whether p, which may be nil, answers this leader. A node that only sends reports may never catch up.
+func (n *Node) isFollowing(p *peer) bool {
+	return p != nil && n.isReachable(p) && n.now.Sub(p.answeredAt) < silenceTimeout
 }
 
 func (n *Node) isInGroup(p *peer) bool {
@@ -239,6 +246,7 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 		}
 		return nil
 	}
+	p.answeredAt = n.now
 	if isFromLeader(decoded) && decoded.GetTo() == n.log.state.NodeId && decoded.GetTerm() >= n.raft.BasicStatus().GetTerm() {
 		n.guard.lastLeaderContactAt, n.guard.hasHeardLeader = n.now, true
 		if !message.IsVerified {

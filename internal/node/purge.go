@@ -21,7 +21,7 @@ func (n *Node) runPurges() {
 	})
 }
 
-// compactLogUpTo removes the log entries up to index. On a leader it returns false instead while a reachable
+// compactLogUpTo removes the log entries up to index. On a leader it returns false instead while a responsive
 // follower lacks that entry.
 func (n *Node) compactLogUpTo(index uint64) (isCompacted bool, err error) {
 	index = min(index, n.group.Applied.Index) // leaveGroup lowers it.
@@ -31,8 +31,7 @@ func (n *Node) compactLogUpTo(index uint64) (isCompacted bool, err error) {
 	isNeeded := false
 	if n.leadership != nil {
 		n.raft.WithProgress(func(nodeID uint64, _ raft.ProgressType, progress tracker.Progress) {
-			p := n.findPeerByID(nodeID)
-			isNeeded = isNeeded || p != nil && n.isReachable(p) && progress.Match < index
+			isNeeded = isNeeded || n.isFollowing(n.findPeerByID(nodeID)) && progress.Match < index
 		})
 	}
 	if isNeeded {

@@ -28,14 +28,14 @@ type diskConditions struct {
 
 // wrapFileSystem returns files as a process with these ctx and clock sees them.
 func (d *diskConditions) wrapFileSystem(ctx context.Context, files *vfs.MemFS, processClock clock.Clock) vfs.FS {
-	return errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	return reopeningFS{errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch operation.Kind {
 		case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo:
 			if info, err := files.Stat(operation.Path); err == nil && strings.HasSuffix(operation.Path, ".log") && info.Size() < maxDelayedLogSize {
 				// Once the process is killed, nothing reads these files again.
 				_ = processClock.Sleep(ctx, time.Duration(d.syncDelay.Load()))
-				d.delaySync(ctx, processClock)
 			}
+			d.injectSyncFault(ctx, processClock, operation)
 		case errorfs.OpFileReadAt:
 			return d.injectReadFault(ctx, processClock, operation)
 		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
@@ -47,7 +47,17 @@ func (d *diskConditions) wrapFileSystem(ctx context.Context, files *vfs.MemFS, p
 			return *err
 		}
 		return nil
-	}))
+	}))}
+}
+
+// reopeningFS keeps a recycled write-ahead log subject to faults. The ReuseForWrite of errorfs returns a file without them.
+type reopeningFS struct{ vfs.FS }
+
+func (fs reopeningFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.Rename(oldName, newName); err != nil {
+		return nil, err
+	}
+	return fs.OpenReadWrite(newName, category)
 }
 
 // cloneSynced returns what a power loss would leave of files.

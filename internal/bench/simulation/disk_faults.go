@@ -12,7 +12,8 @@ import (
 
 // DiskFault is the state of a failing disk. A delay that is longer than the fault makes the disk hang.
 type DiskFault struct {
-	// SyncDelay is subject to maxDelayedLogSize, and ReadDelay applies to tables.
+	// SyncDelay applies to write-ahead logs, and ReadDelay to tables. The former needs no maxDelayedLogSize on one of
+	// several nodes, whose database has one writer.
 	SyncDelay, ReadDelay  time.Duration
 	ReadError, WriteError error
 }
@@ -47,8 +48,8 @@ func (f *activeDiskFault) delayOperation(ctx context.Context, processClock clock
 	}
 }
 
-func (d *diskConditions) delaySync(ctx context.Context, processClock clock.Clock) {
-	if fault := d.fault.Load(); fault != nil {
+func (d *diskConditions) injectSyncFault(ctx context.Context, processClock clock.Clock, operation errorfs.Op) {
+	if fault := d.fault.Load(); fault != nil && strings.HasSuffix(operation.Path, ".log") {
 		fault.delayOperation(ctx, processClock, fault.SyncDelay)
 	}
 }

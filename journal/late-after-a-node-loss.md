@@ -1,0 +1,25 @@
+# Times that a node loss can still miss
+
+The developers had listed these as known limits. All three are open.
+
+## A bare majority needs 12 s (K24)
+
+It waits 8 s for the third node, 2 s for a mirror that is down, and 2 s for a peer. Overlapping the last two would still leave over 10 s.
+
+**Attempt.** With a wait of 5 s for the node, the server is ready in time. But `TestForgetfulNodeElectsNoLaggingLeader` and `TestForgetfulNodeVotesOnlyForLongestLog`
+then fail: a leader serves without an acknowledged write that a node, silent for 6 s, still has. That write can be a ban, so the wait stays.
+
+**Test.** `test/known-issues/bare-majority-starts-late`.
+
+## Keys arrive after their switch (K25)
+
+It shows on one machine with 150 senders, if the leader pauses 8 s after a leave and the takeover takes 5 s. With a takeover of 3.5 s, or a round trip of 980 ms,
+the simulation missed no frame. Its computation takes no time, so it lacks the cost of the resend that `big-city` had.
+
+No fix was built. The sender cannot keep its old key (P4), and a longer lead only moves the limit. A fix needs a path for keys between the edges, and to the peers, that does not pass through the leader.
+
+**Test.** `test/known-issues/keys-late-after-a-slow-failover`.
+
+## Devices need 16 s under a shared packet budget (K27)
+
+No new attempt was made. The [audit](promise-audit.md) has the earlier one, which put resumes ahead of keys.
