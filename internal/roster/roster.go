@@ -54,6 +54,9 @@ func (e *Entry) WasListed() bool { return e.wasListed }
 // IsUnconfirmed reports whether the confirmations of the entry's origin leave it out.
 func (e *Entry) IsUnconfirmed() bool { return e.isUnconfirmed }
 
+// GetHiddenReason returns why the entry was last hidden or removed, or UNSPECIFIED.
+func (e *Entry) GetHiddenReason() pb.LeaveReason { return e.hiddenReason }
+
 func (e *Entry) markUpdated() {
 	if e.isPublished {
 		e.isUpdated = true

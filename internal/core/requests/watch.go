@@ -29,7 +29,7 @@ type watcher struct {
 	roomIDs map[string]bool
 	// available has a value when the fields below have changed.
 	available chan struct{}
-	// awaited has, by room ID and membership ID, the other servers' absent members that no change has named yet. Only turns use it.
+	// awaited has, by room ID and membership ID, the absent members that no change has named yet. Only turns use it.
 	awaited map[string]map[string]*roster.Entry
 
 	mu      sync.Mutex
@@ -158,9 +158,6 @@ func (s *Service) appendStoredMembers(w *watcher, response *pb.WatchRostersRespo
 
 func (s *Service) appendAbsentMember(w *watcher, response *pb.WatchRostersResponse, roomID string, entry *roster.Entry) {
 	response.AbsentMembers = append(response.AbsentMembers, s.newRosterChange(roomID, entry, 0))
-	if event.GetServerName(entry.UserID) == s.options.ServerName {
-		return // Its lease ends in a resume or a leave.
-	}
 	if w.awaited[roomID] == nil {
 		w.awaited[roomID] = make(map[string]*roster.Entry)
 	}
@@ -168,7 +165,8 @@ func (s *Service) appendAbsentMember(w *watcher, response *pb.WatchRostersRespon
 }
 
 // expireAwaitedMembers follows the changes of a room. Once the room has caught up, it reports the absent members of
-// other servers that have not returned as expired.
+// other servers that have not returned as expired. One of this server is awaited until its resume or its leave, for which
+// the roster has no change if it was already hidden.
 func (s *Service) expireAwaitedMembers(w *watcher, roomID string, changes []*pb.RosterChange) {
 	awaited := w.awaited[roomID]
 	if awaited == nil {
@@ -177,13 +175,24 @@ func (s *Service) expireAwaitedMembers(w *watcher, roomID string, changes []*pb.
 	for _, change := range changes {
 		delete(awaited, string(change.MembershipId))
 	}
-	if r, _ := s.host.FindRoom(roomID); r == nil || cmp.Or(r.CheckCaughtUp(), r.CheckEntries()) != nil {
+	r, _ := s.host.FindRoom(roomID)
+	if r == nil || cmp.Or(r.CheckCaughtUp(), r.CheckEntries()) != nil {
 		return
 	}
-	delete(w.awaited, roomID)
 	var expired []*pb.RosterChange
-	for _, entry := range awaited {
-		expired = append(expired, s.newRosterChange(roomID, entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED))
+	for key, entry := range awaited {
+		reason := pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
+		if event.GetServerName(entry.UserID) == s.options.ServerName {
+			if r.Own.Entries.Find(entry.ID) != nil {
+				continue
+			}
+			reason = cmp.Or(entry.GetHiddenReason(), reason)
+		}
+		delete(awaited, key)
+		expired = append(expired, s.newRosterChange(roomID, entry, reason))
+	}
+	if len(awaited) == 0 {
+		delete(w.awaited, roomID)
 	}
 	if len(expired) > 0 {
 		s.options.Pipeline.AddEffect(func() { w.enqueue(expired, false) })

@@ -1,0 +1,51 @@
+package core
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The stream opens after the member's TTL and the first 9 s have ended, so the roster has already hidden it.
+func TestWatchThatOpensInAProlongedGracePeriodReportsTheLeaveOfAnAbsentMember(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		f.servers["b"].join("remote", roomID)
+		var devices []*testDevice
+		for index := range 400 {
+			devices = append(devices, a.join(fmt.Sprint("u", index), roomID))
+		}
+		missing := a.join("missing", roomID)
+		time.Sleep(2 * time.Second)
+		a.crash()
+		time.Sleep(limits.EntryTTL)
+		a.start()
+		time.Sleep(limits.GracePeriod - time.Second)
+		for _, device := range devices {
+			device.connect(true)
+		}
+		time.Sleep(2 * time.Second)
+		ctx, cancel := context.WithTimeout(context.Background(), limits.GracePeriod)
+		defer cancel()
+		var isNamed bool
+		var reasons []pb.LeaveReason
+		_ = a.engine.WatchRosters(ctx, nil, func(response *pb.WatchRostersResponse) error { // It ends with ctx.
+			isNamed = isNamed || slices.ContainsFunc(response.AbsentMembers, func(absent *pb.RosterChange) bool { return absent.UserId == missing.userID })
+			for _, change := range response.Changes {
+				if change.UserId == missing.userID {
+					reasons = append(reasons, change.LeaveReason)
+				}
+			}
+			return nil
+		})
+		if !isNamed || !slices.Equal(reasons, []pb.LeaveReason{pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED}) {
+			f.t.Errorf("the member is named as absent: %t; its changes are %v; expected true and one LEASE_EXPIRED", isNamed, reasons)
+		}
+	})
+}
