@@ -290,10 +290,11 @@ export class Transport implements ConnectionListener {
     try {
       if (probeServer && index % unprobedDialPeriod >= serverUrls.count) {
         dial.probe = "pending";
-        const mode = serverUrls.hasCrossOriginHealthCheck(nodeUrl) ? "cors" : "no-cors";
-        await probeServer(`${serverUrl}/healthz${this.#markQuery}`, dial.abortController.signal, mode);
-        if (this.#dials.has(dial)) this.#handleProbeAnswer(dial);
+        await this.#runProbe(dial);
         if (!this.#dials.has(dial)) return;
+      } else if (probeServer && this.#dials.size > 1) {
+        // Firefox queues this WebSocket behind a hung one to the same IP address, which the probe's answer cancels.
+        this.#runProbe(dial).catch(() => undefined);
       }
       dial.token = await getToken(this.options);
       if (!this.#dials.has(dial)) return;
@@ -304,6 +305,13 @@ export class Transport implements ConnectionListener {
       if (error instanceof SignedOutError) this.listener.handleSignOut(error);
       else this.#failDial(dial, convertToError(error));
     }
+  }
+
+  async #runProbe(dial: Dial): Promise<void> {
+    const { probeServer, serverUrls } = this.options;
+    const mode = serverUrls.hasCrossOriginHealthCheck(dial.nodeUrl) ? "cors" : "no-cors";
+    await probeServer?.(`${dial.serverUrl}/healthz${this.#markQuery}`, dial.abortController.signal, mode);
+    if (this.#dials.has(dial)) this.#handleProbeAnswer(dial);
   }
 
   /**

@@ -76,6 +76,19 @@ test("a redial skips a hung node that other calls have moved to the front", asyn
   );
 });
 
+test("the first dial to a second URL cancels a hung one if its probe is answered, and does not wait for that", async () => {
+  for (const isAnswered of [true, false]) {
+    const serverUrls = new ServerUrls(options.serverUrl, ["https://a.example:8443"]);
+    const probeServer = () => (isAnswered ? Promise.resolve() : Promise.reject(new Error("blocked")));
+    const { clock, sockets } = await startTransport({ serverUrls, probeServer });
+    await clock.advance(3 * second);
+    assert.deepEqual(
+      sockets.map(({ isClosed }) => isClosed),
+      [isAnswered, false],
+    );
+  }
+});
+
 test("one slow frame delays no failover, and a link that stays slow gets the time for its frames", () => {
   const policy = new SilencePolicy();
   const observeSlowFrame = (now: number) =>
