@@ -10,9 +10,11 @@
 voter without one (`node/resign.go`), and is then unready and sheds its devices. The run cannot stop while its loop is blocked, and its roster streams would send keep-alives for ever, so the
 gateway closes the connections of the requests that are running.
 
+A leader without such a successor goes on leading, and the server is unready once its core has not answered for 6 s.
+
 A leader whose transfer fails must not serve again in that term, and as Raft's leader it would refuse every vote. The library has no call to step down, so the node starts Raft again.
 
 **Cost.** A turn of the core that takes 3 s for any reason causes a failover. For a minute afterwards that node allows 6 s, so slow disks on all nodes do not pass the leadership around.
 Reads that take over 6 s on all nodes still do.
 
-**Tests.** `TestLeaderWithAHungReadIsReplaced` fails without the fix. `TestLeaderWithAProblemHandsOver` and `TestLeaderVotesAgainAfterAFailedHandOver` cover the handover.
+**Tests.** `TestLeaderWithAHungReadIsReplaced` fails without the fix. `TestLeaderWithAProblemHandsOver` and `TestLeaderVotesAgainAfterAFailedHandOver` cover the handover, and `TestStalledLeaderWithoutASuccessorIsNotReady` its absence.

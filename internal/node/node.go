@@ -137,7 +137,7 @@ func New(options Options) (*Node, error) {
 func (n *Node) Run(ctx context.Context) (err error) {
 	defer n.goroutines.Wait()
 	defer n.cancel()
-	defer n.status.Store(&Status{IsCutOff: true, UnreadyReason: "this node has stopped taking part"})
+	defer n.publishOutOfService("this node has stopped taking part", nil)
 	defer n.endLeadership()
 	defer func() {
 		// Raft panics when it cannot read its log.

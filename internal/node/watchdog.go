@@ -37,7 +37,7 @@ func (n *Node) runWatchdog() {
 		n.watchdog.intervalCount.Add(1)
 		switch duration := n.watchdog.getRoundDuration(); {
 		case duration >= maxDiskWait:
-			n.publishBlockedStatus(nil)
+			n.publishOutOfService(blockedReason, nil)
 		case duration > diskNoticeDelay:
 			for _, writer := range n.status.Load().noticeWriters {
 				writer.Send(&pb.NodeMessage{Address: n.options.Address, Body: &pb.NodeMessage_IsWaitingForDisk{IsWaitingForDisk: true}})
@@ -54,7 +54,7 @@ func (n *Node) checkReplacement(message *pb.NodeMessage) {
 		return
 	}
 	if status.IsLeader || n.isListedAsUnreachable(report) {
-		n.publishBlockedStatus(message)
+		n.publishOutOfService(blockedReason, message)
 	}
 }
 
@@ -62,9 +62,9 @@ func (n *Node) isListedAsUnreachable(report *pb.NodeReport) bool {
 	return slices.ContainsFunc(report.Nodes, func(listed *pb.NodeStatus) bool { return listed.Address == n.options.Address && !listed.IsReachable })
 }
 
-// publishBlockedStatus ends the Leadership, if any, and publishes the node as cut off until its next tick. fromLeader is a
+// publishOutOfService ends the Leadership, if any, and publishes the node as cut off until its next tick. fromLeader is a
 // report of the present leader, or nil.
-func (n *Node) publishBlockedStatus(fromLeader *pb.NodeMessage) {
+func (n *Node) publishOutOfService(reason string, fromLeader *pb.NodeMessage) {
 	n.publishMutex.Lock()
 	defer n.publishMutex.Unlock()
 	status, previous := *n.status.Load(), n.leader.Load()
@@ -77,7 +77,7 @@ func (n *Node) publishBlockedStatus(fromLeader *pb.NodeMessage) {
 		status.Term, status.Nodes = report.Term, report.Nodes
 		n.replaceLeader(fromLeader.Address, report.Term, nil)
 	}
-	status.IsLeader, status.IsCutOff, status.UnreadyReason = false, true, blockedReason
+	status.IsLeader, status.IsCutOff, status.UnreadyReason = false, true, reason
 	n.status.Store(&status)
 }
 

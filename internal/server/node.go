@@ -54,8 +54,8 @@ type nodeState struct {
 	majority   majorityHistory
 	// forwarding is where API requests go, for the latest leader that got one.
 	forwarding atomic.Pointer[forwardingRoute]
-	// stalls has the reads of the store and the probes of the core.
-	stalls stallMonitor
+	// reads are those of the store, and probes those of the core.
+	reads, probes stallMonitor
 	// predialed maps the name of a peer to a *predialedSocket.
 	predialed sync.Map
 	// keyProblem is empty while the key file has the current signing key.
@@ -84,7 +84,7 @@ func (s *server) startNodeListeners(ctx context.Context, group *errgroup.Group) 
 	}
 	state := &nodeState{links: links, edgeID: rand.Uint64()}
 	state.keyProblem.Store(new(""))
-	s.FS = monitoredFS{cmp.Or(s.FS, vfs.Default), &state.stalls}
+	s.FS = monitoredFS{cmp.Or(s.FS, vfs.Default), &state.reads}
 	group.Go(func() error { links.Serve(ctx, nodeListener); return nil })
 	group.Go(func() error { state.forwardPeers(ctx, peerListener); return nil })
 	for _, address := range settings.Addresses {

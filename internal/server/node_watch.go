@@ -28,9 +28,10 @@ var errStalled = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "
 func (s *server) probeCore(ctx context.Context) {
 	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
 		if current, err := s.peekRun(); err == nil {
-			startedAt := s.nodes.stalls.beginOperation()
-			current.leadership.SetUnreadyReason(describeError(current.engine.CheckReady()))
-			s.nodes.stalls.endOperation(startedAt)
+			startedAt := s.nodes.probes.beginOperation()
+			reason := describeError(current.engine.CheckReady())
+			s.nodes.probes.endOperation(startedAt)
+			current.leadership.SetUnreadyReason(reason)
 		}
 	}
 }
@@ -57,13 +58,18 @@ func (s *server) watchNode(ctx context.Context, local *node.Node) {
 	stalledAt, isStalled := s.Clock.Now().Add(-stallMemory), false
 	var endedRunDuration time.Duration
 	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
-		now, status, wait := s.Clock.Now(), local.GetStatus(), s.nodes.stalls.pollLongestWait()
+		now, status, probeWait := s.Clock.Now(), local.GetStatus(), s.nodes.probes.pollLongestWait()
+		wait := max(probeWait, s.nodes.reads.pollLongestWait())
 		isStalled = wait >= repeatedStallTimeout || wait >= stallTimeout && (isStalled || now.Sub(stalledAt) >= stallMemory)
 		if isStalled {
 			stalledAt = now
 			local.SetProblem(stallProblem)
 		} else {
 			local.SetProblem(*s.nodes.keyProblem.Load())
+		}
+		// Without a successor the node goes on leading. The next probe that returns replaces this reason.
+		if current, err := s.peekRun(); err == nil && probeWait >= repeatedStallTimeout {
+			current.leadership.SetUnreadyReason("its leader has stalled: " + stallProblem)
 		}
 		if !status.IsCutOff {
 			connectedAt = now

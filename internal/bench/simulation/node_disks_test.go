@@ -194,3 +194,26 @@ func TestNodeDiskSchedules(t *testing.T) {
 		})
 	}
 }
+
+// The followers stall first, when they preload a room, so the leader keeps its term.
+func TestStalledLeaderWithoutASuccessorIsNotReady(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		preloadedID, requestedID := f.createUncachedRoom(), f.createUncachedRoom()
+		leaderIndex := f.findLeaderIndex()
+		leader := f.nodes[leaderIndex]
+		for _, node := range slices.Delete(slices.Clone(f.nodes), leaderIndex, leaderIndex+1) {
+			defer node.BeginDiskFault(DiskFault{ReadDelay: hangDelay})()
+		}
+		f.requireNoError(f.renameRoom(leaderIndex, preloadedID, time.Second))
+		time.Sleep(20 * time.Second)
+		endFault := leader.BeginDiskFault(DiskFault{ReadDelay: hangDelay})
+		if f.renameRoom(leaderIndex, requestedID, 7*time.Second) == nil || !leader.isLeader(f.Context()) {
+			f.Fatal("the request has read no table, or the leader has changed")
+		}
+		if leader.WaitUntilReady(time.Second) == nil {
+			f.Error("the leader is ready, although its core does not answer")
+		}
+		endFault()
+		f.requireNoError(leader.WaitUntilReady(time.Second))
+	})
+}
