@@ -9,6 +9,7 @@ stopped. A link cut within its media URL, and a room whose server was down, gave
 
 **Fix.** The confirmations state the 15 s of P4. The count uses the same age limit as the badges. The notices name the link as a possible cause, and
 blame the connection only if the server has not answered.
+While the page reconnects, the roster's count says that it is from the last connection.
 
 **Cost.** None.
 

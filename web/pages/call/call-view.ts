@@ -1,4 +1,12 @@
-import { type Call, type Frame, type KeyIndex, LeaveReason, type Member, parseFrameHeader } from "@rollcall/client";
+import {
+  type Call,
+  type CallState,
+  type Frame,
+  type KeyIndex,
+  LeaveReason,
+  type Member,
+  parseFrameHeader,
+} from "@rollcall/client";
 import { formatCount, getElement, setBadge, setText, setVisible } from "../dom.js";
 import type { PageContext } from "./context.js";
 import { showMemberDialog } from "./member-dialog.js";
@@ -9,6 +17,12 @@ import { describeCall } from "./status.js";
 
 /** A sender with no frame for this long is shown as silent. */
 const silenceTimeoutMs = 5_000;
+
+/** The phases in which the roster is not current. */
+const rosterLabels: Partial<Record<CallState["phase"], string>> = {
+  reconnecting: "when last connected",
+  ended: "when you left",
+};
 
 /** Shows one call, from its join until the user joins again. */
 export class CallView {
@@ -84,14 +98,14 @@ export class CallView {
     input.placeholder = isMutedByUser ? "Unmute to send messages" : "Type a message";
     getElement("send", HTMLButtonElement).disabled = hasEnded || isMutedByUser;
     messages.render();
-    this.#renderRoster(hasEnded);
+    this.#renderRoster(state.phase);
   }
 
   async renderSafetyCode(): Promise<void> {
     setText("safety-code", (await this.call.getSafetyCode()) || "Not in the call");
   }
 
-  #renderRoster(hasEnded: boolean): void {
+  #renderRoster(phase: CallState["phase"]): void {
     const { members, receptions } = this.#receiver;
     if (this.#hasRosterChanged) {
       this.#hasRosterChanged = false;
@@ -104,7 +118,7 @@ export class CallView {
     }));
     let decryptedCount = 0;
     for (const reception of receptions.values()) if (reception.isDecrypted && isRecent(reception)) decryptedCount++;
-    const total = `${members.size.toLocaleString("en")} ${hasEnded ? "when you left" : "in the call"}`;
+    const total = `${members.size.toLocaleString("en")} ${rosterLabels[phase] ?? "in the call"}`;
     setText("roster-summary", `${total} · you decrypt ${decryptedCount.toLocaleString("en")}`);
   }
 

@@ -5,8 +5,9 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
-import { findMember, pressButton, waitForStatus } from "../support/browser.js";
+import { findMember, joinCall, pressButton, waitForStatus } from "../support/browser.js";
 import { startPageSuite } from "../support/page-suite.js";
+import { ReverseProxy } from "../support/proxy.js";
 
 const { cluster, createRoom } = await startPageSuite();
 
@@ -17,6 +18,18 @@ test("the count of decrypted members omits one whose frames have stopped", async
   await pressButton(bob, "Mute");
   await findMember(alice, "@bob:").getByText("Silent").waitFor();
   assert.match(await alice.locator("#roster-summary").innerText(), /you decrypt 0$/);
+});
+
+test("a disconnected page does not present its roster as current", async (context) => {
+  const room = await createRoom(context);
+  const proxy = await ReverseProxy.start(cluster.getServer(0).url);
+  context.after(() => proxy.stop());
+  const page = await room.openLink(proxy.mapUrl(await room.createLink(0, "bob")));
+  await joinCall(page, "bob");
+  proxy.isHung = true;
+  await page.getByText("1 when last connected").waitFor();
+  proxy.isHung = false;
+  await page.getByText("1 in the call").waitFor();
 });
 
 test("the confirmation of a removal says how long the device can still read", async (context) => {
