@@ -8,11 +8,17 @@ third. When the other returned with the only copy of the ban, it replaced its st
 **Cause.** After the guard's timeout a leader can lack committed entries. Only the mirrors were asked for them.
 
 **Fix.** The node keeps its records of the mirrored log that the leader lacks, in rows that a copy of the store does not replace. It sends them to
-each leader until one has replayed them and appended them to its own log. They come from two places: the difference between the node's store and the
-copy, and the unapplied entries of its Raft log, because a follower may not know that its last entry was committed.
+each leader until one has replayed them and appended them to its own log. It does so only when the leader lacks an entry that the node knows to be
+committed, which proves a rollback. Each node syncs its commit index once it has stood for a tick, so that this knowledge survives a power loss.
 
-Only an election that may have lost entries triggers this, since replaying what an ordinary failover discards could end a live membership. Such an
-election skips terms. One path did not: a node that had heard the longest log and then lost its holder. It now skips them too.
+An election that may have lost entries skips terms. One path did not: a node that had heard the longest log and then lost its holder. It now skips them too.
+
+**My first fix caused a worse bug.** It replayed the unapplied end of the log after every such election, since a follower may not know that its last entry was
+committed. A second model tester showed that a plain power failure of all three nodes is enough for that election. The old leader then replayed a ban that was
+never committed, over a later acknowledged unban, and a join of a user who had been erased since.
+
+**What stays open.** A holder that loses power within about 250 ms of the commit has no proof. Closing that needs a second quorum round before each
+unmirrored acknowledgement, which I did not build.
 
 **Rejected, by reasoning.**
 
@@ -21,8 +27,8 @@ election skips terms. One path did not: a node that had heard the longest log an
 | No election without every node | A server would stay down with a majority, against P8. |
 | The node serves its log like a mirror before it rejoins | The leader may need that node for its quorum, so each would wait for the other. |
 
-**Cost.** A new kind of connection between nodes; a leader of the earlier release refuses it, and the records wait for an upgraded one. A request that
-failed with `UNAVAILABLE` just before the majority was lost can take effect when that node returns. Until then the write has no effect, because no running
+**Cost.** A new kind of connection between nodes; a leader of the earlier release refuses it, and the records wait for an upgraded one. One more fsync on
+each node after the last commit of a burst. Until the node returns the write has no effect, because no running
 node knows of it.
 
-**Test.** `TestBanOnANodeThatReturnsLateIsReplayed`.
+**Test.** `TestBanOnANodeThatReturnsLateIsReplayed` and `TestUncommittedBanOnANodeThatReturnsLateHasNoEffect`.

@@ -69,11 +69,6 @@ func (n *Node) persistLog(ready raft.Ready) error {
 	if state := n.log.state; !raft.IsEmptyHardState(ready.HardState) {
 		state.Term, state.Vote, state.CommitIndex = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 	}
-	if len(ready.Entries) > 0 {
-		if err := n.keepOrphanedEntries(batch, ready.Entries[0].GetIndex(), n.hasSkippedTerms); err != nil {
-			return err
-		}
-	}
 	n.log.appendEntries(batch, ready.Entries)
 	return n.saveLog(batch, ready.MustSync || hasSnapshot)
 }

@@ -201,7 +201,7 @@ func (n *Node) contradictsLeader(message *raftpb.Message, acknowledged *pb.LogPo
 func (n *Node) leaveGroup() error {
 	n.options.Logger.Warn("the leader was elected without entries that this node has committed; copying its store, and sending it their records")
 	batch := n.options.Store.NewBatch()
-	if err := n.keepOrphanedEntries(batch, n.group.Applied.Index+1, func(uint64) bool { return true }); err != nil {
+	if err := n.keepUnappliedEntries(batch); err != nil {
 		return err
 	}
 	n.endLeadership()

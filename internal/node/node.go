@@ -154,6 +154,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		}
 	})
 	n.goroutines.Go(n.runPurges)
+	n.goroutines.Go(n.runCommitSyncs)
 	n.goroutines.Go(n.runWatchdog)
 	for _, address := range n.options.Addresses {
 		n.ensurePeer(address)

@@ -7,26 +7,33 @@ import (
 )
 
 // An election without a majority of verified disks can choose a leader that lacks committed entries. A node that
-// has them keeps their records of the mirrored log before it drops them, and the server replays those. It cannot
-// tell whether the last entries of its log were committed, so it keeps theirs too.
+// knows them to be committed keeps their records of the mirrored log before it drops them, and the server replays
+// those. Without that proof of a rollback it keeps nothing, because a request that was never committed must not take
+// effect after later ones.
 
-// hasSkippedTerms reports whether such an election may have followed term, since each one skips terms. Half of
-// minTermGap allows for the terms that its voters did not know.
-func (n *Node) hasSkippedTerms(term uint64) bool {
-	return n.raft.BasicStatus().GetTerm() >= term+minTermGap/2
+// runCommitSyncs makes the commit index durable while no further entry does, so that the proof survives a power loss.
+func (n *Node) runCommitSyncs() {
+	var previousIndex, syncedIndex uint64
+	for n.options.Clock.Sleep(n.ctx, tickInterval) == nil {
+		var commitIndex uint64
+		if n.call(n.ctx, func() error { commitIndex = n.log.state.CommitIndex; return nil }) != nil {
+			return
+		}
+		if commitIndex == previousIndex && commitIndex != syncedIndex && n.options.Store.Sync() == nil { // A failure ends Run.
+			syncedIndex = commitIndex
+		}
+		previousIndex = commitIndex
+	}
 }
 
-// keepOrphanedEntries adds to batch the records of the entries from firstIndex on whose term satisfies mayBeCommitted.
-func (n *Node) keepOrphanedEntries(batch *store.Batch, firstIndex uint64, mayBeCommitted func(term uint64) bool) error {
-	if firstIndex > n.log.state.LastIndex {
-		return nil
-	}
-	entries, err := n.log.Entries(firstIndex, n.log.state.LastIndex+1, math.MaxUint64)
+// keepUnappliedEntries adds to batch the records of the entries that are not applied.
+func (n *Node) keepUnappliedEntries(batch *store.Batch) error {
+	entries, err := n.log.Entries(n.group.Applied.Index+1, n.log.state.LastIndex+1, math.MaxUint64)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		if hasWrites(entry) && mayBeCommitted(entry.GetTerm()) {
+		if hasWrites(entry) {
 			if err := batch.PutOrphanedEntry(entry.GetData()); err != nil {
 				return err
 			}
@@ -35,18 +42,12 @@ func (n *Node) keepOrphanedEntries(batch *store.Batch, firstIndex uint64, mayBeC
 	return nil
 }
 
-// keepOrphanedRecords durably keeps the records that the staged copy of the leader's store lacks, and those of the
-// unapplied entries, if they may have been committed.
+// keepOrphanedRecords durably keeps the applied records that the staged copy of the leader's store lacks, if such an
+// election may have lost them. Each one skips terms, and half of minTermGap allows for those that its voters did not
+// know. Otherwise a compaction has removed the records.
 func (n *Node) keepOrphanedRecords() error {
-	if n.hasGroupState() && !n.hasSkippedTerms(n.group.Applied.Term) {
+	if n.hasGroupState() && n.raft.BasicStatus().GetTerm() < n.group.Applied.Term+minTermGap/2 {
 		return nil
-	}
-	batch := n.options.Store.NewBatch()
-	if err := n.keepOrphanedEntries(batch, n.group.Applied.Index+1, n.hasSkippedTerms); err != nil {
-		return err
-	}
-	if err := n.options.Store.Apply(batch); err != nil {
-		return err
 	}
 	return n.staged.SaveOrphanedRecords()
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,36 +24,62 @@ func (f *fixture) verifyBan(server int, reader, userID string) func() error {
 	}
 }
 
-// P1, P3: nodes 0 and 1 commit a ban that no mirror gets. One is rolled back and elects a leader with node 2. The
-// other returns later with the only copy: applied if it was the leader, and at the end of its log otherwise.
+// requireReplayOfALateBan has nodes 0 and 1 commit a ban that no mirror gets, and lose power after delay. One is
+// rolled back and elects a leader with node 2. The other, holderIndex, returns later with the only copy.
+func (f *nodeFixture) requireReplayOfALateBan(holderIndex int, delay time.Duration) {
+	holder, rolledBack, userID := f.nodes[holderIndex], f.nodes[1-holderIndex], f.formatUserID(serverA, "banned")
+	for _, node := range f.nodes {
+		f.Network.Cut(node.Name, f.Servers[serverB].Name)
+		f.Network.Cut(node.Name, f.Servers[serverC].Name)
+	}
+	f.nodes[2].CutPower()
+	time.Sleep(10 * time.Second)
+	f.requireNoError(rolledBack.CopyData(0))
+	_, err := f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: userID})
+	f.requireNoError(err)
+	time.Sleep(delay)
+	holder.CutPower()
+	rolledBack.CutPower()
+	f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start(), f.nodes[2].Start()))
+	f.requireNoError(rolledBack.WaitUntilReady(30 * time.Second))
+
+	f.requireNoError(holder.Start())
+	f.waitUntil(10*time.Second, f.verifyBan(serverA, creatorName, userID))
+	f.Network.HealAll()
+	f.waitUntil(10*time.Second, f.verifyBan(serverB, "b", userID))
+}
+
+// P1, P3.
 func TestBanOnANodeThatReturnsLateIsReplayed(t *testing.T) {
 	for name, holderIndex := range map[string]int{"leader": 0, "follower": 1} {
 		t.Run(name, func(t *testing.T) {
-			simulateNodes(t, func(f *nodeFixture) {
-				holder, rolledBack, userID := f.nodes[holderIndex], f.nodes[1-holderIndex], f.formatUserID(serverA, "banned")
-				for _, node := range f.nodes {
-					f.Network.Cut(node.Name, f.Servers[serverB].Name)
-					f.Network.Cut(node.Name, f.Servers[serverC].Name)
-				}
-				f.nodes[2].CutPower()
-				time.Sleep(10 * time.Second)
-				f.requireNoError(rolledBack.CopyData(0))
-				_, err := f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: userID})
-				f.requireNoError(err)
-				if holderIndex == 0 {
-					time.Sleep(time.Second)
-					f.join(serverA, "later") // Its fsync covers the applied position.
-				}
-				holder.CutPower()
-				rolledBack.CutPower()
-				f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start(), f.nodes[2].Start()))
-				f.requireNoError(rolledBack.WaitUntilReady(30 * time.Second))
-
-				f.requireNoError(holder.Start())
-				f.waitUntil(10*time.Second, f.verifyBan(serverA, creatorName, userID))
-				f.Network.HealAll()
-				f.waitUntil(10*time.Second, f.verifyBan(serverB, "b", userID))
-			})
+			simulateNodes(t, func(f *nodeFixture) { f.requireReplayOfALateBan(holderIndex, 250*time.Millisecond) })
 		})
 	}
+}
+
+// P3: the ban is only in the log of the leader, which returns after a power failure of all nodes.
+func TestUncommittedBanOnANodeThatReturnsLateHasNoEffect(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		userID, rooms := f.formatUserID(serverA, "banned"), f.newRoomClient(serverA, creatorName)
+		_, err := rooms.GetRoom(f.Context(), &pb.GetRoomRequest{RoomId: f.roomID}) // It opens the connection.
+		f.requireNoError(err)
+		f.nodes[1].CutPower()
+		f.nodes[2].CutPower()
+		ctx, cancel := context.WithTimeout(f.Context(), 400*time.Millisecond)
+		defer cancel()
+		if _, err := rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: f.roomID, UserId: userID}); err == nil {
+			f.Fatal("the ban is acknowledged without a majority")
+		}
+		f.nodes[0].CutPower()
+		f.requireNoError(errors.Join(f.nodes[1].Start(), f.nodes[2].Start()))
+		f.requireNoError(f.nodes[1].WaitUntilReady(30 * time.Second))
+		member := f.joinNode(1, "banned")
+		f.requireNoError(f.nodes[0].Start())
+		time.Sleep(15 * time.Second)
+		f.requireSameMembership(member)
+		if f.verifyBan(serverB, "b", userID)() == nil {
+			f.Error("the ban has taken effect")
+		}
+	})
 }
