@@ -78,6 +78,8 @@ type Network struct {
 	// relayTargets are the peers that the latest queries named, sorted.
 	relayTargets         []string
 	lastDirectoryProbeAt clock.Time
+	// hadOlderNodes is the result of hasOlderNodes at the last tick.
+	hadOlderNodes bool
 	// stop ends Run.
 	stop context.CancelFunc
 	// isDuplicate is set by a proof against this instance. provenDuplicateID is the last instance that this one signed against.

@@ -41,6 +41,8 @@ type peer struct {
 	// roomSupport is from the same hello. supportProbedAt is when the last probe for it started, or zero.
 	roomSupport     RoomSupport
 	supportProbedAt clock.Time
+	// isOwedSupport is set from a change of this server's own support until a probe of the peer succeeds.
+	isOwedSupport bool
 	// checkedDirectory is the directory under which session was last authenticated.
 	checkedDirectory *directory.Directory
 	// retiredKeySince is set while session runs under a key that is no longer current.

@@ -48,23 +48,30 @@ func (n *Network) hasOlderNodes() bool {
 	return n.options.HasOlderNodes != nil && n.options.HasOlderNodes()
 }
 
-// probeRoomSupport probes at most one server whose support is unknown or can change without a new hello, and each
-// once in directoryProbeInterval. A server that is upgraded probes this one. The caller holds n.mutex.
+// probeRoomSupport probes at most one server whose support is unknown or partial, or that lacks a change of this
+// server's, and each once in directoryProbeInterval. A server that is upgraded probes this one. The caller holds n.mutex.
 func (n *Network) probeRoomSupport(now clock.Time) {
 	if n.options.HasOlderNodes == nil {
 		return
 	}
+	if hasOlderNodes := n.hasOlderNodes(); hasOlderNodes != n.hadOlderNodes {
+		n.hadOlderNodes = hasOlderNodes
+		for _, p := range n.peers {
+			p.isOwedSupport, p.supportProbedAt = true, 0
+		}
+	}
 	for _, p := range n.peers {
 		isDue := p.supportProbedAt == 0 || now.Sub(p.supportProbedAt) >= directoryProbeInterval
-		if p.directoryErr != nil || !isDue || p.roomSupport == SupportNone || p.roomSupport == SupportFull {
+		if p.directoryErr != nil || !isDue || p.roomSupport == SupportNone || (p.roomSupport == SupportFull && !p.isOwedSupport) {
 			continue
 		}
-		p.supportProbedAt = now
+		p.supportProbedAt, p.isOwedSupport = now, false
 		ctx := n.ctx
 		n.goroutines.Go(func() {
 			_, err := n.probeServer(ctx, &pb.LinkHello{PeerName: p.name})
 			n.mutex.Lock()
 			defer n.mutex.Unlock()
+			p.isOwedSupport = p.isOwedSupport || err != nil
 			if err != nil && p.roomSupport == SupportUnknown {
 				p.roomSupport = SupportUnreachable
 			}

@@ -23,7 +23,9 @@ func TestRoomSupportIsLearnedWithoutALink(t *testing.T) {
 		waitForSupport(nameB, SupportPartial, time.Second)
 		waitForSupport(nameC, SupportUnreachable, handshakeTimeout+time.Second)
 		hasOlderNodes.Store(false)
-		waitForSupport(nameB, SupportFull, directoryProbeInterval+time.Second)
+		waitForSupport(nameB, SupportFull, time.Second)
+		hasOlderNodes.Store(true)
+		waitForSupport(nameB, SupportPartial, time.Second)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -43,6 +44,8 @@ func (n *Node) reconcileMembers() {
 			continue
 		}
 		switch member := n.findMember(p.address); {
+		case member == nil && n.cannotReadStore(p):
+			continue
 		case member == nil:
 			n.proposeMemberChange(raftpb.ConfChangeAddLearnerNode, p.report.NodeId, p.address)
 		case member.NodeId != p.report.NodeId || p.lostTerm == n.leadership.term:
@@ -55,6 +58,18 @@ func (n *Node) reconcileMembers() {
 		}
 		return
 	}
+}
+
+// cannotReadStore reports whether the release of p would fail on the store's rooms once it is elected. It logs that once
+// for each node.
+func (n *Node) cannotReadStore(p *peer) bool {
+	isUnreadable := p.report.RoomVersion < event.LatestRoomVersion && n.leadership.Store.HasLatestRooms()
+	if isUnreadable && p.refusedNodeID != p.report.NodeId {
+		p.refusedNodeID = p.report.NodeId
+		n.options.Logger.Error("a node cannot join until it is upgraded, because its release lacks the version of the server's rooms",
+			"address", p.address, "release", p.report.Version, "room_version", event.LatestRoomVersion)
+	}
+	return isUnreadable
 }
 
 func (n *Node) proposeMemberChange(kind raftpb.ConfChangeType, nodeID uint64, address string) {

@@ -53,6 +53,8 @@ type peer struct {
 	lostTerm uint64
 	// catchUpIndex is what the leader had applied one tick ago.
 	catchUpIndex uint64
+	// refusedNodeID is the last node at this address that cannotReadStore has logged.
+	refusedNodeID uint64
 }
 
 // ensurePeer returns nil for this node's own address.
