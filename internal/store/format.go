@@ -59,12 +59,20 @@ func (s *Store) writeFormat(needsRestore bool) error {
 	return s.applyAndSync(b)
 }
 
-// HasLatestRooms reports whether the store has, or an open batch adds, an event of event.LatestRoomVersion. It is false after a read error.
+// HasLatestRooms reports whether the store has, or an open batch adds, an event of event.LatestRoomVersion. Only
+// its first call reads the disk, so it misses what another node writes afterwards.
 func (s *Store) HasLatestRooms() bool {
-	if !s.hasLatestRooms.Load() {
-		if value, _ := s.getRow([]byte(formatVersionKey)); string(value) == strconv.Itoa(latestRoomsFormatVersion) {
-			s.hasLatestRooms.Store(true)
-		}
+	if !s.hasReadFormat.Load() {
+		return s.readHasLatestRooms()
+	}
+	return s.hasLatestRooms.Load()
+}
+
+// readHasLatestRooms is HasLatestRooms, but always reads the format. A read error changes nothing.
+func (s *Store) readHasLatestRooms() bool {
+	if value, err := s.getRow([]byte(formatVersionKey)); err == nil {
+		s.hasLatestRooms.CompareAndSwap(false, string(value) == strconv.Itoa(latestRoomsFormatVersion))
+		s.hasReadFormat.Store(true)
 	}
 	return s.hasLatestRooms.Load()
 }
@@ -73,7 +81,7 @@ func (s *Store) HasLatestRooms() bool {
 func (b *Batch) raiseFormat(version int) {
 	if version == latestRoomsFormatVersion {
 		b.store.hasLatestRooms.Store(true)
-	} else if b.store.HasLatestRooms() {
+	} else if b.store.readHasLatestRooms() {
 		return
 	}
 	b.putRow([]byte(formatVersionKey), []byte(strconv.Itoa(version)))

@@ -68,8 +68,8 @@ type Store struct {
 	// overlay is nil unless the store is the result of NewOverlay.
 	overlay *Overlay
 	watch   atomic.Pointer[RoomWatch]
-	// hasLatestRooms caches a true result of HasLatestRooms.
-	hasLatestRooms atomic.Bool
+	// hasLatestRooms is the result of HasLatestRooms once hasReadFormat is set.
+	hasLatestRooms, hasReadFormat atomic.Bool
 	// iterators is nil outside a RoomReader.
 	iterators map[byte]*rowIterator
 
