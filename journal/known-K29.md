@@ -8,8 +8,9 @@
 
 **Fix.** After three missed heartbeats each follower opens a TCP connection to every peer, and the next leader uses it for its link (`server/predial.go`).
 The first round trip thus overlaps the election. The first attempt wrapped `Dial`, and failed half the time: a probe of the peer's room version took the socket.
+Such a socket can also be dead, as when the peer fails over too. It therefore does not delay the ordinary dial.
 
 **Cost.** The peers count each unused socket as a failed handshake, at most one for each follower in 3 s. The margin at such a round trip is small, so a large server, whose takeover needs
 up to 2 s more, can still be late.
 
-**Test.** `TestJoinOnADistantPeerSurvivesAFailover` fails without the fix.
+**Test.** `TestJoinOnADistantPeerSurvivesAFailover` fails without the fix. `TestDeadPredialedSocketDelaysNoLink` covers the dead socket.

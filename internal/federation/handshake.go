@@ -51,9 +51,13 @@ func (n *Network) dialSocket(ctx context.Context, name string) (net.Conn, error)
 	return n.options.Dial(ctx, "tcp", address)
 }
 
+// takeOrDialSocket does not count a socket of TakeSocket as a dial. It may have died since, so a new one follows at the next tick.
 func (n *Network) takeOrDialSocket(ctx context.Context, name string) (net.Conn, error) {
 	if n.options.TakeSocket != nil {
 		if socket := n.options.TakeSocket(ctx, name); socket != nil {
+			n.mutex.Lock()
+			defer n.mutex.Unlock()
+			n.ensurePeer(name).direct.lastStartedAt = 0
 			return socket, nil
 		}
 	}
