@@ -13,3 +13,5 @@ store's failure. An error of a visitor does not count. The server then reopens t
 **Cost.** A read error in an API request now ends the run too, as one in the core always did.
 
 **Test.** `TestReadErrorFailsTheStore`, which fails without the fix.
+
+The first fix gave a `RoomReader` no failure to record to, so a read error during a start panicked. The full suite showed that; the test now has the case.

@@ -19,6 +19,11 @@ func TestReadErrorFailsTheStore(t *testing.T) {
 	for name, read := range map[string]func(*Store) error{
 		"scan": func(s *Store) error { return scanEntries(s, nil) },
 		"row":  func(s *Store) error { _, err := s.ReadNodeState(); return err },
+		"room reader": func(s *Store) error {
+			reader := s.NewRoomReader()
+			defer reader.Close()
+			return scanEntries(reader.view, nil)
+		},
 		"export": func(s *Store) error {
 			export, err := s.StartExport()
 			if err != nil {

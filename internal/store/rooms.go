@@ -81,7 +81,7 @@ type RoomReader struct{ view *Store }
 
 // NewRoomReader returns a RoomReader that has read nothing.
 func (s *Store) NewRoomReader() RoomReader {
-	return RoomReader{&Store{db: s.db, overlay: s.overlay, iterators: map[byte]*rowIterator{}}}
+	return RoomReader{&Store{db: s.db, failure: s.failure, overlay: s.overlay, iterators: map[byte]*rowIterator{}}}
 }
 
 // Close releases the iterators.
