@@ -12,7 +12,10 @@ unloaded, so its own guard did not apply. The same guard counted a page that was
 applies a removal of that membership in either order of arrival ([rejoins](rejoin-undoes-removal.md)). A page that is still rejoining passes on the
 key that it was given. Backdating `age_ms` was rejected, because the server dates no removal of a single device.
 
-**Cost.** A hang-up leaves no `Expiry`, so the link reaches back one reload. By the code, two completed reloads during one cut between the servers
-lose a removal that names only the first membership; this was not run.
+The first version reached back only one reload, because a hang-up left no `Expiry`. Two reloads during one cut between the servers then lost a
+removal that named the first membership. So a rejoin that hangs up, or is replaced by its own rejoin, now records an `Expiry` with its predecessors.
+A rejoin after such an end does not skip join admission.
 
-**Tests.** `web/test/pages/reload.test.ts`.
+**Cost.** One more row, and its copy on the mirrors, when a rejoined membership hangs up.
+
+**Tests.** `web/test/pages/reload.test.ts`, and `internal/core/call/reload_test.go` for several reloads.

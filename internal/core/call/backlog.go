@@ -37,9 +37,9 @@ func (m *Machine) ObserveInputDelay(edge *Edge, createdAt clock.Time) {
 // shedIfBacklogged reports whether it has refused j. It never refuses a resume, which creates no membership, or
 // the rejoin of a membership that has expired here. The edge cannot check is_rejoin and admits every Join that has it, so
 // any other such Join is refused here while that edge sheds joins.
-func (m *Machine) shedIfBacklogged(j *Join) bool {
+func (m *Machine) shedIfBacklogged(r *Room, j *Join) bool {
 	edge, isRejoin := j.session.edge, j.message.IsRejoin
-	if j.message.IsResume || (!edge.isBacklogged && (!isRejoin || !edge.isOverloaded)) || (isRejoin && j.continuesMembership(m.findExpiry(j))) {
+	if j.message.IsResume || (!edge.isBacklogged && (!isRejoin || !edge.isOverloaded)) || m.isRejoinAfterExpiry(r, j) {
 		return false
 	}
 	cause := fmt.Sprintf("its requests wait over %v for the event loop", maxInputDelay)

@@ -114,7 +114,7 @@ func (m *Machine) startJoin(j *Join) {
 		m.parkJoin(j)
 		return
 	}
-	isAnswered := m.shedIfBacklogged(j) || m.reportEnded(known, j)
+	isAnswered := m.shedIfBacklogged(known, j) || m.reportEnded(known, j)
 	if isAnswered {
 		return
 	}
@@ -204,6 +204,9 @@ func (m *Machine) HandleRoomJoin(j *Join, err error) {
 		return
 	}
 	if previous := m.findDeviceMembership(r, s.userID, s.deviceID); previous != nil {
+		if previous.entry.ID == j.previousID {
+			m.retainPredecessors(previous)
+		}
 		m.endMembership(previous, pb.LeaveReason_LEAVE_REASON_REPLACED)
 	}
 	m.addEffect(&Commit{Room: r, Body: &pb.Event{Sender: s.userID, Content: &pb.Event_CallEntry{CallEntry: j.newEntry()}}, join: j})

@@ -111,6 +111,26 @@ func (m *Machine) recordExpiry(expired *membership) {
 	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{expiry}}})
 }
 
+// retainPredecessors records an Expiry for a rejoin that its own device ends, so that a further rejoin inherits its
+// predecessors. The call page hangs up and rejoins at each reload. ended may be nil.
+func (m *Machine) retainPredecessors(ended *membership) {
+	if ended != nil && ended.predecessor != nil && !ended.isEnding {
+		m.recordExpiry(ended)
+	}
+}
+
+// isRejoinAfterExpiry reports whether j continues a membership that its device did not end itself. r may be nil.
+func (m *Machine) isRejoinAfterExpiry(r *Room, j *Join) bool {
+	expiry := m.findExpiry(j)
+	if !j.message.IsRejoin || !j.continuesMembership(expiry) {
+		return false
+	}
+	var id event.MembershipID
+	copy(id[:], expiry.MembershipId)
+	reason, _ := r.findLeave(id)
+	return reason != pb.LeaveReason_LEAVE_REASON_HANG_UP && reason != pb.LeaveReason_LEAVE_REASON_REPLACED
+}
+
 // listContinuedPrefixes returns the ID prefixes of the membership of expiry and of its predecessors, oldest first.
 func listContinuedPrefixes(expiry *pb.Expiry) []uint64 {
 	var id event.MembershipID

@@ -51,6 +51,7 @@ func (m *Machine) handleLeave(s *session, requestID uint32, leave *pb.Leave) err
 		m.acknowledge(s, requestID, nil)
 		return nil
 	}
+	m.retainPredecessors(m.memberships[id])
 	m.addEffect(&Commit{Room: r, Body: newLeaveEvent(s.userID, s.deviceID, leave.PublicKey, pb.LeaveReason_LEAVE_REASON_HANG_UP), session: s, requestID: requestID})
 	return nil
 }

@@ -132,6 +132,9 @@ func (s *transcript) executeEffects() {
 				for _, expiry := range effect.Decisions.Expiries {
 					s.expiries[string(expiry.DeviceKey)] = expiry
 				}
+				for _, join := range effect.Decisions.Joins {
+					s.ApplyJoinRecord(join)
+				}
 			case JoinRoom:
 				s.HandleRoomJoin(effect.Join, nil)
 			case *Commit:

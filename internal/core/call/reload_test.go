@@ -1,0 +1,71 @@
+package call
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// roomWithRemoval is a room in which a moderator has removed the membership removedID.
+type roomWithRemoval struct {
+	*transcript
+	removedID event.MembershipID
+}
+
+func (r *roomWithRemoval) GetModeration(_ string, id event.MembershipID) pb.LeaveReason {
+	if id.GetPrefix() == r.removedID.GetPrefix() {
+		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
+	}
+	return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+}
+
+// reloadPage replaces the membership with key by a rejoin with the next key. hasLeave is false if the hang-up is lost.
+func (s *transcript) reloadPage(key byte, hasLeave bool) {
+	if hasLeave {
+		s.sendLeave(1, key)
+	}
+	s.SetTime(s.now.Add(time.Second))
+	rejoin := newRejoin(key+1, key)
+	rejoin.GetJoin().AgeMs = 1
+	s.sendRequest(1, rejoin)
+	s.seal()
+}
+
+func TestRemovalThatArrivesAfterSeveralReloadsEndsTheLastMembership(t *testing.T) {
+	for _, hasLeave := range []bool{true, false} {
+		s := newTranscript(t, 10)
+		s.sendJoin(1, 1, false)
+		s.seal()
+		firstID := s.membershipsOf[formatUserID(1)][0].entry.ID
+		for key := byte(1); key <= 3; key++ {
+			s.reloadPage(key, hasLeave)
+		}
+		live := s.membershipsOf[formatUserID(1)]
+		if len(live) != 1 || !bytes.Equal(live[0].entry.Content.PublicKey, newPublicKey(4)) {
+			t.Fatalf("hasLeave is %t: expected one membership, with key 4, after %q", hasLeave, s.lines)
+		}
+		s.room.state = &roomWithRemoval{s, firstID}
+		s.RecheckRoom(s.room)
+		s.EndExcludedMemberships(s.room)
+		s.seal()
+		if expected := "commit leave @u1:a key 4 LEAVE_REASON_REMOVED_FROM_CALL"; !slices.Contains(s.lines, expected) {
+			t.Errorf("hasLeave is %t: got %q, expected %q", hasLeave, s.lines, expected)
+		}
+	}
+}
+
+func TestRejoinAfterAHangUpDoesNotSkipAdmission(t *testing.T) {
+	s := newTranscript(t, 10)
+	s.sendJoin(1, 1, false)
+	s.reloadPage(1, true)
+	s.sendLeave(1, 2)
+	s.seal()
+	s.lines = nil
+	s.FinishBatch(s.edge, &pb.EdgeBatch{IsOverloaded: true}, nil)
+	s.sendRequest(1, newRejoin(3, 2))
+	s.expectLines("to 1: ERROR_CODE_UNAVAILABLE")
+}
