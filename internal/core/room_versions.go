@@ -75,6 +75,12 @@ func (e *Engine) upgradeRoom(r *room) {
 	if !e.roomVersions.isSupported || r.hasFailedUpgrade || !r.getState().NeedsUpgrade() || !e.mayMaintain(r) || r.catchUp != nil || r.control.HasWork() {
 		return
 	}
+	// A server without a link may be stopped for a rollback, after which it could not follow the room.
+	if slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *replication.Origin) bool {
+		return remote.IsParticipant && e.ensurePeer(remote.Peer.Name).link == nil && e.options.Directory.IsActive(remote.Peer.Name)
+	}) {
+		return
+	}
 	// The directory or a link may have changed since the last tick.
 	if current := e.readRoomVersions(); !current.isSupported || slices.ContainsFunc(current.unheardServers, r.getState().WasAdmitted) {
 		return

@@ -185,3 +185,19 @@ func TestRoomIsUpgradedWithItsFirstModerationEvent(t *testing.T) {
 		f.expectRoomVersion(roomID, abc[:2], event.LatestRoomVersion)
 	})
 }
+
+// The stopped server's operator may be rolling it back.
+func TestRoomIsNotUpgradedWhileAParticipantHasNoLink(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		f.keepRoomVersion2()
+		roomID := f.shareRoom("a", "b")
+		f.roomSupports.Clear()
+		f.cut("a", "b")
+		f.servers["a"].applyMemberAction("owner", roomID, "@anna:a", requests.ActionInvite)
+		time.Sleep(time.Second)
+		f.expectRoomVersion(roomID, abc[:2], event.RoomVersion)
+		f.connect("a", "b")
+		time.Sleep(time.Second)
+		f.expectRoomVersion(roomID, abc[:2], event.LatestRoomVersion)
+	})
+}
