@@ -4,9 +4,14 @@ import (
 	"cmp"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// maxVersion2DeclineCount keeps a server outside a room within replication.MaxOutsiderEventCount, with room for a join.
+// Release 0.2 applies that limit to a server whose users have only declined.
+const maxVersion2DeclineCount = replication.MaxOutsiderEventCount / 2
 
 // DeclineInvite bootstraps the room if this server is not in it, because only the room's servers know of the invite.
 func (e requestHost) DeclineInvite(roomID, userID string, finish func(*event.Event, error)) {
@@ -16,6 +21,10 @@ func (e requestHost) DeclineInvite(roomID, userID string, finish func(*event.Eve
 		}
 		if err == nil && r.hasPendingReplay() {
 			err = newBusyError(roomID)
+		}
+		if err == nil && !r.Own.IsParticipant && r.getState().GetVersion() == event.RoomVersion && r.control.Usage.GetUnitCount(e.options.ServerName) >= maxVersion2DeclineCount {
+			err = apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "room %s has version %d, in which a server without a member can decline only %d invites; join and leave it instead",
+				roomID, event.RoomVersion, maxVersion2DeclineCount)
 		}
 		if err != nil {
 			finish(nil, err)

@@ -2,11 +2,14 @@ package core
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -57,5 +60,53 @@ func TestLeaveWithoutAnInviteDoesNotShowWhetherTheRoomExists(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// inviteGuests invites guestCount users of b, and @bob:b, to a new private room of a.
+func (f *testFederation) inviteGuests(guestCount int) string {
+	a := f.servers["a"]
+	roomID := a.createPrivateRoom()
+	for index := range guestCount {
+		a.applyMemberAction("owner", roomID, fmt.Sprintf("@guest%d:b", index), requests.ActionInvite)
+	}
+	a.applyMemberAction("owner", roomID, "@bob:b", requests.ActionInvite)
+	return roomID
+}
+
+func TestDeclinesDoNotKeepTheirServerOutOfTheRoom(t *testing.T) {
+	const guestCount = replication.MaxOutsiderEventCount + 10
+	for roomVersion, expectedCount := range map[uint32]int{event.RoomVersion: maxVersion2DeclineCount, event.LatestRoomVersion: guestCount} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			a, b := f.servers["a"], f.servers["b"]
+			if roomVersion == event.RoomVersion {
+				f.keepRoomVersion2()
+			}
+			roomID, declineCount := f.inviteGuests(guestCount), 0
+			for index := range guestCount {
+				if _, err := b.engine.LeaveRoom(context.Background(), roomID, fmt.Sprintf("@guest%d:b", index)); err == nil {
+					declineCount++
+				}
+			}
+			must(0, b.joinRoom("bob", roomID))
+			if time.Sleep(10 * time.Second); declineCount != expectedCount {
+				t.Errorf("%d declines succeeded in version %d, expected %d", declineCount, roomVersion, expectedCount)
+			}
+			a.expectMembership(roomID, fmt.Sprintf("@guest%d:b", expectedCount-1), pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
+			a.expectMembership(roomID, "@bob:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+		})
+	}
+}
+
+func TestServerThatDeclinedInAnEmptyRoomLearnsOfTheNextJoin(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, c, roomID := f.servers["a"], f.servers["c"], f.inviteGuests(0)
+		a.applyMemberAction("owner", roomID, "@carol:c", requests.ActionInvite)
+		a.leaveRoom("owner", roomID)
+		must(c.engine.LeaveRoom(context.Background(), roomID, "@carol:c"))
+		time.Sleep(40 * time.Second)
+		must(0, f.servers["b"].joinRoom("bob", roomID))
+		time.Sleep(10 * time.Second)
+		c.expectMembership(roomID, "@bob:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
 	})
 }

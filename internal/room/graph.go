@@ -102,7 +102,7 @@ type Graph struct {
 	// skipsIntents is set only in the tests of Matrix's own rules, whose events have no intent.
 	skipsIntents bool
 
-	// admittedServers lists the servers that have an accepted join, whether or not it still stands.
+	// admittedServers lists the servers that have an accepted join or declined invite, whether or not it still stands.
 	admittedServers []string
 
 	sets       setArena
@@ -354,7 +354,7 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 		g.indexLevelChange(index, added.selectTargetLevels(result.auth, isVersion3), added.intentUserID)
 	}
 	g.appendLineage(result.dropped)
-	if serverName := event.GetServerName(added.sender); added.membership == membershipJoin && !g.WasAdmitted(serverName) {
+	if serverName := event.GetServerName(added.sender); added.kind == kindMember && !g.WasAdmitted(serverName) {
 		g.admittedServers = append(g.admittedServers, serverName)
 	}
 	g.replaceHeads(parents, index)

@@ -59,7 +59,7 @@ func (g *Graph) HasModerator(name string) bool {
 	return event.GetServerName(g.creator) == name || levels.content.GetUsersDefault() >= required
 }
 
-// WasAdmitted reports whether a user of the server ever joined, by an event that its parents authorise.
+// WasAdmitted reports whether a user of the server ever joined or declined an invite, by an event that its parents authorise.
 func (g *Graph) WasAdmitted(name string) bool { return slices.Contains(g.admittedServers, name) }
 
 // ListServers returns the servers that have a joined user, sorted.
