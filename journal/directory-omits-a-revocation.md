@@ -8,8 +8,9 @@ dropped a key that stored events need.
 **Cause.** `Holder.Install` compared only the versions.
 
 **Fix.** A successor must list every key and revocation. `directory publish` names what is omitted. The same file from a peer of the previous
-release is ignored like an old one, so the link stays up, and the health check `directory_conflict` fails until a complete version arrives.
+release was at first ignored, which [broke their link](directory-omission-flaps-links.md). The health check `directory_conflict` fails until a
+complete version arrives.
 
-**Cost.** Until the authority repeats the lost edit, servers of the two releases run different versions.
+**Cost.** Until the authority repeats the lost edit, servers of the previous release admit the revoked server.
 
 **Test.** `TestLaterVersionThatOmitsAKeyOrARevocationIsRefused` in `internal/directory`.

@@ -140,6 +140,7 @@ func TestOldCopyOfAMovedServerStopsServing(t *testing.T) {
 	waitUntil(t, convergenceLimit, func() error { return checkContains(readFile(t, old.LogPath), cause) })
 	oldMachine.expectFailure(cause, "status")
 	oldMachine.expectFailure(cause, "room", "create", "--as", "owner")
+	oldMachine.expectFailure(cause, "directory", "publish")
 	waitForHealthLevel(t, moved, "single_instance", 2)
 	call.monitorFor(limits.ResumeGrace + 3*time.Second)
 	call.addDevice(moved, "latecomer", "phone")

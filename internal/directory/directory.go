@@ -66,6 +66,8 @@ type Directory struct {
 	servers   []Server // sorted by name
 	signature []byte
 	encoded   []byte // the canonical file
+	// omission is set if servers has keys or revocations of earlier versions that the file lacks.
+	omission error
 }
 
 // GetVersion returns the version, which starts at 1 and grows with every edit.

@@ -1,10 +1,14 @@
 package directory
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
 )
+
+// maxInheritedVersion leaves a new authority half of the versions that a TOML integer can hold.
+const maxInheritedVersion = 1 << 62
 
 // Create returns version 1 of a directory that lists servers.
 func Create(authority ed25519.PrivateKey, servers ...Server) (*Directory, error) {
@@ -37,13 +41,16 @@ func (d *Directory) RevokeServer(authority ed25519.PrivateKey, name string) (*Di
 
 // ReplaceAuthority returns d under another authority, with the keys of the untrusted directories that servers have installed.
 // It has the greatest version of them all. Servers exchange only newer versions, so their links stay up while they change
-// to it one by one.
+// to it one by one. A version above maxInheritedVersion is a thief's, and is ignored.
 func (d *Directory) ReplaceAuthority(authority ed25519.PrivateKey, untrusted ...*Directory) (*Directory, error) {
-	version, servers := d.version, d.ListServers()
-	for _, installed := range untrusted {
-		version, servers = max(version, installed.version), addForVerification(servers, installed)
+	version, servers := uint64(0), d.ListServers()
+	for _, installed := range append([]*Directory{d}, untrusted...) {
+		servers = addForVerification(servers, installed)
+		if installed.version <= maxInheritedVersion {
+			version = max(version, installed.version)
+		}
 	}
-	return sign(authority, version, servers)
+	return sign(authority, cmp.Or(version, maxInheritedVersion), servers)
 }
 
 func (d *Directory) editServer(authority ed25519.PrivateKey, name string, edit func(*Server)) (*Directory, error) {

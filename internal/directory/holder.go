@@ -2,7 +2,6 @@ package directory
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"sync/atomic"
 )
@@ -12,8 +11,6 @@ type Holder struct {
 	current   atomic.Pointer[Directory]
 	persist   func(content []byte) error
 	saveError atomic.Pointer[error]
-	// omission is why the latest newer directory of another server or node was refused.
-	omission atomic.Pointer[error]
 	// installSemaphore serializes Install. It is not a mutex, because persist waits for I/O.
 	installSemaphore chan struct{}
 }
@@ -29,19 +26,15 @@ func NewHolder(initial *Directory, persist func(content []byte) error) *Holder {
 // Get returns the current directory without blocking.
 func (h *Holder) Get() *Directory { return h.current.Load() }
 
-// Install is Publish for a file from another server or node. No operator sees its error, so GetOmission reports an ErrOmission.
-func (h *Holder) Install(content []byte) error {
-	err := h.Publish(content)
-	if errors.Is(err, ErrOmission) {
-		omission := fmt.Errorf("another server or node runs a directory that this one refuses: %w", err)
-		h.omission.Store(&omission)
-	}
-	return err
-}
+// Install is Publish for a file that another server or node already runs. Its events may need that file's keys, so a file
+// that omits a key or a revocation is installed too. What it omits stays in force, and GetOmission reports that.
+func (h *Holder) Install(content []byte) error { return h.install(content, true) }
 
 // Publish verifies a signed file and makes it current. Publishing the current directory again does nothing. An older
 // version, other content under the current version, or a file that omits a key or a revocation, gives ErrOutdated.
-func (h *Holder) Publish(content []byte) error {
+func (h *Holder) Publish(content []byte) error { return h.install(content, false) }
+
+func (h *Holder) install(content []byte, allowsOmission bool) error {
 	if bytes.Equal(content, h.Get().encoded) {
 		return nil
 	}
@@ -59,22 +52,17 @@ func (h *Holder) Publish(content []byte) error {
 	case next.version < current.version:
 		return fmt.Errorf("%w: version %d is older than the installed version %d", ErrOutdated, next.version, current.version)
 	}
-	if err := next.checkSuccession(h.Get()); err != nil {
-		return err
+	next = next.retainOmitted(h.Get())
+	if next.omission != nil && !allowsOmission {
+		return next.omission
 	}
 	h.current.Store(next)
-	h.omission.Store(nil)
 	h.saveCurrent()
 	return nil
 }
 
-// GetOmission returns the last ErrOmission of Install, or nil if a version has been installed since.
-func (h *Holder) GetOmission() error {
-	if omission := h.omission.Load(); omission != nil {
-		return *omission
-	}
-	return nil
-}
+// GetOmission returns an ErrOmission if the current file lacks a key or a revocation of an earlier one.
+func (h *Holder) GetOmission() error { return h.Get().omission }
 
 // GetSaveError returns why the current directory would not survive a restart, or nil.
 func (h *Holder) GetSaveError() error {
@@ -91,6 +79,13 @@ func (h *Holder) RetrySave() {
 	if h.GetSaveError() != nil {
 		h.saveCurrent()
 	}
+}
+
+// SaveWith passes the current directory to save, and installs no other meanwhile.
+func (h *Holder) SaveWith(save func(*Directory) error) error {
+	h.installSemaphore <- struct{}{}
+	defer func() { <-h.installSemaphore }()
+	return save(h.Get())
 }
 
 // saveCurrent persists the current directory and records the outcome. The caller must hold installSemaphore.

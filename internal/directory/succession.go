@@ -13,11 +13,13 @@ func (s Server) listKeys() []ed25519.PublicKey {
 	return append(slices.Clip(s.RetiredKeys), s.CurrentKey)
 }
 
+func (s Server) hasKey(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(s.listKeys(), func(listed ed25519.PublicKey) bool { return listed.Equal(key) })
+}
+
 // listMissingKeys returns the keys of earlier that s lacks.
 func (s Server) listMissingKeys(earlier Server) []ed25519.PublicKey {
-	return slices.DeleteFunc(earlier.listKeys(), func(key ed25519.PublicKey) bool {
-		return slices.ContainsFunc(s.listKeys(), func(listed ed25519.PublicKey) bool { return listed.Equal(key) })
-	})
+	return slices.DeleteFunc(earlier.listKeys(), s.hasKey)
 }
 
 // checkSuccession returns ErrOmission unless d has every key of earlier, which stored events may need. It must have every
@@ -39,6 +41,31 @@ func (d *Directory) checkSuccession(earlier *Directory) error {
 		return fmt.Errorf("%w, but version %d omits %s of server %q, which the installed version %d has", ErrOmission, d.version, omitted, previous.Name, earlier.version)
 	}
 	return nil
+}
+
+// retainOmitted returns the file of d, with the servers, keys and revocations of earlier in force too. Both must have one authority.
+func (d *Directory) retainOmitted(earlier *Directory) *Directory {
+	omission := d.checkSuccession(earlier)
+	if omission == nil {
+		return d
+	}
+	merged := *d
+	merged.servers, merged.omission = d.ListServers(), omission
+	for _, previous := range earlier.servers {
+		index, isListed := merged.findIndex(previous.Name)
+		if !isListed {
+			merged.servers = slices.Insert(merged.servers, index, previous)
+			continue
+		}
+		server, other := merged.servers[index], previous
+		if previous.hasKey(server.CurrentKey) { // A retired key never authenticates again.
+			server.CurrentKey, server.RetiredKeys, other = previous.CurrentKey, previous.RetiredKeys, server
+		}
+		server.RetiredKeys = slices.Concat(server.RetiredKeys, server.listMissingKeys(other))
+		server.IsRevoked = server.IsRevoked || previous.IsRevoked
+		merged.servers[index] = server
+	}
+	return &merged
 }
 
 // addForVerification returns servers with the keys of untrusted, in a form that verifies events and authenticates no link:

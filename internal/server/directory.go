@@ -21,6 +21,10 @@ func (s adminService) GetDirectory(ctx context.Context, _ *pb.GetDirectoryReques
 }
 
 func (s adminService) PublishDirectory(ctx context.Context, request *pb.PublishDirectoryRequest) (*pb.PublishDirectoryResponse, error) {
+	if s.health.isDuplicate.Load() { // It has no links on which to pass the directory on.
+		_, err := s.getRun()
+		return nil, err
+	}
 	if err := s.confirmLeadership(); err != nil {
 		return nil, err
 	}
@@ -63,4 +67,15 @@ func (s *server) confirmDirectory(ctx context.Context) (*directory.Directory, er
 		return nil, err
 	}
 	return current.leadership.ConfirmDirectory(ctx)
+}
+
+// saveDirectoryCopy keeps a directory that came from directory_file beside the store, which must be open. A failure
+// does not stop the server, and the next opening of the store tries again.
+func (s *server) saveDirectoryCopy() {
+	if s.FS != nil { // The store is not in the operating system's files.
+		return
+	}
+	if err := s.Directory.SaveWith(s.Config.GetDirectoryLocation().WriteCopy); err != nil {
+		s.Logger.Error("cannot save a copy of the directory in data_directory", "error", err)
+	}
 }

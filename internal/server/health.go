@@ -35,7 +35,7 @@ type healthState struct {
 func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 	checks := []*pb.HealthCheck{
 		newHealthCheck("directory", s.Directory.GetSaveError(), "saved"),
-		newHealthCheck("directory_conflict", s.Directory.GetOmission(), "no newer version has been refused"),
+		newHealthCheck("directory_conflict", s.Directory.GetOmission(), "it omits nothing of an earlier version"),
 		s.checkRetention(),
 		newHealthCheck("single_instance", s.checkSingleInstance(current), "no other copy of this server has been seen"),
 	}
@@ -111,9 +111,9 @@ func (s *server) stopIfDuplicate(ctx context.Context, runError error) bool {
 	if !errors.Is(runError, federation.ErrDuplicateInstance) {
 		return false
 	}
+	s.setRun(nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, reopenInterval, "%v", runError))
 	s.health.isDuplicate.Store(true)
 	s.Logger.Error("serving has stopped", "error", runError)
-	s.setRun(nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, reopenInterval, "%v", runError))
 	<-ctx.Done()
 	return true
 }

@@ -86,6 +86,7 @@ func (s *server) serveStore(ctx context.Context) error {
 		return startError{error: err, isPermanent: errors.Is(err, store.ErrUnsupportedFormat)}
 	}
 	defer opened.Close() // Its error repeats the failure that ended the run.
+	s.saveDirectoryCopy()
 	if s.nodes != nil {
 		return s.executeNode(ctx, opened)
 	}
