@@ -15,7 +15,8 @@ So the steps of the old guide now end in that refusal, before any harm, and the 
 then invent any number of origins, each with its own quota.
 
 **Cost.** The thief's keys go on verifying events, like any retired key. A directory that the previous release installed has no copy in
-`data/`, so its omission is not detected.
+`data/` until the first start of this one.
 
 **Tests.** `TestNewAuthorityKeepsTheThiefsKeysForVerificationOnly` in `internal/directory`, and
-`TestRoomOfAThiefsServerSurvivesANewAuthority` in `test/`.
+`TestRoomOfAThiefsServerSurvivesANewAuthority` in `test/`. A model reviewer found the second weaker than the tester's script. It now has that
+script's four servers, the stay of the thief's user, the entry of an uninvolved server, and its checks of rosters and logs.

@@ -3,34 +3,60 @@ package test
 import (
 	"os"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 )
+
+var authorityPattern = regexp.MustCompile(`authority = ['"](.*)['"]`)
 
 func TestRoomOfAThiefsServerSurvivesANewAuthority(t *testing.T) {
 	t.Parallel()
 	north, south := startTwoOperators(t, executable)
 	authority, thief := north.authority, shell{t: t, directory: t.TempDir()}
+	oldKey := authorityPattern.FindStringSubmatch(readFile(t, authority.resolvePath("directory.toml")))[1]
+	addServer := func(name string, signer shell) *operator {
+		added := newOperator(t, name, signer, oldKey)
+		north.runCommand("directory", "publish", "--file", signer.resolvePath("directory.toml"))
+		added.startNewServer()
+		added.waitUntilReady()
+		return added
+	}
+	witness, uninvolved := addServer("witness.test", authority), addServer("uninvolved.test", authority)
+	servers := []*operator{north, south, witness, uninvolved}
 	requireSuccess(t, os.CopyFS(thief.directory, os.DirFS(authority.directory)))
 	requireSuccess(t, os.Chmod(thief.resolvePath("authority.key"), 0o600))
 	roomID := north.runCommand("room", "create", "--public", "--as", "alice")
+	attendCall := func(o *operator, user string) {
+		call := startMonitoredCall(t, roomID)
+		o.addMember(call, user)
+		attendee := call.settled[0]
+		call.mutex.Lock()
+		call.settled = nil
+		call.mutex.Unlock()
+		_, err := attendee.call.Leave(newStepContext(t))
+		requireSuccess(t, err)
+	}
+	attendCall(witness, "bob")
+	attendCall(south, "carol")
 	requireSuccess(t, south.process.Stop())
 
-	t.Log("The thief adds a server, whose user enters the room. The stopped server never learns of it.")
-	oldKey := regexp.MustCompile(`authority = '(.*)'`).FindStringSubmatch(readFile(t, thief.resolvePath("directory.toml")))[1]
-	added := newOperator(t, "added.test", thief, oldKey)
-	north.runCommand("directory", "publish", "--file", thief.resolvePath("directory.toml"))
-	added.startNewServer()
-	added.waitUntilReady()
-	added.runCommand("room", "join", roomID, "--as", "eve")
-	north.waitForOutput("@eve:added.test join", "room", "show", roomID, "--as", "alice")
-	requireSuccess(t, added.process.Stop())
-	requireSuccess(t, north.process.Stop())
+	t.Log("The thief adds a server, whose user attends a call. The stopped server, which is in the room, never learns of it.")
+	added := addServer("added.test", thief)
+	attendCall(added, "eve")
+	for _, o := range []*operator{north, witness} {
+		o.waitForOutput("@eve:added.test", "user", "export", "@eve:added.test")
+	}
+	for _, o := range []*operator{added, north, witness, uninvolved} {
+		requireSuccess(t, o.process.Stop())
+	}
 
 	replaceAuthority := func(flags ...string) {
 		requireSuccess(t, os.Remove(authority.resolvePath("authority.key")))
 		newKey := authority.runCommand(append([]string{"directory", "replace-authority"}, flags...)...)
-		for _, o := range []*operator{north, south} {
-			settings := regexp.MustCompile(`directory_authority = .*`).ReplaceAllLiteralString(readFile(t, o.resolvePath("rollcall.toml")), "directory_authority = '"+newKey+"'")
+		for _, o := range servers {
+			settings := authorityPattern.ReplaceAllLiteralString(readFile(t, o.resolvePath("rollcall.toml")), "authority = '"+newKey+"'")
 			requireSuccess(t, os.WriteFile(o.resolvePath("rollcall.toml"), []byte(settings), 0o644))
 			requireSuccess(t, os.WriteFile(o.resolvePath("directory.toml"), []byte(readFile(t, authority.resolvePath("directory.toml"))), 0o644))
 		}
@@ -38,13 +64,29 @@ func TestRoomOfAThiefsServerSurvivesANewAuthority(t *testing.T) {
 	replaceAuthority()
 	north.expectFailure("replace-authority --installed", "config", "check")
 	replaceAuthority("--installed", north.resolvePath("data/directory.toml"))
-	requireSuccess(t, north.process.Start())
-	requireSuccess(t, south.process.Start())
-	north.waitUntilReady()
-	south.waitUntilReady()
+	for _, o := range servers {
+		requireSuccess(t, o.process.Start())
+	}
+	for _, o := range servers {
+		o.waitUntilReady()
+	}
 
+	uninvolved.runCommand("room", "join", roomID, "--as", "dave")
 	call := startMonitoredCall(t, roomID)
-	north.addMember(call, "carol")
-	south.addMember(call, "bob")
-	north.runCommand("history", roomID, "--as", "alice")
+	north.addMember(call, "alice")
+	south.addMember(call, "carol")
+	call.monitorFor(3 * time.Second)
+	for user, o := range map[string]*operator{"alice": north, "carol": south, "dave": uninvolved} {
+		o.waitForOutput("@eve:added.test", "user", "export", "@eve:added.test")
+		o.runCommand("history", roomID, "--as", user)
+		listed := regexp.MustCompile(`@\w+`).FindAllString(o.runCommand("roster", roomID, "--as", user), -1)
+		if slices.Sort(listed); !slices.Equal(listed, []string{"@alice", "@carol"}) {
+			t.Errorf("%s lists %v, expected alice and carol", o.process.Name, listed)
+		}
+	}
+	for _, o := range servers {
+		if count := strings.Count(readFile(t, o.process.LogPath), "bad event signature"); count > 0 {
+			t.Errorf("%s has logged a bad event signature %d times", o.process.Name, count)
+		}
+	}
 }
