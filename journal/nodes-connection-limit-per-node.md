@@ -9,7 +9,7 @@
 **Fix.** A node that has more than an equal share of an account's limit asks the others for their counts at each new connection, and they
 then ask too. Counting on the leader would have added a round trip to every `Hello`, and state to every failover.
 
-**Cost.** For such an account, a round trip between nodes, or 0.5 s while one is silent. Resumes never wait. A node that is silent, or of
+**Cost.** For such an account, a round trip between nodes, or 0.5 s while one is silent. Resumes [count too](resume-skips-connection-count.md). A node that is silent, or of
 the previous release, counts as empty, and one that has restarted accepts its share before it asks.
 
 **The request rate** had the same fault for joins, updates and identity requests. A node now reports them to the others without waiting, once

@@ -42,6 +42,8 @@ type connection struct {
 
 	// closing is nil until the first beginClose.
 	closing atomic.Pointer[closing]
+	// cancelWait ends the reader's wait for frame memory.
+	cancelWait atomic.Pointer[context.CancelFunc]
 }
 
 type closing struct {
@@ -170,6 +172,9 @@ func (c *connection) beginClose(reason closeReason, cause error) {
 	if !c.closing.CompareAndSwap(nil, &closing{reason, timer}) {
 		timer.Stop()
 		return
+	}
+	if cancel := c.cancelWait.Load(); cancel != nil {
+		(*cancel)()
 	}
 	var encoded []byte
 	if reason == reasonRefused {

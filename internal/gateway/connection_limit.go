@@ -32,7 +32,8 @@ func (g *Gateway) countConnection(ctx context.Context, userID string, isResume b
 	if isResume {
 		// P6: the connection that the device has lost counts until its resume closes it, so each membership needs a second.
 		count -= bounds.MaxDevicesPerUser
-	} else if g.options.Nodes != nil && count <= bounds.MaxConnectionsPerUser {
+	}
+	if g.options.Nodes != nil && count <= bounds.MaxConnectionsPerUser {
 		count += g.countRemoteConnections(ctx, userID, counted)
 	}
 	if count > bounds.MaxConnectionsPerUser {

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	semaphores "golang.org/x/sync/semaphore"
-
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -41,8 +39,8 @@ type account struct {
 	unreportedCount int
 	// isAboveShareElsewhere is set while another node may have more than its share of the account's connections.
 	isAboveShareElsewhere bool
-	// frameMemory has maxAccountFrameMemory units. It is nil until the account's first large frame.
-	frameMemory *semaphores.Weighted
+	// frameMemory is nil until the account's first large frame.
+	frameMemory *frameMemory
 }
 
 func newAccountTable(limits config.Limits) *accountTable {
@@ -90,10 +88,10 @@ func (t *accountTable) removeConnection(userID string) {
 }
 
 // getFrameMemory needs a counted connection of userID, which keeps the account in the table.
-func (t *accountTable) getFrameMemory(userID string) *semaphores.Weighted {
+func (t *accountTable) getFrameMemory(userID string) *frameMemory {
 	return t.updateAccount(userID, func(a *account) {
 		if a.frameMemory == nil {
-			a.frameMemory = semaphores.NewWeighted(maxAccountFrameMemory)
+			a.frameMemory = newFrameMemory()
 		}
 	}).frameMemory
 }

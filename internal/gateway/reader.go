@@ -29,8 +29,8 @@ type reader struct {
 	webSocket webSocketReader
 	// frame holds the fragments read so far, and is nil between frames.
 	frame *inboundFrame
-	// frameMemory is what frame has taken of the account's maxAccountFrameMemory.
-	frameMemory int64
+	// reservation is nil unless frame is large.
+	reservation *frameReservation
 	input       allowance
 	// registration is nil if the connection keeps its goroutine.
 	registration *tcp.Registration
@@ -39,6 +39,8 @@ type reader struct {
 	userID     string
 	session    Session
 	hasResumed bool
+	// hasLeft is set from a Leave until the next Join.
+	hasLeft bool
 	// After tokenValidUntil, the connection may join only the call of joinedRoomID, which its last Join named.
 	tokenValidUntil time.Time
 	joinedRoomID    string
@@ -106,7 +108,7 @@ func (r *reader) throttle(ctx context.Context, cost time.Duration) error {
 
 func (r *reader) handleControl(header ws.Header) error {
 	var payload bytes.Buffer
-	if err := r.webSocket.readPayload(header, &payload); err != nil {
+	if err := r.webSocket.readPayload(header, &payload, nil); err != nil {
 		return err
 	}
 	if header.OpCode == ws.OpClose {
@@ -137,8 +139,11 @@ func (r *reader) handleFragment(ctx context.Context, header ws.Header) (messageC
 	if err := r.reserveFrameMemory(ctx, header); err != nil {
 		return 0, err
 	}
-	if err := r.webSocket.readPayload(header, &r.frame.Buffer); err != nil || !header.Fin {
+	if err := r.webSocket.readPayload(header, &r.frame.Buffer, r.reservation); err != nil || !header.Fin {
 		return 0, err
+	}
+	if r.reservation != nil {
+		r.reservation.isComplete.Store(true)
 	}
 
 	r.gateway.metrics.framesReceived.Inc()
@@ -155,23 +160,35 @@ func (r *reader) handleFragment(ctx context.Context, header ws.Header) (messageC
 // socket meanwhile. A frame reserves once, for its greatest possible size, so no two frames wait for each other.
 func (r *reader) reserveFrameMemory(ctx context.Context, header ws.Header) error {
 	size := int64(r.frame.Len()) + header.Length
-	if size <= maxHelloFrameSize || r.frameMemory > 0 {
+	if size <= maxHelloFrameSize || r.reservation != nil {
 		return nil
 	}
 	if !header.Fin {
 		size = limits.MaxClientFrameSize
 	}
-	if r.gateway.accounts.getFrameMemory(r.userID).Acquire(ctx, size) != nil {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if r.cancelWait.Store(&cancel); r.closing.Load() != nil {
+		return errClosing
+	}
+	var err error
+	if r.reservation, err = r.gateway.accounts.getFrameMemory(r.userID).reserve(ctx, size, r.closeStalled); err != nil {
 		return errStopping
 	}
-	r.frameMemory = size
 	return nil
 }
 
+// closeStalled closes a connection whose incomplete frame blocks other frames of its account.
+func (c *connection) closeStalled() {
+	c.beginClose(reasonTimeout, apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"no byte of an incomplete frame arrived for %v, while other frames of the account were waiting", stallCheckCount*stallCheckInterval))
+	_ = c.socket.SetReadDeadline(time.Now()) // It fails on a closed socket, as the read does.
+}
+
 func (r *reader) releaseFrame() {
-	if r.frameMemory > 0 {
-		r.gateway.accounts.getFrameMemory(r.userID).Release(r.frameMemory)
-		r.frameMemory = 0
+	if r.reservation != nil {
+		r.reservation.release()
+		r.reservation = nil
 	}
 	r.frame.Reset()
 	inboundFrames.Put(r.frame)
@@ -270,7 +287,7 @@ func (r *reader) closeSession() {
 
 func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, writtenAt, now clock.Time) error {
 	// Whatever keeps or ends a membership is exempt from the account's rate, so that one device
-	// cannot cost another its lease.
+	// cannot cost another its lease. That is a connection's first resume, and one Leave for each Join.
 	isRateLimited := false
 	switch body := message.GetBody().(type) {
 	case nil:
@@ -283,6 +300,8 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 		}
 		isRateLimited = !body.Join.GetIsResume() || r.hasResumed
 		r.hasResumed = r.hasResumed || body.Join.GetIsResume()
+	case *pb.ClientMessage_Leave:
+		isRateLimited, r.hasLeft = r.hasLeft, true
 	case *pb.ClientMessage_Update, *pb.ClientMessage_IdentityRequest:
 		isRateLimited = true
 	}
@@ -291,6 +310,7 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 			return err
 		}
 	}
+	r.hasLeft = r.hasLeft && message.GetJoin() == nil
 	switch join := message.GetJoin(); {
 	case join != nil && !join.GetIsResume() && !join.GetIsRejoin():
 		if err := r.session.AdmitJoin(ctx, join); err != nil {

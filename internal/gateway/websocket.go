@@ -51,10 +51,10 @@ func (r *webSocketReader) readHeader(isFragmented bool) (ws.Header, error) {
 }
 
 // readPayload appends the unmasked payload to output, which grows as bytes arrive and not by the
-// length that the header claims.
-func (r *webSocketReader) readPayload(header ws.Header, output *bytes.Buffer) error {
+// length that the header claims. reservation may be nil.
+func (r *webSocketReader) readPayload(header ws.Header, output *bytes.Buffer, reservation *frameReservation) error {
 	start := output.Len()
-	r.payload = io.LimitedReader{R: r.input, N: header.Length}
+	r.payload = io.LimitedReader{R: reservation.observeInput(r.input), N: header.Length}
 	if _, err := output.ReadFrom(&r.payload); err != nil {
 		return err
 	}
