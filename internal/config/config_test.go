@@ -68,6 +68,8 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{"is_behind_proxy = 'true'", "f:6: devices.is_behind_proxy: expected true or false"},
 		{"issuer = 'https://id.example'", "unknown key; [oidc] has a key of that name"},
 		{"[log]\nformat = 'json'\n[log]\nformat = 'text'", "f:9: log.format: line 7 sets another value"},
+		{"[Log]\nformat = 'json'\n[log]\nformat = 'text'", "f:9: log.format: line 7 sets another value"},
+		{"[log]\nFormat = 'json'\nformat = 'text'", "f:8: log.format: line 7 has the same key"},
 		{"[log]\nlevel = 'loud'", "f:7: log.level: expected 'DEBUG', 'INFO', 'WARN' or 'ERROR'"},
 		{"[log]\nformat = 'xml'", "f:7: log.format: "},
 		{"[oidc]\nissuer = 'http://id.example'\naudience = 'a'", "f:7: oidc.issuer: expected an https URL"},

@@ -30,7 +30,13 @@ func decodeTOML(path string, text []byte, target any) error {
 		if err := decodePart(path, part, target, settings); err != nil {
 			return err
 		}
-		lineNumbers := findLineNumbers(part)
+		lineNumbers := map[string]int{}
+		for next := range listExpressions(part) {
+			if earlier := lineNumbers[next.key]; earlier != 0 {
+				return fmt.Errorf("%s:%d: %s: line %d has the same key in another letter case", path, next.lineNumber, next.key, earlier)
+			}
+			lineNumbers[next.key] = next.lineNumber
+		}
 		for index, value := range formatValues() {
 			key := settings[index].key
 			if previous[index] != defaults[index] && previous[index] != value {
@@ -120,7 +126,8 @@ func suggestSetting(key toml.Key, settings []setting) string {
 	return ""
 }
 
-// expression is a table's header or an assignment, under its dotted key.
+// expression is a table's header or an assignment, under its dotted key. That is in lower case, because the decoder
+// ignores letter case.
 type expression struct {
 	key        string
 	lineNumber int
@@ -140,7 +147,7 @@ func listExpressions(text []byte) iter.Seq[expression] {
 				parts = append(parts, string(key.Node().Data))
 				lineNumber, offset = lineNumber+bytes.Count(text[offset:keyOffset], []byte("\n")), keyOffset
 			}
-			next := expression{key: strings.Join(parts, "."), lineNumber: lineNumber, isTable: node.Kind != unstable.KeyValue}
+			next := expression{key: strings.ToLower(strings.Join(parts, ".")), lineNumber: lineNumber, isTable: node.Kind != unstable.KeyValue}
 			if next.isTable {
 				table = next.key + "."
 			} else {
