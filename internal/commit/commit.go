@@ -52,7 +52,7 @@ type Options struct {
 	ObserveDuration func(seconds float64)
 }
 
-// Pipeline commits batches. Run and Wake are safe for concurrent use; the other methods need a turn of the core.
+// Pipeline commits batches. Run, Wake and GetSyncDuration are safe for concurrent use; the other methods need a turn of the core.
 type Pipeline struct {
 	options Options
 	wakeup  chan struct{}
@@ -143,10 +143,17 @@ func (p *Pipeline) RecordEvent() { p.open.eventCount++ }
 // IsFull reports whether the open batch has MaxEventCount events.
 func (p *Pipeline) IsFull() bool { return p.open.eventCount >= MaxEventCount }
 
+// GetSyncDuration returns how long the running sync has taken, or zero if there is none.
+func (p *Pipeline) GetSyncDuration(now clock.Time) time.Duration {
+	if startedAt := clock.Time(p.startedAt.Load()); startedAt != 0 {
+		return now.Sub(startedAt)
+	}
+	return 0
+}
+
 // IsBehind reports whether the disk is too slow for new work.
 func (p *Pipeline) IsBehind(now clock.Time) bool {
-	startedAt := clock.Time(p.startedAt.Load())
-	return p.IsFull() || (startedAt != 0 && now.Sub(startedAt) >= MaxDelay) || now < clock.Time(p.shedUntil.Load())
+	return p.IsFull() || p.GetSyncDuration(now) >= MaxDelay || now < clock.Time(p.shedUntil.Load())
 }
 
 // TakeBatch follows ApplyWrites, and opens the next batch.

@@ -19,8 +19,9 @@ import (
 const maxWatchBacklog = 500_000
 
 var (
-	errSlowReader = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the reader fell more than %d roster changes behind", maxWatchBacklog)
-	errLateCommit = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server was stalled, and the roster changes that it had not sent are out of date")
+	errSlowReader    = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the reader fell more than %d roster changes behind", maxWatchBacklog)
+	errLateCommit    = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server was stalled, and the roster changes that it had not sent are out of date")
+	errStalledCommit = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "a write has not become durable within %v, so the server can report no roster change", limits.LinkTimeout)
 )
 
 // watcher is the queue between the commit pipeline and one WatchRosters call.
@@ -108,12 +109,16 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 	}
 }
 
-// waitForChanges also returns nil when a keep-alive is due.
+// waitForChanges also returns nil when a keep-alive is due. That says that the watcher is current, so it fails instead
+// while a stalled commit may hold changes back.
 func (s *Service) waitForChanges(ctx context.Context, w *watcher) error {
 	waitContext, cancel := context.WithTimeout(ctx, limits.WatchKeepAliveInterval)
 	defer cancel()
 	if err := s.host.Wait(waitContext, w.available); !errors.Is(err, context.DeadlineExceeded) {
 		return err
+	}
+	if s.options.Pipeline.GetSyncDuration(s.options.Clock.Now()) >= limits.LinkTimeout {
+		return errStalledCommit
 	}
 	return ctx.Err()
 }
