@@ -260,13 +260,19 @@ func (r *Room) hasControlEvents(target map[string][]stream.Watermark) bool {
 }
 
 // listSilentServers returns the servers that may have entered an empty room, and have not replied to its bootstrap.
-func (m *Machine) listSilentServers(r *Room) (names []string) {
-	for _, remote := range r.ListRemoteOrigins() {
-		if server := r.bootstrap.servers[remote.Peer]; remote.mayHaveEntered() && m.options.Directory.IsActive(remote.Peer.Name) && (server == nil || !server.hasReplied) {
-			names = append(names, remote.Peer.Name)
+// Any server may have entered through a participant that is now revoked, and only the announcement finds it.
+func (m *Machine) listSilentServers(r *Room) []string {
+	hasRevokedParticipant := slices.ContainsFunc(r.Origins, func(o *Origin) bool { return o.IsParticipant && o.isRevoked() })
+	return slices.DeleteFunc(m.options.Directory.ListActive(), func(name string) bool {
+		remote, server := r.FindOrigin(name), r.bootstrap.servers[m.peers[name]]
+		switch {
+		case remote == r.Own, server != nil && server.hasReplied:
+			return true
+		case remote != nil && remote.mayHaveEntered():
+			return false
 		}
-	}
-	return names
+		return !hasRevokedParticipant || server != nil && server.isAbsent
+	})
 }
 
 func (m *Machine) newBootstrapTimeoutError(r *Room) error {
@@ -380,7 +386,9 @@ func (m *Machine) advanceBootstrap(r *Room) bool {
 	}
 	absentCount := 0
 	for p, server := range state.servers {
-		if server.isAbsent {
+		if remote := r.FindOrigin(p.Name); server.isAbsent && !server.isAsked && !server.hasReplied && remote != nil && remote.IsParticipant && state.phase == bootstrapFetching {
+			m.askServer(r, p) // It has entered the room since it answered the announcement.
+		} else if server.isAbsent {
 			absentCount++
 		} else if p.isLinked && p.linkEpoch != server.announcedEpoch {
 			server.announcedEpoch = p.linkEpoch

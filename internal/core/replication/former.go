@@ -69,7 +69,8 @@ func (m *Machine) sendFinalSummary(recipient *Origin, isAnswer, needsAnswer bool
 	m.SendToPeer(recipient.Peer, newSummaryMessage(r.ID, &pb.RoomSummary{Marks: r.encodeWatermarks(), IsAnswer: isAnswer, NeedsAnswer: needsAnswer}))
 }
 
-// isEmpty reports whether the resolved state has no joined user. A graph without the creator's join is incomplete.
+// isEmpty reports whether the resolved state has no joined user, except those of revoked peers. A graph without
+// the creator's join is incomplete.
 func (r *Room) isEmpty() bool {
 	return r.countParticipants() == 0 && r.history.WasAdmitted(event.GetServerName(r.ID))
 }

@@ -23,6 +23,8 @@ type Room struct {
 	// hash names the room in an announcement.
 	hash    []byte
 	history History
+	// directory says which participants are revoked.
+	directory Directory
 	// bootstrap is set while this server is bootstrapping the room.
 	bootstrap *bootstrap
 	fetch     historyFetch
@@ -111,7 +113,7 @@ type exchange struct {
 // AddRoom registers a room with its stored positions. The owner then sets its participants and applies its live
 // entries.
 func (m *Machine) AddRoom(roomID string, hash []byte, members *roster.Roster, history History, positions []*stream.Position) *Room {
-	r := &Room{ID: roomID, Roster: members, hash: hash, history: history}
+	r := &Room{ID: roomID, Roster: members, hash: hash, history: history, directory: m.options.Directory}
 	r.Own = m.EnsureOrigin(r, m.self.Name)
 	for _, position := range positions {
 		writer := m.EnsureOrigin(r, position.Stream.Origin)
@@ -167,14 +169,17 @@ func (m *Machine) RemoveRoom(r *Room) {
 	}
 }
 
+// countParticipants omits revoked peers, which answer nobody.
 func (r *Room) countParticipants() (count int) {
 	for _, o := range r.Origins {
-		if o.IsParticipant {
+		if o.IsParticipant && !o.isRevoked() {
 			count++
 		}
 	}
 	return count
 }
+
+func (o *Origin) isRevoked() bool { return o != o.Room.Own && !o.Room.directory.IsActive(o.Peer.Name) }
 
 // isRefused reports whether a stream is no longer replicated.
 func (r *Room) isRefused(checked event.Stream) bool {
