@@ -9,6 +9,7 @@ import (
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/retention"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -29,6 +30,7 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 	body.Origin, body.Incarnation, body.Sequence = e.options.ServerName, e.options.Incarnation[:], 1
 	body.CreatedAtMs = e.options.Clock.WallTime().UnixMilli()
 	e.erasures.ExemptEvent(body)
+	e.coverErasedLeave(r, body)
 	if r != nil {
 		own := r.Own.Streams.SelectStream(event.Stream{Origin: e.options.ServerName, Incarnation: e.options.Incarnation, Class: event.GetClass(body)})
 		body.RoomId, body.Incarnation = r.ID, own.Incarnation[:]
@@ -43,6 +45,23 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 		return nil, apierror.WrapInvalidArgument(err)
 	}
 	return signed, nil
+}
+
+// coverErasedLeave dates a leave within the erasure that covers its entry, so that every server deletes it. Such an entry
+// is live only because a late replay has returned it.
+func (e *Engine) coverErasedLeave(r *room, body *pb.Event) {
+	leave := body.GetCallLeave()
+	if leave == nil {
+		return
+	}
+	erasure, id := e.erasures.FindOwn(body.Sender), event.ComputeMembershipID(r.ID, body.Sender, leave.DeviceId, leave.PublicKey)
+	if erasure == nil || r.Own.Entries.Find(id) == nil {
+		return
+	}
+	live, err := e.getStore().ReadLiveEntry(r.hash, id)
+	if e.checkStore(err); err == nil && retention.IsCovered(live, erasure) {
+		body.CreatedAtMs, body.ErasedBeforeMs = live.Body.CreatedAtMs, 0
+	}
 }
 
 // setControlParents also authorises a control event.
