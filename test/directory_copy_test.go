@@ -14,7 +14,7 @@ func TestStartRefusesAFileThatOmitsARevocationOfAnEarlierFile(t *testing.T) {
 	revoking, err := federation.Directory.RevokeServer(authority, revokedName)
 	requireSuccess(t, err)
 	requireSuccess(t, os.WriteFile(server.Config.Federation.DirectoryFile, revoking.Encode(), 0o644))
-	requireSuccess(t, server.Process.Start())
+	requireSuccess(t, server.Start())
 	requireSuccess(t, server.WaitUntilReady(newStepContext(t)))
 	requireSuccess(t, server.Stop())
 
