@@ -1,0 +1,148 @@
+//go:build knownissues
+
+package simulation
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/memnet"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// joinPairs fills callCount calls with two senders of server A each, which use its nodes in turn.
+func (f *fixture) joinPairs(callCount int) (pairs [][]*device) {
+	for callIndex := range callCount {
+		f.createRoom()
+		var pair []*device
+		for index := range 2 {
+			number := 2*callIndex + index
+			pair = append(pair, f.startDevice(deviceOptions{id: fmt.Sprint("member", number), nodeIndex: number % len(f.Servers[serverA].Nodes)}))
+		}
+		pairs = append(pairs, pair)
+	}
+	f.waitUntil(time.Minute, verifyPairs(pairs))
+	return pairs
+}
+
+func verifyPairs(pairs [][]*device) func() error {
+	return func() error {
+		for _, pair := range pairs {
+			if err := verifyMedia(pair, pair); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// P5: the limit is below one packet for each device and second, because the simulation saves the packets of TLS.
+func TestRestartUnderAShortPacketBudgetMutesNobody(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		pairs := f.joinPairs(150)
+		f.Servers[serverA].host.SetPacketLimit(180, 9)
+		f.restartServer(serverA, func(*Server) error { time.Sleep(limits.KeyValidity); return nil })
+		time.Sleep(10 * time.Second)
+		if err := verifyPairs(pairs)(); err != nil {
+			f.Errorf("10 s after the start: %v", err)
+		}
+	})
+}
+
+// P3, P5: the restore of server B and its refill share one direction of the link.
+func TestRestoreAndKeysOvertakeARefillAt32Kilobits(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		for index := range 500 {
+			f.suspendUser(fmt.Sprint(strings.Repeat("user", 40), index))
+		}
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b))
+		f.degradeLinks(serverB, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: 32_000 / 8})
+		f.restartServer(serverB, (*Server).WipeData)
+		joiner := f.startDevice(deviceOptions{server: serverB, id: "joiner"})
+		time.Sleep(10 * time.Second)
+		if err := f.verifyCall(a, b, joiner)(); err != nil {
+			f.Errorf("10 s after the start: %v", err)
+		}
+	})
+}
+
+// P5: the receiver is attached, and answers in time, but its link needs 8 s for the keys of one rotation.
+func TestSlowReceiverMissesNoFrameInTheRotationOfALargeCall(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		var senders []*device
+		for index := range 130 {
+			senders = append(senders, f.startDevice(deviceOptions{id: fmt.Sprint("sender", index)}))
+		}
+		slow := f.startDevice(deviceOptions{id: "slow", isListener: true})
+		leaver := f.join(serverA, "leaver")
+		verifyFrames := func() error { return verifyMedia(senders, []*device{slow}) }
+		f.waitUntil(10*time.Second, verifyFrames)
+		time.Sleep(10 * time.Second)
+		f.Network.SetConditions(slow.hostName, f.Servers[serverA].Name, memnet.Conditions{Latency: deviceLatency, BytesPerSecond: 500})
+		leaver.hangUp()
+		f.requireThroughout(20*time.Second, verifyFrames)
+	})
+}
+
+// P5: a shed join must complete once the overload has ended.
+func TestJoinersGetInPromptlyAfterALongOverload(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		f.limitPacketBudget(200)
+		endsAt := time.Now().Add(70 * time.Second)
+		f.dialUntil(endsAt, 3000)
+		time.Sleep(10 * time.Second)
+		joiners, hasDialed := make([]*device, 200), make([]atomic.Bool, 200)
+		for index := range joiners {
+			recordDial := func(connection net.Conn) net.Conn {
+				hasDialed[index].Store(time.Now().After(endsAt))
+				return connection
+			}
+			joiners[index] = f.startDevice(deviceOptions{id: fmt.Sprint("joiner", index), isListener: true, wrapConnection: recordDial})
+		}
+		time.Sleep(time.Until(endsAt) + 17*time.Second) // The last of the other dials wait for 7 s.
+		idleCount := 0
+		for index, joiner := range joiners {
+			if joiner.verifyResumed() != nil && !hasDialed[index].Load() {
+				idleCount++
+			}
+		}
+		if idleCount > 0 {
+			f.Errorf("%d waiting joiners have not dialed 10 s after the overload", idleCount)
+		}
+	})
+}
+
+// P8: each remaining node can afford one write for each of its devices and second.
+func TestDevicesOfALostNodeSettleInTimeUnderAShortPacketBudget(t *testing.T) {
+	simulate(t, Options{ServerCount: 1, NodeCounts: []int{3}}, func(f *fixture) {
+		pairs, nodes := f.joinPairs(225), f.Servers[serverA].Nodes
+		time.Sleep(limits.GracePeriod)
+		for _, node := range nodes {
+			node.host.SetPacketLimit(230, 11)
+		}
+		time.Sleep(10 * time.Second)
+		f.requireNoError(verifyPairs(pairs)())
+		nodes[0].CutPower()
+		time.Sleep(10 * time.Second)
+		if late := slices.DeleteFunc(slices.Concat(pairs...), func(member *device) bool { return member.verifyResumed() == nil }); len(late) > 0 {
+			f.Errorf("%d devices have not resumed 10 s after the loss", len(late))
+		}
+	})
+}
+
+// P1, P8: TestJoinOnADistantPeerSurvivesAFailover, where slow fsyncs stand for the takeover of a large server.
+func TestJoinOnADistantPeerSurvivesASlowFailover(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.requireJoinAcrossAFailover(0, func() {
+			for _, node := range f.nodes[1:] {
+				time.AfterFunc(5*time.Second, node.BeginDiskFault(DiskFault{SyncDelay: 500 * time.Millisecond}))
+			}
+		})
+	})
+}

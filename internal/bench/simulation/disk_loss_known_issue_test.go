@@ -1,0 +1,118 @@
+//go:build knownissues
+
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// requireLockoutAfterHeal requires P4 for a device whose leave was recorded before leftAt.
+func (f *fixture) requireLockoutAfterHeal(departed, sender *device, leftAt time.Time) {
+	f.Helper()
+	departedID := departed.GetMembershipID()
+	f.Network.HealAll()
+	time.Sleep(time.Until(leftAt.Add(15 * time.Second)))
+	f.requireThroughout(20*time.Second, func() error {
+		if err := departed.verifyLockout(sender); departed.GetMembershipID() == departedID {
+			return err
+		}
+		return nil // The device has rejoined, and may decrypt again.
+	})
+}
+
+// P4: the copies of the simulation are snapshots, which the server cannot tell from its own disk.
+func TestSnapshotFromBeforeACutRevivesNoMembership(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		departed, b := f.join(serverA, "departed"), f.join(serverB, "b")
+		f.waitUntil(10*time.Second, f.verifyCall(departed, b))
+		f.cutServer(serverA)
+		f.requireNoError(f.Servers[serverA].CopyData(0))
+		departed.disconnect()
+		time.Sleep(limits.LeaseDelay + time.Second)
+		if _, leaveCounts := f.countCallEvents(); leaveCounts["departed"] != 1 {
+			f.Fatalf("the device has %d leaves, expected 1", leaveCounts["departed"])
+		}
+		f.restartServer(serverA, restoreFirstCopy)
+		f.requireLockoutAfterHeal(departed, b, time.Now())
+	})
+}
+
+// P3: server B loses the leave, and reaches only server C, which never had it.
+func TestServerThatLostAPeersLeaveDoesNotListTheLeaverAgain(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		leaver, b, c := f.join(serverA, "leaver"), f.join(serverB, "b"), f.join(serverC, "c")
+		f.waitUntil(10*time.Second, f.verifyCall(leaver, b, c))
+		time.Sleep(time.Second)
+		f.requireNoError(f.Servers[serverB].CopyData(0))
+		f.cutServer(serverC)
+		leaver.hangUp()
+		verifyAbsence := func() error {
+			if roster, _ := f.readRoster(b); slices.Contains(roster, "leaver") {
+				return errors.New("server B lists the leaver")
+			}
+			return nil
+		}
+		f.waitUntil(time.Second, verifyAbsence)
+		f.cutServer(serverA)
+		f.restartServer(serverB, restoreFirstCopy)
+		f.Network.Heal(f.Servers[serverB].Name, f.Servers[serverC].Name)
+		f.requireThroughout(15*time.Second, verifyAbsence)
+	})
+}
+
+// P6: no other copy has the join.
+func TestRollbackPastAJoinEndsNoMembership(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		f.join(serverA, "a")
+		f.requireNoError(f.Servers[serverA].CopyData(0))
+		f.cutServer(serverA)
+		joiner := f.join(serverA, "joiner")
+		f.restartServer(serverA, restoreFirstCopy)
+		time.Sleep(limits.LeaseDelay)
+		f.requireSameMembership(joiner)
+	})
+}
+
+// P6, if a disk loss counts as a restart.
+func TestDiskLossWithALongOutageEndsNoMembership(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a := f.join(serverA, "a")
+		f.restartServer(serverA, func(s *Server) error { time.Sleep(limits.LeaseDelay); return s.WipeData() })
+		time.Sleep(limits.LeaseDelay)
+		f.requireSameMembership(a)
+	})
+}
+
+// P6: the report has no proof, like one of an earlier SDK.
+func TestFalseDepartureReportAfterADiskLossEndsNoMembership(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a := f.join(serverA, "a")
+		f.restartServer(serverA, (*Server).WipeData)
+		f.requireNoError(f.Servers[serverA].WaitUntilReady(5 * time.Second))
+		report := f.newJoin(0)
+		report.GetJoin().IsResume, report.GetJoin().DepartedPrefixes = true, []uint64{a.GetMembershipID().GetPrefix()}
+		f.requireNoError(f.connectRawDevice(serverA, "reporter").send(report))
+		time.Sleep(limits.LeaseDelay)
+		f.requireSameMembership(a)
+	})
+}
+
+// P4: the server knows of its loss, but is back so soon that the removed device can prove a running lease.
+func TestShortOutageWithADiskLossRevivesNoRemovedMembership(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		departed, b := f.join(serverA, "departed"), f.join(serverB, "b")
+		f.waitUntil(10*time.Second, f.verifyCall(departed, b))
+		f.cutServer(serverA)
+		departed.disconnect()
+		_, err := f.newRoomClient(serverA, creatorName).RemoveFromCall(f.Context(), &pb.RemoveFromCallRequest{RoomId: f.roomID, UserId: f.formatUserID(serverA, "departed")})
+		f.requireNoError(err)
+		f.restartServer(serverA, (*Server).WipeData)
+		f.requireLockoutAfterHeal(departed, b, time.Now())
+	})
+}
