@@ -158,8 +158,8 @@ func (m *Machine) admitGuest(guest *Origin, userID string) {
 		return
 	}
 	err := newNotResidentError(m.self.Name)
-	// The guest compares an empty room with its other former servers itself.
-	if r.Own.IsParticipant || r.isEmpty() {
+	// The guest compares an empty room with its other former servers itself. Only those are told of a new entry.
+	if r.Own.IsParticipant || r.isEmpty() && r.Own.wasAdmitted() {
 		err = r.history.AuthorizeJoin(userID)
 		if err == nil {
 			guest.guestUntil = m.now.Add(guestDuration)
@@ -260,9 +260,14 @@ func (r *Room) hasControlEvents(target map[string][]stream.Watermark) bool {
 }
 
 // listSilentServers returns the servers that may have entered an empty room, and have not replied to its bootstrap.
-// Any server may have entered through a participant that is now revoked, and only the announcement finds it.
+// Any server may have entered through a participant that is now revoked, and only the announcement finds it. The same
+// holds after a former server's refusal without watermarks, which hides a newer copy from a server that was never admitted.
 func (m *Machine) listSilentServers(r *Room) []string {
-	hasRevokedParticipant := slices.ContainsFunc(r.Origins, func(o *Origin) bool { return o.IsParticipant && o.isRevoked() })
+	needsAnnouncement := slices.ContainsFunc(r.Origins, func(o *Origin) bool {
+		server := r.bootstrap.servers[o.Peer]
+		hasHiddenCopy := server != nil && server.hasReplied && server.target == nil && o.wasAdmitted() && !r.Own.wasAdmitted()
+		return hasHiddenCopy || o.IsParticipant && o.isRevoked()
+	})
 	return slices.DeleteFunc(m.options.Directory.ListActive(), func(name string) bool {
 		remote, server := r.FindOrigin(name), r.bootstrap.servers[m.peers[name]]
 		switch {
@@ -271,7 +276,7 @@ func (m *Machine) listSilentServers(r *Room) []string {
 		case remote != nil && remote.mayHaveEntered():
 			return false
 		}
-		return !hasRevokedParticipant || server != nil && server.isAbsent
+		return !needsAnnouncement || server != nil && server.isAbsent
 	})
 }
 
