@@ -295,21 +295,17 @@ func (g *Graph) computeOutcome(added *action, parents []nodeIndex) (outcome, err
 	if added.kind == kindUpgrade {
 		state, dropped = g.convertState(state, parents)
 	}
-	g.lastReplaced = g.findReplacedEvent(added, state)
+	g.lastReplaced = g.findReplacedEvent(added, auth, state)
 	state = g.replaceEvent(state, g.lastReplaced, g.nodes.Len())
 	return outcome{auth: auth, state: g.sets.freeze(state), dropped: g.sets.freeze(dropped)}, nil
 }
 
 // findReplacedEvent returns the event of state that the accepted event added replaces, or noNode.
-func (g *Graph) findReplacedEvent(added *action, state stateSet) nodeIndex {
+func (g *Graph) findReplacedEvent(added *action, auth authEvents, state stateSet) nodeIndex {
 	if added.kind != kindPowerLevels || !g.isVersion3(state) {
 		return g.lookup(state, g.findKey(added.keyName))
 	}
-	userID := added.intentUserID
-	if added.intent == pb.Intent_INTENT_UNSPECIFIED {
-		userID = "" // The event changes no level.
-	}
-	return g.findKeyEvent(state, g.findKey(formatLevelKey(userID)))
+	return g.findKeyEvent(state, g.findKey(formatLevelKey(g.selectLevelUser(added, auth, true))))
 }
 
 // appendEvent stores an event and updates everything except the resolved state. It invalidates pointers into
@@ -351,7 +347,7 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	g.linkNode(index)
 	g.hasModeration = g.hasModeration || g.nodes.At(index).isModeration()
 	if added.kind == kindPowerLevels {
-		g.indexLevelChange(index, added.selectTargetLevels(result.auth, isVersion3), added.intentUserID)
+		g.indexLevelChange(index, added.selectTargetLevels(result.auth, isVersion3), g.selectLevelUser(added, result.auth, isVersion3))
 	}
 	g.appendLineage(result.dropped)
 	if serverName := event.GetServerName(added.sender); added.kind == kindMember && !g.WasAdmitted(serverName) {

@@ -201,7 +201,7 @@ func (h *history) generateSteps(random *rand.Rand, heads []int, stepCount int) {
 			if step.operation == opJoin || step.operation == opLeave {
 				step.target = step.sender
 			}
-			if step.sender%len(heads) == server && step.isPermitted(values) && (step.operation != opLevel || step.level != values[levelOffset+step.target]) {
+			if step.sender%len(heads) == server && step.isPermitted(values) {
 				heads[server] = h.addStep(step, createdAtMs, parents)
 				break
 			}

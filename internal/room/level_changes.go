@@ -40,11 +40,11 @@ func (g *Graph) linkLevelChange(root levelChangeIndex, userID string, isPromotio
 	return linked
 }
 
-// indexLevelChange sets lastLevelChange of the accepted power levels at index, whose intent names userID. replaced
-// is the auth event that has that user's previous level.
+// indexLevelChange sets lastLevelChange of the accepted power levels at index, which set the level of userID, if
+// any. replaced is the auth event that has that user's previous level. A repeated level is indexed with the demotions.
 func (g *Graph) indexLevelChange(index, replaced nodeIndex, userID string) {
 	root := g.nodes.At(replaced).lastLevelChange
-	if previousLevel, nextLevel := g.readUserLevel(replaced, userID), g.readUserLevel(index, userID); userID != "" && previousLevel != nextLevel {
+	if previousLevel, nextLevel := g.readUserLevel(replaced, userID), g.readUserLevel(index, userID); userID != "" {
 		change := g.linkLevelChange(root, userID, previousLevel < nextLevel)
 		change.event, change.user, change.previousLevel, change.nextLevel = index, g.internKey(userID), previousLevel, nextLevel
 		root = g.levelChanges.Append(change) + 1

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -43,7 +44,19 @@ func (g *Graph) copyLevel(levels *powerLevels, index nodeIndex, userID string) {
 	}
 }
 
-// readLevelUser returns the user whose level the power levels at index change, or "" if they change none.
+// selectLevelUser returns the user whose level accepted power levels set, or "". Repeating the present level counts,
+// so that it defeats a concurrent promotion, but only if the sender could have changed that level.
+func (g *Graph) selectLevelUser(added *action, auth authEvents, isVersion3 bool) string {
+	userID := added.intentUserID
+	isPermitted := added.intent != pb.Intent_INTENT_UNSPECIFIED || userID == added.sender ||
+		g.readUserLevel(auth[authPowerLevels], added.sender) > g.readUserLevel(added.selectTargetLevels(auth, isVersion3), userID)
+	if !isPermitted || userID == g.creator || event.ValidateUserID(userID) != nil {
+		return ""
+	}
+	return userID
+}
+
+// readLevelUser returns the result of selectLevelUser for the event at index.
 func (g *Graph) readLevelUser(index nodeIndex) string {
 	if change, isChange := g.findOwnLevelChange(index); isChange {
 		return g.copyKeyName(change.user)
@@ -58,13 +71,13 @@ func (g *Graph) findOwnLevelChange(index nodeIndex) (change *levelChange, isChan
 	return change, change != nil && change.event == index
 }
 
-// findLastLevelChange returns the event that last changed the level of userID, up to the power levels at index.
+// findLastLevelChange returns the event that last set the level of userID, up to the power levels at index.
 func (g *Graph) findLastLevelChange(index nodeIndex, userID string) nodeIndex {
 	if g.nodes.At(index).lastLevelChange == 0 {
 		return noNode
 	}
-	isDemotion := func(previousLevel, nextLevel int64) bool { return previousLevel > nextLevel }
-	return max(g.findPromotion(index, userID), g.findLevelChange(index, userID, false, isDemotion))
+	isNoPromotion := func(previousLevel, nextLevel int64) bool { return previousLevel >= nextLevel }
+	return max(g.findPromotion(index, userID), g.findLevelChange(index, userID, false, isNoPromotion))
 }
 
 // selectTargetLevels returns the auth event from which the level of the action's subject is read, or noNode.

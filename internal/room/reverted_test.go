@@ -43,6 +43,11 @@ func TestRevertedEventsOfVersion2(t *testing.T) {
 			h.sendLevel(1, 4, 10, base)
 			return []int{first, second}
 		},
+		"repeated level that loses to a promotion": func(h *history, base int) []int {
+			repeated := h.sendLevel(0, 4, 0, base)
+			h.sendLevel(1, 4, 70, base)
+			return []int{repeated}
+		},
 		"another server's lock": func(h *history, base int) []int {
 			base = h.sendStep(opUnlock, 2, 0, base)
 			h.sendStep(opLock, 1, 0, base)

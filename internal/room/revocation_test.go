@@ -47,6 +47,15 @@ var conflictCases = map[string]conflictCase{
 	"demotion against promotion": func(h *history, base int) (held, lost []int) {
 		return []int{h.sendLevel(1, 2, 0, base)}, []int{h.sendLevel(0, 2, 75, base)}
 	},
+	"repeated level against a promotion": func(h *history, base int) (held, lost []int) {
+		return []int{h.sendLevel(0, 4, 0, base)}, []int{h.sendLevel(1, 4, 70, base)}
+	},
+	"repeated level of a superior against its promotion": func(h *history, base int) (held, lost []int) {
+		return []int{h.sendLevel(0, 1, 200, base)}, []int{h.sendLevel(2, 1, 100, base)}
+	},
+	"repeated level backdated before a promotion above its sender": func(h *history, base int) (held, lost []int) {
+		return []int{h.sendLevel(0, 4, 100, base)}, []int{h.sendLevel(2, 4, 0, base)}
+	},
 	"lock against another moderator's later unlock": func(h *history, base int) (held, lost []int) {
 		return []int{h.sendStep(opLock, 2, 0, base)}, []int{h.sendStep(opUnlock, 3, 0, base)}
 	},
