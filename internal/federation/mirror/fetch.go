@@ -3,9 +3,6 @@ package mirror
 import (
 	"cmp"
 	"slices"
-
-	"github.com/rollcall/rollcall/internal/federation"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // missingRange is records of an earlier segment that a peer lists and the store lacks.
@@ -24,6 +21,7 @@ type fetchPlan struct {
 // fetchMissing asks one peer for the earliest missing records, unless a recent fetch is outstanding. pending has
 // the record counts that the store is about to reach. The caller must hold r.mutex.
 func (r *recovery) fetchMissing(pending recordCounts) {
+	r.sendProbes()
 	// The replay order is known only from all inventories together.
 	if !r.isPastTimeout && !r.haveMirrorsAnswered() {
 		return
@@ -44,12 +42,9 @@ func (r *recovery) fetchMissing(pending recordCounts) {
 	if len(plans) == 0 {
 		return
 	}
-	plan, fetch := choosePlan(plans), &pb.MirrorFetch{IsUrgent: !r.isRecovered()}
-	for _, next := range plan.ranges {
-		fetch.Ranges = append(fetch.Ranges, &pb.MirrorRange{Incarnation: next.header.incarnation[:], FirstIndex: next.firstIndex, EndIndex: next.endIndex})
-	}
+	plan := choosePlan(plans)
 	plan.session.source.requested, plan.session.source.fetchedAt = plan.ranges, now
-	plan.session.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_Fetch{Fetch: fetch}})
+	plan.session.sendFetch(plan.ranges, !r.isRecovered())
 }
 
 // listFetchable returns the records that s has and the store lacks, or nothing if s cannot be asked now. The

@@ -16,6 +16,9 @@ const (
 	// fetchTimeout is how long a peer that listed missing records may take to serve a chunk before another peer is
 	// asked, and before a server that has no other evidence of a loss stops waiting for it.
 	fetchTimeout = 10 * time.Second
+	// chunkTimeout is how long such a peer may take before the operator is told that it is silent. A full chunk takes
+	// 134 s at 0.25 Mbit/s, and the two mirrors may share that link.
+	chunkTimeout = 5 * time.Minute
 	// inventoryTimeout replaces limits.RecoveryTimeout for a mirror that has answered a dial, or that a relay has offered
 	// to reach. A link and an inventory take five round trips of under 1 s, and the search for a relay 2 s more.
 	inventoryTimeout = 7 * time.Second
@@ -41,6 +44,7 @@ type sourceState struct {
 	// isFaulty is set when the peer has answered a fetch with no records or invalid ones. It is not asked again on
 	// this link.
 	isFaulty bool
+	probe    probeState
 }
 
 type listedSegment struct {
@@ -92,10 +96,15 @@ func (m *Mirror) handleInventory(s *session, inventory *pb.MirrorInventory) erro
 func (m *Mirror) handleFetchResult(s *session, result *pb.MirrorFetchResult) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if s.source.fetchedAt == 0 || s.source.result != nil {
+	probe, expectsChunk := &s.source.probe, s.source.fetchedAt != 0 && s.source.result == nil
+	switch {
+	case probe.isSent && !probe.isAnswered && (!expectsChunk || probe.isMatch(result)):
+		probe.isAnswered, probe.result = true, result
+	case !expectsChunk:
 		return errors.New("no fetch is outstanding")
+	default:
+		s.source.result = result
 	}
-	s.source.result = result
 	m.recoverySignal.raise()
 	return nil
 }
@@ -168,6 +177,9 @@ func (m *Mirror) runRecovery(ctx context.Context) error {
 
 // advance replays the results that have arrived, fetches more, and ends recovery when it can.
 func (r *recovery) advance() error {
+	if err := r.checkProbes(); err != nil {
+		return err
+	}
 	for {
 		source, result := r.takeResult()
 		if source == nil {

@@ -115,12 +115,8 @@ func (r *recovery) replayRun(run verifiedRun) error {
 		batch.SetLogNeedsCompaction(true) // The superseded records may have deleted events.
 	}
 	// A new record shows that the disk is old, and storing it destroys that evidence.
-	isEvidence, isLate := segment.stored.RecordCount > supersededCount, r.isRecovered()
-	if isEvidence {
-		r.markHeldLogsIncomplete(batch)
-	}
-	if isEvidence && !isLate {
-		batch.RequireRestore()
+	if segment.stored.RecordCount > supersededCount {
+		r.recordEvidence(batch)
 	}
 	if err := r.options.Store.Apply(batch); err != nil {
 		return err
@@ -130,9 +126,6 @@ func (r *recovery) replayRun(run verifiedRun) error {
 	r.progressedAt = r.options.Clock.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isEvidence {
-		r.needsRestore, r.hasLateEvidence = !isLate, isLate
-	}
 	r.log.recordSnapshotEnd(&segment, run.payloads[len(run.payloads)-1])
 	r.log.insertEarlier(&segment)
 	return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // One mirror acknowledges a record, so a server whose database is missing or old must hear every server that may
@@ -66,9 +67,10 @@ func (m *Mirror) areFormerMirrorsCovered() bool {
 	return completeCount == len(m.chosen)
 }
 
-// listSilentHolders returns the unheard holders that are not serving their copies. The caller must hold m.mutex.
-func (m *Mirror) listSilentHolders() []string {
-	return slices.DeleteFunc(m.listUnheardHolders(), m.isServing)
+// listSilentHolders returns the unheard holders that are not serving their copies, or have taken over timeout for a
+// chunk. The caller must hold m.mutex.
+func (m *Mirror) listSilentHolders(timeout time.Duration) []string {
+	return slices.DeleteFunc(m.listUnheardHolders(), func(name string) bool { return m.isServing(name, timeout) })
 }
 
 // checkLateEvidence returns ErrOldDisk, with the mark for the next run, if evidence of a loss has followed the
@@ -76,7 +78,7 @@ func (m *Mirror) listSilentHolders() []string {
 func (r *recovery) checkLateEvidence() error {
 	r.mutex.Lock()
 	r.hasHeardAllHolders = r.hasHeardAllHolders || len(r.listUnheardHolders()) == 0
-	mustRestore := r.hasLateEvidence && !r.hasHeardAllHolders && len(r.listSilentHolders()) > 0
+	mustRestore := r.hasLateEvidence && !r.hasHeardAllHolders && len(r.listSilentHolders(fetchTimeout)) > 0
 	r.mutex.Unlock()
 	if !mustRestore {
 		return nil
@@ -98,7 +100,7 @@ func (m *Mirror) CheckRestore() error {
 	if !m.needsRestore || !m.isPastTimeout {
 		return nil
 	}
-	unheard, silent := m.listUnheardHolders(), m.listSilentHolders()
+	unheard, silent := m.listUnheardHolders(), m.listSilentHolders(chunkTimeout)
 	switch {
 	case len(silent) > 0:
 		return fmt.Errorf("the database is missing or old, and the server waits for the copy of its log on %s, which may have acknowledged records such as bans; "+
@@ -113,10 +115,10 @@ func (m *Mirror) CheckRestore() error {
 
 // isServing reports whether name is linked, has listed its copy and has not failed to serve it. The caller must
 // hold m.mutex.
-func (m *Mirror) isServing(name string) bool {
+func (m *Mirror) isServing(name string, timeout time.Duration) bool {
 	s := m.sessions[name]
 	return s != nil && s.source.hasAnswered && !s.source.isFaulty &&
-		(s.source.fetchedAt == 0 || m.options.Clock.Now().Sub(s.source.fetchedAt) < fetchTimeout)
+		(s.source.fetchedAt == 0 || m.options.Clock.Now().Sub(s.source.fetchedAt) < timeout)
 }
 
 // AcceptLoss lets the running restore end without the copies on names, and with an empty log if
