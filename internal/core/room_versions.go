@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -97,17 +98,33 @@ func (e *Engine) upgradeRoom(r *room) {
 func (e *Engine) repeatRevertedEvents(r *room) {
 	for r.getState().HasDisplacedEvents() && e.mayMaintain(r) {
 		reverted, repetition := r.control.PopRevertedEvent()
-		if reverted == nil || r.getState().Authorize(repetition) != nil {
-			continue // A concurrent event has taken its sender's permission.
+		if reverted == nil {
+			continue
 		}
-		var err error = apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the server has used a quarter of its quota of control events")
-		if r.control.HasQuotaForRepetitions() {
-			_, err = e.commitEvent(r, repetition)
-		}
-		if err != nil {
-			e.options.Logger.Error("a concurrent event has undone a moderator's event, which cannot be repeated", "room", r.ID, "event", reverted.ID, "error", err)
+		if err := e.commitRepetition(r, repetition); err != nil {
+			e.options.Logger.Warn("a concurrent event has undone a moderator's event, which cannot be repeated", "room", r.ID, "event", reverted.ID, "error", err)
 		}
 	}
+}
+
+// commitRepetition fails if the sender has lost the permission. A sender who has only left since is joined to the room
+// for this one event, if the join rule permits that. It always does after a lost lock.
+func (e *Engine) commitRepetition(r *room, repetition *pb.Event) error {
+	if !r.control.HasQuotaForRepetitions() {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the server has used a quarter of its quota of control events")
+	}
+	sender := repetition.Sender
+	if r.findRoomDenial(sender).GetCause() != pb.DenialCause_DENIAL_CAUSE_LEFT_ROOM {
+		_, err := e.commitEvent(r, repetition)
+		return err
+	}
+	const reason = "written by the server, to repeat an event that was undone"
+	if _, err := e.commitEvent(r, event.NewMemberBody(sender, sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, reason)); err != nil {
+		return err
+	}
+	_, repetitionErr := e.commitEvent(r, repetition)
+	_, leaveErr := e.commitEvent(r, event.NewMemberBody(sender, sender, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, reason))
+	return errors.Join(repetitionErr, leaveErr)
 }
 
 // IsWithheld reports whether the server's release cannot decode the room's events.

@@ -201,3 +201,20 @@ func TestRoomIsNotUpgradedWhileAParticipantHasNoLink(t *testing.T) {
 		f.expectRoomVersion(roomID, abc[:2], event.LatestRoomVersion)
 	})
 }
+
+func TestLockIsRepeatedAfterItsSenderHasLeft(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
+		roomID := f.startModeratedRoom(federation.SupportNone)
+		f.cut("a", "b")
+		must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+		a.leaveRoom("owner", roomID)
+		must(b.engine.SetRoomName(ctx, roomID, "@bob:b", "concurrent"))
+		f.connect("a", "b")
+		time.Sleep(3 * time.Second)
+		if actual := must(b.engine.GetRoom(ctx, roomID, "@bob:b")).JoinRule; actual != pb.JoinRule_JOIN_RULE_INVITE {
+			t.Errorf("the join rule is %v, expected the lock", actual)
+		}
+		b.expectMembership(roomID, "@owner:a", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
+	})
+}
