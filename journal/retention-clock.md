@@ -15,6 +15,6 @@ downtime, for good. Lowering the count to the wall clock would let one start in 
 **Cost.** Without a mirror that states its time, a downtime delays deletions by its length, which is made up at 1/16 of the running time. At that rate a
 clock that stays wrong also gains on such a server. Its first start under this release trusts the wall clock. One small write an hour.
 
-**Not covered.** An origin whose clock is behind dates its stays too early, and its peers expire them by that date.
+[An origin whose clock is behind](retention-origin-clock.md) was fixed later.
 
 **Test.** `TestStaysExpireOnlyByAConfirmedClock`.

@@ -31,6 +31,9 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 	body.CreatedAtMs = e.options.Clock.WallTime().UnixMilli()
 	e.erasures.ExemptEvent(body)
 	e.coverErasedLeave(r, body)
+	if reference := e.timeReference.Load(); reference != nil && event.GetClass(body) == event.ClassCall {
+		reference.ConfirmEvent(body, e.now)
+	}
 	if r != nil {
 		own := r.Own.Streams.SelectStream(event.Stream{Origin: e.options.ServerName, Incarnation: e.options.Incarnation, Class: event.GetClass(body)})
 		body.RoomId, body.Incarnation = r.ID, own.Incarnation[:]

@@ -229,3 +229,8 @@ func (e *Engine) FinishErasures(finished []*pb.Erasure) error {
 		return nil
 	})
 }
+
+// SetTimeReference implements retention.Engine.
+func (e *Engine) SetTimeReference(reference retention.TimeReference) {
+	e.timeReference.Store(&reference)
+}

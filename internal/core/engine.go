@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -35,6 +36,7 @@ import (
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/retention"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -130,6 +132,8 @@ type Engine struct {
 	requestHooks requests.Hooks
 	erasures     *erasure.Table
 	resync       *resync.Table
+	// timeReference is nil until SetTimeReference.
+	timeReference atomic.Pointer[retention.TimeReference]
 	// roomCountBounds has an upper bound of the rooms of each user who has joined one since the last unloading.
 	roomCountBounds map[string]int
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
@@ -79,5 +80,30 @@ func (c *ConfirmedClock) queryPeers(ctx context.Context, wall time.Time) {
 		slices.SortFunc(times, time.Time.Compare)
 		c.counted, c.savedAt = times[1], 0
 	}
+	if len(peerTimes) > 1 { // Two peers outweigh a wall clock that has been behind from the start.
+		if earliest := slices.MinFunc(peerTimes, time.Time.Compare); earliest.After(c.counted) {
+			c.counted = earliest
+		}
+	}
 	c.hasPeerAnswered = len(peerTimes) > 0
+}
+
+// TimeReference is a calendar time that a peer has confirmed, and its monotonic time. The zero TimeReference confirms nothing.
+type TimeReference struct {
+	counted   time.Time
+	countedAt clock.Time
+}
+
+func (c *ConfirmedClock) getReference() TimeReference {
+	if !c.hasPeerAnswered {
+		return TimeReference{}
+	}
+	return TimeReference{c.counted, c.countedAt}
+}
+
+// ConfirmEvent sets ConfirmedAtMs in body, a new call event, if its CreatedAtMs is too early.
+func (r TimeReference) ConfirmEvent(body *pb.Event, now clock.Time) {
+	if confirmed := r.counted.Add(now.Sub(r.countedAt)); !r.counted.IsZero() && confirmed.Sub(time.UnixMilli(body.CreatedAtMs)) > maxClockDifference {
+		body.ConfirmedAtMs = confirmed.UnixMilli()
+	}
 }

@@ -157,8 +157,13 @@ func (s *sweep) findErasure(candidate *event.Event) *pb.Erasure {
 	return nil
 }
 
+// getPeriodStartMs returns the time from which the retention period of a call event counts.
+func getPeriodStartMs(candidate *event.Event) int64 {
+	return max(candidate.Body.CreatedAtMs, candidate.Body.ConfirmedAtMs)
+}
+
 func (s *sweep) isExpired(candidate *event.Event) bool {
-	return s.expiredBeforeMs != 0 && candidate.Body.CreatedAtMs < s.expiredBeforeMs
+	return s.expiredBeforeMs != 0 && getPeriodStartMs(candidate) < s.expiredBeforeMs
 }
 
 // sweepOrigin deletes up to maxPlanSize stays, and reports whether there may be more.
@@ -173,7 +178,7 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 		}
 		// The scan stops at the first unexpired event. An event dated in the future comes from a wrong clock, so
 		// expired ones may still follow it.
-		mayPrecedeMatch := s.erasures[origin] != nil || s.isExpired(scanned) || scanned.Body.CreatedAtMs > s.now.UnixMilli()
+		mayPrecedeMatch := s.erasures[origin] != nil || s.isExpired(scanned) || getPeriodStartMs(scanned) > s.now.UnixMilli()
 		return mayPrecedeMatch && len(staysByID) < maxPlanSize
 	})
 	if err != nil || len(staysByID) == 0 {

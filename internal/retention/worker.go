@@ -39,6 +39,8 @@ type Engine interface {
 	ListPendingErasures() ([]*pb.Erasure, error)
 	// FinishErasures confirms those of erasures that have not changed since.
 	FinishErasures(erasures []*pb.Erasure) error
+	// SetTimeReference has reference confirm the server's later call events. It does not block.
+	SetTimeReference(reference TimeReference)
 }
 
 // Worker runs the cycles of one run of a server.
@@ -86,6 +88,7 @@ func (w *Worker) runCycle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	w.Engine.SetTimeReference(w.ConfirmedClock.getReference())
 	if isBehind && w.Period != 0 {
 		w.Logger.Warn("no mirror confirms the wall clock, so stays expire by an earlier time", "confirmed_time", now, "wall_time", w.Clock.WallTime())
 	}

@@ -19,9 +19,7 @@ func (s *server) runRetention(ctx context.Context, r *run) error {
 	worker := &retention.Worker{
 		ServerName: s.Config.ServerName, Period: s.Config.Retention.GetPeriod(),
 		Store: r.store, Engine: r.engine, CompactLog: r.mirror.Compact, Clock: s.Clock, Logger: s.Logger,
-	}
-	if worker.Period != 0 {
-		worker.ConfirmedClock.ListPeerTimes = r.listMirrorTimes
+		ConfirmedClock: retention.ConfirmedClock{ListPeerTimes: r.listMirrorTimes},
 	}
 	var group errgroup.Group
 	group.Go(func() error { return worker.Run(ctx) })

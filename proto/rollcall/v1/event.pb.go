@@ -348,6 +348,9 @@ type Event struct {
 	// Set in a call event that follows an erasure of its sender, and is dated before that erasure's `before_ms`
 	// because a clock was wrong. It is that `before_ms`, and only an erasure with a greater one covers the event.
 	ErasedBeforeMs int64 `protobuf:"varint,15,opt,name=erased_before_ms,json=erasedBeforeMs,proto3" json:"erased_before_ms,omitempty"`
+	// Set in a call event if the origin's mirrors show that its wall clock is behind. It is the time that they confirm, and
+	// the retention period counts from it.
+	ConfirmedAtMs int64 `protobuf:"varint,14,opt,name=confirmed_at_ms,json=confirmedAtMs,proto3" json:"confirmed_at_ms,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//
 	//	*Event_Create
@@ -474,6 +477,13 @@ func (x *Event) GetIntentUserId() []byte {
 func (x *Event) GetErasedBeforeMs() int64 {
 	if x != nil {
 		return x.ErasedBeforeMs
+	}
+	return 0
+}
+
+func (x *Event) GetConfirmedAtMs() int64 {
+	if x != nil {
+		return x.ConfirmedAtMs
 	}
 	return 0
 }
@@ -1214,7 +1224,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x17rollcall/v1/event.proto\x12\vrollcall.v1\"?\n" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x9c\a\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc4\a\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1228,7 +1238,8 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x06intent\x18\n" +
 	" \x01(\x0e2\x13.rollcall.v1.IntentR\x06intent\x12$\n" +
 	"\x0eintent_user_id\x18\v \x01(\fR\fintentUserId\x12(\n" +
-	"\x10erased_before_ms\x18\x0f \x01(\x03R\x0eerasedBeforeMs\x121\n" +
+	"\x10erased_before_ms\x18\x0f \x01(\x03R\x0eerasedBeforeMs\x12&\n" +
+	"\x0fconfirmed_at_ms\x18\x0e \x01(\x03R\rconfirmedAtMs\x121\n" +
 	"\x06create\x18\x10 \x01(\v2\x17.rollcall.v1.RoomCreateH\x00R\x06create\x12=\n" +
 	"\fpower_levels\x18\x11 \x01(\v2\x18.rollcall.v1.PowerLevelsH\x00R\vpowerLevels\x127\n" +
 	"\n" +

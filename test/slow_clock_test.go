@@ -1,0 +1,48 @@
+package test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/cluster"
+	"github.com/rollcall/rollcall/internal/config"
+)
+
+func TestStaysOfAnOriginWhoseClockIsBehindLastTheirPeriod(t *testing.T) {
+	t.Parallel()
+	t.Run("a step back, and one mirror", func(t *testing.T) { verifyPeriodUnderSlowClock(t, 2, false) })
+	t.Run("no stored time, and two mirrors", func(t *testing.T) { verifyPeriodUnderSlowClock(t, 3, true) })
+}
+
+func verifyPeriodUnderSlowClock(t *testing.T, serverCount int, isDiskNew bool) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	servers := launchFederation(t, serverCount).Servers
+	home, peer, userID := servers[0], servers[1], servers[0].FormatUserID("zoe")
+	time.Sleep(sweepDuration) // The first cycle stores the time.
+	if isDiskNew {
+		requireSuccess(t, home.Stop())
+		requireSuccess(t, os.RemoveAll(home.Config.DataDirectory))
+	}
+	setClockOffset(t, home, -100*day)
+	roomID := newServerShell(t, home).runCommand("room", "create", "--public", "--as", "owner")
+	for _, server := range servers[1:] {
+		newServerShell(t, server).runCommand("room", "join", roomID, "--as", "resident")
+	}
+	time.Sleep(sweepDuration)
+	visitCall(t, home, "zoe", roomID, "recent stay")
+	waitUntil(t, convergenceLimit, verifyExport(t, peer, userID, "recent stay", true))
+
+	for _, server := range []*cluster.Server{peer, home} {
+		restartWithConfig(t, server, func(c *config.Config) { c.Retention.CallEventDays, c.Debug.WallClockOffset = 90, 0 })
+	}
+	time.Sleep(sweepDuration)
+	for _, server := range servers {
+		requireSuccess(t, verifyExport(t, server, userID, "recent stay", true)())
+	}
+	for _, server := range servers {
+		setClockOffset(t, server, 91*day)
+	}
+	waitUntil(t, stepTimeout, verifyExport(t, peer, userID, "recent stay", false))
+}
