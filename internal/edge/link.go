@@ -103,6 +103,16 @@ func (l *Link) scheduleBatch() {
 	l.startTimer()
 }
 
+// ReportResumeProbe tells the core that a browser's resume will follow within four round trips.
+func (e *Edge) ReportResumeProbe() {
+	if l := e.link.Load(); l != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.ensureBatch().HasResumeProbe = true
+		l.startTimer()
+	}
+}
+
 // waitForCapacity makes the reader of a connection wait while the core is far behind.
 func (l *Link) waitForCapacity() {
 	l.mutex.Lock()

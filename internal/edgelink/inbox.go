@@ -50,6 +50,8 @@ func (i *inbox) addBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock
 		i.merged = batch
 	} else {
 		merged.Inputs, merged.IsOverloaded = append(merged.Inputs, batch.Inputs...), batch.IsOverloaded
+		merged.HasWaitingHandshakes = merged.HasWaitingHandshakes || batch.HasWaitingHandshakes
+		merged.HasResumeProbe = merged.HasResumeProbe || batch.HasResumeProbe
 		merged.KeepAliveSessions = append(merged.KeepAliveSessions, batch.KeepAliveSessions...)
 		merged.KeepAliveTimesUs = append(merged.KeepAliveTimesUs, batch.KeepAliveTimesUs...)
 	}

@@ -42,6 +42,8 @@ type Options struct {
 	Nodes Nodes
 	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
 	CheckReady func() error
+	// ReportResumeProbe is called for each health check with a valid resume mark, which precedes a browser's redial. It may be nil.
+	ReportResumeProbe func()
 	// Gatherer answers /metrics.
 	Gatherer prometheus.Gatherer
 	// Pages answers every path that the gateway does not know.

@@ -41,7 +41,10 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeAdmin, admin)))
 	router.Handle(rollcallv1connect.AdminServiceWatchRostersProcedure, crossOrigin.Handler(g.requireScope(auth.ScopeRoster, admin)))
 
-	router.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+	router.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
+		if _, hasMark := g.marks.verifyMark([]byte(request.URL.RawQuery), g.options.Clock.WallTime()); hasMark && g.options.ReportResumeProbe != nil {
+			g.options.ReportResumeProbe()
+		}
 		writer.Header().Set("Access-Control-Allow-Origin", "*") // See Welcome.has_cross_origin_health_check.
 		fmt.Fprintln(writer, "ok")
 	})

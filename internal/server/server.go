@@ -140,6 +140,8 @@ func Run(ctx context.Context, options Options) error {
 		Clock:         s.Clock,
 		Logger:        s.Logger,
 		Registerer:    registry,
+
+		ReportResumeProbe: s.edge.ReportResumeProbe,
 	})
 	if err != nil {
 		return err

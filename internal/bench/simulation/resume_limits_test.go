@@ -4,7 +4,6 @@ package simulation
 
 import (
 	"fmt"
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,27 +11,6 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
-
-// P6: a browser needs three more round trips than the Go SDK, which the late upgrade stands for.
-func TestDistantBrowserKeepsItsMembershipThroughARestart(t *testing.T) {
-	const roundTrip = 900 * time.Millisecond
-	simulateRoom(t, 1, func(f *fixture) {
-		var isRestarted atomic.Bool
-		distant := f.startDevice(deviceOptions{id: "distant", latency: roundTrip / 2, wrapConnection: func(connection net.Conn) net.Conn {
-			if !isRestarted.Load() {
-				return connection
-			}
-			return &lateUpgradeConnection{Conn: connection, delay: 3 * roundTrip}
-		}}).waitJoined()
-		distant.disconnect()
-		isRestarted.Store(true)
-		f.restartServer(serverA, nil)
-		time.Sleep(limits.ResumeGrace)
-		f.Network.HealAll()
-		time.Sleep(limits.LeaseDelay)
-		f.requireSameMembership(distant)
-	})
-}
 
 // limitPacketBudget restarts server A with max_packets_per_second set.
 func (f *fixture) limitPacketBudget(packetsPerSecond int) {

@@ -75,7 +75,7 @@ type Notice uint8
 const (
 	// Resumed is the first resume of a membership in a grace period.
 	Resumed Notice = iota
-	// ResumesDelayed means that devices may be waiting for this server to take their resumes.
+	// ResumesDelayed means that devices may be waiting for this server to take their resumes, or are about to send them.
 	ResumesDelayed
 	// AbsencesChanged may complete a roster that the API waits for.
 	AbsencesChanged

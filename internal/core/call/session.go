@@ -91,6 +91,9 @@ func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(
 	if batch.HasWaitingHandshakes || edge.isBacklogged {
 		m.resumesDelayedAt = m.now
 		m.addEffect(ResumesDelayed)
+	} else if batch.HasResumeProbe {
+		// P2: the used grace goes on counting, because probes can continue without a resume.
+		m.addEffect(ResumesDelayed)
 	}
 	for index, number := range batch.KeepAliveSessions {
 		if s := edge.sessions[number]; s != nil {

@@ -34,8 +34,10 @@ type EdgeBatch struct {
 	CreatedAtUs int64 `protobuf:"varint,5,opt,name=created_at_us,json=createdAtUs,proto3" json:"created_at_us,omitempty"`
 	// Connections wait for their handshakes, and may be devices that want to resume.
 	HasWaitingHandshakes bool `protobuf:"varint,6,opt,name=has_waiting_handshakes,json=hasWaitingHandshakes,proto3" json:"has_waiting_handshakes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A health check had a valid resume mark, so a browser is about to resume.
+	HasResumeProbe bool `protobuf:"varint,7,opt,name=has_resume_probe,json=hasResumeProbe,proto3" json:"has_resume_probe,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EdgeBatch) Reset() {
@@ -106,6 +108,13 @@ func (x *EdgeBatch) GetCreatedAtUs() int64 {
 func (x *EdgeBatch) GetHasWaitingHandshakes() bool {
 	if x != nil {
 		return x.HasWaitingHandshakes
+	}
+	return false
+}
+
+func (x *EdgeBatch) GetHasResumeProbe() bool {
+	if x != nil {
+		return x.HasResumeProbe
 	}
 	return false
 }
@@ -1250,14 +1259,15 @@ var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\x9c\x02\n" +
+	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\xc6\x02\n" +
 	"\tEdgeBatch\x121\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x19.rollcall.v1.SessionInputR\x06inputs\x12.\n" +
 	"\x13keep_alive_sessions\x18\x02 \x03(\x04R\x11keepAliveSessions\x12-\n" +
 	"\x13keep_alive_times_us\x18\x03 \x03(\x03R\x10keepAliveTimesUs\x12#\n" +
 	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x124\n" +
-	"\x16has_waiting_handshakes\x18\x06 \x01(\bR\x14hasWaitingHandshakes\"\x97\x02\n" +
+	"\x16has_waiting_handshakes\x18\x06 \x01(\bR\x14hasWaitingHandshakes\x12(\n" +
+	"\x10has_resume_probe\x18\a \x01(\bR\x0ehasResumeProbe\"\x97\x02\n" +
 	"\fSessionInput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
 	"\x04open\x18\x02 \x01(\v2\x18.rollcall.v1.SessionOpenH\x00R\x04open\x126\n" +
