@@ -11,7 +11,7 @@ excuses the rejoin after a disk loss, and does not time the restart of a bare ma
 | Resumes take over 10 s | Only with more packets or nodes: a TLS handshake and a resume cost 8. The API omits the devices whose call is on no other server. |
 | The grace period ends with devices waiting | Only with more CPU or bandwidth. The server cannot tell them from silent devices. |
 | No resume mark in an overload | For browsers, not on one host name and port: a script controls nothing else of a TLS hello, and Chromium loses its session ticket with the first dial that times out. A mark is sent in clear, so it has to expire. Only Linux has release binaries. |
-| A long round trip after a late path | Not within P3's 10 s: a browser needs 6.5 round trips, and a server of version 0.1 needs a full renewal in that time. |
+| A long round trip after a late path | [Yes](distant-browser.md), except beside a server of version 0.1, which needs a full renewal within P3's 10 s. |
 | A leader without the leases | Only by fetching them from another node before it serves; see [leases across a failover](lease-handover.md). |
 | A bare majority restarts | Only by trusting a disk that may have been rolled back; see [several nodes](several-nodes.md). |
 | A device that does not read loses its node | No. It sees no silence, and its keep-alives reach nobody. |

@@ -13,4 +13,4 @@ or after the core's own backlog. The waiting connections may be joiners, so it e
 **Test.** `TestGraceLastsWhileResumesAreDelayedAndEndsOneLeaseAfterTheLast`.
 
 **Not fixed.** Without a restart, a device that has no resume mark can wait among the joiners until its lease fires. Holding every lease during an overload would break P2.
-A browser that needs over 4 s from its dial to its `Join`, and begins at the end of P6's 5 s, still misses a grace period in which nothing waits.
+A distant browser had the same symptom, and [is fixed](distant-browser.md).

@@ -42,22 +42,27 @@ func TestOnlyFullRenewalsAreSignedOrReturned(t *testing.T) {
 	})
 }
 
+// restartBesidePeer restarts server a. If isLegacy is set, server b then ignores partial renewals.
+func (f *testFederation) restartBesidePeer(isLegacy bool) {
+	f.servers["a"].crash()
+	f.servers["a"].start()
+	link := f.getLink("b", "a")
+	link.configure(func() {
+		link.isDropped = func(message *pb.ReplicationMessage) bool {
+			if renewal := message.GetRenewal(); renewal != nil {
+				renewal.AcceptsPartialRenewals = !isLegacy
+			}
+			return false
+		}
+	})
+}
+
 // P3 and P5: a peer of a release without partial renewals waits for a full one.
 func TestPeerThatIgnoresPartialRenewalsGetsAFullOneSooner(t *testing.T) {
 	for isLegacy, expectedDelay := range map[bool]time.Duration{false: 9 * time.Second, true: 7 * time.Second} {
 		runFederation(t, abc[:2], func(f *testFederation) {
 			roomID, _ := f.startCall(abc[:2])
-			f.servers["a"].crash()
-			f.servers["a"].start()
-			link := f.getLink("b", "a")
-			link.configure(func() {
-				link.isDropped = func(message *pb.ReplicationMessage) bool {
-					if renewal := message.GetRenewal(); renewal != nil {
-						renewal.AcceptsPartialRenewals = !isLegacy
-					}
-					return false
-				}
-			})
+			f.restartBesidePeer(isLegacy)
 			time.Sleep(expectedDelay - tickInterval)
 			f.expectRoster(roomID, abc[1:2], "@u:a", "@u:b")
 			time.Sleep(3 * tickInterval)
