@@ -18,11 +18,17 @@ export class BackgroundTab {
 
   static async open(browser: Browser, url: string): Promise<BackgroundTab> {
     const session = await browser.newBrowserCDPSession();
-    const { targetId } = await session.send("Target.createTarget", { url });
+    const { targetId } = await session.send("Target.createTarget", { url: "about:blank" });
     const { sessionId } = await session.send("Target.attachToTarget", { targetId, flatten: false });
     const tab = new BackgroundTab(session, targetId, sessionId);
+    // The short grace period of launchBrowser applies only to a tab that is hidden before its first paint, so the
+    // style sheet is held back until then.
+    await tab.#sendCommand("Fetch.enable", { patterns: [{ resourceType: "Stylesheet" }] });
+    await tab.#sendCommand("Page.navigate", { url });
+    await waitUntil("the page", 10_000, () => tab.evaluate('location.href !== "about:blank"'));
     await session.send("Target.createTarget", { url: "about:blank" });
     await waitUntil("the tab is hidden", 10_000, () => tab.evaluate("document.hidden"));
+    await tab.#sendCommand("Fetch.disable", {});
     return tab;
   }
 
