@@ -28,8 +28,10 @@ const (
 
 // sourceState is the owner's side of a link to a peer that may hold records which the owner lacks.
 type sourceState struct {
-	// hasAnswered is set by an inventory that this server can read.
+	// hasAnswered is set by an inventory that this server can read, or by countUnreadableInventories.
 	hasAnswered bool
+	// isUnreadable is set if the first inventory had segments, and none was sealed with this server's key.
+	isUnreadable bool
 	// isComplete and directoryVersion are from the latest inventory.
 	isComplete       bool
 	directoryVersion uint64
@@ -82,15 +84,25 @@ func (m *Mirror) handleInventory(s *session, inventory *pb.MirrorInventory) erro
 	}
 	if s.push.sent == nil {
 		m.startPushes(s, counts)
-		// An unreadable inventory counts as an answer, unless the key file may be the wrong one: the database
-		// is missing, and no record has been read with that key.
-		s.source.hasAnswered, s.source.segments = isReadable || !m.needsRestore || len(m.log.earlier) > 0, segments
+		s.source.hasAnswered, s.source.isUnreadable, s.source.segments = isReadable, !isReadable, segments
+		m.countUnreadableInventories()
 	}
 	s.source.isComplete, s.source.directoryVersion = inventory.GetIsComplete(), inventory.GetDirectoryVersion()
 	m.hasLostRecords = m.hasLostRecords || !m.isDrained(s)
 	m.hasSeenCompleteCopy = m.hasSeenCompleteCopy || s.source.isComplete && isReadable && slices.Contains(m.chosen, s.name)
 	m.recoverySignal.raise()
 	return nil
+}
+
+// countUnreadableInventories counts each as an answer, unless the key file may be the wrong one: the database is
+// missing, and no record has been read with that key. The caller must hold m.mutex.
+func (m *Mirror) countUnreadableInventories() {
+	if m.needsRestore && len(m.log.earlier) == 0 {
+		return
+	}
+	for _, s := range m.sessions {
+		s.source.hasAnswered = s.source.hasAnswered || s.source.isUnreadable
+	}
 }
 
 func (m *Mirror) handleFetchResult(s *session, result *pb.MirrorFetchResult) error {
@@ -192,6 +204,7 @@ func (r *recovery) advance() error {
 	r.mutex.Lock()
 	// A link's handshake installs the peer's directory if that is newer, and it may choose other mirrors.
 	r.followDirectory()
+	r.countUnreadableInventories()
 	r.recordHeardCopies()
 	// A database that was restored from a backup has earlier segments, so it can start without any mirror.
 	lacksSource := r.needsRestore && len(r.chosen) == 0 && len(r.log.earlier) == 0
