@@ -24,9 +24,8 @@ It was ready after 2 s, `status` exited 0, and the banned user decrypted the cal
 dropped both. The last chunk of each mirror is now synced.
 
 **Cost.** After a disk loss, a restore, a `node detach` or a detected rollback, the server is down for as long as either mirror is, unless its operator accepts the
-loss. Late evidence acts like a restart of the server: a device that does not reconnect in the grace period loses its membership, which the checker reports as a wrongful leave
-(one of 1,700 random schedules, multi-disk seed 1205). P4 wins, and this is a [known issue](../test/known-issues/late-rollback-ends-a-lease). A grace period of 15 s would keep a silent device beyond P2's 30 s, and a
-server of one node has no copy of its leases for the next run. A restart with an intact disk waits for nobody, as before. The checker had to learn the promise's
+loss. Late evidence restarts the run, which at first [ended running leases](late-rollback-ended-a-lease.md).
+A restart with an intact disk waits for nobody, as before. The checker had to learn the promise's
 text: it excuses the wait for all mirrors, after a rollback only from when the server can reach another.
 
 **Tests.** `TestMissingOrOldDatabaseWaitsForTheMirrorThatAcknowledged`, `TestLateEvidenceOfALossEndsTheRunWhileAMirrorIsSilent` and

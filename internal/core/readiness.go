@@ -141,6 +141,11 @@ func (e *Engine) clearLoss() {
 	}
 }
 
+// ContinueLeases is call.Machine.ContinueLeases. It must precede Run.
+func (e *Engine) ContinueLeases(interrupted *pb.LeaseUpdate) error {
+	return e.stage(func() error { e.calls.ContinueLeases(interrupted); return nil })
+}
+
 // CheckReady returns nil if the server shows rosters and accepts joins, and otherwise the cause.
 func (e *Engine) CheckReady() error { return e.stage(e.requireReady) }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -141,6 +142,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 		return startError{error: err}
 	}
 	defer r.engine.Close()
+	s.continueLeases(r)
 	serveEdges := s.connectEdges(r)
 	close(r.loaded)
 	s.setRun(r, nil)
@@ -264,6 +266,13 @@ func (s *server) loadEngine(r *run, incarnation event.Incarnation, startedAt clo
 		Metrics: core.NewMetrics(r.registry),
 	})
 	return err
+}
+
+// continueLeases gives a run that must restore its log the leases of the previous run of this process, if there was one.
+func (s *server) continueLeases(r *run) {
+	if needsRestore, err := r.store.NeedsRestore(); err == nil && needsRestore {
+		_ = r.engine.ContinueLeases(s.edge.DescribeLeases(limits.LeaseDelay)) // A failure of the store or the engine ends the run.
+	}
 }
 
 // awaitEngine reports false if the load has failed.

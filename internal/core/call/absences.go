@@ -41,7 +41,7 @@ func (m *Machine) FireLeases() {
 	for r, absences := range m.absences {
 		m.restoreLeases(r)
 		for member := range absences.members {
-			if !member.isAwaitingLogStatus {
+			if !member.isAwaitingLogStatus && !m.hasInterruptedLease(member) {
 				m.expireMembership(member)
 			}
 		}

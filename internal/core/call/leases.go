@@ -20,17 +20,37 @@ type leaseReplication struct {
 	inheritedAsOf       clock.Time
 	// nodeLostAt is the last loss of a node. The leases that were running then get limits.LossCredit.
 	nodeLostAt clock.Time
+	// interruptedKeepAlives has the argument of ContinueLeases.
+	interruptedKeepAlives map[event.MembershipID]clock.Time
 }
 
 func (m *Machine) inheritLeases(inherited *pb.LeaseUpdate) {
 	if inherited == nil {
 		return
 	}
-	m.inheritedKeepAlives = make(map[event.MembershipID]clock.Time, len(inherited.Leases))
-	for _, listed := range inherited.Leases {
-		m.inheritedKeepAlives[event.MembershipID(listed.MembershipId)] = clock.Time(listed.KeepAliveAtUs)
-	}
+	m.inheritedKeepAlives = indexKeepAlives(inherited)
 	m.inheritedAsOf, m.nodeLostAt = clock.Time(inherited.AsOfUs), m.options.StartedAt
+}
+
+func indexKeepAlives(update *pb.LeaseUpdate) map[event.MembershipID]clock.Time {
+	keepAlives := make(map[event.MembershipID]clock.Time, len(update.GetLeases()))
+	for _, listed := range update.GetLeases() {
+		keepAlives[event.MembershipID(listed.MembershipId)] = clock.Time(listed.KeepAliveAtUs)
+	}
+	return keepAlives
+}
+
+// ContinueLeases takes the leases of a run that has just ended to restore its log. No membership gets its leave before
+// its lease would have fired in that run (P6). Unlike an inherited one, it stays unresumed, because the log may
+// have its leave (P4).
+func (m *Machine) ContinueLeases(interrupted *pb.LeaseUpdate) {
+	m.interruptedKeepAlives = indexKeepAlives(interrupted)
+}
+
+// hasInterruptedLease reports whether a lease from ContinueLeases is still running for member.
+func (m *Machine) hasInterruptedLease(member *membership) bool {
+	keepAliveAt := m.interruptedKeepAlives[member.entry.ID]
+	return member.isUnresumed && keepAliveAt != 0 && m.now.Sub(keepAliveAt) < limits.LeaseDelay
 }
 
 // takeInheritedKeepAlive removes and returns the last keep-alive of id under the previous leader. It returns zero
