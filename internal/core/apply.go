@@ -1,9 +1,10 @@
 package core
 
 import (
+	"time"
+
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/inbound"
-	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
@@ -118,7 +119,7 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 	arrival := e.replication.BeginEvent(writer, applied, source == fromCheckpoint)
 	if arrival.IsNew {
 		if writer == r.Own && source != fromLocal {
-			e.stepRecovery(recovery.LostEvent{})
+			e.recordLostEvent(time.UnixMilli(applied.Body.CreatedAtMs))
 		}
 		e.applyContent(r, writer, applied, source, arrival.IsHistory)
 		e.storeEvent(r, applied, source)

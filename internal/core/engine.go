@@ -55,6 +55,8 @@ type Mirror interface {
 	GetLogStatus() mirror.LogStatus
 	// RecordLoss adds to batch that later runs must report a loss.
 	RecordLoss(batch *store.Batch)
+	// RecordLostEvent reports an own event that the disk lacked, so that the server can wait for its mirrors.
+	RecordLostEvent(createdAt time.Time)
 	// ClearLoss adds to batch that no live membership depends on lost records any more.
 	ClearLoss(batch *store.Batch)
 }

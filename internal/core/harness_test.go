@@ -120,6 +120,7 @@ type absentMirror struct{}
 
 func (absentMirror) Append(*store.Batch, []byte) uint64         { return 1 }
 func (absentMirror) GetLogStatus() mirror.LogStatus             { return mirror.LogUnverified }
+func (absentMirror) RecordLostEvent(time.Time)                  {}
 func (absentMirror) RecordLoss(*store.Batch)                    {}
 func (absentMirror) ClearLoss(*store.Batch)                     {}
 func (absentMirror) MarkDurable(uint64)                         {}

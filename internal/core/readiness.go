@@ -134,6 +134,14 @@ func (e *Engine) getLogStatus() recovery.LogStatus {
 	return e.recovery.GetLogStatus(e.now, mirroredLogStatuses[e.options.Mirror.GetLogStatus()])
 }
 
+// recordLostEvent precedes the storing of an own event that the disk lacked.
+func (e *Engine) recordLostEvent(createdAt time.Time) {
+	e.stepRecovery(recovery.LostEvent{})
+	if !e.recovery.HasDecidedMemberships() {
+		e.options.Mirror.RecordLostEvent(createdAt)
+	}
+}
+
 // clearLoss forgets a disk loss once every membership of an earlier run is decided.
 func (e *Engine) clearLoss() {
 	if e.recovery.HasDecidedMemberships() && len(e.loads) == 0 && e.getLogStatus() == recovery.LogTruncated {

@@ -120,6 +120,8 @@ type Mirror struct {
 	failoverEndsAt clock.Time
 	// needsRestore follows Store.NeedsRestore: the database is new, or known to be old.
 	needsRestore bool
+	// restoredAt is when the last restore of an earlier run ended, or zero.
+	restoredAt time.Time
 	// hasLateEvidence is set by an authentic record or event that the disk lacked, and that recovery did not wait for.
 	hasLateEvidence bool
 	// hasHeardAllHolders is set once the store has had every acknowledged record that can be recovered.
@@ -185,6 +187,9 @@ func New(options Options) (*Mirror, error) {
 func (m *Mirror) load() (err error) {
 	m.needsRestore, err = m.options.Store.NeedsRestore()
 	if err != nil {
+		return err
+	}
+	if m.restoredAt, err = m.options.Store.GetRestoreTime(); err != nil {
 		return err
 	}
 	summaries, err := m.options.Store.ListLogs()

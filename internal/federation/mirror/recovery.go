@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -261,7 +262,9 @@ func (r *recovery) finish() error {
 	// Only this goroutine changes needsRestore.
 	isRestore := r.needsRestore
 	if isRestore {
-		if err := r.options.Store.FinishRestore(); err != nil {
+		batch := r.options.Store.NewBatch()
+		batch.SetRestoreTime(r.options.Clock.WallTime())
+		if err := cmp.Or(r.options.Store.Apply(batch), r.options.Store.FinishRestore()); err != nil {
 			return err
 		}
 	}

@@ -160,7 +160,7 @@ func TestRestoreWaitsForNoServerThatTheMirrorsCover(t *testing.T) {
 func TestLateEvidenceOfALossEndsTheRunWhileAMirrorIsSilent(t *testing.T) {
 	for name, showEvidence := range map[string]func(*testFederation){
 		"a mirror's record": func(f *testFederation) { f.start("c") },
-		"a peer's event":    func(f *testFederation) { f.servers["a"].RecordLoss(f.servers["a"].store.NewBatch()) },
+		"a peer's event":    func(f *testFederation) { f.servers["a"].RecordLostEvent(time.Now()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFederation(t, 3, func(f *testFederation) {

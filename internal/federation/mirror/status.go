@@ -1,6 +1,10 @@
 package mirror
 
-import "github.com/rollcall/rollcall/internal/store"
+import (
+	"time"
+
+	"github.com/rollcall/rollcall/internal/store"
+)
 
 // LogStatus is what the mirrors have shown about the log of earlier runs.
 type LogStatus uint8
@@ -30,12 +34,20 @@ func (m *Mirror) GetLogStatus() LogStatus {
 	}
 }
 
-// RecordLoss adds to batch that the disk has lost records, so that later runs report it. Run then ends with
-// ErrOldDisk if a mirror has not been heard.
-func (m *Mirror) RecordLoss(batch *store.Batch) {
-	batch.SetLogComplete(store.OwnLog, false)
+// RecordLoss adds to batch that the disk has lost records, so that later runs report it.
+func (m *Mirror) RecordLoss(batch *store.Batch) { batch.SetLogComplete(store.OwnLog, false) }
+
+// RecordLostEvent reports an own event that the disk lacked. Run then ends with ErrOldDisk if a mirror has not been
+// heard, unless createdAt precedes the end of the last restore: that restore has waited for every mirror that could
+// have the event, or the operator has accepted its loss.
+func (m *Mirror) RecordLostEvent(createdAt time.Time) {
+	now := m.options.Clock.WallTime()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	// A restore in the future was dated by a wrong clock.
+	if createdAt.Before(m.restoredAt) && !m.restoredAt.After(now) {
+		return
+	}
 	m.hasLateEvidence = true
 	m.recoverySignal.raise()
 }
