@@ -176,12 +176,7 @@ func TestLoadLetsNoFurtherAccountReportADeparture(t *testing.T) {
 		}
 		time.Sleep(2 * limits.LostJoinTimeout)
 		for subject, userID := range reporters {
-			reporter := &testDevice{server: a, userID: userID, roomID: subject.roomID, publicKey: subject.publicKey}
-			reporter.session = must(a.edge.OpenSession(userID, "phone", reporter))
-			resume := reporter.newJoin(true)
-			resume.GetJoin().DepartedPrefixes = []uint64{event.ComputeMembershipID(subject.roomID, subject.userID, "phone", subject.publicKey).GetPrefix()}
-			resume.GetJoin().DepartureProofs = []uint64{callHost{a.engine}.ComputeDepartureProof(resume.GetJoin().DepartedPrefixes[0])}
-			reporter.send(resume)
+			a.reportDeparture(userID, subject)
 		}
 		time.Sleep(time.Second)
 		release()
