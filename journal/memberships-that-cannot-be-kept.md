@@ -1,6 +1,6 @@
-# Two lost memberships, and one return, that no design avoids
+# Two lost memberships, and one return, that stay
 
-Model testers showed the first two on real servers. Both stay open, because each conflicts with a promise that takes priority.
+Model testers showed the first two on real servers. Both stay open. A model reviewer who had not written the arguments tried to refute them.
 
 ## A rollback past a join
 
@@ -10,10 +10,15 @@ The server could create the membership again from the resume. But it may also ha
 No reachable copy has either event, and the device's state is the same. Keys for that membership would then break P4. A membership that the disk does have runs the
 same risk, which P6 forces on every restart. Here the disk shows that events were lost, and the rejoin costs only a new membership.
 
+**Review.** It holds. The device could return its signed entry, but not the earlier events of that stream, which are lost too, nor the absence of a later leave.
+
 ## A device that does not read loses its node
 
 Its keep-alives go to a dead node, and it cannot complete another handshake. The server sees exactly what it would if the device had vanished with that node, and P2 then demands
 its removal within 30 s. The reproduction blocks the device for 32 s. A longer credit for a lost node could gain at most 1.5 s, since replication has 5 s.
+
+**Review.** The argument holds only for a device with one connection. One that kept a standby connection to a second node, opened while it could still receive, could send its
+keep-alives there. So a fix exists. It was not built: it doubles every server's connections, and needs sessions that extend a lease without owning its outbox.
 
 ## Seed 52700159 of the multi-disk schedules
 

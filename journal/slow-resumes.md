@@ -13,4 +13,8 @@ or after the core's own backlog. The waiting connections may be joiners, so it e
 **Test.** `TestGraceLastsWhileResumesAreDelayedAndEndsOneLeaseAfterTheLast`.
 
 **Not fixed.** Without a restart, a device that has no resume mark can wait among the joiners until its lease fires. Holding every lease during an overload would break P2.
+
+A model reviewer found two partial fixes, and built neither. The server could give priority to the next dial from the address of a connection that has just closed, which misses
+a change of network and a silent loss. Or it could do so for the address of a health check with a valid mark, which waits behind the joiners' own health checks. Neither works behind a proxy that uses TLS.
+
 A distant browser had the same symptom, and [is fixed](distant-browser.md).

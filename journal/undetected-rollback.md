@@ -19,5 +19,7 @@ restarts, which the [audit](promise-audit.md) had already reverted. A record eve
 **Cost.** The first start after a move or a copy of the data directory waits for all mirrors. A silent device causes up to 6 small writes.
 
 **Not fixed.** A snapshot of a block device or a file system, or a copy over the existing files, that is as new as the cut. There the argument holds.
+A model reviewer found no further input. The peers see a cut as they see a power loss, and the device's silence is as long in both. A marker outside the data directory would show only
+a rollback of that volume alone, and one in memory would not survive the reboot.
 
 **Tests.** `TestOnlyTheFirstStartFromACopyNeedsARestore` and `TestRollbackPastTheSilenceOfADeviceRevivesNoMembership`.

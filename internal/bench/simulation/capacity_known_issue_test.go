@@ -72,7 +72,7 @@ func TestRestoreAndKeysOvertakeARefillAt32Kilobits(t *testing.T) {
 	})
 }
 
-// P5: the receiver is attached, and answers in time, but its link needs 8 s for the keys of one rotation.
+// P5: the receiver is attached, and answers in time, but its link needs 12 s for the keys of one rotation.
 func TestSlowReceiverMissesNoFrameInTheRotationOfALargeCall(t *testing.T) {
 	simulateRoom(t, 1, func(f *fixture) {
 		var senders []*device
@@ -84,7 +84,7 @@ func TestSlowReceiverMissesNoFrameInTheRotationOfALargeCall(t *testing.T) {
 		verifyFrames := func() error { return verifyMedia(senders, []*device{slow}) }
 		f.waitUntil(10*time.Second, verifyFrames)
 		time.Sleep(10 * time.Second)
-		f.Network.SetConditions(slow.hostName, f.Servers[serverA].Name, memnet.Conditions{Latency: deviceLatency, BytesPerSecond: 500})
+		f.Network.SetConditions(slow.hostName, f.Servers[serverA].Name, memnet.Conditions{Latency: deviceLatency, BytesPerSecond: 650})
 		leaver.hangUp()
 		f.requireThroughout(20*time.Second, verifyFrames)
 	})
@@ -144,5 +144,26 @@ func TestJoinOnADistantPeerSurvivesASlowFailover(t *testing.T) {
 				time.AfterFunc(5*time.Second, node.BeginDiskFault(DiskFault{SyncDelay: 500 * time.Millisecond}))
 			}
 		})
+	})
+}
+
+// P5: the server can afford two packets a second for each member, but its kernel answers every dial.
+func TestFloodOfJoinersMutesNoMember(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		pairs := f.joinPairs(50)
+		time.Sleep(10 * time.Second)
+		f.Servers[serverA].host.SetPacketLimit(200, 10)
+		f.requireThroughout(20*time.Second, verifyPairs(pairs))
+		f.createRoom()
+		for index := range 1000 {
+			f.startDevice(deviceOptions{id: fmt.Sprint("joiner", index), isListener: true})
+			time.Sleep(2 * time.Millisecond)
+		}
+		for range 30 {
+			time.Sleep(time.Second)
+			if err := verifyPairs(pairs)(); err != nil {
+				f.Fatalf("during the flood: %v", err)
+			}
+		}
 	})
 }
