@@ -70,3 +70,170 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [mutation-checks](mutation-checks.md) | Rules broken on purpose |
 | | [stream-reuse](stream-reuse.md), [graph-bounds](graph-bounds.md), [awaited-events](awaited-events.md) | Stream digests, and the bounds on one server's streams, heads and control events |
 | | [security-review](security-review.md), [promise-audit](promise-audit.md) | Reviews by models that wrote none of the code |
+
+## Bugs
+
+One file for each bug: who found it, how it showed, its cause, its fix and its test.
+
+- [A banned member was decrypted for 10 s after a snapshot](absent-member-keys.md)
+- [A restart after `accept-loss` waited for the same mirror again](accepted-loss-forgotten.md)
+- [An account's dead connections blocked the keys of its healthy device](account-frame-memory-blocks-keepalives.md)
+- [Refusals told any member who had attended](api-attendance-leak.md)
+- [A ban missed a user whose claim looks like an escape sequence](api-ban-misses-unescaped-id.md)
+- [A server that entered a room admitted joins to a full call](api-call-size-exceeded-on-entry.md)
+- [A device's dead connection blocked its resume](api-connection-limit-ends-membership.md)
+- [A room's creator could use up the reserve for leaves](api-creator-quota-blocks-leave.md)
+- [A critical alert fired for a healthy peer](api-false-renewal-alert.md)
+- [A history just after an entry omitted stays](api-history-after-entry.md)
+- [A misspelt JSON field was ignored](api-json-typo-applied.md)
+- [A restart during an outage of the OIDC provider ended its users' calls](api-known-K22.md)
+- [nginx refused a token of over 8 KiB](api-nginx-large-token.md)
+- [A server without TLS accepted no gRPC](api-no-grpc-without-tls.md)
+- [One account took a server to 670 MiB](api-one-account-exhausts-memory.md)
+- [A request was refused with 403, and applied](api-refused-but-applied.md)
+- [Small wrong answers of the API and the commands](api-small-wrong-answers.md)
+- [Attendance exports listed a user who never joined](attendance-of-a-cancelled-join.md)
+- [The test of a throttled tab failed now and then](background-tab-test.md)
+- [`backup` and `restore` exited 0 with a damaged table or log](backup-of-a-damaged-database.md)
+- [One entry into a room with a long history stopped every other call on the link](bootstrap-blocks-events-lane.md)
+- [A bootstrap never left a source that had died](bootstrap-stuck-on-dead-source.md)
+- [Members from a checkpoint could not be passed on](checkpoint-entries-not-forwarded.md)
+- [Each interrupted compaction left a partial copy of the log](compaction-retry.md)
+- [Conflicting settings in two letter cases passed `config check`](config-letter-case.md)
+- [Two copies of a server of several nodes both kept serving](copy-of-several-nodes.md)
+- [An acknowledged ban or demotion was dropped because somebody else joined](core-ban-dropped-by-join.md)
+- [`CompareRosters` called healthy servers silent](core-compare-idle-room.md)
+- [An invite could not be declined](core-decline-invite.md)
+- [A lost join split an empty room](core-empty-room-lost-join.md)
+- [A room that everyone had left split in two](core-empty-room-split.md)
+- [`EndCall` just after an entry ended only some memberships](core-end-call-after-entry.md)
+- [A ban in an idle room never reached the banned user's server](core-idle-ban-not-sent.md)
+- [An acknowledged lock or end of a call lost to the event that it replaced](core-lock-reverted.md)
+- [A removed server never learnt of its removal from a third server](core-removed-server-not-told.md)
+- [Pinning a present member's correct key lost frames](correct-pin.md)
+- [A delayed first join undid a kick, and restarted an ended call](delayed-first-join.md)
+- [After `node detach`, the server served without its mirrors](detach-skips-mirror-wait.md)
+- [A directory from `directory_file` got no copy](directory-from-file-has-no-copy.md)
+- [A refused directory closed the link to the peer that ran it](directory-omission-flaps-links.md)
+- [A later directory that omitted a revocation was installed](directory-omits-a-revocation.md)
+- [A distant browser lost its membership in a restart](distant-browser.md)
+- [A server with new mirrors served an empty database](empty-restore.md)
+- [An erasure deleted the user's later stays](erasure-clock.md)
+- [An erasure never reached a server that was added later](erasure-new-server.md)
+- [A stay that shares its sequence numbers cannot be erased alone (K17)](erasure-of-a-forked-stay.md)
+- [A node kept erased data in its Raft log](erasure-raft-log.md)
+- [After a mirror was revoked, every erasure failed until a restart](erasure-revoked-mirror.md)
+- [A restore under an old release undid an erasure](erasure-rollback.md)
+- [An exported key outlived a leave by over 15 s](exported-key-validity.md)
+- [A new leader dropped members that only partial renewals covered](failover-drops-partially-renewed-member.md)
+- [A series of failovers kept silent devices](failover-series.md)
+- [`backup` saved the empty database of a server that had not recovered](field-backup-of-unrecovered-server.md)
+- [A flood of joiners mutes the members](flood-of-joiners.md)
+- [The Go example of the manual never hung up](gosdk-example-never-leaves.md)
+- [A join with the wrong user ID failed, and left a member](gosdk-failed-join-leaves-member.md)
+- [`rollcall join` stalled for 1 s for each active sender](gosdk-join-command-stalls.md)
+- [`rollcall join` omitted the leaves during its own rejoin](gosdk-join-misses-leaves.md)
+- [The SDKs dialled a hung node again](gosdk-redial-paused-node.md)
+- [`WatchRosters` reported live members as removed](history-false-leave-in-watch.md)
+- [A listener that became a sender encrypted before anyone had its key](history-first-frames-after-update.md)
+- [A restored server never fetched the events of idle rooms](history-idle-rooms-not-restored.md)
+- [A lock, an unlock or the end of a call was undone in a busy room](history-setting-reverted.md)
+- [What a hostile server can still do to a room](hostile-servers.md)
+- [A restart after a hung disk lost the bans of idle rooms](hung-disk-idle-room-never-synced.md)
+- [Members never returned after their server's disk had hung](hung-disk-members-never-return.md)
+- [Concurrent identity fetches muted a sender](identity-requests.md)
+- [A device's earlier join replaced its later one](join-order-after-restart.md)
+- [A member within the key rate limit muted another sender](key-flood.md)
+- [A leader loss delayed a distant peer's join beyond 5 s](known-K29.md)
+- [A heal dropped earlier joins and bans](known-K5.md)
+- [A compaction deleted the only current copy of the log](last-copy-released.md)
+- [Times that a node loss can still miss](late-after-a-node-loss.md)
+- [Two attempts at late keys and late joiners](late-keys-and-joiners.md)
+- [A node that returned late discarded an acknowledged write](late-node-records.md)
+- [A late replay gave an erased user a new stay](late-replay-of-an-erased-join.md)
+- [A server that learned of its rollback late ended the lease of an offline device](late-rollback-ended-a-lease.md)
+- [An account's `Leave` messages had no rate limit](leave-flood.md)
+- [A lobby could join a call after its token had expired](lobby-joins-after-token-expiry.md)
+- [A late replay lost the request for a compaction](lost-compaction-request.md)
+- [Two lost memberships, and one return, that stay](memberships-that-cannot-be-kept.md)
+- [A watch missed the leave of an absent member](missed-leave-of-an-absent-member.md)
+- [Three nodes accepted three times an account's connections](nodes-connection-limit-per-node.md)
+- [A deposed leader gave final refusals from old state](nodes-deposed-leader-refusals.md)
+- [A dead node had a false lag](nodes-false-lag-of-a-dead-node.md)
+- [A follower that could not catch up blocked every purge](nodes-follower-blocks-purge.md)
+- [A follower said "retry" to a request that could never pass](nodes-follower-forwarding-503.md)
+- [The Go SDK's requests never left a node that answers 503](nodes-go-services-no-failover.md)
+- [A leader whose fsync hung stayed ready and kept its devices](nodes-leader-disk-stall.md)
+- [A hung read on the leader stopped the whole server](nodes-leader-read-stall.md)
+- [Leads about servers of several nodes](nodes-leads.md)
+- [A node that missed a key rotation was ready, and cut the server off when elected](nodes-node-without-current-key.md)
+- [A replaced machine that returned took the vote from its successor](nodes-old-machine-same-address.md)
+- [A node without a majority acknowledged `directory publish`](nodes-publish-on-minority-node.md)
+- [After two machines were replaced, a brief disk error removed the third node for good](nodes-removed-addresses-block-rejoin.md)
+- [A recovered server fetched only 256 streams of a room](offer-limit-leaves-history-missing.md)
+- [The old copy of a moved server removed live members](old-copy-events.md)
+- [A node of release 0.2 joined a server with rooms of version 3](old-node-joins-upgraded-server.md)
+- [After `replace-authority`, a server that the thief had added broke rooms and links](operator-replace-authority.md)
+- [After `restore`, exports omitted peers' stays](operator-restore-idle-room.md)
+- [Recovery from a lost disk loaded every room, and their summaries closed the link](operator-restore-loads-all-rooms.md)
+- [A returning server never accepted a newcomer's events](outsider-quota-splits-room.md)
+- [A record of over 15 MiB stopped mirroring](oversized-log-record.md)
+- [Cancel did not cancel a confirmed ban](page-cancel-after-confirmation.md)
+- [Texts of the call page were untrue](page-false-texts.md)
+- [The federation view showed missing knowledge as fact](page-federation-view-false-state.md)
+- [Pasted text was cut, and a second Send was ignored](page-input-dropped.md)
+- [An invitation that could admit nobody was accepted](page-invite-admits-nobody.md)
+- [A message before a hang-up was dropped](page-last-message-dropped.md)
+- [A reload undid a removal, and a second reload left the call](page-reload-undoes-removal.md)
+- [The call page's requests stayed on a dead node](page-requests-stay-on-dead-node.md)
+- [The roster could not be reached in a short window](page-roster-unreachable.md)
+- [Withdraw ejected a participant](page-withdraw-ejects-participant.md)
+- [GetRoster omitted live members after a restart](partial-roster-reads.md)
+- [Nodes that were once stopped as a duplicate never served again](permanent-duplicate-proof.md)
+- [A WebRTC receiver never decrypted a pinned sender](pinned-sender-keys.md)
+- [`directory publish` on a stopped duplicate had no effect](publish-on-a-stopped-duplicate.md)
+- [A restore and its keys queued behind a refill](refill-delays-restore.md)
+- [An automatic rejoin undid the end of a call, or a removal](rejoin-undoes-removal.md)
+- [The release of a full copy overtook its refused pushes](release-overtakes-push.md)
+- [An acknowledged level lost to a concurrent promotion if it equalled the local value](repeated-demotion-loses.md)
+- [A late mirror's records were never replayed after a compaction](replay-livelock.md)
+- [A restore went back to an old directory](restore-drops-directory.md)
+- [A restore applied an old kick again](restore-reapplied-an-old-kick.md)
+- [A restore waited for a linked mirror whose copy predated the key](restore-with-an-unreadable-mirror.md)
+- [A pipelined `is_resume` skipped the connection count of the other nodes](resume-skips-connection-count.md)
+- [A clock that was ahead made retention delete stays early](retention-clock.md)
+- [Stays of a server whose clock was behind were deleted early](retention-origin-clock.md)
+- [Rosters differed for 30 s after a revocation and a restart](revoked-members-after-restart.md)
+- [`EndCall` counted the expired members of a revoked server](revoked-members-counted.md)
+- [A rolled-back server served while its mirrors were sending](rollback-during-a-slow-fetch.md)
+- [A room was upgraded while one of its servers was stopped for a rollback](rollback-splits-upgraded-room.md)
+- [A room whose last members were on a revoked server could not be entered](room-of-a-revoked-server.md)
+- [Room version 3](room-version-3.md)
+- [Smaller leads in the SDKs](sdk-leads.md)
+- [A series of pauses or restarts kept a silent device, and expired live ones](silent-device-in-a-fault-loop.md)
+- [The simulation's disk faults missed recycled write-ahead logs](simulated-faults-missed-recycled-logs.md)
+- [A rolled-back server served before its slow mirrors had answered](slow-mirrors-after-rollback.md)
+- [A server that took resumes slowly evicted the devices that waited](slow-resumes.md)
+- [An error document from the OIDC provider erased the cached keys](specs-jwks-error-drops-keys.md)
+- [A failed read of the Raft log crashed the node](specs-raft-read-error-panic.md)
+- [With fsyncs of over 2 s, no leader was ever elected](specs-slow-disk-no-election.md)
+- [`WatchRosters` hung for ever on a silent node](specs-watch-stream-hangs.md)
+- [Devices were sent the addition of a member that had left](stale-additions.md)
+- [A server that had fetched an empty room without joining started a second call in it](stale-empty-copy-splits-room.md)
+- [A restore ended with a mirror that was behind](stale-mirror-restore.md)
+- [Restarts enlarged every summary until summaries filled a link](summaries-grow-with-restarts.md)
+- [A suspended user still wrote events](suspended-user-wrote-leaves.md)
+- [A thief's directory could block the new authority's edits](thief-blocks-directory-edits.md)
+- [Two token refusals 20 s apart ended a call](token-refusals-across-an-outage.md)
+- [A rollback that no mirror could show revived a membership](undetected-rollback.md)
+- [The server believed what a Join claimed](unverified-join-claims.md)
+- [In a room of version 2, a lock was lost if its sender then left](version-2-lock-lost-after-leave.md)
+- [`WatchRosters` sent keep-alives while its disk hung](watch-hides-a-hung-disk.md)
+- [The first `WatchRosters` response omitted remote members of a loading room](watch-omits-members-of-loading-room.md)
+- [The TypeScript SDK waited 15 s on a first dial](web-known-K32.md)
+- [The page's policy blocked the probes of other nodes](web-known-page-csp-failover.md)
+- [Behind a proxy, Firefox reconnected too late after a restart](web-proxy-502-delays-reconnect.md)
+- [A frame could decrypt once in the WebRTC worker and once in `call.decrypt`](web-separate-replay-windows.md)
+- [The TypeScript SDK's requests and roster streams stayed on a silent node](web-services-stay-on-silent-node.md)
+- [One slow snapshot disabled the TypeScript SDK's failover](web-slow-snapshot-delays-failover.md)
+- [The WebRTC worker kept its keys after a hang-up and close](worker-keys-after-close.md)
