@@ -80,6 +80,7 @@ func (l *Loader) Stop() Rooms {
 func (l *Loader) discardChangedRooms() (hasChanged bool) {
 	changes, now := l.watch.TakeChanges(), l.clock.Now()
 	if changes.IsUnknown {
+		clear(changes.IsActiveByID) // An import may have undone them.
 		for _, roomID := range l.activeIDs {
 			changes.IsActiveByID[roomID] = false
 		}

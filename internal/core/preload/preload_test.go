@@ -209,3 +209,21 @@ func TestOnlyUnchangedRoomsAreLoadedWhileWritesArrive(t *testing.T) {
 		}
 	})
 }
+
+func TestRoomThatAnImportRemovesIsNotPreloaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened := openStore()
+		defer opened.Close()
+		transfer := exportStore(opened)
+		loader := Start(newOptions(opened))
+		removed := createRoom(opened, 0)
+		staged := must(opened.StageImport(bufio.NewReader(bytes.NewReader(transfer))))
+		defer staged.Discard()
+		must(0, staged.Install())
+		removed.advancePosition()
+		time.Sleep(time.Second)
+		if actual := stopLoader(loader); len(actual) != 0 {
+			t.Errorf("the preloaded rooms are %v, expected none", actual)
+		}
+	})
+}
