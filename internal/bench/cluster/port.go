@@ -9,9 +9,10 @@ import (
 )
 
 // Reserved ports lie below the ephemeral range, which tuned hosts start as low as 16384, so
-// that no outgoing connection takes the port of a server while that server restarts.
+// that no outgoing connection takes the port of a server while that server restarts. They lie above
+// 10080, the highest port that browsers and Node's fetch refuse to connect to.
 const (
-	minPort = 10_000
+	minPort = 10_081
 	maxPort = 16_383
 )
 

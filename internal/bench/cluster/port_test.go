@@ -20,3 +20,10 @@ func TestReservedPortRangesDoNotOverlap(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReservedPortIsBlockedByBrowsers(t *testing.T) {
+	const highestBlockedPort = 10_080 // The Fetch Standard's last "bad port".
+	if minPort <= highestBlockedPort {
+		t.Errorf("minPort is %d, expected more than %d", minPort, highestBlockedPort)
+	}
+}
