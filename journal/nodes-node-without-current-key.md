@@ -12,3 +12,6 @@ its log may be the longest, and then hands over before it serves. If no node has
 **Cost.** `rollcall node list` has a further column.
 
 **Test.** `TestNodeWithoutTheCurrentKeyDoesNotLead` fails without the fix.
+
+**Review.** Another model found that test weaker than the tester's script: its node is up during the rotation, there is one failover, and nothing asserts who leads.
+`TestNodeThatMissedAKeyRotationNeverServesAsLeader` keeps the node down during the rotation, and checks the leader after each of 20 failovers.

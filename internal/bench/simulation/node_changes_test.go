@@ -48,24 +48,70 @@ func TestNodeReopensItsStoreAfterOthersWereRemoved(t *testing.T) {
 
 func TestNodeWithoutTheCurrentKeyDoesNotLead(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
-		key := config.GenerateSecrets().SigningKeys[0]
-		for _, node := range []*Server{f.nodes[0], f.nodes[2]} {
-			node.Terminate()
-			secrets := *node.identity.Secrets
-			secrets.SigningKeys = append(slices.Clone(secrets.SigningKeys), key)
-			node.identity.Secrets = &secrets
-			f.requireNoError(errors.Join(node.Start(), node.WaitUntilReady(5*time.Second)))
-		}
-		rotated, err := f.cluster.Directory.RotateKey(f.cluster.DirectoryAuthority, f.nodes[0].Name, key.Public().(ed25519.PublicKey))
-		f.requireNoError(err)
-		_, _ = newNodeAdmin(f.nodes[0]).PublishDirectory(f.Context(), &pb.PublishDirectoryRequest{Directory: rotated.Encode()}) // Its leader may resign first.
+		f.publishKey(f.installNewKey())
 		time.Sleep(10 * time.Second)
-		if check := f.getNodesCheck(f.nodes[1]); f.nodes[1].WaitUntilReady(time.Second) == nil || !strings.Contains(check.Detail, "key file is out of date") {
-			f.Errorf("the node without the key is ready, or the check %v does not name it", check)
-		}
+		f.requireMissingKeyReported()
 		f.nodes[f.findLeaderIndex()].CutPower()
 		time.Sleep(10 * time.Second)
 		f.requireMediaDuringRotations(20*time.Second, f.devices...)
 		f.requireSameMembership(f.devices...)
 	})
+}
+
+func TestNodeThatMissedAKeyRotationNeverServesAsLeader(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		key := f.installNewKey()
+		f.nodes[1].Crash()
+		time.Sleep(5 * time.Second)
+		f.publishKey(key)
+		time.Sleep(8 * time.Second)
+		f.requireNoError(f.nodes[1].Start())
+		time.Sleep(3 * time.Second)
+		f.requireMissingKeyReported()
+		for failoverIndex := range 20 {
+			leaderIndex := f.findLeaderIndex()
+			if leaderIndex != 0 && leaderIndex != 2 {
+				f.Fatalf("the leader's index is %d after %d failovers, expected a node with the key", leaderIndex, failoverIndex)
+			}
+			f.nodes[leaderIndex].Crash()
+			f.waitUntil(10*time.Second, func() error {
+				if !f.nodes[2-leaderIndex].isLeader(f.Context()) {
+					return errors.New("the other node with the key does not lead")
+				}
+				return verifyDevices(f.devices...)()
+			})
+			f.requireNoError(errors.Join(f.nodes[leaderIndex].Start(), f.nodes[leaderIndex].WaitUntilReady(5*time.Second)))
+			f.requireMediaDuringRotations(time.Second, f.devices...)
+		}
+		f.requireThroughout(45*time.Second, verifyDevices(f.devices...))
+		f.requireMissingKeyReported()
+		f.requireSameMembership(f.devices...)
+	})
+}
+
+// installNewKey adds a signing key to the nodes 0 and 2.
+func (f *nodeFixture) installNewKey() ed25519.PublicKey {
+	key := config.GenerateSecrets().SigningKeys[0]
+	for _, node := range []*Server{f.nodes[0], f.nodes[2]} {
+		node.Terminate()
+		secrets := *node.identity.Secrets
+		secrets.SigningKeys = append(slices.Clone(secrets.SigningKeys), key)
+		node.identity.Secrets = &secrets
+		f.requireNoError(errors.Join(node.Start(), node.WaitUntilReady(5*time.Second)))
+	}
+	return key.Public().(ed25519.PublicKey)
+}
+
+func (f *nodeFixture) publishKey(key ed25519.PublicKey) {
+	rotated, err := f.cluster.Directory.RotateKey(f.cluster.DirectoryAuthority, f.nodes[0].Name, key)
+	f.requireNoError(err)
+	_, _ = newNodeAdmin(f.nodes[0]).PublishDirectory(f.Context(), &pb.PublishDirectoryRequest{Directory: rotated.Encode()}) // Its leader may resign first.
+}
+
+// requireMissingKeyReported checks node 1.
+func (f *nodeFixture) requireMissingKeyReported() {
+	f.Helper()
+	if check := f.getNodesCheck(f.nodes[1]); f.nodes[1].WaitUntilReady(time.Second) == nil || !strings.Contains(check.Detail, "key file is out of date") {
+		f.Errorf("the node without the key is ready, or the check %v does not name it", check)
+	}
 }
