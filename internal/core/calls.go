@@ -193,8 +193,8 @@ func (r roomState) FindLeave(id event.MembershipID) (reason pb.LeaveReason, even
 	return reason, eventID
 }
 
-func (r roomState) FindControlEvent(id event.ID) (isAttached, isCurrent bool) {
-	return r.getState().Has(id), r.getState().IsCurrent(id)
+func (r roomState) FindControlEvent(id event.ID) (isAttached, hasTakenEffect bool) {
+	return r.getState().Has(id), r.getState().HasTakenEffect(id)
 }
 
 func (r roomState) GetMember(userID string) (pb.RoomMembership, event.ID) {

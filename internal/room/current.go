@@ -2,8 +2,17 @@ package room
 
 import "github.com/rollcall/rollcall/internal/event"
 
-// IsCurrent reports whether the resolved state has the event id.
-func (g *Graph) IsCurrent(id event.ID) bool {
+// HasTakenEffect reports whether the resolved state has the event id, or a member event that was written to replace
+// it, directly or through others.
+func (g *Graph) HasTakenEffect(id event.ID) bool {
 	index, isPresent := g.findNode(id)
-	return isPresent && g.keys.At(g.nodes.At(index).key).current == index
+	if !isPresent {
+		return false
+	}
+	source := *g.nodes.At(index)
+	current := g.keys.At(source.key).current
+	for source.kind == kindMember && current > index {
+		current = g.nodes.At(current).auth[authTarget]
+	}
+	return current == index
 }

@@ -58,14 +58,15 @@ func (r *Room) classifyRemoval(body *pb.Event) (userID string, reason pb.LeaveRe
 	return "", pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 }
 
-// settleRemovals records the pending removals that the resolved state has accepted, and forgets the rejected ones.
+// settleRemovals records the pending removals that have taken effect, even if an invite or an unban has followed, and
+// forgets the rejected ones.
 func (m *Machine) settleRemovals(r *Room) {
 	if len(r.pendingRemovals) == 0 || r.state.CheckIdle() != nil {
 		return
 	}
 	r.pendingRemovals = slices.DeleteFunc(r.pendingRemovals, func(pending removal) bool {
-		isAttached, isCurrent := r.state.FindControlEvent(pending.eventID)
-		if isCurrent && pending.decidedAt > m.findRemoval(r, pending.userID).decidedAt {
+		isAttached, hasTakenEffect := r.state.FindControlEvent(pending.eventID)
+		if hasTakenEffect && pending.decidedAt > m.findRemoval(r, pending.userID).decidedAt {
 			if r.removals == nil {
 				r.removals = make(map[string]removal)
 			}
