@@ -1,4 +1,5 @@
 import { Code, ConnectError } from "@connectrpc/connect";
+import { Deferred } from "./events.js";
 import type { ServerUrls } from "./server-urls.js";
 
 /** The base of each request's URL, which `createFailoverFetch` replaces. */
@@ -6,10 +7,10 @@ export const placeholderUrl = "https://server.invalid";
 
 /** After a request has had no response for this long, later ones go to another URL. */
 const failoverTimeoutMs = 3_000;
-/** The wait for a stream's first response. It covers the start of a server, which answers once it is ready. */
-const watchStartTimeoutMs = 15_000;
-/** Replaces `watchStartTimeoutMs` if the server has other URLs. It covers a node's wait for an election. */
-const watchFailoverTimeoutMs = 5_000;
+/** The wait for a stream's first response, or for a probe's. It covers the start of a server, which answers once it is ready. */
+const responseTimeoutMs = 15_000;
+/** Replaces `responseTimeoutMs` if the server has other URLs. It covers a node's wait for an election. */
+const responseFailoverTimeoutMs = 5_000;
 /** Three of the server's keep-alive intervals. */
 const watchTimeoutMs = 3_000;
 /** A server of an earlier release lacks this header, and its idle stream is silent. */
@@ -25,13 +26,18 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
     const serverUrl = urls.getFirst();
     const { pathname } = new URL(input instanceof Request ? input.url : input);
     const avoidUrl = () => urls.avoid(serverUrl);
+    const timeoutMs = urls.count > 1 ? responseFailoverTimeoutMs : responseTimeoutMs;
+    let detectSilence: SilenceDetector | undefined;
+    if (pathname.endsWith("/WatchRosters")) {
+      // The status is 200 even if the body has only an error. Connect aborts `init.signal` at any end of the call.
+      init.signal?.addEventListener("abort", avoidUrl, { once: true });
+      detectSilence = createWatchDetector(timeoutMs);
+    } else if (!new Headers(init.headers).has("Connect-Timeout-Ms")) {
+      detectSilence = createProbingDetector(serverUrl, timeoutMs);
+    }
     const failoverTimer = setTimeout(avoidUrl, failoverTimeoutMs);
     try {
-      if (pathname.endsWith("/WatchRosters")) {
-        const timeoutMs = urls.count > 1 ? watchFailoverTimeoutMs : watchStartTimeoutMs;
-        return await openWatch(serverUrl + pathname, init, timeoutMs, avoidUrl);
-      }
-      const response = await fetch(serverUrl + pathname, init);
+      const response = await fetchUntilSilent(serverUrl + pathname, init, avoidUrl, detectSilence);
       if (unavailableStatuses.includes(response.status)) avoidUrl();
       return response;
     } catch (error) {
@@ -44,34 +50,79 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
 }
 
 /**
- * Opens a WatchRosters stream, which fails as Unavailable when its server is silent. Only the wait for bytes counts
- * as silence, so a slow reader or a large response does not end the stream. `onEnd` runs at any end of the stream,
- * because its status is 200 even if its body has only an error.
+ * Calls `onSilence` if the server is silent for too long, until the returned function is called. `response` is
+ * undefined during the wait for the headers.
  */
-async function openWatch(url: string, init: RequestInit, startTimeoutMs: number, onEnd: () => void): Promise<Response> {
-  const abortController = new AbortController();
-  const signal = AbortSignal.any([abortController.signal, ...(init.signal ? [init.signal] : [])]);
-  const awaitServer = async <T>(pending: Promise<T>, timeoutMs: number): Promise<T> => {
+type SilenceDetector = (onSilence: (message: string) => void, response?: Response) => (() => void) | undefined;
+
+function createWatchDetector(startTimeoutMs: number): SilenceDetector {
+  return (onSilence, response) => {
+    if (response && !response.headers.has(keepAliveHeader)) return undefined;
+    const timeoutMs = response ? watchTimeoutMs : startTimeoutMs;
     const message = `the server has sent nothing on the WatchRosters stream for ${timeoutMs} ms`;
-    const timer = setTimeout(() => abortController.abort(new ConnectError(message, Code.Unavailable)), timeoutMs);
-    try {
-      return await pending;
-    } catch (error) {
-      // Some runtimes discard the reason of an abort.
-      abortController.signal.throwIfAborted();
-      throw error;
-    } finally {
-      clearTimeout(timer);
-    }
+    const timer = setTimeout(() => onSilence(message), timeoutMs);
+    return () => clearTimeout(timer);
   };
-  // Connect aborts `init.signal` when the call ends, whatever its result.
-  init.signal?.addEventListener("abort", onEnd, { once: true });
-  const response = await awaitServer(fetch(url, { ...init, signal }), startTimeoutMs);
-  if (!response.body || !response.headers.has(keepAliveHeader)) return response;
+}
+
+/** A request may take any time while its node answers probes, which replace the HTTP/2 pings that a script cannot send. */
+function createProbingDetector(serverUrl: string, probeTimeoutMs: number): SilenceDetector {
+  return (onSilence) => {
+    const timeoutMs = failoverTimeoutMs + probeTimeoutMs;
+    const message = `the server has answered neither the request nor /healthz for ${timeoutMs} ms`;
+    const startTimer = () => setTimeout(() => onSilence(message), timeoutMs);
+    const abortController = new AbortController();
+    const { signal } = abortController;
+    let timer = startTimer();
+    const restartTimer = () => {
+      clearTimeout(timer);
+      if (!signal.aborted) timer = startTimer();
+    };
+    const probeTimer = setInterval(() => {
+      const probe = fetch(`${serverUrl}/healthz`, { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+      probe.then(restartTimer, () => undefined);
+    }, failoverTimeoutMs);
+    return () => {
+      abortController.abort();
+      clearInterval(probeTimer);
+      clearTimeout(timer);
+    };
+  };
+}
+
+/**
+ * Is `fetch`, but fails as Unavailable when `detectSilence` says so. Only the wait for bytes counts as silence, so a
+ * slow reader or a large response does not end the request.
+ */
+async function fetchUntilSilent(
+  url: string,
+  init: RequestInit,
+  avoidUrl: () => void,
+  detectSilence?: SilenceDetector,
+): Promise<Response> {
+  const abortController = new AbortController();
+  const { signal } = abortController;
+  init.signal?.throwIfAborted();
+  init.signal?.addEventListener("abort", () => abortController.abort(init.signal?.reason), { once: true });
+  const handleSilence = (message: string) => {
+    avoidUrl();
+    abortController.abort(new ConnectError(message, Code.Unavailable));
+  };
+  // With `redirect: "error"`, Node's fetch ignores an abort after a garbage collection. So the wait observes `signal`
+  // itself, and an abort cancels the reader.
+  const awaitServer = <T>(pending: Promise<T>, response?: Response): Promise<T> => {
+    const result = new Deferred<T>();
+    pending.then(result.resolve, result.reject);
+    return result.wait(signal).finally(detectSilence?.(handleSilence, response));
+  };
+  const response = await awaitServer(fetch(url, { ...init, signal }));
+  if (!response.body) return response;
   const reader = response.body.getReader();
+  signal.addEventListener("abort", () => void reader.cancel().catch(() => undefined), { once: true });
   const body = new ReadableStream<Uint8Array>({
     async pull(controller) {
-      const { done, value } = await awaitServer(reader.read(), watchTimeoutMs);
+      const { done, value } = await awaitServer(reader.read(), response);
+      signal.throwIfAborted();
       if (done) controller.close();
       else controller.enqueue(value);
     },

@@ -6,6 +6,8 @@ import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { Code } from "@connectrpc/connect";
 import { createServices } from "../../src/index.js";
 
@@ -34,6 +36,9 @@ async function readToEnd(stream: AsyncIterable<unknown>): Promise<void> {
   for await (const response of stream) assert.ok(response);
 }
 
+setFlagsFromString("--expose-gc");
+const collectGarbage = runInNewContext("gc") as () => void;
+
 describe("createServices", { concurrency: true }, () => {
   test("leaves a node on which a request timed out", async (context) => {
     const { rooms } = await startServer(context, hang);
@@ -46,6 +51,49 @@ describe("createServices", { concurrency: true }, () => {
     rooms.getRoster({}).catch(() => undefined);
     await sleep(4_000);
     await rooms.getRoster({}, { timeoutMs: 5_000 });
+  });
+
+  const beginAnswer: Handler = (response) =>
+    response.writeHead(200, { "Content-Type": "application/proto" }).flushHeaders();
+  for (const [name, handler] of Object.entries({ before: hang, after: beginAnswer })) {
+    test(
+      `fails a request without a timeout if its node hangs ${name} the headers`,
+      { timeout: 20_000 },
+      async (context) => {
+        const { rooms } = await startServer(context, (response) =>
+          (response.req.method === "HEAD" ? hang : handler)(response),
+        );
+        await assert.rejects(rooms.getRoster({}), { code: Code.Unavailable });
+        await rooms.getRoster({}, { timeoutMs: 5_000 });
+      },
+    );
+  }
+
+  test("keeps a slow request without a timeout while its node answers probes", async (context) => {
+    const { rooms } = await startServer(context, (response) => {
+      setTimeout(answer, response.req.method === "HEAD" ? 0 : 10_000, response);
+    });
+    await rooms.getRoster({});
+  });
+
+  test("ends and closes a silent stream after a garbage collection", { timeout: 20_000 }, async (context) => {
+    let closed: Promise<unknown> | undefined;
+    const { admin } = await startServer(context, (response) => {
+      closed = once(response, "close");
+      response.writeHead(200, keepAliveHeaders).write(emptyMessage);
+    });
+    const stream = admin.watchRosters({})[Symbol.asyncIterator]();
+    await stream.next();
+    await sleep(100);
+    collectGarbage();
+    await assert.rejects(stream.next(), { code: Code.Unavailable });
+    await closed;
+  });
+
+  test("times out in a response's body after a garbage collection", { timeout: 20_000 }, async (context) => {
+    const { rooms } = await startServer(context, beginAnswer);
+    setTimeout(collectGarbage, 1_000);
+    await assert.rejects(rooms.getRoster({}, { timeoutMs: 2_000 }), { code: Code.DeadlineExceeded });
   });
 
   test("leaves a node after status 502, but not after a refusal", async (context) => {
