@@ -62,7 +62,8 @@ func TestAnswersToANonModeratorRevealNoAttendance(t *testing.T) {
 	for name, send := range map[string]request{
 		"kick": newMemberRequest(requests.ActionLeave), "ban": newMemberRequest(requests.ActionBan),
 		"unban": newMemberRequest(requests.ActionUnban), "invite": newMemberRequest(requests.ActionInvite),
-		"level": func(r moderatedRoom, typedID string) (*pb.Receipt, error) { return r.setLevel("@member:a", typedID, 1) },
+		"withdrawal": newMemberRequest(requests.ActionWithdrawInvite),
+		"level":      func(r moderatedRoom, typedID string) (*pb.Receipt, error) { return r.setLevel("@member:a", typedID, 1) },
 		"removal": func(r moderatedRoom, typedID string) (*pb.Receipt, error) {
 			return r.engine.RemoveFromCall(context.Background(), r.roomID, "@member:a", typedID, "")
 		},

@@ -69,7 +69,11 @@ func (s roomService) checkInviteeServer(typedID string) error {
 }
 
 func (s roomService) KickUser(ctx context.Context, request *pb.KickUserRequest) (*pb.KickUserResponse, error) {
-	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, requests.ActionLeave, request.Reason)
+	action := requests.ActionLeave
+	if request.OnlyIfInvited {
+		action = requests.ActionWithdrawInvite
+	}
+	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, action, request.Reason)
 	return &pb.KickUserResponse{Receipt: receipt}, err
 }
 

@@ -127,7 +127,8 @@ func (s *Service) JoinRoom(ctx context.Context, roomID, userID string) (*pb.Rece
 type MemberAction struct {
 	result pb.RoomMembership
 	// intent distinguishes a kick from an unban, which has the same content. A user's own leave has none.
-	intent pb.Intent
+	intent         pb.Intent
+	requiresInvite bool
 }
 
 // The member actions.
@@ -136,6 +137,8 @@ var (
 	ActionLeave  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, intent: pb.Intent_INTENT_KICK}
 	ActionBan    = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_BAN}
 	ActionUnban  = MemberAction{result: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, intent: pb.Intent_INTENT_UNBAN}
+	// ActionWithdrawInvite is a kick of a user who is invited.
+	ActionWithdrawInvite = MemberAction{result: ActionLeave.result, intent: ActionLeave.intent, requiresInvite: true}
 )
 
 // anyRelation lists every membership that a user can have in a room's state.
@@ -153,6 +156,8 @@ func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID stri
 	return s.commitModeration(ctx, roomID, userID, typedID, relations, func(r *Room, targetID string) (*pb.Event, error) {
 		relation := r.getState().GetMembership(targetID)
 		switch isBanned := relation == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
+		case action.requiresInvite && relation != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE:
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q has no open invite", typedID)
 		case action == ActionUnban && !isBanned:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %.80q is not banned", typedID)
 		case action == ActionLeave && isBanned:

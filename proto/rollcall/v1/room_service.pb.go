@@ -453,10 +453,12 @@ func (x *InviteUserResponse) GetReceipt() *Receipt {
 }
 
 type KickUserRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RoomId        string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
-	UserId        string                 `protobuf:"bytes,2,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	UserId string                 `protobuf:"bytes,2,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Only withdraws an invite: unless the user is invited and has not joined, the request fails as NOT_FOUND.
+	OnlyIfInvited bool `protobuf:"varint,4,opt,name=only_if_invited,json=onlyIfInvited,proto3" json:"only_if_invited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,6 +512,13 @@ func (x *KickUserRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *KickUserRequest) GetOnlyIfInvited() bool {
+	if x != nil {
+		return x.OnlyIfInvited
+	}
+	return false
 }
 
 type KickUserResponse struct {
@@ -1987,11 +1996,12 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x17\n" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\"D\n" +
 	"\x12InviteUserResponse\x12.\n" +
-	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"[\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"\x83\x01\n" +
 	"\x0fKickUserRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x17\n" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"B\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
+	"\x0fonly_if_invited\x18\x04 \x01(\bR\ronlyIfInvited\"B\n" +
 	"\x10KickUserResponse\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"Z\n" +
 	"\x0eBanUserRequest\x12\x17\n" +

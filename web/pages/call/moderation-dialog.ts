@@ -108,7 +108,7 @@ export class ModerationDialog {
     });
   }
 
-  /** The request is a kick, which would eject a user who has accepted the invitation since the last poll. */
+  /** It reads the room first, because a leader of release 0.2 ignores `onlyIfInvited` and ejects a user who has joined. */
   async #withdrawInvite(userId: string): Promise<void> {
     const { members } = await this.room.refreshSettings(RoomView.INVITES_AND_BANS).catch((error: unknown) => {
       throw new NoticeError({ text: describeRequestFailure(error, false) });
@@ -116,7 +116,7 @@ export class ModerationDialog {
     if (!members.some((member) => member.userId === userId && member.membership === RoomMembership.INVITE)) {
       throw new NoticeError({ text: `${userId} has no open invitation any more, so nothing was changed.` });
     }
-    await this.room.service.kickUser({ roomId: this.room.roomId, userId }, callOptions);
+    await this.room.service.kickUser({ roomId: this.room.roomId, userId, onlyIfInvited: true }, callOptions);
   }
 
   #render(): void {

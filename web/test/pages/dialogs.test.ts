@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { JoinRule } from "@rollcall/client";
 import type { Page } from "playwright-core";
-import { findButton, findMember, pressButton, waitForStatus } from "../support/browser.js";
+import { findButton, joinCall, findMember, pressButton, waitForStatus } from "../support/browser.js";
 import { startPageSuite } from "../support/page-suite.js";
 import { waitUntil } from "../support/wait.js";
 
@@ -104,6 +104,22 @@ test("Withdraw does not eject a user who has accepted the invitation", async (co
   await alice.getByText(`${userId} has no open invitation`).waitFor();
   assert.ok((await room.listUserIds()).includes(userId));
   await waitForStatus(bob, "Connected", 1_000);
+});
+
+test("Withdraw does not eject a user who joins while its request is in flight", async (context) => {
+  const room = await createRoom(context, JoinRule.INVITE);
+  const userId = "@bob:server0.test";
+  await room.service.inviteUser({ roomId: room.roomId, userId });
+  const alice = await room.addMember(0, "alice");
+  const bob = await room.openLink(await room.createLink(0, "bob"));
+  await alice.route(/\/KickUser$/, async (route) => {
+    await joinCall(bob, "bob");
+    await route.continue();
+  });
+  await pressButton(alice, "Moderate");
+  await pressButton(alice, "Withdraw");
+  await alice.getByText(/refused this: .*has no open invite/).waitFor();
+  assert.ok((await room.listUserIds()).includes(userId));
 });
 
 test("an invitation that can admit nobody is refused, and an unconfirmed user ID is pointed out", async (context) => {
