@@ -156,7 +156,7 @@ func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.
 	relation, eventID := r.state.GetMember(userID)
 	// While the state is incomplete, a rejoin waits for it, and is checked again.
 	switch isStateComplete := r.state.CheckIdle() == nil && !r.state.IsCatchingUp(); {
-	case !bytes.Equal(expiry.GetMembershipId(), id[:]):
+	case !coversMembership(expiry, id):
 		reason = r.state.GetModeration(userID, id)
 	case isStateComplete && len(expiry.RoomJoinEventId) > 0 && relation != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED && !bytes.Equal(expiry.RoomJoinEventId, eventID[:]):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM

@@ -204,7 +204,7 @@ func (m *Machine) HandleRoomJoin(j *Join, err error) {
 		return
 	}
 	if previous := m.findDeviceMembership(r, s.userID, s.deviceID); previous != nil {
-		if previous.entry.ID == j.previousID {
+		if previous.entry.ID == j.previousID || coversMembership(previous.predecessor, j.previousID) {
 			m.retainPredecessors(previous)
 		}
 		m.endMembership(previous, pb.LeaveReason_LEAVE_REASON_REPLACED)

@@ -48,7 +48,13 @@ func (j *Join) continuesMembership(expiry *pb.Expiry) bool {
 	if len(j.message.PreviousPublicKey) == 0 {
 		return j.message.IsRejoin && len(expiry.GetMembershipId()) > 0
 	}
-	return bytes.Equal(expiry.GetMembershipId(), j.previousID[:])
+	return coversMembership(expiry, j.previousID)
+}
+
+// coversMembership reports whether id is the membership of expiry, which may be nil, or one of its predecessors. A
+// device names a predecessor if it has never learnt that its last rejoin was admitted.
+func coversMembership(expiry *pb.Expiry, id event.MembershipID) bool {
+	return bytes.Equal(expiry.GetMembershipId(), id[:]) || slices.Contains(expiry.GetPredecessorPrefixes(), id.GetPrefix())
 }
 
 // ApplyJoinRecord gives a membership its record, and reports whether the membership is live. Otherwise the owner
@@ -111,7 +117,7 @@ func (m *Machine) recordExpiry(expired *membership) {
 	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{expiry}}})
 }
 
-// retainPredecessors records an Expiry for a rejoin that its own device ends, so that a further rejoin inherits its
+// retainPredecessors records an Expiry for a rejoin that ends before its lease, so that a further rejoin inherits its
 // predecessors. The call page hangs up and rejoins at each reload. ended may be nil.
 func (m *Machine) retainPredecessors(ended *membership) {
 	if ended != nil && ended.predecessor != nil && !ended.isEnding {

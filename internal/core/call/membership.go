@@ -109,6 +109,9 @@ func (m *Machine) endMembership(ended *membership, reason pb.LeaveReason) {
 	if ended.isEnding {
 		return
 	}
+	if reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL || reason == pb.LeaveReason_LEAVE_REASON_CALL_ENDED {
+		m.retainPredecessors(ended)
+	}
 	ended.isEnding = true
 	if reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
 		m.recordExpiry(ended)

@@ -69,3 +69,44 @@ func TestRejoinAfterAHangUpDoesNotSkipAdmission(t *testing.T) {
 	s.sendRequest(1, newRejoin(3, 2))
 	s.expectLines("to 1: ERROR_CODE_UNAVAILABLE")
 }
+
+// The page has no snapshot of the membership with key 3, so its next rejoin names key 2.
+func TestRejoinThatNamesAnEarlierPredecessorUndoesNoRemoval(t *testing.T) {
+	for name, test := range map[string]struct {
+		removedKey byte
+		hasLeave   bool
+	}{
+		"key 1 is removed after the hang-up":  {1, true},
+		"key 1 is removed without a hang-up":  {1, false},
+		"key 3 is removed before the hang-up": {3, false},
+	} {
+		s := newTranscript(t, 10)
+		removeMembership := func() {
+			s.room.state = &roomWithRemoval{s, event.ComputeMembershipID(roomID, formatUserID(1), "phone", newPublicKey(test.removedKey))}
+			s.RecheckRoom(s.room)
+			s.EndExcludedMemberships(s.room)
+			s.seal()
+		}
+		s.sendJoin(1, 1, false)
+		s.reloadPage(1, true)
+		s.reloadPage(2, true)
+		if test.removedKey == 3 {
+			s.endMembership(s.membershipsOf[formatUserID(1)][0], pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL)
+			removeMembership()
+		} else if test.hasLeave {
+			s.sendLeave(1, 3)
+		}
+		s.SetTime(s.now.Add(time.Second))
+		rejoin := newRejoin(4, 2)
+		rejoin.GetJoin().AgeMs = 1
+		s.sendRequest(1, rejoin)
+		s.seal()
+		removeMembership()
+		if s.CountMemberships() != 0 || !slices.Contains(s.lines[len(s.lines)-2:], "to 1: LEAVE_REASON_REMOVED_FROM_CALL") {
+			t.Errorf("%s: got %q, expected the removal of key 4", name, s.lines)
+		}
+		if test.removedKey == 3 && slices.Contains(s.lines, "commit entry @u1:a key 4") {
+			t.Errorf("%s: key 4 was admitted after the removal", name)
+		}
+	}
+}
