@@ -27,7 +27,7 @@ export interface EntryOptions {
 
 /** @internal */
 export interface RejoinOptions extends EntryOptions {
-  /** From `Call.getRejoinKey`. The join ends if a moderator has removed that membership, or ended its call. */
+  /** From `Call.leaveForRejoin`. The join ends if a moderator has removed that membership, or ended its call. */
   readonly previousPublicKey?: Bytes | undefined;
 }
 
@@ -218,11 +218,13 @@ export class Call {
   }
 
   /**
-   * Returns the `previousPublicKey` with which another Client of this device continues the call.
+   * Hangs up, and returns the `previousPublicKey` with which another Client of this device continues the call.
    * @internal
    */
-  getRejoinKey(): Bytes | undefined {
-    return this.#session.getRejoinKey();
+  leaveForRejoin(): Bytes | undefined {
+    const rejoinKey = this.#session.getRejoinKey();
+    this.#session.leave(rejoinKey !== undefined);
+    return rejoinKey;
   }
 
   /** @internal */

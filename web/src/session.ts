@@ -83,6 +83,8 @@ export class Session implements TransportListener {
   #isRequested = false;
   /** Set if the present membership is an automatic rejoin. */
   #previousPublicKey: Bytes | undefined;
+  /** The `mayRejoin` of the Leave. */
+  #mayRejoin = false;
   readonly #startedAt: number;
   /** `#startedAt` in active time, which no step of the wall clock advances. */
   readonly #startedAtActiveTime: number;
@@ -131,8 +133,9 @@ export class Session implements TransportListener {
   }
 
   /** Sends the Leave before it returns, so it works while a page unloads. */
-  leave(): Deferred<Receipt | undefined> {
+  leave(mayRejoin = false): Deferred<Receipt | undefined> {
     if (this.stage !== "active") return this.#left;
+    this.#mayRejoin = mayRejoin;
     this.stage = "leaving";
     this.endReason = LeaveReason.HANG_UP;
     this.membership?.stop();
@@ -399,7 +402,8 @@ export class Session implements TransportListener {
   }
 
   #createLeave({ credentials }: Membership): MessageBody {
-    return { case: "leave", value: { roomId: this.roomId, publicKey: credentials.publicKey } };
+    const value = { roomId: this.roomId, publicKey: credentials.publicKey, mayRejoin: this.#mayRejoin };
+    return { case: "leave", value };
   }
 
   #sendLeave(connection: Connection, membership: Membership): void {

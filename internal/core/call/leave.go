@@ -51,7 +51,11 @@ func (m *Machine) handleLeave(s *session, requestID uint32, leave *pb.Leave) err
 		m.acknowledge(s, requestID, nil)
 		return nil
 	}
-	m.retainPredecessors(m.memberships[id])
+	if ended := m.memberships[id]; isLive && !ended.isEnding && leave.MayRejoin {
+		m.recordExpiry(ended)
+	} else {
+		m.retainPredecessors(ended)
+	}
 	m.addEffect(&Commit{Room: r, Body: newLeaveEvent(s.userID, s.deviceID, leave.PublicKey, pb.LeaveReason_LEAVE_REASON_HANG_UP), session: s, requestID: requestID})
 	return nil
 }

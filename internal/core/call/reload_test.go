@@ -70,6 +70,22 @@ func TestRejoinAfterAHangUpDoesNotSkipAdmission(t *testing.T) {
 	s.expectLines("to 1: ERROR_CODE_UNAVAILABLE")
 }
 
+// roomWithCallEnd is a room in which a moderator has ended the call, by an event that names no membership.
+type roomWithCallEnd struct{ *transcript }
+
+func (*roomWithCallEnd) GetCallEndDigest() uint64 { return 1 }
+
+func TestReloadDoesNotRestartACallThatEndedAfterItsHangUp(t *testing.T) {
+	s := newTranscript(t, 10)
+	s.sendJoin(1, 1, false)
+	leave := &pb.Leave{RoomId: roomID, PublicKey: newPublicKey(1), MayRejoin: true}
+	s.sendRequest(1, &pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Leave{Leave: leave}})
+	s.seal()
+	s.lines, s.room.state = nil, &roomWithCallEnd{s}
+	s.sendRequest(1, newRejoin(2, 1))
+	s.expectLines("to 1: LEAVE_REASON_CALL_ENDED")
+}
+
 // The page has no snapshot of the membership with key 3, so its next rejoin names key 2.
 func TestRejoinThatNamesAnEarlierPredecessorUndoesNoRemoval(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -581,9 +581,12 @@ func (x *Update) GetApplicationData() []byte {
 
 // Leave hangs up. It is idempotent, and works on a connection that has not resumed.
 type Leave struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RoomId        string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RoomId    string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The device may follow with an automatic rejoin, as a page does after a reload. The server then refuses that
+	// rejoin if the call is ended or the user is removed in between, as it does after a fired lease.
+	MayRejoin     bool `protobuf:"varint,3,opt,name=may_rejoin,json=mayRejoin,proto3" json:"may_rejoin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +633,13 @@ func (x *Leave) GetPublicKey() []byte {
 		return x.PublicKey
 	}
 	return nil
+}
+
+func (x *Leave) GetMayRejoin() bool {
+	if x != nil {
+		return x.MayRejoin
+	}
+	return false
 }
 
 // KeepAlive restarts the lease. The answer is a RosterDelta with every origin's confirmation, or an
@@ -2161,11 +2171,13 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x10departure_proofs\x18\x12 \x03(\x06R\x0fdepartureProofs\"P\n" +
 	"\x06Update\x12\x1b\n" +
 	"\tis_sender\x18\x01 \x01(\bR\bisSender\x12)\n" +
-	"\x10application_data\x18\x02 \x01(\fR\x0fapplicationData\"?\n" +
+	"\x10application_data\x18\x02 \x01(\fR\x0fapplicationData\"^\n" +
 	"\x05Leave\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\v\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1d\n" +
+	"\n" +
+	"may_rejoin\x18\x03 \x01(\bR\tmayRejoin\"\v\n" +
 	"\tKeepAlive\"\xb1\x01\n" +
 	"\tKeyBundle\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\x04R\bkeyIndex\x12\x1e\n" +

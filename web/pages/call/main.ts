@@ -132,7 +132,7 @@ function bindLifecycle(link: CallLink, context: PageContext): void {
   const handleUnload = () => {
     const phase = view?.call.getState().phase ?? "ended";
     if (phase === "leaving" || phase === "ended") return;
-    const rejoinKey = phase === "reconnecting" ? undefined : view?.call.getRejoinKey();
+    const rejoinKey = phase === "reconnecting" ? undefined : view?.call.leaveForRejoin();
     void hangUp();
     saveInterruptedCall(link, rejoinKey, context.isMutedByUser);
   };

@@ -57,3 +57,17 @@ test("a second reload during the first one's join returns to the call", async (c
   await waitForStatus(bob, "Connected", 10_000);
   await findMember(alice, "@bob:").getByText("Decrypts").waitFor();
 });
+
+test("a reload does not restart a call that is ended while its join waits", async (context) => {
+  const room = await createRoom(context);
+  const bob = await room.addMember(0, "bob");
+  let isReachable = false;
+  await bob.routeWebSocket(/\/v1\/device/, (socket) => (isReachable ? socket.connectToServer() : socket.close()));
+  await bob.reload();
+  await waitForStatus(bob, "Joining", 10_000);
+  await waitUntil("the hang-up is recorded", 5_000, async () => (await room.listUserIds()).length === 0);
+  await room.service.endCall({ roomId: room.roomId });
+  isReachable = true;
+  await bob.getByText("A moderator ended the call").waitFor();
+  assert.deepEqual(await room.listUserIds(), []);
+});
