@@ -226,6 +226,7 @@ func (f *testFederation) commit(name string, payloads ...string) (isMirrored boo
 	select {
 	case isMirrored = <-result:
 	case <-s.stopped:
+		f.t.Fatalf("Run of %s ended before the result of NotifyMirrored, with the error %v", name, s.runError)
 	}
 	return isMirrored
 }

@@ -27,6 +27,10 @@ func TestMirrorThatRestartsTooVerifiesTheLogUnlessItLostItsDisk(t *testing.T) {
 			// The owner pushes to b before b has recovered.
 			f.restart("a")
 			f.start("b")
+			// After a disk loss, b recovers only once it has heard c, which a must not reach.
+			f.startServer(f.servers["c"])
+			f.connect("b", "c")
+			f.waitRecovered("b")
 			time.Sleep(limits.RecoveryTimeout + time.Second)
 			if actual := f.servers["a"].GetLogStatus(); actual != expected {
 				t.Errorf("after a %s of the only reachable mirror, the status is %d, expected %d", fault, actual, expected)
