@@ -218,12 +218,19 @@ func (c *Call) addMembership(m *membership) {
 	c.membershipsByID.addLast(c.listMemberships())
 }
 
-// mayHaveLostBan reports whether m has no leave, and its ban may have been lost with the only disk
+// mayHaveLostBan reports whether m has no leave, and its ban may have been lost with every disk
 // that had it. It needs c.mutex.
 func (c *Call) mayHaveLostBan(m *membership, now time.Duration) bool {
 	banned := c.getUser(m.device.userID)
 	loss, isFound := c.timeline.findDiskLoss(c.options.CreatorServer, banned.banRequestedAt)
-	return isFound && loss.start < now && !banned.isBanMirrored && m.leftAt.load() > now
+	if !isFound || loss.start >= now || m.leftAt.load() <= now {
+		return false
+	}
+	hasKeptBan := func(server *roomServer) bool {
+		view := m.getView(server.slot)
+		return view.isDropped && len(c.timeline.listDiskLosses(server.number, view.changedAt, now)) == 0
+	}
+	return !banned.isBanMirrored || c.mayHaveLostEveryBanCopy(banned, now) && !slices.ContainsFunc(c.servers, hasKeptBan)
 }
 
 // abortEntry notes the ban of a user whose join is not acknowledged. If that user was to be its first,

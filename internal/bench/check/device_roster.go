@@ -157,7 +157,7 @@ func (d *Device) checkRosterEntry(m *membership, checked interval) {
 		return
 	}
 	checked.start = max(checked.start, d.roster.changedAt[m.index], m.requestedAt+agreementLimit)
-	for _, reachable := range d.call.timeline.servers[d.home].reachableSettled {
+	for _, reachable := range d.call.timeline.servers[d.home].reachableSettled.load() {
 		held := interval{max(checked.start, reachable.start), min(checked.end, reachable.end)}
 		if held.start >= held.end {
 			continue

@@ -99,7 +99,7 @@ func (c *Call) measureMembership(m *membership, now time.Duration) {
 			continue
 		}
 		c.report.Checks[P6]++
-		expired := c.timeline.getPath(m.home, c.servers[slot].number).expired
+		expired := &c.timeline.getPath(m.home, c.servers[slot].number).expired
 		if _, isCutOff := expired.findFirst(view.firstAddedAt, min(now, m.leftAt.load()+expiryLimit)); isSilent || isCutOff {
 			c.report.Checks[P2]++
 		}

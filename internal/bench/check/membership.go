@@ -224,7 +224,7 @@ func (m *membership) getProtectedInterval(timeline *Timeline, now time.Duration)
 	start, _ := timeline.getPath(m.home, m.home).settled.findFirst(m.lapseEndedAt+catchUpAllowance, never)
 	// Only a device that is there by then learns whether its join survived a disk loss.
 	if loss, isFound := timeline.findDiskLoss(m.home, m.listedAtHomeAt); isFound && loss.start <= m.lapseEndedAt {
-		reachable := timeline.servers[m.home].reachableSettled
+		reachable := &timeline.servers[m.home].reachableSettled
 		start, _ = reachable.findFirst(start, never)
 		if !m.device.isOnline(m.lapseEndedAt, start) {
 			// An interruption restarts the allowance.

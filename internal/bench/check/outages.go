@@ -149,9 +149,18 @@ func (c *Call) mayHaveLostEntry(server *roomServer, now time.Duration) bool {
 
 // wasKilledSince reports whether the server's process ended between since and now.
 func (t *Timeline) wasKilledSince(server int, since, now time.Duration) bool {
-	return slices.ContainsFunc(t.faults, func(fault Fault) bool {
-		return fault.stopsServer() && fault.Kind != Pause && since <= fault.Start && fault.Start <= now && slices.Contains(fault.Servers, server)
-	})
+	killedAt := t.findNextKill(server, since)
+	return killedAt != never && killedAt <= now
+}
+
+// findNextKill returns when the server's process first ends at since or later, or never.
+func (t *Timeline) findNextKill(server int, since time.Duration) time.Duration {
+	for _, fault := range t.faults {
+		if fault.stopsServer() && fault.Kind != Pause && since <= fault.Start && slices.Contains(fault.Servers, server) {
+			return fault.Start
+		}
+	}
+	return never
 }
 
 // mayFindDiskLoss reports whether, after the downtime, a mirror may show the server a wipe or rollback
@@ -165,41 +174,4 @@ func (t *Timeline) mayFindDiskLoss(server int, downtime interval) bool {
 		}
 	}
 	return false
-}
-
-// findRestore returns when a server may be unready after loss, because it has no database or knows its database to be
-// old, and has not had its allowance with all its mirrors. Only another server can show that a rollback has happened.
-// earlier has the previous results for the server: a copy from such a time may be marked as old already.
-func (t *Timeline) findRestore(number int, loss Fault, earlier []interval) (restore interval, isFound bool) {
-	server, copiedAt := &t.servers[number], loss.Start-loss.Age
-	restore = interval{loss.Start, server.allMirrorsConnected.findSpanEnd(loss.End, catchUpAllowance)}
-	if loss.Kind == Wipe || slices.ContainsFunc(earlier, func(other interval) bool { return other.start <= copiedAt && copiedAt < other.end }) {
-		return restore, true
-	}
-	restore.start, isFound = server.anyPeerReached.findFirst(loss.End, restore.end)
-	return restore, isFound
-}
-
-// extendRestoreAllowances begins the allowance of a server that lost its database, or knows it to be old, when it can
-// reach all its mirrors, since any one of them may hold an acknowledged record.
-func (t *Timeline) extendRestoreAllowances() {
-	restores := make([][]interval, len(t.servers))
-	for _, loss := range t.faults {
-		for _, number := range loss.Servers {
-			if !loss.losesDisk() {
-				continue
-			}
-			restoring, isFound := t.findRestore(number, loss, restores[number])
-			if !isFound {
-				continue
-			}
-			restores[number] = append(restores[number], restoring)
-			t.servers[number].reachableSettled.remove(restoring)
-			for other := range t.servers {
-				t.getPath(number, other).settled.remove(restoring)
-				t.getPath(other, number).settled.remove(restoring)
-				t.getPath(other, number).expired.remove(restoring)
-			}
-		}
-	}
 }

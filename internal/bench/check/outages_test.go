@@ -37,7 +37,7 @@ func TestAllowanceAfterAKnownDiskLossBeginsWhenAllMirrorsAreConnected(t *testing
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, settled := range []intervalSet{timeline.getPath(0, 4).settled, timeline.getPath(4, 0).settled, timeline.servers[0].reachableSettled} {
+		for _, settled := range []intervalSet{timeline.getPath(0, 4).settled.load(), timeline.getPath(4, 0).settled.load(), timeline.servers[0].reachableSettled.load()} {
 			if at, _ := settled.findFirst(toDuration(20), never); at != toDuration(test.settledAt) {
 				t.Errorf("%s: server 0 is settled at %v, expected %v s", test.name, at, test.settledAt)
 			}
@@ -389,7 +389,7 @@ func TestDeviceMayBeAheadOnlyOfAChangeThatItsServerMakes(t *testing.T) {
 
 func TestDiskLossDelaysProtectionOnlyUntilTheJoinIsListedAgain(t *testing.T) {
 	for isListed, expected := range map[bool][]Rule{false: nil, true: {RuleWrongfulLeave}} {
-		h := newHistory(t, newFault(Rollback, 20.5, 21, 1), newFault(Partition, 15, 36, 1), newFault(Isolate, 25, 28, 1))
+		h := newHistory(t, newFault(Rollback, 20.5, 21, 1), newFault(Partition, 15, 21.5, 1), newFault(Isolate, 25, 28, 1))
 		h.advanceTo(22)
 		h.bob.RecordConnect(h.now)
 		if isListed {

@@ -40,7 +40,7 @@ func (c *Call) findOverduePresence(m *membership, server int, held interval) fin
 				return finding{RuleSilentMemberKept, at, keepAliveAt}
 			}
 		}
-		up := c.timeline.getPath(server, server).settled
+		up := &c.timeline.getPath(server, server).settled
 		if at, isFound := up.findFirst(max(held.start, keepAliveAt+expiryLimit), held.end); isFound {
 			return finding{RuleExpiredMemberKept, at, keepAliveAt}
 		}
@@ -62,7 +62,7 @@ func (c *Call) findOverdueAbsence(m *membership, server int, held interval) find
 		return finding{}
 	}
 	protected := m.getProtectedInterval(c.timeline, held.end)
-	settled := c.timeline.getPath(m.home, server).settled
+	settled := &c.timeline.getPath(m.home, server).settled
 	if at, isFound := settled.findFirst(max(held.start, protected.start), min(held.end, protected.end)); isFound {
 		return finding{RuleMemberMissing, at, m.joinAcknowledgedAt.load()}
 	}

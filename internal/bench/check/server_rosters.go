@@ -69,6 +69,7 @@ func (c *Call) RecordServerStreamBreak(now time.Duration, number int) {
 	if server := c.getServer(number); server.streamBrokeAt == never {
 		c.checkAllViews(now)
 		server.streamBrokeAt = now
+		c.recordServing(now, number, false)
 	}
 }
 
@@ -80,6 +81,7 @@ func (c *Call) RecordServerSnapshot(now, delay time.Duration, number int, member
 	server := c.getServer(number)
 	c.checkAllViews(now)
 	c.closeStreamGap(server, now)
+	c.recordServing(now, number, true)
 
 	var listed bitset
 	for _, id := range members {
@@ -178,7 +180,7 @@ func (c *Call) removeFromServer(now time.Duration, server *roomServer, m *member
 }
 
 // closeStreamGap checks that a server whose stream broke served its roster again in time. Only one
-// whose database is missing or known to be old may stay unready, until it can reach all its mirrors.
+// whose database is missing or known to be old may stay unready, until it has heard each of its mirrors.
 func (c *Call) closeStreamGap(server *roomServer, now time.Duration) {
 	brokeAt := server.streamBrokeAt
 	server.streamBrokeAt = never
@@ -257,7 +259,7 @@ func (c *Call) findServerViolation(m *membership, server *roomServer, held inter
 		}
 		return found
 	}
-	settled := c.timeline.getPath(m.home, server.number).settled
+	settled := &c.timeline.getPath(m.home, server.number).settled
 	if at, isFound := settled.findFirst(max(held.start, m.leaveAcknowledgedAt+replicationLimit), held.end); isFound {
 		return finding{RuleLeaveNotReplicated, at, m.leaveAcknowledgedAt}
 	}
@@ -290,7 +292,7 @@ func (c *Call) checkDisagreement(m *membership, holder, other *roomServer, held 
 		return
 	}
 	since := max(presence.changedAt, absence.changedAt, holder.enteredAt, other.enteredAt)
-	settled := c.timeline.getPath(holder.number, other.number).settled
+	settled := &c.timeline.getPath(holder.number, other.number).settled
 	at, isFound := settled.findFirst(max(held.start, since+agreementLimit), held.end)
 	if !isFound {
 		return

@@ -26,7 +26,7 @@ func (c *Call) listSettledMembers(at time.Duration) []settledMember {
 	set := &settledSet{version: version, validity: interval{always, never}, members: make([]settledMember, 0, len(members))}
 	for _, m := range members {
 		set.validity.narrowAround(at, m.getSettledInterval())
-		for _, reachable := range c.timeline.servers[m.home].reachableSettled {
+		for _, reachable := range c.timeline.servers[m.home].reachableSettled.load() {
 			set.validity.narrowAround(at, reachable)
 		}
 		if m.isSettled(c.timeline, at) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -57,7 +58,7 @@ type TimelineOptions struct {
 	KeyMbitPerSecond float64
 }
 
-// Timeline says when each server was up and each pair was connected. It is immutable.
+// Timeline says when each server was up and each pair was connected. Only the waits for mirrors depend on observations.
 type Timeline struct {
 	faults               []Fault
 	nodeFaults           []NodeFault
@@ -65,32 +66,36 @@ type Timeline struct {
 	servers              []serverTimeline
 	// paths has ServerCount² elements. A server's path to itself exists while it is up.
 	paths []pathTimeline
+	// restoreMutex guards each server's isServingFrom, and orders the updates of the sets that depend on it.
+	restoreMutex sync.Mutex
 }
 
 type serverTimeline struct {
 	down intervalSet
 	// reachable is when the server is up and its devices are not cut off. reachableSettled leaves
 	// out the catch-up allowances.
-	reachable, reachableSettled intervalSet
+	reachable        intervalSet
+	reachableSettled excusableSet
 	// diskLosses has its wipes and rollbacks, in the order of their starts.
 	diskLosses []Fault
 	mirrors    []int
-	// allMirrorsConnected is when it has mirrors, and is connected to all of them.
-	allMirrorsConnected intervalSet
-	// anyPeerReached is when data can flow both ways between it and another server, however slowly.
-	anyPeerReached intervalSet
+	// restores has one element for each of diskLosses.
+	restores []restore
+	// isServingFrom has the times at which its roster stream opened (true) or broke (false).
+	isServingFrom map[time.Duration]bool
 	// anyMirrorReached is when data can flow from it to a mirror, however slowly.
 	anyMirrorReached intervalSet
 }
 
 type pathTimeline struct {
 	// settled is connected without the catch-up allowances.
-	connected, settled intervalSet
+	connected intervalSet
+	settled   excusableSet
 	// capped is when the path has too little bandwidth for keys, and the allowance after that.
 	capped intervalSet
 	// expired is when nothing that the source sent in the last 60 s can have reached the target,
 	// over any chain of servers.
-	expired intervalSet
+	expired excusableSet
 }
 
 // NewTimeline derives the timeline from the faults.
@@ -132,7 +137,7 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 	for i, start := range boundaries[:len(boundaries)-1] {
 		builder.addEpoch(interval{start, boundaries[i+1]}, newTopology(options, start))
 	}
-	timeline.extendRestoreAllowances()
+	builder.addRestores()
 	return timeline, nil
 }
 
@@ -173,6 +178,7 @@ type timelineBuilder struct {
 	// heardAt is, for each path, the latest time at which the source sent something that can have
 	// reached the target.
 	heardAt []time.Duration
+	epochs  []reachabilityEpoch
 }
 
 func newTimelineBuilder(timeline *Timeline) *timelineBuilder {
@@ -195,7 +201,7 @@ func (b *timelineBuilder) addEpoch(epoch interval, network *topology) {
 		case !network.isIsolated[index]:
 			server.reachable.add(epoch.start, epoch.end)
 			since := server.reachable[len(server.reachable)-1].start
-			server.reachableSettled.add(max(epoch.start, since+catchUpAllowance), epoch.end)
+			server.reachableSettled.planned.add(max(epoch.start, since+catchUpAllowance), epoch.end)
 		}
 	}
 	for index := range b.timeline.paths {
@@ -206,7 +212,7 @@ func (b *timelineBuilder) addEpoch(epoch interval, network *topology) {
 		b.routes[index] = current
 		if current.exists() {
 			path.connected.add(epoch.start, epoch.end)
-			path.settled.add(max(epoch.start, b.routedSince[index]+catchUpAllowance), epoch.end)
+			path.settled.planned.add(max(epoch.start, b.routedSince[index]+catchUpAllowance), epoch.end)
 		}
 		if current.isCapped {
 			path.capped.add(epoch.start, epoch.end+catchUpAllowance)
@@ -218,16 +224,8 @@ func (b *timelineBuilder) addEpoch(epoch interval, network *topology) {
 		if slices.ContainsFunc(server.mirrors, func(mirror int) bool { return reaches[index][mirror] }) {
 			server.anyMirrorReached.add(epoch.start, epoch.end)
 		}
-		for other := range count {
-			if other != index && reaches[index][other] && reaches[other][index] {
-				server.anyPeerReached.add(epoch.start, epoch.end)
-				break
-			}
-		}
-		if len(server.mirrors) > 0 && !slices.ContainsFunc(server.mirrors, func(mirror int) bool { return !b.routes[index*count+mirror].exists() }) {
-			server.allMirrorsConnected.add(epoch.start, epoch.end)
-		}
 	}
+	b.epochs = append(b.epochs, reachabilityEpoch{epoch, reaches})
 	b.addExpiries(epoch, reaches)
 }
 
@@ -247,7 +245,7 @@ func (b *timelineBuilder) addExpiries(epoch interval, reaches [][]bool) {
 		if reaches[target][target] {
 			upSince := b.routedSince[target*count+target]
 			start := max(epoch.start, b.heardAt[index]+expiryLimit, upSince+catchUpAllowance)
-			b.timeline.paths[index].expired.add(start, epoch.end)
+			b.timeline.paths[index].expired.planned.add(start, epoch.end)
 		}
 	}
 }

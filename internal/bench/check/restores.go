@@ -1,0 +1,172 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// restore is what the faults say about a server's wait for its mirrors after one disk loss.
+type restore struct {
+	loss Fault
+	// missingFrom is the start of the writes that the disk may lack.
+	missingFrom time.Duration
+	// window lasts from when the server can know of the loss until it has had its allowance with each mirror. It may be empty.
+	window interval
+}
+
+// reachabilityEpoch is an interval in which data can flow from server a to server b if reaches[a][b].
+type reachabilityEpoch struct {
+	interval
+	reaches [][]bool
+}
+
+// excusableSet is an intervalSet without the times at which a server waits for its mirrors. Reading it needs no lock.
+type excusableSet struct {
+	planned intervalSet
+	// remaining is nil while nothing is excused.
+	remaining atomic.Pointer[intervalSet]
+}
+
+func (s *excusableSet) load() intervalSet {
+	if remaining := s.remaining.Load(); remaining != nil {
+		return *remaining
+	}
+	return s.planned
+}
+
+func (s *excusableSet) setExcused(excused []interval) {
+	remaining := s.planned
+	for _, gap := range excused {
+		remaining.remove(gap)
+	}
+	s.remaining.Store(&remaining)
+}
+
+func (s *excusableSet) contains(at time.Duration) bool       { return s.load().contains(at) }
+func (s *excusableSet) covers(start, end time.Duration) bool { return s.load().covers(start, end) }
+func (s *excusableSet) findFirst(start, end time.Duration) (time.Duration, bool) {
+	return s.load().findFirst(start, end)
+}
+
+func (b *timelineBuilder) addRestores() {
+	t := b.timeline
+	for number := range t.servers {
+		server := &t.servers[number]
+		for _, loss := range server.diskLosses {
+			server.restores = append(server.restores, b.findRestore(number, loss))
+			server.isServingFrom = map[time.Duration]bool{}
+		}
+	}
+	for number := range t.servers {
+		if len(t.servers[number].restores) > 0 {
+			t.excuseWaits(number)
+		}
+	}
+}
+
+func (b *timelineBuilder) findRestore(number int, loss Fault) restore {
+	server, copiedAt := &b.timeline.servers[number], loss.Start-loss.Age
+	found := restore{loss: loss, missingFrom: copiedAt, window: interval{loss.Start, loss.End}}
+	for _, mirror := range server.mirrors {
+		found.window.end = max(found.window.end, b.timeline.getPath(number, mirror).connected.findSpanEnd(loss.End, catchUpAllowance))
+	}
+	isKnown := loss.Kind == Wipe
+	// A copy from before the end of an earlier restore lacks those writes too, and may be marked as old.
+	for _, earlier := range server.restores {
+		if earlier.loss.Start <= copiedAt && copiedAt < earlier.window.end {
+			found.missingFrom = min(found.missingFrom, earlier.missingFrom)
+			isKnown = isKnown || earlier.window.start <= copiedAt
+		}
+	}
+	if !isKnown {
+		found.window.start = b.findEvidence(number, found)
+	}
+	return found
+}
+
+// findEvidence returns when the server first reaches another that may hold one of its missing writes, or never.
+func (b *timelineBuilder) findEvidence(number int, r restore) time.Duration {
+	servers := b.timeline.servers
+	mayHold, mayHaveHeld := make([]bool, len(servers)), make([]bool, len(servers))
+	for _, epoch := range b.epochs {
+		if epoch.end <= r.missingFrom {
+			continue
+		}
+		for other := range servers {
+			for _, loss := range servers[other].diskLosses {
+				if loss.Start == epoch.start {
+					mayHold[other] = loss.Kind == Rollback && mayHaveHeld[other]
+				}
+			}
+		}
+		mayHold[number] = epoch.start < r.loss.Start
+		for source := range servers {
+			for target := range servers {
+				if mayHold[source] && epoch.reaches[source][target] && target != number {
+					mayHold[target], mayHaveHeld[target] = true, true
+				}
+			}
+		}
+		for other := range servers {
+			if epoch.start >= r.loss.End && mayHold[other] && epoch.reaches[other][number] && epoch.reaches[number][other] {
+				return epoch.start
+			}
+		}
+	}
+	return never
+}
+
+// recordServing notes that the server's roster stream opened or broke. It needs c.mutex.
+func (c *Call) recordServing(now time.Duration, number int, isServing bool) {
+	t, server := c.timeline, &c.timeline.servers[number]
+	if len(server.restores) == 0 {
+		return
+	}
+	t.restoreMutex.Lock()
+	defer t.restoreMutex.Unlock()
+	// Every call that uses the server reports the same event.
+	if wasServing, isKnown := server.isServingFrom[now]; !isKnown || wasServing != isServing {
+		server.isServingFrom[now] = isServing
+		t.excuseWaits(number)
+	}
+	c.invalidateSettledSet()
+}
+
+// listWaits returns the parts of the server's restore windows in which it is unready, or began to serve under 10 s ago.
+func (t *Timeline) listWaits(number int) (waits []interval) {
+	server := &t.servers[number]
+	times := append(slices.Sorted(maps.Keys(server.isServingFrom)), never)
+	for _, r := range server.restores {
+		var wait intervalSet
+		wait.add(r.window.start, r.window.end)
+		for index, openedAt := range times {
+			if !server.isServingFrom[openedAt] || openedAt < r.loss.End {
+				continue
+			}
+			// Only a server that served without knowing of the loss may become unready again.
+			serving := interval{openedAt + catchUpAllowance, never}
+			if r.window.start != r.loss.Start {
+				serving.end = min(times[index+1], t.findNextKill(number, openedAt))
+			}
+			if serving.start < serving.end {
+				wait.remove(serving)
+			}
+		}
+		waits = append(waits, wait...)
+	}
+	return waits
+}
+
+// excuseWaits updates the sets that concern the server.
+func (t *Timeline) excuseWaits(number int) {
+	waits := t.listWaits(number)
+	t.servers[number].reachableSettled.setExcused(waits)
+	for other := range t.servers {
+		pairWaits := slices.Concat(waits, t.listWaits(other))
+		t.getPath(number, other).settled.setExcused(pairWaits)
+		t.getPath(other, number).settled.setExcused(pairWaits)
+		t.getPath(other, number).expired.setExcused(waits)
+	}
+}
