@@ -68,10 +68,27 @@ func (d *Device) addToRoster(now time.Duration, m *membership) {
 		}
 		d.call.mutex.Unlock()
 	} else {
+		d.checkGhost(now, m)
 		d.checkRosterEntry(m, d.getCheckedInterval(now))
 	}
 	d.roster.present.add(m.index)
 	d.dateChange(m, now)
+}
+
+// checkGhost judges an addition of m that does not repeat what the device's server showed in the last ghostLimit.
+// A device that could not read during that time may still be reading older changes.
+func (d *Device) checkGhost(now time.Duration, m *membership) {
+	c, leftAt, since := d.call, m.leftAt.load(), now-ghostLimit
+	if leftAt >= since || d.wasInterrupted(since, now) || !c.timeline.servers[d.home].reachable.covers(since, now) ||
+		!c.timeline.getPath(m.home, d.home).connected.contains(now) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	server := c.getServer(d.home)
+	if view := m.getView(server.slot); !view.isPresent && view.changedAt < since && !c.isSecondHand(m, server, now) {
+		c.violations.add(RuleGhost, now, m, "the device of %v added %v, whose leave was recorded at %v", d.current.Load(), m, seconds(leftAt))
+	}
 }
 
 func (d *Device) removeFromRoster(now time.Duration, m *membership, reason pb.LeaveReason) {

@@ -119,12 +119,7 @@ func (c *Call) addToServer(now, delay time.Duration, server *roomServer, m *memb
 	}
 	c.report.Checks[P3]++
 	leftAt, path := m.leftAt.load(), c.timeline.getPath(m.home, server.number)
-	// A server that cannot reach the home server must agree with one that missed the leave, and it
-	// cannot know of a heal before a link is up. A home server that lost the leave needs its allowance
-	// to find that the device is gone.
-	isRecoveringLeave := leftAt < now && !path.settled.contains(now) && c.timeline.mayHaveLostEvent(m.home, leftAt, false) &&
-		len(c.timeline.listDiskLosses(m.home, leftAt, now)) > 0
-	isSecondHand := (isRecoveringLeave || !path.connected.covers(now-ghostLimit, now)) && c.isShownElsewhere(m, server, now)
+	isSecondHand := c.isSecondHand(m, server, now)
 	view := m.getView(server.slot)
 	if loss, isFound := c.timeline.findDiskLoss(server.number, view.changedAt); isFound && loss.start < now && (isSecondHand || c.mayHaveLostBan(m, now)) {
 		view.isDropped = false
@@ -138,6 +133,16 @@ func (c *Call) addToServer(now, delay time.Duration, server *roomServer, m *memb
 	}
 	view.isPresent, view.isReported, view.changeDueAt = true, false, never
 	view.firstAddedAt, view.changedAt = min(view.firstAddedAt, now), now
+}
+
+// isSecondHand reports whether the server may add m at now on the word of a third server. A server that cannot reach
+// the home server must agree with one that missed the leave, and it cannot know of a heal before a link is up. A home
+// server that lost the leave needs its allowance to find that the device is gone.
+func (c *Call) isSecondHand(m *membership, server *roomServer, now time.Duration) bool {
+	leftAt, path := m.leftAt.load(), c.timeline.getPath(m.home, server.number)
+	isRecoveringLeave := leftAt < now && !path.settled.contains(now) && c.timeline.mayHaveLostEvent(m.home, leftAt, false) &&
+		len(c.timeline.listDiskLosses(m.home, leftAt, now)) > 0
+	return (isRecoveringLeave || !path.connected.covers(now-ghostLimit, now)) && c.isShownElsewhere(m, server, now)
 }
 
 // isShownElsewhere reports whether m is, or until ghostLimit ago was, on the roster of a third server
