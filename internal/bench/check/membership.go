@@ -167,13 +167,18 @@ func (m *membership) findAnsweredKeepAlive(timeline *Timeline) time.Duration {
 	return m.keepAliveAnsweredAt
 }
 
+// maxGapExtension bounds what a run of short pauses adds to a keep-alive gap. A device that is silent for longer has
+// neither kept its gap under 15 s nor reached its server within 5 s of a return, so P6 does not protect it.
+const maxGapExtension = resumeLimit - connectedRoundTripMax
+
 // findGapEnd returns when the keep-alive gap reaches its limit. The home server's downtime restarts
 // the gap, if the device can reach the server 5 s after its return. A pause that is as short as a
-// delay on a connected path only extends the gap. A device that has yet to connect to a restarted
+// delay on a connected path only extends the gap, by maxGapExtension in all. A device that has yet to connect to a restarted
 // server is protected for as long as it dials, and no longer than it runs.
 func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Duration {
 	home := &timeline.servers[m.home]
 	gapStart, diallingEnd, wasKilled := m.keepAliveDeliveredAt, always, false
+	remainingExtension := maxGapExtension
 	for _, downtime := range home.down {
 		if downtime.end <= gapStart {
 			continue
@@ -182,7 +187,8 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 			break
 		}
 		if timeline.isShortPause(m.home, downtime) {
-			gapStart += downtime.end - downtime.start
+			extension := min(downtime.end-downtime.start, remainingExtension)
+			gapStart, remainingExtension = gapStart+extension, remainingExtension-extension
 			continue
 		}
 		deadline := min(downtime.end+resumeLimit, now)
@@ -193,7 +199,7 @@ func (m *membership) findGapEnd(timeline *Timeline, now time.Duration) time.Dura
 			return downtime.start
 		}
 		wasKilled = wasKilled || timeline.wasKilledSince(m.home, downtime.start, downtime.end)
-		gapStart = downtime.end
+		gapStart, remainingExtension = downtime.end, maxGapExtension
 		if reachable, isFound := home.reachable.findInterval(deadline); isFound && wasKilled {
 			diallingEnd = min(reachable.end, m.device.findNextInterruption(deadline))
 		}

@@ -36,6 +36,8 @@ const (
 	OverlappingNodes Profile = "overlapping-nodes"
 	// CoincidentActions is SeveralNodes with devices that act just as each fault begins or ends.
 	CoincidentActions Profile = "coincident-actions"
+	// ShortPauses is SingleDisk with one or two runs of pauses of up to 3 s.
+	ShortPauses Profile = "short-pauses"
 )
 
 // GenerateScenario returns the random scenario of seed: a few calls on 3 to 6 servers, in which
@@ -57,6 +59,9 @@ func GenerateScenario(seed int64, profile Profile) *scenario.Scenario {
 		if (profile == SeveralNodes || profile == CoincidentActions) && g.mayLoseMajority(g.Faults[:earlierCount], g.Faults[earlierCount:]) {
 			g.Faults = g.Faults[:earlierCount]
 		}
+	}
+	if profile == ShortPauses {
+		g.addPauseRuns()
 	}
 	slices.SortStableFunc(g.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 	if profile == CoincidentActions {
@@ -206,6 +211,17 @@ func (g *generator) addCrashLoop(kill scenario.Fault) {
 		kill.For = g.drawSeconds(0.05, 3)
 		g.Faults = append(g.Faults, kill)
 		kill.At += kill.For + g.drawSeconds(0.05, 7)
+	}
+}
+
+func (g *generator) addPauseRuns() {
+	for _, server := range g.Perm(g.Servers.Count)[:1+g.IntN(2)] {
+		pause := scenario.Fault{Kind: scenario.FaultPause, Servers: []int{server}, At: g.drawSeconds(0, g.Duration/2)}
+		maxLength, maxGap := selectOne[scenario.Seconds](g, 0.5, 1.5, 3), selectOne[scenario.Seconds](g, 0.5, 4, 14)
+		for end := min(pause.At+g.drawSeconds(20, 90), g.Duration-5); pause.At < end; pause.At += pause.For + g.drawSeconds(0.05, maxGap) {
+			pause.For = g.drawSeconds(0.05, maxLength)
+			g.Faults = append(g.Faults, pause)
+		}
 	}
 }
 

@@ -23,6 +23,8 @@ func TestNodeSchedules(t *testing.T) { simulateSeeds(t, SeveralNodes, Options{})
 
 func TestCoincidentSchedules(t *testing.T) { simulateSeeds(t, CoincidentActions, Options{}) }
 
+func TestShortPauseSchedules(t *testing.T) { simulateSeeds(t, ShortPauses, Options{}) }
+
 func TestLowThresholdSchedules(t *testing.T) {
 	simulateSeeds(t, SingleDisk, Options{HasLowThresholds: true})
 }
