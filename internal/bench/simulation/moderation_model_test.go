@@ -1,0 +1,172 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file judges requests by the rules of docs/rooms.md. It shares no logic with the resolver.
+
+// requestKind is ordered, for the kinds that set a membership, from the least restrictive to the most.
+type requestKind int
+
+const (
+	requestUnban requestKind = iota
+	requestInvite
+	requestJoin
+	requestLeave
+	requestKick
+	requestBan
+	requestLevel
+	requestJoinRule
+
+	moderatorLevel = 50
+	joinRuleKey    = "join rule"
+
+	memberJoined  = int64(pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+	memberInvited = int64(pb.RoomMembership_ROOM_MEMBERSHIP_INVITE)
+	memberBanned  = int64(pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
+	// memberAbsent is a user who has left, or has never been in the room.
+	memberAbsent = 0
+	rulePublic   = int64(pb.JoinRule_JOIN_RULE_PUBLIC)
+	ruleInvite   = int64(pb.JoinRule_JOIN_RULE_INVITE)
+)
+
+type roomUser struct {
+	server   int
+	name, id string
+}
+
+func (u roomUser) getMemberKey() string { return "membership of " + u.id }
+func (u roomUser) getLevelKey() string  { return "level of " + u.id }
+
+// roomValues is a room's state. A missing key has the value 0.
+type roomValues map[string]int64
+
+// roomRequest is one request that sets key to value.
+type roomRequest struct {
+	kind           requestKind
+	sender, target roomUser
+	key            string
+	value          int64
+
+	sentAt, answeredAt time.Time
+	err                error
+	// side is that of the sender's server if a partition lasted from sentAt to answeredAt, and else 0.
+	side int
+}
+
+func (r *roomRequest) String() string {
+	kind := [...]string{"unban", "invite", "join", "leave", "kick", "ban", "level", "join rule"}[r.kind]
+	return fmt.Sprintf("%s to %s, side %d: %s by %s sets the %s to %d, error %v",
+		r.sentAt.Format("04:05.000"), r.answeredAt.Format("04:05.000"), r.side, kind, r.sender.id, r.key, r.value, r.err)
+}
+
+func (r *roomRequest) isAncestorOf(other *roomRequest) bool {
+	return r.err == nil && r.sender.server == other.sender.server && r.answeredAt.Before(other.sentAt)
+}
+
+// isRestrictiveOver reports whether r is concurrent with other, which sets the same key, and wins.
+func (r *roomRequest) isRestrictiveOver(other *roomRequest) bool {
+	switch {
+	case r.side == 0 || other.side == 0 || r.side == other.side:
+		return false
+	case r.kind == requestLevel:
+		return r.value < other.value
+	case r.kind == requestJoinRule:
+		return r.value == ruleInvite
+	}
+	return r.kind > other.kind
+}
+
+// listPermissionKeys returns the keys on which the permission for r depends.
+func (r *roomRequest) listPermissionKeys() []string {
+	switch {
+	case r.kind == requestJoin:
+		return []string{r.key, joinRuleKey}
+	case r.kind == requestLeave:
+		return []string{r.key}
+	case r.kind == requestInvite:
+		return []string{r.key, r.sender.getMemberKey()}
+	case r.sender.name == creatorName:
+		return nil
+	case r.kind == requestJoinRule:
+		return []string{r.sender.getMemberKey(), r.sender.getLevelKey()}
+	}
+	return []string{r.sender.getMemberKey(), r.sender.getLevelKey(), r.target.getLevelKey()}
+}
+
+func (r *roomRequest) isForbiddenIn(state roomValues) bool {
+	membership, level := state[r.sender.getMemberKey()], state[r.sender.getLevelKey()]
+	switch {
+	case r.kind == requestJoin:
+		return membership == memberBanned || membership == memberAbsent && state[joinRuleKey] == ruleInvite
+	case r.kind == requestLeave:
+		return false
+	case r.kind == requestInvite:
+		return membership != memberJoined || state[r.key] == memberBanned
+	case r.sender.name == creatorName:
+		return false
+	}
+	isOutranked := r.kind != requestJoinRule && state[r.target.getLevelKey()] >= level
+	return membership != memberJoined || level < moderatorLevel || isOutranked
+}
+
+// requestRound is the requests between two times at which all servers agree.
+type requestRound struct {
+	before roomValues
+	// requests omits those that were refused for good.
+	requests []*roomRequest
+}
+
+// listPermissionChanges returns the requests that may have changed the permission for r.
+func (round requestRound) listPermissionChanges(r *roomRequest) []*roomRequest {
+	return slices.DeleteFunc(slices.Clone(round.requests), func(other *roomRequest) bool {
+		return other == r || r.isAncestorOf(other) || !slices.Contains(r.listPermissionKeys(), other.key)
+	})
+}
+
+// isBinding reports whether r is acknowledged, and no concurrent request can have revoked it or its permission.
+func (round requestRound) isBinding(r *roomRequest) bool {
+	return r.err == nil && !slices.ContainsFunc(round.listPermissionChanges(r), func(other *roomRequest) bool {
+		return !other.isAncestorOf(r) || !round.isBinding(other)
+	})
+}
+
+// listAllowedValues returns the values that key may have after the round.
+func (round requestRound) listAllowedValues(key string) (values []int64) {
+	writes := slices.DeleteFunc(slices.Clone(round.requests), func(r *roomRequest) bool { return r.key != key })
+	if !slices.ContainsFunc(writes, round.isBinding) {
+		values = append(values, round.before[key])
+	}
+	for _, candidate := range writes {
+		isOverridden := slices.ContainsFunc(writes, func(winner *roomRequest) bool {
+			mayBeReplaced := slices.ContainsFunc(writes, func(other *roomRequest) bool {
+				return other != winner && !other.isAncestorOf(winner) && (other.side == 0 || other.side == winner.side)
+			})
+			return round.isBinding(winner) && (candidate.isAncestorOf(winner) || winner.isRestrictiveOver(candidate) && !mayBeReplaced)
+		})
+		if !isOverridden {
+			values = append(values, candidate.value)
+		}
+	}
+	return values
+}
+
+// verify checks the acknowledgements, and the state after the round, which must have every key.
+func (round requestRound) verify(after roomValues) error {
+	for _, r := range round.requests {
+		if r.err == nil && r.isForbiddenIn(round.before) && len(round.listPermissionChanges(r)) == 0 {
+			return fmt.Errorf("a forbidden request was acknowledged: %v", r)
+		}
+	}
+	for key, value := range after {
+		if allowed := round.listAllowedValues(key); !slices.Contains(allowed, value) {
+			return fmt.Errorf("the %s was %d and is %d, expected one of %v", key, round.before[key], value, allowed)
+		}
+	}
+	return nil
+}
