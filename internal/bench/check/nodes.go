@@ -108,18 +108,23 @@ func (c *Call) classifyViolation(rule Rule, at time.Duration) (classified Rule, 
 	return Rule(string(P8) + "." + name), false
 }
 
-// isLargeAndDraining reports whether the call had over largeCallSenderCount senders, and a leave that they
+// drainLeaveCount is the least number of recent leaves with which a call counts as draining.
+const drainLeaveCount = 100
+
+// isLargeAndDraining reports whether the call had over largeCallSenderCount senders, and drainLeaveCount leaves that they
 // may still have had to lock out.
 func (c *Call) isLargeAndDraining(at time.Duration) bool {
-	senderCount, hasLeave := 0, false
+	senderCount, leaveCount := 0, 0
 	for _, m := range c.listMemberships() {
 		leftAt := m.leftAt.load()
 		if m.isSender && m.requestedAt <= at && at < leftAt {
 			senderCount++
 		}
-		hasLeave = hasLeave || at-lockoutLimit <= leftAt && leftAt <= at+failoverLimit
+		if at-lockoutLimit <= leftAt && leftAt <= at+failoverLimit {
+			leaveCount++
+		}
 	}
-	return senderCount > largeCallSenderCount && hasLeave
+	return senderCount > largeCallSenderCount && leaveCount >= drainLeaveCount
 }
 
 // RecordNodeLoss records that the node to which the device was connected was lost at lostAt. The device has 10 s from

@@ -183,19 +183,20 @@ func TestJoinerThatLosesItsNodeMeanwhileHasTenSecondsForItsKeys(t *testing.T) {
 func TestOnlyALargeDrainingCallMayMissFramesInAFailover(t *testing.T) {
 	for _, test := range []struct {
 		senderCount int
-		hasLeave    bool
+		leaveCount  int
 		delay       time.Duration
 		isExcused   bool
 	}{
-		{129, true, failoverLimit, true},
-		{129, true, failoverLimit + 1, false},
-		{128, true, 0, false},
-		{129, false, 0, false},
+		{129, 100, failoverLimit, true},
+		{129, 100, failoverLimit + 1, false},
+		{128, 100, 0, false},
+		{129, 99, 0, false},
+		{129, 0, 0, false},
 	} {
 		h := newHistoryWith(t, TimelineOptions{NodeFaults: []NodeFault{newNodeFault(Kill, 20, 50)}})
 		h.advanceTo(19)
-		if test.hasLeave {
-			h.leave(h.join("leaver", 0))
+		for number := range test.leaveCount {
+			h.leave(h.join("leaver "+string(rune('A'+number)), 0))
 		}
 		for number := serverCount; number < test.senderCount; number++ {
 			h.join(string(rune('A'+number)), 0)
