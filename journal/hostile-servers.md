@@ -17,7 +17,7 @@ ban. Only trust in one server's word for the room's state tells them apart, and 
 
 ## Signing with a retired or revoked key (K21)
 
-This one lets an excluded party in: a thief who has a moderator's server's old key, and a listed server that passes its events on, can lift a ban. It is not fixed, and no fix was built.
+This one lets an excluded party in: a thief who has a moderator's server's old key, and a listed server that passes its events on, can lift a ban. It was [later fixed for a rotation](retired-key-signs-events.md), by the last of these designs.
 
 | Design | Why not |
 | --- | --- |

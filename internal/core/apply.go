@@ -1,6 +1,7 @@
 package core
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -29,7 +30,8 @@ const (
 // signEvent completes body as this server's next event in r, which is nil for a create event.
 func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 	body.Origin, body.Incarnation, body.Sequence = e.options.ServerName, e.options.Incarnation[:], 1
-	body.CreatedAtMs = e.options.Clock.WallTime().UnixMilli()
+	key := e.options.GetSigningKey()
+	body.KeyId, body.CreatedAtMs = event.ComputeKeyID(key.Public().(ed25519.PublicKey)), e.options.Clock.WallTime().UnixMilli()
 	e.erasures.ExemptEvent(body)
 	e.coverErasedLeave(r, body)
 	if reference := e.timeReference.Load(); reference != nil && event.GetClass(body) == event.ClassCall {
@@ -44,7 +46,7 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 			return nil, err
 		}
 	}
-	signed, err := event.Sign(body, e.options.GetSigningKey())
+	signed, err := event.Sign(body, key)
 	if err != nil {
 		return nil, apierror.WrapInvalidArgument(err)
 	}
@@ -149,6 +151,8 @@ func (e *Engine) applyPeerEvents(r *room, o *replication.Origin, input inbound.E
 		isNew := mayStore && e.applyEvent(r, received, source)
 		if !isNew {
 			r.control.ObserveEvent(received)
+		} else if received.Stream.Origin == e.options.ServerName && received.Stream.Class == event.ClassControl {
+			r.restoreSource = o
 		}
 		return isNew
 	})

@@ -128,6 +128,7 @@ type Engine struct {
 	replication  *replication.Machine
 	peers        map[string]*peer
 	roomVersions roomVersions
+	retiredKeys  retiredKeys
 
 	calls        *call.Machine
 	edges        map[*call.Edge]*EdgeLink
@@ -296,6 +297,7 @@ func (e *Engine) runTimers() error {
 	e.refreshRoomVersions()
 	e.replication.Tick()
 	e.advanceResync()
+	e.advanceRetirementScan()
 	e.executeEffects()
 	for timed := range e.timedRooms {
 		if !e.runRoomTimers(timed) {
@@ -323,5 +325,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 		e.applyGraphUpdate(r)
 	}
 	isCatchingUp := e.advanceRoomCatchUp(r)
-	return e.advanceRosterCatchUp(r) || isCatchingUp || isBehind
+	isRetiring := e.retireKeys(r)
+	return e.advanceRosterCatchUp(r) || isCatchingUp || isBehind || isRetiring
 }

@@ -73,7 +73,8 @@ func (e *Engine) mayMaintain(r *room) bool {
 
 // upgradeRoom runs in each seal of a dirty room, and ahead of a peer's events, so that version 3 merges them.
 func (e *Engine) upgradeRoom(r *room) {
-	if !e.roomVersions.isSupported || r.hasFailedUpgrade || !r.getState().NeedsUpgrade() || !e.mayMaintain(r) || r.catchUp != nil || r.control.HasWork() {
+	needsUpgrade := r.getState().NeedsUpgrade() || len(e.retiredKeys.ids) > 0 && r.getState().GetVersion() == event.RoomVersion
+	if !e.roomVersions.isSupported || r.hasFailedUpgrade || !needsUpgrade || !e.mayMaintain(r) || r.catchUp != nil || r.control.HasWork() {
 		return
 	}
 	// A server without a link may be stopped for a rollback, after which it could not follow the room.
