@@ -46,7 +46,7 @@ type membership struct {
 	departedPrefixes, departureProofs []uint64
 	serverName                        string
 	// confirmedAt is when the server wrote the last snapshot or delta with a confirmation. Until the first one, it
-	// is when the key pair was generated.
+	// is when the first Join was queued, before which no lease can have begun.
 	confirmedAt clock.Time
 	// leaseStartedAt is when the device wrote the last keep-alive that the server has applied, or zero if the
 	// server has not reported one.
@@ -97,7 +97,7 @@ func (c *Call) startMembership(userID string) {
 	c.membership = &c.membershipStorage
 	*c.membership = membership{
 		id: options.ID, publicKey: publicKey[:], signature: signature, ring: *keyring.New(options),
-		serverName: event.GetServerName(userID), confirmedAt: c.readClock(),
+		serverName: event.GetServerName(userID),
 	}
 }
 
@@ -392,6 +392,9 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 	case !c.request.isJoined:
 		if c.observer.JoinSent != nil {
 			c.observer.JoinSent(own.id, own.hasSnapshot)
+		}
+		if !own.isRequested {
+			own.confirmedAt = now
 		}
 		own.isRequested, c.isSynchronized = true, false
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{

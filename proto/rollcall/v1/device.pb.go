@@ -350,7 +350,7 @@ type Join struct {
 	// that the device saw removed. A server that has just started ends those that it still has, because
 	// its disk has lost their leaves. It needs `departure_proofs` for that, or other evidence of the loss.
 	DepartedPrefixes []uint64 `protobuf:"fixed64,9,rep,packed,name=departed_prefixes,json=departedPrefixes,proto3" json:"departed_prefixes,omitempty"`
-	// The age of the membership's last snapshot or delta with a confirmation, or of its key pair if it
+	// The age of the membership's last snapshot or delta with a confirmation, or of its first Join if it
 	// has had none. Without `lease_age_ms`, the server assumes that the lease began 4 s before that.
 	UnconfirmedMs uint32 `protobuf:"varint,10,opt,name=unconfirmed_ms,json=unconfirmedMs,proto3" json:"unconfirmed_ms,omitempty"`
 	// The time since the application asked to join, at least 1. It runs on through resumes and rejoins.

@@ -204,7 +204,7 @@ export type Join = Message<"rollcall.v1.Join"> & {
   departedPrefixes: bigint[];
 
   /**
-   * The age of the membership's last snapshot or delta with a confirmation, or of its key pair if it
+   * The age of the membership's last snapshot or delta with a confirmation, or of its first Join if it
    * has had none. Without `lease_age_ms`, the server assumes that the lease began 4 s before that.
    *
    * @generated from field: uint32 unconfirmed_ms = 10;
