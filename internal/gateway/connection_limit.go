@@ -24,11 +24,9 @@ const (
 	nodeQueryTimeout = 500 * time.Millisecond
 )
 
-// countConnection adds a connection to the account of userID, and fails if that exceeds its limit. The caller must call
-// removeConnection in either case.
-func (g *Gateway) countConnection(ctx context.Context, userID string, isResume bool) error {
-	bounds, counted := g.options.Config.Limits, g.accounts.addConnection(userID)
-	count := counted.connectionCount
+// checkConnectionLimit fails if counted, the account of userID with a new connection, exceeds its limit.
+func (g *Gateway) checkConnectionLimit(ctx context.Context, userID string, counted account, isResume bool) error {
+	bounds, count := g.options.Config.Limits, counted.connectionCount
 	if isResume {
 		// P6: the connection that the device has lost counts until its resume closes it, so each membership needs a second.
 		count -= bounds.MaxDevicesPerUser
@@ -50,12 +48,7 @@ func (g *Gateway) countRemoteConnections(ctx context.Context, userID string, loc
 	if !isAboveShare && !local.isAboveShareElsewhere {
 		return 0
 	}
-	query, counts := url.Values{"user_id": {userID}, "is_above_share": {strconv.FormatBool(isAboveShare)}}, make([]int, len(addresses))
-	var queries sync.WaitGroup
-	for index, address := range addresses {
-		queries.Go(func() { counts[index] = g.queryNode(ctx, address, connectionCountPath, query) })
-	}
-	queries.Wait()
+	counts := g.queryNodes(ctx, addresses, connectionCountPath, url.Values{"user_id": {userID}, "is_above_share": {strconv.FormatBool(isAboveShare)}})
 	g.accounts.updateAccount(userID, func(a *account) {
 		a.isAboveShareElsewhere = slices.ContainsFunc(counts, func(count int) bool { return count > share })
 	})
@@ -63,6 +56,17 @@ func (g *Gateway) countRemoteConnections(ctx context.Context, userID string, loc
 		total += count
 	}
 	return total
+}
+
+// queryNodes calls queryNode for all addresses at once.
+func (g *Gateway) queryNodes(ctx context.Context, addresses []string, path string, query url.Values) []int {
+	counts := make([]int, len(addresses))
+	var queries sync.WaitGroup
+	for index, address := range addresses {
+		queries.Go(func() { counts[index] = g.queryNode(ctx, address, path, query) })
+	}
+	queries.Wait()
+	return counts
 }
 
 // queryNode returns the number in a node's answer. It is zero for a node that is down, or of a release that lacks path.

@@ -126,6 +126,7 @@ func convertForwardingError(err error) error {
 func (g *Gateway) serveForwardedRequests(ctx context.Context, handler http.Handler) {
 	router := http.NewServeMux()
 	router.HandleFunc(connectionCountPath, g.serveConnectionCount)
+	router.HandleFunc(lacksMembershipPath, g.serveLacksMembership)
 	router.HandleFunc(requestReportPath, g.serveRequestReport)
 	router.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		request.RemoteAddr = net.JoinHostPort(request.Header.Get("X-Forwarded-For"), "0")

@@ -42,6 +42,8 @@ type Options struct {
 	Nodes Nodes
 	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
 	CheckReady func() error
+	// LacksMembership reports whether this node knows that a device is in no call, which only a leader can. Nil means always.
+	LacksMembership func(ctx context.Context, userID, deviceID string) bool
 	// ReportResumeProbe is called for each health check with a valid resume mark, which precedes a browser's redial. It may be nil.
 	ReportResumeProbe func()
 	// Gatherer answers /metrics.

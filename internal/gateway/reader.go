@@ -39,6 +39,8 @@ type reader struct {
 	userID     string
 	session    Session
 	hasResumed bool
+	// awaitedResume is nil unless the connection may stay only for a resume that it has yet to send.
+	awaitedResume *awaitedResume
 	// hasLeft is set from a Leave until the next Join.
 	hasLeft bool
 	// After tokenValidUntil, the connection may join only the call of joinedRoomID, which its last Join named.
@@ -209,6 +211,9 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 		}
 		messages = messages[1:]
 	}
+	if err := r.checkAwaitedResume(messages, now); err != nil {
+		return err
+	}
 	// A request can wait for admission or for the core, and is rare.
 	if slices.ContainsFunc(messages, isRequest) {
 		r.registration.Detach()
@@ -245,8 +250,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 		return newInvalidError("%v", err)
 	}
 	r.userID, r.tokenValidUntil = identity.UserID, identity.ValidUntil
-	isResume := slices.ContainsFunc(pipelined, func(message *pb.ClientMessage) bool { return message.GetJoin().GetIsResume() })
-	if err := r.gateway.countConnection(ctx, r.userID, isResume); err != nil {
+	if err := r.countConnection(ctx, hello.GetDeviceId(), pipelined); err != nil {
 		return err
 	}
 	tcp.ForbidEviction(unwrapSocket(r.socket))

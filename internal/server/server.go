@@ -142,6 +142,10 @@ func Run(ctx context.Context, options Options) error {
 		Registerer:    registry,
 
 		ReportResumeProbe: s.edge.ReportResumeProbe,
+		LacksMembership: func(ctx context.Context, userID, deviceID string) bool {
+			current, err := s.peekRun()
+			return err == nil && current.engine.LacksMembership(ctx, userID, deviceID)
+		},
 	})
 	if err != nil {
 		return err

@@ -179,6 +179,11 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 	return reason
 }
 
+// HasAllMemberships reports whether no membership of an earlier run can still come from a mirror, a peer or a room's load.
+func (m *Machine) HasAllMemberships() bool {
+	return !m.recovery.MayRecoverLostEvents(m.now) && len(m.loadReports) == 0
+}
+
 // CountMemberships returns the number of this server's live entries.
 func (m *Machine) CountMemberships() int { return len(m.memberships) }
 

@@ -136,3 +136,13 @@ func (s *Service) applyAccessRule(rule *pb.AccessRule) {
 	s.options.Pipeline.GetWrites().PutAccessRule(rule)
 	s.options.Calls.RecheckUser(rule.UserId)
 }
+
+// LacksMembership reports whether a device is certain to be in no call. It is false if the server cannot answer.
+func (s *Service) LacksMembership(ctx context.Context, userID, deviceID string) bool {
+	isLacking := false
+	err := s.host.Read(ctx, func() error {
+		isLacking = s.options.Calls.HasAllMemberships() && !slices.Contains(s.options.Calls.ListDevices(userID), deviceID)
+		return s.host.CheckReady()
+	})
+	return err == nil && isLacking
+}
