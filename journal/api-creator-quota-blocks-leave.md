@@ -10,7 +10,11 @@
 The limits are local, so servers of both releases agree. A room that has reached the old limit can be left again.
 
 **Cost.** The margin below the quota, which covers what a restored disk has forgotten, falls from 16,384 to 8,192 units, for leaves only.
-Once the creator has used all of its part, 8,192 users of that server can leave. A unit for every member would have stopped all moderation in
-a room with 57,344 members.
 
-**Test.** `TestCreatorCannotUseUpTheReserveForBansOrLeaves` in `internal/core`.
+**Second fix.** That reserve let only 8,192 users leave. Now each joined user of the server has a unit. This was first rejected, because it would stop all moderation in a room
+with 57,344 members. So joins pay for it too: they stop once usage and reserve together reach 98,304 units, which leaves 8,192 for each kind of moderation.
+
+**Its cost.** A server admits 49,152 users to a room instead of 65,536, whose joins and leaves alone would be the whole quota. A room that release 0.2 has filled further
+reserves for 49,152 of them, so that its creator can still ban, but its other moderators may be refused.
+
+**Tests.** `internal/core/quota_reserve_test.go`. `TestHonestServerStopsBelowItsQuota` now writes its joins for 30 users in turn, and expects the same limits.

@@ -88,7 +88,7 @@ func (e *Engine) setControlParents(r *room, body *pb.Event) error {
 func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 	signed, err := e.signEvent(r, body)
 	if err == nil && signed.Stream.Class == event.ClassControl {
-		err = r.control.Usage.CheckLocalEvent(signed, r.getState().GetCreator())
+		err = r.control.CheckLocalEvent(signed)
 	}
 	if err != nil {
 		return nil, err

@@ -129,11 +129,13 @@ func TestHonestServerStopsBelowItsQuota(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, _ := f.startCall(abc[:2])
 		a := f.servers["a"]
+		// With @owner:a and @u:a, these are the most members whose leaves lower no limit.
+		const userCount = testControlQuota/16 - 2
 		// writeUntilRefused returns the server's usage at the refusal.
 		writeUntilRefused := func(createBody func(userID string) *pb.Event) int {
 			for index := range 2 * testControlQuota {
 				err := a.engine.update(func() error {
-					_, err := a.engine.commitEvent(must(a.engine.findRoom(roomID)), createBody(fmt.Sprintf("@u%d:a", index)))
+					_, err := a.engine.commitEvent(must(a.engine.findRoom(roomID)), createBody(fmt.Sprintf("@u%d:a", index%userCount)))
 					return err
 				})
 				if err != nil {

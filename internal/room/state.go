@@ -43,6 +43,9 @@ func (g *Graph) GetMembership(userID string) pb.RoomMembership {
 	return membershipNone
 }
 
+// CountJoinedUsers returns the number of joined users of a server.
+func (g *Graph) CountJoinedUsers(serverName string) int { return g.joinedCounts[serverName] }
+
 // HasServer reports whether a user of the server is joined.
 func (g *Graph) HasServer(name string) bool { return g.joinedCounts[name] > 0 }
 
