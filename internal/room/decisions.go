@@ -34,3 +34,9 @@ func (g *Graph) toggleCallEnd(index nodeIndex) {
 		g.callEndDigest ^= binary.BigEndian.Uint64(g.nodes.At(index).id[:])
 	}
 }
+
+// ListRemovedPrefixes returns the membership prefixes of the removal of userID by sender that the resolved state has, in the
+// order of its event.
+func (g *Graph) ListRemovedPrefixes(sender, userID string) []uint64 {
+	return g.readRemovedPrefixes(g.findCurrent(formatRemovalKey(sender, userID)))
+}

@@ -3,6 +3,7 @@ package requests
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
@@ -207,21 +208,24 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 	if typedID != "" {
 		joined := []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_JOIN}
 		return s.commitModeration(ctx, roomID, userID, typedID, joined, func(r *Room, targetID string) (*pb.Event, error) {
-			return r.buildRemoval(targetID, deviceID)
+			return r.buildRemoval(userID, targetID, deviceID)
 		})
 	}
 	result := &pb.ModerationResult{}
 	receipt, err := s.commitControl(ctx, roomID, userID, func(r *Room) (*pb.Event, error) {
 		result.EndedMembershipCount = uint32(r.countAdmittedEntries(func(*roster.Entry) bool { return true }))
-		return r.buildRemoval("", "")
+		return r.buildRemoval(userID, "", "")
 	})
 	return attachResult(receipt, result), err
 }
 
+// maxRepeatedPrefixCount bounds the memberships that a removal takes from the one that it replaces, and so its size.
+const maxRepeatedPrefixCount = 1024
+
 // buildRemoval returns an event that removes the matching devices from the call. In the room's state it replaces
-// this moderator's previous removal of targetID, so it also names the memberships that were removed earlier and
-// whose leaves have not arrived.
-func (r *Room) buildRemoval(targetID, deviceID string) (*pb.Event, error) {
+// this moderator's previous removal of targetID, so it also names the memberships that were removed earlier. That
+// includes those that have left, because one whose lease fired first could rejoin.
+func (r *Room) buildRemoval(moderatorID, targetID, deviceID string) (*pb.Event, error) {
 	if err := r.CheckEntries(); err != nil {
 		return nil, err
 	}
@@ -240,7 +244,9 @@ func (r *Room) buildRemoval(targetID, deviceID string) (*pb.Event, error) {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the call has no such device of user %.80q", targetID)
 	}
 	if targetID != "" {
-		removal.MembershipPrefixes = append(removal.MembershipPrefixes, r.Call.ListRemovalMarkers(targetID, deviceID == "")...)
+		added := slices.Concat(removal.MembershipPrefixes, r.Call.ListRemovalMarkers(targetID, deviceID == ""))
+		repeated := slices.DeleteFunc(r.getState().ListRemovedPrefixes(moderatorID, targetID), func(prefix uint64) bool { return slices.Contains(added, prefix) })
+		removal.MembershipPrefixes = slices.Concat(repeated[max(len(repeated)-maxRepeatedPrefixCount, 0):], added)
 	}
 	return &pb.Event{Content: &pb.Event_CallRemoval{CallRemoval: removal}}, nil
 }
