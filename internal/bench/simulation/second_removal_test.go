@@ -13,7 +13,9 @@ import (
 func TestRemovalOfASecondDeviceKeepsTheFirstOneOut(t *testing.T) {
 	simulateRoom(t, 2, func(f *fixture) {
 		a := f.join(serverA, "a")
-		joinAsBob := func(id string) *device { return f.startDevice(deviceOptions{server: serverB, id: id, user: "bob"}).waitJoined() }
+		joinAsBob := func(id string) *device {
+			return f.startDevice(deviceOptions{server: serverB, id: id, user: "bob"}).waitJoined()
+		}
 		phone, laptop, tablet, desktop := joinAsBob("phone"), joinAsBob("laptop"), joinAsBob("tablet"), joinAsBob("desktop")
 		f.waitUntil(10*time.Second, f.verifyCall(a, phone, laptop, tablet, desktop))
 		removeDevice := func(removed *device) {
