@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -61,23 +62,34 @@ type roomRequest struct {
 
 func (r *roomRequest) String() string {
 	kind := [...]string{"unban", "invite", "join", "leave", "kick", "ban", "level", "join rule"}[r.kind]
-	return fmt.Sprintf("%s to %s, side %d: %s by %s sets the %s to %d, error %v",
-		r.sentAt.Format("04:05.000"), r.answeredAt.Format("04:05.000"), r.side, kind, r.sender.id, r.key, r.value, r.err)
+	return fmt.Sprintf("%s to %s: %s by %s sets the %s to %d, error %v",
+		r.sentAt.Format("04:05.000"), r.answeredAt.Format("04:05.000"), kind, r.sender.id, r.key, r.value, r.err)
 }
 
 func (r *roomRequest) isAncestorOf(other *roomRequest) bool {
 	return r.err == nil && r.sender.server == other.sender.server && r.answeredAt.Before(other.sentAt)
 }
 
+func (r *roomRequest) isAcrossPartitionFrom(other *roomRequest) bool {
+	return r.side != 0 && other.side != 0 && r.side != other.side
+}
+
+// applyTo returns a copy of state with the value of r.
+func (r *roomRequest) applyTo(state roomValues) roomValues {
+	state = maps.Clone(state)
+	state[r.key] = r.value
+	return state
+}
+
 // isRestrictiveOver reports whether r is concurrent with other, which sets the same key, and wins.
 func (r *roomRequest) isRestrictiveOver(other *roomRequest) bool {
 	switch {
-	case r.side == 0 || other.side == 0 || r.side == other.side:
+	case !r.isAcrossPartitionFrom(other):
 		return false
 	case r.kind == requestLevel:
 		return r.value < other.value
 	case r.kind == requestJoinRule:
-		return r.value == ruleInvite
+		return r.value == ruleInvite && other.value == rulePublic
 	}
 	return r.kind > other.kind
 }
@@ -115,6 +127,20 @@ func (r *roomRequest) isForbiddenIn(state roomValues) bool {
 	return membership != memberJoined || level < moderatorLevel || isOutranked
 }
 
+// isRepeatedLevel reports whether a moderator sets the level that the target has. That is acknowledged at any rank, so that
+// a promotion to the sender's own level can be retried.
+func (r *roomRequest) isRepeatedLevel(state roomValues) bool {
+	return r.kind == requestLevel && r.value == state[r.key] && state[r.sender.getMemberKey()] == memberJoined && state[r.sender.getLevelKey()] >= moderatorLevel
+}
+
+// mayBeForbidden reports whether r is forbidden in state, or after any subsequence of changes.
+func (r *roomRequest) mayBeForbidden(state roomValues, changes []*roomRequest) bool {
+	if len(changes) == 0 {
+		return r.isForbiddenIn(state)
+	}
+	return r.mayBeForbidden(state, changes[1:]) || r.mayBeForbidden(changes[0].applyTo(state), changes[1:])
+}
+
 // requestRound is the requests between two times at which all servers agree.
 type requestRound struct {
 	before roomValues
@@ -131,9 +157,21 @@ func (round requestRound) listPermissionChanges(r *roomRequest) []*roomRequest {
 
 // isBinding reports whether r is acknowledged, and no concurrent request can have revoked it or its permission.
 func (round requestRound) isBinding(r *roomRequest) bool {
-	return r.err == nil && !slices.ContainsFunc(round.listPermissionChanges(r), func(other *roomRequest) bool {
+	changes := round.listPermissionChanges(r)
+	return r.err == nil && (!r.mayBeForbidden(round.before, changes) || !slices.ContainsFunc(changes, func(other *roomRequest) bool {
 		return !other.isAncestorOf(r) || !round.isBinding(other)
-	})
+	}))
+}
+
+// isRevoked reports whether a binding ban, kick, lock or change of a level across the partition forbids r, and no other
+// request concerns the permission for r.
+func (round requestRound) isRevoked(r *roomRequest) bool {
+	changes := round.listPermissionChanges(r)
+	if len(changes) != 1 {
+		return false
+	}
+	revoker := changes[0]
+	return revoker.kind >= requestKick && r.isAcrossPartitionFrom(revoker) && round.isBinding(revoker) && r.isForbiddenIn(revoker.applyTo(round.before))
 }
 
 // listAllowedValues returns the values that key may have after the round.
@@ -149,7 +187,7 @@ func (round requestRound) listAllowedValues(key string) (values []int64) {
 			})
 			return round.isBinding(winner) && (candidate.isAncestorOf(winner) || winner.isRestrictiveOver(candidate) && !mayBeReplaced)
 		})
-		if !isOverridden {
+		if !isOverridden && !round.isRevoked(candidate) {
 			values = append(values, candidate.value)
 		}
 	}
@@ -159,7 +197,7 @@ func (round requestRound) listAllowedValues(key string) (values []int64) {
 // verify checks the acknowledgements, and the state after the round, which must have every key.
 func (round requestRound) verify(after roomValues) error {
 	for _, r := range round.requests {
-		if r.err == nil && r.isForbiddenIn(round.before) && len(round.listPermissionChanges(r)) == 0 {
+		if r.err == nil && r.isForbiddenIn(round.before) && !r.isRepeatedLevel(round.before) && len(round.listPermissionChanges(r)) == 0 {
 			return fmt.Errorf("a forbidden request was acknowledged: %v", r)
 		}
 	}

@@ -23,6 +23,13 @@ const (
 	slowDelay = 2500 * time.Millisecond
 )
 
+// diskFaults are those that the random schedules draw.
+var diskFaults = []DiskFault{
+	{SyncDelay: hangDelay}, {ReadDelay: hangDelay}, {SyncDelay: hangDelay, ReadDelay: hangDelay},
+	{SyncDelay: slowDelay}, {SyncDelay: 400 * time.Millisecond, ReadDelay: 100 * time.Millisecond},
+	{ReadError: syscall.EIO}, {WriteError: syscall.EIO}, {ReadError: syscall.EIO, WriteError: syscall.EIO},
+}
+
 func (f *nodeFixture) newNodeServices(nodeIndex int, token string) *client.Services {
 	options := client.Options{ServerURL: f.nodes[nodeIndex].URL, Token: client.NewStaticToken(token), Dial: f.nodes[0].dialAPI}
 	for _, node := range slices.Delete(slices.Clone(f.nodes), nodeIndex, nodeIndex+1) {
@@ -52,12 +59,17 @@ func (f *nodeFixture) createUncachedRoom() string {
 	}
 	f.roomID = callRoomID
 	time.Sleep(2 * time.Minute)
-	for _, node := range f.nodes {
+	f.restartEachNode(serverA)
+	return roomID
+}
+
+// restartEachNode moves the rows of server from its write-ahead logs to tables, and empties its caches.
+func (f *fixture) restartEachNode(server int) {
+	for _, node := range f.Servers[server].Nodes {
 		node.Terminate()
 		f.requireNoError(errors.Join(node.Start(), node.WaitUntilReady(5*time.Second)))
 	}
 	time.Sleep(limits.ResumeGrace)
-	return roomID
 }
 
 func (f *nodeFixture) findLeaderIndex() int {
@@ -161,11 +173,6 @@ func TestStatusHasTheProblemOfANode(t *testing.T) {
 // of them, so it grants no exemption.
 func TestNodeDiskSchedules(t *testing.T) {
 	t.Parallel()
-	faults := []DiskFault{
-		{SyncDelay: hangDelay}, {ReadDelay: hangDelay}, {SyncDelay: hangDelay, ReadDelay: hangDelay},
-		{SyncDelay: slowDelay}, {SyncDelay: 400 * time.Millisecond, ReadDelay: 100 * time.Millisecond},
-		{ReadError: syscall.EIO}, {WriteError: syscall.EIO}, {ReadError: syscall.EIO, WriteError: syscall.EIO},
-	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			s := GenerateScenario(seed, SeveralNodes)
@@ -183,7 +190,7 @@ func TestNodeDiskSchedules(t *testing.T) {
 						time.Sleep(time.Until(startedAt.Add(drawn.At.ToDuration())))
 						nodes := f.Servers[drawn.Servers[0]].Nodes
 						index := slices.IndexFunc(nodes, func(node *Server) bool { return node.isLeader(f.Context()) == (drawn.Node == scenario.NodeLeader) })
-						endFault := nodes[max(index, 0)].BeginDiskFault(faults[random.IntN(len(faults))])
+						endFault := nodes[max(index, 0)].BeginDiskFault(diskFaults[random.IntN(len(diskFaults))])
 						time.Sleep(drawn.For.ToDuration())
 						endFault()
 						time.Sleep(nodeRecoveryDuration.ToDuration())

@@ -17,10 +17,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-const (
-	moderationRoundCount = 8
-	convergenceTimeout   = 10 * time.Second
-)
+const convergenceTimeout = 10 * time.Second
 
 // moderatedHistory runs rounds of random requests and faults in one room. All servers agree between two rounds.
 type moderatedHistory struct {
@@ -31,6 +28,8 @@ type moderatedHistory struct {
 	state       roomValues
 	devices     map[roomUser]*device
 	deviceCount int
+	// hasDiskFaults adds the rounds of runDiskLoss and runDiskFault.
+	hasDiskFaults bool
 	// trace is printed after a failure.
 	trace []string
 }
@@ -286,7 +285,11 @@ func (h *moderatedHistory) runPartition(requests []*roomRequest, spread time.Dur
 	h.addTrace("partition of %v", first)
 	for _, a := range first {
 		for _, b := range servers[len(first):] {
-			h.Network.Cut(h.Servers[a].Name, h.Servers[b].Name)
+			for _, nodeA := range h.Servers[a].Nodes {
+				for _, nodeB := range h.Servers[b].Nodes {
+					h.Network.Cut(nodeA.Name, nodeB.Name)
+				}
+			}
 		}
 	}
 	time.Sleep(h.drawDuration(8 * time.Second))
@@ -299,6 +302,34 @@ func (h *moderatedHistory) runPartition(requests []*roomRequest, spread time.Dur
 	time.Sleep(h.drawDuration([]time.Duration{time.Second, 30 * time.Second, 2 * time.Minute}[h.random.IntN(3)]))
 	h.addTrace("heal")
 	h.Network.HealAll()
+}
+
+// runDiskLoss sends requests while a server of one node loses its disk.
+func (h *moderatedHistory) runDiskLoss(server *Server, requests []*roomRequest, spread time.Duration) {
+	defer h.startRequests(requests, spread)()
+	time.Sleep(h.drawDuration(spread))
+	h.addTrace("disk loss of %s", server.Name)
+	server.CutPower()
+	time.Sleep(h.drawDuration(5 * time.Second))
+	h.requireNoError(errors.Join(server.WipeData(), server.Start()))
+}
+
+// runDiskFault sends requests while the disk of one of server's nodes hangs, is slow or fails.
+func (h *moderatedHistory) runDiskFault(server int, requests []*roomRequest, spread time.Duration) {
+	fault := diskFaults[h.random.IntN(len(diskFaults))]
+	if fault.ReadDelay > 0 || fault.ReadError != nil {
+		// A node reads a table only for a room that is neither loaded nor cached.
+		h.endDevices()
+		time.Sleep(2 * time.Minute)
+		h.restartEachNode(server)
+	}
+	nodes := h.Servers[server].Nodes
+	node := nodes[h.random.IntN(len(nodes))]
+	h.addTrace("disk fault %+v of %s", fault, node.Name)
+	endFault := node.BeginDiskFault(fault)
+	defer h.startRequests(requests, spread)()
+	time.Sleep(h.drawDuration(30 * time.Second))
+	endFault()
 }
 
 func (h *moderatedHistory) runRound() {
@@ -316,11 +347,16 @@ func (h *moderatedHistory) runRound() {
 		requests[index] = h.drawRequest()
 	}
 	spread := []time.Duration{defaultRoundTrip, time.Second, 5 * time.Second}[h.random.IntN(3)]
-	server := h.Servers[h.random.IntN(len(h.Servers))]
-	switch h.random.IntN(6) {
-	case 0:
+	serverIndex := h.random.IntN(len(h.Servers))
+	server, hasDiskFault := h.Servers[serverIndex], h.hasDiskFaults && h.random.IntN(3) > 0
+	switch kind := h.random.IntN(6); {
+	case hasDiskFault && len(server.Nodes) == 1:
+		h.runDiskLoss(server, requests, spread)
+	case hasDiskFault:
+		h.runDiskFault(serverIndex, requests, spread)
+	case kind == 0:
 		h.startRequests(requests, spread)()
-	case 1:
+	case kind == 1:
 		wait := h.startRequests(requests, spread)
 		time.Sleep(h.drawDuration(spread))
 		h.addTrace("power loss of %s", server.Name)
@@ -328,7 +364,7 @@ func (h *moderatedHistory) runRound() {
 		time.Sleep(h.drawDuration(20 * time.Second))
 		h.requireNoError(server.Start())
 		wait()
-	case 2:
+	case kind == 2:
 		h.addTrace("short pauses of %s", server.Name)
 		wait := h.startRequests(requests, spread)
 		for range 3 + h.random.IntN(20) {
@@ -344,13 +380,18 @@ func (h *moderatedHistory) runRound() {
 	h.finishRound(requests)
 }
 
-func TestModerationSchedules(t *testing.T) {
+func TestModerationSchedules(t *testing.T) { simulateModerationSeeds(t, 8, nil) }
+
+func TestModerationDiskSchedules(t *testing.T) { simulateModerationSeeds(t, 4, []int{3, 3}) }
+
+// simulateModerationSeeds also draws disk faults if nodeCounts is not empty.
+func simulateModerationSeeds(t *testing.T, roundCount int, nodeCounts []int) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(uint64(seed), 3))
-			simulate(t, Options{Seed: seed, ServerCount: 3 + random.IntN(2), RoundTrip: defaultRoundTrip}, func(f *fixture) {
-				h := &moderatedHistory{fixture: f, random: random, devices: map[roomUser]*device{}}
+			simulate(t, Options{Seed: seed, ServerCount: 3 + random.IntN(2), NodeCounts: nodeCounts, RoundTrip: defaultRoundTrip}, func(f *fixture) {
+				h := &moderatedHistory{fixture: f, random: random, devices: map[roomUser]*device{}, hasDiskFaults: len(nodeCounts) > 0}
 				defer func() {
 					for _, line := range h.trace {
 						if f.Failed() {
@@ -359,7 +400,7 @@ func TestModerationSchedules(t *testing.T) {
 					}
 				}()
 				h.createUsers()
-				for range moderationRoundCount {
+				for range roundCount {
 					h.runRound()
 				}
 			})
@@ -380,6 +421,12 @@ func (h *moderatedHistory) createUsers() {
 		if index < 2 {
 			h.requireRequests(newRoomRequest(requestJoin, user, user, 0), newRoomRequest(requestLevel, creator, user, moderatorLevel))
 		}
+	}
+	// These events fill more table blocks than a start reads.
+	for index := 0; h.hasDiskFaults && index < 100; index++ {
+		_, err := h.newRoomClient(serverA, creatorName).SetRoomName(h.Context(), &pb.SetRoomNameRequest{RoomId: h.roomID, Name: fmt.Sprint(index)})
+		h.requireNoError(err)
+		time.Sleep(200 * time.Millisecond)
 	}
 	h.finishRound(nil)
 }
