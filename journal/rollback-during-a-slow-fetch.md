@@ -7,7 +7,7 @@ and the banned user decrypted the call until the first chunk arrived. After a di
 
 **Cause.** An inventory is no evidence of a rollback, since a mirror can lie. The first evidence was a whole chunk of up to 4 MiB, and the server waited 10 s for it.
 
-**Fix.** Each peer that lists missing records is at once asked for one of them (`mirror/probe.go`): a segment's header, or else its last record. An authentic answer
+**Fix.** Each peer that lists missing records is at once asked for one of them (`mirror/probe.go`). An authentic answer
 marks the disk as old. The probe is an ordinary fetch, so mirrors of earlier releases answer it. `status` calls a linked mirror silent only after 5 minutes for one chunk.
 
 | Rejected | Why |
@@ -20,7 +20,8 @@ now matched by their content (`TestChunkMayOvertakeAProbe`).
 
 **Cost.** One record is fetched twice from each mirror. A mirror that lists records and sends none is named in `status` after 5 minutes, not 10 s.
 
-**Not covered.** The probed record must itself arrive within 10 s. That fails at 0.25 Mbit/s if the disk lacks no whole segment and the very last commit has over 300 KB.
+**A second attempt.** At first the probe asked for the last record, which can itself have 4 MiB. It now asks for the first missing one, and an empty record precedes each commit of
+over 64 KiB (`TestRolledBackServerWaitsForOneLargeRecord`). Records that an earlier release wrote lack that, so a rollback to just before one of over 300 KB can still go unnoticed for too long.
 
 **Tests.** `TestRolledBackServerWaitsForASlowChunk`, `TestSlowChunkOfALateMirrorEndsTheRun` and `TestRestoreAdvisesNoLossOfAMirrorThatIsSending` fail without the fix.
 `TestForgedProbeResultIsNoEvidence` covers the lying mirror.

@@ -117,7 +117,7 @@ func (l *ownLog) countMissing(counts recordCounts) uint64 {
 	return countRecords(l.listMissing(counts, true))
 }
 
-// Append adds payload to the log as part of batch, and returns its index, which starts at 1. Calls must be serial,
+// Append adds payload to the log as part of batch, and returns its index, which is positive. Calls must be serial,
 // and their batches must be applied in the same order. The first call orders the new segment after every segment
 // known by then, so it should come after WaitRecovered. A payload larger than MaxPayloadSize is never mirrored,
 // and neither is any after it.
@@ -134,6 +134,9 @@ func (m *Mirror) Append(batch *store.Batch, payload []byte) (index uint64) {
 		encoded, _ := proto.Marshal(header) // only an invalid string can fail, and header has none
 		log.appendRecord(batch, encoded)
 		log.currentHeader = newSegmentHeader(log.current.Incarnation, header)
+	}
+	if len(payload) > maxProbeSize {
+		log.appendRecord(batch, nil)
 	}
 	return log.baseIndex + log.appendRecord(batch, payload)
 }

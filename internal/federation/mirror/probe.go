@@ -13,6 +13,10 @@ import (
 // An inventory is no evidence of an old disk, because a peer can list any record count, and a chunk can take minutes
 // on a thin link. So each peer that lists missing records is first asked for one of them, as a probe.
 
+// maxProbeSize takes 2 s at 0.25 Mbit/s. Append writes an empty record ahead of a larger payload, in the same batch, so the
+// first record that an old disk lacks is small.
+const maxProbeSize = 64 << 10
+
 // probeState is the one probe of a link.
 type probeState struct {
 	isSent, isAnswered bool
@@ -39,11 +43,9 @@ func (r *recovery) sendProbes() {
 		if s.source.probe.isSent || len(ranges) == 0 {
 			continue
 		}
-		// A header is the smallest record. It proves nothing if a snapshot has replaced its segment.
-		requested := slices.MinFunc(ranges, func(a, b missingRange) int { return cmp.Compare(a.firstIndex, b.firstIndex) })
-		if requested.firstIndex > 0 || r.log.superseded[requested.header.incarnation] > 0 {
-			requested.firstIndex = requested.endIndex - 1
-		}
+		// A snapshot's records may be large, and a superseded record proves nothing.
+		requested := ranges[max(0, slices.IndexFunc(ranges, func(next missingRange) bool { return next.firstIndex == 0 || !next.header.isSnapshot }))]
+		requested.firstIndex = max(requested.firstIndex, r.log.superseded[requested.header.incarnation])
 		requested.endIndex = requested.firstIndex + 1
 		s.source.probe = probeState{isSent: true, requested: requested}
 		s.sendFetch([]missingRange{requested}, true)

@@ -47,6 +47,19 @@ func TestRolledBackServerWaitsForASlowChunk(t *testing.T) {
 	}
 }
 
+func TestRolledBackServerWaitsForOneLargeRecord(t *testing.T) {
+	runFederation(t, 3, func(f *testFederation) {
+		f.commitMirrored("a", "1")
+		oldDisk := f.copyDisk("a")
+		payloads := makePayloads("ban", 1, 1_000_000)
+		f.commitMirrored("a", payloads...)
+		f.replaceDisk("a", oldDisk)
+		f.limitFetchBandwidth()
+		f.restart("a")
+		f.requireReplayed("a", payloads...)
+	})
+}
+
 func TestSlowChunkOfALateMirrorEndsTheRun(t *testing.T) {
 	runFederation(t, 3, func(f *testFederation) {
 		f.rollBackLongLog(false)
