@@ -86,11 +86,16 @@ func TestServerWithALostKeyFileReturnsUnderItsName(t *testing.T) {
 
 func buildPreviousRelease(t *testing.T) string {
 	t.Helper()
+	return buildRelease(t, previousRelease)
+}
+
+func buildRelease(t *testing.T, commit string) string {
+	t.Helper()
 	if os.Getenv("ROLLCALL_TEST_EXTERNAL_MODULE") == "" {
 		t.Skip("needs git and the Go module proxy; set ROLLCALL_TEST_EXTERNAL_MODULE=1")
 	}
 	source := t.TempDir()
-	runTool(t, "..", nil, "git", "archive", "--output", filepath.Join(source, "source.tar"), previousRelease)
+	runTool(t, "..", nil, "git", "archive", "--output", filepath.Join(source, "source.tar"), commit)
 	runTool(t, source, nil, "tar", "--extract", "--file", "source.tar")
 	runTool(t, source, nil, "go", "build", "-buildvcs=false", "-o", "rollcall", "./cmd/rollcall")
 	return filepath.Join(source, "rollcall")
