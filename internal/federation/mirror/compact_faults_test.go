@@ -138,6 +138,7 @@ func TestInterruptedCompactionsDoNotAccumulate(t *testing.T) {
 			f.expectLogSize(2*logSize, "a", "b", "c")
 			f.restart("a")
 			f.requireReplayed("a")
+			time.Sleep(roundTrip) // A compaction is paced only by mirrors that have been sent the whole log.
 		}
 		f.compactLog("a")
 		f.expectLogSize(logSize+1000, "a", "b", "c")
