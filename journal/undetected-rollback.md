@@ -9,7 +9,7 @@
 **Fix.** The argument assumes that both starts have the same inputs. That is false in two cases.
 
 - **The rollback copies files.** The store has a file whose content is its own birth time, which no copy preserves on Linux (`store/copies.go`). A single-node server that starts
-  from a copy treats it like a restored backup: it waits for every mirror, and ends the memberships whose leases are not proven.
+  from a copy treats it like a restored backup: it waits for every mirror, and ends the memberships whose leases are not proven, unless it is [a move](move-ends-memberships.md).
 - **The device fell silent before the cut.** From 8 s of any device's silence, the server adds an empty record to its log every 2 s. A disk that is older than one
   of these lacks a record that a mirror has.
 

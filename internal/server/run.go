@@ -101,7 +101,11 @@ func (s *server) serveStore(ctx context.Context) error {
 	if isCopy {
 		s.Logger.Warn("the data directory is a copy and may be old, so this start waits for every mirror", "data_directory", s.Config.DataDirectory)
 	}
-	return s.executeRun(ctx, &run{store: opened}, startedAt)
+	err = s.executeRun(ctx, &run{store: opened}, startedAt)
+	if ctx.Err() != nil {
+		_ = opened.MarkStopped() // After a failure, a copy of the store counts as one of a running server.
+	}
+	return err
 }
 
 func (s *server) listenForPeers() (net.Listener, error) {

@@ -16,24 +16,47 @@ import (
 // file differs from its content.
 const IdentityFileName = "IDENTITY"
 
-// DetectCopy reports whether the store's files have been copied since the last call. The original may have gone on
-// and acknowledged writes, so a copy is durably marked by RequireRestore. It cannot detect a snapshot of a block
-// device or a file system, nor anything on a file system without birth times.
+// stoppedKey is present from MarkStopped until the next DetectCopy.
+const stoppedKey = "v/stopped"
+
+// MarkStopped records that the server's run has ended, so that the store has all its records. Close must follow.
+func (s *Store) MarkStopped() error {
+	batch := s.NewBatch()
+	batch.putRow([]byte(stoppedKey), nil)
+	return s.Apply(batch)
+}
+
+// DetectCopy reports whether the store's files have been copied since the last call, and must precede each run. The
+// original may have gone on and acknowledged writes, so a copy durably gets NeedsRestore. It counts as a loss of
+// records too, unless it was taken after MarkStopped: a later run of the original then has a segment of its own on
+// the mirrors. DetectCopy cannot detect a snapshot of a block device or a file system, nor anything on a file
+// system without birth times.
 func (s *Store) DetectCopy() (isCopy bool, err error) {
+	_, wasStopped, err := s.readMetadata(stoppedKey)
+	if err != nil {
+		return false, err
+	}
 	path := s.options.FS.PathJoin(s.options.Directory, IdentityFileName)
 	recorded, actual, err := readIdentity(s.options.FS, path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, fmt.Errorf("read %s: %w", path, err)
 	}
-	if err == nil && recorded == actual {
-		return false, nil
-	}
-	if isCopy = recorded != "" && actual != ""; isCopy {
+	isOriginal := err == nil && recorded == actual
+	isCopy = !isOriginal && recorded != "" && actual != ""
+	if isCopy || wasStopped {
 		batch := s.NewBatch()
-		batch.RequireRestore()
-		if err := s.applyAndSync(batch); err != nil {
-			return false, fmt.Errorf("mark the store as a copy: %w", err)
+		_ = batch.batch.Delete([]byte(stoppedKey), nil)
+		if !wasStopped {
+			batch.RequireRestore()
+		} else if isCopy {
+			batch.putRow([]byte(needsRestoreKey), nil)
 		}
+		if err := s.applyAndSync(batch); err != nil {
+			return false, fmt.Errorf("record the start of the store: %w", err)
+		}
+	}
+	if isOriginal {
+		return false, nil
 	}
 	if err := writeIdentity(s.options.FS, path); err != nil {
 		return false, fmt.Errorf("write %s: %w", path, err)

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -25,6 +27,51 @@ func startFromDirectory(t *testing.T, directory string) (isCopy, needsRestore bo
 		t.Fatal(err)
 	}
 	return isCopy, needsRestore
+}
+
+func TestCopyIsALossUnlessItsServerHadStopped(t *testing.T) {
+	root := t.TempDir()
+	original := filepath.Join(root, "original")
+	if err := Create(Options{Directory: original}); err != nil {
+		t.Fatal(err)
+	}
+	// The second run ends without MarkStopped, so the mark of the first must be gone.
+	for runIndex, isStopped := range []bool{true, false} {
+		s, err := Open(Options{Directory: original})
+		if err != nil {
+			t.Fatal(err)
+		}
+		batch := s.NewBatch()
+		batch.SetLogComplete(OwnLog, true)
+		_, err = s.DetectCopy()
+		if err = errors.Join(err, s.Apply(batch)); isStopped {
+			err = errors.Join(err, s.MarkStopped())
+		}
+		if err := errors.Join(err, s.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if identity, _ := os.ReadFile(filepath.Join(original, IdentityFileName)); len(identity) == 0 {
+			t.Skipf("the file system of %s records no birth times", root)
+		}
+		time.Sleep(20 * time.Millisecond) // File times advance with the kernel's tick.
+		copied := filepath.Join(root, strconv.Itoa(runIndex))
+		if err := os.CopyFS(copied, os.DirFS(original)); err != nil {
+			t.Fatal(err)
+		}
+		if isCopy, needsRestore := startFromDirectory(t, copied); !isCopy || !needsRestore {
+			t.Errorf("run %d: isCopy is %t and needsRestore is %t, expected both to be true", runIndex, isCopy, needsRestore)
+		}
+		if s, err = Open(Options{Directory: copied}); err != nil {
+			t.Fatal(err)
+		}
+		logs, err := s.ListLogs()
+		if err := errors.Join(err, s.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if isComplete := logs[OwnLog].IsComplete; isComplete != isStopped {
+			t.Errorf("run %d: the log's IsComplete is %t, expected %t", runIndex, isComplete, isStopped)
+		}
+	}
 }
 
 func TestOnlyTheFirstStartFromACopyNeedsARestore(t *testing.T) {

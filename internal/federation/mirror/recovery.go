@@ -264,6 +264,7 @@ func (r *recovery) finish() error {
 	if isRestore {
 		batch := r.options.Store.NewBatch()
 		batch.SetRestoreTime(r.options.Clock.WallTime())
+		r.recordPossibleLoss(batch)
 		if err := cmp.Or(r.options.Store.Apply(batch), r.options.Store.FinishRestore()); err != nil {
 			return err
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/store"
 )
 
 // One mirror acknowledges a record, so a server whose database is missing or old must hear every server that may
@@ -65,6 +67,17 @@ func (m *Mirror) areFormerMirrorsCovered() bool {
 	// An unrevoked server stops being a mirror only when another is added before it. So one of the present mirrors
 	// was added, and thus filled, after the last acknowledgement of any unrevoked former mirror.
 	return completeCount == len(m.chosen)
+}
+
+// recordPossibleLoss adds a loss of records to batch at the end of a restore, unless every mirror has a complete copy.
+// Only that rules out a later run of the original of a moved store. Every other restore has recorded its loss before.
+func (m *Mirror) recordPossibleLoss(batch *store.Batch) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.chosen) == 0 || len(m.abandoned) > 0 || slices.ContainsFunc(m.chosen, func(name string) bool { return !m.heard[name].isComplete }) {
+		m.hasLostRecords = true
+		m.RecordLoss(batch)
+	}
 }
 
 // listSilentHolders returns the unheard holders that are not serving their copies, or have taken over timeout for a

@@ -7,6 +7,46 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
+func TestMovedStoreIsIntactOnlyIfEveryMirrorRulesOutALaterRun(t *testing.T) {
+	for fault, expected := range map[string]LogStatus{"none": LogIntact, "later run": LogTruncated, "wiped mirror": LogTruncated, "accepted loss": LogTruncated} {
+		runFederation(t, 4, func(f *testFederation) {
+			// These are the marks of Store.DetectCopy on the copy of a stopped server.
+			owner := f.servers["a"]
+			batch := owner.store.NewBatch()
+			batch.RequireRestore()
+			owner.ClearLoss(batch)
+			requireNoError(t, owner.store.Apply(batch))
+			f.commitMirrored("a", "1")
+			time.Sleep(time.Second)
+			moved := f.copyDisk("a")
+			f.crash("a")
+			switch fault {
+			case "later run":
+				f.restart("a")
+				f.commitMirrored("a", "")
+				f.crash("a")
+			case "wiped mirror":
+				f.wipe("b")
+				f.start("b")
+			case "accepted loss":
+				f.crash("b")
+			}
+			f.replaceDisk("a", moved)
+			f.start("a")
+			if fault == "accepted loss" {
+				requireNoError(t, owner.AcceptLoss([]string{"b"}, false))
+			}
+			f.waitRecovered("a")
+			for range 2 {
+				if actual := owner.GetLogStatus(); actual != expected {
+					t.Errorf("with the fault %q, the status is %d, expected %d", fault, actual, expected)
+				}
+				f.restart("a")
+			}
+		})
+	}
+}
+
 func TestMirrorThatRestartsTooVerifiesTheLogUnlessItLostItsDisk(t *testing.T) {
 	for fault, expected := range map[string]LogStatus{"restart": LogIntact, "rollback": LogUnverified, "wipe": LogUnverified} {
 		runFederation(t, 4, func(f *testFederation) {
