@@ -17,8 +17,9 @@ An election that may have lost entries skips terms. One path did not: a node tha
 committed. A second model tester showed that a plain power failure of all three nodes is enough for that election. The old leader then replayed a ban that was
 never committed, over a later acknowledged unban, and a join of a user who had been erased since.
 
-**What stays open.** A holder that loses power within about 250 ms of the commit has no proof. Closing that needs a second quorum round before each
-unmirrored acknowledgement, which I did not build.
+**A later fix.** A holder that lost power within about 250 ms of the commit had no proof. An unmirrored acknowledgement now waits for one more entry, which changes no
+row (`Store.ConfirmCommits`). A quorum syncs the commit index with that entry. It replaces a round that only confirmed the leader, so it costs one more fsync on each
+node, for all the acknowledgements that are due. A server of several nodes without a mirror pays that for every batch of them.
 
 **Rejected, by reasoning.**
 

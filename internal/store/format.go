@@ -25,6 +25,8 @@ var ErrUnsupportedFormat = errors.New("the store has an unsupported format")
 const (
 	formatVersionKey = "v/format"
 	needsRestoreKey  = "v/needs-restore"
+	// barrierKey is never present. Its deletion is a write that changes nothing.
+	barrierKey = "v/barrier"
 )
 
 // checkFormat refuses another format. A database without a version is new, or crashed before its

@@ -197,6 +197,17 @@ func (s *Store) Confirm() error {
 	return nil
 }
 
+// ConfirmCommits is Confirm, and also makes a quorum of nodes durably know that the earlier syncs are committed. A
+// follower learns that only with the next entry, and without it cannot show that a rolled-back node has lost them.
+func (s *Store) ConfirmCommits() error {
+	if s.overlay == nil {
+		return nil
+	}
+	batch := s.NewBatch()
+	_ = batch.batch.Delete([]byte(barrierKey), nil)
+	return s.applyAndSync(batch)
+}
+
 // runWrite runs write on an open store that has not failed. Pebble sees no disk error (see
 // failStopFS), so only the check afterwards says whether write reached the disk.
 func (s *Store) runWrite(write func() error) error {

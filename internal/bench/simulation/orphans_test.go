@@ -55,6 +55,9 @@ func TestBanOnANodeThatReturnsLateIsReplayed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulateNodes(t, func(f *nodeFixture) { f.requireReplayOfALateBan(holderIndex, 250*time.Millisecond) })
 		})
+		t.Run(name+" fails at the acknowledgement", func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) { f.requireReplayOfALateBan(holderIndex, 0) })
+		})
 	}
 }
 

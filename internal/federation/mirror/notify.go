@@ -51,10 +51,11 @@ func (m *Mirror) runNotifications(ctx context.Context) error {
 			return isFinished
 		})
 		m.mutex.Unlock()
-		// After a pause, the waiters' deadlines have passed, but another node may have become the leader. Confirm
-		// fails in that case, so a deposed leader sends no unmirrored acknowledgement.
+		// After a pause, the waiters' deadlines have passed, but another node may have become the leader. ConfirmCommits
+		// fails in that case, so a deposed leader sends no unmirrored acknowledgement. Those that it does send survive
+		// the rollback of one node.
 		if slices.ContainsFunc(finished, func(next waiter) bool { return next.index >= mirroredCount }) {
-			if err := m.options.Store.Confirm(); err != nil {
+			if err := m.options.Store.ConfirmCommits(); err != nil {
 				return err
 			}
 		}
