@@ -12,9 +12,18 @@ every mirror was rejected: each restart beside a dead mirror would then mute the
 **Failed attempt.** The first version missed two mirrors behind a relay, whose offer came just after the 2 s. An offer now counts as an answer, and while both
 mirrors are silent it has 4 s to arrive. That needs no answer of a third server, since the search dials an idle one only after 2 s.
 
-**Cost.** A start takes up to 5 s longer if a mirror is distant, or answers a dial and then fails, and 2 s longer if both mirrors are down in a larger federation.
+**A second fix.** A distant relay was still missed, in 5 of 8 topologies with a round trip of 980 to 990 ms. The search dialled idle servers only after 2 s, and the 7 s ran from
+the start even for a late offer. A start with two silent mirrors now dials every server after 250 ms, and waits 5.25 s for an offer. A mirror gets 5 s from its response. The same
+mistake hit one silent mirror behind the other, whose offer follows its inventory, so that gets 1 s. The earlier argument, that this would exceed the 10 s, was wrong: the slowest
+start takes 8.4 s after a rollback, and 7.4 s without one.
 
-**What remains.** A rollback is undetectable while every server with a newer event is silent. That includes mirrors whose only relay is idle and
-[distant](../test/known-issues/rollback-behind-a-distant-relay): a link to it, its offer and the relayed link then take up to the 10 s in which a restarted server must serve.
+**Failed attempt.** The longer wait at first applied to restores too. A rollback that only a peer showed then named its missing mirror after 10.5 s (`TestEventOfAnAcceptedLossStopsNoLaterStart`).
 
-**Tests.** `TestRolledBackServerWaitsForDistantMirrors` and `TestRolledBackServerWaitsForMirrorsBehindARelay` in the simulation, and `TestRecoveryWaitsForTheInventoryOfASlowMirror`.
+**Cost.** A start takes up to 5 s longer if a mirror is distant, or answers a dial and then fails, and 3.25 s longer if both mirrors are down in a larger federation.
+A start whose mirrors need over 250 ms to respond dials every server once.
+
+**What remains.** A rollback is undetectable while every server with a newer event is silent. That includes [one mirror](../test/known-issues/rollback-behind-a-distant-relay) that only an idle
+relay reaches, while the other answers without the record and cannot reach it either. For 2 s that is a plain restart beside a dead mirror. A wait of 5.25 s would close it, and
+would mute the calls in most such restarts, which are common.
+
+**Tests.** The four `TestRolledBackServerWaitsFor…` in the simulation, and `TestRecoveryWaitsForTheInventoryOfASlowMirror`.

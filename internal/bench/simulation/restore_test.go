@@ -211,3 +211,35 @@ func TestRolledBackServerWaitsForMirrorsBehindARelay(t *testing.T) {
 		simulateRoom(t, 6, func(f *fixture) { f.rollBackBehindRelay(300*time.Millisecond, defaultRoundTrip) })
 	})
 }
+
+func TestRolledBackServerWaitsForMirrorsBehindADistantRelay(t *testing.T) {
+	for _, serverCount := range []int{4, 6} {
+		for _, firstRoundTrip := range []time.Duration{defaultRoundTrip, 490 * time.Millisecond, 750 * time.Millisecond, 940 * time.Millisecond} {
+			t.Run(fmt.Sprint(serverCount, " servers, ", firstRoundTrip), func(t *testing.T) {
+				simulateRoom(t, serverCount, func(f *fixture) { f.rollBackBehindRelay(firstRoundTrip, 980*time.Millisecond-firstRoundTrip) })
+			})
+		}
+	}
+}
+
+// rollBackBesideAStaleMirror loses a suspension that only serverC has. serverA then reaches serverB, but not serverC.
+func (f *fixture) rollBackBesideAStaleMirror(roundTrip time.Duration) {
+	f.requireNoError(f.Servers[serverA].CopyData(0))
+	f.Network.Cut(f.Servers[serverA].Name, f.Servers[serverB].Name)
+	f.suspendUser("suspended")
+	f.restartServer(serverA, func(server *Server) error {
+		f.Network.Heal(server.Name, f.Servers[serverB].Name)
+		f.Network.SetConditions(server.Name, f.Servers[serverB].Name, memnet.Conditions{Latency: roundTrip / 2})
+		f.Network.Cut(server.Name, f.Servers[serverC].Name)
+		return restoreFirstCopy(server)
+	})
+	f.requireFirstDenialCount(1)
+}
+
+func TestRolledBackServerWaitsForOneMirrorBehindTheOther(t *testing.T) {
+	for _, roundTrip := range []time.Duration{defaultRoundTrip, 300 * time.Millisecond, 490 * time.Millisecond, 750 * time.Millisecond, 940 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			simulateRoom(t, 3, func(f *fixture) { f.rollBackBesideAStaleMirror(roundTrip) })
+		})
+	}
+}

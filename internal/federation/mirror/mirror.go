@@ -133,6 +133,8 @@ type Mirror struct {
 	allowsEmptyDatabase bool
 	// isPastTimeout is set once the mirrors have had time to answer.
 	isPastTimeout bool
+	// needsRelays is set while a start waits for mirrors that are all silent, which any other server may reach.
+	needsRelays bool
 	// hasLostRecords is set if the store or an inventory shows that the disk has lost records. hasSeenCompleteCopy
 	// is set once a mirror has sent the inventory of a complete copy.
 	hasLostRecords, hasSeenCompleteCopy bool
@@ -277,6 +279,9 @@ func (m *Mirror) listNeededPeers() []string {
 	needed := slices.Clone(m.chosen)
 	if m.needsRestore {
 		needed = append(needed, m.listUnheardHolders()...)
+	}
+	if m.needsRelays {
+		needed = append(needed, listPeers(m.chosenFrom, m.options.ServerName)...)
 	}
 	for owner := range m.held {
 		if server, isListed := m.chosenFrom.GetServer(owner); isListed && !server.IsRevoked {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -20,11 +19,6 @@ const (
 	// chunkTimeout is how long such a peer may take before the operator is told that it is silent. A full chunk takes
 	// 134 s at 0.25 Mbit/s, and the two mirrors may share that link.
 	chunkTimeout = 5 * time.Minute
-	// inventoryTimeout replaces limits.RecoveryTimeout for a mirror that has answered a dial, or that a relay has offered
-	// to reach. A link and an inventory take five round trips of under 1 s, and the search for a relay 2 s more.
-	inventoryTimeout = 7 * time.Second
-	// relayOfferTimeout replaces it while no mirror has responded, if the directory has a server that could relay.
-	relayOfferTimeout = 2 * limits.RecoveryTimeout
 )
 
 // sourceState is the owner's side of a link to a peer that may hold records which the owner lacks.
@@ -138,42 +132,6 @@ type recovery struct {
 	// progressedAt is when a fetch last brought a new record, or else when fetching became possible.
 	progressedAt  clock.Time
 	replayedCount uint64
-}
-
-// runRecoveryTimeout ends the wait for mirrors that do not answer.
-func (m *Mirror) runRecoveryTimeout(ctx context.Context) error {
-	if err := m.options.Clock.Sleep(ctx, limits.RecoveryTimeout); err != nil {
-		return err
-	}
-	for elapsed := limits.RecoveryTimeout; elapsed < m.getAnswerTimeout(); elapsed += tickInterval {
-		if err := m.options.Clock.Sleep(ctx, tickInterval); err != nil {
-			return err
-		}
-	}
-	m.mutex.Lock()
-	m.isPastTimeout = true
-	m.mutex.Unlock()
-	m.recoverySignal.raise()
-	if wait := m.CheckRestore(); wait != nil {
-		m.options.Logger.Warn("the server stays unready until its log is restored", "cause", wait)
-	}
-	return nil
-}
-
-// getAnswerTimeout returns how long after the start to wait for the mirrors that have sent no inventory yet.
-func (m *Mirror) getAnswerTimeout() time.Duration {
-	m.mutex.Lock()
-	pending := slices.DeleteFunc(slices.Clone(m.chosen), func(name string) bool { return m.acknowledged[name] != nil })
-	mayNeedRelay := len(pending) == len(m.chosen) && len(listPeers(m.chosenFrom, m.options.ServerName)) > len(m.chosen)
-	m.mutex.Unlock()
-	switch {
-	case m.options.HasResponded != nil && slices.ContainsFunc(pending, m.options.HasResponded):
-		return inventoryTimeout
-	case mayNeedRelay:
-		return relayOfferTimeout
-	default:
-		return limits.RecoveryTimeout
-	}
 }
 
 func (m *Mirror) runRecovery(ctx context.Context) error {
