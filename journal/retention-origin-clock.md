@@ -11,8 +11,14 @@ that. Every server now keeps that time, with or without a period. It needs two c
 time. Counting from the arrival on each peer was rejected by reasoning: history that is fetched late would outlive its period, and the origin would still
 delete early once its clock is corrected.
 
-**Cost.** One optional field, which the previous release ignores. A server without a period also probes its mirrors at its first start and after a step of its
-clock. With one mirror and a clock that was always behind, nothing says which of the two is wrong. A stay that ends before the mirrors have answered, about a
-second after a start, has no confirmed time. Both are [still open](../test/known-issues/clock-behind-without-a-witness/README.md).
+**A second fix.** With one mirror and a clock that was always behind, nothing says which of the two is wrong. That is no reason to trust the earlier one: a deletion is final,
+so the stay now gets the mirror's time too. A server asks at every start, and again until a mirror has answered and agrees. A date over one period in the future is ignored, so
+that a wrong mirror cannot end retention.
 
-**Test.** `TestStaysOfAnOriginWhoseClockIsBehindLastTheirPeriod` in `test/`.
+**Cost.** One optional field, which the previous release ignores. Every server probes its mirrors at a start and after a step of its clock. If the only mirror that
+answers is ahead by less than about two periods, stays last longer by that difference.
+
+**What remains.** A stay that ends before any mirror has answered has [no confirmed time](../test/known-issues/clock-behind-without-a-witness/README.md). A peer that gets it later cannot tell it
+from a stay that ended that long ago, which it must delete. The stored time would help only if the clock had once been right, and would prolong every stay if it had been ahead.
+
+**Tests.** `TestStaysOfAnOriginWhoseClockIsBehindLastTheirPeriod` and `TestOnlyMirrorWhoseClockIsFarAheadDelaysNoDeletion` in `test/`.

@@ -13,6 +13,21 @@ func TestStaysOfAnOriginWhoseClockIsBehindLastTheirPeriod(t *testing.T) {
 	t.Parallel()
 	t.Run("a step back, and one mirror", func(t *testing.T) { verifyPeriodUnderSlowClock(t, 2, false) })
 	t.Run("no stored time, and two mirrors", func(t *testing.T) { verifyPeriodUnderSlowClock(t, 3, true) })
+	t.Run("no stored time, and one mirror", func(t *testing.T) { verifyPeriodUnderSlowClock(t, 2, true) })
+}
+
+func TestOnlyMirrorWhoseClockIsFarAheadDelaysNoDeletion(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	servers := launchFederation(t, 2).Servers
+	home, userID := servers[0], servers[0].FormatUserID("zoe")
+	setClockOffset(t, servers[1], 3650*day)
+	restartWithConfig(t, home, func(c *config.Config) { c.Retention.CallEventDays = 90 })
+	time.Sleep(sweepDuration)
+	visitCall(t, home, "zoe", newServerShell(t, home).runCommand("room", "create", "--public", "--as", "owner"), "recent stay")
+	requireSuccess(t, verifyExport(t, home, userID, "recent stay", true)())
+	setClockOffset(t, home, 91*day)
+	waitUntil(t, stepTimeout, verifyExport(t, home, userID, "recent stay", false))
 }
 
 func verifyPeriodUnderSlowClock(t *testing.T, serverCount int, isDiskNew bool) {

@@ -30,8 +30,10 @@ type ConfirmedClock struct {
 	countedAt, savedAt clock.Time
 	// hasPeerAnswered is the result of the last query, and queryDelay the wait before the next.
 	hasPeerAnswered bool
-	queryAt         clock.Time
-	queryDelay      time.Duration
+	// peerLead is how far the earliest clock of the last answer was ahead of counted.
+	peerLead   time.Duration
+	queryAt    clock.Time
+	queryDelay time.Duration
 }
 
 // advance returns the confirmed time, which is never after the wall clock. isBehind is set if a query has just left
@@ -53,12 +55,12 @@ func (c *ConfirmedClock) advance(ctx context.Context, timer clock.Clock, source 
 	if !c.hasPeerAnswered {
 		c.counted = c.counted.Add(max(0, min(elapsed/slewDivisor, wall.Sub(c.counted))))
 	}
-	if wall.Sub(c.counted).Abs() > maxClockDifference && now >= c.queryAt {
+	if !c.isUndisputed(wall) && now >= c.queryAt {
 		c.queryPeers(ctx, wall)
 		c.queryDelay = min(max(2*c.queryDelay, pollInterval), maxRetryDelay)
 		c.queryAt, isBehind = now.Add(c.queryDelay), wall.Sub(c.counted) > maxClockDifference
 	}
-	if wall.Sub(c.counted).Abs() <= maxClockDifference {
+	if c.isUndisputed(wall) {
 		c.queryAt, c.queryDelay = 0, 0
 	}
 	if c.savedAt == 0 || now.Sub(c.savedAt) >= saveInterval {
@@ -67,6 +69,11 @@ func (c *ConfirmedClock) advance(ctx context.Context, timer clock.Clock, source 
 		c.savedAt, err = now, source.Apply(batch)
 	}
 	return slices.MinFunc([]time.Time{c.counted, wall}, time.Time.Compare), isBehind, err
+}
+
+// isUndisputed reports whether the wall clock agrees with the counted time, and a peer has shown that neither is behind.
+func (c *ConfirmedClock) isUndisputed(wall time.Time) bool {
+	return c.hasPeerAnswered && max(wall.Sub(c.counted).Abs(), c.peerLead) <= maxClockDifference
 }
 
 // queryPeers moves the counted time to the median of itself, the wall clock and each peer's clock.
@@ -80,15 +87,16 @@ func (c *ConfirmedClock) queryPeers(ctx context.Context, wall time.Time) {
 		slices.SortFunc(times, time.Time.Compare)
 		c.counted, c.savedAt = times[1], 0
 	}
-	if len(peerTimes) > 1 { // Two peers outweigh a wall clock that has been behind from the start.
-		if earliest := slices.MinFunc(peerTimes, time.Time.Compare); earliest.After(c.counted) {
-			c.counted = earliest
-		}
+	if c.hasPeerAnswered = len(peerTimes) > 0; c.hasPeerAnswered {
+		c.peerLead = max(0, slices.MinFunc(peerTimes, time.Time.Compare).Sub(c.counted))
 	}
-	c.hasPeerAnswered = len(peerTimes) > 0
+	if len(peerTimes) > 1 { // Two peers outweigh a wall clock that has been behind from the start.
+		c.counted, c.peerLead = c.counted.Add(c.peerLead), 0
+	}
 }
 
 // TimeReference is a calendar time that a peer has confirmed, and its monotonic time. The zero TimeReference confirms nothing.
+// If the only peer that answers is ahead, either clock may be wrong. It is then the peer's time, since a deletion is final.
 type TimeReference struct {
 	counted   time.Time
 	countedAt clock.Time
@@ -98,7 +106,7 @@ func (c *ConfirmedClock) getReference() TimeReference {
 	if !c.hasPeerAnswered {
 		return TimeReference{}
 	}
-	return TimeReference{c.counted, c.countedAt}
+	return TimeReference{c.counted.Add(c.peerLead), c.countedAt}
 }
 
 // ConfirmEvent sets ConfirmedAtMs in body, a new call event, if its CreatedAtMs is too early.

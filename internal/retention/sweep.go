@@ -68,6 +68,8 @@ type sweep struct {
 	now         time.Time
 	// expiredBeforeMs is zero unless this pass applies the retention period.
 	expiredBeforeMs int64
+	// maxConfirmedAtMs is the latest ConfirmedAtMs that counts, so that a mirror's wrong clock cannot end retention.
+	maxConfirmedAtMs int64
 	// erasures is by origin.
 	erasures map[string]map[UserHash]*pb.Erasure
 
@@ -158,12 +160,15 @@ func (s *sweep) findErasure(candidate *event.Event) *pb.Erasure {
 }
 
 // getPeriodStartMs returns the time from which the retention period of a call event counts.
-func getPeriodStartMs(candidate *event.Event) int64 {
+func (s *sweep) getPeriodStartMs(candidate *event.Event) int64 {
+	if candidate.Body.ConfirmedAtMs > s.maxConfirmedAtMs {
+		return candidate.Body.CreatedAtMs
+	}
 	return max(candidate.Body.CreatedAtMs, candidate.Body.ConfirmedAtMs)
 }
 
 func (s *sweep) isExpired(candidate *event.Event) bool {
-	return s.expiredBeforeMs != 0 && getPeriodStartMs(candidate) < s.expiredBeforeMs
+	return s.expiredBeforeMs != 0 && s.getPeriodStartMs(candidate) < s.expiredBeforeMs
 }
 
 // sweepOrigin deletes up to maxPlanSize stays, and reports whether there may be more.
@@ -178,7 +183,7 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 		}
 		// The scan stops at the first unexpired event. An event dated in the future comes from a wrong clock, so
 		// expired ones may still follow it.
-		mayPrecedeMatch := s.erasures[origin] != nil || s.isExpired(scanned) || getPeriodStartMs(scanned) > s.now.UnixMilli()
+		mayPrecedeMatch := s.erasures[origin] != nil || s.isExpired(scanned) || s.getPeriodStartMs(scanned) > s.now.UnixMilli()
 		return mayPrecedeMatch && len(staysByID) < maxPlanSize
 	})
 	if err != nil || len(staysByID) == 0 {

@@ -153,6 +153,7 @@ func (w *Worker) planSweep(pending []*pb.Erasure, now time.Time) (*sweep, error)
 	sweptAt, err := w.Store.ReadSweepTime()
 	if s.now.Sub(sweptAt).Abs() >= min(w.Period/cyclesPerPeriod, maxCycleInterval) {
 		s.expiredBeforeMs = s.now.Add(-w.Period).UnixMilli()
+		s.maxConfirmedAtMs = max(w.ConfirmedClock.counted.UnixMilli(), w.Clock.WallTime().UnixMilli()) + w.Period.Milliseconds()
 	}
 	return s, err
 }
