@@ -1,15 +1,23 @@
 # Times that a node loss can still miss
 
-The developers had listed these as known limits. All three are open.
+The developers had listed these as known limits. The first is fixed in part.
 
 ## A bare majority needs 12 s (K24)
 
 It waits 8 s for the third node, 2 s for a mirror that is down, and 2 s for a peer. Overlapping the last two would still leave over 10 s.
 
 **Attempt.** With a wait of 5 s for the node, the server is ready in time. But `TestForgetfulNodeElectsNoLaggingLeader` and `TestForgetfulNodeVotesOnlyForLongestLog`
-then fail: a leader serves without an acknowledged write that a node, silent for 6 s, still has. That write can be a ban, so the wait stays.
+then fail: a leader serves without an acknowledged write that a node, silent for 6 s, still has. That write can be a ban.
 
-**Test.** `test/known-issues/bare-majority-starts-late`.
+**Fix.** In both tests a running node has had a leader, so the missing node may be that leader. The 5 s now apply only if no node has had one since its start, which is the
+restart of a whole server. It serves after 9.2 s.
+
+**Cost.** If one of the two disks is rolled back, a write that only the third node has applies only once that node [has returned](late-node-records.md). That used to need a
+delay of 8 s to show, and now needs 5 s.
+
+**What remains.** With both mirrors down in a larger federation, the [search for a relay](slow-mirrors-after-rollback.md) takes 5.25 s, and only a leader can run it.
+
+**Tests.** `TestBareMajorityServesWithinTheAllowanceWithoutAPeer`, and `test/known-issues/bare-majority-starts-late` for the rest.
 
 ## Keys arrive after their switch (K25)
 

@@ -44,6 +44,17 @@ const minTermGap = 1 << 20
 
 func (n *Node) hasGuardTimedOut() bool { return n.now.Sub(n.guard.lastLeaderContactAt) >= guardTimeout }
 
+// hasRestartTimedOut reports whether restartGuardTimeout has passed, and no node that this one has heard of has had a
+// leader since its start.
+func (n *Node) hasRestartTimedOut() bool {
+	for _, p := range n.peers {
+		if p.report.GetHasHeardLeader() {
+			return false
+		}
+	}
+	return !n.guard.hasHeardLeader && n.now.Sub(n.guard.lastLeaderContactAt) >= restartGuardTimeout
+}
+
 // countReports returns how many of the nodes at addresses are reachable, other than this one, and the size of their majority.
 func (n *Node) countReports(addresses []string) (reportCount, majority int) {
 	for _, address := range addresses {
@@ -57,7 +68,7 @@ func (n *Node) countReports(addresses []string) (reportCount, majority int) {
 // hasEnoughReports reports whether step 1 of the guard is complete. The stored member list may have been rolled
 // back too, so it also needs a majority of the configured addresses.
 func (n *Node) hasEnoughReports() bool {
-	if n.hasGuardTimedOut() {
+	if n.hasGuardTimedOut() || n.hasRestartTimedOut() {
 		reportCount, majority := n.countReports(n.options.Addresses)
 		return reportCount+1 >= majority
 	}

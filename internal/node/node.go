@@ -40,6 +40,9 @@ const (
 	silenceTimeout = electionTimeout
 	// guardTimeout ends the wait of a starting node for nodes that may know more than its disk.
 	guardTimeout = 8 * time.Second
+	// restartGuardTimeout replaces it at a start of the whole server. P3, P5: the waits for a silent mirror and a silent
+	// peer follow, and 5 s + 2 s + 2 s < 10 s.
+	restartGuardTimeout = 5 * time.Second
 
 	// defaultRetainedEntryCount covers an outage of 6 minutes at the highest rate of commits.
 	defaultRetainedEntryCount = 100_000

@@ -251,6 +251,23 @@ func TestBareMajorityServesWithinTheAllowance(t *testing.T) {
 	})
 }
 
+// P3, P5: the same, while a mirror that is also a peer is down.
+func TestBareMajorityServesWithinTheAllowanceWithoutAPeer(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) { f.requireStartOfABareMajority(serverB) })
+}
+
+func (f *nodeFixture) requireStartOfABareMajority(stoppedServers ...int) {
+	for _, server := range stoppedServers {
+		f.Servers[server].CutPower()
+	}
+	for _, node := range f.nodes {
+		node.CutPower()
+	}
+	time.Sleep(limits.KeyValidity + 2*time.Second)
+	f.requireNoError(errors.Join(f.nodes[1].Start(), f.nodes[2].Start()))
+	f.requireNoError(f.nodes[1].WaitUntilReady(10 * time.Second))
+}
+
 // P2, P6: the former leader is back before the election with the longest log, but without the leases.
 func TestRestartedLeaderYieldsToANodeWithTheLeases(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {

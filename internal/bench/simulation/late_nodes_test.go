@@ -3,24 +3,16 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/scenario"
-	"github.com/rollcall/rollcall/internal/limits"
 )
 
-// P3, P5: TestBareMajorityServesWithinTheAllowance, while a mirror that is also a peer is down.
-func TestBareMajorityServesWithinTheAllowanceWithoutAPeer(t *testing.T) {
-	simulateNodes(t, func(f *nodeFixture) {
-		f.Servers[serverB].CutPower()
-		for _, node := range f.nodes {
-			node.CutPower()
-		}
-		time.Sleep(limits.KeyValidity + 2*time.Second)
-		f.requireNoError(errors.Join(f.nodes[1].Start(), f.nodes[2].Start()))
-		f.requireNoError(f.nodes[1].WaitUntilReady(10 * time.Second))
+// P3, P5: TestBareMajorityServesWithinTheAllowance, while both mirrors are down and another server could relay.
+func TestBareMajorityServesWithinTheAllowanceWithoutMirrors(t *testing.T) {
+	simulate(t, Options{ServerCount: 4, NodeCounts: []int{3}}, func(f *fixture) {
+		(&nodeFixture{fixture: f, nodes: f.Servers[serverA].Nodes}).requireStartOfABareMajority(serverB, serverC)
 	})
 }
 
