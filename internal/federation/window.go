@@ -79,6 +79,9 @@ type sendWindow struct {
 	// floorSize is the least size while probes show little delay: a low rate then shows low demand, not
 	// low capacity.
 	floorSize int64
+	// measuredSize is the size that the last sample alone supports, or zero. It bounds LaneMirrorBacklog, for which
+	// nothing waits, so that a refill never fills floorSize on a path that is too slow for it.
+	measuredSize int64
 	// secondWindowUntil is when low demand ends secondWindowSize.
 	secondWindowUntil clock.Time
 	sent, acked       laneSizes
@@ -102,6 +105,7 @@ type sendWindow struct {
 // forgetCapacity returns to the size that is safe on an unknown path.
 func (w *sendWindow) forgetCapacity() {
 	w.size, w.floorSize, w.secondWindowUntil, w.isDraining = initialWindowSize, initialWindowSize, 0, false
+	w.measuredSize = 0
 }
 
 // beginBatch returns how many bytes the next write should carry. A quarter of the window keeps
@@ -121,7 +125,11 @@ func (w *sendWindow) getAllowance(lane Lane) int64 {
 	case w.isDraining:
 		return laneReserve - w.getWindowedFlightSize()
 	}
-	return max(w.size-w.getFlightSize(), laneReserve-(w.sent[lane]-w.acked[lane]))
+	size := w.size
+	if lane == LaneMirrorBacklog {
+		size = min(size, w.measuredSize)
+	}
+	return max(size-w.getFlightSize(), laneReserve-(w.sent[lane]-w.acked[lane]))
 }
 
 func (w *sendWindow) recordSent(lane Lane, size int64) {
@@ -170,7 +178,8 @@ func (w *sendWindow) observeAck(number int64, receivedAt, now clock.Time) error 
 func (w *sendWindow) resize(deliveredSize int64, queueDelay time.Duration, now clock.Time) {
 	targetDelay := w.getTargetDelay()
 	gain := min(float64(w.roundTrip-queueDelay+targetDelay)/float64(w.roundTrip), maxWindowGain)
-	size := max(int64(gain*float64(deliveredSize)), minWindowSize)
+	w.measuredSize = int64(gain * float64(deliveredSize))
+	size := max(w.measuredSize, minWindowSize)
 	switch {
 	case w.isDraining:
 	case queueDelay < targetDelay/2:

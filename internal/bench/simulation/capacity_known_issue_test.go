@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -54,22 +53,9 @@ func TestRestartUnderAShortPacketBudgetMutesNobody(t *testing.T) {
 	})
 }
 
-// P3, P5: the restore of server B and its refill share one direction of the link.
-func TestRestoreAndKeysOvertakeARefillAt32Kilobits(t *testing.T) {
-	simulateRoom(t, 2, func(f *fixture) {
-		for index := range 500 {
-			f.suspendUser(fmt.Sprint(strings.Repeat("user", 40), index))
-		}
-		a, b := f.join(serverA, "a"), f.join(serverB, "b")
-		f.waitUntil(10*time.Second, f.verifyCall(a, b))
-		f.degradeLinks(serverB, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: 32_000 / 8})
-		f.restartServer(serverB, (*Server).WipeData)
-		joiner := f.startDevice(deviceOptions{server: serverB, id: "joiner"})
-		time.Sleep(10 * time.Second)
-		if err := f.verifyCall(a, b, joiner)(); err != nil {
-			f.Errorf("10 s after the start: %v", err)
-		}
-	})
+// P3, P5: TestRestoreAndKeysOvertakeARefillAt32Kilobits, at half that rate.
+func TestRestoreAndKeysOvertakeARefillAt16Kilobits(t *testing.T) {
+	requireRestoreBesideARefill(t, 16_000)
 }
 
 // P5: the receiver is attached, and answers in time, but its link needs 12 s for the keys of one rotation.

@@ -154,6 +154,28 @@ func TestLateEvidenceOfARollbackStopsEveryNode(t *testing.T) {
 	})
 }
 
+// P3, P5: the restore of server B and its refill share one direction of the link.
+func TestRestoreAndKeysOvertakeARefillAt32Kilobits(t *testing.T) {
+	requireRestoreBesideARefill(t, 32_000)
+}
+
+func requireRestoreBesideARefill(t *testing.T, bitsPerSecond int) {
+	simulateRoom(t, 2, func(f *fixture) {
+		for index := range 500 {
+			f.suspendUser(fmt.Sprint(strings.Repeat("user", 40), index))
+		}
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b))
+		f.degradeLinks(serverB, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: bitsPerSecond / 8})
+		f.restartServer(serverB, (*Server).WipeData)
+		joiner := f.startDevice(deviceOptions{server: serverB, id: "joiner"})
+		time.Sleep(10 * time.Second)
+		if err := f.verifyCall(a, b, joiner)(); err != nil {
+			f.Errorf("10 s after the start: %v", err)
+		}
+	})
+}
+
 // Each of the two servers is the other's mirror, so the refill of B and its restore share one direction of the link.
 func TestRestoreAndKeysOvertakeARefillOnAThinLink(t *testing.T) {
 	for name, fillLog := range map[string]func(*fixture){
