@@ -17,6 +17,6 @@ While partial renewals arrive, a peer now keeps an unresumed entry for 35 s from
 **Rejected.** Firing at a sum of 9 s would evict a device 3 s after a second restart. Only hiding the entry would leave the renewals partial, and the attendance too long.
 
 **Cost.** A write each second for each absent membership. A device that missed 5 s or more after earlier returns can lose its membership less than 5 s after
-the next one; a true roster wins there. After 35 s without a full renewal, an outage of over 5 s still hides live members on other servers until they resume, and so does every start on a server of an earlier release.
+the next one; a true roster wins there. After 35 s without a full renewal, every start still hides live members on a server of an earlier release until they resume. An [outage after the loop](outage-after-a-crash-loop.md) was fixed later.
 
 **Tests.** `TestSeriesOfFaultsKeepsNoSilentDeviceAndExpiresNoLiveOne` and `TestCrashLoopInWhichDevicesKeepVanishingExpiresNoLiveOne`. `TestDeviceThatResumesLateAfterEachRestartKeepsItsMembership` guards P6.

@@ -68,7 +68,7 @@ mtype renewal_kind = FULL; /* PARTIAL names only other memberships; OVERDUE and 
 /* The peer. */
 byte received_length;
 byte confirmed_age = KEY_VALIDITY; /* the last renewal that confirmed the membership; P4 only */
-byte renewed_age = ENTRY_TTL;      /* the last full renewal */
+byte renewed_age = ENTRY_TTL;      /* the last renewal that restarted the TTL */
 byte covered_age = STALE;          /* the last renewal, unless it names the membership */
 bool is_listed;
 
@@ -98,6 +98,9 @@ bool is_banned;
 
 #ifdef WITHOUT_FULL_TTL
 #define extends_ttl true
+#elif defined(P2)
+/* The worst case for P2 is a room of version 3, and that for P6 one of version 2. */
+#define extends_ttl is_covering
 #else
 #define extends_ttl (renewal_kind == FULL)
 #endif

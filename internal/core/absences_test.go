@@ -9,7 +9,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-func TestOnlyFullRenewalsAreSignedOrReturned(t *testing.T) {
+func TestOnlyFullRenewalsAreReturned(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		f.startCall(abc[:2])
 		a := f.servers["a"]
@@ -20,10 +20,10 @@ func TestOnlyFullRenewalsAreSignedOrReturned(t *testing.T) {
 		link := f.getLink("a", "b")
 		link.configure(func() {
 			link.isDropped = func(message *pb.ReplicationMessage) bool {
-				if message.GetRenewal() != nil || message.GetPartialRenewal().GetSignedRenewal() != nil {
+				if message.GetRenewal() != nil {
 					f.t.Errorf("a server with an absent membership sent %v", message)
 				}
-				if message.GetPartialRenewal() != nil {
+				if message.GetPartialRenewal().GetSignedRenewal() != nil {
 					partialCount++
 				}
 				return false

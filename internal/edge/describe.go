@@ -32,6 +32,7 @@ func (e *Edge) DescribeRoom(roomID string) *pb.RoomUpdate {
 		}
 		described.Origins = append(described.Origins, &pb.RoomOrigin{
 			ServerName: o.server.name, ConfirmedAtUs: int64(o.getConfirmedAt()), RenewedAtUs: renewedAt, SignedRenewal: o.server.signedRenewal.Load(),
+			HasConfirmedAbsentEntry: o.hasConfirmedAbsentEntry,
 		})
 	}
 	return described

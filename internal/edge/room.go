@@ -57,6 +57,8 @@ type origin struct {
 	isFollowing bool
 	// renewedAt is the clock.Time of RoomOrigin.renewed_at_us.
 	renewedAt int64
+	// hasConfirmedAbsentEntry is that of the last RoomOrigin.
+	hasConfirmedAbsentEntry bool
 	// linkEpoch changes when keys for the server may have been lost. It is the value that devices are told,
 	// coreEpoch is the one that the present core last sent, and relinkedAt is the time of the last change.
 	linkEpoch, coreEpoch uint32
@@ -145,7 +147,7 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 		o := r.ensureOrigin(stated.ServerName)
 		isRecent := now.Sub(o.getConfirmedAt()) < maxBriefOutage
 		o.confirmedAt, o.isFollowing = max(o.getConfirmedAt(), convertTime(clock.Time(stated.ConfirmedAtUs))), stated.IsFollowing
-		o.renewedAt = int64(convertTime(clock.Time(stated.RenewedAtUs)))
+		o.renewedAt, o.hasConfirmedAbsentEntry = int64(convertTime(clock.Time(stated.RenewedAtUs))), stated.HasConfirmedAbsentEntry
 		isRelinked := isComplete || stated.LinkEpoch != o.coreEpoch
 		if isRelinked {
 			o.linkEpoch, o.coreEpoch, o.relinkedAt = o.linkEpoch+1, stated.LinkEpoch, now

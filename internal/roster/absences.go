@@ -121,18 +121,12 @@ func (o *Origin) getAbsence(entry *Entry) Absence {
 	return o.absences.ByPrefix[entry.ID.GetPrefix()]
 }
 
-// isAwaitingResume reports whether only a start of the origin has made entry absent, within the TTL of a partial renewal
-// that covered it. In a crash loop, other entries can keep every renewal partial. P2: its lease was running at that renewal.
-func (o *Origin) isAwaitingResume(entry *Entry, now clock.Time) bool {
-	return o.getAbsence(entry) == Unresumed && now.Sub(cmp.Or(entry.absentSince, o.getCoveredAt())) < limits.EntryTTL
-}
-
 // applyAbsences applies the absences to the entries. It must precede the confirmation that they belong to.
 func (o *Origin) applyAbsences(previousRenewalAt clock.Time) {
 	if o.absences == nil && !o.hasAppliedAbsences {
 		return
 	}
-	o.hasAppliedAbsences = o.absences != nil
+	o.hasAppliedAbsences, o.hasConfirmedAbsentEntry = o.absences != nil, false
 	for _, entry := range o.entries {
 		absence := o.getAbsence(entry)
 		if absence == Present {
@@ -142,6 +136,7 @@ func (o *Origin) applyAbsences(previousRenewalAt clock.Time) {
 		}
 		// A hold confirms nobody, so it need not make an entry unconfirmed.
 		isUnconfirmed := absence == Unresumed && (entry.isUnconfirmed || !o.absences.IsHeld)
+		o.hasConfirmedAbsentEntry = o.hasConfirmedAbsentEntry || (absence != Present && !isUnconfirmed)
 		isUnlisted := absence != Present && (o.absences.Audience == AudienceDevices || o.absences.Unlisted[entry.ID.GetPrefix()])
 		if isUnconfirmed != entry.isUnconfirmed || isUnlisted != entry.isUnlisted {
 			entry.isUnconfirmed, entry.isUnlisted = isUnconfirmed, isUnlisted

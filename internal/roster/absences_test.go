@@ -75,3 +75,24 @@ func TestPartialRenewalExtendsNoTTLAndCoversOthersOnlyWhileFresh(t *testing.T) {
 		t.Errorf("the date to forward has advanced by %v, and HasHiddenAbsentEntry is %t", o.GetRenewedAt().Sub(clock.Epoch), o.HasHiddenAbsentEntry())
 	}
 }
+
+func TestPartialRenewalRestartsTheTTLOfOnlyTheEntriesThatItCovers(t *testing.T) {
+	const elapsed = 20 * time.Second
+	firstHand, secondHand := newPartialOrigin(), newPartialOrigin()
+	firstHand.roster.HasPartialTTL = true
+	firstHand.renewPartially(elapsed, Unresumed, false)
+	entryRenewedAt := make(map[uint64]clock.Time)
+	for entry := range firstHand.ListEntries() {
+		entryRenewedAt[entry.ID.GetPrefix()] = firstHand.GetEntryRenewedAt(entry)
+	}
+	secondHand.Detach()
+	secondHand.ApplyForwarded(firstHand.GetRenewedAt(), entryRenewedAt, clock.Epoch.Add(elapsed))
+	for age := elapsed; age <= time.Minute; age += time.Second {
+		for name, o := range map[string]partialOrigin{"first-hand": firstHand, "second-hand": secondHand} {
+			o.Expire(clock.Epoch.Add(age))
+			if o.present.IsShown() != (age < elapsed+limits.EntryTTL) || o.absent.IsShown() != (age < limits.EntryTTL) {
+				t.Fatalf("%s: IsShown is %t for the covered entry and %t for the absent one, %v after the full renewal", name, o.present.IsShown(), o.absent.IsShown(), age)
+			}
+		}
+	}
+}

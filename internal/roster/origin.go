@@ -38,6 +38,8 @@ type Origin struct {
 	// unconfirmed or unlisted.
 	absences           *Absences
 	hasAppliedAbsences bool
+	// hasConfirmedAbsentEntry is set if the last applied renewal excepted an entry that is not unconfirmed.
+	hasConfirmedAbsentEntry bool
 }
 
 // GetConfirmedAt returns the last first-hand renewal that confirmed the origin, which keys rely on.
@@ -48,7 +50,7 @@ func (o *Origin) GetConfirmedAt() clock.Time {
 	return o.confirmedAt
 }
 
-// GetRenewedAt returns the last full renewal, first-hand or second-hand, from which the TTL counts.
+// GetRenewedAt returns the last full renewal, first-hand or second-hand. It covers every entry.
 func (o *Origin) GetRenewedAt() clock.Time {
 	if o.isCovered && o.Source.RenewedAt >= o.coveredAt {
 		return max(o.Source.RenewedAt, o.forwardedAt)
@@ -56,12 +58,31 @@ func (o *Origin) GetRenewedAt() clock.Time {
 	return max(o.renewedAt, o.forwardedAt)
 }
 
-// GetExpiryTime returns when the entries that are not absent expire without another renewal, or zero before the first.
-func (o *Origin) GetExpiryTime() clock.Time {
-	if o.getCoveredAt() == 0 && o.forwardedAt == 0 {
-		return 0
+// GetEntryRenewedAt returns the last renewal that covered entry, from which its TTL counts. P2: its lease was running then.
+func (o *Origin) GetEntryRenewedAt(entry *Entry) clock.Time {
+	coveredAt := o.getPartialRenewalTime()
+	return max(o.GetRenewedAt(), entry.forwardedAt, min(cmp.Or(entry.absentSince, coveredAt), coveredAt))
+}
+
+// getPartialRenewalTime returns the time from which the last first-hand renewal counts in the TTL of the entries that it covers.
+func (o *Origin) getPartialRenewalTime() clock.Time {
+	if o.roster.HasPartialTTL {
+		return o.getCoveredAt()
 	}
-	return max(o.GetRenewedAt().Add(limits.EntryTTL), o.getCoveredAt().Add(limits.RosterFreshness))
+	return backdateRenewal(o.getCoveredAt())
+}
+
+// backdateRenewal returns the start of a TTL that ends when a renewal of renewedAt is no longer fresh.
+func backdateRenewal(renewedAt clock.Time) clock.Time {
+	return renewedAt.Add(limits.RosterFreshness - limits.EntryTTL)
+}
+
+// GetExpiryTime returns when a shown entry expires without another renewal, or zero before the first.
+func (o *Origin) GetExpiryTime(entry *Entry) clock.Time {
+	if renewedAt := o.GetEntryRenewedAt(entry); renewedAt > 0 {
+		return renewedAt.Add(limits.EntryTTL)
+	}
+	return 0
 }
 
 func (o *Origin) getCoveredAt() clock.Time {
@@ -167,41 +188,48 @@ func (o *Origin) Follow(now clock.Time) bool {
 	return true
 }
 
-// ApplyForwarded applies a second-hand renewal, which covers the memberships with these prefixes.
-func (o *Origin) ApplyForwarded(renewedAt clock.Time, prefixes map[uint64]bool, now clock.Time) {
-	if now.Sub(renewedAt) >= limits.EntryTTL {
-		return
-	}
+// ApplyForwarded applies a second-hand renewal. renewedAt is the forwarder's GetRenewedAt, and entryRenewedAt has its
+// GetEntryRenewedAt for the ID prefix of each entry that it shows.
+func (o *Origin) ApplyForwarded(renewedAt clock.Time, entryRenewedAt map[uint64]clock.Time, now clock.Time) {
 	o.forwardedAt = max(o.forwardedAt, renewedAt)
-	o.admit(func(entry *Entry) bool { return prefixes[entry.ID.GetPrefix()] })
-}
-
-// Inherit gives a detached origin the dates and the shown entries that it had under the server's previous leader.
-func (o *Origin) Inherit(confirmedAt, renewedAt clock.Time, isUnconfirmedByID map[event.MembershipID]bool, now clock.Time) {
-	// After the TTL, fresh partial renewals still keep entries shown; see GetExpiryTime.
-	if now.Sub(renewedAt) >= limits.EntryTTL && now.Sub(confirmedAt) >= limits.RosterFreshness {
-		return
+	for _, entry := range o.entries {
+		entry.forwardedAt = max(entry.forwardedAt, entryRenewedAt[entry.ID.GetPrefix()])
 	}
-	o.confirmedAt, o.coveredAt, o.forwardedAt = max(o.confirmedAt, confirmedAt), max(o.coveredAt, confirmedAt), max(o.forwardedAt, renewedAt)
 	o.admit(func(entry *Entry) bool {
-		isUnconfirmed, wasShown := isUnconfirmedByID[entry.ID]
-		entry.isUnconfirmed, o.hasAppliedAbsences = isUnconfirmed, o.hasAppliedAbsences || isUnconfirmed
-		return wasShown
+		forwardedAt, isShown := entryRenewedAt[entry.ID.GetPrefix()]
+		return isShown && now.Sub(forwardedAt) < limits.EntryTTL
 	})
 }
 
-// Expire hides the entries whose TTL has ended, except those that a fresh partial renewal covers, or
-// covered before the origin restarted.
+// HasConfirmedAbsentEntry reports whether GetConfirmedAt may be later than the last renewal that covered a confirmed entry.
+func (o *Origin) HasConfirmedAbsentEntry() bool { return o.hasConfirmedAbsentEntry }
+
+// Inherit gives a detached origin the dates and the shown entries that it had under the server's previous leader.
+func (o *Origin) Inherit(published *pb.RoomOrigin, isUnconfirmedByID map[event.MembershipID]bool, now clock.Time) {
+	confirmedAt, renewedAt := clock.Time(published.ConfirmedAtUs), clock.Time(published.RenewedAtUs)
+	o.confirmedAt, o.coveredAt, o.forwardedAt = max(o.confirmedAt, confirmedAt), max(o.coveredAt, confirmedAt), max(o.forwardedAt, renewedAt)
+	o.hasConfirmedAbsentEntry, o.hasAppliedAbsences = published.HasConfirmedAbsentEntry, true
+	o.admit(func(entry *Entry) bool {
+		isUnconfirmed, wasShown := isUnconfirmedByID[entry.ID]
+		entry.isUnconfirmed = isUnconfirmed
+		if isUnconfirmed || o.hasConfirmedAbsentEntry {
+			// The edge does not know the last renewal that covered the entry.
+			entry.absentSince = max(backdateRenewal(confirmedAt), 1)
+		}
+		return wasShown && now.Sub(o.GetEntryRenewedAt(entry)) < limits.EntryTTL
+	})
+}
+
+// Expire hides the entries whose TTL has ended.
 func (o *Origin) Expire(now clock.Time) {
 	if o.CountShown() == 0 || now.Sub(o.GetRenewedAt()) < limits.EntryTTL {
 		return
 	}
-	hasExpired := now >= o.GetExpiryTime()
-	if hasExpired {
+	if now.Sub(o.getPartialRenewalTime()) >= limits.EntryTTL {
 		o.Detach()
 	}
 	for _, entry := range o.entries {
-		if hasExpired || (o.IsAbsent(entry) && !o.isAwaitingResume(entry, now)) {
+		if now.Sub(o.GetEntryRenewedAt(entry)) >= limits.EntryTTL {
 			o.hide(entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
 		}
 	}

@@ -40,6 +40,8 @@ type Entry struct {
 	hiddenConfirmedAt clock.Time
 	// absentSince is zero unless the last renewal excepted the entry. It is then the last one that did not, or 1.
 	absentSince clock.Time
+	// forwardedAt is the latest second-hand renewal that covered the entry.
+	forwardedAt clock.Time
 }
 
 // IsShown reports whether the entry is in the roster.
@@ -69,6 +71,10 @@ type ExclusionRule func(*Entry) pb.LeaveReason
 
 // Roster is the call of one room.
 type Roster struct {
+	// HasPartialTTL makes a partial renewal restart the TTL of the entries that it covers. Otherwise it keeps them only while
+	// it is fresh, as in the releases up to 0.2, with whose rosters this one must agree (P3).
+	HasPartialTTL bool
+
 	getExclusion ExclusionRule
 	origins      []*Origin
 	dirtyEntries []*Entry

@@ -7,8 +7,8 @@ import (
 
 // publishedOrigin is what the edges know of an origin.
 type publishedOrigin struct {
-	isFollowing bool
-	linkEpoch   uint32
+	isFollowing, hasConfirmedAbsentEntry bool
+	linkEpoch                            uint32
 	// confirmedAt and renewedAt matter only without isFollowing.
 	confirmedAt, renewedAt clock.Time
 }
@@ -33,7 +33,7 @@ func (r *Room) DescribeOrigins() (described []*pb.RoomOrigin) {
 }
 
 func (o *Origin) getPublication() publishedOrigin {
-	publication := publishedOrigin{isFollowing: o.Entries.IsFollowing(), linkEpoch: o.publishedEpoch}
+	publication := publishedOrigin{isFollowing: o.Entries.IsFollowing(), hasConfirmedAbsentEntry: o.Entries.HasConfirmedAbsentEntry(), linkEpoch: o.publishedEpoch}
 	if !publication.isFollowing {
 		publication.confirmedAt, publication.renewedAt = o.Entries.GetConfirmedAt(), o.Entries.GetRenewedAt()
 	}
@@ -44,6 +44,7 @@ func (o *Origin) describeOrigin() *pb.RoomOrigin {
 	return &pb.RoomOrigin{
 		ServerName: o.Peer.Name, ConfirmedAtUs: int64(o.Entries.GetConfirmedAt()), IsFollowing: o.Entries.IsFollowing(),
 		LinkEpoch: o.publishedEpoch, IsUrgent: o.needsConfirmation, RenewedAtUs: int64(o.Entries.GetRenewedAt()),
+		HasConfirmedAbsentEntry: o.Entries.HasConfirmedAbsentEntry(),
 	}
 }
 

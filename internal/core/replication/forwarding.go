@@ -16,10 +16,11 @@ const forwardingDelay = 2 * limits.RedialInterval
 // forwardedRenewal is an origin's renewal that a third server has passed on. It applies from dueAt on, once this
 // server has the origin's events up to watermarks.
 type forwardedRenewal struct {
-	dueAt      clock.Time
-	renewedAt  clock.Time
-	prefixes   map[uint64]bool
-	watermarks []stream.Watermark
+	dueAt clock.Time
+	// renewedAt and entryRenewedAt are the arguments of roster.Origin.ApplyForwarded.
+	renewedAt      clock.Time
+	entryRenewedAt map[uint64]clock.Time
+	watermarks     []stream.Watermark
 }
 
 // scheduleForwarding sends a summary to each peer that lacks the renewals of a server whose entries
@@ -64,7 +65,7 @@ func (m *Machine) hasUnservableEntries(o *Origin) bool {
 }
 
 func (m *Machine) canForward(o *Origin) bool {
-	return o.Peer.ledger.Latest != nil && o.Entries.CountShown() > 0 && m.now.Sub(o.Entries.GetRenewedAt()) < limits.EntryTTL
+	return o.Peer.ledger.Latest != nil && o.Entries.CountShown() > 0
 }
 
 // listForwardedRenewals returns the renewals that the recipient lacks in a room.
@@ -76,11 +77,23 @@ func (m *Machine) listForwardedRenewals(recipient *Origin) (renewals []*pb.Forwa
 		if !recipient.Peer.unreachableOrigins[o.Peer.Name] || !m.canForward(o) {
 			continue
 		}
-		renewal := &pb.ForwardedRenewal{SignedRenewal: o.Peer.ledger.Latest, ConfirmedAtUs: int64(o.Entries.GetRenewedAt())}
-		renewal.MembershipPrefixes = o.Entries.ListShownPrefixes()
-		renewals = append(renewals, renewal)
+		renewals = append(renewals, o.newForwardedRenewal())
 	}
 	return renewals
+}
+
+func (o *Origin) newForwardedRenewal() *pb.ForwardedRenewal {
+	renewal := &pb.ForwardedRenewal{SignedRenewal: o.Peer.ledger.Latest, ConfirmedAtUs: int64(o.Entries.GetRenewedAt())}
+	for entry := range o.Entries.ListEntries() {
+		if entry.IsShown() {
+			renewal.MembershipPrefixes = append(renewal.MembershipPrefixes, entry.ID.GetPrefix())
+			renewal.RenewedAtUs = append(renewal.RenewedAtUs, int64(o.Entries.GetEntryRenewedAt(entry)))
+		}
+	}
+	if slices.Max(renewal.RenewedAtUs) == renewal.ConfirmedAtUs {
+		renewal.RenewedAtUs = nil
+	}
+	return renewal
 }
 
 // handleForwardedRenewal handles a forwarded renewal whose signature has been verified.
@@ -90,14 +103,20 @@ func (m *Machine) handleForwardedRenewal(forwarder *Origin, renewal *pb.Forwarde
 		return
 	}
 	o := m.EnsureOrigin(r, name)
+	latestUs := slices.Max(append(slices.Clip(renewal.RenewedAtUs), renewal.ConfirmedAtUs))
+	creditedAt := o.Peer.ledger.CreditForwarded(renewal.SignedRenewal, dating.ConvertTime(clock.Time(latestUs)), m.now)
 	o.forwarded = &forwardedRenewal{
-		dueAt:      forwarder.Peer.linkedAt.Add(forwardingDelay),
-		renewedAt:  o.Peer.ledger.CreditForwarded(renewal.SignedRenewal, dating.ConvertTime(clock.Time(renewal.ConfirmedAtUs)), m.now),
-		prefixes:   make(map[uint64]bool, len(renewal.MembershipPrefixes)),
-		watermarks: watermarks[name],
+		dueAt:          forwarder.Peer.linkedAt.Add(forwardingDelay),
+		renewedAt:      min(dating.ConvertTime(clock.Time(renewal.ConfirmedAtUs)), creditedAt),
+		entryRenewedAt: make(map[uint64]clock.Time, len(renewal.MembershipPrefixes)),
+		watermarks:     watermarks[name],
 	}
-	for _, prefix := range renewal.MembershipPrefixes {
-		o.forwarded.prefixes[prefix] = true
+	for index, prefix := range renewal.MembershipPrefixes {
+		renewedAt := o.forwarded.renewedAt
+		if index < len(renewal.RenewedAtUs) {
+			renewedAt = min(dating.ConvertTime(clock.Time(renewal.RenewedAtUs[index])), creditedAt)
+		}
+		o.forwarded.entryRenewedAt[prefix] = renewedAt
 	}
 	m.applyForwardedRenewal(o)
 	if o.forwarded != nil {
@@ -123,7 +142,7 @@ func (m *Machine) applyForwardedRenewal(o *Origin) {
 	if m.lacksRenewals(o.Peer) && (!o.Entries.IsCovered() || o.Entries.HasHiddenAbsentEntry()) {
 		m.detachOrigin(o)
 		m.awaitRenewal(o)
-		o.Entries.ApplyForwarded(forwarded.renewedAt, forwarded.prefixes, m.now)
+		o.Entries.ApplyForwarded(forwarded.renewedAt, forwarded.entryRenewedAt, m.now)
 		m.MarkDirty(o.Room)
 	}
 }

@@ -20,7 +20,7 @@ func (m *Machine) InheritRoom(r *Room, published *pb.RoomUpdate) {
 				o.Peer.ledger.CreditForwarded(dated.SignedRenewal, clock.Time(dated.RenewedAtUs), m.now)
 			}
 			m.detachOrigin(o)
-			o.Entries.Inherit(clock.Time(dated.ConfirmedAtUs), clock.Time(dated.RenewedAtUs), isUnconfirmedByID, m.now)
+			o.Entries.Inherit(dated, isUnconfirmedByID, m.now)
 		}
 	}
 }

@@ -33,7 +33,7 @@ const (
 )
 
 // SendRenewals appends a renewal to each peer's messages of the batch, and once a second sends one to every peer.
-// That periodic renewal is signed if it is full. So is a peer's first one, because the peer can forward the
+// That periodic renewal is signed. So is a peer's first one, because the peer can forward the
 // entries that it admits only with a signature.
 func (m *Machine) SendRenewals(kind RenewalKind, logIndex uint64, isOverloaded bool) {
 	recipients, isDue := m.busyPeers, m.now >= m.nextRenewalAt
@@ -50,12 +50,15 @@ func (m *Machine) SendRenewals(kind RenewalKind, logIndex uint64, isOverloaded b
 	}
 	renewal := &pb.Renewal{AsOfUs: int64(m.now), Incarnation: m.self.incarnation[:], LogIndex: logIndex, AcceptsPartialRenewals: true, IsOverloaded: isOverloaded}
 	message := &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Renewal{Renewal: renewal}}
-	switch {
-	case kind == PartialRenewal:
-		message.Body, renewal.UnreachableOrigins = &pb.ReplicationMessage_PartialRenewal{PartialRenewal: renewal}, m.listUnreachableOrigins()
-	case isDue || slices.ContainsFunc(recipients, func(p *Peer) bool { return m.now.Sub(p.signedRenewalSentAt) > limits.RenewalInterval }):
-		renewal.SignedRenewal = roster.SignRenewal(m.self.Name, m.self.incarnation, m.now.Sub(m.options.StartedAt), m.options.GetSigningKey())
+	if kind == PartialRenewal {
+		message.Body = &pb.ReplicationMessage_PartialRenewal{PartialRenewal: renewal}
+	}
+	isSigned := isDue || slices.ContainsFunc(recipients, func(p *Peer) bool { return m.now.Sub(p.signedRenewalSentAt) > limits.RenewalInterval })
+	if isSigned || kind == PartialRenewal {
 		renewal.UnreachableOrigins = m.listUnreachableOrigins()
+	}
+	if isSigned {
+		renewal.SignedRenewal = roster.SignRenewal(m.self.Name, m.self.incarnation, m.now.Sub(m.options.StartedAt), m.options.GetSigningKey())
 		for _, p := range recipients {
 			p.signedRenewalSentAt = m.now
 		}
@@ -84,7 +87,7 @@ func (m *Machine) returnRenewal(p *Peer) {
 	}
 }
 
-// lacksRenewals reports whether this server needs other servers to forward the last full renewal of p. That is so
+// lacksRenewals reports whether this server needs other servers to forward the last renewal of p. That is so
 // if p is unreachable, or if they may show absent entries of p, which its own partial renewals never add here
 // (P3).
 func (m *Machine) lacksRenewals(p *Peer) bool {
@@ -105,7 +108,7 @@ func (m *Machine) HandleRenewal(p *Peer, renewal *pb.Renewal, kind RenewalKind, 
 	}
 	confirmedAt := dating.ConvertTime(clock.Time(renewal.AsOfUs))
 	signed := renewal.SignedRenewal
-	isSigned := kind == FullRenewal && signed.GetOrigin() == p.Name && proto.Size(signed) <= maxSignedRenewalSize
+	isSigned := signed.GetOrigin() == p.Name && proto.Size(signed) <= maxSignedRenewalSize
 	if isSigned {
 		p.ledger.RecordFirstHand(signed, confirmedAt)
 	}

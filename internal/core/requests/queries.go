@@ -90,12 +90,12 @@ func (s *Service) GetRoster(ctx context.Context, roomID, userID string) (*pb.Get
 func (s *Service) listEntries(r *Room, isListed func(*roster.Entry) bool) (entries []*pb.RosterEntry) {
 	wallTime := s.options.Clock.WallTime()
 	for _, o := range r.Origins {
-		var expiresAt *timestamppb.Timestamp
-		if expiry := o.Entries.GetExpiryTime(); expiry != 0 {
-			expiresAt = timestamppb.New(wallTime.Add(expiry.Sub(s.host.GetTime())).Truncate(time.Millisecond))
-		}
 		for entry := range o.Entries.ListEntries() {
 			if isListed(entry) {
+				var expiresAt *timestamppb.Timestamp
+				if expiry := o.Entries.GetExpiryTime(entry); expiry != 0 {
+					expiresAt = timestamppb.New(wallTime.Add(expiry.Sub(s.host.GetTime())).Truncate(time.Millisecond))
+				}
 				content := entry.Content
 				entries = append(entries, &pb.RosterEntry{
 					MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: content.DeviceId, PublicKey: content.PublicKey,

@@ -871,8 +871,10 @@ type RoomOrigin struct {
 	RenewedAtUs int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
 	// Set only on the way from an edge to a new leader: that of the last ServerRenewal.
 	SignedRenewal *SignedRenewal `protobuf:"bytes,11,opt,name=signed_renewal,json=signedRenewal,proto3" json:"signed_renewal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// An absent member is not unconfirmed, so `confirmed_at_us` starts no TTL. Only the next leader needs it.
+	HasConfirmedAbsentEntry bool `protobuf:"varint,12,opt,name=has_confirmed_absent_entry,json=hasConfirmedAbsentEntry,proto3" json:"has_confirmed_absent_entry,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RoomOrigin) Reset() {
@@ -952,6 +954,13 @@ func (x *RoomOrigin) GetSignedRenewal() *SignedRenewal {
 		return x.SignedRenewal
 	}
 	return nil
+}
+
+func (x *RoomOrigin) GetHasConfirmedAbsentEntry() bool {
+	if x != nil {
+		return x.HasConfirmedAbsentEntry
+	}
+	return false
 }
 
 type ServerRenewal struct {
@@ -1324,7 +1333,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\v2\x16.rollcall.v1.CallEntryR\acontent\x12\x1f\n" +
 	"\vserver_name\x18\x04 \x01(\tR\n" +
 	"serverName\x12%\n" +
-	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\"\x9b\x02\n" +
+	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\"\xd8\x02\n" +
 	"\n" +
 	"RoomOrigin\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
@@ -1336,7 +1345,8 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\x12\"\n" +
 	"\rrenewed_at_us\x18\n" +
 	" \x01(\x03R\vrenewedAtUs\x12A\n" +
-	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\"\xe4\x01\n" +
+	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\x12;\n" +
+	"\x1ahas_confirmed_absent_entry\x18\f \x01(\bR\x17hasConfirmedAbsentEntry\"\xe4\x01\n" +
 	"\rServerRenewal\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12&\n" +

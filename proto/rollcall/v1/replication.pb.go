@@ -422,8 +422,8 @@ type ReplicationMessage_RelayAcknowledgement struct {
 }
 
 type ReplicationMessage_PartialRenewal struct {
-	// A renewal that excepts the memberships in each room's Absences. It extends no entry's TTL, and
-	// has no `signed_renewal`. While it is fresh, the other entries do not expire.
+	// A renewal that excepts the memberships in each room's Absences. It restarts the TTL of the other entries. In a
+	// room of version 2 it only keeps them while it is fresh. Release 0.2 neither sets nor reads its `signed_renewal`.
 	PartialRenewal *Renewal `protobuf:"bytes,18,opt,name=partial_renewal,json=partialRenewal,proto3,oneof"`
 }
 
@@ -1272,12 +1272,14 @@ func (x *SignedRenewal) GetSignature() []byte {
 type ForwardedRenewal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SignedRenewal *SignedRenewal         `protobuf:"bytes,1,opt,name=signed_renewal,json=signedRenewal,proto3" json:"signed_renewal,omitempty"`
-	// On the forwarder's clock.
+	// The last full renewal, on the forwarder's clock.
 	ConfirmedAtUs int64 `protobuf:"varint,2,opt,name=confirmed_at_us,json=confirmedAtUs,proto3" json:"confirmed_at_us,omitempty"`
 	// The origin's memberships that the renewal covers.
 	MembershipPrefixes []uint64 `protobuf:"fixed64,3,rep,packed,name=membership_prefixes,json=membershipPrefixes,proto3" json:"membership_prefixes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Empty, or for each of `membership_prefixes` the last renewal that covered it, which may be a partial one.
+	RenewedAtUs   []int64 `protobuf:"varint,4,rep,packed,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardedRenewal) Reset() {
@@ -1327,6 +1329,13 @@ func (x *ForwardedRenewal) GetConfirmedAtUs() int64 {
 func (x *ForwardedRenewal) GetMembershipPrefixes() []uint64 {
 	if x != nil {
 		return x.MembershipPrefixes
+	}
+	return nil
+}
+
+func (x *ForwardedRenewal) GetRenewedAtUs() []int64 {
+	if x != nil {
+		return x.RenewedAtUs
 	}
 	return nil
 }
@@ -2476,11 +2485,12 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x15\n" +
 	"\x06key_id\x18\x04 \x01(\aR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"\xae\x01\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"\xd2\x01\n" +
 	"\x10ForwardedRenewal\x12A\n" +
 	"\x0esigned_renewal\x18\x01 \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\x12&\n" +
 	"\x0fconfirmed_at_us\x18\x02 \x01(\x03R\rconfirmedAtUs\x12/\n" +
-	"\x13membership_prefixes\x18\x03 \x03(\x06R\x12membershipPrefixes\"_\n" +
+	"\x13membership_prefixes\x18\x03 \x03(\x06R\x12membershipPrefixes\x12\"\n" +
+	"\rrenewed_at_us\x18\x04 \x03(\x03R\vrenewedAtUs\"_\n" +
 	"\tRoomOffer\x12\x1b\n" +
 	"\troom_hash\x18\x01 \x01(\fR\broomHash\x12\x1f\n" +
 	"\vis_resident\x18\x02 \x01(\bR\n" +
