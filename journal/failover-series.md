@@ -11,8 +11,17 @@ meanwhile, and no lease with a gap under 15 s can be due by then.
 
 **Cost.** None that was measured.
 
-**Not fixed.** A longer series, and a leader that has no replica. With an older one, a lease can be due before its device has left a lost node, and avoiding that needs the other
-nodes' replicas.
+**A longer series, and a leader without a replica,** stayed open at first: a lease can then be due before its device has left a lost node. A model developer who had not written that argument
+found that it calls for a wait, but not for a whole grace period. Two changes followed.
 
-**Test.** `TestSeriesOfFailoversExtendsNoLease`. Pausing the leaders, as on real nodes, did not show the fault in the simulation: a leader that woke
+- A leader whose replica is over 5 s old or missing asks the other nodes for theirs, for up to 300 ms, and takes the newest (`edgelink/leases.go`). Without that, a restarted node removed a device 12 s after its last keep-alive (P6).
+- After a series of 8.5 to 30 s the leader keeps the leases and begins a grace period. A lease still fires 27 s after its last keep-alive, once the edges have passed on theirs (`fireDueLeases`). The silent
+  device of a series of 10 s had stayed for 37 s.
+
+**Their cost.** Up to 300 ms in such a takeover. After a series of over 15 s, a device that was on the node lost last may not have moved by then, and rejoins. The leader cannot tell it from a silent one, and a true roster wins.
+
+**Not fixed.** A device whose 30 s end within the series. A leave needs a commit, and by assumption no leader lives to make one. Such a device then gets the whole grace period, since an earlier leave could only break P6.
+
+**Tests.** `TestSeriesOfFailoversExtendsNoLease`, `TestSeriesOfFailoversLongerThanALeaseEndsOnlyASilentMembership` and `TestLeaderWhoseEdgeNeverLinkedTakesTheLeasesOfAnotherNode`.
+Pausing the leaders, as on real nodes, did not show the fault in the simulation: a leader that woke
 applied its own last seal, which refreshed its replica. The test isolates them instead.

@@ -85,6 +85,5 @@ With the tenth check's recorder and its rules unchanged, on real processes on a 
 
 ## Not solved
 
-- A leader without a replica under 5 s old begins a grace period. That takes two leaders lost in a row, or a restarted node that is elected before
-  its edge has linked.
+- A leader without a replica under 5 s old began a grace period, until a [later fix](failover-series.md).
 - The spare connection serves one link. If dials still fail when the edge next needs one to that node, it hands its devices over.

@@ -88,6 +88,7 @@ func (e *Engine) newLeaseUpdate() *pb.LeaseUpdate {
 	return &pb.LeaseUpdate{
 		AsOfUs: int64(e.now), StartedAtUs: int64(timeline.StartedAt), RenewedAtUs: int64(timeline.RenewedAt),
 		GraceStartedAtUs: int64(timeline.GraceStartedAt), GraceDurationUs: int64(timeline.GraceEndsAt - timeline.GraceStartedAt),
+		IsGraceAfterFailovers: timeline.IsGraceAfterFailovers,
 	}
 }
 
@@ -99,6 +100,7 @@ func decodeTimeline(update *pb.LeaseUpdate) *recovery.Timeline {
 	return &recovery.Timeline{
 		StartedAt: clock.Time(update.StartedAtUs), RenewedAt: clock.Time(update.RenewedAtUs),
 		GraceStartedAt: clock.Time(update.GraceStartedAtUs), GraceEndsAt: clock.Time(update.GraceStartedAtUs + update.GraceDurationUs),
+		AsOf: clock.Time(update.AsOfUs), IsGraceAfterFailovers: update.IsGraceAfterFailovers,
 	}
 }
 

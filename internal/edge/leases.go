@@ -101,7 +101,7 @@ func (r *leaseReplica) applyUpdate(update *pb.LeaseUpdate, isComplete bool, conv
 	}
 	r.timeline = &pb.LeaseUpdate{
 		AsOfUs: convert(update.AsOfUs), StartedAtUs: convert(update.StartedAtUs), RenewedAtUs: convert(update.RenewedAtUs),
-		GraceStartedAtUs: convert(update.GraceStartedAtUs), GraceDurationUs: update.GraceDurationUs,
+		GraceStartedAtUs: convert(update.GraceStartedAtUs), GraceDurationUs: update.GraceDurationUs, IsGraceAfterFailovers: update.IsGraceAfterFailovers,
 	}
 	r.sealedAt.Store(r.timeline.AsOfUs)
 	return lagging
@@ -125,12 +125,24 @@ func (e *Edge) applyLeases(update *pb.LeaseUpdate, isComplete bool, convertTime 
 // DescribeLeases returns the complete replica, from which a new leader on this node continues. It returns nil if the
 // replica is older than maxAge.
 func (e *Edge) DescribeLeases(maxAge time.Duration) *pb.LeaseUpdate {
-	r := &e.leases
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if e.options.Clock.Now().Sub(clock.Time(r.timeline.GetAsOfUs())) > maxAge {
+	described := e.leases.describeLeases()
+	if e.options.Clock.Now().Sub(clock.Time(described.GetAsOfUs())) > maxAge {
 		return nil
 	}
+	return described
+}
+
+// ConvertLeases returns another edge's result of DescribeLeases on the clock of convertTime.
+func ConvertLeases(described *pb.LeaseUpdate, convertTime func(clock.Time) clock.Time) *pb.LeaseUpdate {
+	var replica leaseReplica
+	replica.applyUpdate(described, true, convertTime)
+	return replica.describeLeases()
+}
+
+// describeLeases returns nil before the first update.
+func (r *leaseReplica) describeLeases() *pb.LeaseUpdate {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	described := proto.CloneOf(r.timeline)
 	for id, listed := range r.byID {
 		described.Leases = append(described.Leases, &pb.Lease{MembershipId: id[:], KeepAliveAtUs: listed.keepAliveAt.Load()})

@@ -21,9 +21,13 @@ const (
 	MaxHandoverAge = 5 * time.Second
 
 	// MaxFailoverSeriesDuration replaces MaxHandoverAge while a majority of the nodes has been up throughout, and so has taken
-	// the keep-alives. P6: 15 s + 8.5 s <= LeaseDelay + LossCredit.
+	// the keep-alives. P6: 15 s + 8.5 s <= LeaseDelay + LossCredit. A longer series of failovers begins a grace period.
 	MaxFailoverSeriesDuration = MaxHandoverAge + LossCredit
-
+	// MaxSilence is how long after its last keep-alive P2 allows a device on the rosters of the connected servers.
+	MaxSilence = 30 * time.Second
+	// MaxLeaseDelay bounds the wait of a lease for the grace period after a series of failovers.
+	// P2: 27 s + three round trips for a new link <= MaxSilence.
+	MaxLeaseDelay = 27 * time.Second
 	// MaxLeaderStall is the longest election timeout. A leader that keeps its term through a longer stall had no running
 	// majority. A shorter stall counts as the loss of one node, and begins no grace period (P8).
 	MaxLeaderStall = 2 * time.Second

@@ -1,12 +1,18 @@
 package server
 
 import (
+	"context"
 	"sync"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/edgelink"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// leaseFetchTimeout bounds the wait of a new leader for the leases of a node, which may be the lost one.
+const leaseFetchTimeout = 300 * time.Millisecond
 
 // majorityHistory tells a series of failovers from an outage of the server. It is safe for concurrent use.
 type majorityHistory struct {
@@ -32,5 +38,44 @@ func (h *majorityHistory) getMaxHandoverAge(now clock.Time) time.Duration {
 	if now.Sub(h.heardAt) >= limits.MaxLeaderStall {
 		return limits.MaxHandoverAge
 	}
-	return min(max(now.Sub(h.startedAt), limits.MaxHandoverAge), limits.MaxFailoverSeriesDuration)
+	return min(max(now.Sub(h.startedAt), limits.MaxHandoverAge), limits.MaxSilence)
+}
+
+// describeLeases returns this node's replica of the leases, or nil if no leader may continue from it.
+func (s *server) describeLeases() *pb.LeaseUpdate {
+	return s.edge.DescribeLeases(s.nodes.majority.getMaxHandoverAge(s.Clock.Now()))
+}
+
+// findNewestLeases returns the leases from which this node continues as the leader, or nil. Its own replica is old or
+// missing if its edge had no link to the last leader, so it then asks the other nodes.
+func (s *server) findNewestLeases(ctx context.Context) (newest *pb.LeaseUpdate, hasOwnReplica bool) {
+	isRecent := func(leases *pb.LeaseUpdate) bool {
+		return leases != nil && s.Clock.Now().Sub(clock.Time(leases.AsOfUs)) <= limits.MaxHandoverAge
+	}
+	own := s.describeLeases()
+	if isRecent(own) {
+		return own, true
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaseFetchTimeout)
+	defer cancel()
+	nodes := s.nodes.current.Load().GetStatus().Nodes
+	replicas, fetchCount := make(chan *pb.LeaseUpdate, len(nodes)), 0
+	for _, other := range nodes {
+		if other.Address != s.Config.Nodes.Address {
+			fetchCount++
+			go func() {
+				fetched, err := edgelink.FetchLeases(ctx, s.getEdgeLinkOptions(), other.Address)
+				if err != nil {
+					s.Logger.Debug("cannot fetch the leases of another node", "node", other.Address, "error", err)
+				}
+				replicas <- fetched
+			}()
+		}
+	}
+	for newest = own; fetchCount > 0 && !isRecent(newest); fetchCount-- {
+		if fetched := <-replicas; fetched.GetAsOfUs() > newest.GetAsOfUs() {
+			newest = fetched
+		}
+	}
+	return newest, own != nil
 }

@@ -139,7 +139,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 	if r.isFailover() {
 		startNetwork()
 	}
-	if err := s.loadEngine(r, incarnation, startedAt); err != nil {
+	if err := s.loadEngine(ctx, r, incarnation, startedAt); err != nil {
 		cancel()
 		close(r.loaded)
 		_ = group.Wait() // err is the cause.
@@ -236,14 +236,14 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 	return err
 }
 
-func (s *server) loadEngine(r *run, incarnation event.Incarnation, startedAt clock.Time) (err error) {
+func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incarnation, startedAt clock.Time) (err error) {
 	var inheritedLeases *pb.LeaseUpdate
 	var getPublishedRoom func(roomID string) *pb.RoomUpdate
 	if r.isFailover() {
-		inheritedLeases = s.edge.DescribeLeases(s.nodes.majority.getMaxHandoverAge(s.Clock.Now()))
-	}
-	if inheritedLeases != nil {
-		getPublishedRoom = s.edge.DescribeRoom
+		var hasOwnReplica bool
+		if inheritedLeases, hasOwnReplica = s.findNewestLeases(ctx); hasOwnReplica {
+			getPublishedRoom = s.edge.DescribeRoom
+		}
 	}
 	bounds := s.Config.Limits
 	r.engine, err = core.New(core.Options{

@@ -1,23 +1,27 @@
 package simulation
 
 import (
+	"bytes"
+	"net"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/node/link"
 )
 
-// verifyFailoverSeries isolates each leader before its first commit, for at least duration, while a lease is about to fire.
-func (f *nodeFixture) verifyFailoverSeries(duration time.Duration) {
+// verifyFailoverSeries isolates each leader before its first commit, for at least duration, beginning when a device has been
+// silent for silence.
+func (f *nodeFixture) verifyFailoverSeries(silence, duration time.Duration) {
 	getStayDuration := f.startVanishingDevice(1, "vanished")
 	for _, node := range f.nodes {
 		for _, other := range f.nodes {
 			f.Network.SetConditions(node.Name, other.Name, memnet.Conditions{Latency: 20 * time.Millisecond})
 		}
 	}
-	time.Sleep(limits.LeaseDelay - 3*time.Second)
+	time.Sleep(silence)
 	isolated := f.nodes[0]
 	f.cutFromNodes(isolated)
 	for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(5 * time.Millisecond) {
@@ -34,7 +38,48 @@ func (f *nodeFixture) verifyFailoverSeries(duration time.Duration) {
 	f.requireSameMembership(f.devices...)
 }
 
-// P2, P8: a majority is up throughout, so no grace period begins.
+// P2, P8: a majority is up throughout, so no grace period delays the leave beyond 30 s.
 func TestSeriesOfFailoversExtendsNoLease(t *testing.T) {
-	simulateNodes(t, func(f *nodeFixture) { f.verifyFailoverSeries(limits.MaxHandoverAge + 500*time.Millisecond) })
+	t.Parallel()
+	for _, duration := range []time.Duration{limits.MaxHandoverAge + 500*time.Millisecond, 10 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) { f.verifyFailoverSeries(limits.LeaseDelay-3*time.Second, duration) })
+		})
+	}
+}
+
+// P2, P6: every lease is overdue when the series ends.
+func TestSeriesOfFailoversLongerThanALeaseEndsOnlyASilentMembership(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) { f.verifyFailoverSeries(time.Second, limits.LeaseDelay+4*time.Second) })
+}
+
+// edgeRefusingConnection fails the TLS hello of each connection on which an edge could link to a leader.
+type edgeRefusingConnection struct{ spareRefusingConnection }
+
+func (c edgeRefusingConnection) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte(link.PurposeEdge)) {
+		return 0, net.ErrClosed
+	}
+	return c.spareRefusingConnection.Write(data)
+}
+
+// P2, P6: the third node has the leases, but lags in the log, and so cannot be elected.
+func TestLeaderWhoseEdgeNeverLinkedTakesTheLeasesOfAnotherNode(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		restarted := f.nodes[1]
+		restarted.Terminate()
+		restarted.wrapConnection = func(dialed net.Conn) net.Conn { return edgeRefusingConnection{spareRefusingConnection{dialed}} }
+		f.requireNoError(restarted.Start())
+		time.Sleep(5 * time.Second)
+		getStayDuration := f.startVanishingDevice(0, "vanished")
+		time.Sleep(time.Second)
+		f.Network.Cut(f.nodes[0].Name, f.nodes[2].Name)
+		f.joinNode(0, "joiner")
+		f.nodes[0].CutPower()
+		f.requireStayWithinLimits("vanished", getStayDuration())
+		if f.findLeaderNode() != restarted {
+			f.Fatal("the restarted node does not lead")
+		}
+		f.requireSameMembership(f.devices...)
+	})
 }

@@ -54,6 +54,7 @@ func TestDeviceWithoutAResumeMarkKeepsItsMembershipInAnOverload(t *testing.T) {
 	})
 }
 
+// P2: the device's 30 s end within the series.
 func TestLongSeriesOfFailoversExtendsNoLease(t *testing.T) {
-	simulateNodes(t, func(f *nodeFixture) { f.verifyFailoverSeries(10 * time.Second) })
+	simulateNodes(t, func(f *nodeFixture) { f.verifyFailoverSeries(limits.LeaseDelay-3*time.Second, 15*time.Second) })
 }

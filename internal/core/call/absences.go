@@ -35,13 +35,38 @@ func (m *Machine) FireLeases() {
 		m.absences[due.room].members[due] = struct{}{}
 		m.markDirty(due.room)
 	}
-	if len(m.absences) == 0 || m.now < m.getGraceEndTime() {
+	if !m.hasFiredLeases {
+		m.hasFiredLeases, m.edgesSettleAt = true, m.now.Add(edgeSettleDelay)
+	}
+	if len(m.absences) == 0 {
+		return
+	}
+	if m.now < m.getGraceEndTime() {
+		m.fireDueLeases()
 		return
 	}
 	for r, absences := range m.absences {
 		m.restoreLeases(r)
 		for member := range absences.members {
 			if !member.isAwaitingLogStatus && !m.hasInterruptedLease(member) {
+				m.expireMembership(member)
+			}
+		}
+	}
+}
+
+// fireDueLeases ends the absent memberships whose leaves cannot wait for the end of a grace period that follows a
+// series of failovers. The server has been up throughout, so P2 allows only limits.MaxSilence.
+func (m *Machine) fireDueLeases() {
+	if !m.recovery.IsGraceAfterFailovers() || m.now < max(m.edgesSettleAt, m.resumesDelayedAt.Add(edgeSettleDelay)) {
+		return
+	}
+	for r, absences := range m.absences {
+		m.restoreLeases(r)
+		for member := range absences.members {
+			// If limits.MaxSilence ended before there was a leader, an early leave cannot keep P2, and could break P6.
+			isAttainable := m.recovery.GetGraceStartTime().Sub(member.keepAliveAt) < limits.MaxSilence
+			if !member.isUnresumed && isAttainable && m.now.Sub(member.keepAliveAt) >= limits.MaxLeaseDelay {
 				m.expireMembership(member)
 			}
 		}

@@ -1,6 +1,8 @@
 package call
 
 import (
+	"time"
+
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -9,6 +11,9 @@ import (
 
 // Each seal tells every edge which keep-alives the core has applied. An edge reports those times to its devices,
 // and the next leader continues the leases from them. See journal/lease-handover.md.
+
+// edgeSettleDelay is how long a new leader waits for further keep-alives that the edges have taken without a leader.
+const edgeSettleDelay = 500 * time.Millisecond
 
 // leaseReplication is the part of a Machine that passes leases to the edges and takes them from the previous leader.
 type leaseReplication struct {
@@ -20,6 +25,9 @@ type leaseReplication struct {
 	inheritedAsOf       clock.Time
 	// nodeLostAt is the last loss of a node. The leases that were running then get limits.LossCredit.
 	nodeLostAt clock.Time
+	// edgesSettleAt is edgeSettleDelay after the first FireLeases, or after the last resume by an edge.
+	edgesSettleAt  clock.Time
+	hasFiredLeases bool
 	// interruptedKeepAlives has the argument of ContinueLeases.
 	interruptedKeepAlives map[event.MembershipID]clock.Time
 }

@@ -72,6 +72,7 @@ type Recovery interface {
 	GetGraceStartTime() clock.Time
 	GetGraceEndTime() clock.Time
 	GetHoldEndTime() clock.Time
+	IsGraceAfterFailovers() bool
 }
 
 // Machine is the calls of one run of a server. It is not safe for concurrent use.

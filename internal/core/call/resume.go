@@ -19,6 +19,9 @@ func (member *membership) isAdmitted() bool {
 // recordResume counts j as a keep-alive of member, and confirms member if its lease cannot have fired.
 func (m *Machine) recordResume(member *membership, j *Join) {
 	m.extendLease(member, j.session.keepAliveAt)
+	if j.isFromEdge() {
+		m.edgesSettleAt = m.now.Add(edgeSettleDelay)
+	}
 	isJoin := member.isNew && member.isUnresumed
 	if startedAt := m.recovery.GetGraceStartTime(); member.countedGraceStart != startedAt {
 		member.countedGraceStart = startedAt

@@ -69,6 +69,7 @@ func (*transcript) IsLeaseProven(clock.Time) bool                   { return tru
 func (*transcript) HasEntryExpired(clock.Time, roster.Absence) bool { return false }
 func (*transcript) GetGraceStartTime() clock.Time                   { return 0 }
 func (*transcript) GetGraceEndTime() clock.Time                     { return 0 }
+func (*transcript) IsGraceAfterFailovers() bool                     { return false }
 func (*transcript) GetHoldEndTime() clock.Time                      { return 0 }
 
 func (s *transcript) FindLeave(id event.MembershipID) (pb.LeaveReason, event.ID) {

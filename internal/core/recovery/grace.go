@@ -11,6 +11,7 @@ import (
 
 func (m *Machine) startGrace(now clock.Time) {
 	m.graceStartedAt, m.graceEndsAt, m.graceCredit = now, max(m.graceEndsAt, now.Add(limits.GracePeriod)), 0
+	m.isGraceAfterFailovers = false
 }
 
 // extendGrace lets a storm of resumes finish. Each is authenticated and counts once, so no flood extends the period.
@@ -39,6 +40,9 @@ func (m *Machine) GetGraceStartTime() clock.Time { return m.graceStartedAt }
 
 // GetGraceEndTime returns when the absent memberships get their leaves, if every peer applies partial renewals.
 func (m *Machine) GetGraceEndTime() clock.Time { return m.graceEndsAt.Add(m.graceCredit) }
+
+// IsGraceAfterFailovers reports whether the latest grace period follows a series of failovers, which is no outage.
+func (m *Machine) IsGraceAfterFailovers() bool { return m.isGraceAfterFailovers }
 
 // GetHoldEndTime returns until when a call may wait for its unresumed devices, before it goes on without them.
 func (m *Machine) GetHoldEndTime() clock.Time { return m.startedAt.Add(limits.ResumeGrace) }

@@ -86,6 +86,9 @@ type Timeline struct {
 	// StartedAt is the server's start, and RenewedAt its last full renewal or zero.
 	StartedAt, RenewedAt        clock.Time
 	GraceStartedAt, GraceEndsAt clock.Time
+	IsGraceAfterFailovers       bool
+	// AsOf is the previous leader's last seal. GetTimeline leaves it zero.
+	AsOf clock.Time
 }
 
 // Machine is the recovery of one run.
@@ -106,16 +109,24 @@ type Machine struct {
 	resumedAt clock.Time
 	// graceCredit delays the end of an inherited grace period. It is not passed on, so failovers do not add up.
 	graceCredit time.Duration
-	ready       Ready
+	// isGraceAfterFailovers is set if the server has been up, but without a leader, until graceStartedAt.
+	isGraceAfterFailovers bool
+	ready                 Ready
 }
 
 // New returns a Machine in the phase Loading.
 func New(options Options) *Machine {
 	if inherited := options.Inherited; inherited != nil {
-		return &Machine{
+		m := &Machine{
 			startedAt: inherited.StartedAt, isInherited: true, returnedAt: inherited.RenewedAt,
 			graceStartedAt: inherited.GraceStartedAt, graceEndsAt: inherited.GraceEndsAt, graceCredit: limits.LossCredit,
+			isGraceAfterFailovers: inherited.IsGraceAfterFailovers,
 		}
+		if inherited.AsOf != 0 && options.StartedAt.Sub(inherited.AsOf) > limits.MaxFailoverSeriesDuration {
+			m.startGrace(options.StartedAt)
+			m.isGraceAfterFailovers = true
+		}
+		return m
 	}
 	m := &Machine{startedAt: options.StartedAt}
 	m.startGrace(options.StartedAt)
@@ -124,7 +135,10 @@ func New(options Options) *Machine {
 
 // GetTimeline returns what the next leader inherits.
 func (m *Machine) GetTimeline() Timeline {
-	return Timeline{StartedAt: m.startedAt, RenewedAt: max(m.returnedAt, m.renewedAt), GraceStartedAt: m.graceStartedAt, GraceEndsAt: m.graceEndsAt}
+	return Timeline{
+		StartedAt: m.startedAt, RenewedAt: max(m.returnedAt, m.renewedAt),
+		GraceStartedAt: m.graceStartedAt, GraceEndsAt: m.graceEndsAt, IsGraceAfterFailovers: m.isGraceAfterFailovers,
+	}
 }
 
 // Step applies input at the time now.

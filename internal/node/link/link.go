@@ -39,9 +39,11 @@ const (
 	PurposeAPI Purpose = "rollcall-node-api/1"
 	// PurposeOrphans passes records of the mirrored log to a leader that was elected without them.
 	PurposeOrphans Purpose = "rollcall-node-orphans/1"
+	// PurposeLeases passes an edge's replica of the leases to a new leader.
+	PurposeLeases Purpose = "rollcall-node-leases/1"
 )
 
-var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, PurposeOrphans, purposeSpare}
+var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, PurposeOrphans, PurposeLeases, purposeSpare}
 
 const (
 	// handshakeTimeout bounds a dial, and the wait of an accepted connection for its listener.

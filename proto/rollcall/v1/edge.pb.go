@@ -446,9 +446,11 @@ type LeaseUpdate struct {
 	GraceStartedAtUs int64 `protobuf:"varint,4,opt,name=grace_started_at_us,json=graceStartedAtUs,proto3" json:"grace_started_at_us,omitempty"`
 	GraceDurationUs  int64 `protobuf:"varint,5,opt,name=grace_duration_us,json=graceDurationUs,proto3" json:"grace_duration_us,omitempty"`
 	// The server's last full renewal, or zero if it is unknown.
-	RenewedAtUs   int64 `protobuf:"varint,6,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RenewedAtUs int64 `protobuf:"varint,6,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
+	// The last grace period follows a series of failovers, through which the server has been up.
+	IsGraceAfterFailovers bool `protobuf:"varint,7,opt,name=is_grace_after_failovers,json=isGraceAfterFailovers,proto3" json:"is_grace_after_failovers,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LeaseUpdate) Reset() {
@@ -521,6 +523,13 @@ func (x *LeaseUpdate) GetRenewedAtUs() int64 {
 		return x.RenewedAtUs
 	}
 	return 0
+}
+
+func (x *LeaseUpdate) GetIsGraceAfterFailovers() bool {
+	if x != nil {
+		return x.IsGraceAfterFailovers
+	}
+	return false
 }
 
 type Lease struct {
@@ -1297,14 +1306,15 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"isComplete\x12!\n" +
 	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\x120\n" +
 	"\x06leases\x18\a \x01(\v2\x18.rollcall.v1.LeaseUpdateR\x06leases\x12!\n" +
-	"\fabsent_count\x18\b \x01(\rR\vabsentCount\"\xf6\x01\n" +
+	"\fabsent_count\x18\b \x01(\rR\vabsentCount\"\xaf\x02\n" +
 	"\vLeaseUpdate\x12*\n" +
 	"\x06leases\x18\x01 \x03(\v2\x12.rollcall.v1.LeaseR\x06leases\x12\x18\n" +
 	"\bas_of_us\x18\x02 \x01(\x03R\x06asOfUs\x12\"\n" +
 	"\rstarted_at_us\x18\x03 \x01(\x03R\vstartedAtUs\x12-\n" +
 	"\x13grace_started_at_us\x18\x04 \x01(\x03R\x10graceStartedAtUs\x12*\n" +
 	"\x11grace_duration_us\x18\x05 \x01(\x03R\x0fgraceDurationUs\x12\"\n" +
-	"\rrenewed_at_us\x18\x06 \x01(\x03R\vrenewedAtUs\"r\n" +
+	"\rrenewed_at_us\x18\x06 \x01(\x03R\vrenewedAtUs\x127\n" +
+	"\x18is_grace_after_failovers\x18\a \x01(\bR\x15isGraceAfterFailovers\"r\n" +
 	"\x05Lease\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12'\n" +
 	"\x10keep_alive_at_us\x18\x02 \x01(\x03R\rkeepAliveAtUs\x12\x1b\n" +
