@@ -14,7 +14,7 @@ Each row has two executions in which every participant that can act has the same
 | A is cut off, bans a user, and is rolled back to before the ban. | Nobody asked for a ban. | The user must be refused in the first, and admitted in the second. |
 | A and one mirror are wiped. The other mirror, which is unreachable, has a ban. | It has none. | Serving is wrong in the first. Waiting exceeds the catch-up allowance in both. |
 | A is cut off at t, removes d 20 s later, and is wiped. | A loses power at t, and is wiped. | The mirrors hold the same log, so none can prove it complete. P4 ends d's membership in the first, and so in both. |
-| B has lost A's leave, C never had it, and A is down. A device of B reports it. | The device lies. | Believing it lets a device hide another server's members. |
+| B has lost A's leave, C never had it, and A is down. A device of B reports it. | The device lies. | Believing it lets a device hide another server's members. A [later fix](lost-leave-of-a-peer.md) needs no report. |
 
 The first row needs no unreachable mirror after the start, and a moderator can remove d a millisecond after t. So P4
 in every execution means ending every membership at every start, and P6 would then hold in no restart at all. The

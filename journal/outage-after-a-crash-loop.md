@@ -18,5 +18,5 @@ Spin model confirms that. Partial renewals are signed, and a forwarded renewal h
 **Limits.** A room of version 2 keeps the old rule, because release 0.2 would otherwise disagree with this one for 30 s. A new leader inherits only the origin's dates. If that origin
 had absent entries, it uses the old rule for those that may be among them, until a renewal or a forwarded one arrives.
 
-**Tests.** `TestShortOutageAfterACrashLoopHidesNoLiveMember`, whose second case restarts a peer during the outage, `TestPartialRenewalRestartsTheTTLOfOnlyTheEntriesThatItCovers` and
+**Tests.** `TestShortOutageAfterACrashLoopHidesNoLiveMember`, in which a third server gets only forwarded renewals, `TestPartialRenewalRestartsTheTTLOfOnlyTheEntriesThatItCovers` and
 `TestNewLeaderRestartsNoTTLOfAnAbsentEntry`. `TestOnlyFullRenewalsAreSignedOrReturned` forbade the signature, and now requires it.

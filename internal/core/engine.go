@@ -181,6 +181,7 @@ func New(options Options) (*Engine, error) {
 	e.replication = replication.New(replication.Options{
 		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
 		GetSigningKey: options.GetSigningKey, Directory: options.Directory, GetQueuedSize: e.getQueuedSize,
+		ServerStartedAt: e.recovery.GetTimeline().StartedAt,
 	})
 	rules, err := options.Store.ListAccessRules()
 	if err != nil {

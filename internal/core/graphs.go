@@ -69,8 +69,7 @@ func (e *Engine) applyGraphUpdate(r *room) {
 	if update.IsRebuilt {
 		e.resetParticipants(r)
 	}
-	// No release up to 0.2 takes part in a room of the latest version.
-	r.Roster.HasPartialTTL = r.getState().GetVersion() == event.LatestRoomVersion
+	r.Roster.HasNoLegacyServer = r.getState().GetVersion() == event.LatestRoomVersion
 	e.applyStateChanges(r, update.Changes)
 	if len(update.Changes) > 0 || update.IsRelayDue {
 		e.markDirty(r)

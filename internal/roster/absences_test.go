@@ -79,7 +79,7 @@ func TestPartialRenewalExtendsNoTTLAndCoversOthersOnlyWhileFresh(t *testing.T) {
 func TestPartialRenewalRestartsTheTTLOfOnlyTheEntriesThatItCovers(t *testing.T) {
 	const elapsed = 20 * time.Second
 	firstHand, secondHand := newPartialOrigin(), newPartialOrigin()
-	firstHand.roster.HasPartialTTL = true
+	firstHand.roster.HasNoLegacyServer = true
 	firstHand.renewPartially(elapsed, Unresumed, false)
 	entryRenewedAt := make(map[uint64]clock.Time)
 	for entry := range firstHand.ListEntries() {

@@ -40,7 +40,7 @@ func TestNewLeaderRestartsNoTTLOfAnAbsentEntry(t *testing.T) {
 		"overdue":   {false, true, limits.RosterFreshness},
 	} {
 		roster, origin := newOrigin()
-		roster.HasPartialTTL = true
+		roster.HasNoLegacyServer = true
 		entry := newEntryEvent(1, 0, 0)
 		origin.ApplyEntry(entry, false)
 		published := &pb.RoomOrigin{ConfirmedAtUs: int64(confirmedAt), RenewedAtUs: int64(clock.Epoch), HasConfirmedAbsentEntry: test.hasConfirmedAbsentEntry}

@@ -32,8 +32,8 @@ type Origin struct {
 	coveredAt clock.Time
 	// confirmedAt and renewedAt are the two dates of Source as of the last Detach.
 	confirmedAt, renewedAt clock.Time
-	// forwardedAt is the latest second-hand renewal.
-	forwardedAt clock.Time
+	// forwardedAt is the latest second-hand full renewal, and latestForwardedAt the greatest Entry.forwardedAt.
+	forwardedAt, latestForwardedAt clock.Time
 	// absences is nil unless the renewals except an entry. hasAppliedAbsences is set while an entry may be
 	// unconfirmed or unlisted.
 	absences           *Absences
@@ -64,9 +64,14 @@ func (o *Origin) GetEntryRenewedAt(entry *Entry) clock.Time {
 	return max(o.GetRenewedAt(), entry.forwardedAt, min(cmp.Or(entry.absentSince, coveredAt), coveredAt))
 }
 
+// GetLatestRenewalTime returns the last renewal of any kind that was applied. The roster has every leave from before it.
+func (o *Origin) GetLatestRenewalTime() clock.Time {
+	return max(o.getCoveredAt(), o.forwardedAt, o.latestForwardedAt)
+}
+
 // getPartialRenewalTime returns the time from which the last first-hand renewal counts in the TTL of the entries that it covers.
 func (o *Origin) getPartialRenewalTime() clock.Time {
-	if o.roster.HasPartialTTL {
+	if o.roster.HasNoLegacyServer {
 		return o.getCoveredAt()
 	}
 	return backdateRenewal(o.getCoveredAt())
@@ -194,6 +199,7 @@ func (o *Origin) ApplyForwarded(renewedAt clock.Time, entryRenewedAt map[uint64]
 	o.forwardedAt = max(o.forwardedAt, renewedAt)
 	for _, entry := range o.entries {
 		entry.forwardedAt = max(entry.forwardedAt, entryRenewedAt[entry.ID.GetPrefix()])
+		o.latestForwardedAt = max(o.latestForwardedAt, entry.forwardedAt)
 	}
 	o.admit(func(entry *Entry) bool {
 		forwardedAt, isShown := entryRenewedAt[entry.ID.GetPrefix()]

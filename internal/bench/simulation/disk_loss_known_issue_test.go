@@ -3,8 +3,6 @@
 package simulation
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -40,29 +38,6 @@ func TestSnapshotFromBeforeACutRevivesNoMembership(t *testing.T) {
 		}
 		f.restartServer(serverA, restoreFirstCopy)
 		f.requireLockoutAfterHeal(departed, b, time.Now())
-	})
-}
-
-// P3: server B loses the leave, and reaches only server C, which never had it.
-func TestServerThatLostAPeersLeaveDoesNotListTheLeaverAgain(t *testing.T) {
-	simulateRoom(t, 3, func(f *fixture) {
-		leaver, b, c := f.join(serverA, "leaver"), f.join(serverB, "b"), f.join(serverC, "c")
-		f.waitUntil(10*time.Second, f.verifyCall(leaver, b, c))
-		time.Sleep(time.Second)
-		f.requireNoError(f.Servers[serverB].CopyData(0))
-		f.cutServer(serverC)
-		leaver.hangUp()
-		verifyAbsence := func() error {
-			if roster, _ := f.readRoster(b); slices.Contains(roster, "leaver") {
-				return errors.New("server B lists the leaver")
-			}
-			return nil
-		}
-		f.waitUntil(time.Second, verifyAbsence)
-		f.cutServer(serverA)
-		f.restartServer(serverB, restoreFirstCopy)
-		f.Network.Heal(f.Servers[serverB].Name, f.Servers[serverC].Name)
-		f.requireThroughout(15*time.Second, verifyAbsence)
 	})
 }
 

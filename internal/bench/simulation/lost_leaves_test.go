@@ -10,6 +10,7 @@ import (
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -188,25 +189,33 @@ func TestDeviceThatResumesLateInAShortOutageGetsKeysAndIsNeverRemoved(t *testing
 	})
 }
 
-func TestDeviceIgnoresALeaverThatItsWipedServerListsAgain(t *testing.T) {
+// The leaver's server loses the leave too, so the renewal that lists it again is first-hand.
+func TestDeviceIgnoresALeaverThatItsRolledBackServerListsAgain(t *testing.T) {
 	simulateRoom(t, 3, func(f *fixture) {
 		leaver, b, c := f.join(serverA, "leaver"), f.join(serverB, "b"), f.join(serverC, "c")
 		f.waitUntil(10*time.Second, f.verifyCall(leaver, b, c))
 		f.cutServer(serverC)
-		time.Sleep(4 * time.Second)
-		leaver.hangUp()
-		time.Sleep(time.Second)
-		f.Servers[serverA].CutPower()
-		f.restartServer(serverB, (*Server).WipeData)
-		f.Network.HealAll()
-		f.acceptLoss(serverB, serverA)
-		f.waitUntil(15*time.Second, func() error {
-			if roster, err := f.readRoster(b); !slices.Contains(roster, "leaver") {
-				return errors.Join(err, errors.New("server B does not list the leaver that server C lists"))
+		f.requireNoError(errors.Join(f.Servers[serverA].CopyData(0), f.Servers[serverB].CopyData(0)))
+		leaver.disconnect()
+		f.waitUntil(limits.MaxSilence, func() error {
+			if b.countChanges(client.MemberRemoved, "leaver") == 0 {
+				return errors.New("b has not removed the leaver")
 			}
 			return nil
 		})
-		f.waitUntil(35*time.Second, f.verifyCall(b, c))
+		f.restartServer(serverA, func(s *Server) error {
+			f.restartServer(serverB, restoreFirstCopy)
+			return restoreFirstCopy(s)
+		})
+		f.Network.HealAll()
+		f.waitUntil(15*time.Second, func() error {
+			if roster, err := f.readRoster(b); !slices.Contains(roster, "leaver") {
+				return errors.Join(err, errors.New("server B does not list the leaver"))
+			}
+			return nil
+		})
+		time.Sleep(limits.ConvergenceTimeout)
+		f.requireNoError(b.verifyResumed())
 		if count := b.countChanges(client.MemberAdded, "leaver"); count != 1 {
 			f.Errorf("b added the leaver %d times, expected once", count)
 		}

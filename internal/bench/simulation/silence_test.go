@@ -120,34 +120,28 @@ func TestCrashLoopInWhichDevicesKeepVanishingExpiresNoLiveOne(t *testing.T) {
 
 // P2, P3: the outage is far shorter than limits.EntryTTL, but no renewal of the crash loop before it was full.
 func TestShortOutageAfterACrashLoopHidesNoLiveMember(t *testing.T) {
-	outages := map[string]func(f *fixture, b, c *device){
-		"10 s": func(*fixture, *device, *device) { time.Sleep(10 * time.Second) },
-		"a peer restarts": func(f *fixture, _, c *device) {
-			f.restartServer(serverC, nil)
+	simulateRoom(t, 3, func(f *fixture) {
+		f.join(serverA, "a")
+		b, c := f.join(serverB, "b"), f.join(serverC, "c")
+		f.cutServer(serverC)
+		for index := range 8 {
+			f.join(serverA, fmt.Sprint("silent", index)).Close()
+			f.restartServer(serverA, func(*Server) error { time.Sleep(time.Second); return nil })
+			time.Sleep(5 * time.Second)
+		}
+		f.restartServer(serverA, func(*Server) error {
+			f.Network.HealAll()
 			time.Sleep(limits.ConvergenceTimeout)
 			if !slices.Contains(c.listRoster(), "a") {
-				f.Error("c lacks the live device, which b lists")
+				f.Error("c lacks the live device, whose renewal server B can forward")
 			}
-		},
-	}
-	for name, runOutage := range outages {
-		t.Run(name, func(t *testing.T) {
-			simulateRoom(t, 3, func(f *fixture) {
-				f.join(serverA, "a")
-				b, c := f.join(serverB, "b"), f.join(serverC, "c")
-				for index := range 8 {
-					f.join(serverA, fmt.Sprint("silent", index)).Close()
-					f.restartServer(serverA, func(*Server) error { time.Sleep(time.Second); return nil })
-					time.Sleep(5 * time.Second)
-				}
-				f.restartServer(serverA, func(*Server) error { runOutage(f, b, c); return nil })
-				time.Sleep(limits.ConvergenceTimeout)
-				if count := b.countChanges(client.MemberRemoved, "a"); count != 0 {
-					f.Errorf("b removed the live device %d times, expected 0", count)
-				}
-				f.Servers[serverA].CutPower()
-				f.waitUntil(limits.EntryTTL+time.Second, f.verifyCall(b, c))
-			})
+			return nil
 		})
-	}
+		time.Sleep(limits.ConvergenceTimeout)
+		if count := b.countChanges(client.MemberRemoved, "a"); count != 0 {
+			f.Errorf("b removed the live device %d times, expected 0", count)
+		}
+		f.Servers[serverA].CutPower()
+		f.waitUntil(limits.EntryTTL+time.Second, f.verifyCall(b, c))
+	})
 }

@@ -16,7 +16,10 @@ const forwardingDelay = 2 * limits.RedialInterval
 // forwardedRenewal is an origin's renewal that a third server has passed on. It applies from dueAt on, once this
 // server has the origin's events up to watermarks.
 type forwardedRenewal struct {
-	dueAt clock.Time
+	forwarder *Origin
+	dueAt     clock.Time
+	// latestAt is the greatest of the times below.
+	latestAt clock.Time
 	// renewedAt and entryRenewedAt are the arguments of roster.Origin.ApplyForwarded.
 	renewedAt      clock.Time
 	entryRenewedAt map[uint64]clock.Time
@@ -42,9 +45,7 @@ func (m *Machine) scheduleForwarding() {
 					continue
 				}
 				if o := r.FindOrigin(name); m.hasUnservableEntries(o) {
-					m.detachOrigin(o)
-					m.awaitRenewal(o)
-					o.Entries.ExpireEarly()
+					m.expireEarly(o)
 				} else {
 					r.FindOrigin(recipient.Name).needsSummary = true
 				}
@@ -52,6 +53,13 @@ func (m *Machine) scheduleForwarding() {
 			}
 		}
 	}
+}
+
+// expireEarly hides the entries of o until its next renewal.
+func (m *Machine) expireEarly(o *Origin) {
+	m.detachOrigin(o)
+	m.awaitRenewal(o)
+	o.Entries.ExpireEarly()
 }
 
 // hasUnservableEntries reports whether this server shows entries of o that it got by a checkpoint, and can get the
@@ -106,6 +114,8 @@ func (m *Machine) handleForwardedRenewal(forwarder *Origin, renewal *pb.Forwarde
 	latestUs := slices.Max(append(slices.Clip(renewal.RenewedAtUs), renewal.ConfirmedAtUs))
 	creditedAt := o.Peer.ledger.CreditForwarded(renewal.SignedRenewal, dating.ConvertTime(clock.Time(latestUs)), m.now)
 	o.forwarded = &forwardedRenewal{
+		forwarder:      forwarder,
+		latestAt:       creditedAt,
 		dueAt:          forwarder.Peer.linkedAt.Add(forwardingDelay),
 		renewedAt:      min(dating.ConvertTime(clock.Time(renewal.ConfirmedAtUs)), creditedAt),
 		entryRenewedAt: make(map[uint64]clock.Time, len(renewal.MembershipPrefixes)),
@@ -139,7 +149,9 @@ func (m *Machine) applyForwardedRenewal(o *Origin) {
 		return
 	}
 	o.forwarded = nil
-	if m.lacksRenewals(o.Peer) && (!o.Entries.IsCovered() || o.Entries.HasHiddenAbsentEntry()) {
+	if m.isStale(o, forwarded) {
+		m.refuseForwardedRenewal(o, forwarded.forwarder)
+	} else if m.lacksRenewals(o.Peer) && (!o.Entries.IsCovered() || o.Entries.HasHiddenAbsentEntry()) {
 		m.detachOrigin(o)
 		m.awaitRenewal(o)
 		o.Entries.ApplyForwarded(forwarded.renewedAt, forwarded.entryRenewedAt, m.now)

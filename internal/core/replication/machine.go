@@ -15,6 +15,8 @@ type Options struct {
 	ServerName  string
 	Incarnation event.Incarnation
 	StartedAt   clock.Time
+	// ServerStartedAt precedes StartedAt after a failover. The store may lack events that arrived before it.
+	ServerStartedAt clock.Time
 	// TickInterval is the time between two calls of Tick.
 	TickInterval  time.Duration
 	GetSigningKey func() ed25519.PrivateKey

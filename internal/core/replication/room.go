@@ -55,6 +55,8 @@ type Origin struct {
 	published      publishedOrigin
 	// forwarded is a second-hand renewal that waits for the events that it covers.
 	forwarded *forwardedRenewal
+	// refusedAt is when a peer's refusal of the origin's forwarded renewal last hid its entries (stale_renewals.go).
+	refusedAt clock.Time
 	// shownPrefixes has the memberships of this server that the peer showed after this run's start.
 	shownPrefixes map[uint64]bool
 	// isAwaitingWatermarks retains the link to a server outside the room; see former.go.
@@ -81,6 +83,8 @@ type exchange struct {
 	// former server, which gets a part of the answer at once.
 	request            *summaryRequest
 	needsControlEvents bool
+	// refusedOrigins is the refused_origins of the next summary.
+	refusedOrigins []string
 	// guestUntil lets a bootstrapping server read the room before its join arrives.
 	guestUntil clock.Time
 	// waitingUserID is the user of a bootstrapping server whose admission waits for the resolved state.

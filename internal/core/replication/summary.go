@@ -43,6 +43,7 @@ func (m *Machine) sendSummary(recipient *Origin, summary *pb.RoomSummary) {
 	summary.RosterDigest, summary.ForwardedRenewals = recipient.Room.Roster.GetDigest(), m.listForwardedRenewals(recipient)
 	summary.Absences = recipient.Room.Own.Entries.GetAbsences().Encode()
 	summary.AcceptsChanges = true
+	summary.RefusedOrigins, recipient.refusedOrigins = recipient.refusedOrigins, nil
 	if summary.IsAnswer {
 		summary.MemberCount = uint32(recipient.Room.Roster.Len() - recipient.Entries.CountShown())
 	}
@@ -86,6 +87,7 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 	if hasSameEvents && !summary.IsAnswer && !summary.NeedsAnswer && sender.Entries.IsCovered() && !r.Roster.HasAbsences() && summary.RosterDigest != r.Roster.GetDigest() {
 		m.getEffects().DisagreementCount++
 	}
+	m.handleRefusedOrigins(sender, summary.RefusedOrigins)
 	for _, renewal := range summary.ForwardedRenewals {
 		m.handleForwardedRenewal(sender, renewal, watermarks, dating)
 	}

@@ -853,9 +853,12 @@ type RoomSummary struct {
 	// The sender takes SummaryChanges in this room, on this link.
 	AcceptsChanges bool `protobuf:"varint,9,opt,name=accepts_changes,json=acceptsChanges,proto3" json:"accepts_changes,omitempty"`
 	// With `is_answer`: the members of the sender's roster who are not on the receiver's server.
-	MemberCount   uint32 `protobuf:"varint,10,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MemberCount uint32 `protobuf:"varint,10,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// The origins whose forwarded renewals the sender refuses as too old. The receiver hides their members too,
+	// unless it hears them. Only in a room of version 3.
+	RefusedOrigins []string `protobuf:"bytes,11,rep,name=refused_origins,json=refusedOrigins,proto3" json:"refused_origins,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RoomSummary) Reset() {
@@ -956,6 +959,13 @@ func (x *RoomSummary) GetMemberCount() uint32 {
 		return x.MemberCount
 	}
 	return 0
+}
+
+func (x *RoomSummary) GetRefusedOrigins() []string {
+	if x != nil {
+		return x.RefusedOrigins
+	}
+	return nil
 }
 
 // SummaryChanges replaces a periodic RoomSummary in a room with many streams. It states nothing for renewals.
@@ -2451,7 +2461,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0eis_call_stream\x18\x03 \x01(\bR\fisCallStream\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12/\n" +
 	"\x13checkpoint_sequence\x18\x05 \x01(\x04R\x12checkpointSequence\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xbf\x03\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xe8\x03\n" +
 	"\vRoomSummary\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\x12!\n" +
 	"\fneeds_answer\x18\x02 \x01(\bR\vneedsAnswer\x12(\n" +
@@ -2463,7 +2473,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0eshown_prefixes\x18\b \x03(\x06R\rshownPrefixes\x12'\n" +
 	"\x0faccepts_changes\x18\t \x01(\bR\x0eacceptsChanges\x12!\n" +
 	"\fmember_count\x18\n" +
-	" \x01(\rR\vmemberCount\"\x87\x01\n" +
+	" \x01(\rR\vmemberCount\x12'\n" +
+	"\x0frefused_origins\x18\v \x03(\tR\x0erefusedOrigins\"\x87\x01\n" +
 	"\x0eSummaryChanges\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\x12!\n" +
 	"\fmarks_digest\x18\x02 \x01(\fR\vmarksDigest\x12#\n" +

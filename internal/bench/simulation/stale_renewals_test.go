@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// P3: server B loses the leave, and reaches only servers that never had it.
+func TestServerThatLostAPeersLeaveDoesNotListTheLeaverAgain(t *testing.T) {
+	const serverD = 3
+	simulateRoom(t, 4, func(f *fixture) {
+		a, leaver, b, c, d := f.join(serverA, "a"), f.join(serverA, "leaver"), f.join(serverB, "b"), f.join(serverC, "c"), f.join(serverD, "d")
+		f.waitUntil(10*time.Second, f.verifyCall(a, leaver, b, c, d))
+		time.Sleep(time.Second)
+		f.requireNoError(f.Servers[serverB].CopyData(0))
+		f.cutServer(serverC)
+		f.cutServer(serverD)
+		leaver.hangUp()
+		verifyAbsence := func() error {
+			if roster, _ := f.readRoster(b); slices.Contains(roster, "leaver") {
+				return fmt.Errorf("server B lists the leaver: %v", roster)
+			}
+			return nil
+		}
+		f.waitUntil(time.Second, verifyAbsence)
+		f.cutServer(serverA)
+		f.restartServer(serverB, restoreFirstCopy)
+		for _, first := range f.Servers[serverB:] {
+			for _, second := range f.Servers[serverB:] {
+				f.Network.Heal(first.Name, second.Name)
+			}
+		}
+		f.requireThroughout(limits.ConvergenceTimeout, verifyAbsence)
+		f.requireThroughout(10*time.Second, f.verifyCall(b, c, d))
+		f.Network.HealAll()
+		f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(a, b, c, d))
+		f.requireSameMembership(a, b, c, d)
+		if count := c.countChanges(client.MemberRemoved, "a"); count != 1 {
+			f.Errorf("c removed device a %d times, expected 1", count)
+		}
+	})
+}
+
+func TestServersThatRestartTogetherHideNoMemberOnAThird(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b, c := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverC, "c")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b, c))
+		f.restartServer(serverA, func(*Server) error {
+			f.restartServer(serverB, func(*Server) error { time.Sleep(3 * time.Second); return nil })
+			time.Sleep(limits.ResumeGrace)
+			return nil
+		})
+		f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(a, b, c))
+		if count := c.countChanges(client.MemberRemoved, "a"); count != 0 {
+			f.Errorf("c removed device a %d times, expected 0", count)
+		}
+	})
+}
