@@ -160,10 +160,10 @@ func (h callHost) FindLastRemoval(key event.MembershipID) *pb.LastRemoval {
 	return removal
 }
 
-func (h callHost) ComputeDepartureProof(prefix uint64) uint64 {
+func (h callHost) ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) uint64 {
 	mac := hmac.New(sha256.New, h.engine.options.GetSigningKey().Seed())
-	mac.Write(binary.BigEndian.AppendUint64([]byte("rollcall.v1 departure proof"), prefix))
-	return binary.BigEndian.Uint64(mac.Sum(nil))
+	mac.Write(append(binary.BigEndian.AppendUint64([]byte("rollcall.v1 departure proof"), prefix), byte(reason)))
+	return binary.BigEndian.Uint64(mac.Sum(nil))&^call.DepartureReasonMask | uint64(reason)
 }
 
 func (h callHost) GetWallTime() time.Time { return h.engine.options.Clock.WallTime() }

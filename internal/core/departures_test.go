@@ -7,6 +7,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // reportDeparture has userID report, with a valid proof, that subject has left.
@@ -14,7 +15,7 @@ func (s *testServer) reportDeparture(userID string, subject *testDevice) {
 	reporter := &testDevice{server: s, userID: userID, roomID: subject.roomID, publicKey: subject.publicKey}
 	reporter.session = must(s.edge.OpenSession(userID, "phone", reporter))
 	resume, prefix := reporter.newJoin(true), event.ComputeMembershipID(subject.roomID, subject.userID, "phone", subject.publicKey).GetPrefix()
-	resume.GetJoin().DepartedPrefixes, resume.GetJoin().DepartureProofs = []uint64{prefix}, []uint64{callHost{s.engine}.ComputeDepartureProof(prefix)}
+	resume.GetJoin().DepartedPrefixes, resume.GetJoin().DepartureProofs = []uint64{prefix}, []uint64{callHost{s.engine}.ComputeDepartureProof(prefix, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED)}
 	reporter.send(resume)
 }
 

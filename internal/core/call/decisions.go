@@ -166,6 +166,10 @@ func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.
 	if m.mayAttachLostJoin(r) {
 		reason = omitRoomRemoval(reason)
 	}
+	if !coversMembership(expiry, id) {
+		expiry = &pb.Expiry{MembershipId: id[:]}
+	}
+	reason = cmp.Or(reason, m.findReportedRemoval(r, expiry))
 	if time.Duration(j.message.UnconfirmedMs)*time.Millisecond >= limits.MinRetentionPeriod && !r.hasLeave(id) {
 		// Retention may have deleted the Expiry with the stay. Without it nothing proves that no later decision
 		// ended the membership, so it counts as ended.

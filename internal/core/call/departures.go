@@ -1,13 +1,19 @@
 package call
 
 import (
+	"cmp"
+
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // maxReportedDepartureCount bounds Machine.reportedDepartures, and Machine.loadReports.
 const maxReportedDepartureCount = 1 << 18
+
+// DepartureReasonMask selects the bits of a departure proof that are the leave's reason.
+const DepartureReasonMask = 0xf
 
 // departure names a local membership whose leave a device has seen.
 //
@@ -80,7 +86,7 @@ func (m *Machine) FinishLoad(r *Room) {
 	reports := m.loadReports[r.ID]
 	delete(m.loadReports, r.ID)
 	if m.reportedDepartures == nil && len(reports) > 0 {
-		m.reportedDepartures = make(map[departure]bool)
+		m.reportedDepartures = make(map[departure]pb.LeaveReason)
 	}
 	for report := range reports {
 		m.addDepartures(r.ID, report.userID, report)
@@ -95,10 +101,14 @@ func (m *Machine) addDepartures(roomID, userID string, reports ...departureRepor
 	}
 	for _, report := range reports {
 		reported := departure{roomID, report.prefix}
-		isProven := m.reportedDepartures[reported] || (report.proof != 0 && report.proof == m.host.ComputeDepartureProof(report.prefix))
+		reason := m.reportedDepartures[reported]
+		if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+			reason = m.verifyReport(report)
+		}
+		isProven := reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 		// Reports without a proof can fill only half of the map.
 		if count := len(m.reportedDepartures); count < maxReportedDepartureCount/2 || (isProven && count < maxReportedDepartureCount) {
-			m.reportedDepartures[reported] = isProven
+			m.reportedDepartures[reported] = reason
 		}
 	}
 	if r != nil {
@@ -107,14 +117,42 @@ func (m *Machine) addDepartures(roomID, userID string, reports ...departureRepor
 	}
 }
 
-// hasDeparted reports whether a report of its departure ends member.
-func (m *Machine) hasDeparted(member *membership) bool {
-	isProven, isReported := m.reportedDepartures[departure{member.room.ID, member.entry.ID.GetPrefix()}]
-	if !isReported || member.isNew {
-		return false
+// verifyReport returns the reason that the proof of report states, or UNSPECIFIED if it is invalid.
+func (m *Machine) verifyReport(report departureReport) pb.LeaveReason {
+	reason := pb.LeaveReason(report.proof & DepartureReasonMask)
+	isLeave := reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && reason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
+	if !isLeave || report.proof != m.host.ComputeDepartureProof(report.prefix, reason) {
+		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	}
-	isKnown, isIntact := m.host.GetLogStatus()
-	return isProven || (isKnown && !isIntact)
+	return reason
+}
+
+// findReportedLeave returns why a reported departure ends member, or UNSPECIFIED.
+func (m *Machine) findReportedLeave(member *membership) pb.LeaveReason {
+	if reason := m.findReportedRemoval(member.room, member.predecessor); reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+		return reason
+	}
+	reason, isReported := m.reportedDepartures[departure{member.room.ID, member.entry.ID.GetPrefix()}]
+	if !isReported || member.isNew {
+		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+	}
+	if isKnown, isIntact := m.host.GetLogStatus(); isKnown && !isIntact {
+		return cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED)
+	}
+	return reason
+}
+
+// findReportedRemoval returns the reason of a proven report that a moderator or the operator ended the membership of expiry or
+// one of its predecessors, or UNSPECIFIED. No automatic rejoin may continue it then. expiry may be nil.
+func (m *Machine) findReportedRemoval(r *Room, expiry *pb.Expiry) pb.LeaveReason {
+	if expiry != nil && len(m.reportedDepartures) > 0 {
+		for _, prefix := range listContinuedPrefixes(expiry) {
+			if reason := m.reportedDepartures[departure{r.ID, prefix}]; reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && event.IsByModerator(reason) {
+				return reason
+			}
+		}
+	}
+	return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 }
 
 // ExpireDepartures stops accepting reported departures once the recovery after a start is over. In a seal it must

@@ -48,8 +48,9 @@ type Host interface {
 	FindExpiry(deviceKey []byte) *pb.Expiry
 	FindJoinRecord(event.MembershipID) *pb.JoinRecord
 	FindLastRemoval(key event.MembershipID) *pb.LastRemoval
-	// ComputeDepartureProof returns a MAC of a membership's ID prefix, which is the same in every run.
-	ComputeDepartureProof(prefix uint64) uint64
+	// ComputeDepartureProof returns a MAC of a membership's ID prefix and its leave's reason, which is the same in every
+	// run. The bits of DepartureReasonMask are the reason.
+	ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) uint64
 	// GetWallTime returns the calendar time, which dates only what the monotonic clock of this run cannot.
 	GetWallTime() time.Time
 	// GetLogStatus reports whether the server knows yet if its disk has lost events, and if so, whether the disk
@@ -108,8 +109,9 @@ type Machine struct {
 	// awaitingLogStatus has the resumed memberships that wait for evidence of a disk loss.
 	awaitingLogStatus []*membership
 
-	// reportedDepartures says whether each report has a proof, and is nil once recovery is over. loadReports has each load that began before that.
-	reportedDepartures map[departure]bool
+	// reportedDepartures has the reason in each report's proof, or UNSPECIFIED without one. It is nil once recovery is over.
+	// loadReports has each load that began before that.
+	reportedDepartures map[departure]pb.LeaveReason
 	loadReports        map[string]map[departureReport]bool
 	loadReportCount    int
 
@@ -128,7 +130,7 @@ func New(options Options) *Machine {
 		memberships:         make(map[event.MembershipID]*membership),
 		membershipsOf:       make(map[string][]*membership),
 		absences:            make(map[*Room]*roomAbsences),
-		reportedDepartures:  make(map[departure]bool),
+		reportedDepartures:  make(map[departure]pb.LeaveReason),
 		loadReports:         make(map[string]map[departureReport]bool),
 		unjoinedLeaveCounts: make(map[string]int),
 	}

@@ -173,10 +173,7 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.predecessor != nil {
 		reason = omitRoomRemoval(member.room.findRemovalSince(member.entry.UserID, member.predecessor, m.isStateComplete(member.room)))
 	}
-	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && m.hasDeparted(member) {
-		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
-	}
-	return reason
+	return cmp.Or(reason, m.findReportedLeave(member))
 }
 
 // HasAllMemberships reports whether no membership of an earlier run can still come from a mirror, a peer or a room's load.

@@ -50,14 +50,16 @@ func (*transcript) CheckLoad() error                                         { r
 func (s *transcript) CheckAccess(_, _ string) error                          { return s.accessError }
 func (s *transcript) FindRoom(string) (*Room, error)                         { return s.room, nil }
 func (*transcript) FindLocalTombstone(event.MembershipID) *pb.LocalTombstone { return nil }
-func (*transcript) ComputeDepartureProof(prefix uint64) uint64               { return ^prefix }
-func (s *transcript) FindExpiry(key []byte) *pb.Expiry                       { return s.expiries[string(key)] }
-func (*transcript) GetLogStatus() (isKnown, isIntact bool)                   { return true, true }
-func (*transcript) FindJoinRecord(event.MembershipID) *pb.JoinRecord         { return nil }
-func (*transcript) FindLastRemoval(event.MembershipID) *pb.LastRemoval       { return nil }
-func (*transcript) FindControlEvent(event.ID) (isAttached, isCurrent bool)   { return false, false }
-func (s *transcript) GetWallTime() time.Time                                 { return time.UnixMicro(int64(s.now)) }
-func (*transcript) HasLegacyPeer() bool                                      { return false }
+func (*transcript) ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) uint64 {
+	return ^prefix&^DepartureReasonMask | uint64(reason)
+}
+func (s *transcript) FindExpiry(key []byte) *pb.Expiry                     { return s.expiries[string(key)] }
+func (*transcript) GetLogStatus() (isKnown, isIntact bool)                 { return true, true }
+func (*transcript) FindJoinRecord(event.MembershipID) *pb.JoinRecord       { return nil }
+func (*transcript) FindLastRemoval(event.MembershipID) *pb.LastRemoval     { return nil }
+func (*transcript) FindControlEvent(event.ID) (isAttached, isCurrent bool) { return false, false }
+func (s *transcript) GetWallTime() time.Time                               { return time.UnixMicro(int64(s.now)) }
+func (*transcript) HasLegacyPeer() bool                                    { return false }
 
 func (*transcript) HasReplayed() bool                               { return true }
 func (*transcript) IsRenewing() bool                                { return true }

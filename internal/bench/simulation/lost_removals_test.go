@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// P4, P6: the witness has the only copy of the removal, and a device that a moderator removed must not rejoin by itself.
+func TestLostRemovalThatADeviceSawPreventsTheRejoin(t *testing.T) {
+	t.Parallel()
+	recoveries := map[string]func(*Server) error{
+		"snapshot": restoreFirstCopy,
+		"wipe":     (*Server).WipeData,
+		"wipe with a long outage": func(s *Server) error {
+			time.Sleep(limits.LeaseDelay)
+			return s.WipeData()
+		},
+	}
+	for name, changeDisk := range recoveries {
+		for _, isWitnessFirst := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, isWitnessFirst=%t", name, isWitnessFirst), func(t *testing.T) {
+				simulateRoom(t, 3, func(f *fixture) {
+					removed, witness, b := f.join(serverA, "removed"), f.join(serverA, "witness"), f.join(serverB, "b")
+					f.waitUntil(10*time.Second, f.verifyCall(removed, witness, b))
+					f.cutServer(serverA)
+					f.requireNoError(f.Servers[serverA].CopyData(0))
+					removed.disconnect()
+					_, err := f.newRoomClient(serverA, creatorName).RemoveFromCall(f.Context(), &pb.RemoveFromCallRequest{RoomId: f.roomID, UserId: f.formatUserID(serverA, "removed")})
+					f.requireNoError(err)
+					time.Sleep(time.Second)
+					witness.disconnect()
+					f.restartServer(serverA, changeDisk)
+					first := removed
+					if isWitnessFirst {
+						first = witness
+					}
+					for _, name := range []string{first.hostName, f.Servers[serverB].Name, f.Servers[serverC].Name} {
+						f.Network.Heal(name, f.Servers[serverA].Name)
+					}
+					time.Sleep(4 * time.Second)
+					f.Network.HealAll()
+					f.waitUntil(5*time.Second, removed.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL, client.Denial{}))
+					f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(witness, b))
+				})
+			})
+		}
+	}
+}
