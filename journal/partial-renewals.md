@@ -66,7 +66,7 @@ The hard part was what the home server's own API shows of a member that has not 
 ## Not solved
 
 - Once a crash loop had gone on for 35 s with a device missing, each start hid the other members on the peers until they resumed. Each entry [now has its own date](outage-after-a-crash-loop.md).
-- While a server shares a room with one of the first release, a device with a late path needs a round trip of under about 400 ms. Tracking connections had allowed 1 s.
+- While a server shares a room with one of the first release, a device with a late path needs a round trip of under about 400 ms. Tracking connections had allowed 1 s, and a [resume mark does again](distant-device-beside-an-old-peer.md).
 
 ## A pause between a seal and its release
 

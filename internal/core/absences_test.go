@@ -87,3 +87,34 @@ func TestSuccessorWithACompleteLogContinuesTheLeases(t *testing.T) {
 		f.expectRoster(roomID, abc[:2], "@u:b")
 	})
 }
+
+// P6: at a round trip of 990 ms, the first bytes arrive 1.5 round trips after the dial, and the Join 2 later.
+func TestDistantDeviceKeepsItsMembershipBesideALegacyPeer(t *testing.T) {
+	const roundTrip = 990 * time.Millisecond
+	runFederation(t, abc[:2], func(f *testFederation) {
+		_, devices := f.startCall(abc[:2])
+		f.restartBesidePeer(true)
+		time.Sleep(limits.ResumeGrace + limits.RedialInterval/2 + 3*roundTrip/2)
+		f.servers["a"].edge.ReportMarkedHandshake()
+		time.Sleep(2 * roundTrip)
+		devices[0].connect(true)
+		time.Sleep(time.Second)
+		if reason := devices[0].getView().endReason; reason != 0 {
+			t.Errorf("the membership ended with %v", reason)
+		}
+	})
+}
+
+// P3: a mark can be replayed.
+func TestMarkedHandshakesDelayNoFullRenewalBeyondTheGracePeriod(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		f.restartBesidePeer(true)
+		for range limits.GracePeriod / time.Second {
+			time.Sleep(time.Second)
+			f.servers["a"].edge.ReportMarkedHandshake()
+		}
+		time.Sleep(2 * tickInterval)
+		f.expectRoster(roomID, abc[:2], "@u:b")
+	})
+}

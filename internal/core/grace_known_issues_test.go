@@ -8,7 +8,7 @@ import (
 )
 
 // P6: TestDeviceWithALatePathAndALongRoundTripKeepsItsMembership, at a round trip of 600 ms.
-func TestDistantDeviceKeepsItsMembershipBesideALegacyPeer(t *testing.T) {
+func TestDistantDeviceWithoutAResumeMarkKeepsItsMembershipBesideALegacyPeer(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		_, devices := f.startCall(abc[:2])
 		f.restartBesidePeer(true)

@@ -51,6 +51,7 @@ func (i *inbox) addBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock
 	} else {
 		merged.Inputs, merged.IsOverloaded = append(merged.Inputs, batch.Inputs...), batch.IsOverloaded
 		merged.HasWaitingHandshakes = merged.HasWaitingHandshakes || batch.HasWaitingHandshakes
+		merged.HasMarkedHandshake = merged.HasMarkedHandshake || batch.HasMarkedHandshake
 		merged.HasResumeProbe = merged.HasResumeProbe || batch.HasResumeProbe
 		merged.KeepAliveSessions = append(merged.KeepAliveSessions, batch.KeepAliveSessions...)
 		merged.KeepAliveTimesUs = append(merged.KeepAliveTimesUs, batch.KeepAliveTimesUs...)

@@ -46,6 +46,8 @@ type Options struct {
 	LacksMembership func(ctx context.Context, userID, deviceID string) bool
 	// ReportResumeProbe is called for each health check with a valid resume mark, which precedes a browser's redial. It may be nil.
 	ReportResumeProbe func()
+	// ReportMarkedHandshake is called when the first bytes of a connection show a valid resume mark. It may be nil.
+	ReportMarkedHandshake func()
 	// Gatherer answers /metrics.
 	Gatherer prometheus.Gatherer
 	// Pages answers every path that the gateway does not know.
@@ -57,12 +59,13 @@ type Options struct {
 
 // Gateway serves one listener.
 type Gateway struct {
-	options  Options
-	metrics  *metrics
-	accounts *accountTable
-	marks    *markAuthority
-	cpu      cpuQueues
-	poller   tcp.Poller
+	options         Options
+	metrics         *metrics
+	accounts        *accountTable
+	marks           *markAuthority
+	memberAddresses memberAddressTable
+	cpu             cpuQueues
+	poller          tcp.Poller
 	// nodeTransport is nil for a server of one node.
 	nodeTransport *http.Transport
 	// certificate is nil for plain HTTP.
@@ -148,6 +151,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		for g.options.Clock.Sleep(ctx, idleTimeout) == nil {
 			g.accounts.removeIdle(g.options.Clock.Now())
 			g.marks.removeFullBudgets(g.options.Clock.Now())
+			g.memberAddresses.removeExpired(g.options.Clock.Now())
 		}
 	})
 	g.tasks.Go(func() { g.runIdleChecks(ctx) })

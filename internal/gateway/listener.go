@@ -42,19 +42,20 @@ type Budget interface {
 // connection costs a descriptor and a small stack, and no TLS or HTTP state.
 type admissionListener struct {
 	net.Listener
-	options  *Options
-	marks    *markAuthority
-	metrics  *metrics
-	cpu      cpuQueues
-	ctx      context.Context
-	admitted chan net.Conn
-	failures chan error
+	options         *Options
+	marks           *markAuthority
+	memberAddresses *memberAddressTable
+	metrics         *metrics
+	cpu             cpuQueues
+	ctx             context.Context
+	admitted        chan net.Conn
+	failures        chan error
 }
 
 // startAdmissionListener closes the waiting connections when ctx ends. The caller must then close listener.
 func (g *Gateway) startAdmissionListener(ctx context.Context, listener net.Listener) net.Listener {
 	l := &admissionListener{
-		Listener: listener, options: &g.options, marks: g.marks, metrics: g.metrics, cpu: g.cpu,
+		Listener: listener, options: &g.options, marks: g.marks, memberAddresses: &g.memberAddresses, metrics: g.metrics, cpu: g.cpu,
 		ctx: ctx, admitted: make(chan net.Conn), failures: make(chan error),
 	}
 	g.tasks.Go(func() { l.acceptConnections(g.tasks.Go) })
@@ -100,6 +101,11 @@ func (l *admissionListener) waitForAdmission(socket net.Conn) error {
 	// After a pause the accept queue holds little but dials that their devices have given up.
 	if l.isAbandoned(socket) {
 		return errAbandoned
+	}
+	if !first.hasMark {
+		first.account, first.hasMark = l.memberAddresses.admitConnection(getSourceAddress(socket), l.options.Clock.Now())
+	} else if l.options.ReportMarkedHandshake != nil {
+		l.options.ReportMarkedHandshake()
 	}
 	if first.hasMark && l.marks.admitConnection(first.account, l.options.Clock.Now()) {
 		l.metrics.markedConnections.Inc()

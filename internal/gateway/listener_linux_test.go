@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -245,5 +246,17 @@ func TestShutdownClosesSilentAndWaitingConnections(t *testing.T) {
 		if _, err := dialled.Read(make([]byte, 1)); !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
 			t.Errorf("a read of the %s connection returned %v, expected a close", name, err)
 		}
+	}
+}
+
+func TestOnlyAConnectionWithAValidMarkIsReportedAsAMarkedHandshake(t *testing.T) {
+	t.Parallel()
+	var reportCount atomic.Int32
+	h := startTCPHarness(t, 10, nil, func(options *Options) { options.ReportMarkedHandshake = func() { reportCount.Add(1) } })
+	for _, mark := range []string{"", markPrefix + strings.Repeat("0", 32), h.issueMark()} {
+		checkResponse(t, h.sendInput(formatHealthRequest(mark)))
+	}
+	if count := reportCount.Load(); count != 1 {
+		t.Errorf("reportCount is %d, expected 1", count)
 	}
 }

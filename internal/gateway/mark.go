@@ -62,9 +62,14 @@ func newMarkAuthority(secret []byte, settings config.Limits) *markAuthority {
 	}
 }
 
+func (a *markAuthority) computeAccountDigest(userID string) accountDigest {
+	digest := kdf.Expand(&a.accountKey, []byte(userID))
+	return accountDigest(digest[:])
+}
+
 func (a *markAuthority) issueMark(userID string, wallTime time.Time) string {
 	var block [aes.BlockSize]byte
-	digest := kdf.Expand(&a.accountKey, []byte(userID))
+	digest := a.computeAccountDigest(userID)
 	copy(block[:], wrapInitialValue)
 	copy(block[markAccountOffset:markTimeOffset], digest[:])
 	binary.BigEndian.PutUint32(block[markTimeOffset:], uint32(wallTime.Unix()))

@@ -48,6 +48,8 @@ type reader struct {
 	joinedRoomID    string
 	// markSentAt is zero until the connection has had a resume mark.
 	markSentAt clock.Time
+	// sourceAddress is set with markSentAt, and is the connection's key in Gateway.memberAddresses.
+	sourceAddress string
 }
 
 // serve processes input until there is none or the connection has closed. It delays the other connections of a
@@ -287,6 +289,9 @@ func (r *reader) closeSession() {
 	if r.userID != "" {
 		r.gateway.accounts.removeConnection(r.userID)
 	}
+	if r.markSentAt != 0 {
+		r.gateway.memberAddresses.removeConnection(r.sourceAddress, r.gateway.options.Clock.Now())
+	}
 }
 
 func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, writtenAt, now clock.Time) error {
@@ -359,5 +364,9 @@ func (r *reader) sendMark(now clock.Time, maxDelay time.Duration) {
 	options := &r.gateway.options
 	mark := &pb.ResumeMark{Text: r.gateway.marks.issueMark(r.userID, options.Clock.WallTime()), IsSubdomain: options.Config.Devices.HasWildcardDomain}
 	r.session.Send(&pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: mark}}, maxDelay)
+	if r.markSentAt == 0 {
+		r.sourceAddress = getSourceAddress(r.socket)
+		r.gateway.memberAddresses.addConnection(r.sourceAddress, r.gateway.marks.computeAccountDigest(r.userID))
+	}
 	r.markSentAt = now
 }

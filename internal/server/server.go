@@ -141,7 +141,8 @@ func Run(ctx context.Context, options Options) error {
 		Logger:        s.Logger,
 		Registerer:    registry,
 
-		ReportResumeProbe: s.edge.ReportResumeProbe,
+		ReportResumeProbe:     s.edge.ReportResumeProbe,
+		ReportMarkedHandshake: s.edge.ReportMarkedHandshake,
 		LacksMembership: func(ctx context.Context, userID, deviceID string) bool {
 			current, err := s.peekRun()
 			return err == nil && current.engine.LacksMembership(ctx, userID, deviceID)

@@ -2,6 +2,7 @@ package call
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -12,6 +13,9 @@ import (
 // its absent memberships to the room's other servers, and while it has any, its renewals are partial: they cover
 // all memberships except those. So no renewal ever covers a membership without a running lease (P2), and a missing
 // device delays no other call. See journal/partial-renewals.md.
+
+// maxHandshakeDuration is from a connection's first bytes to its Join: two round trips of under 1 s, for TLS and the upgrade.
+const maxHandshakeDuration = 2 * time.Second
 
 // roomAbsences has the absent memberships of one room.
 type roomAbsences struct {
@@ -73,11 +77,13 @@ func (m *Machine) fireDueLeases() {
 	}
 }
 
+// getGraceEndTime shortens the grace period beside a legacy peer, except while a returning device is in its handshake (P6).
 func (m *Machine) getGraceEndTime() clock.Time {
+	endsAt := m.recovery.GetGraceEndTime()
 	if m.host.HasLegacyPeer() {
-		return m.recovery.GetGraceEndTime().Add(-limits.LegacyGraceReduction)
+		return min(max(endsAt.Add(-limits.LegacyGraceReduction), m.markedHandshakeAt.Add(maxHandshakeDuration)), endsAt)
 	}
-	return m.recovery.GetGraceEndTime()
+	return endsAt
 }
 
 // restoreLeases ends the absence of each membership of r that has had a keep-alive.

@@ -36,8 +36,10 @@ type EdgeBatch struct {
 	HasWaitingHandshakes bool `protobuf:"varint,6,opt,name=has_waiting_handshakes,json=hasWaitingHandshakes,proto3" json:"has_waiting_handshakes,omitempty"`
 	// A health check had a valid resume mark, so a browser is about to resume.
 	HasResumeProbe bool `protobuf:"varint,7,opt,name=has_resume_probe,json=hasResumeProbe,proto3" json:"has_resume_probe,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A new connection had a valid resume mark, so a resume follows within two round trips.
+	HasMarkedHandshake bool `protobuf:"varint,8,opt,name=has_marked_handshake,json=hasMarkedHandshake,proto3" json:"has_marked_handshake,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *EdgeBatch) Reset() {
@@ -115,6 +117,13 @@ func (x *EdgeBatch) GetHasWaitingHandshakes() bool {
 func (x *EdgeBatch) GetHasResumeProbe() bool {
 	if x != nil {
 		return x.HasResumeProbe
+	}
+	return false
+}
+
+func (x *EdgeBatch) GetHasMarkedHandshake() bool {
+	if x != nil {
+		return x.HasMarkedHandshake
 	}
 	return false
 }
@@ -1277,7 +1286,7 @@ var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\xc6\x02\n" +
+	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\xf8\x02\n" +
 	"\tEdgeBatch\x121\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x19.rollcall.v1.SessionInputR\x06inputs\x12.\n" +
 	"\x13keep_alive_sessions\x18\x02 \x03(\x04R\x11keepAliveSessions\x12-\n" +
@@ -1285,7 +1294,8 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x124\n" +
 	"\x16has_waiting_handshakes\x18\x06 \x01(\bR\x14hasWaitingHandshakes\x12(\n" +
-	"\x10has_resume_probe\x18\a \x01(\bR\x0ehasResumeProbe\"\x97\x02\n" +
+	"\x10has_resume_probe\x18\a \x01(\bR\x0ehasResumeProbe\x120\n" +
+	"\x14has_marked_handshake\x18\b \x01(\bR\x12hasMarkedHandshake\"\x97\x02\n" +
 	"\fSessionInput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
 	"\x04open\x18\x02 \x01(\v2\x18.rollcall.v1.SessionOpenH\x00R\x04open\x126\n" +
