@@ -26,9 +26,17 @@ func (m *Machine) AskFormerServers(r *Room) {
 	}
 }
 
+// checkRemoval awaits the watermarks of a former server that still pushes the room, once on each link. Its first join may
+// have arrived already revoked, so that it never was a participant here, and never stopped being one.
+func (m *Machine) checkRemoval(o *Origin) {
+	if o.hasStated && !o.hasCheckedRemoval && !o.isAwaitingWatermarks && o.Room.Own.IsParticipant && !m.MayRead(o) && o.wasAdmitted() {
+		m.askForWatermarks(o)
+	}
+}
+
 // askForWatermarks sends o a summary that needs an answer, now and on each new link, until o has answered.
 func (m *Machine) askForWatermarks(o *Origin) {
-	o.hasAskedForWatermarks, o.hasRepeatedAsk = false, false
+	o.hasAskedForWatermarks, o.hasRepeatedAsk, o.hasCheckedRemoval = false, false, true
 	m.markOwingUnlessResyncing(o.Room)
 	m.setAwaitingWatermarks(o, true)
 	m.MarkDirty(o.Room)

@@ -39,6 +39,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 			continue
 		}
 		m.askForOmittedOffers(remote) // It may have been an outsider.
+		m.checkRemoval(remote)
 		mayRead, enteringUserID := m.MayRead(remote), r.bootstrap.getUserFor(remote)
 		startsPushing := !remote.isPushing && (mayRead || enteringUserID != "")
 		isAnswer := remote.request != nil && (mayRead || remote.needsControlEvents)

@@ -100,6 +100,8 @@ type exchange struct {
 	isPostponed [priorityCount]bool
 	// hasQueriedRefusal is set once this server has asked why a participant stopped pushing.
 	hasQueriedRefusal bool
+	// hasCheckedRemoval is set once this server has awaited the watermarks of a former server.
+	hasCheckedRemoval bool
 	// isParentFetchDue is set when the peer sent an event with a missing parent.
 	isParentFetchDue bool
 	// isParentRequestDue is set from an answer until its missing parents have been asked for.
